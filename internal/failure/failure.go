@@ -1,0 +1,38 @@
+// Package failure defines the error classes that every layer shares. Each class has its own exit
+// code in the command line, and callers test for one with errors.Is.
+package failure
+
+import (
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrInvalid marks wrong usage or bad input. Nothing was changed.
+	ErrInvalid = errors.New("invalid input")
+	// ErrRefused marks a push that would drop a commit.
+	ErrRefused = errors.New("push refused")
+	// ErrConflict marks a merge with unresolved conflicts. Nothing was changed.
+	ErrConflict = errors.New("merge conflict")
+	// ErrPartial marks an operation that completed on only one server of a pair.
+	ErrPartial = errors.New("done on only some servers")
+	// ErrUnreachable marks a remote that did not answer, or an unknown outcome.
+	ErrUnreachable = errors.New("remote unreachable")
+	// ErrNotFound marks a key or revision that does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrCorrupt marks damaged data, or a server that has lost saved data.
+	ErrCorrupt = errors.New("corrupt data")
+)
+
+type classifiedError struct {
+	class error
+	cause error
+}
+
+func (e *classifiedError) Error() string   { return e.cause.Error() }
+func (e *classifiedError) Unwrap() []error { return []error{e.class, e.cause} }
+
+// Errorf formats an error like fmt.Errorf. The result also matches class, whose text is not added.
+func Errorf(class error, format string, args ...any) error {
+	return &classifiedError{class: class, cause: fmt.Errorf(format, args...)}
+}
