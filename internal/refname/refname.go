@@ -1,0 +1,85 @@
+// Package refname validates and matches the names of branches, tags and remotes.
+package refname
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+// MaxLength is the longest name in bytes, without a namespace such as "heads/".
+const MaxLength = 255
+
+// Validate returns failure.ErrInvalid unless name is a valid branch or tag name. name does not
+// include a namespace such as "heads/". The rules are git's, so no name contains revision or glob syntax.
+func Validate(name string) error {
+	if reason := findViolation(name); reason != "" {
+		return failure.Errorf(failure.ErrInvalid, "invalid name %.80q: %s", name, reason)
+	}
+	return nil
+}
+
+func findViolation(name string) string {
+	switch {
+	case name == "":
+		return "it is empty"
+	case len(name) > MaxLength:
+		return "it is longer than 255 bytes"
+	case !utf8.ValidString(name):
+		return "it is not valid UTF-8"
+	case name == "HEAD" || name == "@":
+		return "it is reserved for the current commit"
+	case name[0] == '-':
+		return `it starts with "-"`
+	case strings.HasSuffix(name, "."):
+		return `it ends with "."`
+	case strings.ContainsFunc(name, isBlankOrControl):
+		return "it contains white space or a control character"
+	case strings.ContainsAny(name, `~^:?*[\`):
+		return `it contains one of ~ ^ : ? * [ \`
+	case strings.Contains(name, "..") || strings.Contains(name, "@{"):
+		return `it contains ".." or "@{"`
+	}
+	for component := range strings.SplitSeq(name, "/") {
+		if component == "" || component[0] == '.' {
+			return `a component between slashes is empty or starts with "."`
+		}
+	}
+	return ""
+}
+
+func isBlankOrControl(character rune) bool {
+	return unicode.IsControl(character) || unicode.IsSpace(character) || unicode.Is(unicode.Bidi_Control, character)
+}
+
+// IsPattern reports whether text contains a wildcard of Match.
+func IsPattern(text string) bool { return strings.ContainsAny(text, "*?") }
+
+// Match reports whether name matches pattern, in which * stands for any run of characters,
+// including "/", and ? for one character.
+func Match(pattern, name string) bool {
+	// After a mismatch, matching resumes behind the latest *, which absorbs one more character.
+	var resumePattern, resumeName string
+	hasStar := false
+	for name != "" {
+		_, width := utf8.DecodeRuneInString(name)
+		switch {
+		case strings.HasPrefix(pattern, "*"):
+			pattern = pattern[1:]
+			resumePattern, resumeName, hasStar = pattern, name, true
+		case strings.HasPrefix(pattern, "?"):
+			pattern, name = pattern[1:], name[width:]
+		case strings.HasPrefix(pattern, name[:width]):
+			pattern, name = pattern[width:], name[width:]
+		case hasStar:
+			_, width = utf8.DecodeRuneInString(resumeName)
+			resumeName = resumeName[width:]
+			pattern, name = resumePattern, resumeName
+		default:
+			return false
+		}
+	}
+	return strings.Trim(pattern, "*") == ""
+}
