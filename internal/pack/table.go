@@ -1,0 +1,87 @@
+package pack
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// An object table is a bucket run. Each entry is a hash and a big-endian uint64 that holds the
+// record's offset above its length.
+const (
+	lengthBits     = 24
+	tableEntrySize = object.HashSize + 8
+
+	// MaxOffset is the largest offset of a record in an object table.
+	MaxOffset = 1<<(64-lengthBits) - 1
+)
+
+func getTableLayout() bucket.Layout {
+	return bucket.Layout{KeySize: object.HashSize, PayloadSize: tableEntrySize - object.HashSize, BucketSize: 64}
+}
+
+// Entry is the range of an object's record, relative to the data extent of its slice.
+type Entry struct {
+	Hash   object.Hash
+	Offset int64
+	Length int
+}
+
+// GetTableSize returns the length of an object table with entryCount entries.
+func GetTableSize(entryCount int) int64 { return getTableLayout().GetRunSize(entryCount) }
+
+// EncodeTable returns the object table of entries, which may be in any order. It panics if an
+// offset exceeds MaxOffset or a length exceeds MaxRecordSize.
+func EncodeTable(entries []Entry) []byte {
+	encoded := make([]byte, 0, len(entries)*tableEntrySize)
+	for _, entry := range entries {
+		if uint64(entry.Offset) > MaxOffset || uint(entry.Length) > MaxRecordSize {
+			panic(fmt.Sprintf("record range out of bounds: offset %d, length %d", entry.Offset, entry.Length))
+		}
+		encoded = append(encoded, entry.Hash[:]...)
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(entry.Offset)<<lengthBits|uint64(entry.Length))
+	}
+	// Encode fails only for unsorted entries.
+	table, _ := bucket.Encode(getTableLayout(), bucket.Sort(getTableLayout(), encoded))
+	return table
+}
+
+// DecodeTable verifies an object table and returns its entries in hash order.
+func DecodeTable(data []byte) ([]Entry, error) {
+	encoded, err := bucket.Decode(getTableLayout(), data)
+	if err != nil {
+		return nil, fmt.Errorf("decode object table: %w", err)
+	}
+	return appendEntries(make([]Entry, 0, len(encoded)/tableEntrySize), encoded)
+}
+
+// SearchTable returns the entries for hashes in an object table of size bytes, in the order of
+// hashes, by at most two rounds of range reads.
+func SearchTable(ctx context.Context, size int64, read bucket.ReadFunc, hashes []object.Hash) ([]Entry, error) {
+	keys := make([][]byte, len(hashes))
+	for i := range hashes {
+		keys[i] = hashes[i][:]
+	}
+	matches, err := bucket.Search(ctx, getTableLayout(), size, read, keys)
+	if err != nil {
+		return nil, fmt.Errorf("search object table: %w", err)
+	}
+	return appendEntries(nil, slices.Concat(matches...))
+}
+
+func appendEntries(entries []Entry, encoded []byte) ([]Entry, error) {
+	for data := range slices.Chunk(encoded, tableEntrySize) {
+		packed := binary.BigEndian.Uint64(data[object.HashSize:])
+		entry := Entry{object.Hash(data), int64(packed >> lengthBits), int(packed & (1<<lengthBits - 1))}
+		if entry.Length > MaxRecordSize {
+			return nil, failure.Errorf(failure.ErrCorrupt, "object table gives object %s a length of %d bytes", entry.Hash, entry.Length)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
