@@ -1,0 +1,36 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// openFile avoids access time updates, each of which is a file system journal transaction.
+// O_NONBLOCK has no effect on regular files, and saves package os four fcntl calls.
+func openFile(path string, flag int) (*os.File, error) {
+	file, err := os.OpenFile(path, flag|unix.O_NOATIME|unix.O_NONBLOCK, filePermissions)
+	if errors.Is(err, unix.EPERM) { // O_NOATIME requires ownership of the file.
+		return os.OpenFile(path, flag, filePermissions)
+	}
+	return file, err
+}
+
+func (f osFile) Sync() error {
+	for {
+		err := unix.Fdatasync(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+		}
+	}
+}
+
+func (f osFile) StartWriteback(offset, length int64) {
+	// A write error is reported by the next Sync.
+	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+}
