@@ -1,0 +1,17 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// GetPercentile returns the nearest-rank percentile (0 to 100) of samples, or zero if there are none.
+func GetPercentile[T cmp.Ordered](samples []T, percentile float64) T {
+	if len(samples) == 0 {
+		var zero T
+		return zero
+	}
+	rank := int(math.Ceil(percentile * float64(len(samples)) / 100))
+	return slices.Sorted(slices.Values(samples))[max(rank, 1)-1]
+}
