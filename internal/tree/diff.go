@@ -1,0 +1,121 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// Change is a key whose value differs between two trees. Old or New is zero where the key is absent.
+type Change struct {
+	Key      []byte
+	Old, New value.Ref
+}
+
+// errStopped ends a traversal whose consumer has left its loop.
+var errStopped = errors.New("iteration stopped")
+
+// Scan yields the entries whose keys start with prefix, in key order. An error is the last element.
+// The caller may retain the keys, but must not modify them.
+func Scan(ctx context.Context, reader object.Reader, root object.Hash, prefix []byte) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for change, err := range Diff(ctx, reader, EmptyRoot, root, prefix) {
+			if !yield(Entry{change.Key, change.New}, err) {
+				return
+			}
+		}
+	}
+}
+
+// Diff yields the changed keys that start with prefix, in key order, without reading the subtrees
+// that both trees share. An error is the last element. The caller may retain the keys, but must not
+// modify them.
+func Diff(ctx context.Context, reader object.Reader, oldRoot, newRoot object.Hash, prefix []byte) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		if oldRoot == newRoot {
+			return
+		}
+		roots, err := readRoots(ctx, reader, oldRoot, newRoot)
+		if err == nil {
+			expander := spanExpander{reader: reader, classify: hasDifference, joinEntries: collectChanges}
+			err = expander.newTraversal(ctx, func(result *span) error {
+				for _, change := range result.changes {
+					if !yield(change, nil) {
+						return errStopped
+					}
+				}
+				return nil
+			}).runTasks(ctx, expander.newRootSpans(newPrefixRange(prefix), roots))
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Change{}, err)
+		}
+	}
+}
+
+func hasDifference(s *span) bool { return !areEqual(s.items[0], s.items[1]) }
+
+func collectChanges(s *span, entries *itemLists) error {
+	if oldCount, newCount := len(entries[0]), len(entries[1]); oldCount == 0 || newCount == 0 {
+		s.changes = make([]Change, 0, oldCount+newCount)
+	}
+	var values [maxTreeCount]value.Ref
+	for key := entries.popEntry(&values); key != nil; key = entries.popEntry(&values) {
+		if values[0] != values[1] {
+			s.changes = append(s.changes, Change{key, values[0], values[1]})
+		}
+	}
+	return nil
+}
+
+// RootPair is the root of a merge base and the root of one side.
+type RootPair struct{ Base, Side object.Hash }
+
+// minSkippedLevel is the level from which PrefetchDiffs skips added subtrees: about 32,000 keys.
+const minSkippedLevel = 2
+
+// PrefetchDiffs prefetches the nodes in which the trees of each pair differ, with one Prefetch call
+// for a level of all pairs. Merges of those sides then rarely miss a node. It skips the interior of a
+// long run of added or deleted keys, which a merge normally takes over without reading it.
+func PrefetchDiffs(ctx context.Context, reader object.Reader, pairs []RootPair) error {
+	var hashes []object.Hash
+	for _, pair := range pairs {
+		hashes = append(hashes, pair.Base, pair.Side)
+	}
+	roots, err := readRoots(ctx, reader, hashes...)
+	if err != nil {
+		return err
+	}
+	expander := spanExpander{reader: reader, classify: hasDifference}
+	var spans []*span
+	for pair := range slices.Chunk(roots, 2) {
+		spans = append(spans, expander.newRootSpans(newPrefixRange(nil), pair)...)
+	}
+	return traversal[*span]{reader: reader, expand: func(parent *span) ([]*span, error) {
+		if _, isFinal := parent.selectReads(); isFinal {
+			return nil, nil
+		}
+		children, err := expander.expandSpan(ctx, parent)
+		var kept []*span
+		for index, child := range children {
+			if index == 0 || index == len(children)-1 || slices.ContainsFunc(children[index-1:index+2], isSmallOrTwoSided) {
+				kept = append(kept, child)
+			}
+		}
+		return kept, err
+	}}.runTasks(ctx, spans)
+}
+
+func isSmallOrTwoSided(s *span) bool {
+	only := s.items[0]
+	if only == nil {
+		only = s.items[1]
+	} else if s.items[1] != nil {
+		return true
+	}
+	return only.level < minSkippedLevel
+}

@@ -1,0 +1,74 @@
+package tree
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// The indexes of a merge's trees in span.items.
+const (
+	baseIndex = iota
+	leftIndex
+	rightIndex
+)
+
+// Merge returns the root of the three-way merge of left and right. It takes over, without reading
+// them, the subtrees in which only one side changed.
+//
+// resolve is called once for each key that the two sides changed differently, concurrently and in no
+// particular order. A zero Ref, as an argument or as the result, means that the key is absent. resolve
+// may retain key, but must not modify it. If it returns an error, so does Merge.
+func Merge(ctx context.Context, objects object.ReadWriter, base, left, right object.Hash,
+	resolve func(key []byte, base, left, right value.Ref) (value.Ref, error)) (object.Hash, error) {
+	switch {
+	case base == left:
+		return right, nil
+	case base == right || left == right:
+		return left, nil
+	}
+	roots, err := readRoots(ctx, objects, base, left, right)
+	if err != nil {
+		return object.Hash{}, err
+	}
+	expander := spanExpander{reader: objects, classify: classifyMergeSpan, joinEntries: func(s *span, entries *itemLists) error {
+		merged := itemPool.Get().(*[]item)
+		defer itemPool.Put(merged)
+		*merged = (*merged)[:0]
+		var values [maxTreeCount]value.Ref
+		for key := entries.popEntry(&values); key != nil; key = entries.popEntry(&values) {
+			result := values[leftIndex]
+			if result == values[baseIndex] {
+				result = values[rightIndex]
+			} else if values[rightIndex] != values[baseIndex] && values[rightIndex] != result {
+				var err error
+				if result, err = resolve(key, values[baseIndex], result, values[rightIndex]); err != nil {
+					return err
+				}
+			}
+			if !result.IsZero() {
+				*merged = append(*merged, newEntryItem(key, result))
+			}
+		}
+		return s.writeLeaves(objects, *merged)
+	}}
+	output := builder{objects: objects}
+	err = expander.newTraversal(ctx, func(result *span) error { return output.queueItems(ctx, result.output) }).
+		runTasks(ctx, expander.newRootSpans(newPrefixRange(nil), roots))
+	if err != nil {
+		return object.Hash{}, err
+	}
+	return output.finishRoot(ctx)
+}
+
+func classifyMergeSpan(s *span) bool {
+	base, left, right := s.items[baseIndex], s.items[leftIndex], s.items[rightIndex]
+	switch {
+	case areEqual(base, left):
+		return s.takeItem(right)
+	case areEqual(base, right) || areEqual(left, right):
+		return s.takeItem(left)
+	}
+	return true
+}

@@ -1,0 +1,204 @@
+package tree
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// WalkAdded calls visit for every object that is reachable from root and may be unreachable from all
+// of bases: nodes, chunk lists and blobs. It never omits one. It can visit an object that a base holds
+// under another key, and in a very large walk it can visit a blob twice.
+//
+// Calls of visit are sequential, in a deterministic order. A node or chunk list is validated before it
+// is visited, and no blob is read. The cost follows the difference between root and bases.
+func WalkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
+	visit func(object.Hash, object.Kind) error) error {
+	if root == EmptyRoot || slices.Contains(bases, root) {
+		return nil
+	}
+	roots, err := readRoots(ctx, reader, append([]object.Hash{root}, bases...)...)
+	if err != nil {
+		return err
+	}
+	cache := nodeCache{reader: reader}
+	values := value.NewWalker(reader, visit)
+	err = traversal[*walkTask]{
+		reader: reader,
+		expand: func(parent *walkTask) ([]*walkTask, error) { return parent.expandTask(ctx, &cache) },
+		emit: func(result *walkTask) error {
+			for _, replaced := range result.replacedValues {
+				values.AddBase(replaced)
+			}
+			err := visit(result.addedNode, object.KindNode)
+			for index := 0; err == nil && index < len(result.addedValues); index++ {
+				err = values.AddValue(ctx, result.addedValues[index])
+			}
+			return err
+		},
+	}.runTasks(ctx, appendWalkTasks(nil, []item{*roots[0]}, slices.DeleteFunc(roots[1:], func(base *item) bool { return base == nil })))
+	if err != nil {
+		return err
+	}
+	return values.Flush(ctx)
+}
+
+// walkTask is a subtree that may be added, with the base items whose key ranges intersect its own.
+type walkTask struct {
+	subtree *item
+	bases   []*item
+
+	// A complete task has a nil subtree, and describes one added node. For a leaf, replacedValues holds
+	// the large base values of the keys of addedValues.
+	addedNode                   object.Hash
+	addedValues, replacedValues []value.Ref
+}
+
+func (t *walkTask) isComplete() bool { return t.subtree == nil }
+
+func (t *walkTask) getWeight() int { return 1 + len(t.bases)/4 + len(t.addedValues) }
+
+// findReadLevel returns the level of the items that the next expansion reads. Higher bases come
+// first, because they may contain the subtree.
+func (t *walkTask) findReadLevel() int {
+	level := t.subtree.level
+	for _, base := range t.bases {
+		level = max(level, base.level)
+	}
+	return level
+}
+
+func (t *walkTask) appendReads(hashes []object.Hash) []object.Hash {
+	level := t.findReadLevel()
+	if t.subtree.level == level {
+		hashes = append(hashes, t.subtree.hash)
+	}
+	for _, base := range t.bases {
+		if base.level == level {
+			hashes = append(hashes, base.hash)
+		}
+	}
+	return hashes
+}
+
+func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTask, error) {
+	level := t.findReadLevel()
+	var bases []*item
+	for _, base := range t.bases {
+		if base.level != level {
+			bases = append(bases, base)
+			continue
+		}
+		children, err := cache.readChildren(ctx, base)
+		if err != nil {
+			return nil, err
+		}
+		children = selectOverlapping(children, t.subtree.first, t.subtree.last)
+		bases = slices.Grow(bases, len(children))
+		for index := range children {
+			bases = append(bases, &children[index])
+		}
+	}
+	if t.subtree.level != level {
+		return appendWalkTasks(nil, []item{*t.subtree}, bases), nil
+	}
+	children, err := readChildren(ctx, cache.reader, t.subtree, nil)
+	if err != nil {
+		return nil, err
+	}
+	result := &walkTask{addedNode: t.subtree.hash}
+	if level > 0 {
+		return appendWalkTasks([]*walkTask{result}, children, bases), nil
+	}
+	for index, overlapping := range assignBases(children, bases) {
+		result.addedValues = append(result.addedValues, children[index].getValue())
+		for _, base := range overlapping {
+			if children[index].size > value.MaxBlobSize {
+				result.replacedValues = append(result.replacedValues, base.getValue())
+			}
+		}
+	}
+	return []*walkTask{result}, nil
+}
+
+// appendWalkTasks appends a task for each of the sorted subtrees that equals none of bases.
+func appendWalkTasks(tasks []*walkTask, subtrees []item, bases []*item) []*walkTask {
+	for index, overlapping := range assignBases(subtrees, bases) {
+		tasks = append(tasks, &walkTask{subtree: new(subtrees[index]), bases: overlapping})
+	}
+	return tasks
+}
+
+// assignBases yields the index of each of the sorted items that equals none of bases, with the
+// distinct bases that intersect it.
+func assignBases(items []item, bases []*item) func(yield func(int, []*item) bool) {
+	return func(yield func(int, []*item) bool) {
+		isShared := make([]bool, len(items))
+		overlapping := make([][]*item, len(items))
+		var unmatched []*item
+		next := 0
+		for _, base := range bases {
+			// Bases mostly follow the order of items, which saves the search.
+			if next >= len(items) || !areEqual(&items[next], base) {
+				next = findFirstReaching(items, base.first)
+				if next == len(items) || !areEqual(&items[next], base) {
+					unmatched = append(unmatched, base)
+					continue
+				}
+			}
+			isShared[next] = true
+			next++
+		}
+		seen := map[object.Hash]bool{}
+		for _, base := range unmatched {
+			if base.level != entryLevel {
+				if seen[base.hash] {
+					continue
+				}
+				seen[base.hash] = true
+			}
+			start := findFirstReaching(items, base.first)
+			for offset := range selectOverlapping(items[start:], base.first, base.last) {
+				if !isShared[start+offset] {
+					overlapping[start+offset] = append(overlapping[start+offset], base)
+				}
+			}
+		}
+		for index := range items {
+			if !isShared[index] && !yield(index, overlapping[index]) {
+				return
+			}
+		}
+	}
+}
+
+// maxCachedNodeCount bounds a nodeCache.
+const maxCachedNodeCount = 2048
+
+// nodeCache holds recently decoded base nodes, since one of them can intersect many added nodes. It is
+// safe for concurrent use.
+type nodeCache struct {
+	reader      object.Reader
+	nodes       sync.Map // object.Hash to []item
+	insertCount atomic.Int64
+}
+
+func (c *nodeCache) readChildren(ctx context.Context, parent *item) ([]item, error) {
+	if cached, found := c.nodes.Load(parent.hash); found {
+		children := cached.([]item)
+		return children, checkChildren(parent, children)
+	}
+	children, err := readChildren(ctx, c.reader, parent, nil)
+	if err != nil {
+		return nil, err
+	}
+	if c.insertCount.Add(1)%maxCachedNodeCount == 0 {
+		c.nodes.Clear()
+	}
+	c.nodes.Store(parent.hash, children)
+	return children, nil
+}
