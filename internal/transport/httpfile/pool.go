@@ -1,0 +1,144 @@
+package httpfile
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/tcp"
+)
+
+const (
+	maxIdleConnections = 64
+	// idleTimeout is below the server's, so that the server never closes a connection as a request starts.
+	idleTimeout = 50 * time.Second
+	// livenessCheckAge is the idle time after which a connection is tested before reuse.
+	livenessCheckAge = time.Second
+)
+
+// connection carries one request at a time.
+type connection struct {
+	socket    net.Conn         // the TCP connection; closing it never blocks
+	stream    net.Conn         // socket, or TLS on it
+	limiter   io.LimitedReader // bounds the response header
+	reader    *bufio.Reader
+	idleSince time.Time
+}
+
+// isUsable reports whether an idle connection is recent, or has not been closed by the server.
+func (c *connection) isUsable() bool {
+	idleTime := time.Since(c.idleSince)
+	if idleTime < livenessCheckAge {
+		return true
+	}
+	if idleTime > idleTimeout || c.stream.SetReadDeadline(time.Now().Add(200*time.Microsecond)) != nil {
+		return false
+	}
+	_, err := c.stream.Read(make([]byte, 1))
+	return errors.Is(err, os.ErrDeadlineExceeded) && c.stream.SetReadDeadline(time.Time{}) == nil
+}
+
+// pool holds the connections to one server. A request that finds no idle connection opens one.
+type pool struct {
+	address   string
+	tlsConfig *tls.Config // nil for plain HTTP
+	onReceive func(byteCount int)
+
+	mutex    sync.Mutex
+	idle     []*connection
+	open     map[*connection]struct{}
+	isClosed bool
+}
+
+func (p *pool) acquireConnection(ctx context.Context) (*connection, error) {
+	for {
+		p.mutex.Lock()
+		if len(p.idle) == 0 {
+			p.mutex.Unlock()
+			return p.openConnection(ctx)
+		}
+		c := p.idle[len(p.idle)-1]
+		p.idle = p.idle[:len(p.idle)-1]
+		p.mutex.Unlock()
+		if c.isUsable() {
+			return c, nil
+		}
+		p.releaseConnection(c, false)
+	}
+}
+
+func (p *pool) openConnection(ctx context.Context) (*connection, error) {
+	socket, err := tcp.Dial(ctx, p.address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{socket: socket, stream: socket}
+	p.mutex.Lock()
+	isClosed := p.isClosed
+	if !isClosed {
+		p.open[c] = struct{}{}
+	}
+	p.mutex.Unlock()
+	if isClosed {
+		socket.Close()
+		return nil, net.ErrClosed
+	}
+	if p.tlsConfig != nil {
+		tlsConnection := tls.Client(socket, p.tlsConfig)
+		if err := tlsConnection.HandshakeContext(ctx); err != nil {
+			p.releaseConnection(c, false)
+			return nil, classifyHandshakeError(err)
+		}
+		p.onReceive(0)
+		c.stream = tlsConnection
+	}
+	c.limiter.R = c.stream
+	c.reader = bufio.NewReader(&c.limiter)
+	return c, nil
+}
+
+func classifyHandshakeError(err error) error {
+	var certificateError *tls.CertificateVerificationError
+	var recordError tls.RecordHeaderError
+	switch {
+	case errors.As(err, &certificateError):
+		return failure.Errorf(transport.ErrRejected, "%w; to trust a private certificate, set SSL_CERT_FILE to its PEM file", err)
+	case errors.As(err, &recordError):
+		return failure.Errorf(transport.ErrRejected, "the server does not use TLS; check the port, or use an http:// URL")
+	}
+	return fmt.Errorf("TLS handshake: %w", err)
+}
+
+func (p *pool) releaseConnection(c *connection, isReusable bool) {
+	p.mutex.Lock()
+	isReusable = isReusable && !p.isClosed && len(p.idle) < maxIdleConnections
+	if isReusable {
+		c.idleSince = time.Now()
+		p.idle = append(p.idle, c)
+	} else {
+		delete(p.open, c)
+	}
+	p.mutex.Unlock()
+	if !isReusable {
+		c.socket.Close()
+	}
+}
+
+func (p *pool) closeConnections() {
+	p.mutex.Lock()
+	open := p.open
+	p.open, p.idle, p.isClosed = nil, nil, true
+	p.mutex.Unlock()
+	for c := range open {
+		c.socket.Close()
+	}
+}

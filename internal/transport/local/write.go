@@ -1,0 +1,184 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
+)
+
+// writeInRoot is runInRoot for an operation that modifies the directory.
+func (t *Transport) writeInRoot(ctx context.Context, operation, name string, action func(*os.Root) error) error {
+	return t.runInRoot(ctx, operation, name, func(root *os.Root) error {
+		if name == "." {
+			return failure.Errorf(transport.ErrRejected, "not permitted on the root directory")
+		}
+		if !t.fileSystemChecked.Load() {
+			if err := CheckFileSystem(t.directory); err != nil {
+				return err
+			}
+			t.fileSystemChecked.Store(true)
+		}
+		if err := t.syncer.getFailure(); err != nil {
+			return err
+		}
+		return action(root)
+	})
+}
+
+// Append implements transport.Transport.
+func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
+	return t.AppendFrom(ctx, name, bytes.NewReader(data))
+}
+
+// AppendFrom appends each piece as content writes it, and holds no lock meanwhile. If content
+// fails, the pieces written so far remain.
+func (t *Transport) AppendFrom(ctx context.Context, name string, content io.WriterTo) error {
+	return t.writeInRoot(ctx, "append", name, func(root *os.Root) error {
+		file, info, err := openRegularFile(root, name, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		entry := t.entries.getFileEntry(name, info)
+		if _, err := content.WriteTo(file); err != nil {
+			return err
+		}
+		if entry.isDurable.Load() {
+			return t.syncer.syncShared(name, file, info)
+		}
+		// The two syncs are independent, and a journaling file system commits them together.
+		entryResult := make(chan error, 1)
+		go func() { entryResult <- t.syncEntry(root, name, entry) }()
+		return errors.Join(t.syncer.syncShared(name, file, info), <-entryResult)
+	})
+}
+
+// Replace implements transport.Transport.
+func (t *Transport) Replace(ctx context.Context, name string, data []byte) error {
+	return t.ReplaceFrom(ctx, name, bytes.NewReader(data))
+}
+
+// ReplaceFrom atomically sets a file to what content writes. If content fails, nothing changes.
+func (t *Transport) ReplaceFrom(ctx context.Context, name string, content io.WriterTo) error {
+	return t.writeInRoot(ctx, "replace", name, func(root *os.Root) error {
+		temporaryName := remotepath.NewTemporary(name)
+		file, info, err := openRegularFile(root, temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		if err != nil {
+			return err
+		}
+		if _, err = content.WriteTo(file); err == nil {
+			err = t.syncer.syncShared(temporaryName, file, info)
+		}
+		if err = errors.Join(err, file.Close()); err == nil {
+			err = root.Rename(temporaryName, name)
+		}
+		if err != nil {
+			_ = root.Remove(temporaryName) // A remaining temporary file is omitted from listings.
+			if errors.Is(err, fs.ErrExist) {
+				return failure.Errorf(transport.ErrRejected, "not a regular file")
+			}
+			return err
+		}
+		return t.syncEntry(root, name, t.entries.getFileEntry(name, info))
+	})
+}
+
+// Mkdir implements transport.Transport.
+func (t *Transport) Mkdir(ctx context.Context, name string) error {
+	if name == "." {
+		return t.createRoot(ctx)
+	}
+	return t.writeInRoot(ctx, "mkdir", name, func(root *os.Root) error {
+		if err := root.Mkdir(name, 0o777); err != nil {
+			return err
+		}
+		t.entries.removeEntry(name)
+		return t.syncEntry(root, name, t.entries.getDirectoryEntry(name))
+	})
+}
+
+func (t *Transport) createRoot(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	defer t.onReceive(0)
+	if err := os.Mkdir(t.directory, 0o777); err != nil {
+		return classifyError("mkdir", ".", err)
+	}
+	parent, err := os.OpenRoot(filepath.Dir(t.directory))
+	if err == nil {
+		defer parent.Close()
+		err = t.syncDirectory(parent, ".")
+	}
+	return classifyError("mkdir", ".", err)
+}
+
+// Truncate implements transport.Transport.
+func (t *Transport) Truncate(ctx context.Context, name string, size int64) error {
+	if err := remotepath.ValidateRange(0, size); err != nil {
+		return err
+	}
+	return t.writeInRoot(ctx, "truncate", name, func(root *os.Root) error {
+		file, info, err := openRegularFile(root, name, os.O_WRONLY)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := file.Truncate(size); err != nil {
+			return err
+		}
+		return t.syncer.syncShared(name, file, info)
+	})
+}
+
+// Delete implements transport.Transport.
+func (t *Transport) Delete(ctx context.Context, name string) error {
+	return t.writeInRoot(ctx, "delete", name, func(root *os.Root) error {
+		err := root.Remove(name)
+		if errors.Is(err, fs.ErrExist) && removeTemporaryFiles(root, name) {
+			err = root.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+		t.entries.removeEntry(name)
+		return t.syncParent(root, name)
+	})
+}
+
+// syncParent makes the deletion of name durable. If its directory has been deleted as well, the
+// nearest remaining ancestor is synced.
+func (t *Transport) syncParent(root *os.Root, name string) error {
+	for {
+		name = path.Dir(name)
+		if err := t.syncDirectory(root, name); name == "." || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+}
+
+// removeTemporaryFiles empties a directory that contains only temporary files, and reports whether it did.
+func removeTemporaryFiles(root *os.Root, directoryName string) bool {
+	infos, err := readDirectory(root, directoryName)
+	if err != nil {
+		return false
+	}
+	for _, info := range infos {
+		if !remotepath.IsTemporary(info.Name()) {
+			return false
+		}
+	}
+	for _, info := range infos {
+		_ = root.Remove(path.Join(directoryName, info.Name())) // The caller's rmdir reports a failure.
+	}
+	return true
+}
