@@ -1,0 +1,199 @@
+package lengthlog
+
+import (
+	"bytes"
+	"sort"
+)
+
+// Summary is the part of the replayed state that does not depend on refs or packs.
+type Summary struct {
+	Position Position
+	// LastChecksum identifies the last entry, so that its second copy is not applied.
+	LastChecksum ID
+	// DamageOffset, if not 0, is the end of the first entry of this epoch that cannot be decoded or
+	// that contradicts the entries before it.
+	DamageOffset int64
+	// Mark, if not zero, is the nonce of the latest entry that marked this server as stale.
+	Mark ID
+	// Quoted and Peer are the latest positions that any author has called durable, on this server
+	// and on the other.
+	Quoted Position
+	Peer   Position
+	// PeerStaleEpoch is the latest epoch in which the other server is known to have lost data.
+	PeerStaleEpoch int64
+}
+
+// Record is an entry at its offset in the length record.
+type Record struct {
+	// Entry may be set to nil by a caller that has finished with it.
+	*Entry
+	// Start and End delimit the first valid copy.
+	Start, End int64
+	// Void is set if the entry has no effect, because it is of another epoch or cannot be decoded.
+	Void bool
+	// After is the state after the last valid copy.
+	After Summary
+}
+
+// Replay consumes the record's bytes from the position of Base on. The zero value starts at offset 0.
+type Replay struct {
+	Base    Summary
+	Records []Record
+	// length is the number of bytes fed after Base, and pending the unfinished frame at their end.
+	length  int64
+	pending []byte
+}
+
+// GetSummary returns the state after the last record.
+func (r *Replay) GetSummary() Summary { return r.GetSummaryAfter(len(r.Records)) }
+
+// GetSummaryAfter returns the state after the first recordCount records.
+func (r *Replay) GetSummaryAfter(recordCount int) Summary {
+	if recordCount == 0 {
+		return r.Base
+	}
+	return r.Records[recordCount-1].After
+}
+
+// GetLength returns the offset of the next byte that Feed expects.
+func (r *Replay) GetLength() int64 { return r.Base.Position.Offset + r.length }
+
+// Rewind discards everything after the first recordCount records.
+func (r *Replay) Rewind(recordCount int) {
+	r.Records, r.pending = r.Records[:recordCount], nil
+	r.length = r.GetSummary().Position.Offset - r.Base.Position.Offset
+}
+
+// Feed consumes the next bytes of the record. Torn frames are skipped.
+func (r *Replay) Feed(data []byte) {
+	r.length += int64(len(data))
+	if len(r.pending) > 0 {
+		data = append(r.pending, data...)
+	}
+	var previous []byte
+	scratch := make([]byte, 0, 512)
+	for {
+		end := bytes.IndexByte(data, frameEnd) + 1
+		if end == 0 {
+			break
+		}
+		frame := data[max(bytes.LastIndexByte(data[:end], frameStart), 0):end]
+		data = data[end:]
+		endOffset := r.GetLength() - int64(len(data))
+		if bytes.Equal(frame, previous) {
+			r.extendLastRecord(endOffset)
+		} else if payload, checksum, valid := decodeFrame(frame, scratch); valid {
+			r.addFrame(frame, payload, checksum, endOffset)
+			previous = frame
+		}
+	}
+	r.pending = nil
+	if start := bytes.LastIndexByte(data, frameStart); start >= 0 && len(data)-start < MaxFrameSize {
+		r.pending = bytes.Clone(data[start:])
+	}
+}
+
+func (r *Replay) extendLastRecord(endOffset int64) {
+	if count := len(r.Records); count > 0 {
+		r.Records[count-1].After.Position.Offset = endOffset
+	}
+}
+
+// addFrame applies a valid frame. A second copy that another entry separates from the first is
+// applied again, which has the effect of one more attempt by its author.
+func (r *Replay) addFrame(frame, payload []byte, checksum ID, endOffset int64) {
+	record := Record{Start: endOffset - int64(len(frame)), End: endOffset, After: r.GetSummary()}
+	summary := &record.After
+	if checksum == summary.LastChecksum {
+		r.extendLastRecord(endOffset)
+		return
+	}
+	var err error
+	if record.Entry, err = decodeEntry(payload); err != nil {
+		record.Entry, record.Void = &Entry{}, true
+		summary.noteDamage(endOffset)
+	} else if record.Kind != KindBarrier {
+		r.applyEntry(&record)
+	}
+	runningHash := ComputeDigest(append(summary.Position.Hash[:], checksum[:]...))
+	copy(summary.Position.Hash[:], runningHash[:])
+	copy(summary.Position.Anchor[:], frame[len(frame)-AnchorSize:])
+	summary.Position.Offset, summary.LastChecksum = endOffset, checksum
+	r.Records = append(r.Records, record)
+}
+
+func (r *Replay) applyEntry(record *Record) {
+	summary := &record.After
+	epoch := summary.Position.Epoch
+	switch {
+	case record.Kind == KindEpoch && record.Epoch > epoch:
+		summary.Position.Epoch, summary.DamageOffset, summary.Quoted = record.Epoch, 0, Position{}
+		if record.Epoch > 1 {
+			summary.Mark = record.Nonce
+		}
+		return
+	case record.Kind == KindEpoch || record.Epoch < epoch:
+		record.Void = true
+		return
+	case record.Epoch > epoch:
+		record.Void = true
+		summary.noteDamage(record.End)
+		return
+	}
+	if record.Durable.Offset > record.Start || r.CheckPosition(record.Durable) == Mismatched {
+		summary.noteDamage(record.End)
+	} else {
+		summary.Quoted = SelectLater(summary.Quoted, record.Durable)
+	}
+	summary.Peer = SelectLater(summary.Peer, record.Peer)
+	switch record.Kind {
+	case KindStale:
+		summary.Mark = record.Nonce
+	case KindPeerStale:
+		summary.PeerStaleEpoch = max(summary.PeerStaleEpoch, record.PeerEpoch)
+	case KindRestored:
+		if summary.Mark == record.Mark {
+			summary.Mark = ID{}
+		}
+	}
+}
+
+func (s *Summary) noteDamage(offset int64) {
+	if s.DamageOffset == 0 {
+		s.DamageOffset = offset
+	}
+}
+
+// Verdict is the result of CheckPosition.
+type Verdict int
+
+// The verdicts on a position.
+const (
+	// Matched means that the record has the prefix, or that a later epoch has superseded it.
+	Matched Verdict = iota
+	// Mismatched means that the bytes fed so far do not have the prefix.
+	Mismatched
+	// BeforeBase means that the position precedes the bytes that were fed.
+	BeforeBase
+)
+
+// CheckPosition compares a position with the bytes fed so far.
+func (r *Replay) CheckPosition(claim Position) Verdict {
+	epoch := r.GetSummary().Position.Epoch
+	switch {
+	case claim.Offset == 0 || claim.Epoch < epoch:
+		return Matched
+	case claim.Epoch > epoch || claim.Offset > r.GetLength():
+		return Mismatched
+	case claim.Offset < r.Base.Position.Offset:
+		return BeforeBase
+	case r.GetSummaryAfter(r.CountRecordsBefore(claim.Offset)).Position.Hash != claim.Hash:
+		return Mismatched
+	}
+	return Matched
+}
+
+// CountRecordsBefore returns the number of records whose first valid copy ends at or before offset.
+func (r *Replay) CountRecordsBefore(offset int64) int {
+	return sort.Search(len(r.Records), func(index int) bool { return r.Records[index].End > offset })
+}
