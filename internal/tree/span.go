@@ -164,8 +164,10 @@ func (e spanExpander) expandSpan(ctx context.Context, parent *span) ([]*span, er
 		return e.splitSpan(parent, lists), nil
 	}
 	err := e.joinEntries(parent, &lists)
-	*parent = span{complete: true, output: parent.output, changes: parent.changes}
-	return []*span{parent}, err
+	if len(parent.output) == 0 && len(parent.changes) == 0 {
+		return nil, err
+	}
+	return []*span{{complete: true, output: parent.output, changes: parent.changes}}, err
 }
 
 // splitSpan divides parent after the last key of every item in lists.

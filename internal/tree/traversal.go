@@ -41,7 +41,8 @@ type task interface {
 // few Prefetch calls and bounded memory, and emits results in key order.
 type traversal[T task] struct {
 	reader object.Reader
-	// expand returns the tasks that replace an incomplete one, in key order. Calls are concurrent.
+	// expand returns the tasks that replace an incomplete one, in key order. It must leave its
+	// argument incomplete. Calls are concurrent.
 	expand func(T) ([]T, error)
 	// emit receives each complete task, on the goroutine that called runTasks.
 	emit func(T) error
