@@ -1,0 +1,185 @@
+// Package graph answers ancestry queries from a memory-mapped index of commits.
+//
+// The index is derived data. It is never synced, every byte is checked before use, and whatever is
+// damaged or absent is read from the commit objects instead, so its state changes only the speed of
+// a query. Commits are numbered with parents first; that number is a commit's position.
+package graph
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// maxTailLength bounds the commits that every process parses when it first uses the index.
+const maxTailLength = 128
+
+// Graph is safe for concurrent use, and several processes may share its directory. It sees the
+// commits that other processes have indexed at its first use and at each Add.
+type Graph struct {
+	reader  object.Reader
+	files   *files        // nil if the index is in memory only
+	writer  chan struct{} // semaphore that serializes Add within the process
+	current atomic.Pointer[snapshot]
+
+	mutex  sync.Mutex // guards unmaps
+	unmaps []func()
+}
+
+// New returns a Graph whose index is in memory only.
+func New(reader object.Reader) *Graph {
+	return &Graph{reader: reader, writer: make(chan struct{}, 1)}
+}
+
+// Open returns a Graph whose index is in the files named "commit-graph*" in directory. It does no I/O.
+func Open(fsys vfs.FS, directory string, reader object.Reader) *Graph {
+	g := New(reader)
+	g.files = &files{fsys, directory}
+	return g
+}
+
+// Close releases the mapped files. No other method may be running.
+func (g *Graph) Close() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.current.Store(nil)
+	for _, unmap := range g.unmaps {
+		unmap()
+	}
+	g.unmaps = nil
+}
+
+func (g *Graph) getSnapshot() *snapshot {
+	if g.current.Load() == nil {
+		loaded := newSnapshot(nil, nil)
+		if g.files != nil {
+			loaded, _ = g.files.readSnapshot(g.openSegment)
+		}
+		g.current.CompareAndSwap(nil, loaded)
+	}
+	return g.current.Load()
+}
+
+// openSegment returns the segment from the current snapshot, or else maps its file.
+func (g *Graph) openSegment(header segmentHeader, start uint32) *segment {
+	if current := g.current.Load(); current != nil {
+		for _, segment := range current.segments {
+			if segment.segmentHeader == header && segment.start == start {
+				if segment.isDamaged.Load() {
+					return nil
+				}
+				return segment
+			}
+		}
+	}
+	data, unmap, err := vfs.MapFile(g.files.fsys, g.files.getPath(getSegmentName(header)))
+	if err != nil {
+		return nil
+	}
+	if int64(len(data)) != header.getFileSize() {
+		unmap()
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.unmaps = append(g.unmaps, unmap)
+	return newSegment(header, start, data)
+}
+
+// runQuery repeats query on smaller snapshots until it has run without meeting damage.
+func runQuery[T any](g *Graph, query func(*snapshot) (T, error)) (T, error) {
+	for index := g.getSnapshot().dropDamaged(); ; {
+		result, err := query(index)
+		intact := index.dropDamaged()
+		if intact == index {
+			return result, err
+		}
+		index = intact
+	}
+}
+
+// Contains reports whether the commit is indexed.
+func (g *Graph) Contains(hash object.Hash) bool {
+	found, _ := runQuery(g, func(index *snapshot) (bool, error) {
+		_, found := index.findPosition(hash)
+		return found, nil
+	})
+	return found
+}
+
+// ContainsPrefix reports whether the hash of an indexed commit starts with prefix, which must have 8
+// to 32 bytes.
+func (g *Graph) ContainsPrefix(prefix []byte) bool {
+	if len(prefix) < prefixSize || len(prefix) > object.HashSize {
+		return false
+	}
+	found, _ := runQuery(g, func(index *snapshot) (bool, error) {
+		_, found := index.searchSegments(prefix)
+		return found || slices.ContainsFunc(index.tail, func(commit node) bool { return bytes.HasPrefix(commit.hash[:], prefix) }), nil
+	})
+	return found
+}
+
+// Add indexes heads and all their ancestors, which must be durable and complete. A wrong generation
+// number is failure.ErrCorrupt. A file system error is not reported: the commits are then indexed in
+// memory only, and a later Add stores them.
+func (g *Graph) Add(ctx context.Context, heads ...object.Hash) error {
+	for {
+		history, err := runQuery(g, func(index *snapshot) (*history, error) { return g.readHistory(ctx, index, heads, nil) })
+		if err != nil || len(history.commits) == 0 {
+			return err
+		}
+		history.sortByTime()
+		if isStored, err := g.storeHistory(ctx, history); isStored || err != nil {
+			return err
+		}
+	}
+}
+
+// storeHistory returns false if the index no longer holds the commits that history was built on.
+func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error) {
+	select {
+	case g.writer <- struct{}{}:
+		defer func() { <-g.writer }()
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	index, end, isPersistent := g.getSnapshot().dropDamaged(), logEnd{}, false
+	if g.files != nil {
+		if unlock, err := g.files.acquireLock(ctx); err == nil {
+			defer unlock()
+			index, end = g.files.readSnapshot(g.openSegment)
+			isPersistent = true
+			g.current.Store(index)
+		}
+	}
+
+	nodes, isComplete := history.assignPositions(index)
+	if !isComplete || index.dropDamaged() != index {
+		return false, nil
+	}
+	if len(nodes) == 0 {
+		return true, nil
+	}
+	if len(index.tail)+len(nodes) <= maxTailLength && (!isPersistent || end != logEnd{}) {
+		if isPersistent {
+			_ = g.files.extendLog(end, nodes) // see Add
+		}
+		g.current.Store(newSnapshot(index.segments, slices.Concat(index.tail, nodes)))
+		return true, nil
+	}
+	compacted, data := index.compact(nodes)
+	if index.dropDamaged() != index {
+		return false, nil
+	}
+	if isPersistent {
+		_ = g.files.replaceLog(compacted.segments, data) // see Add
+	}
+	g.current.Store(compacted)
+	return true, nil
+}
