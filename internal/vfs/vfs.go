@@ -83,6 +83,11 @@ func ReadFile(fsys FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	return ReadAll(file)
+}
+
+// ReadAll returns the contents of file.
+func ReadAll(file File) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

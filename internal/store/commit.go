@@ -1,0 +1,186 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// transaction is everything that one commit changes.
+type transaction struct {
+	edit
+	refUpdates  []RefUpdate // checked against the state before the commit
+	skipSync    bool
+	replacement *runReplacement
+}
+
+// unsyncedLogFactor multiplies limits.logSize for unsynced edits, whose callers cannot afford the
+// syncs of a rewrite. A synced edit usually does it first.
+const unsyncedLogFactor = 4
+
+// Flush makes the written objects durable and visible to other processes. That includes objects
+// that Write or Has found in the store because another process had written them.
+func (s *Store) Flush() error { return s.commit(transaction{}) }
+
+// commit flushes the pending objects and applies t, then merges index runs if that is due.
+func (s *Store) commit(t transaction) error {
+	s.commitSemaphore <- struct{}{}
+	rewritten, err := s.flushAndApply(&t)
+	<-s.commitSemaphore
+	if rewritten && t.replacement == nil {
+		// The commit is durable. A failed merge leaves a correct index, and the next rewrite retries it.
+		_ = s.mergeDueRuns(int64(len(t.entries) / entrySize))
+	}
+	return err
+}
+
+// flushAndApply reports whether it succeeded by rewriting the manifest.
+func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
+	current := s.getManifest()
+	if current == nil {
+		return false, errClosed
+	}
+	// The entries are frozen before the packs are synced, so the sync covers all their records.
+	if t.entries = s.pending.freezeEntries(); len(t.entries) > 0 {
+		if t.packs, err = s.syncPacks(); err != nil {
+			return false, err
+		}
+		t.entries, t.skipSync = bucket.Sort(getRunLayout(), t.entries), false
+	}
+	if t.isEmpty() && current.confirmed {
+		return false, nil
+	}
+
+	unlock, err := s.lockInternal(context.Background(), manifestLock)
+	if err != nil {
+		return false, err
+	}
+	defer unlock()
+	if current, err = s.refreshManifest(); err != nil {
+		return false, err
+	}
+	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {
+		return false, err
+	}
+	if t.isEmpty() && current.confirmed {
+		return false, nil
+	}
+	if frame := s.encodeAppendableFrame(current, t); frame != nil {
+		err = s.appendEdit(current, frame, !t.skipSync)
+	} else {
+		rewritten, err = true, s.rewriteManifest(current, t)
+	}
+	if err != nil {
+		return false, fmt.Errorf("update local repository: %w", err)
+	}
+
+	// The frozen entries are dropped only once the manifest serves them.
+	if len(t.entries) > 0 || rewritten {
+		if _, err := s.refreshManifest(); err != nil {
+			return false, err
+		}
+		s.pending.dropFrozenEntries()
+		s.writer.releaseFullPacks(t.packs)
+	}
+	return rewritten, nil
+}
+
+func (t *transaction) isEmpty() bool {
+	return len(t.entries) == 0 && len(t.pairs) == 0 && t.replacement == nil
+}
+
+// encodeAppendableFrame returns the frame of t, or nil if t requires a new manifest.
+func (s *Store) encodeAppendableFrame(current *manifest, t *transaction) []byte {
+	frameType, limit := byte(frameSyncedEdit), s.limits.logSize
+	if t.skipSync {
+		frameType, limit = frameUnsyncedEdit, limit*unsyncedLogFactor
+	}
+	available := limit - (current.end - current.snapshotEnd)
+	if !current.isAppendable() || t.replacement != nil || int64(len(t.entries)) > available {
+		return nil
+	}
+	if frame := appendFrame(nil, current.seed, t.encode(frameType)); int64(len(frame)) <= available {
+		return frame
+	}
+	return nil
+}
+
+func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
+	file, err := s.fsys.OpenFile(s.getPath(manifestName), os.O_RDWR)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(frame, current.end); err != nil || !sync {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	writeConfirmation(file, current.seed, current.end+int64(len(frame)))
+	return nil
+}
+
+// writeConfirmation ignores errors: the update is already durable, and without the confirmation the
+// next writer only has to rewrite the manifest.
+func writeConfirmation(file vfs.File, seed uint32, offset int64) {
+	_, _ = file.WriteAt(encodeConfirmation(seed, offset), offset)
+}
+
+// rewriteManifest replaces the manifest with a snapshot of current and t. The index entries of both
+// move to a new run. This is also the only recovery that a store ever needs.
+func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
+	next := snapshot{
+		nextRunNumber: current.nextRunNumber,
+		runs:          describeRuns(current.runs),
+		packLengths:   t.applyPackLengths(current.packLengths),
+		table:         current.state.applyPairs(t.pairs).buildTable(),
+	}
+	if t.replacement != nil {
+		if err := s.applyReplacement(&next, t.replacement); err != nil {
+			return err
+		}
+	}
+	if recent := s.listRecentEntries(current); len(recent)+len(t.entries) > 0 {
+		sources := []bucket.Source{bucket.NewSource(t.entries), bucket.NewSource(recent)}
+		path := s.getNumberedPath(indexDirectory, next.nextRunNumber)
+		entryCount, err := s.writeRun(context.Background(), path, sources, int64((len(recent)+len(t.entries))/entrySize))
+		if err != nil {
+			return err
+		}
+		next.insertRun(0, entryCount)
+	}
+	if next.nextRunNumber != current.nextRunNumber {
+		if err := s.fsys.SyncDirectory(s.getPath(indexDirectory)); err != nil {
+			return err
+		}
+	}
+	if err := s.writeSnapshot(next); err != nil {
+		return err
+	}
+	s.removeObsoleteRuns(next.runs)
+	return nil
+}
+
+// insertRun adds the run numbered nextRunNumber at index.
+func (s *snapshot) insertRun(index int, entryCount int64) {
+	s.runs = slices.Insert(s.runs, index, runDescriptor{s.nextRunNumber, entryCount})
+	s.nextRunNumber++
+}
+
+func (s *Store) writeSnapshot(next snapshot) error {
+	path, body := s.getPath(manifestName), next.encode()
+	data := appendFrame([]byte(formatLine), 0, body)
+	if err := vfs.ReplaceFile(s.fsys, path, data, true); err != nil {
+		return err
+	}
+	if file, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {
+		defer file.Close()
+		writeConfirmation(file, updateChecksum(0, body), int64(len(data)))
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// MaxFileSize is the length of the longest side file.
+const MaxFileSize = 256 << 20
+
+// A side file starts with two slots. Each describes one version of the contents by four uint32
+// fields: sequence number, offset, length, and the CRC-32 of those three and the contents. An
+// unsynced write goes to unused bytes and then to the older slot. That is atomic without creating
+// or renaming a file, which would wait for the file system's journal.
+const (
+	slotSize       = 16
+	slotFieldsSize = 12
+	fileHeaderSize = 2 * slotSize
+)
+
+type fileVersion struct{ sequence, offset, length uint32 }
+
+func (v fileVersion) getSlotOffset() int64 { return int64(v.sequence%2) * slotSize }
+
+func (v fileVersion) getEnd() int64 { return int64(v.offset) + int64(v.length) }
+
+func (v fileVersion) encodeSlot(contents []byte) []byte {
+	slot := make([]byte, 0, slotSize)
+	for _, field := range [...]uint32{v.sequence, v.offset, v.length} {
+		slot = binary.LittleEndian.AppendUint32(slot, field)
+	}
+	return binary.LittleEndian.AppendUint32(slot, updateChecksum(updateChecksum(0, slot[:slotFieldsSize]), contents))
+}
+
+// findNewestVersion returns the newest valid version in a side file, and whether no slot claims to
+// be newer.
+func findNewestVersion(file []byte) (newest fileVersion, found, isLatest bool) {
+	if len(file) < fileHeaderSize {
+		return newest, false, false
+	}
+	var versions [2]fileVersion
+	for index := range versions {
+		slot := file[index*slotSize:]
+		versions[index] = fileVersion{binary.LittleEndian.Uint32(slot), binary.LittleEndian.Uint32(slot[4:]), binary.LittleEndian.Uint32(slot[8:])}
+	}
+	if int32(versions[1].sequence-versions[0].sequence) > 0 {
+		versions[0], versions[1] = versions[1], versions[0]
+	}
+	for index, version := range versions {
+		if version.getEnd() <= int64(len(file)) && bytes.HasPrefix(file[version.getSlotOffset():], version.encodeSlot(file[version.offset:version.getEnd()])) {
+			return version, true, index == 0
+		}
+	}
+	return newest, false, false
+}
+
+func (s *Store) getFilePath(name string) string {
+	return filepath.Join(s.directory, fileDirectory, escapeName(name)+".data")
+}
+
+// ReadFile returns the contents of the named side file. The error matches fs.ErrNotExist if the
+// file is missing, and failure.ErrCorrupt if it is torn or damaged.
+func (s *Store) ReadFile(name string) ([]byte, error) {
+	path := s.getFilePath(name)
+	var previous []byte
+	for isRetry := false; ; isRetry = true {
+		file, err := vfs.ReadFile(s.fsys, path)
+		if err != nil {
+			return nil, err
+		}
+		// A read that overlaps a write can see invalid bytes, but not the same ones twice.
+		version, found, isLatest := findNewestVersion(file)
+		isStable := isRetry && bytes.Equal(file, previous)
+		if isLatest || found && isStable {
+			return file[version.offset:version.getEnd():version.getEnd()], nil
+		}
+		if isStable {
+			return nil, failure.Errorf(failure.ErrCorrupt, "%s fails its checksum; restore it from a backup, or delete it", path)
+		}
+		previous = file
+	}
+}
+
+// WriteFile atomically replaces the named side file. Unless durable is set, a power loss may leave
+// the file missing, torn, or with earlier contents.
+func (s *Store) WriteFile(name string, data []byte, durable bool) error {
+	if len(data) > MaxFileSize {
+		return failure.Errorf(failure.ErrInvalid, "side file %q has %d bytes; the limit is %d", name, len(data), MaxFileSize)
+	}
+	unlock, err := s.lockInternal(context.Background(), fileLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	path := s.getFilePath(name)
+	if !durable {
+		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	first := fileVersion{sequence: 1, offset: fileHeaderSize, length: uint32(len(data))}
+	file := append(make([]byte, fileHeaderSize, fileHeaderSize+len(data)), data...)
+	copy(file[first.getSlotOffset():], first.encodeSlot(data))
+	return vfs.ReplaceFile(s.fsys, path, file, durable)
+}
+
+// overwriteFile adds a version in place. It returns fs.ErrNotExist if the file has no valid one.
+func (s *Store) overwriteFile(path string, data []byte) error {
+	file, err := s.fsys.OpenFile(path, os.O_RDWR)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents, err := vfs.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	current, found, isLatest := findNewestVersion(contents)
+	if !found || !isLatest {
+		return fs.ErrNotExist
+	}
+	if bytes.Equal(contents[current.offset:current.getEnd()], data) {
+		return nil
+	}
+	next := fileVersion{sequence: current.sequence + 1, offset: fileHeaderSize, length: uint32(len(data))}
+	if next.getEnd() > int64(current.offset) {
+		next.offset = uint32(current.getEnd())
+	}
+	if _, err := file.WriteAt(data, int64(next.offset)); err != nil {
+		return err
+	}
+	_, err = file.WriteAt(next.encodeSlot(data), next.getSlotOffset())
+	return err
+}
+
+// RemoveFile durably deletes the named side file, if it exists.
+func (s *Store) RemoveFile(name string) error {
+	unlock, err := s.lockInternal(context.Background(), fileLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := s.fsys.Remove(s.getFilePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.fsys.SyncDirectory(s.getPath(fileDirectory))
+}

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// RecordChecksumSize is the length of the checksum after each record of a local pack. AppendRecord
+// needs this much spare capacity, beyond the record's size, to avoid growing its buffer.
+const RecordChecksumSize = 4
+
+// computeRecordChecksum is seeded from hash, so that it also detects a wrong location.
+func computeRecordChecksum(hash object.Hash, record []byte) uint32 {
+	return updateChecksum(binary.LittleEndian.Uint32(hash[object.HashSize-4:]), record)
+}
+
+// recordBuffers holds *[]byte.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write implements object.Writer. The object is durable after the next Flush or UpdateRefs.
+func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	if !kind.IsValid() || len(body) > object.MaxSize {
+		return object.Hash{}, failure.Errorf(failure.ErrInvalid, "cannot store a %s of %d bytes; the limit is %d", kind, len(body), object.MaxSize)
+	}
+	hash := object.ComputeHash(kind, body)
+	if s.isKnown(hash) {
+		return hash, nil
+	}
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	*buffer = pack.AppendRecord((*buffer)[:0], kind, body)
+	return hash, s.ReplaceRecord(hash, *buffer)
+}
+
+// WriteRecord stores a record that the caller has verified against hash, unless the object is
+// already stored. It does not retain record.
+func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
+	if s.isKnown(hash) {
+		return nil
+	}
+	return s.ReplaceRecord(hash, record)
+}
+
+// isKnown is Has without a system call. A false negative only stores an object twice.
+func (s *Store) isKnown(hash object.Hash) bool {
+	_, found := s.pending.findEntry(hash)
+	if !found {
+		_, found, _ = s.findCommitted(hash)
+	}
+	return found
+}
+
+// ReplaceRecord is like WriteRecord, but always stores record, which supersedes earlier copies of
+// the object. It repairs a damaged object.
+func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
+	if len(record) == 0 || len(record) > pack.MaxRecordSize {
+		return failure.Errorf(failure.ErrInvalid, "record of object %s has %d bytes, expected 1 to %d", hash, len(record), pack.MaxRecordSize)
+	}
+	stored, err := s.appendToPack(record, computeRecordChecksum(hash, record))
+	if err != nil {
+		return err
+	}
+	return s.addPendingEntry(hash, stored)
+}
+
+// addPendingEntry bounds the memory of the pending index by flushing it when it is full.
+func (s *Store) addPendingEntry(hash object.Hash, stored location) error {
+	if s.pending.addEntry(hash, stored) != s.limits.pendingEntries {
+		if s.pending.activeCount.Load() >= 2*s.limits.pendingEntries {
+			// The flush that another writer triggered is still queued behind an earlier commit.
+			s.commitSemaphore <- struct{}{}
+			<-s.commitSemaphore
+		}
+		return nil
+	}
+	return s.Flush()
+}
+
+// Has reports whether the object is stored. It does not check the record for damage.
+func (s *Store) Has(hash object.Hash) (bool, error) {
+	_, found, _, err := s.findLocation(hash)
+	return found, err
+}
+
+// Prefetch implements object.Reader, and does nothing.
+func (s *Store) Prefetch(context.Context, []object.Hash) error { return nil }
+
+// Read implements object.Reader.
+func (s *Store) Read(_ context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	record, err := s.ReadRecord(hash)
+	if err != nil {
+		return 0, nil, err
+	}
+	return pack.VerifyRecord(record, hash)
+}
+
+// ReadRecord returns the stored pack record of an object, checked against its checksum.
+func (s *Store) ReadRecord(hash object.Hash) ([]byte, error) { return s.AppendRecord(nil, hash) }
+
+// GetRecordSize returns the length of an object's record, from the index alone.
+func (s *Store) GetRecordSize(hash object.Hash) (int, error) {
+	stored, _, err := s.requireLocation(hash)
+	return int(stored.length), err
+}
+
+// AppendRecord is ReadRecord that appends to buffer. It may overwrite RecordChecksumSize bytes of
+// capacity after the record. After an error it returns buffer.
+func (s *Store) AppendRecord(buffer []byte, hash object.Hash) ([]byte, error) {
+	stored, isPending, err := s.requireLocation(hash)
+	if err != nil {
+		return buffer, err
+	}
+	return s.appendRecordAt(buffer, hash, stored, isPending)
+}
+
+func (s *Store) requireLocation(hash object.Hash) (stored location, isPending bool, err error) {
+	stored, found, isPending, err := s.findLocation(hash)
+	if err == nil && !found {
+		err = object.NewMissingError(hash)
+	}
+	return stored, isPending, err
+}
+
+func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location, isPending bool) ([]byte, error) {
+	if stored.length > pack.MaxRecordSize {
+		return buffer, s.newDamageError(hash, stored, "has an invalid length")
+	}
+	start, end := len(buffer), len(buffer)+int(stored.length)
+	extended := slices.Grow(buffer, int(stored.length)+RecordChecksumSize)[:end+RecordChecksumSize]
+	if !isPending || !s.writer.readBuffered(extended[start:], stored) {
+		file, err := s.getPackReader(stored.pack)
+		if err == nil {
+			_, err = file.ReadAt(extended[start:], int64(stored.offset))
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+			return buffer, s.newDamageError(hash, stored, "is in a missing or truncated pack")
+		} else if err != nil {
+			return buffer, err
+		}
+	}
+	if binary.LittleEndian.Uint32(extended[end:]) != computeRecordChecksum(hash, extended[start:end]) {
+		return buffer, s.newDamageError(hash, stored, "fails its checksum")
+	}
+	return extended[:end], nil
+}
+
+func (s *Store) newDamageError(hash object.Hash, stored location, problem string) error {
+	return failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s %s; restore it from a remote or a backup",
+		hash, stored.offset, s.getNumberedPath(packDirectory, stored.pack), problem)
+}
+
+func (s *Store) getPackReader(number uint32) (vfs.File, error) {
+	if file, found := s.packReaders.Load(number); found {
+		return file.(vfs.File), nil
+	}
+	opened, err := s.fsys.OpenFile(s.getNumberedPath(packDirectory, number), os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	file, isDuplicate := s.packReaders.LoadOrStore(number, opened)
+	if isDuplicate {
+		_ = opened.Close() // Read-only.
+	}
+	return file.(vfs.File), nil
+}

@@ -1,0 +1,162 @@
+// Package store is the local repository: objects in append-only packs, an index over them, refs,
+// and small side files. docs/format/local.md gives the formats and the order of writes.
+//
+// The manifest is the only source of truth. It holds each pack's committed length, the list of
+// index runs, the most recent index entries, the refs and the metadata. A writer appends objects to
+// a pack that it has locked, syncs the pack, and then appends one edit to the manifest.
+//
+// Any number of processes may open one store. Readers take no file lock, and a Store starts no
+// background goroutine.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// Names inside the store's directory.
+const (
+	manifestName   = "manifest"
+	packDirectory  = "packs"
+	indexDirectory = "index"
+	lockDirectory  = "locks"
+	fileDirectory  = "files"
+)
+
+// limits holds the thresholds of the write path. Tests lower them to reach every case quickly.
+type limits struct {
+	packSize       int64 // a pack of this length takes no more records
+	bufferSize     int   // records are written to the pack in batches of this many bytes
+	pendingEntries int64 // this many unflushed objects trigger a Flush
+	logSize        int64 // the manifest is rewritten when its edits exceed this many bytes
+	mergeEntries   int64 // a merge of this many entries is cheap enough to follow any Flush
+}
+
+// Store is an open local repository. It is safe for concurrent use.
+type Store struct {
+	fsys      vfs.FS
+	directory string
+	limits    limits
+
+	// commitSemaphore serializes the commits of this Store. It is a channel because its holder
+	// waits for the manifest's file lock.
+	commitSemaphore chan struct{}
+	// refreshMutex serializes changes of manifest.
+	refreshMutex sync.Mutex
+	// manifestMutex is held for reading while manifest's index is searched, so that no run is
+	// unmapped meanwhile. It is never held across a system call by a writer.
+	manifestMutex sync.RWMutex
+	manifest      *manifest // nil after Close
+
+	pending     pendingIndex
+	writer      packWriter
+	packReaders sync.Map // pack number (uint32) to vfs.File
+}
+
+var _ object.ReadWriter = (*Store)(nil)
+
+var errClosed = fmt.Errorf("local store: %w", fs.ErrClosed)
+
+func newStore(fsys vfs.FS, directory string) *Store {
+	return &Store{
+		fsys:            fsys,
+		directory:       directory,
+		commitSemaphore: make(chan struct{}, 1),
+		limits: limits{
+			packSize:       1 << 30,
+			bufferSize:     256 << 10,
+			pendingEntries: 400_000,
+			logSize:        64 << 10,
+			mergeEntries:   50_000,
+		},
+	}
+}
+
+// Init creates an empty store in directory, and directory itself if necessary. If a store is
+// already there, the error matches fs.ErrExist. An interrupted Init can be repeated.
+func Init(fsys vfs.FS, directory string) error {
+	s := newStore(fsys, directory)
+	if err := vfs.MkdirAll(fsys, directory, true); err != nil {
+		return err
+	}
+	for _, name := range []string{packDirectory, indexDirectory, lockDirectory, fileDirectory} {
+		if err := vfs.MkdirAll(fsys, s.getPath(name), false); err != nil {
+			return err
+		}
+	}
+	unlock, err := s.lockInternal(context.Background(), manifestLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	switch _, err := fsys.Stat(s.getPath(manifestName)); {
+	case err == nil:
+		return failure.Errorf(failure.ErrInvalid, "%s already holds a repository: %w", directory, fs.ErrExist)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	if err := s.explainMissingManifest(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := fsys.SyncDirectory(directory); err != nil {
+		return err
+	}
+	return s.writeSnapshot(snapshot{})
+}
+
+// Open opens the store in directory. If there is none, the error matches fs.ErrNotExist.
+func Open(fsys vfs.FS, directory string) (*Store, error) {
+	s := newStore(fsys, directory)
+	var err error
+	if s.manifest, err = s.loadManifest(nil); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// explainMissingManifest distinguishes a store that was never created, for which the error matches
+// fs.ErrNotExist, from one that has lost its manifest.
+func (s *Store) explainMissingManifest() error {
+	packNames, err := s.fsys.ListDirectory(s.getPath(packDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(packNames) > 0 {
+		return newManifestError(s.getPath(manifestName), "is missing")
+	}
+	return failure.Errorf(failure.ErrInvalid, "no repository in %s (%w); run bkv init or bkv clone", s.directory, fs.ErrNotExist)
+}
+
+// Close releases the store's files and locks, and discards the objects written since the last
+// Flush. No write may be in progress. Slices that the Store has returned stay valid.
+func (s *Store) Close() error {
+	s.refreshMutex.Lock()
+	last := s.replaceManifest(nil, nil)
+	s.refreshMutex.Unlock()
+	if last == nil {
+		return nil
+	}
+	last.close(nil)
+	s.writer.close()
+	for _, file := range s.packReaders.Range {
+		_ = file.(vfs.File).Close() // Read-only.
+	}
+	return nil
+}
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+// getNumberedPath returns the path of a pack or an index run.
+func (s *Store) getNumberedPath(directory string, number uint32) string {
+	return filepath.Join(s.directory, directory, formatNumber(number))
+}
+
+func formatNumber(number uint32) string { return fmt.Sprintf("%06d", number) }

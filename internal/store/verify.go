@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+// Problem is one damaged object or file.
+type Problem struct {
+	Hash object.Hash // zero if the damage is in an index file
+	Path string
+	Err  error
+}
+
+// MaxProblemCount bounds Report.Problems.
+const MaxProblemCount = 100_000
+
+// Report is the result of Verify.
+type Report struct {
+	ObjectCount int64
+	// Problems lists the damaged index files, then the damaged objects in hash order.
+	Problems []Problem
+	// OmittedCount is the number of problems beyond MaxProblemCount.
+	OmittedCount int64
+}
+
+// Verify checks every index file, and the newest copy of every flushed object against its hash. It
+// does not check that the objects which refs, commits or trees refer to exist. The error is nil if
+// the check ran to its end, whatever it found.
+func (s *Store) Verify(ctx context.Context) (report Report, err error) {
+	const batchSize = 1024 * entrySize
+	current, err := s.loadManifest(nil)
+	if err != nil {
+		return report, err
+	}
+	defer current.close(nil)
+	sources, damagedRuns := s.listIntactSources(current)
+	for _, run := range damagedRuns {
+		report.Problems = append(report.Problems, Problem{Path: run.path, Err: run.openError})
+	}
+
+	var reportMutex sync.Mutex
+	verifyEntries := func(entries []byte) {
+		var record []byte
+		for entry := range slices.Chunk(entries, entrySize) {
+			hash, stored := object.Hash(entry), decodeLocation(entry)
+			var err error
+			if record, err = s.appendRecordAt(record[:0], hash, stored, false); err == nil {
+				_, _, err = pack.VerifyRecord(record, hash)
+			}
+			if err != nil {
+				reportMutex.Lock()
+				report.addProblem(Problem{hash, s.getNumberedPath(packDirectory, stored.pack), err})
+				reportMutex.Unlock()
+			}
+		}
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var batch []byte
+	startBatch := func() {
+		entries := batch
+		workers.Go(func() error { verifyEntries(entries); return nil })
+		batch = nil
+	}
+	err = mergeNewestEntries(ctx, sources, func(entry []byte) error {
+		report.ObjectCount++
+		if batch = append(batch, entry...); len(batch) >= batchSize {
+			startBatch()
+		}
+		return nil
+	})
+	startBatch()
+	_ = workers.Wait() // The workers return no error.
+	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return a.Hash.Compare(b.Hash) })
+	return report, err
+}
+
+func (r *Report) addProblem(problem Problem) {
+	if len(r.Problems) < MaxProblemCount {
+		r.Problems = append(r.Problems, problem)
+	} else {
+		r.OmittedCount++
+	}
+}
+
+// listIntactSources verifies the runs of current, which must not be shared with the Store. It
+// returns the entries of the edits and of the intact runs, newest first, and the other runs.
+func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, damaged []*indexRun) {
+	sources = append(sources, bucket.NewSource(s.listRecentEntries(current)))
+	for _, run := range current.runs {
+		if !run.isDamaged() {
+			if _, err := run.reader.ReadAll(); err != nil {
+				run.openError = run.wrapError(err)
+			}
+		}
+		if run.isDamaged() {
+			damaged = append(damaged, run)
+		} else {
+			sources = append(sources, run.reader.NewSource())
+		}
+	}
+	return sources, damaged
+}
+
+// WalkHashes calls visit for the hash of every flushed object, in ascending order.
+func (s *Store) WalkHashes(ctx context.Context, visit func(object.Hash) error) error {
+	current, err := s.loadManifest(nil)
+	if err != nil {
+		return err
+	}
+	defer current.close(nil)
+	sources, damagedRuns := s.listIntactSources(current)
+	if len(damagedRuns) > 0 {
+		return failure.Errorf(failure.ErrCorrupt, "list objects: %w", damagedRuns[0].openError)
+	}
+	return mergeNewestEntries(ctx, sources, func(entry []byte) error { return visit(object.Hash(entry)) })
+}
