@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sort"
@@ -11,78 +12,115 @@ import (
 )
 
 const (
-	// requestCost is the number of unneeded bytes worth reading to save one request.
-	requestCost = 16 << 10
+	// DefaultRequestCost is the number of bytes that take as long as one more request, with 32
+	// requests in flight at 100 Mbit/s and a round trip of 40 ms.
+	DefaultRequestCost = 16 << 10
 	// maxWholeRunSize is the size up to which a run is read in one request, whatever the keys.
 	maxWholeRunSize = 4 << 10
 	// maxConcurrentReads bounds the requests in flight for one run.
-	maxConcurrentReads = 8
+	maxConcurrentReads = 32
 )
 
 // ReadFunc reads up to length bytes at offset from the start of a run. Fewer bytes mean that the
 // file ends there. It is called concurrently.
 type ReadFunc func(ctx context.Context, offset, length int64) ([]byte, error)
 
-// Search returns, for each of keys, the entries with that key in a run of size bytes that Encode
-// made. It reads the directory slots and then the buckets, coalescing nearby ranges. It reads the
-// whole run at once if that is cheaper.
+// RangeReader reads a run that Encode made by range reads: first directory slots, then buckets. It
+// is safe for concurrent use.
+type RangeReader struct {
+	geometry
+	read        ReadFunc
+	requestCost int64
+}
+
+// NewRangeReader returns a reader of a run with entryCount entries. Ranges that are at most
+// requestCost bytes apart are coalesced into one request.
+func NewRangeReader(layout Layout, entryCount int, read ReadFunc, requestCost int64) *RangeReader {
+	return &RangeReader{geometry{layout, entryCount, layout.chooseBits(entryCount)}, read, requestCost}
+}
+
+// Search is RangeReader.Search for a run of size bytes.
 func Search(ctx context.Context, layout Layout, size int64, read ReadFunc, keys [][]byte) ([][]byte, error) {
 	entryCount := sort.Search(MaxEntryCount, func(count int) bool { return layout.GetRunSize(count) >= size })
 	if layout.GetRunSize(entryCount) != size {
 		return nil, newSizeError(size)
 	}
-	g := geometry{layout, entryCount, layout.chooseBits(entryCount)}
-	if len(keys) > 0 && size <= maxWholeRunSize+int64(len(keys)-1)*requestCost {
-		whole, err := readRanges(ctx, read, []byteRange{{0, size}})
-		if err != nil {
-			return nil, err
-		}
-		read = func(_ context.Context, offset, length int64) ([]byte, error) { return whole[0][offset:][:length], nil }
-	}
+	return NewRangeReader(layout, entryCount, read, DefaultRequestCost).Search(ctx, keys)
+}
 
+// GetBucketIndex returns the index of the bucket for the keys that start with keyPrefix.
+func (r *RangeReader) GetBucketIndex(keyPrefix uint64) int { return r.getBucketIndex(keyPrefix) }
+
+// Search returns, for each of keys, the entries that start with it. A key may be truncated to MinKeySize.
+func (r *RangeReader) Search(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	indexes := make([]int, len(keys))
 	for i, key := range keys {
-		indexes[i] = g.getBucketIndex(GetKeyPrefix(key))
+		indexes[i] = r.getBucketIndex(GetKeyPrefix(key))
 	}
 	slices.Sort(indexes)
 	indexes = slices.Compact(indexes)
-	buckets, err := g.fetchBuckets(ctx, read, indexes)
+	buckets, err := r.ReadBuckets(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
 	matches := make([][]byte, len(keys))
 	for i, key := range keys {
-		position, _ := slices.BinarySearch(indexes, g.getBucketIndex(GetKeyPrefix(key)))
-		matches[i] = layout.SelectRange(buckets[position], key, key)
+		position, _ := slices.BinarySearch(indexes, r.getBucketIndex(GetKeyPrefix(key)))
+		matches[i] = bytes.Clone(r.SelectRange(buckets[position], key, key))
 	}
 	return matches, nil
 }
 
-// fetchBuckets returns the verified entries of the buckets at indexes, which are in ascending order.
-func (g *geometry) fetchBuckets(ctx context.Context, read ReadFunc, indexes []int) ([][]byte, error) {
+// ReadBuckets returns the verified entries of the buckets at indexes, which are strictly ascending.
+// It reads the whole run in one request if the ranges would cost almost as much.
+func (r *RangeReader) ReadBuckets(ctx context.Context, indexes []int) ([][]byte, error) {
+	size := r.GetRunSize(r.entryCount)
+	bucketSize := size >> r.bits
+	cost := bucketSize
+	for i := 1; i < len(indexes); i++ {
+		cost += min(int64(indexes[i]-indexes[i-1])*bucketSize, r.requestCost+bucketSize)
+	}
+	if len(indexes) == 0 || size > maxWholeRunSize+cost+cost/4 {
+		return r.fetchBuckets(ctx, indexes)
+	}
+	whole, err := r.readRanges(ctx, []byteRange{{0, size}})
+	if err != nil {
+		return nil, err
+	}
+	run := Run{r.geometry, whole[0]}
+	buckets := make([][]byte, len(indexes))
+	for i, index := range indexes {
+		if buckets[i], err = run.ReadBucket(index); err != nil {
+			return nil, err
+		}
+	}
+	return buckets, nil
+}
+
+func (r *RangeReader) fetchBuckets(ctx context.Context, indexes []int) ([][]byte, error) {
 	ranges := make([]byteRange, len(indexes))
 	for i, index := range indexes {
-		ranges[i].start, ranges[i].end = g.getSlotRange(index)
+		ranges[i].start, ranges[i].end = r.getSlotRange(index)
 	}
-	parts, err := readRanges(ctx, read, ranges)
+	parts, err := r.readRanges(ctx, ranges)
 	if err != nil {
 		return nil, err
 	}
 	slots := make([]slot, len(indexes))
 	for i, index := range indexes {
-		if slots[i], err = g.parseSlots(index, parts[i]); err != nil {
+		if slots[i], err = r.parseSlots(index, parts[i]); err != nil {
 			return nil, err
 		}
 		if i > 0 && slots[i].start < slots[i-1].end {
 			return nil, newBucketError(index)
 		}
-		ranges[i] = byteRange{g.getEntryOffset(slots[i].start), g.getEntryOffset(slots[i].end)}
+		ranges[i] = byteRange{r.getEntryOffset(slots[i].start), r.getEntryOffset(slots[i].end)}
 	}
-	if parts, err = readRanges(ctx, read, ranges); err != nil {
+	if parts, err = r.readRanges(ctx, ranges); err != nil {
 		return nil, err
 	}
 	for i, s := range slots {
-		if err := g.verifyBucket(s, parts[i]); err != nil {
+		if err := r.verifyBucket(s, parts[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -92,13 +130,13 @@ func (g *geometry) fetchBuckets(ctx context.Context, read ReadFunc, indexes []in
 type byteRange struct{ start, end int64 }
 
 // readRanges returns the bytes of ranges, whose starts and ends are both in ascending order.
-func readRanges(ctx context.Context, read ReadFunc, ranges []byteRange) ([][]byte, error) {
+func (r *RangeReader) readRanges(ctx context.Context, ranges []byteRange) ([][]byte, error) {
 	parts := make([][]byte, len(ranges))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for next := 0; next < len(ranges); {
 		first := next
-		for next++; next < len(ranges) && ranges[next].start-ranges[next-1].end <= requestCost; {
+		for next++; next < len(ranges) && ranges[next].start-ranges[next-1].end <= r.requestCost; {
 			next++
 		}
 		batch := ranges[first:next]
@@ -107,7 +145,7 @@ func readRanges(ctx context.Context, read ReadFunc, ranges []byteRange) ([][]byt
 			continue
 		}
 		group.Go(func() error {
-			data, err := read(ctx, start, end-start)
+			data, err := r.read(ctx, start, end-start)
 			if err != nil {
 				return err
 			}

@@ -11,18 +11,36 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// An object table is a bucket run. Each entry is a hash and a big-endian uint64 that holds the
-// record's offset above its length.
+// An object table is a bucket run. Each entry is a hash and a record range: a big-endian uint64 that
+// holds the record's offset above its length.
 const (
 	lengthBits     = 24
-	tableEntrySize = object.HashSize + 8
+	tableEntrySize = object.HashSize + RangeSize
 
+	// RangeSize is the length of an encoded record range.
+	RangeSize = 8
 	// MaxOffset is the largest offset of a record in an object table.
 	MaxOffset = 1<<(64-lengthBits) - 1
 )
 
+// IsValidRange reports whether offset is at most MaxOffset and length at most MaxRecordSize.
+func IsValidRange(offset int64, length int) bool {
+	return uint64(offset) <= MaxOffset && uint(length) <= MaxRecordSize
+}
+
+// AppendRange appends a valid record range.
+func AppendRange(buffer []byte, offset int64, length int) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(offset)<<lengthBits|uint64(length))
+}
+
+// DecodeRange returns the record range at the start of data.
+func DecodeRange(data []byte) (offset int64, length int) {
+	packed := binary.BigEndian.Uint64(data)
+	return int64(packed >> lengthBits), int(packed & (1<<lengthBits - 1))
+}
+
 func getTableLayout() bucket.Layout {
-	return bucket.Layout{KeySize: object.HashSize, PayloadSize: tableEntrySize - object.HashSize, BucketSize: 64}
+	return bucket.Layout{KeySize: object.HashSize, PayloadSize: RangeSize, BucketSize: 64}
 }
 
 // Entry is the range of an object's record, relative to the data extent of its slice.
@@ -40,11 +58,11 @@ func GetTableSize(entryCount int) int64 { return getTableLayout().GetRunSize(ent
 func EncodeTable(entries []Entry) []byte {
 	encoded := make([]byte, 0, len(entries)*tableEntrySize)
 	for _, entry := range entries {
-		if uint64(entry.Offset) > MaxOffset || uint(entry.Length) > MaxRecordSize {
+		if !IsValidRange(entry.Offset, entry.Length) {
 			panic(fmt.Sprintf("record range out of bounds: offset %d, length %d", entry.Offset, entry.Length))
 		}
 		encoded = append(encoded, entry.Hash[:]...)
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(entry.Offset)<<lengthBits|uint64(entry.Length))
+		encoded = AppendRange(encoded, entry.Offset, entry.Length)
 	}
 	// Encode fails only for unsorted entries.
 	table, _ := bucket.Encode(getTableLayout(), bucket.Sort(getTableLayout(), encoded))
@@ -76,9 +94,8 @@ func SearchTable(ctx context.Context, size int64, read bucket.ReadFunc, hashes [
 
 func appendEntries(entries []Entry, encoded []byte) ([]Entry, error) {
 	for data := range slices.Chunk(encoded, tableEntrySize) {
-		packed := binary.BigEndian.Uint64(data[object.HashSize:])
-		entry := Entry{object.Hash(data), int64(packed >> lengthBits), int(packed & (1<<lengthBits - 1))}
-		if entry.Length > MaxRecordSize {
+		entry := Entry{Hash: object.Hash(data)}
+		if entry.Offset, entry.Length = DecodeRange(data[object.HashSize:]); !IsValidRange(entry.Offset, entry.Length) {
 			return nil, failure.Errorf(failure.ErrCorrupt, "object table gives object %s a length of %d bytes", entry.Hash, entry.Length)
 		}
 		entries = append(entries, entry)

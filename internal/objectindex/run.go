@@ -1,0 +1,238 @@
+package objectindex
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/bucket"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+// An entry is the first keySize bytes of a hash, a pack ID, and a record range.
+const (
+	keySize   = 8
+	entrySize = keySize + 8 + pack.RangeSize
+
+	maxDepth = 24
+	// maxEntryCount is far above the size that the merge policy aims for. It bounds memory use.
+	maxEntryCount = 1 << 22
+)
+
+// getEntryLayout sorts by the whole entry, which makes the content of a run deterministic.
+func getEntryLayout() bucket.Layout { return bucket.Layout{KeySize: entrySize, BucketSize: 40} }
+
+// encodeEntries returns entries in sorted order, without repetitions.
+func encodeEntries(entries []Entry) ([]byte, error) {
+	encoded := make([]byte, 0, len(entries)*entrySize)
+	for _, entry := range entries {
+		if !pack.IsValidRange(entry.Offset, entry.Length) {
+			return nil, failure.Errorf(failure.ErrInvalid, "cannot index object %s: offset %d or length %d is out of range",
+				entry.Hash, entry.Offset, entry.Length)
+		}
+		encoded = append(append(encoded, entry.Hash[:keySize]...), entry.Pack[:]...)
+		encoded = pack.AppendRange(encoded, entry.Offset, entry.Length)
+	}
+	return mergeEntries(bucket.Sort(getEntryLayout(), encoded)), nil
+}
+
+// mergeEntries returns the union of sorted lists of entries.
+func mergeEntries(lists ...[]byte) []byte {
+	sources, size := make([]bucket.Source, len(lists)), 0
+	for i, list := range lists {
+		sources[i], size = bucket.NewSource(list), size+len(list)
+	}
+	merged := make([]byte, 0, size)
+	// Neither the sources nor the visitor can fail.
+	_ = bucket.Merge(getEntryLayout(), sources, func(entry []byte) error {
+		if !bytes.HasSuffix(merged, entry) {
+			merged = append(merged, entry...)
+		}
+		return nil
+	})
+	return merged
+}
+
+// decodeLocations omits a location that cannot hold a record, so that no caller requests it.
+func decodeLocations(entries []byte) (locations []Location) {
+	for entry := range slices.Chunk(entries, entrySize) {
+		if offset, length := pack.DecodeRange(entry[entrySize-pack.RangeSize:]); pack.IsValidRange(offset, length) {
+			locations = append(locations, Location{[8]byte(entry[keySize:]), offset, length})
+		}
+	}
+	return locations
+}
+
+// run describes one file: the entries in region that were committed from fromOffset up to to.
+type run struct {
+	fromOffset      int64
+	to              Cursor
+	region          bucket.Region
+	entryCount      int
+	setDigest       uint64
+	duplicateDigest uint64
+}
+
+func (r *run) getName() string {
+	return fmt.Sprintf("%x-%x-%x-%x-%x-%x-%x-%x-%x", r.fromOffset, r.to.Offset, r.to.Epoch, r.to.Token,
+		r.region.Depth, r.getPrefix(), r.entryCount, r.setDigest, r.duplicateDigest)
+}
+
+func (r *run) getPrefix() int { return int(r.region.Start >> (64 - r.region.Depth)) }
+
+// parseRunName returns nil unless name is the result of getName for a valid run.
+func parseRunName(name string) *run {
+	var fields [9]uint64
+	parts := strings.SplitN(name, "-", len(fields))
+	for i, part := range parts {
+		// A malformed field fails the comparison with getName.
+		fields[i], _ = strconv.ParseUint(part, 16, 64)
+	}
+	depth := int(min(fields[4], maxDepth))
+	r := &run{
+		fromOffset:      int64(fields[0]),
+		to:              Cursor{Offset: int64(fields[1]), Epoch: fields[2], Token: fields[3]},
+		region:          bucket.Region{Start: fields[5] << (64 - depth), Depth: depth},
+		entryCount:      int(min(fields[6], maxEntryCount)),
+		setDigest:       fields[7],
+		duplicateDigest: fields[8],
+	}
+	if !isValidInterval(r.fromOffset, r.to.Offset) || r.getName() != name {
+		return nil
+	}
+	return r
+}
+
+func isValidInterval(fromOffset, toOffset int64) bool {
+	return 0 <= fromOffset && fromOffset < toOffset && toOffset <= codec.MaxInt
+}
+
+// getLayout seeds the checksums with the name, so that no other file can pass for this run.
+func (r *run) getLayout() bucket.Layout {
+	seed := fnv.New32a()
+	seed.Write([]byte(r.getName()))
+	layout := getEntryLayout()
+	layout.PrefixBits, layout.Seed = r.region.Depth, seed.Sum32()
+	return layout
+}
+
+func (r *run) encodeFile(entries []byte) ([]byte, error) {
+	layout := r.getLayout()
+	data, err := bucket.Encode(layout, entries)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.AppendDigests(layout, data, entries), nil
+}
+
+// writeRun stores sorted entries, which must be all those of the interval that lie in region.
+func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, entries []byte) (*run, error) {
+	r := &run{fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / entrySize}
+	if r.entryCount > maxEntryCount {
+		return nil, failure.Errorf(failure.ErrInvalid, "%d index entries share a %d-bit hash prefix, above the limit of %d",
+			r.entryCount, region.Depth, maxEntryCount)
+	}
+	r.setDigest, r.duplicateDigest = getEntryLayout().ComputeDigests(entries)
+	data, err := r.encodeFile(entries)
+	if err != nil {
+		return nil, err
+	}
+	return r, x.writeFile(ctx, r.getName(), data)
+}
+
+func (x *Index) newReader(r *run, requestCost int64) *bucket.RangeReader {
+	name := r.getName()
+	return bucket.NewRangeReader(r.getLayout(), r.entryCount, func(ctx context.Context, offset, length int64) ([]byte, error) {
+		return x.readFile(ctx, name, offset, length)
+	}, requestCost)
+}
+
+// errUnusableRun means that a run is missing or damaged, so the view must be refreshed.
+var errUnusableRun = errors.New("unusable index run")
+
+// classifyError turns an error from reading r into errUnusableRun if the file is the cause.
+func (x *Index) classifyError(r *run, err error) error {
+	if errors.Is(err, failure.ErrCorrupt) {
+		x.suspects.Store(r.getName(), nil)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w %s", errUnusableRun, r.getName())
+}
+
+// isIntact reads a whole run and compares it with the encoding of its entries.
+func (x *Index) isIntact(ctx context.Context, r *run) (bool, error) {
+	layout := r.getLayout()
+	runSize := layout.GetRunSize(r.entryCount)
+	// The digest section is smaller than the run.
+	data, err := x.readFile(ctx, r.getName(), 0, 2*runSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	entries, err := bucket.Decode(layout, data[:min(runSize, int64(len(data)))])
+	if err != nil {
+		return false, nil
+	}
+	expected, err := r.encodeFile(entries)
+	return err == nil && bytes.Equal(data, expected), nil
+}
+
+// bucketCache holds verified buckets of one run by index.
+type bucketCache map[int][]byte
+
+// readRegions returns the entries of r in each of regions, which are ascending and inside r.region.
+func readRegions(ctx context.Context, reader *bucket.RangeReader, cache bucketCache, regions []bucket.Region) ([][]byte, error) {
+	var indexes []int
+	for _, region := range regions {
+		for index := reader.GetBucketIndex(region.Start); index <= reader.GetBucketIndex(region.GetLast()); index++ {
+			if _, found := cache[index]; !found {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	indexes = slices.Compact(indexes)
+	buckets, err := reader.ReadBuckets(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	for i, index := range indexes {
+		cache[index] = buckets[i]
+	}
+	lists := make([][]byte, len(regions))
+	for i, region := range regions {
+		var parts [][]byte
+		for index := reader.GetBucketIndex(region.Start); index <= reader.GetBucketIndex(region.GetLast()); index++ {
+			parts = append(parts, reader.SelectRegion(cache[index], region))
+		}
+		lists[i] = slices.Concat(parts...)
+	}
+	return lists, nil
+}
+
+// mapConcurrently calls apply for each of items, at most limit at a time, and stops at the first error.
+func mapConcurrently[T, R any](ctx context.Context, limit int, items []T, apply func(context.Context, T) (R, error)) ([]R, error) {
+	results := make([]R, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for i, item := range items {
+		group.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				results[i], err = apply(ctx, item)
+			}
+			return err
+		})
+	}
+	return results, group.Wait()
+}
