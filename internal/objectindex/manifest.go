@@ -40,7 +40,10 @@ func encodeManifest(runs []*run) []byte {
 		}
 	}
 	data := append(codec.AppendInt([]byte{manifestVersion}, len(cursorIndexes)), cursors...)
-	data = append(codec.AppendInt(data, len(runs)), body...)
+	return appendChecksum(append(codec.AppendInt(data, len(runs)), body...))
+}
+
+func appendChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
