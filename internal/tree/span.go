@@ -173,13 +173,14 @@ func (e spanExpander) expandSpan(ctx context.Context, parent *span) ([]*span, er
 // splitSpan divides parent after the last key of every item in lists.
 func (e spanExpander) splitSpan(parent *span, lists itemLists) []*span {
 	var children []*span
+	child := new(span)
 	lower, edits := parent.lower, parent.edits
 	for isLast := false; !isLast; {
 		upper := lists.findSmallestLast()
 		if isLast = upper == nil || bytes.Compare(upper, parent.upper) >= 0; isLast {
 			upper = parent.upper
 		}
-		child := &span{keyRange: keyRange{lower, upper}}
+		*child = span{keyRange: keyRange{lower, upper}}
 		for index, list := range lists {
 			if len(list) > 0 && bytes.Compare(list[0].first, upper) <= 0 {
 				child.items[index] = &list[0]
@@ -190,9 +191,19 @@ func (e spanExpander) splitSpan(parent *span, lists itemLists) []*span {
 		}
 		editCount := sort.Search(len(edits), func(index int) bool { return bytes.Compare(edits[index].Key, upper) > 0 })
 		child.edits, edits, lower = edits[:editCount], edits[editCount:], upper
-		if e.classify(child) {
-			children = append(children, child)
+		if !e.classify(child) {
+			continue
 		}
+		if !child.complete {
+			children, child = append(children, child), new(span)
+			continue
+		}
+		// Consecutive items that are taken over share one complete span.
+		if len(children) == 0 || !children[len(children)-1].complete {
+			children = append(children, &span{complete: true})
+		}
+		run := children[len(children)-1]
+		run.output = append(run.output, *child.items[leftIndex])
 	}
 	return children
 }
@@ -220,8 +231,6 @@ func (s *span) takeItem(source *item) bool {
 		return false
 	}
 	s.items = [maxTreeCount]*item{leftIndex: source}
-	if s.containsItem(source) {
-		s.complete, s.output = true, []item{*source}
-	}
+	s.complete = s.containsItem(source)
 	return true
 }

@@ -1,14 +1,12 @@
 package tree
 
 import (
-	"cmp"
 	"context"
-	"runtime"
+	"iter"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 // batchLimits bounds the memory that a traversal uses for each level.
@@ -17,21 +15,21 @@ type batchLimits struct {
 	taskCount int
 	// weight is the sum of task weights at which a batch is prefetched, if that comes first.
 	weight int
-	// groupSize is the number of tasks that are expanded concurrently, between checks of the above.
-	groupSize int
+	// minGroupSize is the fewest tasks that one goroutine expands. A smaller batch starts no goroutine.
+	minGroupSize int64
 }
 
 // limits is a variable only so that tests can cross batch boundaries with small trees.
-var limits = batchLimits{taskCount: 4096, weight: 1 << 17, groupSize: 256}
+var limits = batchLimits{taskCount: 4096, weight: 1 << 17, minGroupSize: 4}
 
-// minTasksPerWorker keeps small operations on the calling goroutine.
-const minTasksPerWorker = 4
+// maxGroupSize is the most tasks that one goroutine expands.
+const maxGroupSize = 32
 
 // task is the work that a traversal has to do in one key range.
 type task interface {
 	// isComplete reports whether the task holds a result and needs no expansion.
 	isComplete() bool
-	// appendReads appends the nodes that expanding the task reads.
+	// appendReads appends the nodes that expanding the task reads: none if it is complete.
 	appendReads(hashes []object.Hash) []object.Hash
 	// getWeight estimates the task's memory, in items.
 	getWeight() int
@@ -50,39 +48,62 @@ type traversal[T task] struct {
 
 func (t traversal[T]) runTasks(ctx context.Context, tasks []T) error {
 	var hashes []object.Hash
-	var incomplete []T
+	var incompleteCount int64
 	for _, current := range tasks {
-		if !current.isComplete() {
-			hashes, incomplete = current.appendReads(hashes), append(incomplete, current)
-		}
+		hashes, incompleteCount = current.appendReads(hashes), incompleteCount+countIncomplete(current)
 	}
 	if err := prefetchNodes(ctx, t.reader, hashes); err != nil {
 		return err
 	}
+	remaining := func(yield func(T, error) bool) {
+		for index, current := range tasks {
+			clear(tasks[index : index+1]) // Releases the task's memory once it is expanded.
+			if !yield(current, nil) {
+				return
+			}
+		}
+	}
+	var expansions iter.Seq2[[]T, error]
+	if incompleteCount <= limits.minGroupSize {
+		expansions = func(yield func([]T, error) bool) { yield(t.expandGroup(ctx, tasks)) }
+	} else {
+		groupSize := min(max(incompleteCount/64, limits.minGroupSize), maxGroupSize)
+		expansions = pipeline.Map(ctx, pipeline.Group(remaining, groupSize, countIncomplete), t.expandGroup)
+	}
 	next := batch[T]{traversal: t}
-	var expansions [][]T
-	for index, current := range tasks {
-		replacements := tasks[index : index+1]
-		if !current.isComplete() {
-			if len(expansions) == 0 {
-				group := incomplete[:min(len(incomplete), limits.groupSize)]
-				incomplete = incomplete[len(group):]
-				var err error
-				if expansions, err = mapConcurrently(ctx, group, t.expand); err != nil {
-					return err
-				}
-				clear(group)
-			}
-			replacements, expansions = expansions[0], expansions[1:]
+	for replacement, err := range pipeline.Flatten(expansions) {
+		if err == nil {
+			err = next.addTask(ctx, replacement)
 		}
-		for _, replacement := range replacements {
-			if err := next.addTask(ctx, replacement); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
-		clear(tasks[index : index+1])
 	}
 	return next.flushTasks(ctx)
+}
+
+func countIncomplete[T task](current T) int64 {
+	if current.isComplete() {
+		return 0
+	}
+	return 1
+}
+
+// expandGroup returns tasks, with each incomplete one replaced by its expansion.
+func (t traversal[T]) expandGroup(_ context.Context, tasks []T) ([]T, error) {
+	expanded := make([]T, 0, len(tasks))
+	for _, current := range tasks {
+		if current.isComplete() {
+			expanded = append(expanded, current)
+			continue
+		}
+		replacements, err := t.expand(current)
+		if err != nil {
+			return nil, err
+		}
+		expanded = append(expanded, replacements...)
+	}
+	return expanded, nil
 }
 
 // batch accumulates tasks in key order, and runs them whenever they reach the limits.
@@ -126,28 +147,4 @@ func prefetchNodes(ctx context.Context, reader object.Reader, hashes []object.Ha
 		seen[hash] = struct{}{}
 		return len(seen) == count
 	}))
-}
-
-// mapConcurrently applies transform to each input. It returns the error of the first input that fails.
-func mapConcurrently[Input, Output any](ctx context.Context, inputs []Input, transform func(Input) (Output, error)) ([]Output, error) {
-	outputs, errs := make([]Output, len(inputs)), make([]error, len(inputs))
-	var nextIndex atomic.Int64
-	runWorker := func() {
-		for {
-			index := nextIndex.Add(1) - 1
-			if index >= int64(len(inputs)) {
-				return
-			}
-			if outputs[index], errs[index] = transform(inputs[index]); errs[index] != nil {
-				nextIndex.Store(int64(len(inputs)))
-			}
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(inputs)/minTasksPerWorker) - 1 {
-		workers.Go(runWorker)
-	}
-	runWorker()
-	workers.Wait()
-	return outputs, cmp.Or(cmp.Or(errs...), ctx.Err())
 }

@@ -73,6 +73,9 @@ func (t *walkTask) findReadLevel() int {
 }
 
 func (t *walkTask) appendReads(hashes []object.Hash) []object.Hash {
+	if t.isComplete() {
+		return hashes
+	}
 	level := t.findReadLevel()
 	if t.subtree.level == level {
 		hashes = append(hashes, t.subtree.hash)

@@ -3,6 +3,7 @@ package value
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -30,7 +31,16 @@ const anyLevel = -1
 type chunkList struct {
 	level    int
 	children []Ref
-	size     int64
+	// ref is the list's address, and the sum of its children's sizes.
+	ref Ref
+}
+
+// getChunks returns the children of l that are chunks.
+func (l chunkList) getChunks() []Ref {
+	if l.level > 0 {
+		return nil
+	}
+	return l.children
 }
 
 func encodeList(level int, children []Ref) []byte {
@@ -49,8 +59,8 @@ func decodeList(body []byte) (chunkList, error) {
 		child := &list.children[index]
 		decoder.ReadInto(child.Hash[:])
 		child.Size = decoder.ReadInt()
-		list.size += child.Size
-		if child.Size == 0 || list.size > codec.MaxInt || (list.level == 0 && child.Size > MaxBlobSize) {
+		list.ref.Size += child.Size
+		if child.Size == 0 || list.ref.Size > codec.MaxInt || (list.level == 0 && child.Size > MaxBlobSize) {
 			decoder.Fail()
 		}
 	}
@@ -75,51 +85,55 @@ func readList(ctx context.Context, reader object.Reader, ref listRef) (chunkList
 	if err != nil {
 		return chunkList{}, fmt.Errorf("object %s: %w", ref.Hash, err)
 	}
-	if list.size != ref.Size || (ref.level != anyLevel && list.level != ref.level) {
+	if list.ref.Size != ref.Size || (ref.level != anyLevel && list.level != ref.level) {
 		return chunkList{}, failure.Errorf(failure.ErrCorrupt,
-			"chunk list %s (level %d, %d bytes) does not match the reference to it", ref.Hash, list.level, list.size)
+			"chunk list %s (level %d, %d bytes) does not match the reference to it", ref.Hash, list.level, list.ref.Size)
 	}
+	list.ref = ref.Ref
 	return list, nil
 }
 
-// walkLists reads lists and their descendant lists in prefetched batches, and passes each to visit.
-// It skips the child lists for which shouldRead is false. Under one root, the lists of each level
-// are visited in value order.
-func walkLists(ctx context.Context, reader object.Reader, lists []listRef,
-	shouldRead func(listRef) bool, visit func(listRef, chunkList) error) error {
-	for batch := range slices.Chunk(lists, listBatchSize) {
-		hashes := make([]object.Hash, len(batch))
-		for index, ref := range batch {
-			hashes[index] = ref.Hash
+// walkLists yields lists and their descendant lists, which it prefetches in batches. If shouldRead is
+// not nil, it skips the lists for which that returns false. Under one root, the lists of each level
+// are in value order. An error is the last element.
+func walkLists(ctx context.Context, reader object.Reader, lists []listRef, shouldRead func(listRef) bool) iter.Seq2[chunkList, error] {
+	return func(yield func(chunkList, error) bool) {
+		if shouldRead != nil {
+			lists = slices.DeleteFunc(lists, func(ref listRef) bool { return !shouldRead(ref) })
 		}
-		if err := prefetchObjects(ctx, reader, hashes); err != nil {
-			return err
-		}
-		var children []listRef
-		for _, ref := range batch {
-			list, err := readList(ctx, reader, ref)
-			if err != nil {
-				return err
+		for batch := range slices.Chunk(lists, listBatchSize) {
+			if err := prefetchRefs(ctx, reader, batch); err != nil {
+				yield(chunkList{}, err)
+				return
 			}
-			if err := visit(ref, list); err != nil {
-				return err
+			var children []listRef
+			for _, ref := range batch {
+				list, err := readList(ctx, reader, ref)
+				if !yield(list, err) || err != nil {
+					return
+				}
+				for index := 0; list.level > 0 && index < len(list.children); index++ {
+					children = append(children, listRef{list.children[index], list.level - 1})
+				}
 			}
-			for _, child := range list.children {
-				if childRef := (listRef{child, list.level - 1}); list.level > 0 && shouldRead(childRef) {
-					children = append(children, childRef)
+			for list, err := range walkLists(ctx, reader, children, shouldRead) {
+				if !yield(list, err) || err != nil {
+					return
 				}
 			}
 		}
-		if err := walkLists(ctx, reader, children, shouldRead, visit); err != nil {
-			return err
-		}
 	}
-	return nil
 }
 
-func prefetchObjects(ctx context.Context, reader object.Reader, hashes []object.Hash) error {
+func (r Ref) getHash() object.Hash { return r.Hash }
+
+func prefetchRefs[R interface{ getHash() object.Hash }](ctx context.Context, reader object.Reader, refs []R) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	hashes := make([]object.Hash, len(refs))
+	for index, ref := range refs {
+		hashes[index] = ref.getHash()
 	}
 	return reader.Prefetch(ctx, hashes)
 }

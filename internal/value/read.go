@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"iter"
 	"math"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 // chunkBatchSize is the number of chunks in one Prefetch call: about 24 MiB before compression.
@@ -19,59 +21,40 @@ const maxPreallocation = 64 << 20
 // Copy writes the value that ref addresses to destination. Its memory does not depend on ref.Size.
 // After an error, destination holds a prefix of the value.
 func Copy(ctx context.Context, destination io.Writer, reader object.Reader, ref Ref) error {
-	writeChunk := func(chunk []byte) error {
-		_, err := destination.Write(chunk)
-		return err
-	}
 	if ref.GetKind() == object.KindBlob {
 		body, err := readBlob(ctx, reader, ref)
+		if err == nil {
+			_, err = destination.Write(body)
+		}
+		return err
+	}
+	batches := pipeline.Group(listChunks(ctx, reader, ref), chunkBatchSize, func(Ref) int64 { return 1 })
+	prefetched := func(yield func([]Ref, error) bool) {
+		for batch, err := range batches {
+			if err == nil {
+				err = prefetchRefs(ctx, reader, batch)
+			}
+			if !yield(batch, err) {
+				return
+			}
+		}
+	}
+	for body, err := range pipeline.Map(ctx, pipeline.Flatten(prefetched), func(ctx context.Context, next Ref) ([]byte, error) {
+		return readBlob(ctx, reader, next)
+	}) {
+		if err == nil {
+			_, err = destination.Write(body)
+		}
 		if err != nil {
 			return err
 		}
-		return writeChunk(body)
 	}
+	return nil
+}
 
-	chunks := pipeline[[]byte]{consume: writeChunk}
-	defer chunks.discardResults()
-	var batch []Ref
-	submitBatch := func() error {
-		hashes := make([]object.Hash, len(batch))
-		for index, chunk := range batch {
-			hashes[index] = chunk.Hash
-		}
-		if err := prefetchObjects(ctx, reader, hashes); err != nil {
-			return err
-		}
-		for _, chunk := range batch {
-			if err := chunks.submitJob(func() ([]byte, error) { return readBlob(ctx, reader, chunk) }); err != nil {
-				return err
-			}
-		}
-		batch = batch[:0]
-		return nil
-	}
-	err := walkLists(ctx, reader, []listRef{{ref, anyLevel}}, func(listRef) bool { return true },
-		func(_ listRef, list chunkList) error {
-			if list.level > 0 {
-				return nil
-			}
-			for _, chunk := range list.children {
-				if len(batch) == chunkBatchSize {
-					if err := submitBatch(); err != nil {
-						return err
-					}
-				}
-				batch = append(batch, chunk)
-			}
-			return nil
-		})
-	if err != nil {
-		return err
-	}
-	if err := submitBatch(); err != nil {
-		return err
-	}
-	return chunks.consumeResults(0)
+// listChunks yields the chunks of a large value, in order.
+func listChunks(ctx context.Context, reader object.Reader, ref Ref) iter.Seq2[Ref, error] {
+	return pipeline.Flatten(pipeline.Convert(walkLists(ctx, reader, []listRef{{ref, anyLevel}}, nil), chunkList.getChunks))
 }
 
 // ReadAll returns the value that ref addresses, in a slice that the caller owns. If ref.Size exceeds

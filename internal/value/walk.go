@@ -2,16 +2,12 @@ package value
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cuvela/bkv/internal/object"
 )
 
 // maxKnownCount bounds each of a Walker's two sets of known objects, to about 30 MiB.
 const maxKnownCount = 400_000
-
-// errKnownSetFull stops the walk of base values once more of their chunks cannot be recorded.
-var errKnownSetFull = errors.New("set of known objects is full")
 
 // Walker enumerates the objects of added values, without reading a blob. It skips an object that it
 // has already visited or found in a base value, as far as its bounded memory allows. It is not safe
@@ -62,43 +58,30 @@ func (w *Walker) Flush(ctx context.Context) error {
 	if len(bases) > 0 && len(w.knownBlobs) > maxKnownCount/2 {
 		clear(w.knownBlobs)
 	}
-	err := w.walkUnknown(ctx, bases, func(_ listRef, list chunkList) error {
-		if len(w.knownBlobs) > maxKnownCount*3/4 {
-			return errKnownSetFull
-		}
-		if list.level == 0 {
-			for _, chunk := range list.children {
-				w.knownBlobs[chunk.Hash] = struct{}{}
-			}
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, errKnownSetFull) {
-		return err
-	}
-	return w.walkUnknown(ctx, added, func(ref listRef, list chunkList) error {
-		if err := w.visit(ref.Hash, object.KindChunkList); err != nil || list.level > 0 {
+	shouldRead := func(ref listRef) bool { return insertKnown(w.knownLists, ref) }
+	for list, err := range walkLists(ctx, w.reader, bases, shouldRead) {
+		if err != nil {
 			return err
 		}
-		for _, chunk := range list.children {
-			if err := w.visitBlob(chunk.Hash); err != nil {
-				return err
-			}
+		for _, known := range list.getChunks() {
+			w.knownBlobs[known.Hash] = struct{}{}
 		}
-		return nil
-	})
-}
-
-// walkUnknown passes to visit the lists under roots that are not known yet, which become known.
-func (w *Walker) walkUnknown(ctx context.Context, roots []listRef, visit func(listRef, chunkList) error) error {
-	shouldRead := func(ref listRef) bool { return insertKnown(w.knownLists, ref) }
-	var unknown []listRef
-	for _, root := range roots {
-		if shouldRead(root) {
-			unknown = append(unknown, root)
+		if len(w.knownBlobs) > maxKnownCount*3/4 {
+			break
 		}
 	}
-	return walkLists(ctx, w.reader, unknown, shouldRead, visit)
+	for list, err := range walkLists(ctx, w.reader, added, shouldRead) {
+		if err == nil {
+			err = w.visit(list.ref.Hash, object.KindChunkList)
+		}
+		for chunks := list.getChunks(); err == nil && len(chunks) > 0; chunks = chunks[1:] {
+			err = w.visitBlob(chunks[0].Hash)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *Walker) visitBlob(hash object.Hash) error {

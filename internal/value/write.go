@@ -2,15 +2,23 @@ package value
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 )
 
 // chunkBuffer holds one chunk, plus the byte that shows whether a value exceeds one blob.
 type chunkBuffer [MaxBlobSize + 1]byte
+
+// chunk is the first length bytes of buffer.
+type chunk struct {
+	buffer *chunkBuffer
+	length int
+}
 
 var bufferPool = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
@@ -35,23 +43,16 @@ func Write(writer object.Writer, source io.Reader) (Ref, error) {
 	}
 
 	lists := listBuilder{writer: writer}
-	chunks := pipeline[Ref]{consume: func(chunk Ref) error { return lists.addChild(0, chunk) }}
-	defer chunks.discardResults()
-	for input.length > 0 {
-		buffer, length := input.takeChunk()
-		err := chunks.submitJob(func() (Ref, error) {
-			defer bufferPool.Put(buffer)
-			return writeBlob(writer, buffer[:length])
-		})
+	for ref, err := range pipeline.Map(context.Background(), input.readChunks, func(_ context.Context, next chunk) (Ref, error) {
+		defer bufferPool.Put(next.buffer)
+		return writeBlob(writer, next.buffer[:next.length])
+	}) {
+		if err == nil {
+			err = lists.addChild(0, ref)
+		}
 		if err != nil {
 			return Ref{}, err
 		}
-		if err := input.fillBuffer(); err != nil {
-			return Ref{}, err
-		}
-	}
-	if err := chunks.consumeResults(0); err != nil {
-		return Ref{}, err
 	}
 	return lists.finishRoot()
 }
@@ -86,10 +87,19 @@ func (r *chunkReader) fillBuffer() error {
 	return nil
 }
 
-// takeChunk returns a buffer, now owned by the caller, whose first length bytes are the next chunk.
-func (r *chunkReader) takeChunk() (buffer *chunkBuffer, length int) {
-	buffer, length = r.buffer, findChunkEnd(r.buffer[:r.length])
-	r.buffer = bufferPool.Get().(*chunkBuffer)
-	r.length = copy(r.buffer[:], buffer[length:r.length])
-	return buffer, length
+// readChunks yields the remaining chunks, each in a buffer that the consumer owns. fillBuffer must
+// have been called.
+func (r *chunkReader) readChunks(yield func(chunk, error) bool) {
+	for r.length > 0 {
+		next := chunk{r.buffer, findChunkEnd(r.buffer[:r.length])}
+		r.buffer = bufferPool.Get().(*chunkBuffer)
+		r.length = copy(r.buffer[:], next.buffer[next.length:r.length])
+		if !yield(next, nil) {
+			return
+		}
+		if err := r.fillBuffer(); err != nil {
+			yield(chunk{}, err)
+			return
+		}
+	}
 }

@@ -1,0 +1,176 @@
+package tree
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+func mustMatchReference(t *testing.T, reader object.Reader, root object.Hash, contents model) {
+	t.Helper()
+	if expected := mustBuildReference(t, &object.Memory{}, contents); root != expected {
+		t.Fatalf("root of %d keys is %s, expected %s", len(contents), root, expected)
+	}
+	mustListClosure(t, reader, root)
+}
+
+func TestApplyIsHistoryIndependent(t *testing.T) {
+	runSeeds(t, 240, func(t *testing.T, random generator) {
+		objects, root, contents := &object.Memory{}, EmptyRoot, model{}
+		for range 8 {
+			edits := random.generateEdits()
+			root, contents = mustApply(t, objects, root, edits), contents.applyEdits(edits)
+			mustMatchReference(t, objects, root, contents)
+		}
+		for key := range contents {
+			contents[key] = value.Ref{}
+		}
+		if root = mustApply(t, objects, root, contents); root != EmptyRoot {
+			t.Fatalf("root after deleting every key is %s, expected EmptyRoot", root)
+		}
+	})
+}
+
+func TestSingleEditsInShuffledOrder(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, random generator) {
+		objects, root, contents := &object.Memory{}, EmptyRoot, model{}
+		for _, ref := range []value.Ref{newRef(1), {}} {
+			for _, index := range random.Perm(min(len(random.keys), 60)) {
+				edits := model{random.keys[index]: ref}
+				root, contents = mustApply(t, objects, root, edits), contents.applyEdits(edits)
+				mustMatchReference(t, objects, root, contents)
+			}
+		}
+	})
+}
+
+func TestGetScanAndDiffMatchModel(t *testing.T) {
+	runSeeds(t, 240, func(t *testing.T, random generator) {
+		objects, oldContents := &object.Memory{}, random.generateContents()
+		newContents := oldContents.applyEdits(random.generateEdits())
+		oldRoot, newRoot := mustBuildReference(t, objects, oldContents), mustBuildReference(t, objects, newContents)
+		for range 30 {
+			key := random.keys[random.IntN(len(random.keys))]
+			actual, found, err := Get(t.Context(), objects, newRoot, []byte(key))
+			if expected := newContents[key]; err != nil || actual != expected || found == expected.IsZero() {
+				t.Fatalf("Get(%q) = %v, %t, %v, expected %v", key, actual, found, err, expected)
+			}
+		}
+		sample := random.keys[random.IntN(len(random.keys))]
+		for _, prefix := range []string{"", sample, sample[:1], sample[:random.IntN(min(len(sample), 12))], sample + "\x00", "\x01", "\xff"} {
+			var expectedChanges, actualChanges []Change
+			var expectedEntries, actualEntries []Entry
+			for _, key := range random.keys {
+				if strings.HasPrefix(key, prefix) && oldContents[key] != newContents[key] {
+					expectedChanges = append(expectedChanges, Change{[]byte(key), oldContents[key], newContents[key]})
+				}
+				if strings.HasPrefix(key, prefix) && !newContents[key].IsZero() {
+					expectedEntries = append(expectedEntries, Entry{[]byte(key), newContents[key]})
+				}
+			}
+			for change, err := range Diff(t.Context(), objects, oldRoot, newRoot, []byte(prefix)) {
+				mustSucceed(t, err)
+				actualChanges = append(actualChanges, change)
+			}
+			for entry, err := range Scan(t.Context(), objects, newRoot, []byte(prefix)) {
+				mustSucceed(t, err)
+				actualEntries = append(actualEntries, entry)
+			}
+			if !reflect.DeepEqual(actualChanges, expectedChanges) || !reflect.DeepEqual(actualEntries, expectedEntries) {
+				t.Fatalf("prefix %.40q: %d changes and %d entries differ from the expected %d and %d",
+					prefix, len(actualChanges), len(actualEntries), len(expectedChanges), len(expectedEntries))
+			}
+		}
+	})
+}
+
+func TestMergeMatchesModel(t *testing.T) {
+	// The result is symmetric in the sides, and is sometimes a deletion.
+	resolveConflict := func(left, right value.Ref) value.Ref {
+		return []value.Ref{{}, newRef(0)}[(left.Hash[0]^right.Hash[0])&1]
+	}
+	runSeeds(t, 1200, func(t *testing.T, random generator) {
+		objects, base := &object.Memory{}, model{}
+		if random.IntN(8) > 0 {
+			base = random.generateContents()
+		}
+		common := base
+		if random.IntN(4) == 0 {
+			common = base.applyEdits(random.generateEdits())
+		}
+		left, right := common.applyEdits(random.generateEdits()), common.applyEdits(random.generateEdits())
+		edits, expectedConflicts := model{}, map[string]int{}
+		for _, key := range random.keys {
+			if left[key] == base[key] {
+				edits[key] = right[key]
+			} else if right[key] != base[key] && right[key] != left[key] {
+				edits[key], expectedConflicts[key] = resolveConflict(left[key], right[key]), 1
+			}
+		}
+
+		var mutex sync.Mutex
+		actualConflicts := map[string]int{}
+		root, err := Merge(t.Context(), objects, mustBuildReference(t, objects, base), mustBuildReference(t, objects, left), mustBuildReference(t, objects, right),
+			func(key []byte, baseRef, leftRef, rightRef value.Ref) (value.Ref, error) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if name := string(key); baseRef != base[name] || leftRef != left[name] || rightRef != right[name] {
+					t.Errorf("resolve received wrong values for key %.40q", key)
+				}
+				actualConflicts[string(key)]++
+				return resolveConflict(leftRef, rightRef), nil
+			})
+		mustSucceed(t, err)
+		if !maps.Equal(actualConflicts, expectedConflicts) {
+			t.Fatalf("resolve calls for %d keys differ from the %d expected conflicts", len(actualConflicts), len(expectedConflicts))
+		}
+		mustMatchReference(t, objects, root, left.applyEdits(edits))
+	})
+}
+
+func mustWalkAdded(t testing.TB, reader object.Reader, root object.Hash, bases ...object.Hash) (order []object.Hash, kinds map[object.Hash]object.Kind) {
+	t.Helper()
+	kinds = map[object.Hash]object.Kind{}
+	mustSucceed(t, WalkAdded(t.Context(), reader, root, bases, func(hash object.Hash, kind object.Kind) error {
+		order, kinds[hash] = append(order, hash), kind
+		return nil
+	}))
+	return order, kinds
+}
+
+// No blob is stored in this test, so a read of one fails it.
+func TestWalkAddedMatchesClosureDifference(t *testing.T) {
+	runSeeds(t, 480, func(t *testing.T, random generator) {
+		objects, contents := &object.Memory{}, random.generateContents()
+		var bases []object.Hash
+		var baseContents []model
+		for range random.IntN(5) {
+			baseContents = append(baseContents, contents)
+			bases = append(bases, mustBuildReference(t, objects, contents))
+			contents = contents.applyEdits(random.generateEdits())
+		}
+		root := mustBuildReference(t, objects, contents)
+
+		// The walk visits exactly the added nodes, and the values that no base has under the same key.
+		expected, known := mustListClosure(t, objects, root), mustListClosure(t, objects, bases...)
+		maps.DeleteFunc(expected, func(hash object.Hash, _ object.Kind) bool { return known[hash] != 0 })
+		for key, ref := range contents {
+			if !slices.ContainsFunc(baseContents, func(base model) bool { return base[key] == ref }) {
+				expected[ref.Hash] = object.KindBlob
+			}
+		}
+		order, actual := mustWalkAdded(t, objects, root, bases...)
+		if !maps.Equal(actual, expected) || len(order) != len(actual) {
+			t.Fatalf("%d visits of %d objects differ from the %d expected objects", len(order), len(actual), len(expected))
+		}
+		if repeated, _ := mustWalkAdded(t, objects, root, bases...); !slices.Equal(order, repeated) {
+			t.Fatal("the order of visits differs between two walks")
+		}
+	})
+}
