@@ -1,0 +1,204 @@
+package bkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// Batch collects changes and commits that take effect together; see Repository.Update. It holds any
+// number of them in bounded memory, and is not safe for concurrent use.
+type Batch struct {
+	repository *Repository
+	sorter     *staging.Sorter
+	// unlock, before and after are set once the batch holds the write lock.
+	unlock        func()
+	before, after headState
+	// err is the first failure that left the batch incomplete.
+	err error
+}
+
+// Update calls fill, and then applies the batch as one durable change. If fill or a step of the
+// batch fails, nothing changes. fill must not call the Repository's writing methods, which would
+// wait for the batch.
+func (r *Repository) Update(ctx context.Context, fill func(*Batch) error) error {
+	batch := &Batch{repository: r, sorter: staging.NewSorter(getStoreDirectory(r.directory))}
+	defer func() {
+		if batch.unlock != nil {
+			batch.unlock()
+		}
+		_ = batch.sorter.Close() // the temporary file is no longer needed
+	}()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil || batch.after == batch.before {
+		return err
+	}
+	if err := r.writeHead(batch.before, batch.after); err != nil {
+		return err
+	}
+	if batch.after.Commit != batch.before.Commit {
+		r.indexCommits(ctx, batch.after.Commit)
+	}
+	return nil
+}
+
+// Put stages content as the value of key. It reads content to its end.
+func (b *Batch) Put(ctx context.Context, key string, content io.Reader) error {
+	if err := tree.ValidateKey([]byte(key)); err != nil {
+		return err
+	}
+	ref, err := value.Write(b.repository.objects, pipeline.NewContextReader(ctx, content))
+	if err != nil {
+		return err
+	}
+	return b.addEdit(tree.Entry{Key: []byte(key), Value: ref})
+}
+
+// PutBytes stages content as the value of key.
+func (b *Batch) PutBytes(key string, content []byte) error {
+	if err := tree.ValidateKey([]byte(key)); err != nil {
+		return err
+	}
+	ref, err := value.WriteBytes(b.repository.objects, content)
+	if err != nil {
+		return err
+	}
+	return b.addEdit(tree.Entry{Key: []byte(key), Value: ref})
+}
+
+// Delete stages the deletion of key. A key that does not exist is ignored.
+func (b *Batch) Delete(key string) error {
+	if err := tree.ValidateKey([]byte(key)); err != nil {
+		return err
+	}
+	return b.addEdit(tree.Entry{Key: []byte(key)})
+}
+
+func (b *Batch) addEdit(edit tree.Entry) error {
+	if b.err == nil {
+		b.err = b.sorter.Add(edit)
+	}
+	return b.err
+}
+
+// Commit adds a commit of everything staged so far, by this batch or before it, even if that is
+// nothing. From its first commit on, a batch makes other writers wait.
+func (b *Batch) Commit(ctx context.Context, message string) (Hash, error) {
+	if err := b.applyEdits(ctx, b.sorter.Drain()); err != nil {
+		return Hash{}, err
+	}
+	commit, err := b.repository.writeCommit(ctx, b.after.stagedTree, b.after.Commit, message)
+	if err != nil {
+		return Hash{}, err
+	}
+	b.after.Commit, b.after.tree = commit, b.after.stagedTree
+	return commit, nil
+}
+
+// lockHead takes the write lock, unless the batch has it. Values are stored before this, so that a
+// slow source does not block other writers.
+func (b *Batch) lockHead(ctx context.Context) error {
+	if b.err == nil && b.unlock == nil {
+		b.before, b.unlock, b.err = b.repository.lockHead(ctx)
+		b.after = b.before
+	}
+	return b.err
+}
+
+func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
+	if b.lockHead(ctx) == nil {
+		b.after.stagedTree, b.err = tree.Apply(ctx, b.repository.objects, b.after.stagedTree, edits)
+	}
+	return b.err
+}
+
+// Put stages content as the value of key. It reads content to its end. Use Update for many keys.
+func (r *Repository) Put(ctx context.Context, key string, content io.Reader) error {
+	return r.Update(ctx, func(batch *Batch) error { return batch.Put(ctx, key, content) })
+}
+
+// PutBytes stages content as the value of key.
+func (r *Repository) PutBytes(ctx context.Context, key string, content []byte) error {
+	return r.Put(ctx, key, bytes.NewReader(content))
+}
+
+// Delete stages the deletion of key. If key does not exist, it returns ErrNotFound.
+func (r *Repository) Delete(ctx context.Context, key string) error {
+	return r.Update(ctx, func(batch *Batch) error {
+		if err := batch.lockHead(ctx); err != nil {
+			return err
+		}
+		if _, err := r.newStagedSnapshot(batch.after).findValue(ctx, key); err != nil {
+			return err
+		}
+		return batch.Delete(key)
+	})
+}
+
+// Reset discards all staged changes.
+func (r *Repository) Reset(ctx context.Context) error {
+	return r.Update(ctx, func(batch *Batch) error {
+		err := batch.lockHead(ctx)
+		batch.after.stagedTree = batch.after.tree
+		return err
+	})
+}
+
+// Restore stages the changes that give the selected keys the state that they have at revision, and
+// returns the number of changes. It selects each of keys, and every key that starts with one of
+// prefixes. A key that exists neither at revision nor in the staged state is ErrNotFound.
+func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixes []string) (changeCount int64, err error) {
+	err = r.Update(ctx, func(batch *Batch) error {
+		if err := batch.lockHead(ctx); err != nil {
+			return err
+		}
+		source := &Snapshot{repository: r, root: batch.after.tree}
+		if revision != "HEAD" { // HEAD is the empty tree on a branch without commits
+			if source, err = r.OpenSnapshot(ctx, revision); err != nil {
+				return err
+			}
+		}
+		for _, key := range keys {
+			sourceRef, sourceErr := source.findValue(ctx, key)
+			stagedRef, stagedErr := r.newStagedSnapshot(batch.after).findValue(ctx, key)
+			for _, err := range []error{sourceErr, stagedErr} {
+				if err != nil && !errors.Is(err, ErrNotFound) {
+					return err
+				}
+			}
+			if sourceErr != nil && stagedErr != nil {
+				return failure.Errorf(ErrNotFound, "key %q exists neither at %s nor in the staged state", key, revision)
+			}
+			if sourceRef != stagedRef {
+				changeCount++
+				_ = batch.addEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error
+			}
+		}
+		for _, prefix := range prefixes {
+			for change, err := range tree.Diff(ctx, r.objects, batch.after.stagedTree, source.root, []byte(prefix)) {
+				if err == nil {
+					err = batch.addEdit(tree.Entry{Key: change.Key, Value: change.New})
+				}
+				if err != nil {
+					return err
+				}
+				changeCount++
+			}
+		}
+		return nil
+	})
+	return changeCount, err
+}

@@ -1,0 +1,191 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// Ref is a branch or a tag, and the commit that it points at.
+type Ref struct {
+	Name   string `json:"name"`
+	Commit Hash   `json:"commit,omitzero"`
+}
+
+// listRefs returns the refs in namespace in byte order, named without it.
+func (r *Repository) listRefs(namespace string) ([]Ref, error) {
+	stored, err := r.store.ListRefs(namespace)
+	refs := make([]Ref, len(stored))
+	for index, ref := range stored {
+		refs[index] = Ref{Name: strings.TrimPrefix(ref.Name, namespace), Commit: ref.Hash}
+	}
+	return refs, err
+}
+
+// ListBranches returns the local branches that have a commit, in byte order.
+func (r *Repository) ListBranches() ([]Ref, error) { return r.listRefs(branchNamespace) }
+
+// ListRemoteBranches returns the branches of remotes as last seen, named REMOTE/BRANCH, in byte order.
+func (r *Repository) ListRemoteBranches() ([]Ref, error) { return r.listRefs(remoteNamespace) }
+
+// ListTags returns the tags in byte order.
+func (r *Repository) ListTags() ([]Ref, error) { return r.listRefs(tagNamespace) }
+
+// GetCurrentBranch returns the branch that commits are added to. Its Commit is zero if it has none yet.
+func (r *Repository) GetCurrentBranch() (Ref, error) {
+	head, err := r.readHeadRef()
+	return Ref{Name: head.Branch, Commit: head.Commit}, err
+}
+
+// CreateBranch creates a branch at revision. Branch and tag names follow git's rules, are
+// case-sensitive, and have at most 255 bytes. If the branch exists, it returns ErrInvalid.
+func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (Ref, error) {
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	branch, err := r.prepareRef(ctx, branchNamespace, name, revision)
+	if err != nil {
+		return Ref{}, err
+	}
+	if name == head.Branch { // the current branch has no commit yet, but may have staged changes
+		return branch, r.moveHead(ctx, head, name, branch.Commit)
+	}
+	return branch, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &Hash{}, New: branch.Commit}})
+}
+
+// CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrInvalid.
+func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref, error) {
+	_, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	tag, err := r.prepareRef(ctx, tagNamespace, name, revision)
+	if err != nil {
+		return Ref{}, err
+	}
+	return tag, r.store.UpdateRefs([]store.RefUpdate{{Name: tagNamespace + name, Old: &Hash{}, New: tag.Commit}})
+}
+
+// prepareRef checks that name is valid and unused in namespace, and resolves revision.
+func (r *Repository) prepareRef(ctx context.Context, namespace, name, revision string) (Ref, error) {
+	if err := r.checkNameUnused(namespace, name); err != nil {
+		return Ref{}, err
+	}
+	commit, err := r.Resolve(ctx, revision)
+	return Ref{Name: name, Commit: commit}, err
+}
+
+func (r *Repository) checkNameUnused(namespace, name string) error {
+	if err := refname.Validate(name); err != nil {
+		return err
+	}
+	commit, found, err := r.store.GetRef(namespace + name)
+	if err != nil || !found {
+		return err
+	}
+	if namespace == tagNamespace {
+		return failure.Errorf(ErrInvalid, "tag %s already exists, at commit %.12s, and tags never move; choose another name", name, commit)
+	}
+	return failure.Errorf(ErrInvalid, "branch %s already exists; choose another name, or change to it with `bkv switch %[1]s`", name)
+}
+
+// Switch makes name the current branch. If only a remote has a branch of that name, it is created
+// from there. Staged changes are carried over; if the two branches differ in a staged key, Switch
+// returns ErrInvalid.
+func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	if name == head.Branch && !head.Commit.IsZero() {
+		return Ref{Name: name, Commit: head.Commit}, nil
+	}
+	commit, found, err := r.store.GetRef(branchNamespace + name)
+	if err == nil && !found {
+		commit, err = r.findRemoteBranch(name)
+	}
+	if err == nil && commit.IsZero() && name != head.Branch {
+		err = failure.Errorf(ErrNotFound, "branch %q not found; create it with `bkv switch -c NAME [REV]`", name)
+	}
+	if err != nil {
+		return Ref{}, err
+	}
+	return Ref{Name: name, Commit: commit}, r.moveHead(ctx, head, name, commit)
+}
+
+// findRemoteBranch returns the commit of the remote branches called name, or zero if there are none.
+func (r *Repository) findRemoteBranch(name string) (commit Hash, err error) {
+	refs, err := r.ListRemoteBranches()
+	for _, ref := range refs {
+		if _, branch, _ := strings.Cut(ref.Name, "/"); branch != name {
+			continue
+		}
+		if !commit.IsZero() && commit != ref.Commit {
+			return Hash{}, failure.Errorf(ErrInvalid, "several remotes have a branch %s; choose one with `bkv switch -c %[1]s REMOTE/%[1]s`", name)
+		}
+		commit = ref.Commit
+	}
+	return commit, err
+}
+
+// SwitchToNewBranch is CreateBranch and Switch in one step. Revision "HEAD" is accepted even before
+// the first commit.
+func (r *Repository) SwitchToNewBranch(ctx context.Context, name, revision string) (Ref, error) {
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	branch := Ref{Name: name, Commit: head.Commit}
+	if revision == "HEAD" {
+		err = r.checkNameUnused(branchNamespace, name)
+	} else {
+		branch, err = r.prepareRef(ctx, branchNamespace, name, revision)
+	}
+	if err != nil {
+		return Ref{}, err
+	}
+	return branch, r.moveHead(ctx, head, name, branch.Commit)
+}
+
+// DeleteBranch deletes a local branch other than the current one, and returns it. Unless force is
+// set, it returns ErrInvalid if no other branch, remote branch or tag contains the branch's commits.
+func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) (Ref, error) {
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	if name == head.Branch {
+		return Ref{}, failure.Errorf(ErrInvalid, "branch %s is the current branch; switch to another one first", name)
+	}
+	refs, err := r.store.ListRefs("")
+	if err != nil {
+		return Ref{}, err
+	}
+	index := slices.IndexFunc(refs, func(ref store.Ref) bool { return ref.Name == branchNamespace+name })
+	if index < 0 {
+		return Ref{}, failure.Errorf(ErrNotFound, "branch %q not found; `bkv branch` lists the branches", name)
+	}
+	commit, canDelete := refs[index].Hash, force
+	for _, other := range slices.Delete(refs, index, index+1) {
+		if canDelete {
+			break
+		}
+		if canDelete, err = r.graph.IsAncestor(ctx, commit, other.Hash); err != nil {
+			return Ref{}, err
+		}
+	}
+	if !canDelete {
+		return Ref{}, failure.Errorf(ErrInvalid, "branch %s has commits that no other branch or tag contains; merge or push it first, or use `bkv branch -D`", name)
+	}
+	return Ref{Name: name, Commit: commit}, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &commit}})
+}

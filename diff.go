@@ -1,0 +1,76 @@
+package bkv
+
+import (
+	"context"
+	"iter"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// ChangeKind says how a key differs between two versions.
+type ChangeKind string
+
+// The kinds of change.
+const (
+	Added    ChangeKind = "added"
+	Modified ChangeKind = "modified"
+	Deleted  ChangeKind = "deleted"
+)
+
+// Change is a key that differs between two versions.
+type Change struct {
+	Key  string     `json:"key"`
+	Kind ChangeKind `json:"change"`
+	// OldSize and NewSize are the values' lengths in bytes, or 0 where the key does not exist.
+	OldSize int64 `json:"old_size"`
+	NewSize int64 `json:"new_size"`
+}
+
+// Diff yields the keys that start with prefix and differ between two revisions, in byte order.
+// Either revision may be Staged. The cost follows the size of the difference. An error ends the sequence.
+func (r *Repository) Diff(ctx context.Context, oldRevision, newRevision, prefix string) iter.Seq2[Change, error] {
+	var roots [2]Hash
+	for index, revision := range []string{oldRevision, newRevision} {
+		snapshot, err := r.OpenSnapshot(ctx, revision)
+		if err != nil {
+			return pipeline.Fail[Change](err)
+		}
+		roots[index] = snapshot.root
+	}
+	return r.diffTrees(ctx, roots[0], roots[1], prefix)
+}
+
+// DiffCommit is Diff from the first parent of commit, or from no keys if it has no parent, to commit.
+func (r *Repository) DiffCommit(ctx context.Context, commit Commit, prefix string) iter.Seq2[Change, error] {
+	var parent Hash
+	if len(commit.Parents) > 0 {
+		parent = commit.Parents[0]
+	}
+	parentTree, err := r.readTree(ctx, parent)
+	if err != nil {
+		return pipeline.Fail[Change](err)
+	}
+	return r.diffTrees(ctx, parentTree, commit.Tree, prefix)
+}
+
+// DiffStaged is Diff from the current branch's newest commit, if it has one, to the staged state.
+func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Change, error] {
+	head, err := r.readHead(ctx)
+	if err != nil {
+		return pipeline.Fail[Change](err)
+	}
+	return r.diffTrees(ctx, head.tree, head.stagedTree, prefix)
+}
+
+func (r *Repository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
+	return pipeline.Convert(tree.Diff(ctx, r.objects, oldRoot, newRoot, []byte(prefix)), func(change tree.Change) Change {
+		kind := Modified
+		if change.Old.Hash.IsZero() {
+			kind = Added
+		} else if change.New.Hash.IsZero() {
+			kind = Deleted
+		}
+		return Change{Key: string(change.Key), Kind: kind, OldSize: change.Old.Size, NewSize: change.New.Size}
+	})
+}

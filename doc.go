@@ -1,0 +1,27 @@
+// Package bkv is a versioned key-value store with branches, merges and remotes.
+//
+// A [Repository] is a directory that holds commits, each of which is one version of the whole key
+// space. Changes are staged with [Repository.Put], [Repository.Delete] or a [Batch], and
+// [Repository.Commit] adds them to the current branch. A [Snapshot] reads one version.
+//
+// A key is 1 to [MaxKeySize] bytes of UTF-8 without NUL, and keys are ordered by their bytes. A value
+// is any sequence of bytes; large values are streamed.
+//
+// # Revisions
+//
+// A revision names a commit. It is "HEAD" (the current branch's newest commit), a branch, a tag,
+// "REMOTE/BRANCH", a commit hash, or a unique prefix of one with at least 4 digits, in this order of
+// precedence. The prefixes "heads/", "tags/" and "remotes/" select one kind of name. Any revision
+// can be followed by "~N" (N first parents back) or "^N" (the Nth parent).
+//
+// # Concurrency and durability
+//
+// A Repository is safe for concurrent use, and several processes may open the same directory.
+// Readers never wait, and writers queue. A method that changes the repository is all or nothing,
+// and its change is durable when it returns, so a process may be killed at any time.
+//
+// # Errors
+//
+// Test for the class of an error with [errors.Is] and the values [ErrInvalid], [ErrNotFound],
+// [ErrConflict], [ErrRefused], [ErrPartial], [ErrUnreachable] and [ErrCorrupt].
+package bkv

@@ -1,0 +1,120 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+const (
+	// writeLock serializes changes to the current branch and to the staged state.
+	writeLock = "write"
+	// branchMetadata holds the current branch's name. It is unset for DefaultBranch in a new repository.
+	branchMetadata = "branch"
+	// stagedMetadata holds the root of the staged tree. It is unset while nothing is staged.
+	stagedMetadata = "staged"
+)
+
+// headState is the current branch and the staged state at one moment. The staged state is a whole
+// tree, so reading it costs the same as reading a commit, and committing it writes one object.
+type headState struct {
+	Branch string
+	// Commit is zero if the branch has no commit yet.
+	Commit     Hash
+	tree       Hash
+	stagedTree Hash
+}
+
+func (h headState) hasStagedChanges() bool { return h.stagedTree != h.tree }
+
+// readHeadRef is readHead without the commit object: tree is zero, and so is stagedTree if nothing is staged.
+func (r *Repository) readHeadRef() (headState, error) {
+	state, err := r.store.GetState()
+	if err != nil {
+		return headState{}, err
+	}
+	head := headState{Branch: cmp.Or(string(state.GetMetadata(branchMetadata)), DefaultBranch)}
+	head.Commit, _ = state.GetRef(branchNamespace + head.Branch)
+	copy(head.stagedTree[:], state.GetMetadata(stagedMetadata))
+	return head, nil
+}
+
+// readHead returns a consistent headState without waiting for a writer.
+func (r *Repository) readHead(ctx context.Context) (headState, error) {
+	head, err := r.readHeadRef()
+	if err == nil {
+		head.tree, err = r.readTree(ctx, head.Commit)
+	}
+	head.stagedTree = cmp.Or(head.stagedTree, head.tree)
+	return head, err
+}
+
+// readTree returns the root of commit's tree, or the empty tree if commit is zero.
+func (r *Repository) readTree(ctx context.Context, commit Hash) (Hash, error) {
+	if commit.IsZero() {
+		return tree.EmptyRoot, nil
+	}
+	stored, err := object.ReadCommit(ctx, r.objects, commit)
+	if err != nil {
+		return Hash{}, err
+	}
+	return stored.Tree, nil
+}
+
+// lockHead waits for other writers, and returns the state, which nobody else changes until unlock.
+func (r *Repository) lockHead(ctx context.Context) (head headState, unlock func(), err error) {
+	if unlock, err = r.store.Lock(ctx, writeLock); err != nil {
+		return headState{}, nil, err
+	}
+	if head, err = r.readHead(ctx); err != nil {
+		unlock()
+		return headState{}, nil, err
+	}
+	return head, unlock, nil
+}
+
+// moveHead makes branch the current branch and points it at commit, in one durable step. head comes
+// from lockHead. Staged changes are carried over; if commit changes a staged key, nothing happens.
+func (r *Repository) moveHead(ctx context.Context, head headState, branch string, commit Hash) error {
+	root, err := r.readTree(ctx, commit)
+	if err != nil {
+		return err
+	}
+	next := headState{Branch: branch, Commit: commit, tree: root, stagedTree: root}
+	if head.hasStagedChanges() {
+		next.stagedTree, err = tree.Merge(ctx, r.objects, head.tree, head.stagedTree, root, func(key []byte, _, _, _ value.Ref) (value.Ref, error) {
+			return value.Ref{}, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", key)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if next == head {
+		return nil
+	}
+	return r.writeHead(head, next)
+}
+
+// writeHead replaces the state before, which comes from lockHead, with after.
+func (r *Repository) writeHead(before, after headState) error {
+	var updates []store.RefUpdate
+	if after.Branch != before.Branch && !after.Commit.IsZero() {
+		updates = append(updates, store.RefUpdate{Name: branchNamespace + after.Branch, New: after.Commit})
+	} else if after.Branch == before.Branch && after.Commit != before.Commit {
+		updates = append(updates, store.RefUpdate{Name: branchNamespace + after.Branch, Old: &before.Commit, New: after.Commit})
+	}
+	var staged []byte
+	if after.hasStagedChanges() {
+		staged = after.stagedTree[:]
+	}
+	options := []store.UpdateOption{store.WithMetadata(stagedMetadata, staged)}
+	if after.Branch != before.Branch {
+		options = append(options, store.WithMetadata(branchMetadata, []byte(after.Branch)))
+	}
+	return r.store.UpdateRefs(updates, options...)
+}

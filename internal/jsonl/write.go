@@ -1,0 +1,115 @@
+package jsonl
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"iter"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// maxTextSize is the largest value that is written as text. Larger ones are streamed as base64,
+// because whether a value is UTF-8 is known only at its end.
+const maxTextSize = 16 << 20
+
+// encodedGroup is the output for a group of entries, unless its one entry is too large to be
+// buffered with many others.
+type encodedGroup struct {
+	entries    []tree.Entry
+	text       []byte
+	isDeferred bool
+}
+
+// Write writes one line for each entry to output, and returns their number. It reports the size of
+// the values that it has written to addProgress.
+func Write(ctx context.Context, output io.Writer, reader object.Reader, entries iter.Seq2[tree.Entry, error], addProgress func(byteCount int64)) (keyCount int64, err error) {
+	groups := staging.MapValues(ctx, reader, entries, func(ctx context.Context, group []tree.Entry) (encodedGroup, error) {
+		if group[0].Value.Size > staging.GroupSize {
+			return encodedGroup{entries: group, isDeferred: true}, nil
+		}
+		text, err := encodeLines(ctx, reader, group)
+		return encodedGroup{entries: group, text: text}, err
+	})
+	for group, err := range groups {
+		if err == nil {
+			err = writeGroup(ctx, output, reader, group)
+		}
+		if err != nil {
+			return keyCount, err
+		}
+		var byteCount int64
+		for _, entry := range group.entries {
+			byteCount += entry.Value.Size
+		}
+		keyCount += int64(len(group.entries))
+		addProgress(byteCount)
+	}
+	return keyCount, nil
+}
+
+func writeGroup(ctx context.Context, output io.Writer, reader object.Reader, group encodedGroup) (err error) {
+	if group.entries[0].Value.Size > maxTextSize {
+		return streamLine(ctx, output, reader, group.entries[0])
+	}
+	if group.isDeferred {
+		if group.text, err = encodeLines(ctx, reader, group.entries); err != nil {
+			return err
+		}
+	}
+	_, err = output.Write(group.text)
+	return err
+}
+
+func encodeLines(ctx context.Context, reader object.Reader, entries []tree.Entry) ([]byte, error) {
+	var size int64
+	for _, entry := range entries {
+		size += int64(len(entry.Key)) + entry.Value.Size*9/8 + 32
+	}
+	text := make([]byte, 0, size)
+	for _, entry := range entries {
+		content, err := value.ReadAll(ctx, reader, entry.Value, maxTextSize)
+		if err != nil {
+			return nil, fmt.Errorf("read key %q: %w", entry.Key, err)
+		}
+		if text, err = appendKey(text, entry.Key); err != nil {
+			return nil, err
+		}
+		if utf8.Valid(content) {
+			text, _ = jsontext.AppendQuote(append(text, `,"value":`...), content) // fails only for invalid UTF-8
+		} else {
+			text = append(base64.StdEncoding.AppendEncode(append(text, `,"value_base64":"`...), content), '"')
+		}
+		text = append(text, "}\n"...)
+	}
+	return text, nil
+}
+
+func appendKey(text, key []byte) ([]byte, error) {
+	return jsontext.AppendQuote(append(text, `{"key":`...), key)
+}
+
+func streamLine(ctx context.Context, output io.Writer, reader object.Reader, entry tree.Entry) error {
+	start, err := appendKey(nil, entry.Key)
+	if err != nil {
+		return err
+	}
+	// A bufio.Writer keeps its first error, which Flush returns.
+	buffered := bufio.NewWriterSize(output, staging.GroupSize)
+	_, _ = buffered.Write(append(start, `,"value_base64":"`...))
+	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
+	if err := value.Copy(ctx, encoder, reader, entry.Value); err != nil {
+		return fmt.Errorf("export key %q: %w", entry.Key, err)
+	}
+	_ = encoder.Close()
+	_, _ = buffered.WriteString("\"}\n")
+	return buffered.Flush()
+}

@@ -1,0 +1,31 @@
+package staging
+
+import (
+	"context"
+	"iter"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// GroupSize bounds the bytes of keys and values in a group of MapValues. A larger value forms a
+// group of its own, and is to be streamed.
+const GroupSize = 512 << 10
+
+// MapValues calls transform concurrently on groups of consecutive entries, after prefetching each
+// group's values in one batch, and yields the results in order.
+func MapValues[T any](ctx context.Context, reader object.Reader, entries iter.Seq2[tree.Entry, error], transform func(context.Context, []tree.Entry) (T, error)) iter.Seq2[T, error] {
+	const entryOverhead = 128
+	groups := pipeline.Group(entries, GroupSize, func(entry tree.Entry) int64 { return entryOverhead + int64(len(entry.Key)) + entry.Value.Size })
+	return pipeline.Map(ctx, groups, func(ctx context.Context, group []tree.Entry) (result T, err error) {
+		hashes := make([]object.Hash, len(group))
+		for index, entry := range group {
+			hashes[index] = entry.Value.Hash
+		}
+		if err := reader.Prefetch(ctx, hashes); err != nil {
+			return result, err
+		}
+		return transform(ctx, group)
+	})
+}

@@ -1,0 +1,152 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// Log yields the commits of revisions and all their ancestors, newest first: by descending
+// generation, so that every commit precedes its parents, and then by descending time. A revision may
+// be a pattern such as "origin/*". An error ends the sequence.
+func (r *Repository) Log(ctx context.Context, revisions ...string) iter.Seq2[Commit, error] {
+	return func(yield func(Commit, error) bool) {
+		if err := r.walkHistory(ctx, revisions, func(commit Commit) bool { return yield(commit, nil) }); err != nil {
+			yield(Commit{}, err)
+		}
+	}
+}
+
+// walkHistory calls visit in the order of Log until it returns false. It holds only the frontier of the walk.
+func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit func(Commit) bool) error {
+	refs, err := r.expandRevisions(ctx, revisions)
+	if err != nil {
+		return err
+	}
+	var hashes []Hash
+	for _, ref := range refs {
+		hashes = append(hashes, ref.Commit)
+	}
+	var frontier []Commit // oldest first
+	for visitCount := 0; ; visitCount++ {
+		if visitCount == 1 { // the newest commit alone needs no history
+			if err := r.ensureHistory(ctx, collectCommits(refs)...); err != nil {
+				return err
+			}
+		}
+		for _, hash := range hashes {
+			commit, err := r.loadCommit(ctx, hash)
+			if err != nil {
+				return err
+			}
+			// All children of a commit are visited before it, so a duplicate can only be in the frontier.
+			if index, found := slices.BinarySearchFunc(frontier, commit, compareAge); !found {
+				frontier = slices.Insert(frontier, index, commit)
+			}
+		}
+		if len(frontier) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		newest := frontier[len(frontier)-1]
+		frontier, hashes = frontier[:len(frontier)-1], slices.Clone(newest.Parents)
+		if !visit(newest) {
+			return nil
+		}
+	}
+}
+
+func compareAge(left, right Commit) int {
+	return cmp.Or(cmp.Compare(left.Generation, right.Generation), left.Time.Compare(right.Time), left.Hash.Compare(right.Hash))
+}
+
+func collectCommits(refs []Ref) []Hash {
+	commits := make([]Hash, len(refs))
+	for index, ref := range refs {
+		commits[index] = ref.Commit
+	}
+	return commits
+}
+
+// commitsPerTask is the number of commits in which one goroutine of LogKey looks up the key.
+const commitsPerTask = 128
+
+// LogKey is Log limited to the commits that added, changed or deleted key. A merge is included only
+// if its value differs from that of each parent.
+func (r *Repository) LogKey(ctx context.Context, key string, revisions ...string) iter.Seq2[Commit, error] {
+	if err := tree.ValidateKey([]byte(key)); err != nil {
+		return pipeline.Fail[Commit](err)
+	}
+	tasks := pipeline.Group(r.Log(ctx, revisions...), commitsPerTask, func(Commit) int64 { return 1 })
+	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, commits []Commit) ([]Commit, error) {
+		return r.selectCommitsChanging(ctx, commits, []byte(key))
+	}))
+}
+
+func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit, key []byte) (selected []Commit, err error) {
+	rootIndexes := make(map[Hash]int, len(commits)+1) // by commit
+	var roots []Hash
+	for _, commit := range commits {
+		rootIndexes[commit.Hash], roots = len(roots), append(roots, commit.Tree)
+	}
+	for _, commit := range commits {
+		for _, parent := range commit.Parents {
+			if _, found := rootIndexes[parent]; !found {
+				root, err := r.readTree(ctx, parent)
+				if err != nil {
+					return nil, err
+				}
+				rootIndexes[parent], roots = len(roots), append(roots, root)
+			}
+		}
+	}
+	values, err := r.findInTrees(ctx, roots, key)
+	if err != nil {
+		return nil, err
+	}
+	for index, commit := range commits {
+		isUnchanged := len(commit.Parents) == 0 && values[index] == value.Ref{}
+		for _, parent := range commit.Parents {
+			isUnchanged = isUnchanged || values[rootIndexes[parent]] == values[index]
+		}
+		if !isUnchanged {
+			selected = append(selected, commit)
+		}
+	}
+	return selected, nil
+}
+
+func (r *Repository) findInTrees(ctx context.Context, roots []Hash, key []byte) ([]value.Ref, error) {
+	if err := r.objects.Prefetch(ctx, roots); err != nil {
+		return nil, err
+	}
+	values := make([]value.Ref, len(roots))
+	for index, root := range roots {
+		var err error
+		if values[index], _, err = tree.Get(ctx, r.objects, root, key); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// FindMergeBases returns the best common ancestors of two revisions: those that are not ancestors of
+// another common ancestor. Unrelated histories have none.
+func (r *Repository) FindMergeBases(ctx context.Context, leftRevision, rightRevision string) ([]Hash, error) {
+	left, err := r.Resolve(ctx, leftRevision)
+	if err != nil {
+		return nil, err
+	}
+	right, err := r.Resolve(ctx, rightRevision)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.ensureHistory(ctx, left, right); err != nil {
+		return nil, err
+	}
+	return r.graph.FindMergeBases(ctx, left, right)
+}

@@ -1,0 +1,113 @@
+package bkv
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// MaxKeySize is the longest key in bytes.
+const MaxKeySize = tree.MaxKeySize
+
+// DefaultBranch is the current branch of a new repository.
+const DefaultBranch = "main"
+
+// Hash is the address of a commit or a value. It is printed and marshalled as 64 hexadecimal digits.
+type Hash = object.Hash
+
+// Options configures a Repository. The zero value is ready for use.
+type Options struct {
+	// Author is recorded in new commits. The default is USER@HOST.
+	Author string
+	// GetTime returns the time that is recorded in a new commit. The default is time.Now.
+	GetTime func() time.Time
+	// Remote configures the methods that contact servers.
+	Remote RemoteOptions
+
+	fileSystem vfs.FS // nil is the operating system's
+}
+
+func (o Options) getFileSystem() vfs.FS { return cmp.Or[vfs.FS](o.fileSystem, vfs.OS) }
+
+// Repository is an open local repository. It is safe for concurrent use.
+type Repository struct {
+	directory string
+	store     *store.Store
+	graph     *graph.Graph
+	objects   object.ReadWriter
+	options   Options
+}
+
+func getStoreDirectory(directory string) string {
+	return filepath.Join(directory, filetree.RepositoryDirectory)
+}
+
+// Init creates an empty repository in directory, which need not exist and may hold other files, and
+// opens it. If directory is already a repository, it returns ErrInvalid.
+func Init(directory string, options Options) (*Repository, error) {
+	err := store.Init(options.getFileSystem(), getStoreDirectory(directory))
+	if errors.Is(err, fs.ErrExist) {
+		return nil, failure.Errorf(ErrInvalid, "%w; use it as it is, or choose another directory", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return Open(directory, options)
+}
+
+// Open opens the repository in directory. It takes the same time at any size.
+func Open(directory string, options Options) (*Repository, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	localStore, err := store.Open(options.getFileSystem(), getStoreDirectory(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, failure.Errorf(ErrInvalid, "%s is not a repository; create one with `bkv init` or `bkv clone`: %w", directory, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if options.GetTime == nil {
+		options.GetTime = time.Now
+	}
+	r := &Repository{directory: directory, store: localStore, options: options}
+	r.objects = r.newObjectAccess()
+	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects)
+	return r, nil
+}
+
+// FindRepository returns the nearest directory, at or above start, that holds a repository.
+func FindRepository(start string) (string, error) {
+	start, err := filepath.Abs(start)
+	if err != nil {
+		return "", err
+	}
+	for directory := start; ; directory = filepath.Dir(directory) {
+		if _, err := os.Stat(getStoreDirectory(directory)); !errors.Is(err, fs.ErrNotExist) {
+			return directory, err
+		}
+		if directory == filepath.Dir(directory) {
+			return "", failure.Errorf(ErrInvalid, "%s is not in a repository; create one with `bkv init` or `bkv clone`, or name one with -C", start)
+		}
+	}
+}
+
+// Directory returns the absolute path of the repository's directory.
+func (r *Repository) Directory() string { return r.directory }
+
+// Close releases the repository's files and connections. No other call may be in progress.
+func (r *Repository) Close() error {
+	err := r.closeRemotes()
+	r.graph.Close()
+	return errors.Join(err, r.store.Close())
+}

@@ -1,0 +1,159 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// The namespaces of refs in the store.
+const (
+	branchNamespace = "heads/"
+	tagNamespace    = "tags/"
+	remoteNamespace = "remotes/"
+)
+
+// getNamespaces returns the namespaces in which a name is looked up, in order of precedence.
+func getNamespaces() []string { return []string{branchNamespace, tagNamespace, remoteNamespace, ""} }
+
+const (
+	minHashPrefixLength = 4
+	// maxPrefixMatches is the number of objects, of any kind, among which a commit is looked for.
+	maxPrefixMatches = 1 << 16
+)
+
+// Resolve returns the commit that revision names, or ErrNotFound. The package comment describes revisions.
+func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error) {
+	name, suffixes := splitAtOperator(revision)
+	commit, err := r.resolveName(ctx, name)
+	if err == nil && suffixes != "" {
+		err = r.ensureHistory(ctx, commit)
+	}
+	for err == nil && suffixes != "" {
+		operator := suffixes[0]
+		var digits string
+		digits, suffixes = splitAtOperator(suffixes[1:])
+		count := uint64(1)
+		if digits != "" {
+			if count, err = strconv.ParseUint(digits, 10, 63); err != nil {
+				return Hash{}, failure.Errorf(ErrInvalid, "invalid revision %q: expected a number after %q", revision, operator)
+			}
+		}
+		if operator == '^' && count > 0 {
+			commit, err = r.findParent(ctx, revision, commit, count-1)
+			continue
+		}
+		for ; count > 0 && err == nil; count-- {
+			commit, err = r.findParent(ctx, revision, commit, 0)
+		}
+	}
+	return commit, err
+}
+
+func splitAtOperator(text string) (before, rest string) {
+	if index := strings.IndexAny(text, "~^"); index >= 0 {
+		return text[:index], text[index:]
+	}
+	return text, ""
+}
+
+func (r *Repository) findParent(ctx context.Context, revision string, hash Hash, index uint64) (Hash, error) {
+	commit, err := object.ReadCommit(ctx, r.objects, hash)
+	if err != nil {
+		return Hash{}, err
+	}
+	if index >= uint64(len(commit.Parents)) {
+		return Hash{}, failure.Errorf(ErrNotFound, "revision %q not found: commit %.12s has %d parents", revision, hash, len(commit.Parents))
+	}
+	return commit.Parents[index], ctx.Err()
+}
+
+func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error) {
+	if name == "" {
+		return Hash{}, failure.Errorf(ErrInvalid, "the revision is empty; name a branch, a tag or a commit")
+	}
+	if name == "HEAD" || name == "@" {
+		head, err := r.readHeadRef()
+		if err == nil && head.Commit.IsZero() {
+			err = failure.Errorf(ErrNotFound, "revision HEAD not found: branch %s has no commits yet", head.Branch)
+		}
+		return head.Commit, err
+	}
+	// A full hash comes first, so that no ref can redirect it.
+	if _, err := object.ParseHash(name); err == nil {
+		if commit, err := r.resolveHashPrefix(ctx, name); !errors.Is(err, ErrNotFound) {
+			return commit, err
+		}
+	}
+	for _, namespace := range getNamespaces() {
+		if commit, found, err := r.store.GetRef(namespace + name); found || err != nil {
+			return commit, err
+		}
+	}
+	return r.resolveHashPrefix(ctx, name)
+}
+
+func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, error) {
+	var commits []Hash
+	prefix := strings.ToLower(name)
+	if len(prefix) >= minHashPrefixLength && len(prefix) <= 2*object.HashSize && strings.Trim(prefix, "0123456789abcdef") == "" {
+		matches, err := r.store.FindByPrefix(prefix, maxPrefixMatches)
+		if err != nil {
+			return Hash{}, err
+		}
+		for _, hash := range matches {
+			record, err := r.store.ReadRecord(hash)
+			if err != nil {
+				return Hash{}, err
+			}
+			if pack.GetRecordKind(record) == object.KindCommit {
+				commits = append(commits, hash)
+			}
+		}
+		if len(commits) > 1 || len(matches) == maxPrefixMatches {
+			return Hash{}, failure.Errorf(ErrInvalid, "hash prefix %q is ambiguous; give more digits", name)
+		}
+	}
+	if len(commits) == 0 {
+		return Hash{}, failure.Errorf(ErrNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
+	}
+	return commits[0], ctx.Err()
+}
+
+// expandRevisions resolves revisions. A pattern such as "origin/lab/*" stands for every branch,
+// tag and remote branch that it matches, and is ErrNotFound if there is none.
+func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([]Ref, error) {
+	var expanded []Ref
+	for _, revision := range revisions {
+		if !refname.IsPattern(revision) {
+			commit, err := r.Resolve(ctx, revision)
+			if err != nil {
+				return nil, err
+			}
+			expanded = append(expanded, Ref{Name: revision, Commit: commit})
+			continue
+		}
+		countBefore := len(expanded)
+		for _, namespace := range getNamespaces() {
+			if namespace == "" && len(expanded) > countBefore {
+				break
+			}
+			refs, err := r.listRefs(namespace)
+			if err != nil {
+				return nil, err
+			}
+			expanded = append(expanded, slices.DeleteFunc(refs, func(ref Ref) bool { return !refname.Match(revision, ref.Name) })...)
+		}
+		if len(expanded) == countBefore {
+			return nil, failure.Errorf(ErrNotFound, "no branch or tag matches %q; `bkv fetch` updates the remote branches, and `bkv branch --all` lists them", revision)
+		}
+	}
+	return expanded, nil
+}

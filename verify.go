@@ -1,0 +1,166 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// MaxProblems is the number of problems that a VerifyResult lists at most.
+const MaxProblems = 1000
+
+// Problem is one piece of damage.
+type Problem struct {
+	// Object is the damaged or missing object, if the problem concerns one.
+	Object Hash `json:"object,omitzero"`
+	// Path is the damaged file, if it is known.
+	Path    string `json:"path,omitempty"`
+	Message string `json:"message"`
+}
+
+// VerifyResult is the outcome of a verification that ran to its end.
+type VerifyResult struct {
+	ObjectCount int64 `json:"object_count"`
+	CommitCount int64 `json:"commit_count"`
+	// ProblemCount is the number of problems. Problems lists the first MaxProblems of them, and is never nil.
+	ProblemCount int64     `json:"problem_count"`
+	Problems     []Problem `json:"problems"`
+}
+
+func (v *VerifyResult) addProblem(problem Problem) {
+	if v.ProblemCount++; len(v.Problems) < MaxProblems {
+		v.Problems = append(v.Problems, problem)
+	}
+}
+
+// Verify checks every stored object against its hash, and that everything which the branches, the
+// tags and the staged state refer to is stored. It contacts no server, so in a lazy clone absent
+// objects are not problems. If it finds problems, it returns them along with ErrCorrupt.
+func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
+	result := VerifyResult{Problems: []Problem{}}
+	report, err := r.store.Verify(ctx)
+	if err != nil {
+		return result, err
+	}
+	result.ObjectCount, result.ProblemCount = report.ObjectCount, report.OmittedCount
+	reported := map[Hash]bool{}
+	for _, problem := range report.Problems {
+		reported[problem.Hash] = true
+		result.addProblem(Problem{Object: problem.Hash, Path: problem.Path, Message: problem.Err.Error()})
+	}
+	checker := &referenceChecker{repository: r, isLazy: r.isLazy()}
+	groups := pipeline.Group(checker.listVersions(ctx, &result.CommitCount), commitsPerTask, func(version) int64 { return 1 })
+	for problem, err := range pipeline.Flatten(pipeline.Map(ctx, groups, checker.checkVersions)) {
+		if err != nil {
+			return result, err
+		}
+		if problem.Object.IsZero() || !reported[problem.Object] {
+			result.addProblem(problem)
+		}
+	}
+	if result.ProblemCount > 0 {
+		return result, failure.Errorf(ErrCorrupt, "found %d problems in %s; push any unsaved commits, then clone the repository again", result.ProblemCount, r.directory)
+	}
+	return result, nil
+}
+
+// referenceChecker finds references to objects that are missing or malformed.
+type referenceChecker struct {
+	repository *Repository
+	isLazy     bool
+}
+
+// version is a commit or the staged state, which is checked against its parents.
+type version struct {
+	hash   Hash // zero for the staged state
+	commit *object.Commit
+	err    error // from reading the commit
+}
+
+// listVersions yields the staged state and every commit that a ref reaches, and counts the commits.
+func (c *referenceChecker) listVersions(ctx context.Context, commitCount *int64) iter.Seq2[version, error] {
+	return func(yield func(version, error) bool) {
+		head, headErr := c.repository.readHeadRef()
+		refs, err := c.repository.listRefs("")
+		if err = errors.Join(headErr, err); err != nil {
+			yield(version{}, err)
+			return
+		}
+		if !head.stagedTree.IsZero() {
+			staged := &object.Commit{Tree: head.stagedTree}
+			if !head.Commit.IsZero() {
+				staged.Parents = []Hash{head.Commit}
+			}
+			if !yield(version{commit: staged}, nil) {
+				return
+			}
+		}
+		visited := map[Hash]bool{}
+		for pending := collectCommits(refs); len(pending) > 0; {
+			next := version{hash: pending[len(pending)-1]}
+			if pending = pending[:len(pending)-1]; visited[next.hash] {
+				continue
+			}
+			visited[next.hash] = true
+			if next.commit, next.err = object.ReadCommit(ctx, c.repository.store, next.hash); next.err == nil {
+				*commitCount++
+				pending = append(pending, next.commit.Parents...)
+			}
+			if !yield(next, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (c *referenceChecker) checkVersions(ctx context.Context, versions []version) (problems []Problem, err error) {
+	for _, checked := range versions {
+		subject := fmt.Sprintf("commit %.12s", checked.hash)
+		if checked.hash.IsZero() {
+			subject = "the staged state"
+		}
+		reportDamage := func(hash Hash, cause error) {
+			if len(problems) <= MaxProblems && (!c.isLazy || !errors.Is(cause, object.ErrMissing)) {
+				problems = append(problems, Problem{Object: hash, Message: fmt.Sprintf("%s: %v", subject, cause)})
+			}
+		}
+		damaged := checked.hash
+		if err = checked.err; err == nil {
+			damaged, err = Hash{}, c.checkVersion(ctx, checked, reportDamage)
+		}
+		if errors.Is(err, ErrCorrupt) {
+			reportDamage(damaged, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return problems, nil
+}
+
+// checkVersion checks the generation, and the objects that the parents' trees do not share.
+func (c *referenceChecker) checkVersion(ctx context.Context, checked version, reportDamage func(Hash, error)) error {
+	localStore := c.repository.store
+	var bases []Hash
+	expectedGeneration := int64(1)
+	for _, hash := range checked.commit.Parents {
+		if parent, err := object.ReadCommit(ctx, localStore, hash); err == nil { // a damaged parent has its own report
+			bases, expectedGeneration = append(bases, parent.Tree), max(expectedGeneration, parent.Generation+1)
+		}
+	}
+	if !checked.hash.IsZero() && len(bases) == len(checked.commit.Parents) && checked.commit.Generation != expectedGeneration {
+		reportDamage(checked.hash, fmt.Errorf("generation is %d, expected %d", checked.commit.Generation, expectedGeneration))
+	}
+	return tree.WalkAdded(ctx, localStore, checked.commit.Tree, bases, func(hash Hash, _ object.Kind) error {
+		found, err := localStore.Has(hash)
+		if err == nil && !found {
+			reportDamage(hash, object.NewMissingError(hash))
+		}
+		return err
+	})
+}
