@@ -1,0 +1,248 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+type logFlags struct {
+	key                 string
+	maxCount            int
+	graph, oneLine, all bool
+}
+
+func newLogCommand(a *app) *cobra.Command {
+	var flags logFlags
+	command := &cobra.Command{
+		Use:   "log [REV...] [--key KEY] [-n N]",
+		Short: "List the ancestors of a revision, newest first",
+		Example: `  bkv log -n 5
+  bkv log --key calibration/gain
+  bkv log --graph --oneline main 'origin/lab/*'`,
+		Args:              acceptArguments(0, math.MaxInt),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+	}
+	command.Flags().StringVar(&flags.key, "key", "", "list only the commits that changed `KEY`")
+	command.Flags().IntVarP(&flags.maxCount, "max-count", "n", -1, "list at most `N` commits; negative is unlimited")
+	command.Flags().BoolVar(&flags.graph, "graph", false, "draw the branches and merges")
+	command.Flags().BoolVar(&flags.oneLine, "oneline", false, "print a short hash and the message's first line")
+	command.Flags().BoolVar(&flags.all, "all", false, "start from every branch, remote branch and tag")
+	command.MarkFlagsMutuallyExclusive("key", "graph")
+	_ = command.RegisterFlagCompletionFunc("key", a.completeArguments(completeKeys, completeKeys)) // the flag exists
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
+		refNames, err := mapRefNames(repository)
+		if err != nil {
+			return err
+		}
+		if flags.all && len(refNames) > 0 {
+			revisions = append(revisions, "*")
+		}
+		if len(revisions) == 0 {
+			current, err := repository.GetCurrentBranch()
+			if err != nil || current.Commit.IsZero() {
+				return err
+			}
+			revisions = []string{"HEAD"}
+		}
+		commits := repository.Log(ctx, revisions...)
+		if command.Flags().Changed("key") {
+			commits = repository.LogKey(ctx, flags.key, revisions...)
+		}
+		var drawer graphDrawer
+		return printList(a, limitCount(commits, flags.maxCount), func(commit bkv.Commit) {
+			text := formatCommit(commit, refNames[commit.Hash], flags.oneLine)
+			if flags.graph {
+				text = drawer.drawCommit(commit, text)
+			}
+			a.printText(text)
+		})
+	})
+	return command
+}
+
+// limitCount yields the first maxCount items, or all of them if maxCount is negative.
+func limitCount[T any](items iter.Seq2[T, error], maxCount int) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		count := 0
+		for item, err := range items {
+			if count++; (maxCount == 0 && err == nil) || !yield(item, err) || count == maxCount {
+				return
+			}
+		}
+	}
+}
+
+// listAllRefs returns the branches, the remote branches and the tags.
+func listAllRefs(repository *bkv.Repository) (all []bkv.Ref, err error) {
+	for _, listRefs := range []func() ([]bkv.Ref, error){repository.ListBranches, repository.ListRemoteBranches, repository.ListTags} {
+		refs, err := listRefs()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, refs...)
+	}
+	return all, nil
+}
+
+// mapRefNames returns the names of the refs that point at each commit.
+func mapRefNames(repository *bkv.Repository) (map[bkv.Hash][]string, error) {
+	refs, err := listAllRefs(repository)
+	names := make(map[bkv.Hash][]string, len(refs))
+	for _, ref := range refs {
+		names[ref.Commit] = append(names[ref.Commit], ref.Name)
+	}
+	return names, err
+}
+
+func formatCommit(commit bkv.Commit, refNames []string, oneLine bool) string {
+	decoration := ""
+	if len(refNames) > 0 {
+		decoration = " (" + strings.Join(refNames, ", ") + ")"
+	}
+	if oneLine {
+		return fmt.Sprintf("%.12s%s %s\n", commit.Hash, decoration, getSubject(commit.Message))
+	}
+	text := fmt.Appendf(nil, "commit %s%s\n", commit.Hash, decoration)
+	if len(commit.Parents) > 1 {
+		text = append(text, "Merge: "...)
+		for _, parent := range commit.Parents {
+			text = fmt.Appendf(text, " %.12s", parent)
+		}
+		text = append(text, '\n')
+	}
+	if !commit.Time.IsZero() {
+		text = fmt.Appendf(text, "Author: %s\nDate:   %s\n", getSubject(commit.Author), commit.Time.Local().Format(time.DateTime+" -0700"))
+	}
+	return string(text) + "\n    " + strings.ReplaceAll(strings.TrimRight(commit.Message, "\n"), "\n", "\n    ") + "\n\n"
+}
+
+// maxShownChanges is the number of changes that the one object of `show --json` lists at most.
+const maxShownChanges = 10000
+
+func newShowCommand(a *app) *cobra.Command {
+	var prefix string
+	command := &cobra.Command{
+		Use:               "show [REV]",
+		Short:             "Describe a commit, and list the keys that differ from its first parent",
+		Example:           "  bkv show main~2",
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRevisions),
+	}
+	addPrefixFlag(command, &prefix)
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		commit, err := repository.ReadCommit(ctx, getArgument(args, 0, "HEAD"))
+		if err != nil {
+			return err
+		}
+		changes := repository.DiffCommit(ctx, commit, prefix)
+		if !a.json {
+			refNames, err := mapRefNames(repository)
+			if err != nil {
+				return err
+			}
+			a.printText(formatCommit(commit, refNames[commit.Hash], false))
+			return printList(a, changes, a.printChange)
+		}
+		result := struct {
+			bkv.Commit
+			ChangeCount int64        `json:"change_count"`
+			Changes     []bkv.Change `json:"changes"`
+		}{Commit: commit, Changes: []bkv.Change{}}
+		for change, err := range changes {
+			if err != nil {
+				return err
+			}
+			if result.ChangeCount++; len(result.Changes) < maxShownChanges {
+				result.Changes = append(result.Changes, change)
+			}
+		}
+		return a.printResult(result, nil, nil)
+	})
+	return command
+}
+
+func addPrefixFlag(command *cobra.Command, prefix *string) {
+	command.Flags().StringVar(prefix, "prefix", "", "list only the keys that start with `P`")
+}
+
+func (a *app) printChange(change bkv.Change) {
+	a.printText(string(change.Kind) + "         "[len(change.Kind):] + a.formatKey(change.Key) + "\n")
+}
+
+func newDiffCommand(a *app) *cobra.Command {
+	var prefix string
+	command := &cobra.Command{
+		Use:   "diff [REV [REV]] [--prefix P]",
+		Short: "List the keys that differ between two revisions",
+		Long: `List the keys that differ between two revisions. With one REV, compare it with the staged state.
+With none, list the staged changes.`,
+		Example: `  bkv diff
+  bkv diff v12 main --prefix calibration/`,
+		Args:              acceptArguments(0, 2),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+	}
+	addPrefixFlag(command, &prefix)
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		if len(args) == 0 {
+			return printList(a, repository.DiffStaged(ctx, prefix), a.printChange)
+		}
+		if args[0] == "" || args[len(args)-1] == "" {
+			return newUsageError("the revision is empty; name a branch, a tag or a commit")
+		}
+		return printList(a, repository.Diff(ctx, args[0], getArgument(args, 1, bkv.Staged), prefix), a.printChange)
+	})
+	return command
+}
+
+func newRevParseCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "rev-parse REV",
+		Short:             "Print a revision's full commit hash",
+		Example:           "  bkv rev-parse main~1",
+		Args:              acceptArguments(1, 1),
+		ValidArgsFunction: a.completeArguments(completeRevisions),
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+			commit, err := repository.Resolve(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.printHashes(commit)
+		}),
+	}
+}
+
+func (a *app) printHashes(commits ...bkv.Hash) error {
+	results := make([]commitResult, len(commits))
+	for index, commit := range commits {
+		results[index].Commit = commit
+	}
+	return printList(a, iterateSlice(results, nil), func(result commitResult) { a.printf("%s\n", result.Commit) })
+}
+
+func newMergeBaseCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "merge-base REV REV",
+		Short:             "Print the best common ancestors of two revisions",
+		Example:           "  bkv merge-base main origin/lab/17",
+		Args:              acceptArguments(2, 2),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+			bases, err := repository.FindMergeBases(ctx, args[0], args[1])
+			if err != nil {
+				return err
+			}
+			if len(bases) == 0 {
+				return fmt.Errorf("%s and %s have no common ancestor", args[0], args[1])
+			}
+			return a.printHashes(bases...)
+		}),
+	}
+}

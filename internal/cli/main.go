@@ -1,0 +1,133 @@
+// Package cli implements the bkv command on top of the public Go API.
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+const (
+	// memoryLimit makes the garbage collector keep the heap below 512 MiB, unless GOMEMLIMIT is set.
+	memoryLimit = 400 << 20
+	// interruptTimeout is how long a command may clean up after a signal. Exiting earlier is safe too.
+	interruptTimeout = 5 * time.Second
+)
+
+// The exit codes, which docs/commands.md describes.
+const (
+	exitOK = iota
+	exitFailure
+	exitInvalid
+	exitRefused
+	exitConflict
+	exitPartial
+	exitUnreachable
+	exitNotFound
+	exitCorrupt
+)
+
+// app is the state of one invocation.
+type app struct {
+	stdin  *os.File
+	stdout *bufio.Writer
+	stderr *os.File
+	// stdoutIsTerminal turns on the escaping of control characters.
+	stdoutIsTerminal bool
+
+	directory string // -C
+	json      bool   // --json
+	quiet     bool   // --quiet
+
+	// hasStarted is set once the arguments are accepted. An earlier error is a usage error.
+	hasStarted bool
+	// hasPrintedJSON is set once the command has produced its --json output, including any error.
+	hasPrintedJSON bool
+	progress       progressBar
+}
+
+// Main runs the command in os.Args and returns its exit code.
+func Main() int {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
+	root := newRootCommand(a)
+	root.SetArgs(protectNegativeNumber(root, os.Args[1:]))
+	command, err := root.ExecuteContextC(context.Background())
+	if err != nil && !a.hasStarted {
+		a.json = a.json || slices.Contains(os.Args[1:], "--json") // parsing may have stopped before it
+		err = newUsageError("%w\nRun `%s --help` for usage.", err, command.CommandPath())
+	}
+	if a.json && !a.hasPrintedJSON && err != nil {
+		err = a.printResult(struct{}{}, err, nil)
+	}
+	if flushErr := a.stdout.Flush(); err == nil {
+		err = flushErr
+	}
+	if err != nil {
+		a.printDiagnostic("error", describeError(err))
+	}
+	return getExitCode(err)
+}
+
+// handleSignals returns a context that SIGINT and SIGTERM cancel. A second signal, or
+// interruptTimeout, ends the process. Commands that have nothing to clean up keep the default
+// action, because every change is atomic.
+func (a *app) handleSignals(ctx context.Context) context.Context {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() {
+		stop()
+		time.Sleep(interruptTimeout)
+		a.printDiagnostic("error", describeError(context.Canceled))
+		os.Exit(exitFailure)
+	})
+	return ctx
+}
+
+func getExitCode(err error) int {
+	if err == nil {
+		return exitOK
+	}
+	// An error of several classes gets the code that most needs attention.
+	for _, mapping := range []struct {
+		class error
+		code  int
+	}{
+		{bkv.ErrPartial, exitPartial},
+		{bkv.ErrCorrupt, exitCorrupt},
+		{bkv.ErrConflict, exitConflict},
+		{bkv.ErrRefused, exitRefused},
+		{bkv.ErrUnreachable, exitUnreachable},
+		{bkv.ErrInvalid, exitInvalid},
+		{bkv.ErrNotFound, exitNotFound},
+	} {
+		if errors.Is(err, mapping.class) {
+			return mapping.code
+		}
+	}
+	return exitFailure
+}
+
+func describeError(err error) string {
+	if errors.Is(err, context.Canceled) && getExitCode(err) == exitFailure {
+		return "interrupted; running the command again is safe"
+	}
+	return err.Error()
+}
+
+// usageError is an error of the class bkv.ErrInvalid.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() []error { return []error{bkv.ErrInvalid, e.error} }
+
+func newUsageError(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }

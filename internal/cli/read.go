@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+// revisionFlag is the value of --at. It refuses an empty value, such as an unset shell variable,
+// which would otherwise select the staged state.
+type revisionFlag string
+
+func (r *revisionFlag) String() string { return string(*r) }
+func (r *revisionFlag) Type() string   { return "string" }
+
+func (r *revisionFlag) Set(text string) error {
+	if *r = revisionFlag(text); text == "" {
+		return errors.New("the revision is empty")
+	}
+	return nil
+}
+
+func (a *app) addRevisionFlag(command *cobra.Command, defaultRevision revisionFlag) *revisionFlag {
+	usage := "take the keys from `REV`"
+	if defaultRevision == bkv.Staged {
+		usage += " (default: the current branch with its staged changes)"
+	}
+	command.Flags().Var(&defaultRevision, "at", usage)
+	// Registration fails only for an unknown or already registered flag.
+	_ = command.RegisterFlagCompletionFunc("at", a.completeArguments(completeRevisions, completeRevisions))
+	return &defaultRevision
+}
+
+// withSnapshot adds --at to command, and returns a RunE that calls run on the version that it selects.
+func (a *app) withSnapshot(command *cobra.Command, run func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error) runFunction {
+	revision := a.addRevisionFlag(command, bkv.Staged)
+	return a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		snapshot, err := repository.OpenSnapshot(ctx, string(*revision))
+		if err != nil {
+			return err
+		}
+		return run(ctx, snapshot, args)
+	})
+}
+
+func newGetCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY [--at REV]",
+		Short: "Write a value's exact bytes to stdout",
+		Example: `  bkv get calibration/gain
+  bkv get runs/17.csv --at main~3 > run.csv`,
+		Args:              acceptArguments(1, 1),
+		ValidArgsFunction: a.completeArguments(completeKeys),
+	}
+	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
+		if a.json {
+			return snapshot.ExportJSONLine(ctx, a.stdout, args[0])
+		}
+		return snapshot.CopyValue(ctx, a.stdout, args[0])
+	})
+	return command
+}
+
+func newListCommand(a *app) *cobra.Command {
+	var showSizes, endWithNull bool
+	command := &cobra.Command{
+		Use:   "ls [PREFIX] [--at REV]",
+		Short: "List keys in byte order",
+		Example: `  bkv ls -l runs/
+  bkv ls --at origin/lab/17 --json`,
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeKeys),
+	}
+	command.Flags().BoolVarP(&showSizes, "long", "l", false, "print each value's size in bytes, and a tab, before its key")
+	command.Flags().BoolVarP(&endWithNull, "null", "z", false, "end each key with NUL instead of a newline")
+	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
+		terminator := "\n"
+		if endWithNull {
+			terminator = "\x00"
+		}
+		return printList(a, snapshot.List(ctx, getArgument(args, 0, "")), func(entry bkv.Entry) {
+			if showSizes {
+				a.printText(strconv.FormatInt(entry.Size, 10) + "\t")
+			}
+			a.printText(a.formatKey(entry.Key))
+			a.printText(terminator)
+		})
+	})
+	return command
+}

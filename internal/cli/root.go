@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+// version is set by `make dist`. Otherwise it comes from the module's build information.
+var version string
+
+func newRootCommand(a *app) *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "bkv",
+		Short: "A versioned key-value store with branches, merges and plain file servers as remotes",
+		Long: `bkv is a versioned key-value store with branches, merges and plain file servers as remotes.
+
+A REV is a branch, a tag, REMOTE/BRANCH, HEAD, a commit hash or a unique prefix of one, or REV~N.
+
+Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4 merge conflict;
+5 done on only some servers; 6 remote unreachable or outcome unknown; 7 key or revision not found;
+8 corrupt data. After 5 and 6, running the command again is safe.`,
+		Example: `  bkv init lab && cd lab
+  bkv put calibration/gain 1.02
+  bkv commit -m "Calibrate the gain"
+  bkv get calibration/gain --at main`,
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			err := command.ValidateFlagGroups()
+			a.hasStarted = err == nil
+			return err
+		},
+	}
+	flags := root.PersistentFlags()
+	flags.StringVarP(&a.directory, "directory", "C", "", "run as if started in `DIR`")
+	flags.BoolVar(&a.json, "json", false, "print one JSON object, or one per line for a listing")
+	flags.BoolVarP(&a.quiet, "quiet", "q", false, "print no progress and no summary")
+
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Start a repository:",
+		newInitCommand(a),
+	)
+	addGroup("Change data:",
+		newPutCommand(a),
+		newRemoveCommand(a),
+		newImportCommand(a),
+		newRestoreCommand(a),
+		newResetCommand(a),
+		newStatusCommand(a),
+		newCommitCommand(a),
+	)
+	addGroup("Read data and history:",
+		newGetCommand(a),
+		newListCommand(a),
+		newExportCommand(a),
+		newLogCommand(a),
+		newShowCommand(a),
+		newDiffCommand(a),
+		newRevParseCommand(a),
+		newMergeBaseCommand(a),
+	)
+	addGroup("Branch and merge:",
+		newBranchCommand(a),
+		newSwitchCommand(a),
+		newTagCommand(a),
+	)
+	addGroup("Check and maintain:",
+		newVerifyCommand(a),
+	)
+	return root
+}
+
+func getVersion() string {
+	name := version
+	if info, found := debug.ReadBuildInfo(); found && name == "" {
+		name = info.Main.Version
+	}
+	return name + " (" + runtime.Version() + " " + runtime.GOOS + "/" + runtime.GOARCH + ")"
+}
+
+// protectNegativeNumber rewrites `put KEY -1.5` so that the value is not parsed as flags.
+func protectNegativeNumber(root *cobra.Command, args []string) []string {
+	index := slices.IndexFunc(args, func(argument string) bool {
+		_, err := strconv.ParseFloat(argument, 64)
+		return err == nil && strings.HasPrefix(argument, "-")
+	})
+	if index < 0 || slices.Contains(args, "--") {
+		return args
+	}
+	command, before, err := root.Find(args[:index])
+	if err != nil || command.Name() != "put" || command.ParseFlags(before) != nil || command.Flags().NArg() != 1 {
+		return args
+	}
+	return slices.Concat(args[:index], args[index+1:], []string{"--", args[index]})
+}
+
+// runFunction is the type of cobra.Command.RunE.
+type runFunction = func(command *cobra.Command, args []string) error
+
+// repositoryFunction is the body of a command that works in a repository.
+type repositoryFunction func(ctx context.Context, repository *bkv.Repository, args []string) error
+
+// withRepository returns a RunE that opens the repository, calls run, and closes the repository.
+func (a *app) withRepository(run repositoryFunction) runFunction {
+	return func(command *cobra.Command, args []string) error {
+		repository, err := a.openRepository()
+		if err != nil {
+			return err
+		}
+		err = run(command.Context(), repository, args)
+		a.progress.stop()
+		return errors.Join(err, repository.Close())
+	}
+}
+
+// withSignals returns a RunE whose context SIGINT and SIGTERM cancel, for a command that cleans up.
+func (a *app) withSignals(run runFunction) runFunction {
+	return func(command *cobra.Command, args []string) error {
+		command.SetContext(a.handleSignals(command.Context()))
+		return run(command, args)
+	}
+}
+
+// enterDirectory applies -C. As in git, relative paths in the arguments then start from there.
+func (a *app) enterDirectory() error {
+	if a.directory == "" {
+		return nil
+	}
+	if err := os.Chdir(a.directory); err != nil {
+		return newUsageError("-C: %w", err)
+	}
+	a.directory = ""
+	return nil
+}
+
+func (a *app) openRepository() (*bkv.Repository, error) {
+	if err := a.enterDirectory(); err != nil {
+		return nil, err
+	}
+	directory, err := bkv.FindRepository(".")
+	if err != nil {
+		return nil, err
+	}
+	options, err := a.readOptions()
+	if err != nil {
+		return nil, err
+	}
+	return bkv.Open(directory, options)
+}
+
+// getArgument returns args[index], or fallback if there are fewer arguments.
+func getArgument(args []string, index int, fallback string) string {
+	if index < len(args) {
+		return args[index]
+	}
+	return fallback
+}
+
+// acceptArguments accepts minCount to maxCount arguments, and otherwise shows the command's usage line.
+func acceptArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, args []string) error {
+		if len(args) < minCount || len(args) > maxCount {
+			return newUsageError("wrong number of arguments (%d); usage: %s", len(args), strings.TrimSuffix(command.UseLine(), " [flags]"))
+		}
+		return nil
+	}
+}

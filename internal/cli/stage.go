@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+func newInitCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "init [DIR]",
+		Short:   "Create an empty repository on branch main",
+		Example: "  bkv init lab",
+		Args:    acceptArguments(0, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			options, err := a.readOptions()
+			if err != nil {
+				return err
+			}
+			repository, err := bkv.Init(a.resolvePath(getArgument(args, 0, ".")), options)
+			if err != nil {
+				return err
+			}
+			result := map[string]string{"directory": repository.Directory(), "branch": bkv.DefaultBranch}
+			return a.printResult(result, repository.Close(), func() {
+				a.printSummary("Created an empty repository in %s", repository.Directory())
+			})
+		},
+	}
+}
+
+// resolvePath applies -C to path, for a command that may have to create that directory.
+func (a *app) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(a.directory, path)
+}
+
+// openInput opens a path from the command line, where "-" is stdin.
+func (a *app) openInput(path string) (*os.File, os.FileInfo, error) {
+	file := a.stdin
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return nil, nil, newUsageError("%w", err)
+		}
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, info, nil
+}
+
+// progressReader adds the bytes that it reads to a progress bar.
+type progressReader struct {
+	reader io.Reader
+	bar    *progressBar
+}
+
+func (r progressReader) Read(destination []byte) (int, error) {
+	byteCount, err := r.reader.Read(destination)
+	r.bar.addBytes(int64(byteCount))
+	return byteCount, err
+}
+
+// trackInput shows the progress of reading file, unless the user is typing it.
+func (a *app) trackInput(label string, file *os.File, info os.FileInfo) io.Reader {
+	if !a.showsProgress() || isTerminal(file) {
+		return file
+	}
+	a.progress.start(a.stderr, label)
+	if info.Mode().IsRegular() {
+		a.progress.totalBytes.Store(info.Size())
+	}
+	return progressReader{file, &a.progress}
+}
+
+func newPutCommand(a *app) *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Stage a value",
+		Long:  "Stage a value. Without VALUE and --file, the value is read from stdin.",
+		Example: `  bkv put calibration/gain 1.02
+  bkv put runs/17.csv --file run.csv
+  instrument-dump | bkv put runs/18.bin`,
+		Args:              acceptArguments(1, 2),
+		ValidArgsFunction: a.completeArguments(completeKeys),
+	}
+	command.Flags().StringVarP(&path, "file", "f", "-", "read the value from `FILE`; - is stdin")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		var content io.Reader
+		if len(args) == 2 {
+			if command.Flags().Changed("file") {
+				return newUsageError("give either VALUE or --file, not both")
+			}
+			content = strings.NewReader(args[1])
+		} else {
+			file, info, err := a.openInput(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if info.IsDir() {
+				return newUsageError("%s is a directory; stage it with `bkv import`", path)
+			}
+			if isTerminal(file) {
+				a.printDiagnostic("note", "reading the value from the terminal; end it with Ctrl-D")
+			}
+			content = a.trackInput("Storing", file, info)
+		}
+		return a.printResult(map[string]string{"key": args[0]}, repository.Put(ctx, args[0], content), nil)
+	})
+	return command
+}
+
+func newRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "rm KEY",
+		Short:             "Stage the deletion of a key",
+		Example:           "  bkv rm runs/17.csv",
+		Args:              acceptArguments(1, 1),
+		ValidArgsFunction: a.completeArguments(completeKeys),
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+			return a.printResult(map[string]string{"key": args[0]}, repository.Delete(ctx, args[0]), nil)
+		}),
+	}
+}
+
+func newRestoreCommand(a *app) *cobra.Command {
+	var prefixes []string
+	command := &cobra.Command{
+		Use:   "restore [KEY...] [--prefix P]... [--at REV]",
+		Short: "Stage keys as they are at a revision",
+		Long: `Stage keys as they are at a revision. A selected key that does not exist there is deleted.
+Without --at, this discards the staged changes to the selected keys.`,
+		Example: `  bkv restore calibration/gain
+  bkv restore --prefix calibration/ --at v12 && bkv commit -m "Go back to v12"`,
+		Args:              acceptArguments(0, math.MaxInt),
+		ValidArgsFunction: a.completeArguments(completeKeys, completeKeys),
+	}
+	revision := a.addRevisionFlag(command, "HEAD")
+	command.Flags().StringArrayVar(&prefixes, "prefix", nil, "select the keys that start with `P`; '' selects all")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, keys []string) error {
+		if len(keys)+len(prefixes) == 0 {
+			return newUsageError("name a KEY or a --prefix; `bkv reset` discards all staged changes")
+		}
+		changeCount, err := repository.Restore(ctx, string(*revision), keys, prefixes)
+		return a.printResult(map[string]int64{"key_count": changeCount}, err, func() {
+			a.printSummary("Restored %s from %s", formatCount(changeCount, "key"), *revision)
+		})
+	})
+	return command
+}
+
+func newResetCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "reset",
+		Short:             "Discard all staged changes",
+		Example:           "  bkv reset",
+		Args:              acceptArguments(0, 0),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) error {
+			return a.printResult(struct{}{}, repository.Reset(ctx), nil)
+		}),
+	}
+}
+
+func newCommitCommand(a *app) *cobra.Command {
+	var paragraphs []string
+	var allowEmpty bool
+	command := &cobra.Command{
+		Use:               "commit -m MESSAGE",
+		Short:             "Commit the staged changes to the current branch",
+		Long:              "Commit the staged changes to the current branch. The author is $BKV_AUTHOR, or USER@HOST.",
+		Example:           `  bkv commit -m "Add the morning's runs"`,
+		Args:              acceptArguments(0, 0),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	command.Flags().StringArrayVarP(&paragraphs, "message", "m", nil, "the commit's `MESSAGE`; several are joined as paragraphs")
+	command.Flags().BoolVar(&allowEmpty, "allow-empty", false, "commit even if nothing is staged")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) (err error) {
+		if len(paragraphs) == 0 {
+			return newUsageError("a commit needs a message; give it with -m MESSAGE")
+		}
+		message := strings.Join(paragraphs, "\n\n")
+		var commit bkv.Hash
+		if allowEmpty {
+			err = repository.Update(ctx, func(batch *bkv.Batch) (err error) {
+				commit, err = batch.Commit(ctx, message)
+				return err
+			})
+		} else {
+			commit, err = repository.Commit(ctx, message)
+		}
+		if err != nil {
+			return err
+		}
+		return a.printResult(commitResult{commit}, nil, func() { a.printSummary("[%.12s] %s", commit, getSubject(message)) })
+	})
+	return command
+}
+
+// commitResult is the JSON output of a command whose result is a commit hash.
+type commitResult struct {
+	Commit bkv.Hash `json:"commit"`
+}
+
+// getSubject returns the first line of a commit message.
+func getSubject(message string) string {
+	subject, _, _ := strings.Cut(message, "\n")
+	return subject
+}
