@@ -16,12 +16,12 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// newBodyGenerator returns a function that yields size bytes of decimal digits, distinct for each
+// newBodyGenerator returns a function that yields size bytes of numeric CSV, distinct for each
 // id. Its result is valid until the next call.
 func newBodyGenerator(size int) func(id int) []byte {
 	body, random := make([]byte, size), newRandom(size)
-	for index := range body {
-		body[index] = "0123456789,."[random.IntN(12)]
+	for rest := body; len(rest) > 0; {
+		rest = rest[copy(rest, fmt.Sprintf("%d,%.3f,%.3f\n", 1_700_000_000+len(rest), 20+random.NormFloat64(), random.Float64())):]
 	}
 	return func(id int) []byte {
 		binary.LittleEndian.PutUint64(body, uint64(id))

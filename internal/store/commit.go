@@ -20,7 +20,7 @@ type transaction struct {
 
 // unsyncedLogFactor multiplies limits.logSize for unsynced edits, whose callers cannot afford the
 // syncs of a rewrite. A synced edit usually does it first.
-const unsyncedLogFactor = 4
+const unsyncedLogFactor = 2
 
 // Flush makes the written objects durable and visible to other processes. That includes objects
 // that Write or Has found in the store because another process had written them.

@@ -272,11 +272,14 @@ func TestInitAtEveryFault(t *testing.T) {
 			forEachFault(t, vfs.NewMemory(), mode, func(process *vfs.Memory, faultIndex int) func() {
 				initError := Init(process, testDirectory)
 				return func() {
-					disk := process.Crash(newRandom(faultIndex))
-					if err := Init(disk, testDirectory); !errors.Is(err, fs.ErrExist) && (err != nil || initError == nil) {
-						t.Fatalf("first Init: %v; second Init: %v", initError, err)
+					for variant := range 20 {
+						disk := process.Crash(newRandom(20*faultIndex + variant))
+						if err := Init(disk, testDirectory); !errors.Is(err, fs.ErrExist) && (err != nil || initError == nil) {
+							t.Fatalf("first Init: %v; second Init: %v", initError, err)
+						}
+						requireNoError(t, writeCommit(mustOpenSmall(t, disk), 1))
+						requireConsistent(t, disk.Crash(nil), 1)
 					}
-					requireConsistent(t, disk.Crash(nil), 0)
 				}
 			})
 		})

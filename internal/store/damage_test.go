@@ -199,3 +199,29 @@ func FuzzManifest(f *testing.F) {
 		requireErrorIs(t, err, failure.ErrCorrupt)
 	})
 }
+
+// mustReplaceDamagedObject damages the record of an object, and supersedes it in a new run.
+func mustReplaceDamagedObject(t *testing.T, s *Store, id int) {
+	stored, _, err := s.requireLocation(getHash(id))
+	requireNoError(t, err)
+	mustFlipBit(t, s.fsys, s.getNumberedPath(packDirectory, stored.pack), int(stored.offset)+5)
+	requireNoError(t, s.ReplaceRecord(getHash(id), pack.AppendRecord(nil, object.KindBlob, makeBody(id))))
+	requireNoError(t, s.UpdateRefs(nil, WithMetadata("padding", make([]byte, s.limits.logSize))))
+}
+
+func TestReplacementSupersedesRecentEntry(t *testing.T) {
+	s := mustOpenSmall(t, newInitializedDisk(t))
+	mustCommitObjects(t, s, 0, 2)
+	mustReplaceDamagedObject(t, s, 1)
+	requireObjects(t, s, 0, 2)
+}
+
+func TestReplacementSupersedesConcurrentMerge(t *testing.T) {
+	disk := newInitializedDisk(t)
+	writer, process := mustOpenSmall(t, disk), disk.NewProcess()
+	mustCommitObjects(t, writer, 0, 36)
+	runBeforeOperation(t, process, vfs.OperationSync, mergeOutputName, func() { mustReplaceDamagedObject(t, writer, 1) })
+	_, err := mustOpen(t, process).Maintain(t.Context())
+	requireNoError(t, err)
+	requireObjects(t, mustOpen(t, disk), 0, 36)
+}

@@ -34,72 +34,119 @@ type ownedPack struct {
 	number uint32
 	file   *writebackFile
 	unlock func()
-	// writtenLength excludes packWriter.buffer. syncedLength is at least the committed length.
-	writtenLength, syncedLength int64
+	// length includes the bytes that are still in memory. syncedLength is at least the committed length.
+	length, syncedLength int64
+}
+
+// segment is a range of a pack that is still in memory.
+type segment struct {
+	pack   *ownedPack
+	offset int64
+	data   []byte
 }
 
 // packWriter is the state of the append path.
 type packWriter struct {
-	mutex  sync.Mutex
-	packs  []*ownedPack // the last one takes appends; the others are full and await a commit
-	buffer []byte       // continues the last pack
+	// fileMutex serializes the writes of segments, and is acquired before mutex. Appends continue
+	// during a write.
+	fileMutex sync.Mutex
+
+	mutex        sync.Mutex
+	packs        []*ownedPack // the last one takes appends; the others are full and await a commit
+	active       segment      // the end of the last pack; empty if its pack is nil
+	queued       []segment    // oldest first
+	spareBuffers [][]byte
 	// permanentError fails all later writes. After a failed sync, the records may never reach the
 	// device even if another sync succeeds.
 	permanentError error
 }
 
-// appendToPack appends record and its checksum. After an error, nothing was appended.
+// appendToPack appends record and its checksum.
 func (s *Store) appendToPack(record []byte, checksum uint32) (location, error) {
 	w := &s.writer
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.permanentError != nil {
-		return location{}, w.permanentError
+	if err := s.prepareSegment(); err != nil {
+		w.mutex.Unlock()
+		return location{}, err
 	}
-	if len(w.packs) == 0 || len(w.buffer) >= s.limits.bufferSize || w.getEnd() >= s.limits.packSize {
-		if err := w.writeBuffer(); err != nil {
-			return location{}, err
-		}
-		if len(w.packs) == 0 || w.getEnd() >= s.limits.packSize {
-			next, err := s.acquirePack()
-			if err != nil {
-				return location{}, err
-			}
-			w.packs = append(w.packs, next)
-		}
+	last := w.active.pack
+	stored := location{last.number, uint32(last.length), uint32(len(record))}
+	w.active.data = binary.LittleEndian.AppendUint32(append(w.active.data, record...), checksum)
+	last.length += int64(len(record)) + RecordChecksumSize
+	isFull := len(w.active.data) >= s.limits.bufferSize || last.length >= s.limits.packSize
+	if isFull {
+		w.queueActiveSegment()
 	}
-	stored := location{w.getLastPack().number, uint32(w.getEnd()), uint32(len(record))}
-	w.buffer = binary.LittleEndian.AppendUint32(append(w.buffer, record...), checksum)
+	w.mutex.Unlock()
+	if isFull {
+		// Each caller writes as many segments as it queues, which bounds the queue.
+		return stored, w.writeSegments(1)
+	}
 	return stored, nil
 }
 
-func (w *packWriter) getLastPack() *ownedPack { return w.packs[len(w.packs)-1] }
-
-func (w *packWriter) getEnd() int64 { return w.getLastPack().writtenLength + int64(len(w.buffer)) }
-
-// writeBuffer keeps the buffer after a failure, so it can be retried once the disk has space.
-func (w *packWriter) writeBuffer() error {
-	if len(w.buffer) == 0 {
-		return nil
+// prepareSegment makes writer.active ready for an append. The caller holds writer.mutex.
+func (s *Store) prepareSegment() error {
+	w := &s.writer
+	if w.permanentError != nil || w.active.pack != nil {
+		return w.permanentError
 	}
-	last := w.getLastPack()
-	if _, err := last.file.WriteAt(w.buffer, last.writtenLength); err != nil {
-		return err
+	if len(w.packs) == 0 || w.packs[len(w.packs)-1].length >= s.limits.packSize {
+		next, err := s.acquirePack()
+		if err != nil {
+			return err
+		}
+		w.packs = append(w.packs, next)
 	}
-	last.writtenLength += int64(len(w.buffer))
-	w.buffer = w.buffer[:0]
+	last := w.packs[len(w.packs)-1]
+	w.active = segment{pack: last, offset: last.length}
+	if index := len(w.spareBuffers) - 1; index >= 0 {
+		w.active.data, w.spareBuffers = w.spareBuffers[index], w.spareBuffers[:index]
+	} else if len(w.queued) > 0 {
+		w.active.data = make([]byte, 0, 2*s.limits.bufferSize)
+	}
 	return nil
 }
 
-// readBuffered fills destination and returns true if the record at stored is still in the buffer.
+func (w *packWriter) queueActiveSegment() {
+	if w.active.pack != nil {
+		w.queued, w.active = append(w.queued, w.active), segment{}
+	}
+}
+
+// writeSegments writes up to count of the oldest queued segments. A segment stays queued after a
+// failure, so it is retried once the disk has space.
+func (w *packWriter) writeSegments(count int) error {
+	w.fileMutex.Lock()
+	defer w.fileMutex.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for range min(count, len(w.queued)) {
+		oldest := w.queued[0]
+		w.mutex.Unlock()
+		_, err := oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+		w.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		w.queued, w.spareBuffers = slices.Delete(w.queued, 0, 1), append(w.spareBuffers, oldest.data[:0])
+	}
+	return nil
+}
+
+// readBuffered fills destination and returns true if the record at stored is still in memory.
 func (w *packWriter) readBuffered(destination []byte, stored location) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.packs) == 0 || w.getLastPack().number != stored.pack || int64(stored.offset) < w.getLastPack().writtenLength {
-		return false
+	copyRecord := func(source segment) bool {
+		start := int64(stored.offset) - source.offset
+		if start < 0 || start >= int64(len(source.data)) || source.pack.number != stored.pack {
+			return false
+		}
+		copy(destination, source.data[start:])
+		return true
 	}
-	copy(destination, w.buffer[int64(stored.offset)-w.getLastPack().writtenLength:])
-	return true
+	return copyRecord(w.active) || slices.ContainsFunc(w.queued, copyRecord)
 }
 
 // acquirePack locks the first pack that is neither full nor in use, creating one if necessary.
@@ -158,7 +205,7 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 	if err != nil || info.Size < committed {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &ownedPack{number: number, file: &writebackFile{file, committed}, writtenLength: committed, syncedLength: committed}, nil
+	return &ownedPack{number: number, file: &writebackFile{file, committed}, length: committed, syncedLength: committed}, nil
 }
 
 // syncPacks makes every appended record durable, and returns the lengths to commit. Appends
@@ -166,14 +213,15 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 func (s *Store) syncPacks() (lengths []packLength, err error) {
 	w := &s.writer
 	w.mutex.Lock()
-	if err = w.permanentError; err == nil {
-		err = w.writeBuffer()
-	}
-	packs := slices.Clone(w.packs)
+	w.queueActiveSegment()
+	packs, queuedCount, err := slices.Clone(w.packs), len(w.queued), w.permanentError
 	for _, owned := range packs {
-		lengths = append(lengths, packLength{owned.number, owned.writtenLength})
+		lengths = append(lengths, packLength{owned.number, owned.length})
 	}
 	w.mutex.Unlock()
+	if err == nil {
+		err = w.writeSegments(queuedCount)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -200,7 +248,7 @@ func (s *Store) syncPacks() (lengths []packLength, err error) {
 func (w *packWriter) releaseFullPacks(committed []packLength) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.packs) > 1 && slices.Contains(committed, packLength{w.packs[0].number, w.packs[0].writtenLength}) {
+	for len(w.packs) > 1 && slices.Contains(committed, packLength{w.packs[0].number, w.packs[0].length}) {
 		w.packs[0].release()
 		w.packs = w.packs[1:]
 	}
@@ -209,7 +257,7 @@ func (w *packWriter) releaseFullPacks(committed []packLength) {
 // release frees the space of records that no commit can refer to. Errors are ignored, because the
 // next owner truncates the pack too.
 func (p *ownedPack) release() {
-	if p.writtenLength > p.syncedLength {
+	if p.length > p.syncedLength {
 		_ = p.file.Truncate(p.syncedLength)
 	}
 	_ = p.file.Close()
@@ -217,10 +265,12 @@ func (p *ownedPack) release() {
 }
 
 func (w *packWriter) close() {
+	w.fileMutex.Lock()
+	defer w.fileMutex.Unlock()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, owned := range w.packs {
 		owned.release()
 	}
-	w.packs, w.buffer, w.permanentError = nil, nil, errClosed
+	w.packs, w.queued, w.spareBuffers, w.active, w.permanentError = nil, nil, nil, segment{}, errClosed
 }

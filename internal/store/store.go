@@ -74,7 +74,7 @@ func newStore(fsys vfs.FS, directory string) *Store {
 			packSize:       1 << 30,
 			bufferSize:     256 << 10,
 			pendingEntries: 400_000,
-			logSize:        64 << 10,
+			logSize:        32 << 10,
 			mergeEntries:   50_000,
 		},
 	}

@@ -336,3 +336,40 @@ func TestConcurrentWritesReadsAndMerges(t *testing.T) {
 		t.Fatalf("ObjectCount is %d", report.ObjectCount)
 	}
 }
+
+func TestStaleStoreAppendsAfterAnotherProcessCommit(t *testing.T) {
+	disk := newInitializedDisk(t)
+	stale, other := mustOpen(t, disk), mustOpen(t, disk.NewProcess())
+	mustCommitObjects(t, other, 0, 5)
+	requireNoError(t, other.Close())
+	mustCommitObjects(t, stale, 5, 10)
+	requireObjects(t, mustOpen(t, disk), 0, 10)
+}
+
+// runBeforeOperation calls run once, before process's first such operation on a path with pathPart.
+func runBeforeOperation(t *testing.T, process *vfs.Memory, expected vfs.Operation, pathPart string, run func()) {
+	hasRun := false
+	process.SetFaultHook(func(operation vfs.Operation, path string) error {
+		if operation == expected && strings.Contains(path, pathPart) && !hasRun {
+			hasRun = true
+			run()
+		}
+		return nil
+	})
+	t.Cleanup(func() {
+		if !hasRun {
+			t.Errorf("no %s of %s occurred", expected, pathPart)
+		}
+	})
+}
+
+func TestOpenRacesWithRemovalOfMergedRuns(t *testing.T) {
+	disk := newInitializedDisk(t)
+	writer, process := mustOpenSmall(t, disk), disk.NewProcess()
+	mustCommitObjects(t, writer, 0, 36)
+	runBeforeOperation(t, process, vfs.OperationOpen, indexDirectory, func() {
+		_, err := writer.Maintain(t.Context())
+		requireNoError(t, err)
+	})
+	requireObjects(t, mustOpen(t, process), 0, 36)
+}
