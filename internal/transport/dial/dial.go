@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/httpfile"
 	"github.com/cuvela/bkv/internal/transport/local"
+	"github.com/cuvela/bkv/internal/transport/sftpfile"
 )
 
 const supportedForms = "http://HOST:PORT/PATH, https://HOST:PORT/PATH, sftp://USER@HOST:PORT/PATH or a local path"
@@ -25,6 +26,8 @@ func Open(location string, options transport.Options) (transport.Transport, erro
 	switch parsed.Scheme {
 	case "http", "https":
 		return convertResult(httpfile.New(parsed, options))
+	case "sftp":
+		return convertResult(sftpfile.New(parsed, options))
 	case "file":
 		directory, err := filepath.Abs(parsed.Path)
 		return convertResult(local.New(directory, options), err)

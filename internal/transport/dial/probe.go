@@ -26,10 +26,10 @@ const (
 	cleanupTimeout     = 3 * time.Second
 )
 
-// appendChecker is a transport whose server could ignore the append flag in ways that its own
+// appendTester is a transport whose server could ignore the append flag in ways that its own
 // Append cannot show.
-type appendChecker interface {
-	CheckAppend(ctx context.Context, path string) error
+type appendTester interface {
+	WriteAppendTest(ctx context.Context, path string) (expectedContent string, err error)
 }
 
 // Probe checks that the existing directory at location appends, truncates and creates directories
@@ -118,8 +118,12 @@ func checkContent(ctx context.Context, server transport.Transport, name, expecte
 }
 
 func checkAppend(ctx context.Context, server transport.Transport, name string) error {
-	if checker, isChecker := server.(appendChecker); isChecker {
-		return checker.CheckAppend(ctx, name)
+	if tester, isTester := server.(appendTester); isTester {
+		expectedContent, err := tester.WriteAppendTest(ctx, name)
+		if err != nil {
+			return err
+		}
+		return checkContent(ctx, server, name, expectedContent, "appends through two handles")
 	}
 	for _, piece := range []string{"AAAA", "B"} {
 		if err := server.Append(ctx, name, []byte(piece)); err != nil {

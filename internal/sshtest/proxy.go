@@ -1,0 +1,192 @@
+package sshtest
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ProxyConfig describes a simulated link. The zero value forwards without delay.
+type ProxyConfig struct {
+	// RoundTripTime is added half in each direction, and once more for the TCP handshake.
+	RoundTripTime time.Duration
+	// Bandwidth is in bytes per second for each connection and direction; 0 is unlimited.
+	Bandwidth int64
+	// MeanLifetime, if not 0, resets each connection after an exponentially distributed time.
+	MeanLifetime time.Duration
+	// Seed determines the lifetimes.
+	Seed uint64
+}
+
+// Proxy forwards TCP connections to a Server.
+type Proxy struct {
+	Endpoint
+
+	config     ProxyConfig
+	listener   net.Listener
+	goroutines sync.WaitGroup
+
+	mutex           sync.Mutex
+	links           map[*link]struct{}
+	connectionCount int
+	isClosed        bool
+}
+
+// link is one forwarded connection. It is reset when lifetime ends.
+type link struct {
+	lifetime   context.Context
+	reset      context.CancelFunc
+	isDropping atomic.Bool
+}
+
+type segment struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+// StartProxy listens on a loopback port, which it adds to the known_hosts file.
+func (s *Server) StartProxy(config ProxyConfig) (*Proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	p := &Proxy{Endpoint: s.Endpoint, config: config, listener: listener, links: map[*link]struct{}{}}
+	p.Address = listener.Addr().String()
+	if err := s.addKnownHost(p.Address); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	p.goroutines.Go(func() { p.acceptConnections(s.Address) })
+	return p, nil
+}
+
+func (p *Proxy) acceptConnections(serverAddress string) {
+	random := rand.New(rand.NewPCG(p.config.Seed, 0))
+	for {
+		client, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		l := &link{}
+		if p.config.MeanLifetime > 0 {
+			l.lifetime, l.reset = context.WithTimeout(context.Background(), time.Duration(random.ExpFloat64()*float64(p.config.MeanLifetime)))
+		} else {
+			l.lifetime, l.reset = context.WithCancel(context.Background())
+		}
+		p.mutex.Lock()
+		p.links[l] = struct{}{}
+		p.connectionCount++
+		if p.isClosed {
+			l.reset()
+		}
+		p.mutex.Unlock()
+		p.goroutines.Go(func() {
+			p.forwardConnection(l, client.(*net.TCPConn), serverAddress)
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			delete(p.links, l)
+		})
+	}
+}
+
+func (p *Proxy) forwardConnection(l *link, client *net.TCPConn, serverAddress string) {
+	defer l.reset()
+	defer client.Close()
+	if !l.sleepUntil(time.Now().Add(p.config.RoundTripTime)) {
+		return
+	}
+	server, err := new(net.Dialer).DialContext(l.lifetime, "tcp", serverAddress)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(l.lifetime, func() {
+		_ = client.SetLinger(0) // It fails only if the connection has ended normally.
+		client.Close()
+		server.Close()
+	})
+	var directions sync.WaitGroup
+	directions.Go(func() { p.forwardStream(l, server.(*net.TCPConn), client) })
+	p.forwardStream(l, client, server)
+	directions.Wait()
+}
+
+// forwardStream delivers each segment of source after its transmission time and the one-way delay.
+func (p *Proxy) forwardStream(l *link, destination *net.TCPConn, source net.Conn) {
+	segments := make(chan segment, 1024)
+	p.goroutines.Go(func() {
+		defer close(segments)
+		buffer := make([]byte, 32<<10)
+		var busyUntil time.Time
+		for {
+			byteCount, err := source.Read(buffer)
+			if now := time.Now(); now.After(busyUntil) {
+				busyUntil = now
+			}
+			if p.config.Bandwidth > 0 {
+				busyUntil = busyUntil.Add(time.Duration(int64(byteCount) * int64(time.Second) / p.config.Bandwidth))
+			}
+			segments <- segment{bytes.Clone(buffer[:byteCount]), busyUntil.Add(p.config.RoundTripTime / 2)}
+			if err != nil {
+				return
+			}
+		}
+	})
+	for next := range segments {
+		if l.sleepUntil(next.arrivalTime) && !l.isDropping.Load() {
+			if _, err := destination.Write(next.data); err != nil {
+				l.reset()
+			}
+		}
+	}
+	_ = destination.CloseWrite() // It fails only if the connection has been reset.
+}
+
+// sleepUntil reports whether the link is still open at deadline.
+func (l *link) sleepUntil(deadline time.Time) bool {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return true
+	case <-l.lifetime.Done():
+		return false
+	}
+}
+
+// GetConnectionCount returns the number of connections accepted so far.
+func (p *Proxy) GetConnectionCount() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.connectionCount
+}
+
+// KillConnections resets every open connection.
+func (p *Proxy) KillConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for l := range p.links {
+		l.reset()
+	}
+}
+
+// DropTraffic makes every open connection discard its data silently. New connections work.
+func (p *Proxy) DropTraffic() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for l := range p.links {
+		l.isDropping.Store(true)
+	}
+}
+
+// Close stops the listener and resets every connection.
+func (p *Proxy) Close() error {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	err := p.listener.Close()
+	p.KillConnections()
+	p.goroutines.Wait()
+	return err
+}

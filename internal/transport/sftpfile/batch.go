@@ -1,0 +1,137 @@
+package sftpfile
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+)
+
+// predictedHandles are the handles that OpenSSH gives to the first and second open file, by slot.
+var predictedHandles = [3]string{"", "\x00\x00\x00\x00", "\x00\x00\x00\x01"}
+
+// batch is a sequence of requests that the server executes in order, even after one has failed.
+//
+// A batch closes every handle that it opens, the first one last, and batches are never interleaved.
+// So OpenSSH has no open handle between batches and allocates predictedHandles, and a whole batch
+// can be sent at once. If an open fails, its predicted handle is not in use, and the requests that
+// name it fail without effect.
+type batch []request
+
+// addRequest returns the index of the request, and of its reply.
+func (b *batch) addRequest(r request) int {
+	*b = append(*b, r)
+	return len(*b) - 1
+}
+
+func (b *batch) addPathRequest(packetType byte, serverPath string) int {
+	fields := appendString(nil, serverPath)
+	if packetType == typeMkdir {
+		fields = binary.BigEndian.AppendUint32(fields, 0) // no attributes
+	}
+	return b.addRequest(request{packetType: packetType, fields: fields})
+}
+
+func (b *batch) addOpen(handleSlot int, serverPath string, flags uint32) int {
+	fields := binary.BigEndian.AppendUint32(appendString(nil, serverPath), flags)
+	return b.addRequest(request{packetType: typeOpen, handleSlot: handleSlot, fields: binary.BigEndian.AppendUint32(fields, 0)})
+}
+
+func (b *batch) addOpendir(serverPath string) int {
+	return b.addRequest(request{packetType: typeOpendir, handleSlot: 1, fields: appendString(nil, serverPath)})
+}
+
+func encodeRange(offset int64, length int) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(offset)), uint32(length))
+}
+
+// addWrites writes data at offset, in packets of packetSize bytes.
+func (b *batch) addWrites(handleSlot int, offset int64, data []byte, packetSize int) {
+	for len(data) > 0 {
+		piece := data[:min(len(data), packetSize)]
+		b.addRequest(request{packetType: typeWrite, handleSlot: handleSlot, fields: encodeRange(offset, len(piece)), data: piece})
+		data, offset = data[len(piece):], offset+int64(len(piece))
+	}
+}
+
+func (b *batch) addClose(handleSlot int) {
+	b.addRequest(request{packetType: typeClose, handleSlot: handleSlot})
+}
+
+func (b *batch) addSyncAndClose() {
+	b.addRequest(request{packetType: typeExtended, extension: fsyncExtension, handleSlot: 1})
+	b.addClose(1)
+}
+
+// getFirstError returns the first error among replies, which answer requests.
+func getFirstError(requests batch, replies []reply) error {
+	for replyIndex, r := range replies {
+		expectedType := byte(typeStatus)
+		if requests[replyIndex].opensHandle() {
+			expectedType = typeHandle
+		} else if requests[replyIndex].packetType == typeFstat {
+			expectedType = typeAttributes
+		}
+		if err := r.getError(expectedType); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runBatch returns one reply per request or, with an error, the replies that did arrive in order.
+func (s *session) runBatch(ctx context.Context, requests batch) ([]reply, error) {
+	if !s.hasPredictableHandles {
+		return s.runStepwise(ctx, requests)
+	}
+	replies, err := s.exchangePackets(ctx, requests, predictedHandles)
+	if !hasPredictedHandles(requests, replies) {
+		err := errors.New("the SFTP server returned an unexpected handle")
+		s.closeWithError(err)
+		return nil, err
+	}
+	return replies, err
+}
+
+// hasPredictedHandles checks the opens of slot 1. Slot 2 has the first handle if slot 1 failed to open.
+func hasPredictedHandles(requests batch, replies []reply) bool {
+	for replyIndex, r := range replies {
+		if handle, err := r.decodeString(typeHandle); err == nil && requests[replyIndex].handleSlot == 1 && string(handle) != predictedHandles[1] {
+			return false
+		}
+	}
+	return true
+}
+
+// runStepwise runs a batch on a server that may choose any handle and reorder requests. Only
+// consecutive reads or writes of one handle are pipelined, which the protocol keeps in order.
+func (s *session) runStepwise(ctx context.Context, requests batch) ([]reply, error) {
+	var handles [3]string
+	var openFailures [3]*reply
+	var replies []reply
+	for len(replies) < len(requests) {
+		step := requests[len(replies):]
+		first, stepLength := step[0], 1
+		isPipelined := first.packetType == typeRead || first.packetType == typeWrite || first.packetType == typeReaddir
+		for isPipelined && stepLength < len(step) && step[stepLength].packetType == first.packetType && step[stepLength].handleSlot == first.handleSlot {
+			stepLength++
+		}
+		if openFailure := openFailures[first.handleSlot]; openFailure != nil && !first.opensHandle() {
+			replies = append(replies, *openFailure)
+			continue
+		}
+		stepReplies, err := s.exchangePackets(ctx, step[:stepLength], handles)
+		replies = append(replies, stepReplies...)
+		if err != nil {
+			s.hasLeakedHandle.Store(true)
+			return replies, err
+		}
+		if first.opensHandle() {
+			handle, err := stepReplies[0].decodeString(typeHandle)
+			handles[first.handleSlot], openFailures[first.handleSlot] = string(handle), nil
+			if err != nil {
+				openFailures[first.handleSlot] = &stepReplies[0]
+			}
+		}
+	}
+	return replies, nil
+}

@@ -1,0 +1,145 @@
+package sftpfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// maxCachedEntries bounds entryCache. An evicted entry costs one more directory sync.
+const maxCachedEntries = 1 << 16
+
+// entryCache records which directory entries this transport has made durable.
+type entryCache struct {
+	mutex       sync.Mutex
+	isDirectory map[string]bool
+}
+
+func (c *entryCache) getEntry(name string) (isDurable, isDirectory bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isDirectory, isDurable = c.isDirectory[name]
+	return isDurable, isDirectory
+}
+
+// addEntry records name and its ancestors.
+func (c *entryCache) addEntry(name string, isDirectory bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDirectory == nil || len(c.isDirectory) >= maxCachedEntries {
+		c.isDirectory = map[string]bool{}
+	}
+	for ; name != "."; name, isDirectory = path.Dir(name), true {
+		c.isDirectory[name] = isDirectory
+	}
+}
+
+func (c *entryCache) removeEntry(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.isDirectory, name)
+}
+
+// directorySyncLength is the number of requests that addDirectorySync adds.
+const directorySyncLength = 3
+
+// addDirectorySync opens the directory as a file, because a handle from OPENDIR cannot be synced.
+func (b *batch) addDirectorySync(serverPath string) {
+	b.addOpen(1, serverPath, openRead)
+	b.addSyncAndClose()
+}
+
+// addEntrySyncs syncs the directory of name, and those of its ancestors that are not known to be
+// durable: another client may have created one and died before its sync.
+func (t *Transport) addEntrySyncs(requests *batch, name string) {
+	if name == "." {
+		requests.addDirectorySync(t.getServerPath(".."))
+	}
+	for isDurable := false; name != "." && !isDurable; isDurable, _ = t.entries.getEntry(name) {
+		name = path.Dir(name)
+		requests.addDirectorySync(t.getServerPath(name))
+	}
+}
+
+// getDirectorySyncError checks the replies to consecutive directory syncs. Some servers, such as
+// ProFTPD, do not let a client open a directory; there the sync of the file has to suffice.
+func getDirectorySyncError(requests batch, replies []reply) error {
+	for start := 0; start < len(replies); start += directorySyncLength {
+		if errors.Is(replies[start].getError(typeHandle), fs.ErrPermission) {
+			continue
+		}
+		if err := getFirstError(requests[start:], replies[start:start+directorySyncLength]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runWrite is runOperation for an operation that modifies the server.
+func (t *Transport) runWrite(ctx context.Context, operation, name string, action func(*session) error) error {
+	return t.runOperation(ctx, operation, name, func(s *session) error {
+		if name == "." && operation != "mkdir" {
+			return failure.Errorf(transport.ErrRejected, "not permitted on the root directory")
+		}
+		// A failed probe must be able to delete its files, so a delete is attempted in any case.
+		extensionErr := s.checkExtensions()
+		if extensionErr != nil && operation != "delete" {
+			return extensionErr
+		}
+		err := cmp.Or(extensionErr, action(s))
+		if errors.Is(err, errGenericFailure) {
+			return t.diagnoseFailure(ctx, s, operation, name, err)
+		}
+		return err
+	})
+}
+
+func (s *session) checkExtensions() error {
+	for _, extension := range []string{fsyncExtension, renameExtension} {
+		if !s.extensions[extension] {
+			return failure.Errorf(transport.ErrRejected, "this server could lose data: it lacks the SFTP extension %s; "+
+				"use OpenSSH or bkv-fileserver", extension)
+		}
+	}
+	return nil
+}
+
+// diagnoseFailure looks for the cause of errGenericFailure. Without one, the failure is transient.
+func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, name string, genericErr error) error {
+	var requests batch
+	requests.addPathRequest(typeStat, t.getServerPath(name))
+	if s.extensions[statvfsExtension] {
+		requests.addRequest(request{packetType: typeExtended, extension: statvfsExtension, fields: appendString(nil, t.basePath)})
+	}
+	replies, err := s.runBatch(ctx, requests)
+	if err != nil {
+		return err
+	}
+	if info, _ := replies[0].decodeAttributes(); info.IsDir && operation != "mkdir" && operation != "delete" {
+		return failure.Errorf(transport.ErrRejected, "%w", errNotRegularFile)
+	}
+	if len(replies) < 2 || replies[1].getError(typeExtendedReply) != nil {
+		return genericErr
+	}
+	// The fields of struct statvfs: bsize, frsize, blocks, bfree, bavail, files, ffree, favail, fsid, flag.
+	var fields [10]uint64
+	d := decoder{rest: replies[1].payload}
+	for fieldIndex := range fields {
+		fields[fieldIndex] = d.readUint64()
+	}
+	const fullThreshold, readOnlyFlag = 1 << 20, 1
+	switch {
+	case d.err != nil:
+	case fields[9]&readOnlyFlag != 0:
+		return failure.Errorf(transport.ErrRejected, "the server's file system is read-only")
+	case fields[1]*fields[4] < fullThreshold, fields[5] > 0 && fields[7] == 0:
+		return transport.ErrNoSpace
+	}
+	return genericErr
+}

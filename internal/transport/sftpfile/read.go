@@ -1,0 +1,174 @@
+package sftpfile
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"path"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
+)
+
+const (
+	// A read of at most maxBlindReadSize is requested whole. A longer one usually means "to the end
+	// of the file", so it starts with initialReadSize and learns the size.
+	maxBlindReadSize = 32 << 20
+	initialReadSize  = 1 << 20
+	maxReadSize      = 1 << 30
+
+	// A listing sends this many READDIR requests, each good for 100 entries on OpenSSH, and starts
+	// again with readdirGrowth times as many if they were not enough.
+	initialReaddirCount = 16
+	readdirGrowth       = 16
+	maxReaddirCount     = 1 << 16
+)
+
+var errNotRegularFile = errors.New("not a regular file")
+
+// Stat implements transport.Transport.
+func (t *Transport) Stat(ctx context.Context, name string) (info transport.FileInfo, err error) {
+	err = t.runOperation(ctx, "stat", name, func(s *session) error {
+		var requests batch
+		requests.addPathRequest(typeStat, t.getServerPath(name))
+		replies, err := s.runBatch(ctx, requests)
+		if err == nil {
+			info, err = replies[0].decodeAttributes()
+		}
+		return err
+	})
+	info.Name = path.Base(name)
+	return info, err
+}
+
+// List implements transport.Transport.
+func (t *Transport) List(ctx context.Context, name string) (entries []transport.FileInfo, err error) {
+	err = t.runOperation(ctx, "list", name, func(s *session) error {
+		for readdirCount := initialReaddirCount; readdirCount <= maxReaddirCount; readdirCount *= readdirGrowth {
+			var isComplete bool
+			if entries, isComplete, err = s.listDirectory(ctx, t.getServerPath(name), readdirCount); isComplete || err != nil {
+				return err
+			}
+		}
+		return failure.Errorf(transport.ErrRejected, "the directory needs more than %d READDIR requests", maxReaddirCount)
+	})
+	if err != nil {
+		return nil, err
+	}
+	visibleEntries := entries[:0]
+	for _, entry := range entries {
+		if !remotepath.IsTemporary(entry.Name) {
+			visibleEntries = append(visibleEntries, entry)
+		}
+	}
+	return visibleEntries, nil
+}
+
+// listDirectory includes temporary files.
+func (s *session) listDirectory(ctx context.Context, serverPath string, readdirCount int) (entries []transport.FileInfo, isComplete bool, err error) {
+	var requests batch
+	requests.addOpendir(serverPath)
+	for range readdirCount {
+		requests.addRequest(request{packetType: typeReaddir, handleSlot: 1})
+	}
+	requests.addClose(1)
+	replies, err := s.runBatch(ctx, requests)
+	if err != nil {
+		return nil, false, err
+	}
+	if err := replies[0].getError(typeHandle); err != nil {
+		return nil, false, err
+	}
+	for _, r := range replies[1 : 1+readdirCount] {
+		names, err := r.decodeNames()
+		if errors.Is(err, io.EOF) {
+			return entries, true, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+		for _, entry := range names {
+			if entry.Name != "." && entry.Name != ".." {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries, false, nil
+}
+
+// Read implements transport.Transport. The result always comes from one open of the file, so it
+// never mixes the contents from before and after a replace.
+func (t *Transport) Read(ctx context.Context, name string, offset, length int64) (data []byte, err error) {
+	if err := remotepath.ValidateRange(offset, length); err != nil {
+		return nil, err
+	}
+	length = min(length, math.MaxInt64-offset)
+	err = t.runOperation(ctx, "read", name, func(s *session) error {
+		requestedSize := length
+		if length > maxBlindReadSize {
+			requestedSize = initialReadSize
+		}
+		for {
+			var fileSize int64
+			data, fileSize, err = s.readRange(ctx, t.getServerPath(name), offset, requestedSize)
+			availableSize := min(length, fileSize-offset)
+			if err != nil || int64(len(data)) < requestedSize || requestedSize >= availableSize {
+				return err
+			}
+			if availableSize > maxReadSize {
+				return failure.Errorf(transport.ErrRejected, "the range has %d bytes; the limit of one read is %d", availableSize, maxReadSize)
+			}
+			// The margin covers a file that is growing.
+			requestedSize = min(length, availableSize+availableSize/8)
+		}
+	})
+	return data, err
+}
+
+func (s *session) readRange(ctx context.Context, serverPath string, offset, length int64) (data []byte, fileSize int64, err error) {
+	var requests batch
+	requests.addOpen(1, serverPath, openRead)
+	requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	packetSize := int64(s.packetDataSize)
+	for position := int64(0); position < length; position += packetSize {
+		requests.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(offset+position, int(min(packetSize, length-position)))})
+	}
+	requests.addClose(1)
+	replies, batchErr := s.runBatch(ctx, requests)
+	if len(replies) < 2 {
+		return nil, 0, batchErr
+	}
+	info, err := replies[1].decodeAttributes()
+	if err := cmp.Or(replies[0].getError(typeHandle), err); err != nil {
+		return nil, 0, err
+	}
+	if info.IsDir {
+		return nil, 0, failure.Errorf(transport.ErrRejected, "%w", errNotRegularFile)
+	}
+	if offset >= info.Size {
+		return nil, info.Size, nil
+	}
+	var pieces [][]byte
+	receivedSize := int64(0)
+	for _, r := range replies[2:min(len(replies), len(requests)-1)] {
+		var piece []byte
+		expectedSize := min(packetSize, length-receivedSize)
+		if piece, err = r.decodeString(typeData); int64(len(piece)) > expectedSize {
+			piece, err = nil, errMalformedPacket
+		}
+		pieces, receivedSize = append(pieces, piece), receivedSize+int64(len(piece))
+		if int64(len(piece)) < expectedSize {
+			// A short piece is the end of the file only if the size agrees.
+			if err == nil || errors.Is(err, io.EOF) {
+				if err = nil; offset+receivedSize < info.Size {
+					err = errors.New("short read: the file was truncated, or the server limits the size of a read")
+				}
+			}
+			break
+		}
+	}
+	return bytes.Join(pieces, nil), info.Size, cmp.Or(batchErr, err)
+}

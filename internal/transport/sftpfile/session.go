@@ -1,0 +1,158 @@
+package sftpfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// abandonTimeout is how long the server may stay silent after a request that its caller has given
+// up on, before the next operation uses a new connection.
+const abandonTimeout = 3 * time.Second
+
+// session is one SSH connection with one SFTP channel. It is safe for concurrent use.
+type session struct {
+	// lifetime ends with the connection, and its cause is the error of every later request.
+	lifetime       context.Context
+	closeWithError context.CancelCauseFunc
+	onReceive      func(byteCount int)
+	startTime      time.Time
+	lastReceipt    atomic.Int64 // a time.Duration since startTime
+	abandonedAt    atomic.Int64 // when an abandoned request was issued, likewise
+	// hasLeakedHandle is set when a stepwise batch ends early.
+	hasLeakedHandle atomic.Bool
+	activeCount     atomic.Int64 // operations in progress
+
+	// ready is closed when the handshake has succeeded, and the next three fields are final.
+	ready                 chan struct{}
+	extensions            map[string]bool
+	hasPredictableHandles bool
+	packetDataSize        int
+
+	outgoing chan []byte // encoded batches
+	mutex    sync.Mutex
+	nextID   uint32
+	pending  map[uint32]pendingRequest
+}
+
+// call collects the replies to one exchangePackets.
+type call struct {
+	replies        []reply
+	remainingCount int
+	done           chan struct{}
+}
+
+type pendingRequest struct {
+	call       *call
+	replyIndex int
+}
+
+func (s *session) recordReceipt() {
+	s.lastReceipt.Store(int64(time.Since(s.startTime)))
+	s.onReceive(0)
+}
+
+// checkHealth closes a session that is unresponsive or has leaked a handle, and reports whether it is open.
+func (s *session) checkHealth() bool {
+	if abandonedAt := s.abandonedAt.Load(); abandonedAt > s.lastReceipt.Load() && time.Since(s.startTime)-time.Duration(abandonedAt) > abandonTimeout {
+		s.closeWithError(errors.New("the SSH connection is unresponsive"))
+	} else if s.hasLeakedHandle.Load() && s.activeCount.Load() == 0 {
+		s.closeWithError(errors.New("the SSH connection was replaced"))
+	}
+	return s.lifetime.Err() == nil
+}
+
+// recordAbandonment notes that the caller of a request issued at issueTime gave up. Only the oldest
+// such request since the last receipt counts.
+func (s *session) recordAbandonment(issueTime time.Time) {
+	lastReceipt := s.lastReceipt.Load()
+	if s.abandonedAt.Load() <= lastReceipt {
+		s.abandonedAt.Store(max(int64(issueTime.Sub(s.startTime)), lastReceipt+1))
+	}
+}
+
+// exchangePackets sends requests as one uninterrupted sequence, and waits for their replies. With an
+// error, it returns the replies before the first missing one.
+func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string) ([]reply, error) {
+	issueTime := time.Now()
+	c := &call{replies: make([]reply, len(requests)), remainingCount: len(requests), done: make(chan struct{})}
+	s.mutex.Lock()
+	firstID := s.nextID
+	s.nextID += uint32(len(requests))
+	encodedSize := 0
+	for requestIndex, r := range requests {
+		s.pending[firstID+uint32(requestIndex)] = pendingRequest{c, requestIndex}
+		encodedSize += 48 + len(r.fields) + len(r.data)
+	}
+	s.mutex.Unlock()
+	// The copy lets the caller return while the batch is being sent.
+	encoded := make([]byte, 0, encodedSize)
+	for requestIndex, r := range requests {
+		encoded = appendRequest(encoded, r, firstID+uint32(requestIndex), handles[r.handleSlot])
+	}
+
+	var err error
+	for outgoing := s.outgoing; err == nil; {
+		select {
+		case outgoing <- encoded:
+			outgoing = nil
+		case <-c.done:
+			return c.replies, nil
+		case <-s.lifetime.Done():
+			err = context.Cause(s.lifetime)
+		case <-ctx.Done():
+			s.recordAbandonment(issueTime)
+			err = ctx.Err()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	receivedCount := len(requests)
+	for requestIndex := range requests {
+		if _, isPending := s.pending[firstID+uint32(requestIndex)]; isPending {
+			delete(s.pending, firstID+uint32(requestIndex))
+			receivedCount = min(receivedCount, requestIndex)
+		}
+	}
+	return c.replies[:receivedCount], err
+}
+
+func (s *session) sendBatches(channel io.Writer) {
+	for {
+		select {
+		case encoded := <-s.outgoing:
+			if _, err := channel.Write(encoded); err != nil {
+				s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
+			}
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (s *session) receiveReplies(channel io.Reader) {
+	for {
+		packet, id, err := readPacket(channel)
+		if err != nil {
+			s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
+			return
+		}
+		switch packet.packetType {
+		case typeData, typeName:
+			s.onReceive(max(0, len(packet.payload)-4)) // without the length or count field
+		}
+		s.mutex.Lock()
+		if waiter, isPending := s.pending[id]; isPending {
+			delete(s.pending, id)
+			waiter.call.replies[waiter.replyIndex] = packet
+			if waiter.call.remainingCount--; waiter.call.remainingCount == 0 {
+				close(waiter.call.done)
+			}
+		}
+		s.mutex.Unlock()
+	}
+}

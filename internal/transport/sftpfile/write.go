@@ -1,0 +1,209 @@
+package sftpfile
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
+)
+
+const appendFlags = openWrite | openAppend | openCreate
+
+// runWithEntrySyncs runs requests, followed in the same batch by the directory syncs for name. The
+// caller checks the replies to its requests before syncErr.
+func (t *Transport) runWithEntrySyncs(ctx context.Context, s *session, requests batch, name string) (replies []reply, syncErr, err error) {
+	syncIndex := len(requests)
+	t.addEntrySyncs(&requests, name)
+	if replies, err = s.runBatch(ctx, requests); err != nil {
+		return nil, nil, err
+	}
+	return replies[:syncIndex], getDirectorySyncError(requests[syncIndex:], replies[syncIndex:]), nil
+}
+
+// writeDurably runs requests, which must all succeed, and makes the directory entry of the file name durable.
+func (t *Transport) writeDurably(ctx context.Context, s *session, requests batch, name string) error {
+	replies, syncErr, err := t.runWithEntrySyncs(ctx, s, requests, name)
+	if err = cmp.Or(err, getFirstError(requests, replies), syncErr); err == nil {
+		t.entries.addEntry(name, false)
+	}
+	return err
+}
+
+// Append implements transport.Transport.
+func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
+	return t.runWrite(ctx, "append", name, func(s *session) error {
+		var requests batch
+		requests.addOpen(1, t.getServerPath(name), appendFlags)
+		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+		requests.addWrites(1, 0, data, s.packetDataSize)
+		requests.addSyncAndClose()
+		if isDurable, _ := t.entries.getEntry(name); !isDurable {
+			return t.writeDurably(ctx, s, requests, name)
+		}
+		replies, err := s.runBatch(ctx, requests)
+		if err = cmp.Or(err, getFirstError(requests, replies)); err != nil {
+			t.entries.removeEntry(name)
+			return err
+		}
+		if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
+			// The file may have been deleted, and created again by this append.
+			t.entries.removeEntry(name)
+			return t.writeDurably(ctx, s, nil, name)
+		}
+		return nil
+	})
+}
+
+// Replace implements transport.Transport. The rename is a second batch, because the server would
+// execute it even after a failed write.
+func (t *Transport) Replace(ctx context.Context, name string, data []byte) error {
+	return t.runWrite(ctx, "replace", name, func(s *session) error {
+		temporaryPath := t.getServerPath(remotepath.NewTemporary(name))
+		var writes, rename, cleanup batch
+		writes.addOpen(1, temporaryPath, openWrite|openCreate|openExclusive)
+		writes.addWrites(1, 0, data, s.packetDataSize)
+		writes.addSyncAndClose()
+		replies, err := s.runBatch(ctx, writes)
+		if err = cmp.Or(err, getFirstError(writes, replies)); err == nil {
+			paths := appendString(appendString(nil, temporaryPath), t.getServerPath(name))
+			rename.addRequest(request{packetType: typeExtended, extension: renameExtension, fields: paths})
+			err = t.writeDurably(ctx, s, rename, name)
+		}
+		if errors.Is(err, errGenericFailure) {
+			// The temporary file may be what fills the disk, so the diagnosis precedes its removal.
+			err = t.diagnoseFailure(ctx, s, "replace", name, err)
+			cleanup.addPathRequest(typeRemove, temporaryPath)
+			_, _ = s.runBatch(ctx, cleanup) // A remaining temporary file is omitted from listings.
+		}
+		return err
+	})
+}
+
+// Mkdir implements transport.Transport.
+func (t *Transport) Mkdir(ctx context.Context, name string) error {
+	return t.runWrite(ctx, "mkdir", name, func(s *session) error {
+		var requests batch
+		requests.addPathRequest(typeMkdir, t.getServerPath(name))
+		requests.addPathRequest(typeStat, t.getServerPath(name))
+		replies, syncErr, err := t.runWithEntrySyncs(ctx, s, requests, name)
+		if err != nil {
+			return err
+		}
+		err = replies[0].getError(typeStatus)
+		if err != nil && replies[1].getError(typeAttributes) == nil {
+			return fs.ErrExist
+		}
+		if err = cmp.Or(err, syncErr); err == nil {
+			t.entries.addEntry(name, true)
+		}
+		return err
+	})
+}
+
+// Truncate implements transport.Transport.
+func (t *Transport) Truncate(ctx context.Context, name string, size int64) error {
+	if err := remotepath.ValidateRange(0, size); err != nil {
+		return err
+	}
+	return t.runWrite(ctx, "truncate", name, func(s *session) error {
+		var requests batch
+		// The append flag keeps ProFTPD from treating the open as a new upload.
+		requests.addOpen(1, t.getServerPath(name), openWrite|openAppend)
+		attributes := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, hasSize), uint64(size))
+		requests.addRequest(request{packetType: typeFsetstat, handleSlot: 1, fields: attributes})
+		requests.addSyncAndClose()
+		replies, err := s.runBatch(ctx, requests)
+		return cmp.Or(err, getFirstError(requests, replies))
+	})
+}
+
+// Delete implements transport.Transport. It takes a second round trip for a directory that another
+// client created.
+func (t *Transport) Delete(ctx context.Context, name string) error {
+	return t.runWrite(ctx, "delete", name, func(s *session) error {
+		_, isDirectory := t.entries.getEntry(name)
+		t.entries.removeEntry(name)
+		remaining, err := t.removePath(ctx, s, name, isDirectory)
+		if remaining != nil && remaining.IsDir != isDirectory {
+			remaining, err = t.removePath(ctx, s, name, remaining.IsDir)
+		}
+		if remaining == nil || !remaining.IsDir || !errors.Is(err, errGenericFailure) {
+			return err
+		}
+		if err := s.removeTemporaryFiles(ctx, t.getServerPath(name)); err != nil {
+			return err
+		}
+		_, err = t.removePath(ctx, s, name, true)
+		return err
+	})
+}
+
+// removePath sends REMOVE or RMDIR. If that fails, it also returns what is at name, if anything.
+func (t *Transport) removePath(ctx context.Context, s *session, name string, isDirectory bool) (*transport.FileInfo, error) {
+	packetType := byte(typeRemove)
+	if isDirectory {
+		packetType = typeRmdir
+	}
+	var requests batch
+	requests.addPathRequest(packetType, t.getServerPath(name))
+	requests.addPathRequest(typeStat, t.getServerPath(name))
+	replies, syncErr, err := t.runWithEntrySyncs(ctx, s, requests, name)
+	if err != nil {
+		return nil, err
+	}
+	if err = replies[0].getError(typeStatus); err == nil {
+		if errors.Is(syncErr, fs.ErrNotExist) {
+			// The parent has been deleted too.
+			_, syncErr, err = t.runWithEntrySyncs(ctx, s, nil, path.Dir(name))
+		}
+		return nil, cmp.Or(err, syncErr)
+	}
+	if info, statErr := replies[1].decodeAttributes(); statErr == nil {
+		return &info, err
+	}
+	return nil, err
+}
+
+// removeTemporaryFiles empties a directory, or fails with fs.ErrExist if it has other entries.
+func (s *session) removeTemporaryFiles(ctx context.Context, serverPath string) error {
+	entries, _, err := s.listDirectory(ctx, serverPath, 2)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	var requests batch
+	for _, entry := range entries {
+		if !remotepath.IsTemporary(entry.Name) {
+			return failure.Errorf(fs.ErrExist, "directory not empty")
+		}
+		requests.addPathRequest(typeRemove, path.Join(serverPath, entry.Name))
+	}
+	_, err = s.runBatch(ctx, requests)
+	return err
+}
+
+// WriteAppendTest creates the file name and appends through two handles in turn, always at a wrong
+// offset. It returns what the file contains now if the server honors the append flag.
+func (t *Transport) WriteAppendTest(ctx context.Context, name string) (expectedContent string, err error) {
+	return "AAAABCDE", t.runOperation(ctx, "append", name, func(s *session) error {
+		var requests batch
+		requests.addOpen(1, t.getServerPath(name), appendFlags)
+		requests.addWrites(1, 0, []byte("AAAA"), s.packetDataSize)
+		requests.addOpen(2, t.getServerPath(name), appendFlags)
+		for writeIndex, offset := range []int64{0, 0, 4096, 1} {
+			requests.addWrites(2-writeIndex%2, offset, []byte{'B' + byte(writeIndex)}, s.packetDataSize)
+		}
+		requests.addClose(2)
+		requests.addClose(1)
+		replies, err := s.runBatch(ctx, requests)
+		if err = cmp.Or(err, getFirstError(requests, replies)); errors.Is(err, errGenericFailure) {
+			return t.diagnoseFailure(ctx, s, "append", name, err)
+		}
+		return err
+	})
+}

@@ -1,0 +1,132 @@
+// Package sshconn opens SSH connections with OpenSSH's configuration, key and known_hosts files.
+// It never prompts: it authenticates with public keys only, and always checks the host key.
+package sshconn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+
+	"golang.org/x/crypto/ssh"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/tcp"
+)
+
+// maxJumpCount bounds a ProxyJump chain, which could be a cycle.
+const maxJumpCount = 8
+
+// Target names a server. Host may be an alias from ~/.ssh/config, and User and Port may be empty.
+type Target struct {
+	User, Host, Port string
+}
+
+// NewTarget returns the target of a URL.
+func NewTarget(location *url.URL) Target {
+	return Target{User: location.User.Username(), Host: location.Hostname(), Port: location.Port()}
+}
+
+// Dial connects and authenticates. The connection stays open until ctx is done, and the caller must
+// cancel ctx even after an error. onReceive is called whenever bytes or a reset arrive.
+// A wrong key, host key or configuration is transport.ErrRejected.
+func Dial(ctx context.Context, target Target, options transport.Options, onReceive func()) (ssh.Conn, error) {
+	d := dialer{options: options, onReceive: onReceive}
+	return d.dialHost(ctx, target, "")
+}
+
+type dialer struct {
+	options   transport.Options
+	onReceive func()
+	jumpCount int
+}
+
+// dialHost connects to target through jumpHosts or, if that is empty, as the configuration says.
+func (d *dialer) dialHost(ctx context.Context, target Target, jumpHosts string) (*ssh.Client, error) {
+	config, err := resolveHostConfig(ctx, target, d.options)
+	if err != nil {
+		return nil, err
+	}
+	if jumpHosts != "" {
+		config.jumpHosts = jumpHosts
+	}
+	agentContext, closeAgent := context.WithCancel(ctx)
+	defer closeAgent()
+	signers, err := loadSigners(agentContext, config)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig := &ssh.ClientConfig{User: config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(signers...)}}
+	if err := configureHostKeys(clientConfig, config); err != nil {
+		return nil, err
+	}
+	address := net.JoinHostPort(config.hostName, config.port)
+	socket, err := d.openSocket(ctx, address, config.jumpHosts)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	connection, channels, requests, err := ssh.NewClientConn(socket, address, clientConfig)
+	if err != nil {
+		return nil, classifyHandshakeError(err, config, len(signers))
+	}
+	return ssh.NewClient(connection, channels, requests), nil
+}
+
+func (d *dialer) openSocket(ctx context.Context, address, jumpHosts string) (net.Conn, error) {
+	if jumpHosts == "" {
+		socket, err := tcp.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &observedSocket{Conn: socket, onReceive: d.onReceive}, nil
+	}
+	separatorIndex := strings.LastIndex(jumpHosts, ",")
+	location, err := url.Parse("ssh://" + strings.TrimPrefix(jumpHosts[separatorIndex+1:], "ssh://"))
+	if d.jumpCount++; err != nil || d.jumpCount > maxJumpCount {
+		return nil, failure.Errorf(transport.ErrRejected, "ProxyJump %q is malformed, or has more than %d hops", jumpHosts, maxJumpCount)
+	}
+	jumpClient, err := d.dialHost(ctx, NewTarget(location), jumpHosts[:max(0, separatorIndex)])
+	if err != nil {
+		return nil, fmt.Errorf("jump host %s: %w", location.Host, err)
+	}
+	socket, err := jumpClient.DialContext(ctx, "tcp", address)
+	if refusal := new(ssh.OpenChannelError); errors.As(err, &refusal) {
+		return nil, failure.Errorf(transport.ErrNoConnection, "jump host %s cannot connect to %s: %w", location.Host, address, err)
+	}
+	return socket, err
+}
+
+// classifyHandshakeError leaves a closed connection transient: sshd sheds load that way (MaxStartups).
+func classifyHandshakeError(err error, config *hostConfig, keyCount int) error {
+	var negotiationError *ssh.AlgorithmNegotiationError
+	// Package ssh has no error values for these two cases.
+	message := err.Error()
+	switch {
+	case errors.Is(err, transport.ErrRejected):
+		return err
+	case errors.As(err, &negotiationError):
+		return failure.Errorf(transport.ErrRejected, "%w", err)
+	case strings.Contains(message, "unable to authenticate"), strings.Contains(message, "Too many authentication failures"):
+		return failure.Errorf(transport.ErrRejected, "the server accepted none of %d SSH keys for user %q; "+
+			"add the public key to that user's authorized_keys, or set BKV_SSH_KEY", keyCount, config.user)
+	}
+	return err
+}
+
+// observedSocket reports each sign that the server is running.
+type observedSocket struct {
+	net.Conn
+	onReceive func()
+}
+
+func (s *observedSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if byteCount > 0 || tcp.IsReset(err) {
+		s.onReceive()
+	}
+	return byteCount, err
+}
