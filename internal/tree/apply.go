@@ -107,9 +107,9 @@ func (b *editBuffer) addEdit(edit Entry) error {
 
 // applyEdits computes the output of s from the existing entries in its range.
 func applyEdits(writer object.Writer, s *span, entries []item) error {
-	buffer := itemPool.Get().(*[]item)
-	defer itemPool.Put(buffer)
-	edited := (*buffer)[:0]
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
+	edited := buffer.items[:0]
 	for _, edit := range s.edits {
 		for len(entries) > 0 {
 			order := bytes.Compare(entries[0].last, edit.Key)
@@ -126,6 +126,6 @@ func applyEdits(writer object.Writer, s *span, entries []item) error {
 		}
 	}
 	edited = append(edited, entries...)
-	*buffer = edited
+	buffer.items = edited
 	return s.writeLeaves(writer, edited)
 }

@@ -21,7 +21,7 @@ func (s *span) writeLeaves(writer object.Writer, entries []item) error {
 	start := 0
 	for index := range entries {
 		if !isAligned {
-			s.output = append(s.output, entries[index])
+			s.output = append(s.output, entries[index].cloneKeys())
 			start, isAligned = index+1, computeRank(entries[index].last) > 0
 		} else if detector.addItem(&entries[index]) {
 			leaf, err := writeNode(writer, entries[start:index+1])
@@ -31,7 +31,10 @@ func (s *span) writeLeaves(writer object.Writer, entries []item) error {
 			s.output, start = append(s.output, leaf), index+1
 		}
 	}
-	s.output = append(s.output, entries[start:]...)
+	s.output = slices.Grow(s.output, len(entries)-start)
+	for _, entry := range entries[start:] {
+		s.output = append(s.output, entry.cloneKeys())
+	}
 	return nil
 }
 
@@ -57,6 +60,13 @@ func (b *builder) queueItems(ctx context.Context, items []item) error {
 		if err := b.flushQueue(ctx, false); err != nil {
 			return err
 		}
+	}
+	// Until an item needs a read, there is nothing to prefetch.
+	for ; len(b.queue) == 0 && len(items) > 0 && !b.needsDescent(&items[0], false); items = items[1:] {
+		if err := b.appendToParent(&items[0]); err != nil {
+			return err
+		}
+		b.previous = items[0]
 	}
 	b.queue = append(b.queue, items...)
 	return nil
@@ -85,8 +95,9 @@ type edge struct {
 	isLast            bool
 }
 
-func (e *edge) needsDescent() bool {
-	return e.subtree.level != entryLevel && (e.subtree.level >= e.alignedLevelCount || (!e.isLast && !e.subtree.endsAtBoundary()))
+// isReusable reports whether i stays intact when it follows a boundary of alignedLevelCount levels.
+func (i *item) isReusable(alignedLevelCount int, isLast bool) bool {
+	return i.level == entryLevel || (i.level < alignedLevelCount && (isLast || i.endsAtBoundary()))
 }
 
 // prefetchEdges prefetches, level by level, the nodes that adding the queue will read. The
@@ -103,8 +114,8 @@ func (b *builder) prefetchEdges(ctx context.Context, isEnd bool) error {
 				alignedLevelCount = max(alignedLevelCount, previous.level+1)
 			}
 		}
-		if candidate := (edge{*current, alignedLevelCount, isLast}); candidate.needsDescent() {
-			edges = append(edges, candidate)
+		if !current.isReusable(alignedLevelCount, isLast) {
+			edges = append(edges, edge{*current, alignedLevelCount, isLast})
 		}
 	}
 	appendEdges := func(previous *item, items []item, alignedLevelCount int, isLast bool) {
@@ -135,12 +146,17 @@ func (b *builder) prefetchEdges(ctx context.Context, isEnd bool) error {
 	return nil
 }
 
-func (b *builder) addItem(ctx context.Context, added *item, isLast bool) error {
-	candidate := edge{subtree: *added, alignedLevelCount: unknownLevel, isLast: isLast}
-	if level := slices.IndexFunc(b.levels, func(node unfinishedNode) bool { return len(node.items) > 0 }); level >= 0 {
-		candidate.alignedLevelCount = level
+// needsDescent reports whether added, as the next item, cannot be reused whole.
+func (b *builder) needsDescent(added *item, isLast bool) bool {
+	alignedLevelCount := 0
+	for alignedLevelCount <= added.level && (alignedLevelCount >= len(b.levels) || len(b.levels[alignedLevelCount].items) == 0) {
+		alignedLevelCount++
 	}
-	if !candidate.needsDescent() {
+	return !added.isReusable(alignedLevelCount, isLast)
+}
+
+func (b *builder) addItem(ctx context.Context, added *item, isLast bool) error {
+	if !b.needsDescent(added, isLast) {
 		return b.appendToParent(added)
 	}
 	children, err := readChildren(ctx, b.objects, added, nil)
@@ -153,7 +169,7 @@ func (b *builder) addItem(ctx context.Context, added *item, isLast bool) error {
 func (b *builder) appendToParent(child *item) error {
 	level := child.level + 1
 	for len(b.levels) <= level {
-		b.levels = append(b.levels, unfinishedNode{})
+		b.levels = append(b.levels, unfinishedNode{items: make([]item, 0, 2<<fanoutBits)})
 	}
 	parent := &b.levels[level]
 	parent.items = append(parent.items, *child)

@@ -20,7 +20,7 @@ type Change struct {
 var errStopped = errors.New("iteration stopped")
 
 // Scan yields the entries whose keys start with prefix, in key order. An error is the last element.
-// The caller may retain the keys, but must not modify them.
+// The caller owns the keys.
 func Scan(ctx context.Context, reader object.Reader, root object.Hash, prefix []byte) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for change, err := range Diff(ctx, reader, EmptyRoot, root, prefix) {
@@ -32,8 +32,7 @@ func Scan(ctx context.Context, reader object.Reader, root object.Hash, prefix []
 }
 
 // Diff yields the changed keys that start with prefix, in key order, without reading the subtrees
-// that both trees share. An error is the last element. The caller may retain the keys, but must not
-// modify them.
+// that both trees share. An error is the last element. The caller owns the keys.
 func Diff(ctx context.Context, reader object.Reader, oldRoot, newRoot object.Hash, prefix []byte) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		if oldRoot == newRoot {
@@ -64,10 +63,17 @@ func collectChanges(s *span, entries *itemLists) error {
 		s.changes = make([]Change, 0, oldCount+newCount)
 	}
 	var values [maxTreeCount]value.Ref
+	keyBytes := 0
 	for key := entries.popEntry(&values); key != nil; key = entries.popEntry(&values) {
 		if values[0] != values[1] {
-			s.changes = append(s.changes, Change{key, values[0], values[1]})
+			s.changes, keyBytes = append(s.changes, Change{key, values[0], values[1]}), keyBytes+len(key)
 		}
+	}
+	keys := make([]byte, 0, keyBytes)
+	for index := range s.changes {
+		change := &s.changes[index]
+		keys = append(keys, change.Key...)
+		change.Key = slices.Clip(keys[len(keys)-len(change.Key):])
 	}
 	return nil
 }
@@ -96,7 +102,7 @@ func PrefetchDiffs(ctx context.Context, reader object.Reader, pairs []RootPair) 
 		spans = append(spans, expander.newRootSpans(newPrefixRange(nil), pair)...)
 	}
 	return traversal[*span]{reader: reader, expand: func(parent *span) ([]*span, error) {
-		if _, isFinal := parent.selectReads(); isFinal {
+		if parent.isFinal {
 			return nil, nil
 		}
 		children, err := expander.expandSpan(ctx, parent)

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -19,7 +20,7 @@ const (
 //
 // resolve is called once for each key that the two sides changed differently, concurrently and in no
 // particular order. A zero Ref, as an argument or as the result, means that the key is absent. resolve
-// may retain key, but must not modify it. If it returns an error, so does Merge.
+// owns key. If it returns an error, so does Merge.
 func Merge(ctx context.Context, objects object.ReadWriter, base, left, right object.Hash,
 	resolve func(key []byte, base, left, right value.Ref) (value.Ref, error)) (object.Hash, error) {
 	switch {
@@ -33,9 +34,9 @@ func Merge(ctx context.Context, objects object.ReadWriter, base, left, right obj
 		return object.Hash{}, err
 	}
 	expander := spanExpander{reader: objects, classify: classifyMergeSpan, joinEntries: func(s *span, entries *itemLists) error {
-		merged := itemPool.Get().(*[]item)
-		defer itemPool.Put(merged)
-		*merged = (*merged)[:0]
+		merged := acquireBuffer()
+		defer bufferPool.Put(merged)
+		merged.items = merged.items[:0]
 		var values [maxTreeCount]value.Ref
 		for key := entries.popEntry(&values); key != nil; key = entries.popEntry(&values) {
 			result := values[leftIndex]
@@ -43,15 +44,15 @@ func Merge(ctx context.Context, objects object.ReadWriter, base, left, right obj
 				result = values[rightIndex]
 			} else if values[rightIndex] != values[baseIndex] && values[rightIndex] != result {
 				var err error
-				if result, err = resolve(key, values[baseIndex], result, values[rightIndex]); err != nil {
+				if result, err = resolve(bytes.Clone(key), values[baseIndex], result, values[rightIndex]); err != nil {
 					return err
 				}
 			}
 			if !result.IsZero() {
-				*merged = append(*merged, newEntryItem(key, result))
+				merged.items = append(merged.items, newEntryItem(key, result))
 			}
 		}
-		return s.writeLeaves(objects, *merged)
+		return s.writeLeaves(objects, merged.items)
 	}}
 	output := builder{objects: objects}
 	err = expander.newTraversal(ctx, func(result *span) error { return output.queueItems(ctx, result.output) }).

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"iter"
 	"maps"
@@ -178,12 +179,14 @@ func (g generator) generateContents() model {
 	return model{}.applyEdits(g.generateEdits()).applyEdits(g.generateEdits()).applyEdits(g.generateEdits())
 }
 
+var seedFactor = flag.Int("seed-factor", 1, "multiplier for the number of seeds in each property test")
+
 // runSeeds runs check for each key pool, alternating between the default and very small batches.
 func runSeeds(t *testing.T, seedCount int, check func(*testing.T, generator)) {
 	defaultLimits := limits
 	defer func() { limits = defaultLimits }()
 	pools := getKeyPools()
-	for seed := range seedCount {
+	for seed := range seedCount * *seedFactor {
 		if limits = defaultLimits; seed/len(pools)%2 == 1 {
 			limits = batchLimits{taskCount: 3, weight: 40, minGroupSize: 1}
 		}

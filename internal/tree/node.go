@@ -35,10 +35,16 @@ type item struct {
 	hasSuccessor bool
 }
 
-var (
-	itemPool = sync.Pool{New: func() any { return new([]item) }}
-	bodyPool = sync.Pool{New: func() any { return new([]byte) }}
-)
+// nodeBuffer is reusable memory for one node.
+type nodeBuffer struct {
+	items []item
+	// data holds the keys of a decoded node, or the body of an encoded one.
+	data []byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(nodeBuffer) }}
+
+func acquireBuffer() *nodeBuffer { return bufferPool.Get().(*nodeBuffer) }
 
 func newEntryItem(key []byte, ref value.Ref) item {
 	return item{first: key, last: key, hash: ref.Hash, size: ref.Size, level: entryLevel}
@@ -107,7 +113,7 @@ func appendKey(body, previous, key []byte) []byte {
 	return codec.AppendBytes(codec.AppendInt(body, shared), key[shared:])
 }
 
-// keyDecoder expands the prefix-compressed keys of one node into a single allocation.
+// keyDecoder expands the prefix-compressed keys of one node into keys, without exceeding its capacity.
 type keyDecoder struct {
 	keys, previous []byte
 }
@@ -130,13 +136,14 @@ func (k *keyDecoder) readKey(decoder *codec.Decoder, canRepeat bool) []byte {
 	return k.previous
 }
 
-// decodeNode returns the items of a non-empty node. It reuses buffer for them, but not for their keys.
-func decodeNode(body []byte, buffer []item) ([]item, error) {
+// decodeNode returns the items of a non-empty node. They and their keys are stored in buffer.
+func decodeNode(body []byte, buffer *nodeBuffer) ([]item, error) {
 	decoder := codec.NewDecoder(body)
 	level := decoder.ReadBounded(maxLevel) - 1
 	itemCount := decoder.ReadBounded(maxItemCount)
-	keys := keyDecoder{keys: make([]byte, 0, decoder.ReadBounded(keyBytesThreshold+2*MaxKeySize))}
-	items := slices.Grow(buffer[:0], itemCount)[:itemCount]
+	keyBytes := decoder.ReadBounded(keyBytesThreshold + 2*MaxKeySize)
+	buffer.items, buffer.data = slices.Grow(buffer.items[:0], itemCount), slices.Grow(buffer.data[:0], keyBytes)
+	items, keys := buffer.items[:itemCount], keyDecoder{keys: buffer.data[:0:keyBytes]}
 	for index := range items {
 		child := &items[index]
 		child.level, child.hasSuccessor, child.size = level, true, 0
@@ -152,7 +159,7 @@ func decodeNode(body []byte, buffer []item) ([]item, error) {
 		}
 	}
 	// Every key starts at a rune boundary, so each is valid UTF-8 if their concatenation is.
-	if itemCount == 0 || len(keys.keys) != cap(keys.keys) || bytes.IndexByte(keys.keys, 0) >= 0 || !utf8.Valid(keys.keys) {
+	if itemCount == 0 || len(keys.keys) != keyBytes || bytes.IndexByte(keys.keys, 0) >= 0 || !utf8.Valid(keys.keys) {
 		decoder.Fail()
 	}
 	return items, decoder.Finish("tree node")
@@ -171,8 +178,11 @@ func checkChildren(parent *item, children []item) error {
 	return nil
 }
 
-// readChildren returns the items of the subtree parent, reusing buffer, which may be nil.
-func readChildren(ctx context.Context, reader object.Reader, parent *item, buffer []item) ([]item, error) {
+// readChildren returns the items of the subtree parent. They are stored in buffer, unless it is nil.
+func readChildren(ctx context.Context, reader object.Reader, parent *item, buffer *nodeBuffer) ([]item, error) {
+	if buffer == nil {
+		buffer = new(nodeBuffer)
+	}
 	body, err := object.ReadBody(ctx, reader, parent.hash, object.KindNode)
 	if err != nil {
 		return nil, err
@@ -191,16 +201,18 @@ func readRoots(ctx context.Context, reader object.Reader, roots ...object.Hash) 
 	if err := prefetchNodes(ctx, reader, stored); err != nil {
 		return nil, err
 	}
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
 	items := make([]*item, len(roots))
 	for index, root := range roots {
 		if root == EmptyRoot {
 			continue
 		}
-		children, err := readChildren(ctx, reader, &item{hash: root, level: unknownLevel}, nil)
+		children, err := readChildren(ctx, reader, &item{hash: root, level: unknownLevel}, buffer)
 		if err != nil {
 			return nil, err
 		}
-		items[index] = new(summarizeNode(root, children))
+		items[index] = new(summarizeNode(root, children).cloneKeys())
 	}
 	return items, nil
 }
@@ -210,14 +222,21 @@ func writeNode(writer object.Writer, items []item) (item, error) {
 	if items[0].level >= maxLevel {
 		return item{}, failure.Errorf(failure.ErrCorrupt, "tree node %s is at the maximum level, %d", items[0].hash, maxLevel)
 	}
-	body := bodyPool.Get().(*[]byte)
-	defer bodyPool.Put(body)
-	*body = appendNode((*body)[:0], items)
-	hash, err := writer.Write(object.KindNode, *body)
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
+	buffer.data = appendNode(buffer.data[:0], items)
+	hash, err := writer.Write(object.KindNode, buffer.data)
 	node := summarizeNode(hash, items)
 	node.hasSuccessor = true
-	// Copying the two keys releases the buffers of all the others.
-	keys := slices.Concat(node.first, node.last)
-	node.first, node.last = keys[:len(node.first)], keys[len(node.first):]
-	return node, err
+	return node.cloneKeys(), err
+}
+
+// cloneKeys returns a copy of i whose keys do not alias a nodeBuffer.
+func (i item) cloneKeys() item {
+	if i.level == entryLevel {
+		return newEntryItem(bytes.Clone(i.last), i.getValue())
+	}
+	keys := slices.Concat(i.first, i.last)
+	i.first, i.last = keys[:len(i.first)], keys[len(i.first):]
+	return i
 }

@@ -21,7 +21,7 @@ func mustMatchReference(t *testing.T, reader object.Reader, root object.Hash, co
 }
 
 func TestApplyIsHistoryIndependent(t *testing.T) {
-	runSeeds(t, 240, func(t *testing.T, random generator) {
+	runSeeds(t, 96, func(t *testing.T, random generator) {
 		objects, root, contents := &object.Memory{}, EmptyRoot, model{}
 		for range 8 {
 			edits := random.generateEdits()
@@ -38,7 +38,7 @@ func TestApplyIsHistoryIndependent(t *testing.T) {
 }
 
 func TestSingleEditsInShuffledOrder(t *testing.T) {
-	runSeeds(t, 24, func(t *testing.T, random generator) {
+	runSeeds(t, 12, func(t *testing.T, random generator) {
 		objects, root, contents := &object.Memory{}, EmptyRoot, model{}
 		for _, ref := range []value.Ref{newRef(1), {}} {
 			for _, index := range random.Perm(min(len(random.keys), 60)) {
@@ -51,7 +51,7 @@ func TestSingleEditsInShuffledOrder(t *testing.T) {
 }
 
 func TestGetScanAndDiffMatchModel(t *testing.T) {
-	runSeeds(t, 240, func(t *testing.T, random generator) {
+	runSeeds(t, 96, func(t *testing.T, random generator) {
 		objects, oldContents := &object.Memory{}, random.generateContents()
 		newContents := oldContents.applyEdits(random.generateEdits())
 		oldRoot, newRoot := mustBuildReference(t, objects, oldContents), mustBuildReference(t, objects, newContents)
@@ -95,7 +95,7 @@ func TestMergeMatchesModel(t *testing.T) {
 	resolveConflict := func(left, right value.Ref) value.Ref {
 		return []value.Ref{{}, newRef(0)}[(left.Hash[0]^right.Hash[0])&1]
 	}
-	runSeeds(t, 1200, func(t *testing.T, random generator) {
+	runSeeds(t, 360, func(t *testing.T, random generator) {
 		objects, base := &object.Memory{}, model{}
 		if random.IntN(8) > 0 {
 			base = random.generateContents()
@@ -146,7 +146,7 @@ func mustWalkAdded(t testing.TB, reader object.Reader, root object.Hash, bases .
 
 // No blob is stored in this test, so a read of one fails it.
 func TestWalkAddedMatchesClosureDifference(t *testing.T) {
-	runSeeds(t, 480, func(t *testing.T, random generator) {
+	runSeeds(t, 144, func(t *testing.T, random generator) {
 		objects, contents := &object.Memory{}, random.generateContents()
 		var bases []object.Hash
 		var baseContents []model

@@ -50,6 +50,9 @@ type span struct {
 	items [maxTreeCount]*item
 	// edits holds Apply's edits within the range.
 	edits []Entry
+	// isSelected marks the items that the next expansion reads. isFinal says that only entries remain after it.
+	isSelected [maxTreeCount]bool
+	isFinal    bool
 
 	// A complete span has the result of Apply or Merge in output, and that of Scan or Diff in changes.
 	complete bool
@@ -62,35 +65,32 @@ func (s *span) isComplete() bool { return s.complete }
 func (s *span) getWeight() int { return 1 + len(s.edits) + len(s.output) + len(s.changes) }
 
 func (s *span) appendReads(hashes []object.Hash) []object.Hash {
-	selected, _ := s.selectReads()
 	for index, current := range s.items {
-		if selected[index] {
+		if s.isSelected[index] {
 			hashes = append(hashes, current.hash)
 		}
 	}
 	return hashes
 }
 
-// selectReads returns the items that the next expansion of s reads, and whether only entries remain
-// after it. A subtree strictly inside another item's key range is postponed, because it may lie
-// between two of that item's keys and then needs no read. Of the others, the highest are read, so
-// that equal subtrees meet at the same level.
-func (s *span) selectReads() (selected [maxTreeCount]bool, isFinal bool) {
+// selectReads sets isSelected and isFinal. A subtree strictly inside another item's key range is
+// postponed, because it may lie between two of that item's keys and then needs no read. Of the
+// others, the highest are read, so that equal subtrees meet at the same level.
+func (s *span) selectReads() {
 	highestLevel := 0
 	for index, current := range s.items {
-		if selected[index] = current != nil && current.level != entryLevel && !s.isEnclosed(current); selected[index] {
-			highestLevel = max(highestLevel, current.level)
+		if current != nil && current.level != entryLevel && !s.isEnclosed(current) {
+			s.isSelected[index], highestLevel = true, max(highestLevel, current.level)
 		}
 	}
-	isFinal = highestLevel == 0
+	s.isFinal = highestLevel == 0
 	for index, current := range s.items {
-		if selected[index] {
-			selected[index] = current.level == highestLevel
+		if s.isSelected[index] {
+			s.isSelected[index] = current.level == highestLevel
 		} else if current != nil && current.level != entryLevel {
-			isFinal = false
+			s.isFinal = false
 		}
 	}
-	return selected, isFinal
 }
 
 func (s *span) isEnclosed(inner *item) bool {
@@ -134,33 +134,32 @@ type spanExpander struct {
 	reader object.Reader
 	// classify simplifies or completes a new span without reading, and reports whether to keep it.
 	classify func(*span) bool
-	// joinEntries computes the result of a span from its entries. It must not retain the lists.
+	// joinEntries computes the result of a span from its entries. It must not retain the lists or their keys.
 	joinEntries func(*span, *itemLists) error
 }
 
-// expandSpan reads the items that selectReads chooses, and completes or splits parent.
+// expandSpan reads the selected items of parent, and completes or splits parent.
 func (e spanExpander) expandSpan(ctx context.Context, parent *span) ([]*span, error) {
-	selected, isFinal := parent.selectReads()
 	var lists itemLists
 	for index, current := range parent.items {
-		if !selected[index] {
+		if !parent.isSelected[index] {
 			if current != nil {
 				lists[index] = []item{*current}
 			}
 			continue
 		}
-		buffer := new([]item)
-		if isFinal {
-			buffer = itemPool.Get().(*[]item)
-			defer itemPool.Put(buffer)
+		var buffer *nodeBuffer
+		if parent.isFinal {
+			buffer = acquireBuffer()
+			defer bufferPool.Put(buffer)
 		}
-		var err error
-		if *buffer, err = readChildren(ctx, e.reader, current, *buffer); err != nil {
+		children, err := readChildren(ctx, e.reader, current, buffer)
+		if err != nil {
 			return nil, err
 		}
-		lists[index] = parent.selectItems(*buffer)
+		lists[index] = parent.selectItems(children)
 	}
-	if !isFinal {
+	if !parent.isFinal {
 		return e.splitSpan(parent, lists), nil
 	}
 	err := e.joinEntries(parent, &lists)
@@ -195,6 +194,7 @@ func (e spanExpander) splitSpan(parent *span, lists itemLists) []*span {
 			continue
 		}
 		if !child.complete {
+			child.selectReads()
 			children, child = append(children, child), new(span)
 			continue
 		}

@@ -51,18 +51,17 @@ func Get(ctx context.Context, reader object.Reader, root object.Hash, key []byte
 	if root == EmptyRoot {
 		return value.Ref{}, false, nil
 	}
-	buffer := itemPool.Get().(*[]item)
-	defer itemPool.Put(buffer)
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
 	for current := (item{hash: root, level: unknownLevel}); ; {
-		children, err := readChildren(ctx, reader, &current, *buffer)
+		children, err := readChildren(ctx, reader, &current, buffer)
 		if err != nil {
 			return value.Ref{}, false, err
 		}
-		*buffer = children
 		if children = selectOverlapping(children, key, key); len(children) == 0 {
 			return value.Ref{}, false, nil
 		}
-		if current = children[0]; current.level == entryLevel {
+		if current = children[0].cloneKeys(); current.level == entryLevel {
 			return current.getValue(), true, nil
 		}
 	}

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,13 +110,21 @@ func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTas
 	if t.subtree.level != level {
 		return appendWalkTasks(nil, []item{*t.subtree}, bases), nil
 	}
-	children, err := readChildren(ctx, cache.reader, t.subtree, nil)
+	var buffer *nodeBuffer
+	if level == 0 {
+		buffer = acquireBuffer()
+		defer bufferPool.Put(buffer)
+	}
+	children, err := readChildren(ctx, cache.reader, t.subtree, buffer)
 	if err != nil {
 		return nil, err
 	}
 	result := &walkTask{addedNode: t.subtree.hash}
 	if level > 0 {
 		return appendWalkTasks([]*walkTask{result}, children, bases), nil
+	}
+	if len(bases) == 0 {
+		result.addedValues = make([]value.Ref, 0, len(children))
 	}
 	for index, overlapping := range assignBases(children, bases) {
 		result.addedValues = append(result.addedValues, children[index].getValue())
@@ -138,7 +147,7 @@ func appendWalkTasks(tasks []*walkTask, subtrees []item, bases []*item) []*walkT
 
 // assignBases yields the index of each of the sorted items that equals none of bases, with the
 // distinct bases that intersect it.
-func assignBases(items []item, bases []*item) func(yield func(int, []*item) bool) {
+func assignBases(items []item, bases []*item) iter.Seq2[int, []*item] {
 	return func(yield func(int, []*item) bool) {
 		isShared := make([]bool, len(items))
 		overlapping := make([][]*item, len(items))
