@@ -2,6 +2,7 @@ package dial
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -48,39 +49,42 @@ func Probe(ctx context.Context, location string, options transport.Options) erro
 func ProbeTransport(ctx context.Context, server transport.Transport) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	var remainingNames []string
-	defer func() {
-		cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		_ = deletePaths(cleanupContext, server, remainingNames) // The probe has failed already if any remain.
-	}()
-	backoff := 50 * time.Millisecond
-	for attemptCount := 1; ; attemptCount++ {
+	var createdNames []string
+	err := retryTransient(ctx, func(ctx context.Context) error {
+		// Stat connects first, so that a failure to connect leaves nothing to delete.
+		if _, err := server.Stat(ctx, "."); err != nil {
+			return err
+		}
 		// A request of a failed attempt may still be applied, so each attempt has its own names.
 		prefix := ".bkv-probe-" + rand.Text()
+		createdNames = append(createdNames, prefix+".append", prefix+".truncate", prefix+".directory")
+		return runChecks(ctx, server, prefix)
+	})
+	if err != nil {
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+	}
+	if err = cmp.Or(err, deletePaths(ctx, server, createdNames)); err != nil {
+		return fmt.Errorf("probe the storage: %w", err)
+	}
+	return nil
+}
+
+// retryTransient repeats attempt with jittered backoff until it succeeds or fails permanently.
+func retryTransient(ctx context.Context, attempt func(context.Context) error) error {
+	backoff := 50 * time.Millisecond
+	for attemptCount := 1; ; attemptCount++ {
 		attemptContext, cancel := context.WithTimeout(ctx, probeAttemptTimeout)
-		// Stat connects first, so that a failure to connect leaves nothing to delete.
-		_, err := server.Stat(attemptContext, ".")
-		if err == nil {
-			remainingNames = append(remainingNames, prefix+".append", prefix+".truncate", prefix+".directory")
-			err = runChecks(attemptContext, server, prefix)
-		}
-		if err == nil {
-			err = deletePaths(attemptContext, server, remainingNames)
-		}
+		err := attempt(attemptContext)
 		cancel()
-		if err == nil {
-			remainingNames = nil
-			return nil
-		}
-		if isPermanent(err) || errors.Is(err, transport.ErrNoConnection) && attemptCount >= maxConnectAttempts {
-			return fmt.Errorf("probe the storage: %w", err)
+		if err == nil || isPermanent(err) || errors.Is(err, transport.ErrNoConnection) && attemptCount >= maxConnectAttempts {
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("probe the storage: %w (last error: %w)", ctx.Err(), err)
+			return fmt.Errorf("%w (last error: %w)", ctx.Err(), err)
 		case <-time.After(mathrand.N(backoff)):
-			backoff = min(2*backoff, 2*time.Second)
+			backoff = min(2*backoff, time.Second)
 		}
 	}
 }
@@ -161,7 +165,8 @@ func deletePaths(ctx context.Context, server transport.Transport, names []string
 	var group errgroup.Group
 	for _, name := range names {
 		group.Go(func() error {
-			if err := server.Delete(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+			err := retryTransient(ctx, func(ctx context.Context) error { return server.Delete(ctx, name) })
+			if !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			return nil

@@ -25,15 +25,20 @@ const (
 	maxPacketDataSize = 261120
 )
 
-// startSession connects in the background. The handshake continues if the operation that needed it
-// is cancelled, because sshd penalizes the addresses of abandoned logins.
-func startSession(target sshconn.Target, options transport.Options) *session {
+func newSession(options transport.Options) *session {
 	s := &session{
 		onReceive: options.OnReceive, startTime: time.Now(), ready: make(chan struct{}),
 		outgoing: make(chan []byte), pending: map[uint32]pendingRequest{},
 		extensions: map[string]bool{}, packetDataSize: minPacketDataSize,
 	}
 	s.lifetime, s.closeWithError = context.WithCancelCause(context.Background())
+	return s
+}
+
+// startSession connects in the background. The handshake continues if the operation that needed it
+// is cancelled, because sshd penalizes the addresses of abandoned logins.
+func startSession(target sshconn.Target, options transport.Options) *session {
+	s := newSession(options)
 	go s.enforceHandshakeTimeout()
 	go func() {
 		connection, err := sshconn.Dial(s.lifetime, target, options, s.recordReceipt)

@@ -1,0 +1,138 @@
+package dial
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pkg/sftp"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/sshtest"
+	"github.com/cuvela/bkv/internal/transport"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+// subsystemArgument makes the test binary run pkg/sftp's server, which ignores the append flag.
+const subsystemArgument = "serve-sftp"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == subsystemArgument {
+		server, err := sftp.NewServer(struct {
+			io.Reader
+			io.WriteCloser
+		}{os.Stdin, os.Stdout})
+		if err != nil || server.Serve() != nil {
+			os.Exit(1)
+		}
+		return
+	}
+	m.Run()
+}
+
+func TestInvalidLocations(t *testing.T) {
+	for _, location := range []string{"", "ftp://host/path", "http://", "http://host:99999", "http://user:secret@host/", "http://host/?token=secret",
+		"http://user:secret@host/%zz", "sftp://user:secret@host/path", "sftp://host", "sftp://-oOption/path", "sftp://a;b@host/path", "user@host:path", "file://host/path"} {
+		_, err := Open(location, transport.Options{})
+		if ExpectError(t, err, failure.ErrInvalid); strings.Contains(fmt.Sprint(err), "secret") {
+			t.Errorf("error %q contains the password", err)
+		}
+	}
+	_, err := Open("http://host", transport.Options{Token: "a\r\nHeader: b"})
+	ExpectError(t, err, failure.ErrInvalid, "BKV_TOKEN")
+}
+
+func TestNeedsProbe(t *testing.T) {
+	for location, expected := range map[string]bool{"http://host": false, "HTTPS://host/a": false, "sftp://host/a": true, "directory": true} {
+		if NeedsProbe(location) != expected {
+			t.Errorf("NeedsProbe(%q) = %v", location, !expected)
+		}
+	}
+}
+
+func expectEmptyDirectory(t *testing.T, directory string) {
+	t.Helper()
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {
+		t.Errorf("the probe left %v, %v", entries, err)
+	}
+}
+
+func TestProbeAcceptsLocalDirectory(t *testing.T) {
+	directory := t.TempDir()
+	MustSucceed(t, Probe(t.Context(), directory, transport.Options{}))
+	expectEmptyDirectory(t, directory)
+	ExpectError(t, Probe(t.Context(), filepath.Join(directory, "missing"), transport.Options{}), fs.ErrNotExist)
+}
+
+func TestProbeAcceptsOpenSSH(t *testing.T) {
+	server, directory := sshtest.MustStart(t, sshtest.Config{}), t.TempDir()
+	MustSucceed(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()))
+	expectEmptyDirectory(t, directory)
+}
+
+func TestProbeRetriesTransientErrors(t *testing.T) {
+	for seed := range int64(5) {
+		directory := t.TempDir()
+		server := mustStartFileServer(t, fileserver.Config{Root: directory, Faults: fileserver.Faults{AbortRate: 0.05, LostReplyRate: 0.02, Seed: seed}})
+		MustSucceed(t, Probe(t.Context(), server.URL, transport.Options{}))
+		expectEmptyDirectory(t, directory)
+	}
+}
+
+func TestProbeRefusesServerThatOverwrites(t *testing.T) {
+	executable, err := os.Executable()
+	MustSucceed(t, err)
+	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument}), t.TempDir()
+	ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "would lose data", "AAAABCDE", "OpenSSH")
+	expectEmptyDirectory(t, directory)
+
+	// Even without a probe it can be read, and not written.
+	MustSucceed(t, os.WriteFile(filepath.Join(directory, "file"), []byte("AAAA"), 0o666))
+	client := mustOpen(t, server.GetURL(directory), server.GetOptions())
+	ExpectError(t, client.Append(t.Context(), "file", []byte("B")), transport.ErrRejected, "fsync")
+	if data, err := client.Read(t.Context(), "file", 0, 100); err != nil || string(data) != "AAAA" {
+		t.Errorf("Read = %q, %v; expected AAAA", data, err)
+	}
+}
+
+// defectiveStorage has one of the defects of `rclone serve sftp`.
+type defectiveStorage struct {
+	transport.Transport
+	defectiveOperation string
+}
+
+func (s defectiveStorage) Append(ctx context.Context, name string, data []byte) error {
+	if s.defectiveOperation == "append" {
+		return s.Replace(ctx, name, data)
+	}
+	return s.Transport.Append(ctx, name, data)
+}
+
+func (s defectiveStorage) Truncate(ctx context.Context, name string, size int64) error {
+	if s.defectiveOperation == "truncate" {
+		return nil
+	}
+	return s.Transport.Truncate(ctx, name, size)
+}
+
+func (s defectiveStorage) Mkdir(ctx context.Context, name string) error {
+	if err := s.Transport.Mkdir(ctx, name); s.defectiveOperation != "mkdir" {
+		return err
+	}
+	return nil
+}
+
+func TestProbeNamesEachDefect(t *testing.T) {
+	directory := t.TempDir()
+	for _, operation := range []string{"append", "truncate", "mkdir"} {
+		err := ProbeTransport(t.Context(), defectiveStorage{mustOpen(t, directory, transport.Options{}), operation})
+		ExpectError(t, err, transport.ErrRejected, operation)
+		expectEmptyDirectory(t, directory)
+	}
+}
