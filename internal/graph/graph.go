@@ -44,7 +44,7 @@ func Open(fsys vfs.FS, directory string, reader object.Reader) *Graph {
 }
 
 // Close releases the mapped files. No other method may be running.
-func (g *Graph) Close() {
+func (g *Graph) Close() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.current.Store(nil)
@@ -52,6 +52,7 @@ func (g *Graph) Close() {
 		unmap()
 	}
 	g.unmaps = nil
+	return nil
 }
 
 func (g *Graph) getSnapshot() *snapshot {

@@ -1,0 +1,220 @@
+// Package merge computes merge commits. A merge commit is a pure function of the set of heads, the
+// rules and the resolutions, so every machine computes the same hash for it.
+//
+// A merge folds the heads' trees in a canonical order. Keys that two heads changed differently are
+// called contended. They are set aside during the fold, and then settled together by a resolution or
+// a rule, or reported as conflicts. docs/format/merge.md specifies the result.
+package merge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// RulesKey is the key that holds the default rules. A merge uses the merged value of this key.
+const RulesKey = ".bkv-merge.toml"
+
+// Head is a commit to merge. Name appears in reports and selects a side in a Resolution, but never
+// affects a hash.
+type Head struct {
+	Name   string
+	Commit object.Hash
+}
+
+// Options configures a merge. The zero value is ready for use.
+type Options struct {
+	// Rules, if not nil, is used instead of the rules in RulesKey.
+	Rules rules.Set
+	// Resolutions settles contended keys, by key. It takes precedence over the rules.
+	Resolutions map[string]Resolution
+	// AllowUnrelated permits heads without a common ancestor. Their base is the empty tree.
+	AllowUnrelated bool
+	// DryRun leaves the result out of the object store.
+	DryRun bool
+}
+
+// Status is the outcome of a merge.
+type Status string
+
+// The outcomes of a merge.
+const (
+	StatusMerged      Status = "merged"
+	StatusFastForward Status = "fast-forward"
+	StatusUpToDate    Status = "up-to-date"
+	StatusConflict    Status = "conflict"
+)
+
+// Result describes a merge. With StatusConflict, Commit and Tree are zero.
+type Result struct {
+	Status Status
+	Commit object.Hash
+	Tree   object.Hash
+	// Conflicts is sorted by key.
+	Conflicts []Conflict
+	// UnusedResolutions lists the keys of Options.Resolutions that were not contended, in order.
+	UnusedResolutions []string
+	// Objects reads Tree, also after a dry run.
+	Objects object.Reader
+}
+
+// ListConflictingCommits returns the heads, other than ours, that take part in a conflict, in hash order.
+func (r Result) ListConflictingCommits() (commits []object.Hash) {
+	for _, conflict := range r.Conflicts {
+		for _, side := range conflict.Theirs {
+			if side.IsConflicting {
+				commits = append(commits, side.Commit)
+			}
+		}
+	}
+	slices.SortFunc(commits, object.Hash.Compare)
+	return slices.Compact(commits)
+}
+
+// merger holds the state of one call of Merge or ApplyChange.
+type merger struct {
+	objects *scratch
+	graph   *graph.Graph
+	options Options
+	ours    object.Hash
+	others  []Head
+	// commits holds the heads and the bases that were read. The zero hash is the empty history.
+	commits map[object.Hash]*object.Commit
+	// virtualBases memoizes getBaseTree.
+	virtualBases map[string]object.Hash
+	foldCount    uint64
+}
+
+func newMerger(objects object.ReadWriter, ours object.Hash, others []Head, options Options) *merger {
+	return &merger{
+		objects: newScratch(objects), options: options, ours: ours, others: others,
+		commits: map[object.Hash]*object.Commit{{}: {Tree: tree.EmptyRoot}}, virtualBases: map[string]object.Hash{},
+	}
+}
+
+// Merge merges others into ours, which is zero for a branch without commits. It moves no ref. A
+// conflict is a Status, not an error. Unrelated histories are failure.ErrInvalid.
+func Merge(ctx context.Context, objects object.ReadWriter, commitGraph *graph.Graph, ours object.Hash, others []Head, options Options) (Result, error) {
+	m := newMerger(objects, ours, others, options)
+	m.graph = commitGraph
+	heads := []object.Hash{ours}
+	for _, head := range others {
+		heads = append(heads, head.Commit)
+	}
+	heads = slices.DeleteFunc(heads, object.Hash.IsZero)
+	steps, err := m.planSteps(ctx, heads)
+	if err != nil {
+		return Result{}, err
+	}
+	if len(steps) < 2 {
+		result := Result{Status: StatusUpToDate, Commit: ours, Objects: objects, UnusedResolutions: m.listUnusedResolutions(nil)}
+		if len(steps) == 1 && steps[0].head != ours {
+			result.Status, result.Commit = StatusFastForward, steps[0].head
+		}
+		result.Tree = m.commits[result.Commit].Tree
+		return result, nil
+	}
+	if err := m.checkRelated(steps); err != nil {
+		return Result{}, err
+	}
+	result, record, err := m.mergeTrees(ctx, steps)
+	if err != nil || result.Status == StatusConflict {
+		return result, err
+	}
+
+	commit := object.Commit{Tree: result.Tree, Message: fmt.Sprintf("Merge %d heads", len(steps)), MergeRecord: record}
+	for _, step := range steps {
+		commit.Parents = append(commit.Parents, step.head)
+		commit.Generation = max(commit.Generation, m.commits[step.head].Generation+1)
+	}
+	slices.SortFunc(commit.Parents, object.Hash.Compare)
+	if options.DryRun {
+		result.Commit, err = m.objects.Write(object.KindCommit, commit.Encode())
+	} else {
+		result.Commit, err = objects.Write(object.KindCommit, commit.Encode())
+	}
+	return result, err
+}
+
+// ApplyChange applies the change from the commit base to the commit target onto ours, as cherry-pick
+// and revert do. Any of the three may be zero, for no keys. It returns a tree, and no commit.
+func ApplyChange(ctx context.Context, objects object.ReadWriter, ours, base object.Hash, target Head, options Options) (Result, error) {
+	m := newMerger(objects, ours, []Head{target}, options)
+	if err := m.readCommits(ctx, []object.Hash{ours, base, target.Commit}); err != nil {
+		return Result{}, err
+	}
+	result, _, err := m.mergeTrees(ctx, []step{{head: ours}, {head: target.Commit, bases: []object.Hash{base}}})
+	if err == nil && result.Tree == m.commits[ours].Tree {
+		result.Status = StatusUpToDate
+	}
+	return result, err
+}
+
+// mergeTrees runs steps and, unless there is a conflict, stores the tree and returns the merge record.
+func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, error) {
+	if err := m.prefetchSteps(ctx, steps); err != nil {
+		return Result{}, nil, err
+	}
+	folded, err := m.foldTrees(ctx, steps)
+	if err != nil {
+		return Result{}, nil, err
+	}
+	if err := m.applyResolutions(ctx, folded); err != nil {
+		return Result{}, nil, err
+	}
+	if err := m.applyRules(ctx, folded); err != nil {
+		return Result{}, nil, err
+	}
+	result := Result{Status: StatusConflict, Objects: m.objects, UnusedResolutions: m.listUnusedResolutions(folded.keys)}
+	if result.Conflicts, err = m.describeConflicts(ctx, folded); err != nil || len(result.Conflicts) > 0 {
+		return result, nil, err
+	}
+	result.Status = StatusMerged
+	if result.Tree, err = m.writeSettledKeys(ctx, folded); err != nil {
+		return Result{}, nil, err
+	}
+	switch {
+	case m.options.DryRun:
+	case len(steps) == 2 && len(folded.keys) == 0 && len(m.virtualBases) == 0:
+		err = m.objects.storeAll(ctx)
+	default:
+		var headTrees []object.Hash
+		for _, step := range steps {
+			headTrees = append(headTrees, m.commits[step.head].Tree)
+		}
+		err = m.objects.storeReachable(ctx, result.Tree, headTrees)
+	}
+	return result, encodeRecord(folded), err
+}
+
+// readCommits loads hashes into m.commits, in one batch.
+func (m *merger) readCommits(ctx context.Context, hashes []object.Hash) error {
+	hashes = slices.DeleteFunc(slices.Clone(hashes), func(hash object.Hash) bool { return m.commits[hash] != nil })
+	if len(hashes) == 0 {
+		return nil
+	}
+	if err := m.objects.Prefetch(ctx, hashes); err != nil {
+		return err
+	}
+	for _, hash := range hashes {
+		commit, err := object.ReadCommit(ctx, m.objects, hash)
+		if err != nil {
+			return err
+		}
+		m.commits[hash] = commit
+	}
+	return nil
+}
+
+// getName returns the name of a head, for a message.
+func (m *merger) getName(commit object.Hash) string {
+	if index := slices.IndexFunc(m.others, func(head Head) bool { return head.Commit == commit }); index >= 0 && m.others[index].Name != "" {
+		return m.others[index].Name
+	}
+	return commit.String()
+}

@@ -1,0 +1,148 @@
+package merge
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// The sides that a Resolution can take, besides a head by its name or its full hash.
+const (
+	TakeOurs   = "ours"
+	TakeTheirs = "theirs"
+	TakeBase   = "base"
+)
+
+// Resolution gives a contended key its whole value.
+type Resolution struct {
+	// Take selects the side whose value is kept. If it is empty, Value is kept.
+	Take string
+	// Value must be stored already. A zero Value deletes the key.
+	Value value.Ref
+	// ConflictID, if not empty, must equal Conflict.ID. Otherwise the key stays a conflict, since a
+	// head has changed it after the resolution was chosen.
+	ConflictID string
+}
+
+// computeID identifies the set of values in contention.
+func (k *contendedKey) computeID() string {
+	values := k.listValues()
+	slices.SortFunc(values, func(a, b value.Ref) int { return a.Hash.Compare(b.Hash) })
+	digest := sha256.New()
+	for _, ref := range slices.Compact(values) {
+		digest.Write(ref.Hash[:])
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:8])
+}
+
+func (m *merger) applyResolutions(ctx context.Context, folded *fold) error {
+	var takingTheirs []*contendedKey
+	for _, entry := range folded.keys {
+		resolution, found := m.options.Resolutions[entry.key]
+		if !found {
+			continue
+		}
+		if resolution.ConflictID != "" && resolution.ConflictID != entry.computeID() {
+			entry.reason = "its resolution was written for other values; a head has changed the key since"
+			continue
+		}
+		entry.isSettled, entry.isResolved = true, true
+		switch resolution.Take {
+		case "":
+			entry.result = resolution.Value
+		case TakeBase:
+			if entry.result = entry.changes[0].base; isSentinel(entry.result) {
+				return failure.Errorf(failure.ErrInvalid, "key %q: cannot take the base, because the common ancestors conflict on it", entry.key)
+			}
+		case TakeTheirs:
+			takingTheirs = append(takingTheirs, entry)
+		default:
+			if err := m.takeHead(ctx, entry, resolution.Take); err != nil {
+				return err
+			}
+		}
+	}
+	conflicts, err := m.findSides(ctx, folded, takingTheirs)
+	if err != nil {
+		return err
+	}
+	for index, entry := range takingTheirs {
+		sides := conflicts[index].Theirs
+		if len(sides) == 0 || slices.ContainsFunc(sides, func(side Side) bool { return side.Value != sides[0].Value }) {
+			return failure.Errorf(failure.ErrInvalid, "key %q: %q is ambiguous, because %d branches changed it; name one of them", entry.key, TakeTheirs, len(sides))
+		}
+		entry.result = sides[0].Value
+		entry.source = slices.MinFunc(sides, func(a, b Side) int { return a.Commit.Compare(b.Commit) }).Commit
+	}
+	return nil
+}
+
+// takeHead gives entry the value of the head that name selects.
+func (m *merger) takeHead(ctx context.Context, entry *contendedKey, name string) (err error) {
+	entry.source = m.ours
+	if name != TakeOurs && name != m.ours.String() {
+		index := slices.IndexFunc(m.others, func(head Head) bool { return head.Name == name || head.Commit.String() == name })
+		if index < 0 {
+			return failure.Errorf(failure.ErrInvalid, "key %q: cannot take %q; expected ours, theirs, base, or the name or full hash of a merged head", entry.key, name)
+		}
+		entry.source = m.others[index].Commit
+	}
+	if err := m.readCommits(ctx, []object.Hash{entry.source}); err != nil {
+		return err
+	}
+	entry.result, _, err = tree.Get(ctx, m.objects, m.commits[entry.source].Tree, []byte(entry.key))
+	return err
+}
+
+func (m *merger) listUnusedResolutions(contended []*contendedKey) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.options.Resolutions)), func(key string) bool {
+		return findKey(contended, key) >= 0
+	})
+}
+
+// findKey returns the index of key in the sorted entries, or -1.
+func findKey(entries []*contendedKey, key string) int {
+	index, found := slices.BinarySearchFunc(entries, key, func(entry *contendedKey, key string) int { return strings.Compare(entry.key, key) })
+	if !found {
+		return -1
+	}
+	return index
+}
+
+const (
+	// algorithmVersion changes whenever some heads and rules would merge to other bytes.
+	algorithmVersion = 1
+	// maxResolutionListSize is the longest list of resolutions that a commit holds in full.
+	maxResolutionListSize = 64 << 10
+)
+
+// encodeRecord returns object.Commit.MergeRecord.
+func encodeRecord(folded *fold) []byte {
+	var rulesDigest, list, listDigest []byte
+	if folded.rules != nil {
+		digest := folded.rules.ComputeDigest()
+		rulesDigest = digest[:]
+	}
+	count := 0
+	for _, entry := range folded.keys {
+		if entry.isResolved {
+			list = append(append(codec.AppendBytes(list, entry.key), entry.source[:]...), entry.result.Hash[:]...)
+			count++
+		}
+	}
+	if len(list) > maxResolutionListSize {
+		digest := sha256.Sum256(list)
+		list, listDigest = nil, digest[:]
+	}
+	record := codec.AppendBytes(codec.AppendInt(nil, algorithmVersion), rulesDigest)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendInt(record, count), list), listDigest)
+}

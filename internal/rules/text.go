@@ -1,0 +1,139 @@
+package rules
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// textEncoding is the byte order mark of a text. Without one, the bytes are used as they are, so any
+// superset of ASCII works.
+type textEncoding string
+
+const (
+	markUTF8    textEncoding = "\xef\xbb\xbf"
+	markUTF16LE textEncoding = "\xff\xfe"
+	markUTF16BE textEncoding = "\xfe\xff"
+)
+
+func (e textEncoding) getCodec() encoding.Encoding {
+	switch e {
+	case markUTF16LE:
+		return unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)
+	case markUTF16BE:
+		return unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
+	}
+	return encoding.Nop
+}
+
+func (e textEncoding) encodeText(text string) ([]byte, error) {
+	encoded, err := e.getCodec().NewEncoder().String(text)
+	return append([]byte(e), encoded...), err
+}
+
+func decodeText(data []byte) (text string, mark textEncoding, err error) {
+	for _, candidate := range []textEncoding{markUTF8, markUTF16LE, markUTF16BE} {
+		if bytes.HasPrefix(data, []byte(candidate)) {
+			mark = candidate
+		}
+	}
+	text = string(data[len(mark):])
+	if mark == markUTF16LE || mark == markUTF16BE {
+		// Decoding replaces malformed code units, which must not pass as unchanged text.
+		text, _ = mark.getCodec().NewDecoder().String(text)
+		if encoded, _ := mark.encodeText(text); !bytes.Equal(encoded, data) {
+			return "", mark, errors.New("the value is malformed UTF-16")
+		}
+	}
+	if strings.IndexByte(text, 0) >= 0 {
+		return "", mark, errors.New("the value is not text: it contains a NUL byte")
+	}
+	return text, mark, nil
+}
+
+// decodeVersions returns the three texts, and the encoding of their merge.
+func decodeVersions(base, left, right []byte) (texts versions[string], merged textEncoding, err error) {
+	var marks versions[textEncoding]
+	var hasUnicode, hasOtherEncoding bool
+	for index, data := range (versions[[]byte]{base, left, right}) {
+		if texts[index], marks[index], err = decodeText(data); err != nil {
+			return texts, "", err
+		}
+		if !utf8.ValidString(texts[index]) {
+			hasOtherEncoding = true
+		} else if marks[index] != "" || utf8.RuneCountInString(texts[index]) < len(texts[index]) {
+			hasUnicode = true
+		}
+	}
+	if hasUnicode && hasOtherEncoding {
+		return texts, "", errors.New("the versions use different character encodings; save all of them as UTF-8")
+	}
+	return texts, mergeStyle(marks), nil
+}
+
+// cutLine splits text after its first line terminator, which is LF, CRLF or CR, or empty at the end.
+func cutLine(text string) (line, terminator, rest string) {
+	end := strings.IndexAny(text, "\r\n")
+	if end < 0 {
+		return text, "", ""
+	}
+	next := end + 1
+	if strings.HasPrefix(text[end:], "\r\n") {
+		next++
+	}
+	return text[:end], text[end:next], text[next:]
+}
+
+// lineStyle is how a text ends its lines.
+type lineStyle struct {
+	terminator      string // of the first line; empty if it has none
+	hasFinalNewline bool
+}
+
+func hasFinalNewline(text string) bool {
+	return strings.HasSuffix(text, "\n") || strings.HasSuffix(text, "\r")
+}
+
+// mergeLineStyles never returns an empty terminator.
+func mergeLineStyles(styles versions[lineStyle]) lineStyle {
+	terminators := mapVersions(styles, func(style lineStyle) string { return style.terminator })
+	for _, side := range []int{leftIndex, rightIndex} {
+		if terminators[side] == "" {
+			terminators[side] = terminators[baseIndex]
+		}
+	}
+	merged := lineStyle{mergeStyle(terminators), mergeStyle(mapVersions(styles, func(style lineStyle) bool { return style.hasFinalNewline }))}
+	if merged.terminator == "" {
+		merged.terminator = "\n"
+	}
+	return merged
+}
+
+// lineWriter joins lines in a merged style.
+type lineWriter struct {
+	style   lineStyle
+	output  strings.Builder
+	pending string // terminator of the last line
+}
+
+// writeLine writes a line from a text in style source. A terminator that is an exception in that
+// text is kept, unless the style changes.
+func (w *lineWriter) writeLine(line, terminator string, source lineStyle) {
+	w.output.WriteString(w.pending)
+	w.output.WriteString(line)
+	w.pending = terminator
+	if terminator == "" || source.terminator != w.style.terminator {
+		w.pending = w.style.terminator
+	}
+}
+
+func (w *lineWriter) finishText() string {
+	if w.style.hasFinalNewline {
+		w.output.WriteString(w.pending)
+	}
+	return w.output.String()
+}

@@ -1,0 +1,131 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// versions holds one thing as it is in the base and on the two sides.
+type versions[T any] [3]T
+
+// The indexes in versions.
+const (
+	baseIndex = iota
+	leftIndex
+	rightIndex
+)
+
+func mapVersions[T, U any](inputs versions[T], transform func(T) U) versions[U] {
+	return versions[U]{transform(inputs[baseIndex]), transform(inputs[leftIndex]), transform(inputs[rightIndex])}
+}
+
+// selectVersion returns the index of the version that a merge keeps: the base if nothing changed.
+// It returns false if the two sides changed differently.
+func selectVersion[T comparable](values versions[T]) (int, bool) {
+	switch {
+	case values[leftIndex] != values[baseIndex]:
+		return leftIndex, values[rightIndex] == values[baseIndex] || values[rightIndex] == values[leftIndex]
+	case values[rightIndex] != values[baseIndex]:
+		return rightIndex, true
+	}
+	return baseIndex, true
+}
+
+// mergeStyle merges a property that is not data, such as white space. It never conflicts.
+func mergeStyle[T comparable](values versions[T]) T {
+	index, _ := selectVersion(values)
+	return values[index]
+}
+
+// sequence is an ordered collection of elements with unique names.
+type sequence[T any] struct {
+	names    []string
+	elements map[string]*T
+}
+
+// addElement returns false if name is taken.
+func (s *sequence[T]) addElement(name string, element *T) bool {
+	if s.elements == nil {
+		s.elements = map[string]*T{}
+	}
+	s.elements[name] = element
+	s.names = append(s.names, name)
+	return len(s.elements) == len(s.names)
+}
+
+// findVersions returns the element of each sequence that has name, or nil.
+func findVersions[T any](sequences versions[*sequence[T]], name string) versions[*T] {
+	return mapVersions(sequences, func(s *sequence[T]) *T { return s.elements[name] })
+}
+
+// isDeleted reports whether the base has an element that a side lacks.
+func isDeleted[T any](elements versions[*T]) bool {
+	return elements[baseIndex] != nil && (elements[leftIndex] == nil || elements[rightIndex] == nil)
+}
+
+// mergeOrder returns every name that a side has. The side that reordered the base's elements gives
+// the order, or the left side if both or neither did. A name of only the other side follows its
+// predecessor there, after what the first side inserted at that point.
+func mergeOrder[T any](sequences versions[*sequence[T]]) []string {
+	base, primary, secondary := sequences[baseIndex], sequences[leftIndex], sequences[rightIndex]
+	if keepsOrder(base, primary) && !keepsOrder(base, secondary) {
+		primary, secondary = secondary, primary
+	}
+	var leading []string
+	following := map[string][]string{}
+	anchor, hasAnchor := "", false
+	for _, name := range secondary.names {
+		switch {
+		case primary.elements[name] != nil:
+			anchor, hasAnchor = name, true
+		case hasAnchor:
+			following[anchor] = append(following[anchor], name)
+		default:
+			leading = append(leading, name)
+		}
+	}
+	merged, pending := make([]string, 0, len(primary.names)), leading
+	for _, name := range primary.names {
+		if secondary.elements[name] != nil {
+			merged, pending = append(merged, pending...), following[name]
+		}
+		merged = append(merged, name)
+	}
+	return append(merged, pending...)
+}
+
+// keepsOrder reports whether the names that both sequences have are in the same order.
+func keepsOrder[T any](base, side *sequence[T]) bool {
+	listShared := func(from, other *sequence[T]) []string {
+		return slices.DeleteFunc(slices.Clone(from.names), func(name string) bool { return other.elements[name] == nil })
+	}
+	return slices.Equal(listShared(base, side), listShared(side, base))
+}
+
+// maxReasonCount is the number of conflicting cells or fields that one error names.
+const maxReasonCount = 5
+
+// conflictList collects the conflicts within one value.
+type conflictList struct {
+	reasons []string
+	count   int
+}
+
+func (c *conflictList) addConflict(format string, args ...any) {
+	if c.count++; c.count <= maxReasonCount {
+		c.reasons = append(c.reasons, fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *conflictList) getError() error {
+	if c.count == 0 {
+		return nil
+	}
+	text := strings.Join(c.reasons, "; ")
+	if c.count > maxReasonCount {
+		text += fmt.Sprintf("; and %d more", c.count-maxReasonCount)
+	}
+	return errors.New(text)
+}
