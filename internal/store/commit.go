@@ -45,7 +45,10 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		return false, errClosed
 	}
 	// The entries are frozen before the packs are synced, so the sync covers all their records.
-	if t.entries = s.pending.freezeEntries(); len(t.entries) > 0 {
+	if t.entries, err = s.freezeEntries(); err != nil {
+		return false, err
+	}
+	if len(t.entries) > 0 {
 		if t.packs, err = s.syncPacks(); err != nil {
 			return false, err
 		}

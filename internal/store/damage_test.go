@@ -146,8 +146,15 @@ func TestDamagedIndexIsReportedAndRebuilt(t *testing.T) {
 
 func TestRebuildSkipsDamagedRecordsAndSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	initial := newDiskWithDamagedIndex(t, func(disk *vfs.Memory, path string) { mustFlipBit(t, disk, path, 3) })
-	mustFlipBit(t, initial, testDirectory+"/packs/000000", 1) // The length field of object 0.
+	var stored location
+	initial := newDiskWithDamagedIndex(t, func(disk *vfs.Memory, path string) {
+		if found, _, err := mustOpen(t, disk).requireLocation(getHash(0)); err == nil {
+			stored = found
+		}
+		mustFlipBit(t, disk, path, 3)
+	})
+	lengthFieldOffset := int(stored.offset) + 1
+	mustFlipBit(t, initial, newStore(initial, testDirectory).getNumberedPath(packDirectory, stored.pack), lengthFieldOffset)
 	forEachFault(t, initial, killProcess, func(process *vfs.Memory, faultIndex int) func() {
 		if s, err := Open(process, testDirectory); err == nil {
 			_, _ = s.Maintain(t.Context())
@@ -157,6 +164,8 @@ func TestRebuildSkipsDamagedRecordsAndSurvivesPowerLoss(t *testing.T) {
 			_, err := s.Maintain(t.Context())
 			requireNoError(t, err)
 			requireObjects(t, s, 1, 200)
+			_, err = s.ReadRecord(getHash(0))
+			requireErrorIs(t, err, object.ErrMissing)
 			requireIntact(t, s)
 		}
 	})

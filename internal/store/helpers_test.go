@@ -33,7 +33,7 @@ func newInitializedDisk(t testing.TB) *vfs.Memory {
 func openWithSmallLimits(fsys vfs.FS, directory string) (*Store, error) {
 	s, err := Open(fsys, directory)
 	if err == nil {
-		s.limits = limits{packSize: 1500, bufferSize: 300, pendingEntries: 12, logSize: 400, mergeEntries: 100}
+		s.limits = limits{packSize: 1500, bufferSize: 300, batchSize: 320, pendingEntries: 12, logSize: 400, mergeEntries: 100}
 	}
 	return s, err
 }

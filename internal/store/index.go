@@ -130,8 +130,7 @@ func describeRuns(runs []*indexRun) (descriptors []runDescriptor) {
 
 // listRecentEntries returns the sorted index entries of current's edits.
 func (s *Store) listRecentEntries(current *manifest) (entries []byte) {
-	s.manifestMutex.RLock()
-	defer s.manifestMutex.RUnlock()
+	defer s.manifestMutex.lockForReading(0).RUnlock()
 	for hash, stored := range current.recentEntries {
 		entries = appendEntry(entries, hash, stored)
 	}
@@ -173,8 +172,7 @@ func (s *Store) writeRun(ctx context.Context, path string, sources []bucket.Sour
 
 // findCommitted returns the newest location of hash in the manifest that was replayed last.
 func (s *Store) findCommitted(hash object.Hash) (stored location, found bool, err error) {
-	s.manifestMutex.RLock()
-	defer s.manifestMutex.RUnlock()
+	defer s.manifestMutex.lockForReading(hash[0]).RUnlock()
 	if s.manifest == nil {
 		return stored, false, errClosed
 	}
@@ -196,7 +194,7 @@ func (s *Store) findCommitted(hash object.Hash) (stored location, found bool, er
 // findLocation returns the newest location of hash, and whether the record is not flushed yet. It
 // reports absence only after it has looked for other processes' commits.
 func (s *Store) findLocation(hash object.Hash) (stored location, found, isPending bool, err error) {
-	if stored, found = s.pending.findEntry(hash); found {
+	if stored, found = s.pending.findEntry(hash); found && !s.isClosed.Load() {
 		return stored, true, true, nil
 	}
 	searched := s.getManifest()
@@ -230,8 +228,7 @@ func (s *Store) FindByPrefix(hexPrefix string, limit int) ([]object.Hash, error)
 	if _, err := s.refreshManifest(); err != nil {
 		return nil, err
 	}
-	s.manifestMutex.RLock()
-	defer s.manifestMutex.RUnlock()
+	defer s.manifestMutex.lockForReading(0).RUnlock()
 	if s.manifest == nil {
 		return nil, errClosed
 	}

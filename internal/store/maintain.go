@@ -78,7 +78,7 @@ func (s *Store) reindexPack(ctx context.Context, number uint32, committedLength 
 			}
 			step := 1
 			if hash, length := identifyRecord(window); length > 0 {
-				if err := s.addPendingEntry(hash, location{number, uint32(offset), uint32(length)}); err != nil {
+				if err := s.addPendingEntry(hash, location{number, uint32(offset), uint32(length)}, 0); err != nil {
 					return err
 				}
 				step = length + RecordChecksumSize

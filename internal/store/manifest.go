@@ -39,15 +39,14 @@ func newManifestError(path, problem string) error {
 
 // getManifest returns the manifest that was replayed last, or nil after Close.
 func (s *Store) getManifest() *manifest {
-	s.manifestMutex.RLock()
-	defer s.manifestMutex.RUnlock()
+	defer s.manifestMutex.lockForReading(0).RUnlock()
 	return s.manifest
 }
 
 // replaceManifest publishes next and its newEntries, and returns the previous manifest.
 func (s *Store) replaceManifest(next *manifest, newEntries []byte) *manifest {
-	s.manifestMutex.Lock()
-	defer s.manifestMutex.Unlock()
+	s.manifestMutex.lock()
+	defer s.manifestMutex.unlock()
 	next.addRecentEntries(newEntries)
 	previous := s.manifest
 	s.manifest = next

@@ -58,7 +58,7 @@ func (s *Store) isKnown(hash object.Hash) bool {
 	if !found {
 		_, found, _ = s.findCommitted(hash)
 	}
-	return found
+	return found && !s.isClosed.Load()
 }
 
 // ReplaceRecord is like WriteRecord, but always stores record, which supersedes earlier copies of
@@ -67,24 +67,19 @@ func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
 	if len(record) == 0 || len(record) > pack.MaxRecordSize {
 		return failure.Errorf(failure.ErrInvalid, "record of object %s has %d bytes, expected 1 to %d", hash, len(record), pack.MaxRecordSize)
 	}
-	stored, err := s.appendToPack(record, computeRecordChecksum(hash, record))
+	if s.isClosed.Load() {
+		return errClosed
+	}
+	var checksum [RecordChecksumSize]byte
+	binary.LittleEndian.PutUint32(checksum[:], computeRecordChecksum(hash, record))
+	if len(record) <= s.limits.batchSize/16 {
+		return s.addToBatch(hash, record, checksum[:])
+	}
+	stored, queuedCount, err := s.appendToPack(record, checksum[:])
 	if err != nil {
 		return err
 	}
-	return s.addPendingEntry(hash, stored)
-}
-
-// addPendingEntry bounds the memory of the pending index by flushing it when it is full.
-func (s *Store) addPendingEntry(hash object.Hash, stored location) error {
-	if s.pending.addEntry(hash, stored) != s.limits.pendingEntries {
-		if s.pending.activeCount.Load() >= 2*s.limits.pendingEntries {
-			// The flush that another writer triggered is still queued behind an earlier commit.
-			s.commitSemaphore <- struct{}{}
-			<-s.commitSemaphore
-		}
-		return nil
-	}
-	return s.Flush()
+	return s.addPendingEntry(hash, stored, queuedCount)
 }
 
 // Has reports whether the object is stored. It does not check the record for damage.
@@ -138,7 +133,11 @@ func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location,
 	}
 	start, end := len(buffer), len(buffer)+int(stored.length)
 	extended := slices.Grow(buffer, int(stored.length)+RecordChecksumSize)[:end+RecordChecksumSize]
-	if !isPending || !s.writer.readBuffered(extended[start:], stored) {
+	if stored.pack == batchPack && isPending {
+		if !s.pending.readBatched(extended[start:], hash, stored) {
+			return s.AppendRecord(buffer, hash) // The batch has moved to a pack.
+		}
+	} else if !isPending || !s.writer.readBuffered(extended[start:], stored) {
 		file, err := s.getPackReader(stored.pack)
 		if err == nil {
 			_, err = file.ReadAt(extended[start:], int64(stored.offset))

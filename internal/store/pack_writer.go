@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,28 +60,24 @@ type packWriter struct {
 	permanentError error
 }
 
-// appendToPack appends record and its checksum.
-func (s *Store) appendToPack(record []byte, checksum uint32) (location, error) {
+// appendToPack appends data and then trailer in memory, and returns the location of data. The
+// caller passes queuedCount to writeSegments once it holds no lock, which bounds the queue.
+func (s *Store) appendToPack(data, trailer []byte) (stored location, queuedCount int, err error) {
 	w := &s.writer
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if err := s.prepareSegment(); err != nil {
-		w.mutex.Unlock()
-		return location{}, err
+		return stored, 0, err
 	}
 	last := w.active.pack
-	stored := location{last.number, uint32(last.length), uint32(len(record))}
-	w.active.data = binary.LittleEndian.AppendUint32(append(w.active.data, record...), checksum)
-	last.length += int64(len(record)) + RecordChecksumSize
-	isFull := len(w.active.data) >= s.limits.bufferSize || last.length >= s.limits.packSize
-	if isFull {
-		w.queueActiveSegment()
+	stored = location{last.number, uint32(last.length), uint32(len(data))}
+	w.active.data = append(append(w.active.data, data...), trailer...)
+	last.length += int64(len(data) + len(trailer))
+	if len(w.active.data) < s.limits.bufferSize && last.length < s.limits.packSize {
+		return stored, 0, nil
 	}
-	w.mutex.Unlock()
-	if isFull {
-		// Each caller writes as many segments as it queues, which bounds the queue.
-		return stored, w.writeSegments(1)
-	}
-	return stored, nil
+	w.queueActiveSegment()
+	return stored, 1, nil
 }
 
 // prepareSegment makes writer.active ready for an append. The caller holds writer.mutex.
@@ -117,6 +112,9 @@ func (w *packWriter) queueActiveSegment() {
 // writeSegments writes up to count of the oldest queued segments. A segment stays queued after a
 // failure, so it is retried once the disk has space.
 func (w *packWriter) writeSegments(count int) error {
+	if count == 0 {
+		return nil
+	}
 	w.fileMutex.Lock()
 	defer w.fileMutex.Unlock()
 	w.mutex.Lock()

@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -34,7 +35,8 @@ const (
 // limits holds the thresholds of the write path. Tests lower them to reach every case quickly.
 type limits struct {
 	packSize       int64 // a pack of this length takes no more records
-	bufferSize     int   // records are written to the pack in batches of this many bytes
+	bufferSize     int   // records are written to the pack in segments of this many bytes
+	batchSize      int   // records of up to a 16th of this many bytes are appended in batches
 	pendingEntries int64 // this many unflushed objects trigger a Flush
 	logSize        int64 // the manifest is rewritten when its edits exceed this many bytes
 	mergeEntries   int64 // a merge of this many entries is cheap enough to follow any Flush
@@ -53,9 +55,10 @@ type Store struct {
 	refreshMutex sync.Mutex
 	// manifestMutex is held for reading while manifest's index is searched, so that no run is
 	// unmapped meanwhile. It is never held across a system call by a writer.
-	manifestMutex sync.RWMutex
+	manifestMutex stripedMutex
 	manifest      *manifest // nil after Close
 
+	isClosed    atomic.Bool
 	pending     pendingIndex
 	writer      packWriter
 	packReaders sync.Map // pack number (uint32) to vfs.File
@@ -73,6 +76,7 @@ func newStore(fsys vfs.FS, directory string) *Store {
 		limits: limits{
 			packSize:       1 << 30,
 			bufferSize:     256 << 10,
+			batchSize:      16 << 10,
 			pendingEntries: 400_000,
 			logSize:        32 << 10,
 			mergeEntries:   50_000,
@@ -138,13 +142,12 @@ func (s *Store) explainMissingManifest() error {
 // Close releases the store's files and locks, and discards the objects written since the last
 // Flush. No write may be in progress. Slices that the Store has returned stay valid.
 func (s *Store) Close() error {
-	s.refreshMutex.Lock()
-	last := s.replaceManifest(nil, nil)
-	s.refreshMutex.Unlock()
-	if last == nil {
+	if s.isClosed.Swap(true) {
 		return nil
 	}
-	last.close(nil)
+	s.refreshMutex.Lock()
+	s.replaceManifest(nil, nil).close(nil)
+	s.refreshMutex.Unlock()
 	s.writer.close()
 	for _, file := range s.packReaders.Range {
 		_ = file.(vfs.File).Close() // Read-only.

@@ -31,6 +31,7 @@ func requireErrorIs(t testing.TB, err, expected error) {
 func TestObjectsBecomeVisibleAtFlush(t *testing.T) {
 	disk := newInitializedDisk(t)
 	writer, reader := mustOpen(t, disk), mustOpen(t, disk.NewProcess())
+	writer.limits.batchSize = 2000
 	requireNoError(t, writeObjects(writer, 0, 10_000))
 	requireObjects(t, writer, 0, 10_000)
 	_, _, err := reader.Read(t.Context(), getHash(0))
@@ -309,7 +310,7 @@ func TestConcurrentWritesReadsAndMerges(t *testing.T) {
 	var workers errgroup.Group
 	for range 2 {
 		s := mustOpenAt(t, vfs.OS, directory)
-		s.limits = limits{packSize: 20_000, bufferSize: 500, pendingEntries: 40, logSize: 2000, mergeEntries: 500}
+		s.limits = limits{packSize: 20_000, bufferSize: 500, batchSize: 800, pendingEntries: 40, logSize: 2000, mergeEntries: 500}
 		for worker := range workerCount {
 			workers.Go(func() error {
 				for id := worker * objectCount; id < (worker+1)*objectCount; id++ {
