@@ -27,6 +27,7 @@ type Transport struct {
 	onReceive         func(byteCount int)
 	syncer            syncer
 	entries           entryCache
+	limiter           directoryLimiter
 	fileSystemChecked atomic.Bool
 }
 
