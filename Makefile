@@ -1,11 +1,32 @@
 export CGO_ENABLED = 0
 
-.PHONY: build test lint demo
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+
+.PHONY: build install dist test lint demo
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
 
+install:
+	go install -trimpath ./cmd/bkv ./cmd/bkv-fileserver
+
+# Writes one archive for each of PLATFORMS, and their checksums, to dist/.
+dist:
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		name=bkv-$(VERSION)-$$platform; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ \
+			-ldflags '-s -w -X github.com/cuvela/bkv/internal/cli.version=$(VERSION)' ./cmd/bkv ./cmd/bkv-fileserver; \
+		cp -R $(wildcard README.md LICENSE) docs deploy examples dist/$$name/; \
+		tar -C dist -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) *.tar.gz > SHA256SUMS
+
 test:
+	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
+		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
 	go test -timeout 30m ./...
 
 lint:
