@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -36,6 +37,13 @@ Flags:
 `
 
 func main() {
+	// The live heap is small, so at the default a burst of connections starts a collection every few milliseconds.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	// A slow disk blocks one thread for each upload.
+	debug.SetMaxThreads(100_000)
+	growDescriptorTable()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runServer(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()

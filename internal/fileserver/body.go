@@ -91,7 +91,8 @@ func (e *exchange) receiveBody(destination io.Writer, upload *transfer, endOffse
 	defer releaseBuffer()
 	for e.receiveErr == nil && e.record.Bytes < endOffset {
 		e.extendReadDeadline()
-		byteCount, readErr := io.ReadFull(e.request.Body, buffer[:min(upload.getPieceSize(), endOffset-e.record.Bytes)])
+		piece := buffer[:min(upload.getPieceSize(), endOffset-e.record.Bytes)]
+		byteCount, readErr := io.ReadAtLeast(e.request.Body, piece, min(len(piece), minPieceSize))
 		e.record.Bytes += int64(byteCount)
 		e.receiveErr = errors.Join(readErr, e.waitForLink(upload, byteCount))
 		if _, err := destination.Write(buffer[:byteCount]); err != nil {

@@ -178,6 +178,7 @@ func (h *Handler) stopRequests() {
 	h.stopOnce.Do(func() { close(h.stopped) })
 	h.requestLock.Lock()
 	defer h.requestLock.Unlock()
+	h.storage.Close()
 }
 
 // sleepFor returns http.ErrServerClosed if the server stops before duration has passed.

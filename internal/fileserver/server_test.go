@@ -188,7 +188,7 @@ func TestAppendIsVisibleWhileItArrives(t *testing.T) {
 	server := mustStart(t, Config{})
 	_, err := server.startAppend("file", 10<<20).Write(make([]byte, 1<<20))
 	MustSucceed(t, err)
-	waitUntil(func() bool { return len(server.readFile("file")) == 1<<20 })
+	waitUntil(func() bool { return len(server.readFile("file")) > 1<<20-minPieceSize })
 	if len(server.records) != 0 {
 		t.Errorf("the incomplete request ended: %+v", <-server.records)
 	}

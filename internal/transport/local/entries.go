@@ -61,7 +61,7 @@ func (t *Transport) syncEntry(root *os.Root, name string, entry *directoryEntry)
 		return nil
 	}
 	parent := path.Dir(name)
-	if err := t.syncDirectory(root, parent); err != nil {
+	if err := t.syncer.syncDirectory(root, parent); err != nil {
 		return err
 	}
 	if parent != "." {

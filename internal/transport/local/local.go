@@ -23,12 +23,20 @@ import (
 
 // Transport is a local directory. It is safe for concurrent use.
 type Transport struct {
-	directory         string
-	onReceive         func(byteCount int)
-	syncer            syncer
-	entries           entryCache
-	limiter           directoryLimiter
-	fileSystemChecked atomic.Bool
+	directory string
+	onReceive func(byteCount int)
+	syncer    syncer
+	entries   entryCache
+	limiter   directoryLimiter
+	root      atomic.Pointer[openRoot]
+}
+
+// openRoot is the root directory, with what identifies it.
+type openRoot struct {
+	*os.Root
+	info fs.FileInfo
+	// fileSystemErr is why the directory must not be written, if it must not.
+	fileSystemErr error
 }
 
 var _ transport.Transport = (*Transport)(nil)
@@ -36,26 +44,44 @@ var _ transport.Transport = (*Transport)(nil)
 // New returns a transport for directory, which need not exist yet: Mkdir(".") creates it.
 func New(directory string, options transport.Options) *Transport {
 	t := &Transport{directory: filepath.Clean(directory), onReceive: options.OnReceive}
-	t.syncer.syncFile = (*os.File).Sync
+	t.syncer.fsync, t.syncer.semaphore, t.syncer.queues = (*os.File).Sync, make(chan struct{}, maxConcurrentSyncs), map[string][]*syncQueue{}
 	if t.onReceive == nil {
 		t.onReceive = func(int) {}
 	}
 	return t
 }
 
-// runInRoot validates name, runs action on the root directory and classifies its error. The root is
-// opened for each operation, so a directory that was restored or remounted is used at once.
-func (t *Transport) runInRoot(ctx context.Context, operation, name string, action func(*os.Root) error) error {
+// getRoot reopens the root if its path names another directory now, as after a restore or a mount.
+// Operations may still be using the old one, so its finalizer closes it.
+func (t *Transport) getRoot() (*openRoot, error) {
+	if current := t.root.Load(); current != nil {
+		if info, err := os.Stat(t.directory); err == nil && os.SameFile(info, current.info) {
+			return current, nil
+		}
+	}
+	root, err := os.OpenRoot(t.directory)
+	if err != nil {
+		return nil, err
+	}
+	opened := &openRoot{Root: root, fileSystemErr: CheckFileSystem(t.directory)}
+	if opened.info, err = root.Stat("."); err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	t.root.Store(opened)
+	return opened, nil
+}
+
+// runInRoot validates name, runs action on the root directory and classifies its error.
+func (t *Transport) runInRoot(ctx context.Context, operation, name string, action func(*openRoot) error) error {
 	if err := errors.Join(ctx.Err(), remotepath.Validate(name)); err != nil {
 		return err
 	}
 	defer t.onReceive(0)
-	root, err := os.OpenRoot(t.directory)
-	if err != nil {
-		return classifyError(operation, name, err)
+	root, err := t.getRoot()
+	if err == nil {
+		err = action(root)
 	}
-	defer root.Close()
-	return classifyError(operation, name, action(root))
+	return classifyError(operation, name, err)
 }
 
 // classifyError maps a file system error to the error classes of package transport.
@@ -67,7 +93,7 @@ func classifyError(operation, name string, err error) error {
 	var pathError *fs.PathError
 	var class error
 	switch {
-	case errors.Is(err, ErrSyncFailed):
+	case errors.Is(err, ErrSyncFailed), errors.Is(err, fs.ErrClosed):
 	case isDiskFull(err):
 		class = transport.ErrNoSpace
 	case errors.Is(err, syscall.ENOTDIR):
@@ -126,8 +152,8 @@ func convertFileInfo(info fs.FileInfo) transport.FileInfo {
 // List implements transport.Transport.
 func (t *Transport) List(ctx context.Context, name string) ([]transport.FileInfo, error) {
 	var entries []transport.FileInfo
-	err := t.runInRoot(ctx, "list", name, func(root *os.Root) error {
-		infos, err := readDirectory(root, name)
+	err := t.runInRoot(ctx, "list", name, func(root *openRoot) error {
+		infos, err := readDirectory(root.Root, name)
 		if err != nil {
 			return err
 		}
@@ -145,7 +171,7 @@ func (t *Transport) List(ctx context.Context, name string) ([]transport.FileInfo
 // Stat implements transport.Transport.
 func (t *Transport) Stat(ctx context.Context, name string) (transport.FileInfo, error) {
 	var entry transport.FileInfo
-	err := t.runInRoot(ctx, "stat", name, func(root *os.Root) error {
+	err := t.runInRoot(ctx, "stat", name, func(root *openRoot) error {
 		info, err := root.Stat(name)
 		if err == nil {
 			entry = convertFileInfo(info)
@@ -167,8 +193,8 @@ func (t *Transport) OpenRange(ctx context.Context, name string, offset, length i
 		return Range{}, err
 	}
 	var opened Range
-	err := t.runInRoot(ctx, "read", name, func(root *os.Root) error {
-		file, info, err := openRegularFile(root, name, os.O_RDONLY)
+	err := t.runInRoot(ctx, "read", name, func(root *openRoot) error {
+		file, info, err := openRegularFile(root.Root, name, os.O_RDONLY)
 		if err == nil {
 			opened = Range{io.NewSectionReader(file, offset, max(0, min(length, info.Size()-offset))), file}
 		}
@@ -193,5 +219,10 @@ func (t *Transport) Read(ctx context.Context, name string, offset, length int64)
 	return data[:byteCount], classifyError("read", name, err)
 }
 
-// Close implements transport.Transport. No file stays open between operations.
-func (t *Transport) Close() error { return nil }
+// Close implements transport.Transport. Operations in progress may fail.
+func (t *Transport) Close() error {
+	if root := t.root.Swap(nil); root != nil {
+		return root.Close()
+	}
+	return nil
+}

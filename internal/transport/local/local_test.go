@@ -22,7 +22,7 @@ func TestWritesSyncFilesAndDirectories(t *testing.T) {
 	storage := New(filepath.Join(directory, "root"), transport.Options{})
 	var mutex sync.Mutex
 	var syncedNames []string
-	storage.syncer.syncFile = func(file *os.File) error {
+	storage.syncer.fsync = func(file *os.File) error {
 		name, err := filepath.Rel(directory, file.Name())
 		if remotepath.IsTemporary(filepath.Base(name)) {
 			name = "temporary"
@@ -63,7 +63,7 @@ func TestConcurrentWritersShareOneLaterSync(t *testing.T) {
 			MustSucceed(t, storage.Append(t.Context(), "log", []byte("x")))
 			var syncCount, doneCount atomic.Int64
 			release := make(chan struct{})
-			storage.syncer.syncFile = func(*os.File) error {
+			storage.syncer.fsync = func(*os.File) error {
 				syncCount.Add(1)
 				<-release
 				return nil
@@ -100,9 +100,9 @@ func TestConcurrentWritersShareOneLaterSync(t *testing.T) {
 func TestFailedSyncStopsAllWrites(t *testing.T) {
 	ctx, storage := t.Context(), New(t.TempDir(), transport.Options{})
 	MustSucceed(t, storage.Append(ctx, "file", []byte("a")))
-	storage.syncer.syncFile = func(*os.File) error { return syscall.EIO }
+	storage.syncer.fsync = func(*os.File) error { return syscall.EIO }
 	ExpectError(t, storage.Append(ctx, "file", []byte("b")), ErrSyncFailed)
-	storage.syncer.syncFile = (*os.File).Sync
+	storage.syncer.fsync = (*os.File).Sync
 	for _, err := range []error{storage.Append(ctx, "file", nil), storage.Replace(ctx, "other", nil), storage.Mkdir(ctx, "directory"),
 		storage.Truncate(ctx, "file", 0), storage.Delete(ctx, "file")} {
 		ExpectError(t, err, ErrSyncFailed)
@@ -133,6 +133,16 @@ func TestSymbolicLinksCannotLeaveTheRoot(t *testing.T) {
 	MustSucceed(t, storage.Replace(ctx, "link", []byte("replaces the link itself")))
 	if data, err := os.ReadFile(filepath.Join(outside, "file")); err != nil || string(data) != "private" {
 		t.Errorf("the outside file has %q, %v", data, err)
+	}
+}
+
+func TestReplacedRootIsUsedAtOnce(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "root")
+	storage := New(root, transport.Options{})
+	MustSucceed(t, errors.Join(storage.Mkdir(t.Context(), "."), storage.Append(t.Context(), "file", []byte("old"))))
+	MustSucceed(t, errors.Join(os.Rename(root, root+".old"), os.Mkdir(root, 0o777), storage.Append(t.Context(), "file", []byte("new"))))
+	if data, err := os.ReadFile(filepath.Join(root, "file")); err != nil || string(data) != "new" {
+		t.Errorf("the new directory's file has %q, %v", data, err)
 	}
 }
 

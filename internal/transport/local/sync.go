@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,21 +15,31 @@ import (
 // the dirty pages, so a later successful fsync proves nothing about the bytes before it.
 var ErrSyncFailed = errors.New("fsync failed, so no more writes are acknowledged; check the disk, then restart")
 
+// maxConcurrentSyncs bounds the threads that are blocked in fsync. It is the usual queue depth of a disk.
+const maxConcurrentSyncs = 256
+
 // syncer shares one fsync among the concurrent writers of a file or directory. Different files are
 // synced in parallel.
 type syncer struct {
-	syncFile func(*os.File) error
+	fsync     func(*os.File) error
+	semaphore chan struct{}
 
 	mutex   sync.Mutex
 	queues  map[string][]*syncQueue // by path; more than one only after a replace or a delete
 	failure error
 }
 
-// syncQueue is the state of one inode while it is being synced.
+// syncQueue is the state of one file or directory while it is being synced.
 type syncQueue struct {
-	info    fs.FileInfo
-	running chan struct{} // closed when the running fsync ends
-	next    chan struct{} // closed when the following fsync ends; nil if nobody waits for it
+	info    fs.FileInfo // nil for a directory
+	running *syncRound  // nil until the first round has a slot of the semaphore
+	next    *syncRound  // the round that a new writer joins; nil if nobody is waiting
+}
+
+// syncRound is one fsync, and its result once done is closed.
+type syncRound struct {
+	done chan struct{}
+	err  error
 }
 
 func (s *syncer) getFailure() error {
@@ -37,62 +48,75 @@ func (s *syncer) getFailure() error {
 	return s.failure
 }
 
-// syncShared returns once an fsync of file that started after the call has ended.
-func (s *syncer) syncShared(name string, file *os.File, info fs.FileInfo) error {
-	s.mutex.Lock()
-	var queue *syncQueue
-	queueIndex := slices.IndexFunc(s.queues[name], func(other *syncQueue) bool { return os.SameFile(other.info, info) })
-	if queueIndex < 0 {
-		if s.queues == nil {
-			s.queues = map[string][]*syncQueue{}
-		}
-		queue = &syncQueue{info: info, running: make(chan struct{})}
-		s.queues[name] = append(s.queues[name], queue)
-		s.mutex.Unlock()
-	} else {
-		queue = s.queues[name][queueIndex]
-		if next := queue.next; next != nil {
-			s.mutex.Unlock()
-			<-next
-			return s.getFailure()
-		}
-		// The first waiter runs the following fsync for all waiters.
-		running := queue.running
-		queue.next = make(chan struct{})
-		s.mutex.Unlock()
-		<-running
+// syncFile returns once an fsync of file that started after the call has ended.
+func (s *syncer) syncFile(name string, file *os.File, info fs.FileInfo) error {
+	return s.joinRound(name, info, func() error { return s.runFsync(file) })
+}
+
+// syncDirectory is syncFile for a directory. Only the writer that runs the fsync opens it.
+func (s *syncer) syncDirectory(root *os.Root, name string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot flush a directory handle; NTFS journals directory changes.
 	}
+	return s.joinRound(name, nil, func() error {
+		directory, err := root.OpenFile(name, os.O_RDONLY|nonblockingFlag, 0)
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		return s.runFsync(directory)
+	})
+}
 
-	err := s.syncFile(file)
-
+func (s *syncer) runFsync(file *os.File) error {
+	err := s.fsync(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && s.failure == nil {
 		s.failure = fmt.Errorf("%w: %s", ErrSyncFailed, err.Error())
 	}
-	close(queue.running)
-	queue.running, queue.next = queue.next, nil
-	if queue.running == nil {
+	return s.failure
+}
+
+// joinRound waits for the next round of the file. The first writer to join a round runs it, with runSync.
+func (s *syncer) joinRound(name string, info fs.FileInfo, runSync func() error) error {
+	s.mutex.Lock()
+	queueIndex := slices.IndexFunc(s.queues[name], func(queue *syncQueue) bool {
+		return queue.info == nil && info == nil || os.SameFile(queue.info, info)
+	})
+	if queueIndex < 0 {
+		queueIndex = len(s.queues[name])
+		s.queues[name] = append(s.queues[name], &syncQueue{info: info})
+	}
+	queue := s.queues[name][queueIndex]
+	if round := queue.next; round != nil {
+		s.mutex.Unlock()
+		<-round.done
+		return round.err
+	}
+	previous, round := queue.running, &syncRound{done: make(chan struct{})}
+	queue.next = round
+	s.mutex.Unlock()
+
+	if previous != nil {
+		<-previous.done
+	}
+	s.semaphore <- struct{}{}
+	s.mutex.Lock()
+	queue.running, queue.next = round, nil
+	s.mutex.Unlock()
+	err := runSync()
+	<-s.semaphore
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	round.err = cmp.Or(s.failure, err)
+	close(round.done)
+	if queue.next == nil {
 		s.queues[name] = slices.DeleteFunc(s.queues[name], func(other *syncQueue) bool { return other == queue })
 		if len(s.queues[name]) == 0 {
 			delete(s.queues, name)
 		}
 	}
-	return s.failure
-}
-
-func (t *Transport) syncDirectory(root *os.Root, name string) error {
-	if runtime.GOOS == "windows" {
-		return nil // Windows cannot flush a directory handle; NTFS journals directory changes.
-	}
-	directory, err := root.OpenFile(name, os.O_RDONLY|nonblockingFlag, 0)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	info, err := directory.Stat()
-	if err != nil {
-		return err
-	}
-	return t.syncer.syncShared(name, directory, info)
+	return round.err
 }

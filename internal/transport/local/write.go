@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,20 +18,14 @@ import (
 
 // writeInRoot is runInRoot for an operation that modifies the directory.
 func (t *Transport) writeInRoot(ctx context.Context, operation, name string, action func(*os.Root) error) error {
-	return t.runInRoot(ctx, operation, name, func(root *os.Root) error {
+	return t.runInRoot(ctx, operation, name, func(root *openRoot) error {
 		if name == "." {
 			return failure.Errorf(transport.ErrRejected, "not permitted on the root directory")
 		}
-		if !t.fileSystemChecked.Load() {
-			if err := CheckFileSystem(t.directory); err != nil {
-				return err
-			}
-			t.fileSystemChecked.Store(true)
-		}
-		if err := t.syncer.getFailure(); err != nil {
+		if err := cmp.Or(root.fileSystemErr, t.syncer.getFailure()); err != nil {
 			return err
 		}
-		return action(root)
+		return action(root.Root)
 	})
 }
 
@@ -56,12 +51,12 @@ func (t *Transport) AppendFrom(ctx context.Context, name string, content io.Writ
 			return err
 		}
 		if entry.isDurable.Load() {
-			return t.syncer.syncShared(name, file, info)
+			return t.syncer.syncFile(name, file, info)
 		}
 		// The two syncs are independent, and a journaling file system commits them together.
 		entryResult := make(chan error, 1)
 		go func() { entryResult <- t.syncEntry(root, name, entry) }()
-		return errors.Join(t.syncer.syncShared(name, file, info), <-entryResult)
+		return errors.Join(t.syncer.syncFile(name, file, info), <-entryResult)
 	})
 }
 
@@ -79,7 +74,7 @@ func (t *Transport) ReplaceFrom(ctx context.Context, name string, content io.Wri
 			return err
 		}
 		if _, err = content.WriteTo(file); err == nil {
-			err = t.syncer.syncShared(temporaryName, file, info)
+			err = t.syncer.syncFile(temporaryName, file, info)
 		}
 		if err = errors.Join(err, file.Close()); err == nil {
 			err = t.limiter.modifyEntry(name, func() error { return root.Rename(temporaryName, name) })
@@ -120,7 +115,7 @@ func (t *Transport) createRoot(ctx context.Context) error {
 	parent, err := os.OpenRoot(filepath.Dir(t.directory))
 	if err == nil {
 		defer parent.Close()
-		err = t.syncDirectory(parent, ".")
+		err = t.syncer.syncDirectory(parent, "./") // A name that no path in the root has.
 	}
 	return classifyError("mkdir", ".", err)
 }
@@ -139,7 +134,7 @@ func (t *Transport) Truncate(ctx context.Context, name string, size int64) error
 		if err := file.Truncate(size); err != nil {
 			return err
 		}
-		return t.syncer.syncShared(name, file, info)
+		return t.syncer.syncFile(name, file, info)
 	})
 }
 
@@ -163,7 +158,7 @@ func (t *Transport) Delete(ctx context.Context, name string) error {
 func (t *Transport) syncParent(root *os.Root, name string) error {
 	for {
 		name = path.Dir(name)
-		if err := t.syncDirectory(root, name); name == "." || !errors.Is(err, fs.ErrNotExist) {
+		if err := t.syncer.syncDirectory(root, name); name == "." || !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
