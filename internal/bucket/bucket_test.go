@@ -13,7 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 )
 
-var testLayout = Layout{KeySize: 32, PayloadSize: 16, BucketSize: 16}
+var testLayout = Layout{KeySize: 32, PayloadSize: 16, BucketSize: 8}
 
 func generateEntries(seed byte, entryCount int) []byte {
 	entries := make([]byte, entryCount*testLayout.GetEntrySize())

@@ -105,6 +105,9 @@ func AppendDigests(layout Layout, run, entries []byte) []byte {
 	return run
 }
 
+// GetStoredDepth returns the depth of the stored digests that ReadDigests sums for a region at depth.
+func (r *RangeReader) GetStoredDepth(depth int) int { return r.getNextLevel(depth - 1) }
+
 // ReadDigests returns the digests of regions from the run's digest section. The regions are in
 // ascending order and have one depth, greater than PrefixBits and at most GetBucketDepth.
 func (r *RangeReader) ReadDigests(ctx context.Context, regions []Region) ([]uint64, error) {

@@ -45,7 +45,7 @@ type Layout struct {
 	KeySize int
 	// PayloadSize is the length of the rest of an entry.
 	PayloadSize int
-	// BucketSize bounds the mean number of entries in a bucket. 16 suits memory-mapped runs.
+	// BucketSize bounds the mean number of entries in a bucket. 8 suits memory-mapped runs.
 	BucketSize int
 	// PrefixBits is the number of leading bits that all keys share. The directory skips them.
 	PrefixBits int

@@ -12,14 +12,16 @@ const (
 	// A comparison descends to the depth of the buckets of the largest run, within these bounds.
 	minCompareDepth = 16
 	maxCompareDepth = 24
+	// Runs with buckets above minBucketStopDepth are too small to be worth another round of reads.
+	minBucketStopDepth = 10
 	// compareBatchSize bounds the regions that are compared at once, and so memory use.
 	compareBatchSize = 1024
 )
 
 // Set is one side of a comparison: the result of Index.NewSet or NewSortedSet. It is used once.
 type Set interface {
-	// getBucketDepth returns the depth below which digests save no reads.
-	getBucketDepth() int
+	// listBucketDepths returns the depths below which some run has no digests, only entries.
+	listBucketDepths() []int
 	// prepare announces the greatest depth of any region, and returns two digests of the whole set.
 	// Each is a sum that counts every key at least once, so the equality of either implies equal sets.
 	prepare(ctx context.Context, depth int) (setDigest, multisetDigest uint64, err error)
@@ -47,7 +49,8 @@ func Compare(ctx context.Context, left, right Set, visit func(Difference) error)
 	defer left.close()
 	defer right.close()
 	c := comparison{sides: []Set{left, right}, visit: visit}
-	c.depth = min(max(left.getBucketDepth(), right.getBucketDepth(), minCompareDepth), maxCompareDepth)
+	c.bucketDepths = slices.Concat(left.listBucketDepths(), right.listBucketDepths(), []int{minCompareDepth})
+	c.depth = min(slices.Max(c.bucketDepths), maxCompareDepth)
 	roots, err := mapConcurrently(ctx, len(c.sides), c.sides, func(ctx context.Context, side Set) (digests [2]uint64, err error) {
 		digests[0], digests[1], err = side.prepare(ctx, c.depth)
 		return digests, err
@@ -62,9 +65,20 @@ func Compare(ctx context.Context, left, right Set, visit func(Difference) error)
 }
 
 type comparison struct {
-	sides []Set
-	depth int
-	visit func(Difference) error
+	sides        []Set
+	bucketDepths []int
+	depth        int
+	visit        func(Difference) error
+}
+
+// getNextDepth returns the depth to compare after depth. The descent stops at each bucket depth, so
+// that the next level reads only the buckets that differ and not their siblings.
+func (c *comparison) getNextDepth(depth int) int {
+	next := depth + 1
+	for next%bucket.DigestStep != 0 && (next < minBucketStopDepth || !slices.Contains(c.bucketDepths, next)) {
+		next++
+	}
+	return next
 }
 
 // descend reports the differences in regions, whose digests differ.
@@ -73,8 +87,9 @@ func (c *comparison) descend(ctx context.Context, regions []bucket.Region) error
 		return c.compareEntries(ctx, regions)
 	}
 	var children []bucket.Region
+	depth := c.getNextDepth(regions[0].Depth)
 	for _, region := range regions {
-		children = append(children, region.Split(min(region.Depth+bucket.DigestStep, c.depth))...)
+		children = append(children, region.Split(depth)...)
 	}
 	digests, err := mapConcurrently(ctx, len(c.sides), c.sides, func(ctx context.Context, side Set) ([]uint64, error) {
 		return side.readDigests(ctx, children)

@@ -166,8 +166,9 @@ func runFaultScenario(t *testing.T, seed uint64, hasDamage bool) {
 	cursor := x.GetCursor()
 	server.lateWrites.Wait()
 	t.Logf("%d complete and %d incomplete lookups, %+v", completeCount.Load(), incompleteCount.Load(), x.GetStats())
-	if completeCount.Load() < 200 {
-		t.Errorf("only %d lookups were complete", completeCount.Load())
+	// Without damage, only an interrupted Add of several files leaves a gap, until the next upkeep.
+	if completeCount.Load() < 200 || (!hasDamage && incompleteCount.Load() > completeCount.Load()/10) {
+		t.Error("too few lookups were complete")
 	}
 
 	// Without damage, no interleaving may lose a run that holds the bulk of the entries.

@@ -13,6 +13,8 @@ const (
 	compareRequestCost = 256
 	// maxCachedBuckets bounds the memory of one side of a comparison at about 32 MB.
 	maxCachedBuckets = 32 << 10
+	// digestsPerBucket is the number of cached digests that take as much memory as a bucket.
+	digestsPerBucket = 32
 )
 
 type indexSet struct {
@@ -30,6 +32,7 @@ type runPart struct {
 	*run
 	reader  *bucket.RangeReader
 	cache   bucketCache
+	digests map[bucket.Region]uint64 // cache of stored digests
 	regions []bucket.Region
 }
 
@@ -44,7 +47,7 @@ func (x *Index) NewSet(cursor Cursor, extra []Entry) Set {
 func (s *indexSet) setView(current *view) {
 	s.view, s.parts = current, nil
 	for _, r := range current.runs {
-		part := &runPart{r, s.index.newReader(r, compareRequestCost), bucketCache{}, []bucket.Region{r.region}}
+		part := &runPart{r, s.index.newReader(r, compareRequestCost), bucketCache{}, map[bucket.Region]uint64{}, []bucket.Region{r.region}}
 		if current.superseders[r] != nil {
 			part.regions = nil
 			for _, p := range current.selectPartitions(r.region) {
@@ -67,11 +70,12 @@ func appendRegion(regions []bucket.Region, region bucket.Region) []bucket.Region
 	return append(regions, region)
 }
 
-func (s *indexSet) getBucketDepth() (depth int) {
+func (s *indexSet) listBucketDepths() (depths []int) {
 	for _, part := range s.parts {
-		depth = max(depth, part.getBucketDepth())
+		depths = append(depths, part.getBucketDepth())
 	}
-	return depth
+	slices.Sort(depths)
+	return slices.Compact(depths)
 }
 
 func (p *runPart) getBucketDepth() int { return p.reader.GetBucketDepth(p.entryCount) }
@@ -97,7 +101,7 @@ func (s *indexSet) prepare(ctx context.Context, _ int) (setDigest, multisetDiges
 func readParts[R any](ctx context.Context, s *indexSet, read func(context.Context, *runPart) (R, error)) ([]R, error) {
 	cachedCount := 0
 	for _, part := range s.parts {
-		cachedCount += len(part.cache)
+		cachedCount += len(part.cache) + len(part.digests)/digestsPerBucket
 	}
 	if cachedCount > maxCachedBuckets {
 		s.setView(s.view)
@@ -148,7 +152,7 @@ func (p *runPart) readDigests(ctx context.Context, regions []bucket.Region) ([]u
 		return []uint64{p.setDigest}, nil
 	}
 	if regions[0].Depth <= p.getBucketDepth() {
-		return p.reader.ReadDigests(ctx, regions)
+		return p.readStoredDigests(ctx, regions)
 	}
 	lists, err := readRegions(ctx, p.reader, p.cache, regions)
 	digests := make([]uint64, len(lists))
@@ -156,6 +160,32 @@ func (p *runPart) readDigests(ctx context.Context, regions []bucket.Region) ([]u
 		digests[i], _ = p.reader.ComputeDigests(entries)
 	}
 	return digests, err
+}
+
+func (p *runPart) readStoredDigests(ctx context.Context, regions []bucket.Region) ([]uint64, error) {
+	depth := p.reader.GetStoredDepth(regions[0].Depth)
+	var missing []bucket.Region
+	for _, region := range regions {
+		for _, stored := range region.Split(depth) {
+			if _, found := p.digests[stored]; !found {
+				missing = append(missing, stored)
+			}
+		}
+	}
+	fetched, err := p.reader.ReadDigests(ctx, missing)
+	if err != nil {
+		return nil, err
+	}
+	for i, stored := range missing {
+		p.digests[stored] = fetched[i]
+	}
+	digests := make([]uint64, len(regions))
+	for i, region := range regions {
+		for _, stored := range region.Split(depth) {
+			digests[i] += p.digests[stored]
+		}
+	}
+	return digests, nil
 }
 
 func (s *indexSet) readDigests(ctx context.Context, regions []bucket.Region) ([]uint64, error) {

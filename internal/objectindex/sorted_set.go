@@ -27,7 +27,7 @@ type sortedSet struct {
 // iterates over them once, or twice if the sets differ.
 func NewSortedSet(hashes iter.Seq2[object.Hash, error]) Set { return &sortedSet{hashes: hashes} }
 
-func (s *sortedSet) getBucketDepth() int { return 0 }
+func (s *sortedSet) listBucketDepths() []int { return nil }
 
 func (s *sortedSet) prepare(ctx context.Context, depth int) (setDigest, multisetDigest uint64, err error) {
 	s.depth, s.sums = depth, make([]uint64, 1<<depth+1)
