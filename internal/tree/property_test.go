@@ -120,7 +120,7 @@ func TestMergeMatchesModel(t *testing.T) {
 			func(key []byte, baseRef, leftRef, rightRef value.Ref) (value.Ref, error) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				if name := string(key); baseRef != base[name] || leftRef != left[name] || rightRef != right[name] {
+				if baseRef != base[string(key)] || leftRef != left[string(key)] || rightRef != right[string(key)] {
 					t.Errorf("resolve received wrong values for key %.40q", key)
 				}
 				actualConflicts[string(key)]++
