@@ -183,21 +183,25 @@ func newDiffCommand(a *app) *cobra.Command {
 		Use:   "diff [REV [REV]] [--prefix P]",
 		Short: "List the keys that differ between two revisions",
 		Long: `List the keys that differ between two revisions. With one REV, compare it with the staged state.
-With none, list the staged changes.`,
+With none, list the staged changes. Under a modified table or JSON value, list the changed cells or fields.`,
 		Example: `  bkv diff
   bkv diff v12 main --prefix calibration/`,
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
 	}
 	addPrefixFlag(command, &prefix)
+	contents := addContentFlags(command)
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		if len(args) == 0 {
-			return printList(a, repository.DiffStaged(ctx, prefix), a.printChange)
+			if current, err := repository.GetCurrentBranch(); err != nil || current.Commit.IsZero() {
+				return printList(a, repository.DiffStaged(ctx, prefix), a.printChange)
+			}
+			args = []string{"HEAD"}
 		}
 		if args[0] == "" || args[len(args)-1] == "" {
 			return newUsageError("the revision is empty; name a branch, a tag or a commit")
 		}
-		return printList(a, repository.Diff(ctx, args[0], getArgument(args, 1, bkv.Staged), prefix), a.printChange)
+		return a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
 	})
 	return command
 }

@@ -81,6 +81,9 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 		newBranchCommand(a),
 		newSwitchCommand(a),
 		newTagCommand(a),
+		newMergeCommand(a),
+		newRevertCommand(a),
+		newCherryPickCommand(a),
 	)
 	addGroup("Check and maintain:",
 		newVerifyCommand(a),

@@ -1,0 +1,173 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+// mergeFlags holds the flags of every command that merges.
+type mergeFlags struct {
+	options      bkv.MergeOptions
+	rulesPath    string
+	resolvePaths []string
+	templatePath string
+	// revisions holds the arguments of `merge`, for the advice on --exclude.
+	revisions []string
+}
+
+// addMergeFlags adds --rules, --resolve and --write-resolve to command.
+func addMergeFlags(command *cobra.Command) *mergeFlags {
+	flags := &mergeFlags{}
+	addRulesFlag(command, &flags.rulesPath)
+	command.Flags().StringArrayVar(&flags.resolvePaths, "resolve", nil, "settle conflicts as `FILE` says; may be repeated")
+	command.Flags().StringVar(&flags.templatePath, "write-resolve", "", "on a conflict, create `FILE` to fill in for --resolve")
+	return flags
+}
+
+func addRulesFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "rules", "", "use the rules in `FILE` instead of the key "+bkv.RulesKey)
+}
+
+// addHistoryFlags adds the flags that apply only when histories are joined.
+func (f *mergeFlags) addHistoryFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&f.options.AllowUnrelated, "allow-unrelated-histories", false, "merge heads that have no common ancestor")
+	command.Flags().BoolVar(&f.options.FastForwardOnly, "ff-only", false, "refuse to create a merge commit")
+}
+
+func (f *mergeFlags) addDryRunFlag(command *cobra.Command) {
+	command.Flags().BoolVarP(&f.options.DryRun, "dry-run", "n", false, "list what would change, and change nothing")
+}
+
+// readOptions reads the files that the flags name. Call it after -C is applied.
+func (f *mergeFlags) readOptions() (options bkv.MergeOptions, err error) {
+	options = f.options
+	if options.Rules, err = readRules(f.rulesPath); err != nil {
+		return options, err
+	}
+	for _, path := range f.resolvePaths {
+		resolutions, err := readResolveFile(path)
+		if err != nil {
+			return options, err
+		}
+		options.Resolutions = append(options.Resolutions, resolutions...)
+	}
+	return options, nil
+}
+
+// readRules returns nil if path is empty.
+func readRules(path string) (*bkv.Rules, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("--rules: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, bkv.MaxRulesSize+1))
+	if err != nil {
+		return nil, newUsageError("--rules: %w", err)
+	}
+	rules, err := bkv.ParseRules(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return rules, nil
+}
+
+// runMerge reads the options, calls run, and prints its result.
+func (a *app) runMerge(flags *mergeFlags, run func(bkv.MergeOptions) (bkv.MergeResult, error), successFormat string) error {
+	options, err := flags.readOptions()
+	if err != nil {
+		return err
+	}
+	result, err := run(options)
+	if result.Status == "" {
+		return err
+	}
+	a.reportMerge(flags, result)
+	return a.printResult(result, err, func() { a.printMergeSummary(result, successFormat) })
+}
+
+func newMergeCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge REV... [--rules FILE] [--resolve FILE]",
+		Short: "Merge revisions into the current branch, all or nothing",
+		Long: `Merge revisions into the current branch in one commit. A REV may be a pattern such as 'origin/lab/*'.
+The commit's hash depends only on the set of heads, the rules and the resolutions.
+
+A key that was changed differently is merged by the first rule that matches it, and is otherwise a
+conflict. After a conflict (exit code 4) nothing has changed. The rules come from the key
+` + bkv.RulesKey + `, or from --rules:
+
+  [[rule]]
+  pattern = "calibration/*.csv"
+  merge = "csv"                    # or tsv, json, union, conflict
+  key = "channel"                  # for csv and tsv: the columns that identify a row
+
+Each line of a --resolve file is one of:
+  {"key": KEY, "take": "ours"}     or "theirs", "base", or the name of a merged branch
+  {"key": KEY, "value": TEXT}      or "value_base64": BASE64, or "file": PATH
+  {"key": KEY, "delete": true}`,
+		Example: `  bkv merge 'origin/lab/*' --dry-run
+  bkv merge 'origin/lab/*' --exclude origin/lab/17
+  bkv merge origin/lab/17 --write-resolve resolve.jsonl
+  bkv merge origin/lab/17 --resolve resolve.jsonl`,
+		Args:              acceptArguments(1, math.MaxInt),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+	}
+	flags := addMergeFlags(command)
+	flags.addHistoryFlags(command)
+	flags.addDryRunFlag(command)
+	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out the revisions that match `PATTERN`; may be repeated")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
+		flags.revisions = revisions
+		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
+			return repository.Merge(ctx, revisions, options)
+		}, "Merged as %.12s")
+	})
+	return command
+}
+
+func newRevertCommand(a *app) *cobra.Command {
+	return newPickCommand(a, "revert", "Commit the inverse of an earlier commit's changes", (*bkv.Repository).Revert)
+}
+
+func newCherryPickCommand(a *app) *cobra.Command {
+	return newPickCommand(a, "cherry-pick", "Commit the changes of one commit onto the current branch", (*bkv.Repository).CherryPick)
+}
+
+func newPickCommand(a *app, name, summary string, pick func(*bkv.Repository, context.Context, string, bkv.PickOptions) (bkv.MergeResult, error)) *cobra.Command {
+	var pickOptions bkv.PickOptions
+	command := &cobra.Command{
+		Use:               name + " REV [--rules FILE] [--resolve FILE]",
+		Short:             summary,
+		Long:              summary + ". Rules, conflicts and resolutions work as in `bkv merge`.",
+		Example:           fmt.Sprintf("  bkv %s 3f9a1c2e\n  bkv %[1]s 7be04d11 --mainline v12", name),
+		Args:              acceptArguments(1, 1),
+		ValidArgsFunction: a.completeArguments(completeRevisions),
+	}
+	flags := addMergeFlags(command)
+	flags.addDryRunFlag(command)
+	command.Flags().StringVar(&pickOptions.Mainline, "mainline", "", "compare a merge commit with its parent `REV`, or with parent number N")
+	command.Flags().StringVar(&pickOptions.Message, "message", "", "use `MESSAGE` for the new commit")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		// A hash prefix has at least 4 digits, so a shorter number is git's parent number.
+		if number := pickOptions.Mainline; number != "" && len(number) < 4 && strings.Trim(number, "0123456789") == "" {
+			pickOptions.Mainline = args[0] + "^" + number
+		}
+		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
+			pickOptions.MergeOptions = options
+			return pick(repository, ctx, args[0], pickOptions)
+		}, "Committed %.12s")
+	})
+	return command
+}

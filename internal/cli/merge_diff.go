@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+// maxShownDifferences bounds the cells and fields that are shown for one key without --cells.
+const maxShownDifferences = 20
+
+// contentFlags holds the flags that make `diff` compare the contents of values.
+type contentFlags struct {
+	showsAll, showsKeysOnly bool
+	rulesPath               string
+}
+
+func addContentFlags(command *cobra.Command) *contentFlags {
+	flags := &contentFlags{}
+	command.Flags().BoolVar(&flags.showsAll, "cells", false, "list every changed cell, field and line, also with --json or in a lazy clone")
+	command.Flags().BoolVar(&flags.showsKeysOnly, "name-status", false, "list only the keys, and read no value")
+	addRulesFlag(command, &flags.rulesPath)
+	command.MarkFlagsMutuallyExclusive("cells", "name-status")
+	return flags
+}
+
+// printDiff lists the changes between two revisions. Unless asked to, it reads values only for a
+// person, and only if that needs no download.
+func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *contentFlags, oldRevision, newRevision, prefix string) error {
+	rules, err := readRules(flags.rulesPath)
+	if err != nil {
+		return err
+	}
+	isRequested := flags.showsAll || rules != nil
+	if flags.showsKeysOnly || a.json && !isRequested {
+		return printList(a, repository.Diff(ctx, oldRevision, newRevision, prefix), a.printChange)
+	}
+	return printList(a, repository.DiffContents(ctx, oldRevision, newRevision, prefix, bkv.ContentOptions{Rules: rules, AvoidDownloads: !isRequested}), func(change bkv.ContentChange) {
+		a.printChange(change.Change)
+		if change.Note != "" && isRequested {
+			a.printf("    not compared: %s\n", change.Note)
+		}
+		for index, difference := range change.Differences {
+			if index == maxShownDifferences && !flags.showsAll {
+				a.printf("    and %d more, which --cells lists\n", len(change.Differences)-index)
+				break
+			}
+			a.printf("    %s\n", formatDifference(difference))
+		}
+	})
+}
+
+func formatDifference(difference bkv.Difference) string {
+	format := func(text *string) string {
+		switch {
+		case text == nil:
+			return "(absent)"
+		case difference.Field != nil:
+			return *text
+		}
+		return formatCell(*text)
+	}
+	switch {
+	case difference.Field != nil:
+		return fmt.Sprintf("%s: %s -> %s", formatCell(cmp.Or(*difference.Field, "(document)")), format(difference.Old), format(difference.New))
+	case difference.Row != nil:
+		return fmt.Sprintf("row %s, %s: %s -> %s", formatCell(strings.Join(difference.Row, "/")), formatCell(difference.Column), format(difference.Old), format(difference.New))
+	case difference.Old != nil:
+		return "- " + *difference.Old
+	}
+	return "+ " + *difference.New
+}
+
+// formatCell quotes text whose extent would otherwise be unclear.
+func formatCell(text string) string {
+	if text == "" || text != strings.TrimSpace(text) || strings.ContainsFunc(text, isUnsafe) {
+		return strconv.Quote(text)
+	}
+	return text
+}

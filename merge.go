@@ -1,0 +1,147 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// MergeStatus is the outcome of a merge.
+type MergeStatus = merge.Status
+
+// The outcomes of a merge.
+const (
+	MergeMerged      = merge.StatusMerged
+	MergeFastForward = merge.StatusFastForward
+	MergeUpToDate    = merge.StatusUpToDate
+	MergeConflict    = merge.StatusConflict
+)
+
+// MergeOptions configures Merge, Revert and CherryPick. The zero value is ready for use.
+type MergeOptions struct {
+	// Rules, if not nil, is used instead of the rules stored under RulesKey.
+	Rules *Rules
+	// Resolutions settles keys that were changed differently. For one key, the last entry counts.
+	Resolutions []Resolution
+	// DryRun changes nothing, and fills MergeResult.Changes.
+	DryRun bool
+
+	// Exclude lists names, or patterns such as "origin/lab/1*", that Merge leaves out of its revisions.
+	Exclude []string
+	// AllowUnrelated lets Merge join histories that have no common ancestor.
+	AllowUnrelated bool
+	// FastForwardOnly makes Merge return ErrInvalid instead of creating a commit.
+	FastForwardOnly bool
+}
+
+// MergeResult describes a merge, revert or cherry-pick.
+type MergeResult struct {
+	Status MergeStatus `json:"status,omitempty"`
+	// Commit is the branch's head afterwards, so with MergeConflict it is the unchanged head. After a
+	// dry run of Merge, it is the head that the merge would give.
+	Commit Hash `json:"commit,omitzero"`
+	// Conflicts is sorted by key.
+	Conflicts []Conflict `json:"conflicts"`
+	// ConflictingBranches lists the merged revisions that take part in a conflict, in byte order.
+	ConflictingBranches []string `json:"conflicting_branches,omitempty"`
+	// UnusedResolutions lists the resolved keys that were not changed differently, and so were ignored.
+	UnusedResolutions []string `json:"unused_resolutions,omitempty"`
+	// Changes lists, for a dry run, how the branch's keys would change.
+	Changes []Change `json:"changes,omitzero"`
+}
+
+// Merge merges revisions, which may be patterns such as "origin/lab/*", into the current branch in
+// one step. The new commit's hash depends only on the set of heads, the rules and the resolutions.
+//
+// With conflicts it changes nothing, and returns both the result and ErrConflict. Staged changes stay
+// staged and are no part of the merge; if the merge would change a staged key, it returns ErrInvalid.
+func (r *Repository) Merge(ctx context.Context, revisions []string, options MergeOptions) (MergeResult, error) {
+	if len(revisions) == 0 {
+		return MergeResult{}, failure.Errorf(ErrInvalid, "revisions is empty; name at least one branch, tag or commit to merge")
+	}
+	heads, err := r.expandRevisions(ctx, revisions)
+	if err != nil {
+		return MergeResult{}, err
+	}
+	kept := slices.Clone(heads)
+	for _, pattern := range options.Exclude {
+		isExcluded := func(head Ref) bool { return refname.Match(pattern, head.Name) }
+		if !slices.ContainsFunc(heads, isExcluded) {
+			return MergeResult{}, failure.Errorf(ErrInvalid, "cannot exclude %q: it matches none of the revisions to merge, such as %q", pattern, heads[0].Name)
+		}
+		kept = slices.DeleteFunc(kept, isExcluded)
+	}
+	return r.mergeIntoHead(ctx, kept, options)
+}
+
+// mergeIntoHead is Merge for heads that are already resolved. Their names appear in reports.
+func (r *Repository) mergeIntoHead(ctx context.Context, heads []Ref, options MergeOptions) (MergeResult, error) {
+	return r.updateHead(ctx, heads, options.DryRun, func(head headState) (merge.Result, error) {
+		return r.computeMerge(ctx, head.Commit, heads, options)
+	})
+}
+
+// computeMerge merges heads into ours, which may be zero, without a lock and without moving a ref.
+// A conflict is a status here, not an error. The new objects are not durable before the next
+// store.Flush or store.UpdateRefs, and the caller then passes the commit to indexCommits.
+func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, options MergeOptions) (merge.Result, error) {
+	converted, err := r.convertMergeOptions(ctx, options)
+	if err != nil {
+		return merge.Result{}, err
+	}
+	others := make([]merge.Head, len(heads))
+	for index, head := range heads {
+		others[index] = merge.Head(head)
+	}
+	commits := slices.DeleteFunc(append(collectCommits(heads), ours), Hash.IsZero)
+	if len(commits) > 1 {
+		if err := r.ensureHistory(ctx, commits...); err != nil {
+			return merge.Result{}, err
+		}
+	}
+	result, err := merge.Merge(ctx, r.objects, r.graph, ours, others, converted)
+	if err == nil && options.FastForwardOnly && (result.Status == MergeMerged || result.Status == MergeConflict) {
+		return merge.Result{}, failure.Errorf(ErrInvalid, "cannot fast-forward, because the histories have diverged; merge without --ff-only")
+	}
+	return result, err
+}
+
+// updateHead moves the current branch to the commit that compute returns for it, under the write lock.
+func (r *Repository) updateHead(ctx context.Context, heads []Ref, isDryRun bool, compute func(headState) (merge.Result, error)) (MergeResult, error) {
+	var head headState
+	var err error
+	unlock := func() {}
+	if isDryRun {
+		head, err = r.readHead(ctx)
+	} else {
+		head, unlock, err = r.lockHead(ctx)
+	}
+	if err != nil {
+		return MergeResult{}, err
+	}
+	defer unlock()
+
+	computed, err := compute(head)
+	if err != nil {
+		return MergeResult{}, err
+	}
+	result := MergeResult{Status: computed.Status, Commit: computed.Commit, Conflicts: []Conflict{}, UnusedResolutions: computed.UnusedResolutions}
+	switch {
+	case computed.Status == MergeConflict:
+		result.Commit = head.Commit
+		return result, reportConflicts(ctx, &result, computed, heads)
+	case isDryRun:
+		result.Changes, err = listPlannedChanges(ctx, computed, head)
+	case computed.Status != MergeUpToDate:
+		if err = r.moveHead(ctx, head, head.Branch, computed.Commit); err == nil {
+			r.indexCommits(ctx, computed.Commit)
+		}
+	}
+	if err != nil {
+		return MergeResult{}, err
+	}
+	return result, nil
+}

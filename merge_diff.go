@@ -1,0 +1,141 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// Difference is a cell, field or line that differs between two versions of a value.
+type Difference = rules.Difference
+
+// ContentChange is a Change with the differences inside the value.
+type ContentChange struct {
+	Change
+	// Differences is set for a modified key that a rule matches, or whose name ends in .json, .csv or
+	// .tsv. It is empty, and not nil, if only order or formatting changed.
+	Differences []Difference `json:"differences,omitzero"`
+	// Note says why such a key has no Differences.
+	Note string `json:"note,omitempty"`
+}
+
+// comparisonBatchSize bounds the bytes of the values that DiffContents prefetches together.
+const comparisonBatchSize = 8 << 20
+
+// ContentOptions configures DiffContents. The zero value is ready for use.
+type ContentOptions struct {
+	// Rules, if not nil, is used instead of the rules stored under RulesKey in the new revision.
+	Rules *Rules
+	// AvoidDownloads makes a lazy clone compare no value.
+	AvoidDownloads bool
+}
+
+// DiffContents is Diff that also compares values by cell, field or line.
+func (r *Repository) DiffContents(ctx context.Context, oldRevision, newRevision, prefix string, options ContentOptions) iter.Seq2[ContentChange, error] {
+	if options.AvoidDownloads && r.isLazy() {
+		return pipeline.Convert(r.Diff(ctx, oldRevision, newRevision, prefix), func(change Change) ContentChange { return ContentChange{Change: change} })
+	}
+	contentRules := options.Rules
+	roots, err := r.readRoots(ctx, oldRevision, newRevision)
+	if err == nil && contentRules == nil {
+		contentRules, err = r.readStoredRules(ctx, roots[1])
+	}
+	if err != nil {
+		return pipeline.Fail[ContentChange](err)
+	}
+	findRule := func(change tree.Change) *rules.Rule {
+		if change.Old.IsZero() || change.New.IsZero() {
+			return nil
+		}
+		return contentRules.set.FindForComparison(string(change.Key))
+	}
+	getWeight := func(change tree.Change) int64 { return 1024 + change.Old.Size + change.New.Size }
+	return func(yield func(ContentChange, error) bool) {
+		for batch, err := range pipeline.Group(tree.Diff(ctx, r.objects, roots[0], roots[1], []byte(prefix)), comparisonBatchSize, getWeight) {
+			var hashes []Hash
+			for _, change := range batch {
+				if findRule(change) != nil {
+					hashes = append(hashes, change.Old.Hash, change.New.Hash)
+				}
+			}
+			if err == nil && len(hashes) > 0 {
+				err = r.objects.Prefetch(ctx, hashes)
+			}
+			for index := 0; err == nil && index < len(batch); index++ {
+				var compared ContentChange
+				if compared, err = r.compareValues(ctx, batch[index], findRule(batch[index])); err == nil && !yield(compared, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(ContentChange{}, err)
+				return
+			}
+		}
+	}
+}
+
+func (r *Repository) readStoredRules(ctx context.Context, root Hash) (*Rules, error) {
+	ref, _, err := tree.Get(ctx, r.objects, root, []byte(RulesKey))
+	if err != nil {
+		return nil, err
+	}
+	set, err := merge.ReadRules(ctx, r.objects, ref)
+	if errors.Is(err, ErrInvalid) {
+		return &Rules{}, nil // a diff must work on any history; a merge reports the mistake
+	}
+	return &Rules{set}, err
+}
+
+func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule *rules.Rule) (ContentChange, error) {
+	compared := ContentChange{Change: describeChange(change)}
+	if rule == nil {
+		return compared, nil
+	}
+	if max(change.Old.Size, change.New.Size) > rules.MaxValueSize {
+		compared.Note = fmt.Sprintf("larger than %d bytes", rules.MaxValueSize)
+		return compared, nil
+	}
+	var contents [2][]byte
+	for index, ref := range []value.Ref{change.Old, change.New} {
+		var err error
+		if contents[index], err = value.ReadAll(ctx, r.objects, ref, rules.MaxValueSize); err != nil {
+			return compared, err
+		}
+	}
+	if differences, err := rule.Compare(contents[0], contents[1]); err != nil {
+		compared.Note = err.Error()
+	} else if compared.Differences = differences; differences == nil {
+		compared.Differences = []Difference{}
+	}
+	return compared, nil
+}
+
+// readRoots returns the trees of two revisions, either of which may be Staged.
+func (r *Repository) readRoots(ctx context.Context, oldRevision, newRevision string) (roots [2]Hash, err error) {
+	for index, revision := range []string{oldRevision, newRevision} {
+		snapshot, err := r.OpenSnapshot(ctx, revision)
+		if err != nil {
+			return roots, err
+		}
+		roots[index] = snapshot.root
+	}
+	return roots, nil
+}
+
+func describeChange(change tree.Change) Change {
+	kind := Modified
+	if change.Old.IsZero() {
+		kind = Added
+	} else if change.New.IsZero() {
+		kind = Deleted
+	}
+	return Change{Key: string(change.Key), Kind: kind, OldSize: change.Old.Size, NewSize: change.New.Size}
+}

@@ -1,0 +1,127 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+const (
+	// maxPreviewSize is the size of the largest value whose text a Conflict holds.
+	maxPreviewSize = 1024
+	// maxPreviewCount bounds the values that a report reads, and a lazy clone downloads.
+	maxPreviewCount = 3000
+)
+
+// Conflict is a key that the merged heads changed in ways that no rule or resolution reconciles.
+type Conflict struct {
+	Key    string `json:"key"`
+	Reason string `json:"reason"`
+	// ID identifies the values in contention. See Resolution.ConflictID.
+	ID string `json:"conflict_id"`
+	// Base and Ours are nil where the key is absent. Base is also nil with HasBaseConflict, which means
+	// that several best common ancestors conflict on the key.
+	Base            *ValueSummary `json:"base"`
+	HasBaseConflict bool          `json:"base_conflict,omitempty"`
+	Ours            *ValueSummary `json:"ours"`
+	// Theirs lists the merged revisions that changed the key to something else than Ours.
+	Theirs []ConflictSide `json:"theirs"`
+}
+
+// ConflictSide is one merged revision's version of a conflicting key.
+type ConflictSide struct {
+	Ref
+	// Value is nil if the revision deleted the key.
+	Value *ValueSummary `json:"value"`
+	// IsConflicting is false if this revision changed only cells or fields that are not in dispute.
+	IsConflicting bool `json:"conflicting"`
+}
+
+// ValueSummary describes a value.
+type ValueSummary struct {
+	Size int64 `json:"size"`
+	Hash Hash  `json:"hash"`
+	// Text is the whole value if that is UTF-8 of at most 1 KiB, for the first 3,000 values of a report.
+	Text *string `json:"text,omitempty"`
+}
+
+// reportConflicts fills in the conflicts of result, and returns ErrConflict.
+func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Result, heads []Ref) error {
+	var previews []*ValueSummary
+	summarize := func(ref value.Ref) *ValueSummary {
+		if ref.IsZero() {
+			return nil
+		}
+		summary := &ValueSummary{Size: ref.Size, Hash: ref.Hash}
+		if ref.Size <= maxPreviewSize && len(previews) < maxPreviewCount {
+			previews = append(previews, summary)
+		}
+		return summary
+	}
+	for _, found := range computed.Conflicts {
+		conflict := Conflict{Key: found.Key, Reason: found.Reason, ID: found.ID, Base: summarize(found.Base), HasBaseConflict: found.HasBaseConflict, Ours: summarize(found.Ours)}
+		for _, side := range found.Theirs {
+			conflict.Theirs = append(conflict.Theirs, ConflictSide{Ref(side.Head), summarize(side.Value), side.IsConflicting})
+		}
+		result.Conflicts = append(result.Conflicts, conflict)
+	}
+	readPreviews(ctx, computed, previews)
+
+	conflicting := computed.ListConflictingCommits()
+	for _, head := range heads {
+		if slices.Contains(conflicting, head.Commit) {
+			result.ConflictingBranches = append(result.ConflictingBranches, head.Name)
+		}
+	}
+	slices.Sort(result.ConflictingBranches)
+	result.ConflictingBranches = slices.Compact(result.ConflictingBranches)
+	if len(result.Conflicts) == 1 {
+		return failure.Errorf(ErrConflict, "conflict in key %q; nothing was changed", result.Conflicts[0].Key)
+	}
+	return failure.Errorf(ErrConflict, "conflicts in %d keys, the first %q; nothing was changed", len(result.Conflicts), result.Conflicts[0].Key)
+}
+
+// readPreviews sets Text where it can. The report is complete without it, so it ignores errors.
+func readPreviews(ctx context.Context, computed merge.Result, previews []*ValueSummary) {
+	hashes := make([]Hash, len(previews))
+	for index, preview := range previews {
+		hashes[index] = preview.Hash
+	}
+	if computed.Objects.Prefetch(ctx, hashes) != nil {
+		return
+	}
+	for _, preview := range previews {
+		data, err := value.ReadAll(ctx, computed.Objects, value.Ref{Hash: preview.Hash, Size: preview.Size}, maxPreviewSize)
+		if text := string(data); err == nil && utf8.ValidString(text) && !strings.ContainsRune(text, 0) {
+			preview.Text = &text
+		}
+	}
+}
+
+// listPlannedChanges returns the difference from head to a dry run's result. It fails as the real
+// run would if that overwrites a staged change.
+func listPlannedChanges(ctx context.Context, computed merge.Result, head headState) ([]Change, error) {
+	changes := []Change{}
+	for change, err := range tree.Diff(ctx, computed.Objects, head.tree, computed.Tree, nil) {
+		if err != nil {
+			return nil, err
+		}
+		if head.hasStagedChanges() {
+			staged, _, err := tree.Get(ctx, computed.Objects, head.stagedTree, change.Key)
+			if err != nil {
+				return nil, err
+			}
+			if staged != change.Old && staged != change.New {
+				return nil, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", change.Key)
+			}
+		}
+		changes = append(changes, describeChange(change))
+	}
+	return changes, nil
+}
