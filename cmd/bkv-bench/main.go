@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/storm"
 )
 
 // commandConstructors holds one function for each subcommand. Each file registers its own in init.
@@ -53,6 +54,17 @@ func newWorkloadCommand(name, summary string, run func(context.Context, *bench.E
 }
 
 func main() {
+	if err := runCommand(); err != nil {
+		fmt.Fprintln(os.Stderr, "bkv-bench:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand() error {
+	// A floor process does no work beyond its appends, not even building the commands.
+	if len(os.Args) > 1 && os.Args[1] == storm.FloorCommand {
+		return storm.RunFloor(os.Args[2:])
+	}
 	root := &cobra.Command{
 		Use:               "bkv-bench",
 		Short:             "Measure and check bkv with real processes",
@@ -63,8 +75,5 @@ func main() {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
-	if err := root.Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "bkv-bench:", err)
-		os.Exit(1)
-	}
+	return root.Execute()
 }

@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 )
 
 // The standard push: StandardValueCount new values whose sizes average StandardValueSize bytes.
@@ -81,6 +82,12 @@ func (c *Client) Import(ctx context.Context, records iter.Seq[Record]) (Result, 
 	input.Close()
 	result := process.Wait()
 	return result, errors.Join(result.Err(), writeErr)
+}
+
+// Commit stages records and commits them with message.
+func (c *Client) Commit(ctx context.Context, message string, records ...Record) error {
+	_, err := c.Import(ctx, slices.Values(append(slices.Clip(records), Record{Commit: message})))
+	return err
 }
 
 // WriteRecords writes records as JSON Lines.

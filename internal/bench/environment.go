@@ -89,6 +89,16 @@ func (e *Environment) GetPath(elements ...string) string {
 	return filepath.Join(append([]string{e.Root}, elements...)...)
 }
 
+// GetVariable returns the value that commands of this run see for the environment variable name.
+func (e *Environment) GetVariable(name string) string {
+	for _, setting := range slices.Backward(e.Variables) {
+		if value, found := strings.CutPrefix(setting, name+"="); found {
+			return value
+		}
+	}
+	return os.Getenv(name)
+}
+
 // Printf writes to the report.
 func (e *Environment) Printf(format string, args ...any) {
 	e.mutex.Lock()

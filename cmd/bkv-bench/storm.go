@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/demo"
+	"github.com/cuvela/bkv/internal/bench/storm"
+)
+
+func init() {
+	registerCommand(newStormCommand)
+	registerCommand(newStormReportCommand)
+	registerCommand(newResumeCommand)
+	registerCommand(func() *cobra.Command {
+		return newWorkloadCommand("demo", "Show labs pushing to two unreliable servers, and an analyst merging their work", demo.Run)
+	})
+}
+
+func newStormCommand() *cobra.Command {
+	var options storm.Options
+	command := newWorkloadCommand("storm", "Time many pushes that start at the same moment, and check that none is lost",
+		func(ctx context.Context, environment *bench.Environment) error {
+			return storm.Run(ctx, environment, options)
+		})
+	options.AddFlags(command.Flags())
+	return command
+}
+
+func newStormReportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "storm-report FILE...",
+		Short: "Merge the --results files of storms that ran together on several machines",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			return storm.MergeResults(command.OutOrStdout(), paths)
+		},
+	}
+}
+
+func newResumeCommand() *cobra.Command {
+	var options storm.ResumeOptions
+	command := newWorkloadCommand("resume", "Kill a large push and a large clone, restart them, and count the bytes",
+		func(ctx context.Context, environment *bench.Environment) error {
+			return storm.RunResume(ctx, environment, options)
+		})
+	options.AddFlags(command.Flags())
+	return command
+}

@@ -1,0 +1,177 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+)
+
+// runRandomAction runs a few commands. It returns an error only if the client cannot continue.
+func (c *client) runRandomAction(ctx context.Context) error {
+	switch choice := c.random.IntN(100); {
+	case choice < 25:
+		return c.commitAndPush(ctx, c.getOwnBranch())
+	case choice < 40:
+		return c.commitAndPush(ctx, sharedBranch)
+	case choice < 55:
+		return c.commitAndSync(ctx)
+	case choice < 62:
+		return errors.Join(c.switchBranch(ctx, sharedBranch), c.pull(ctx))
+	case choice < 72:
+		return c.fetchAndExport(ctx)
+	case choice < 87:
+		_, err := c.listRemote(ctx, c.chooseServers(0.8))
+		return err
+	case choice < 91:
+		return c.cloneAndExport(ctx)
+	case choice < 97:
+		return c.repeatMerge(ctx)
+	default:
+		return c.syncConflict(ctx)
+	}
+}
+
+// chooseServers returns one random server with the given probability, and otherwise all of them.
+func (c *client) chooseServers(singleProbability float64) []int {
+	if c.random.Float64() < singleProbability {
+		return []int{c.random.IntN(len(c.urls))}
+	}
+	return c.allServers
+}
+
+// commitOn commits to a few of the keys that only this client writes on branch. Low indexes are
+// far busier than the rest.
+func (c *client) commitOn(ctx context.Context, branch string) error {
+	if err := c.switchBranch(ctx, branch); err != nil {
+		return err
+	}
+	keys := make([]string, 1+c.random.IntN(4))
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%s/%s/%d", branch, c.name, int(c.random.ExpFloat64()*3))
+	}
+	return c.commitKeys(ctx, keys...)
+}
+
+// commitAndPush sometimes pushes to one server only, which splits a contended branch, and sometimes
+// adds a new branch to the push, which must share its outcome.
+func (c *client) commitAndPush(ctx context.Context, branch string) error {
+	if err := c.commitOn(ctx, branch); err != nil {
+		return err
+	}
+	if branch == sharedBranch && c.random.IntN(4) > 0 {
+		if err := c.pull(ctx); err != nil {
+			return err
+		}
+	}
+	push := &history.Operation{Kind: history.KindPush, Servers: c.chooseServers(0.15)}
+	args := []string{"push", c.getRemote(push.Servers), branch}
+	if c.random.IntN(12) == 0 {
+		name := "atomic/" + c.generateName()
+		commit, err := c.resolveRevision(ctx, branch)
+		if err := errors.Join(err, c.runLocal(ctx, "branch", name)); err != nil {
+			return err
+		}
+		push.Sent, args = []history.Head{{Branch: name, Commit: commit}}, append(args, name)
+	}
+	_, err := c.runOnBranch(ctx, push, args...)
+	return err
+}
+
+func (c *client) pull(ctx context.Context) error {
+	_, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindPull, Servers: c.allServers}, "pull", "origin", c.branch)
+	return err
+}
+
+func (c *client) sync(ctx context.Context) error {
+	operation, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindSync, Servers: c.allServers}, "sync", "origin")
+	if err != nil || operation.ExitCode != bench.ExitConflict {
+		return err
+	}
+	// Without --at, the export includes anything that the conflicted merge staged.
+	return c.export(ctx, operation.After)
+}
+
+func (c *client) commitAndSync(ctx context.Context) error {
+	if err := c.commitOn(ctx, sharedBranch); err != nil {
+		return err
+	}
+	return c.sync(ctx)
+}
+
+func (c *client) fetchAndExport(ctx context.Context) error {
+	branch := sharedBranch
+	if c.random.IntN(2) == 0 {
+		branch = c.clients[c.random.IntN(len(c.clients))].getOwnBranch()
+	}
+	fetch, err := c.fetch(ctx, c.chooseServers(0.5), branch)
+	if err != nil || len(fetch.Received) == 0 {
+		return err
+	}
+	return c.export(ctx, fetch.Received[0].Commit, "--at", fetch.Received[0].Commit)
+}
+
+// cloneAndExport reads the shared branch as a client with no memory of the servers.
+func (c *client) cloneAndExport(ctx context.Context) error {
+	visitor := c.newClient(c.environment.Root, c.generateName())
+	visitor.isLazy, visitor.receivesSignals, visitor.durations = c.random.IntN(3) == 0, true, c.durations
+	defer os.RemoveAll(visitor.Directory)
+	clone, err := visitor.clone(ctx, c.chooseServers(0.6), nil)
+	if err != nil && visitor.isLazy && len(clone.Servers) < len(c.urls) && c.DiskLoss {
+		return nil // Its only server has lost a head that was never saved. The failures are on record.
+	}
+	if err != nil || len(clone.Received) == 0 {
+		return err
+	}
+	if !visitor.isLazy {
+		visitor.verify(ctx, nil)
+	}
+	return visitor.export(ctx, clone.Received[0].Commit, "--at", clone.Received[0].Commit)
+}
+
+// repeatMerge merges the parents of a recent merge commit again, in random order.
+func (c *client) repeatMerge(ctx context.Context) error {
+	c.mutex.Lock()
+	merges := c.merges[max(0, len(c.merges)-200):]
+	c.mutex.Unlock()
+	if len(merges) == 0 {
+		return nil
+	}
+	merge := merges[c.random.IntN(len(merges))]
+	if _, err := c.ResolveRevision(ctx, merge.Hash); err != nil {
+		return nil // This repository has not fetched that commit.
+	}
+	first := c.random.IntN(2)
+	if err := c.switchBranch(ctx, "repeat/"+c.generateName(), merge.Parents[first]); err != nil {
+		return err
+	}
+	other := merge.Parents[1-first]
+	operation, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindMerge, Revision: other}, "merge", other)
+	if err != nil {
+		return err
+	}
+	return c.export(ctx, operation.After)
+}
+
+// syncConflict writes the same key as every other client that runs it in the same interval. Only
+// one of them can be saved.
+func (c *client) syncConflict(ctx context.Context) error {
+	branch := fmt.Sprint("conflict/", time.Now().Unix()/10)
+	if commit, err := c.resolveRevision(ctx, branch); err != nil || commit != "" {
+		return err
+	}
+	if err := c.switchBranch(ctx, branch, c.getOwnBranch()); err != nil {
+		return err
+	}
+	if err := c.commitKeys(ctx, branch); err != nil {
+		return err
+	}
+	if err := c.sync(ctx); err != nil {
+		return err
+	}
+	return c.pull(ctx)
+}

@@ -1,0 +1,226 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+)
+
+const (
+	sharedBranch = "main"
+	setupTimeout = 2 * time.Minute
+)
+
+// anyExitCode, as an operation's ExpectedExitCode, permits every documented outcome even without faults.
+var anyExitCode = new(int)
+
+// client is one repository. It runs one command at a time.
+type client struct {
+	*bench.Client
+	*recorder
+	name, branch    string
+	random          *rand.Rand
+	isLazy          bool
+	receivesSignals bool
+	// durations holds the duration of the latest undisturbed command of each kind.
+	durations map[history.Kind]time.Duration
+}
+
+func (r *recorder) newClient(directory, name string) *client {
+	c := &client{Client: r.environment.NewClient(name), recorder: r, name: name, branch: sharedBranch, durations: map[history.Kind]time.Duration{}}
+	c.Directory, c.random = filepath.Join(directory, name), bench.NewRandom(r.Seed, name)
+	return c
+}
+
+func (c *client) getOwnBranch() string { return "lab/" + c.name }
+
+// getRemote returns the name of the remote that consists of servers.
+func (c *client) getRemote(servers []int) string {
+	if len(servers) == len(c.urls) {
+		return "origin"
+	}
+	return fmt.Sprint("server", servers[0])
+}
+
+func (c *client) getURLs(servers []int) (urls []string) {
+	for _, server := range servers {
+		urls = append(urls, c.urls[server])
+	}
+	return urls
+}
+
+func (c *client) isSetUp() bool {
+	_, err := os.Stat(c.Directory + ".ready")
+	return err == nil
+}
+
+// open clones the remote, or resumes the repository of a run that may have been killed.
+func (c *client) open(ctx context.Context) error {
+	if c.isSetUp() {
+		c.verify(ctx, nil)
+		return errors.Join(c.runLocal(ctx, "reset"), c.runLocal(ctx, "switch", sharedBranch))
+	}
+	err := bench.WaitUntil(ctx, setupTimeout, func() error {
+		if err := os.RemoveAll(c.Directory); err != nil {
+			return err
+		}
+		clone, err := c.clone(ctx, c.allServers, nil)
+		if err == nil && len(clone.Received) == 0 {
+			return fmt.Errorf("clone: exit code %d, no branch: %s", clone.ExitCode, clone.Diagnostics)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for server := range c.urls {
+		if len(c.urls) > 1 {
+			err = errors.Join(err, c.runLocal(ctx, "remote", "add", c.getRemote([]int{server}), c.urls[server]))
+		}
+	}
+	if err := errors.Join(err, c.runLocal(ctx, "branch", c.getOwnBranch())); err != nil {
+		return err
+	}
+	marker, err := os.Create(c.Directory + ".ready")
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Sync(), marker.Close())
+}
+
+// begin records the start of operation.
+func (c *client) begin(operation *history.Operation) {
+	operation.ID, operation.Client, operation.Lazy, operation.Start = c.generateName(), c.name, c.isLazy, time.Now()
+	if operation.ExpectedExitCode == anyExitCode {
+		operation.ExpectedExitCode = nil
+	} else if operation.ExpectedExitCode == nil && !c.hasFaults {
+		operation.ExpectedExitCode = new(bench.ExitOK)
+	}
+	c.writer.Write(operation)
+}
+
+// execute records the start of operation, and runs command, possibly with a signal. The caller
+// completes operation and writes it again.
+func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.Result {
+	if c.receivesSignals {
+		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
+	}
+	c.begin(operation)
+	process := bench.StartProcess(command)
+	if c.receivesSignals && len(operation.Servers) > 0 {
+		operation.Fault = c.injectSignal(process, c.durations[operation.Kind])
+	}
+	result := process.Wait()
+	if operation.Fault == "" && result.ExitCode == bench.ExitOK {
+		c.durations[operation.Kind] = min(result.GetDuration(), time.Second)
+	}
+	var report struct {
+		Status, Error string
+		Conflicts     []struct{ Key string }
+	}
+	_ = json.Unmarshal(result.Stdout, &report) // Listings and killed commands have no single report.
+	operation.End, operation.ExitCode, operation.Status = result.End, result.ExitCode, report.Status
+	for _, conflict := range report.Conflicts {
+		operation.ConflictKeys = append(operation.ConflictKeys, conflict.Key)
+	}
+	if result.ExitCode != bench.ExitOK {
+		operation.Diagnostics = fmt.Sprintf("%.400s %.400s", report.Error, result.Stderr)
+	}
+	return result
+}
+
+// injectSignal may kill or pause process at a random time within its typical duration.
+func (c *client) injectSignal(process *bench.Process, typicalDuration time.Duration) (fault string) {
+	choice := c.random.Float64()
+	if choice >= c.KillRate+c.PauseRate {
+		return ""
+	}
+	select {
+	case <-process.Done():
+		return ""
+	case <-time.After(time.Duration(c.random.Float64() * float64(max(typicalDuration, 100*time.Millisecond)))):
+	}
+	if choice < c.KillRate && process.Kill() == nil {
+		return history.FaultKilled
+	}
+	if choice >= c.KillRate && process.Pause() == nil {
+		time.Sleep(time.Duration((1.5 + 1.5*c.random.Float64()) * float64(c.LockTimeout)))
+		_ = process.Resume() // An error means that the process exited before the pause took effect.
+		return history.FaultPaused
+	}
+	return ""
+}
+
+// runLocal runs a command that the workload depends on. A lazy clone repeats it while it cannot
+// reach a server.
+func (c *client) runLocal(ctx context.Context, args ...string) error {
+	_, err := c.runRequired(ctx, history.KindLocal, args...)
+	return err
+}
+
+// runRequired is runLocal with the output. It records only failures, which keeps the record short.
+func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...string) (bench.Result, error) {
+	for deadline := time.Now().Add(setupTimeout); ; {
+		result, err := c.Run(ctx, args...)
+		if err == nil || ctx.Err() != nil || result.ExitCode == bench.ExitNotFound && args[0] == "rev-parse" {
+			return result, ctx.Err()
+		}
+		c.writer.Write(&history.Operation{
+			ID: c.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
+		})
+		isTransient := c.isLazy && (result.ExitCode == bench.ExitUnreachable || result.ExitCode == bench.ExitCorrupt)
+		if !isTransient || time.Now().After(deadline) {
+			return result, err
+		}
+		if err := bench.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return result, err
+		}
+	}
+}
+
+// resolveRevision returns the commit of revision, or "" if there is none, and records its ancestry.
+func (c *client) resolveRevision(ctx context.Context, revision string) (string, error) {
+	result, err := c.runRequired(ctx, history.KindLocal, "rev-parse", revision)
+	if err != nil || result.ExitCode == bench.ExitNotFound {
+		return "", err
+	}
+	commit := string(bytes.TrimSpace(result.Stdout))
+	c.mutex.Lock()
+	isKnown := c.knownCommits[commit]
+	c.mutex.Unlock()
+	if isKnown {
+		return commit, nil
+	}
+	if result, err = c.runRequired(ctx, history.KindLog, "--json", "log", commit); err != nil {
+		return "", err
+	}
+	commits, err := bench.DecodeJSONLines[history.Commit](result.Stdout)
+	c.addCommits(&history.Operation{ID: c.generateName(), Client: c.name, Kind: history.KindLog, Start: result.Start, End: result.End}, commits)
+	return commit, err
+}
+
+// addCommits records log with those of commits that are new.
+func (r *recorder) addCommits(log *history.Operation, commits []history.Commit) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, commit := range commits {
+		if !r.knownCommits[commit.Hash] {
+			r.knownCommits[commit.Hash] = true
+			log.Commits = append(log.Commits, commit)
+			if len(commit.Parents) == 2 {
+				r.merges = append(r.merges, commit)
+			}
+		}
+	}
+	r.writer.Write(log)
+}

@@ -1,0 +1,80 @@
+// Package recorder drives bkv clients under faults, and records what each sends and receives for
+// package history to check.
+package recorder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/cuvela/bkv/internal/bench"
+)
+
+// Values of Options.Phases.
+const (
+	phaseLoad  = "load"
+	phaseDrain = "drain"
+	phaseAudit = "audit"
+)
+
+// Options configure a recording. AddFlags describes each field and sets its default.
+type Options struct {
+	ClientCount, ServerCount  int
+	Duration                  time.Duration
+	LockTimeout, RetryTimeout time.Duration
+	KillRate, PauseRate       float64
+	DiskLoss                  bool
+	Link                      bench.Link
+	Seed                      uint64
+	OutputPath                string
+
+	URLs                []string
+	Name                string
+	RepositoryDirectory string
+	Phases              []string
+}
+
+// AddFlags defines the command-line flags, and sets every field to its default.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&o.ClientCount, "clients", 16, "number of clients; every fourth is a lazy clone")
+	flags.IntVar(&o.ServerCount, "servers", 2, "number of servers: 1 or 2")
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "duration of the load phase")
+	flags.DurationVar(&o.LockTimeout, "lock-timeout", 2*time.Second, "BKV_LOCK_TIMEOUT of the clients")
+	flags.DurationVar(&o.RetryTimeout, "retry-timeout", 4*time.Second, "BKV_RETRY_TIMEOUT of the clients during the load phase")
+	flags.Float64Var(&o.KillRate, "kill-rate", 0.1, "fraction of remote commands that get SIGKILL")
+	flags.Float64Var(&o.PauseRate, "pause-rate", 0.05, "fraction of remote commands that get SIGSTOP for longer than the lock timeout")
+	flags.BoolVar(&o.DiskLoss, "disk-loss", false, "also restart a server with an empty or an old disk, and repair it under load")
+	o.Link = bench.GetStandardLink()
+	o.Link.Latency, o.Link.StallRate, o.Link.Stall = 10*time.Millisecond, 0.003, 3*time.Second
+	o.Link.AddFlags(flags)
+	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the faults (0: random)")
+	flags.StringVar(&o.OutputPath, "output", "", "file to which the record is appended (default: in the run's directory)")
+	flags.StringSliceVar(&o.URLs, "urls", nil, "record against the remote at these URLs; start no server and check nothing")
+	flags.StringVar(&o.Name, "name", "c", "prefix of the client names; unique to each machine")
+	flags.StringVar(&o.RepositoryDirectory, "repositories", "", "with --urls, directory in which the clients' repositories persist between runs")
+	flags.StringSliceVar(&o.Phases, "phases", []string{phaseLoad, phaseAudit, phaseDrain, phaseAudit}, "phases to run, in order")
+}
+
+func (o *Options) validate() error {
+	for _, phase := range o.Phases {
+		if !slices.Contains([]string{phaseLoad, phaseDrain, phaseAudit}, phase) {
+			return fmt.Errorf("--phases has %q; expected load, drain or audit", phase)
+		}
+	}
+	switch {
+	case o.ClientCount < 1 || o.ServerCount < 1 || o.ServerCount > 2 || len(o.URLs) > 2:
+		return errors.New("--clients must be at least 1, and there must be 1 or 2 servers")
+	case o.LockTimeout <= 0 || o.RetryTimeout <= 0:
+		return errors.New("--lock-timeout and --retry-timeout must be positive")
+	case o.DiskLoss && (o.ServerCount < 2 || len(o.URLs) > 0):
+		return errors.New("--disk-loss requires --servers 2, and cannot be applied with --urls")
+	case len(o.URLs) > 0 && o.OutputPath == "":
+		return errors.New("--urls requires --output, whose file \"bkv-bench check\" reads")
+	case len(o.URLs) == 0 && o.RepositoryDirectory != "":
+		return errors.New("--repositories requires --urls")
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+)
+
+type recorder struct {
+	Options
+	environment *bench.Environment
+	writer      *history.Writer
+	urls        []string
+	allServers  []int
+	servers     []*bench.Server // empty with external servers
+	clients     []*client
+	// runID distinguishes the names of this run from those of earlier runs with the same Name.
+	runID     string
+	nameCount atomic.Int64
+	// hasFaults is false while every command is expected to succeed. It changes only between phases.
+	hasFaults bool
+
+	mutex        sync.Mutex
+	knownCommits map[string]bool
+	merges       []history.Commit
+}
+
+// Run records a history. With its own servers it also checks the record, and returns an error if a
+// promise was violated.
+func Run(ctx context.Context, environment *bench.Environment, options Options) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
+	options.OutputPath = cmp.Or(options.OutputPath, environment.GetPath("history.jsonl"))
+	var err error
+	if options.RepositoryDirectory, err = filepath.Abs(cmp.Or(options.RepositoryDirectory, environment.Root)); err != nil {
+		return err
+	}
+	r := &recorder{Options: options, environment: environment, urls: options.URLs, knownCommits: map[string]bool{}}
+	r.runID = fmt.Sprintf("%s-%06x", r.Name, rand.Uint32N(1<<24))
+	if r.writer, err = history.OpenWriter(r.OutputPath); err != nil {
+		return err
+	}
+	environment.Printf("history: %d clients, phases %v; seed %d\n", r.ClientCount, r.Phases, r.Seed)
+	err = errors.Join(r.runPhases(ctx), r.writer.Close())
+	if len(r.URLs) > 0 || ctx.Err() != nil {
+		return err
+	}
+	operations, readErr := history.ReadFiles(r.OutputPath)
+	if readErr != nil {
+		return errors.Join(err, readErr)
+	}
+	return errors.Join(err, history.Report(environment.Output, operations, history.Options{}))
+}
+
+// generateName returns a name that no other call in any run returns.
+func (r *recorder) generateName() string { return fmt.Sprintf("%s-%d", r.runID, r.nameCount.Add(1)) }
+
+func (r *recorder) runPhases(ctx context.Context) (err error) {
+	r.environment.Variables = append(r.environment.Variables, "BKV_LOCK_TIMEOUT="+r.LockTimeout.String())
+	if len(r.urls) == 0 {
+		if r.servers, err = r.environment.StartRemote(ctx, "server", r.ServerCount, bench.ServerOptions{Seed: r.Seed}); err != nil {
+			return err
+		}
+		r.urls = bench.GetURLs(r.servers)
+	}
+	for index := range r.urls {
+		r.allServers = append(r.allServers, index)
+	}
+	phases := map[string]func(context.Context) error{phaseLoad: r.runLoad, phaseDrain: r.runDrain, phaseAudit: r.runAudit}
+	for _, phase := range r.Phases {
+		if err := phases[phase](ctx); err != nil {
+			return fmt.Errorf("%s phase: %w", phase, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// runLoad runs random commands on every client, under faults, for Duration.
+func (r *recorder) runLoad(ctx context.Context) error {
+	// External servers may already be failing.
+	r.hasFaults = len(r.URLs) > 0
+	defer func() { r.hasFaults = false }()
+	if err := errors.Join(r.openClients(ctx), r.setLink(ctx, r.Link)); err != nil {
+		return err
+	}
+	r.hasFaults = true
+	deadline := time.Now().Add(r.Duration)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.injectServerFaults(groupContext, deadline) })
+	for _, client := range r.clients {
+		group.Go(func() error {
+			client.receivesSignals = true
+			defer func() { client.receivesSignals = false }()
+			for time.Now().Before(deadline) && groupContext.Err() == nil {
+				if err := client.runRandomAction(groupContext); err != nil {
+					return fmt.Errorf("client %s: %w", client.name, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// Stalled requests land before the restart that removes the faults.
+	if len(r.servers) > 0 && r.Link.StallRate > 0 {
+		if err := bench.Sleep(ctx, r.Link.Stall); err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.environment.WaitForMaintenance(ctx), r.setLink(ctx, bench.Link{}))
+}
+
+func (r *recorder) setLink(ctx context.Context, link bench.Link) error {
+	for _, server := range r.servers {
+		server.Link = link
+		if err := server.Restart(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runDrain requires that every client can save its remaining commits, and that its repository verifies.
+func (r *recorder) runDrain(ctx context.Context) error {
+	if err := r.openClients(ctx); err != nil {
+		return err
+	}
+	return bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error {
+		c := r.clients[index]
+		for _, branch := range []string{c.getOwnBranch(), sharedBranch} {
+			if err := c.switchBranch(ctx, branch); err != nil {
+				return err
+			}
+			if _, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindSync, Servers: r.allServers}, "sync", "origin"); err != nil {
+				return err
+			}
+		}
+		c.verify(ctx, nil)
+		return nil
+	})
+}
+
+// openClients creates the clients' repositories, or reopens those of an earlier run.
+func (r *recorder) openClients(ctx context.Context) error {
+	if r.clients != nil {
+		return nil
+	}
+	r.clients = make([]*client, r.ClientCount)
+	for index := range r.clients {
+		r.clients[index] = r.newClient(r.RepositoryDirectory, fmt.Sprint(r.Name, index))
+		r.clients[index].isLazy = index%4 == 3
+	}
+	if !r.clients[0].isSetUp() {
+		if err := r.createSharedBranch(ctx); err != nil {
+			return err
+		}
+	}
+	return bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error { return r.clients[index].open(ctx) })
+}
+
+// createSharedBranch saves the root commit, unless another machine already has.
+func (r *recorder) createSharedBranch(ctx context.Context) error {
+	c, err := r.initClient(ctx, sharedBranch)
+	if err != nil {
+		return err
+	}
+	return bench.WaitUntil(ctx, setupTimeout, func() error {
+		push, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: r.allServers, ExpectedExitCode: anyExitCode}, "push", "origin")
+		if err == nil && push.ExitCode != bench.ExitOK && push.ExitCode != bench.ExitRefused {
+			return fmt.Errorf("push of the root commit: exit code %d: %s", push.ExitCode, push.Diagnostics)
+		}
+		return err
+	})
+}
+
+// initClient creates a temporary repository with one root commit on branch.
+func (r *recorder) initClient(ctx context.Context, branch string) (*client, error) {
+	c := r.newClient(r.environment.Root, r.generateName())
+	if err := errors.Join(c.Init(ctx), c.runLocal(ctx, append([]string{"remote", "add", "origin"}, r.urls...)...)); err != nil {
+		return nil, err
+	}
+	if branch != sharedBranch {
+		if err := c.runLocal(ctx, "switch", "-c", branch); err != nil {
+			return nil, err
+		}
+	}
+	c.branch = branch
+	return c, c.commitKeys(ctx, c.name)
+}

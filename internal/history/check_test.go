@@ -1,0 +1,225 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+var (
+	pair    = []int{0, 1}
+	server0 = []int{0}
+	server1 = []int{1}
+)
+
+// record builds a history of consecutive operations, each one second long.
+type record struct{ operations []*Operation }
+
+func (r *record) add(id string, operation Operation) *Operation {
+	operation.ID, operation.Start = id, time.Unix(int64(1000+10*len(r.operations)), 0)
+	operation.End = operation.Start.Add(time.Second)
+	r.operations = append(r.operations, &operation)
+	return &operation
+}
+
+func (r *record) get(id string) *Operation {
+	return r.operations[slices.IndexFunc(r.operations, func(operation *Operation) bool { return operation.ID == id })]
+}
+
+func (r *record) addCommit(client, hash, parent, key string) {
+	r.add("commit "+hash, Operation{
+		Kind: KindCommit, Client: client, Branch: "main", Before: parent, After: hash, Message: hash, Edits: map[string]string{key: hash},
+		Commits: []Commit{{Hash: hash, Message: hash, Parents: slices.DeleteFunc([]string{parent}, func(hash string) bool { return hash == "" })}},
+	})
+}
+
+// addDiskLoss adds a data loss of server 0 that overlaps only the operation id.
+func (r *record) addDiskLoss(kind Kind, id string) {
+	loss := r.add("loss", Operation{Kind: kind, Servers: server0})
+	loss.Start, loss.End = r.get(id).Start, r.get(id).End
+}
+
+func onMain(commit string) []Head { return []Head{{"main", commit}} }
+
+// newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
+//
+//	root - a - merge - c - d
+//	    \- b -/     \- x
+func newValidRecord() *record {
+	r := &record{}
+	r.addCommit("A", "root", "", "README")
+	r.add("push root", Operation{Kind: KindPush, Servers: pair, Sent: onMain("root"), Status: "saved"})
+	r.addCommit("A", "a", "root", "key-a")
+	r.addCommit("B", "b", "root", "key-b")
+	r.add("push a", Operation{Kind: KindPush, Servers: pair, Sent: onMain("a"), Status: "saved"})
+	r.add("push b", Operation{Kind: KindPush, Servers: pair, Sent: []Head{{"side", "b"}, {"main", "b"}}, ExitCode: exitRefused, Status: "refused"})
+	r.add("list a", Operation{Kind: KindList, Servers: server0, Received: onMain("a")})
+	r.add("pull a", Operation{Kind: KindPull, Servers: pair, Client: "B", Branch: "main", Before: "b", After: "merge", Commits: []Commit{{Hash: "merge", Parents: []string{"a", "b"}}}})
+	r.add("sync merge", Operation{Kind: KindSync, Servers: pair, Client: "B", Branch: "main", Sent: onMain("merge"), Before: "merge", After: "merge"})
+	r.add("fetch merge", Operation{Kind: KindFetch, Servers: pair, Branches: []string{"main"}, Received: onMain("merge")})
+	r.add("export merge", Operation{Kind: KindExport, Revision: "merge", Digest: DigestContent(map[string]string{"README": "root", "key-a": "a", "key-b": "b"})})
+	r.add("repeat merge", Operation{Kind: KindMerge, Client: "A", Branch: "main", Before: "a", Revision: "b", After: "merge"})
+	r.addCommit("A", "c", "merge", "key-c")
+	r.addCommit("B", "x", "merge", "key-c")
+	r.add("push c", Operation{Kind: KindPush, Servers: pair, Sent: onMain("c"), ExitCode: exitKilled, Fault: FaultKilled})
+	r.add("list c", Operation{Kind: KindList, Servers: server0, Received: onMain("c")})
+	r.add("list c again", Operation{Kind: KindList, Servers: server0, Received: onMain("c")})
+	r.add("pull c", Operation{Kind: KindPull, Servers: pair, Client: "B", Branch: "main", Before: "x", After: "x", ExitCode: exitConflict, ConflictKeys: []string{"key-c"}})
+	r.addCommit("A", "d", "c", "key-d")
+	r.add("push d", Operation{Kind: KindPush, Servers: server1, Sent: []Head{{"twin", "d"}, {"main", "d"}}, ExitCode: exitPartial, Status: "partial"})
+	heads := [][]Head{onMain("c"), {{"twin", "d"}, {"main", "d"}}}
+	for server := range pair {
+		for _, kind := range []Kind{KindList, KindClone, KindVerify, KindLocks} {
+			r.add(fmt.Sprint("final ", kind, " ", server), Operation{Kind: kind, Servers: []int{server}, Received: heads[server], ExpectedExitCode: new(exitOK)})
+		}
+	}
+	return r
+}
+
+func TestValidRecordExercisesEveryPromise(t *testing.T) {
+	verdict := Check(newValidRecord().operations, Options{})
+	if len(verdict.Violations) > 0 {
+		t.Errorf("unexpected violations: %v", verdict.Violations)
+	}
+	for _, promise := range Promises {
+		if verdict.CheckCounts[promise.Name] == 0 {
+			t.Errorf("promise %s was not checked", promise.Name)
+		}
+	}
+}
+
+func TestCheckDetectsViolations(t *testing.T) {
+	testCases := []struct {
+		name     string
+		expected Promise
+		mutate   func(*record)
+	}{
+		{"stale listing", PromiseSaved, func(r *record) { r.get("list a").Received = onMain("root") }},
+		{"missing branch", PromiseSaved, func(r *record) { r.get("final clone 0").Received = nil }},
+		{"fetch reports a saved branch as absent", PromiseSaved, func(r *record) {
+			r.get("fetch merge").Received, r.get("fetch merge").ExitCode = nil, exitNotFound
+		}},
+		{"stale pull", PromiseSaved, func(r *record) { r.get("pull a").After = "b" }},
+		{"empty disk read as an empty remote", PromiseSaved, func(r *record) {
+			r.get("list a").Received = nil
+			r.addDiskLoss(KindEmptyDisk, "list a")
+		}},
+		{"old disk trusted in a pair", PromiseSaved, func(r *record) {
+			r.get("fetch merge").Received = onMain("a")
+			r.addDiskLoss(KindOldDisk, "fetch merge")
+		}},
+		{"wrong value", PromiseReadable, func(r *record) {
+			r.get("export merge").Digest = DigestContent(map[string]string{"README": "root", "key-a": "a", "key-b": "other"})
+		}},
+		{"missing object", PromiseReadable, func(r *record) { r.get("export merge").ExitCode = exitCorrupt }},
+		{"unreadable head", PromiseReadable, func(r *record) { r.get("list c").Received = onMain("unknown") }},
+		{"missing parent", PromiseReadable, func(r *record) { r.get("commit x").Commits[0].Parents = []string{"unknown"} }},
+		{"unsaved head moves back", PromiseFastForward, func(r *record) { r.get("list c again").Received = onMain("merge") }},
+		{"push drops a commit", PromiseFastForward, func(r *record) {
+			r.get("push b").ExitCode, r.get("push b").Status, r.get("list a").Received = exitOK, "saved", onMain("b")
+		}},
+		{"damaged server", PromiseLateWrites, func(r *record) { r.get("final verify 1").Problems = []string{"truncated pack"} }},
+		{"two merge hashes", PromiseMerge, func(r *record) {
+			r.get("repeat merge").Commits = []Commit{{Hash: "other", Parents: []string{"b", "a"}}}
+		}},
+		{"merge drops a side", PromiseMerge, func(r *record) { r.get("repeat merge").After = "a" }},
+		{"conflict moves the branch", PromiseMerge, func(r *record) { r.get("pull c").After = "c" }},
+		{"false conflict", PromiseMerge, func(r *record) { r.get("pull c").ConflictKeys = []string{"key-a"} }},
+		{"conflict merged silently", PromiseMerge, func(r *record) {
+			r.add("export", Operation{Kind: KindExport, Revision: "silent", Commits: []Commit{{Hash: "silent", Parents: []string{"c", "x"}}}})
+		}},
+		{"refusal without cause", PromiseRefusal, func(r *record) { r.get("push root").ExitCode = exitRefused }},
+		{"refused head published", PromiseRefusal, func(r *record) { r.get("list a").Received = []Head{{"main", "a"}, {"side", "b"}} }},
+		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
+		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
+		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
+		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
+		{"local commit lost", PromiseLocal, func(r *record) { r.get("pull c").Before = "merge" }},
+		{"crash", PromiseExitCode, func(r *record) { r.get("push c").Fault = "" }},
+		{"false corruption", PromiseExitCode, func(r *record) { r.get("fetch merge").ExitCode = exitCorrupt }},
+		{"status contradicts exit code", PromiseExitCode, func(r *record) { r.get("push a").Status = "partial" }},
+		{"stale lock", PromiseRecovery, func(r *record) { r.get("final locks 0").Problems = []string{"1 lock remains"} }},
+		{"failure without faults", PromiseRecovery, func(r *record) { r.get("final clone 1").ExitCode = exitUnreachable }},
+		{"no audit", PromiseComplete, func(r *record) { r.operations = r.operations[:len(r.operations)-4] }},
+		{"empty record", PromiseComplete, func(r *record) { r.operations = nil }},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			r := newValidRecord()
+			testCase.mutate(r)
+			violations := Check(r.operations, Options{}).Violations
+			if !slices.ContainsFunc(violations, func(violation Violation) bool { return violation.Promise == testCase.expected }) {
+				t.Errorf("violations = %v; expected one of promise %s", violations, testCase.expected)
+			}
+			if Report(io.Discard, r.operations, Options{}) == nil {
+				t.Error("Report returned no error")
+			}
+		})
+	}
+}
+
+func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
+	testCases := []struct {
+		name    string
+		options Options
+		mutate  func(*record)
+	}{
+		{"read concurrent with a push", Options{}, func(r *record) {
+			r.get("list a").Start, r.get("list a").Received = r.get("push a").Start, onMain("root")
+		}},
+		{"read within the clock skew", Options{ClockSkew: 20 * time.Second}, func(r *record) { r.get("list a").Received = onMain("root") }},
+		{"unsaved head lost with power", Options{PowerLoss: true}, func(r *record) { r.get("list c again").Received = onMain("merge") }},
+		{"only an old disk is read", Options{}, func(r *record) {
+			r.get("list a").Received = onMain("root")
+			r.addDiskLoss(KindOldDisk, "list a")
+		}},
+		{"recorder killed during a push", Options{}, func(r *record) { r.get("push c").End, r.get("push c").ExitCode = time.Time{}, exitOK }},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			r := newValidRecord()
+			testCase.mutate(r)
+			if violations := Check(r.operations, testCase.options).Violations; len(violations) > 0 {
+				t.Errorf("unexpected violations: %v", violations)
+			}
+		})
+	}
+}
+
+func TestPowerLossDoesNotExcuseLossOfSavedPush(t *testing.T) {
+	r := newValidRecord()
+	r.get("list c again").Received = onMain("a")
+	var promises []Promise
+	for _, violation := range Check(r.operations, Options{PowerLoss: true}).Violations {
+		promises = append(promises, violation.Promise)
+	}
+	if expected := []Promise{PromiseSaved, PromiseFastForward}; !slices.Equal(promises, expected) {
+		t.Errorf("violated promises = %v; expected %v", promises, expected)
+	}
+}
+
+func TestReadFilesKeepsLastVersion(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	writer, err := OpenWriter(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := newValidRecord().operations
+	for _, operation := range expected {
+		writer.Write(&Operation{ID: operation.ID, Kind: operation.Kind, Start: operation.Start})
+		writer.Write(operation)
+	}
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	operations, err := ReadFiles(path)
+	if err != nil || len(operations) != len(expected) {
+		t.Fatalf("ReadFiles returned %d operations, error %v; expected %d", len(operations), err, len(expected))
+	}
+	if err := Report(io.Discard, operations, Options{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,167 @@
+package history
+
+import (
+	"maps"
+	"math/big"
+	"slices"
+)
+
+// checkSavedHeads requires that each read, pull and sync contains every head saved before its start.
+func (c *checker) checkSavedHeads() {
+	for _, read := range c.reads {
+		// A client that reaches only a silently restored server cannot detect the loss.
+		if len(read.Servers) == 1 && c.overlapsDiskLoss(read, read.Servers, KindOldDisk) {
+			continue
+		}
+		for branch := range c.saves {
+			if read.coversBranch(branch) {
+				c.requireSavesIn(read, branch, read.getReceived(branch))
+			}
+		}
+	}
+	for _, operation := range c.operations {
+		if (operation.Kind == KindPull || operation.Kind == KindSync) && operation.hasExited(exitOK) {
+			c.requireSavesIn(operation, operation.Branch, []string{operation.After})
+		}
+	}
+}
+
+func (c *checker) requireSavesIn(read *Operation, branch string, heads []string) {
+	for _, head := range heads {
+		if head != "" && !c.graph.contains(head) {
+			continue // checkProvenance decides on unknown heads.
+		}
+		index := slices.IndexFunc(c.saves[branch], func(save headEvent) bool {
+			// A push can commit on a server just before its disk is lost, and on the other after the repair.
+			return c.precedes(save.Operation, read) && !c.graph.isAncestor(save.commit, head) &&
+				(len(read.Servers) > 1 || !c.overlapsDiskLoss(save.Operation, read.Servers, KindEmptyDisk, KindOldDisk))
+		})
+		if index < 0 {
+			c.CheckCounts[PromiseSaved]++
+			continue
+		}
+		save := c.saves[branch][index]
+		c.require(PromiseSaved, false, read, "%s is at %q, without %s, which %s %s had saved", branch, head, save.commit, save.Kind, save.ID)
+	}
+}
+
+// checkProvenance requires that each head that was served is a known commit, and consists only of
+// commits that a client had sent to that branch without being refused, and of merges made by sync.
+func (c *checker) checkProvenance() {
+	for _, hash := range c.graph.incomplete {
+		c.require(PromiseReadable, false, nil, "a parent of commit %s is in no log", hash)
+	}
+	merges := new(big.Int)
+	for index, commit := range c.graph.commits {
+		if len(commit.Parents) > 1 {
+			merges.SetBit(merges, index, 1)
+		}
+	}
+	// A head is checked at the first read that returned it, which is the strictest.
+	firstReads := map[Head]*Operation{}
+	for _, read := range c.reads {
+		for _, head := range read.Received {
+			if first := firstReads[head]; first == nil || read.End.Before(first.End) {
+				firstReads[head] = read
+			}
+		}
+	}
+	for head, read := range firstReads {
+		if !c.graph.contains(head.Commit) {
+			c.require(PromiseReadable, c.mayLoseUnsavedHeads(), read, "%s was at %s, which no client could read", head.Branch, head.Commit)
+			continue
+		}
+		unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), merges)
+		wasSent := false
+		for _, submission := range c.submissions[head.Branch] {
+			if c.precedes(read, submission.Operation) || submission.Kind == KindPush && submission.hasExited(exitRefused) {
+				continue
+			}
+			unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
+			isMergedBySync := submission.Kind == KindSync && merges.Bit(c.graph.indexes[head.Commit]) == 1
+			wasSent = wasSent || submission.commit == head.Commit || isMergedBySync
+		}
+		c.require(PromiseRefusal, wasSent && unexplained.BitLen() == 0, read,
+			"%s is at %s, which is or contains a commit that was refused or not sent to that branch", head.Branch, head.Commit)
+	}
+}
+
+func (c *checker) checkPushes() {
+	for _, push := range c.operations {
+		if push.Kind != KindPush {
+			continue
+		}
+		if push.hasExited(exitRefused) {
+			c.require(PromiseRefusal, slices.ContainsFunc(push.Sent, func(head Head) bool { return c.mayDropCommit(push, head) }),
+				push, "refused, although %v contains everything that had been sent", push.Sent)
+		}
+		if len(push.Servers) < c.serverCount {
+			c.require(PromisePair, !push.hasExited(exitOK), push, "exit code 0 although it was given one server of a pair")
+		}
+		if push.hasExited(exitPartial) {
+			c.checkPartialPush(push)
+		}
+		if len(push.Sent) > 1 {
+			c.checkAtomicPush(push)
+		}
+	}
+}
+
+// mayDropCommit reports whether the branch may have held a commit outside head during push.
+func (c *checker) mayDropCommit(push *Operation, head Head) bool {
+	hasSync := false
+	for _, other := range c.submissions[head.Branch] {
+		if !c.precedes(push, other.Operation) {
+			if !c.graph.isAncestor(other.commit, head.Commit) {
+				return true
+			}
+			hasSync = hasSync || other.Kind == KindSync
+		}
+	}
+	// A sync may have published a merge commit of two ancestors of head.
+	return hasSync && slices.ContainsFunc(c.graph.commits, func(commit Commit) bool {
+		return len(commit.Parents) > 1 && !c.graph.isAncestor(commit.Hash, head.Commit) &&
+			!slices.ContainsFunc(commit.Parents, func(parent string) bool { return !c.graph.isAncestor(parent, head.Commit) })
+	})
+}
+
+// checkPartialPush requires each head of push in the first later read of at least one server.
+func (c *checker) checkPartialPush(push *Operation) {
+	for _, head := range push.Sent {
+		var heads []string
+		for _, server := range push.Servers {
+			index := slices.IndexFunc(c.reads, func(read *Operation) bool {
+				return read.isOnlyOn(server) && read.coversBranch(head.Branch) && c.precedes(push, read)
+			})
+			if index < 0 || c.overlapsDiskLoss(&Operation{Start: push.Start, End: c.reads[index].End}, []int{server}, KindEmptyDisk, KindOldDisk) {
+				return
+			}
+			heads = append(heads, c.reads[index].getReceived(head.Branch)...)
+		}
+		isUnknown := func(head string) bool { return head != "" && !c.graph.contains(head) }
+		c.require(PromisePair, c.graph.isAncestorOfAny(head.Commit, heads) || slices.ContainsFunc(heads, isUnknown),
+			push, "partial, but %s of %s is on no server: later heads are %q", head.Commit, head.Branch, heads)
+	}
+}
+
+// checkAtomicPush handles a push that created a branch to which nothing else was sent. A server that
+// lists that branch must also have the push's other heads.
+func (c *checker) checkAtomicPush(push *Operation) {
+	index := slices.IndexFunc(push.Sent, func(head Head) bool { return len(c.submissions[head.Branch]) == 1 })
+	if index < 0 {
+		return
+	}
+	for _, read := range c.reads {
+		if read.Kind != KindList || len(read.Servers) > 1 || c.precedes(read, push) || !slices.Contains(read.Received, push.Sent[index]) ||
+			c.overlapsDiskLoss(read, read.Servers, KindEmptyDisk, KindOldDisk) {
+			continue
+		}
+		for _, head := range push.Sent {
+			received := read.getReceived(head.Branch)[0]
+			c.require(PromiseAtomic, c.graph.isAncestor(head.Commit, received) || received != "" && !c.graph.contains(received),
+				read, "has %s of push %s, but not %s of %s", push.Sent[index].Branch, push.ID, head.Commit, head.Branch)
+		}
+	}
+}
+
+func (c *checker) listBranches() []string { return slices.Sorted(maps.Keys(c.submissions)) }

@@ -1,0 +1,92 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const linearizabilityTimeout = time.Minute
+
+// headAccess is one confirmed access to a branch of one server.
+//
+// A push whose outcome is unknown may land at any later time, so it has no access of its own: the
+// model lets the head advance between accesses, and checkProvenance tests what it advanced to.
+type headAccess struct {
+	// isWrite means that the head contains commit from now on. Otherwise the head was exactly commit.
+	isWrite bool
+	commit  string
+}
+
+// newHeadModel returns a register that only advances. Its state is the sorted, space-separated
+// set of commits that the head is known to contain.
+func (c *checker) newHeadModel() porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return "" },
+		Step: func(state, input, _ any) (bool, any) {
+			access, required := input.(headAccess), strings.Fields(state.(string))
+			if access.isWrite && c.graph.isAncestorOfAny(access.commit, required) {
+				return true, state
+			}
+			missing := slices.DeleteFunc(required, func(commit string) bool { return c.graph.isAncestor(commit, access.commit) })
+			switch {
+			case access.isWrite:
+				return true, strings.Join(slices.Sorted(slices.Values(append(missing, access.commit))), " ")
+			case c.PowerLoss:
+				return len(missing) == 0, state
+			default:
+				return len(missing) == 0, access.commit
+			}
+		},
+	}
+}
+
+// checkLinearizability checks each branch of each server, separately between two losses of its disk.
+func (c *checker) checkLinearizability() {
+	model := c.newHeadModel()
+	for server := range c.serverCount {
+		for _, branch := range c.listBranches() {
+			for _, accesses := range c.collectAccesses(server, branch) {
+				result := porcupine.CheckOperationsTimeout(model, accesses, linearizabilityTimeout)
+				c.CheckCounts[PromiseFastForward] += len(accesses) - 1
+				c.require(PromiseFastForward, result == porcupine.Ok, nil,
+					"server %d, branch %s: no order of its %d accesses only advances the head (porcupine: %s)", server, branch, len(accesses), result)
+			}
+		}
+	}
+}
+
+// collectAccesses returns the accesses to a branch of a server, keyed by the number of disk losses
+// that precede them.
+func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine.Operation {
+	accesses := map[int][]porcupine.Operation{}
+	addAccess := func(operation *Operation, access headAccess) {
+		if c.overlapsDiskLoss(operation, []int{server}, KindEmptyDisk, KindOldDisk) || access.commit != "" && !c.graph.contains(access.commit) {
+			return
+		}
+		lossCount := 0
+		for _, loss := range c.diskLosses {
+			if loss.isOnlyOn(server) && c.precedes(loss, operation) {
+				lossCount++
+			}
+		}
+		accesses[lossCount] = append(accesses[lossCount],
+			porcupine.Operation{Input: access, Call: operation.Start.UnixNano(), Return: operation.End.Add(c.ClockSkew).UnixNano()})
+	}
+	for _, save := range c.saves[branch] {
+		addAccess(save.Operation, headAccess{isWrite: true, commit: save.commit})
+	}
+	for _, submission := range c.submissions[branch] {
+		if submission.Kind == KindPush && submission.isOnlyOn(server) && submission.hasExited(exitPartial) {
+			addAccess(submission.Operation, headAccess{isWrite: true, commit: submission.commit})
+		}
+	}
+	for _, read := range c.reads {
+		if read.isOnlyOn(server) && read.coversBranch(branch) {
+			addAccess(read, headAccess{commit: read.getReceived(branch)[0]})
+		}
+	}
+	return accesses
+}

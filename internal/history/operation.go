@@ -1,0 +1,179 @@
+// Package history defines the record of what bkv clients sent and received, and checks such a record
+// against the product's promises. It knows the command line only, and imports none of the protocol.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind is the type of an Operation.
+type Kind string
+
+// The kinds from KindPush to KindVerify are the bkv commands of the same name.
+const (
+	KindPush   Kind = "push"
+	KindSync   Kind = "sync"
+	KindPull   Kind = "pull"
+	KindFetch  Kind = "fetch"
+	KindList   Kind = "ls-remote"
+	KindClone  Kind = "clone"
+	KindCommit Kind = "commit"
+	KindMerge  Kind = "merge"
+	KindExport Kind = "export"
+	KindLog    Kind = "log"
+	KindRepair Kind = "repair"
+	KindVerify Kind = "verify"
+	// KindLocal is any other local command.
+	KindLocal Kind = "local"
+	// KindLocks lists the locks of a server that should have none.
+	KindLocks Kind = "locks"
+	// KindOutage is a server that was killed or paused.
+	KindOutage Kind = "outage"
+	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair.
+	KindEmptyDisk Kind = "empty-disk"
+	KindOldDisk   Kind = "old-disk"
+)
+
+// Head is the commit of a branch.
+type Head struct {
+	Branch string `json:"branch"`
+	Commit string `json:"commit"`
+}
+
+// Commit is one line of "bkv log".
+type Commit struct {
+	Hash    string   `json:"commit"`
+	Parents []string `json:"parents,omitempty"`
+	Message string   `json:"message,omitempty"`
+}
+
+// Operation is one command or fault. It is written before it starts, and again after it ends.
+type Operation struct {
+	ID string `json:"id"`
+	// Client names the repository. Its operations do not overlap.
+	Client string `json:"client,omitempty"`
+	Kind   Kind   `json:"kind"`
+	// Servers lists the indexes of the servers that the command was given.
+	Servers []int     `json:"servers,omitempty"`
+	Start   time.Time `json:"start"`
+	// End is zero if the recorder itself was killed first.
+	End      time.Time `json:"end,omitzero"`
+	ExitCode int       `json:"exit_code"`
+	Status   string    `json:"status,omitempty"`
+	// ExpectedExitCode is set when the faults in force permit only one outcome.
+	ExpectedExitCode *int `json:"expected_exit_code,omitempty"`
+	// Fault is FaultKilled or FaultPaused if the process received a signal.
+	Fault string `json:"fault,omitempty"`
+	// Lazy marks a lazy clone, whose local commands may need a server.
+	Lazy bool `json:"lazy,omitempty"`
+
+	// Sent holds the heads given to a push or sync.
+	Sent []Head `json:"sent,omitempty"`
+	// Branches limits a fetch or clone. Received holds the heads that it, or ls-remote, reported.
+	Branches []string `json:"branches,omitempty"`
+	Received []Head   `json:"received,omitempty"`
+	// Branch is the current local branch, and Before and After are its heads around the command.
+	Branch string `json:"branch,omitempty"`
+	Before string `json:"before,omitempty"`
+	After  string `json:"after,omitempty"`
+	// Revision is the commit that is merged or exported, and Digest is DigestContent of the export.
+	Revision string `json:"revision,omitempty"`
+	Digest   string `json:"digest,omitempty"`
+	// Message identifies a commit, and Edits maps its keys to DigestValue, or to "" for a deletion.
+	Message      string            `json:"message,omitempty"`
+	Edits        map[string]string `json:"edits,omitempty"`
+	ConflictKeys []string          `json:"conflict_keys,omitempty"`
+	// Commits holds the commits of a log that the recorder had not seen before.
+	Commits []Commit `json:"commits,omitempty"`
+	// Problems holds the findings of verify, or the names of remaining locks.
+	Problems    []string `json:"problems,omitempty"`
+	Diagnostics string   `json:"diagnostics,omitempty"`
+}
+
+// Values of Operation.Fault. A pause lasts longer than the lock timeout.
+const (
+	FaultKilled = "killed"
+	FaultPaused = "paused"
+)
+
+// DigestValue returns a short digest of one value.
+func DigestValue(value string) string {
+	digest := sha256.Sum256([]byte(value))
+	return fmt.Sprintf("%x", digest[:8])
+}
+
+// DigestContent returns the key count and digest of a tree, given DigestValue of each key's value.
+func DigestContent(content map[string]string) string {
+	digest := sha256.New()
+	for _, key := range slices.Sorted(maps.Keys(content)) {
+		fmt.Fprintf(digest, "%s\x00%s\x00", key, content[key])
+	}
+	return fmt.Sprintf("%d:%x", len(content), digest.Sum(nil)[:8])
+}
+
+// Writer appends operations to a file without buffering. It is safe for concurrent use.
+type Writer struct {
+	mutex sync.Mutex
+	file  *os.File
+	err   error
+}
+
+// OpenWriter opens path for appending, and creates it if necessary.
+func OpenWriter(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	return &Writer{file: file}, err
+}
+
+// Write appends one line. Close reports the first error.
+func (w *Writer) Write(operation *Operation) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.file).Encode(operation)
+	}
+}
+
+// Close closes the file.
+func (w *Writer) Close() error { return errors.Join(w.err, w.file.Close()) }
+
+// ReadFiles returns the last version of each operation in the files, ordered by start time.
+func ReadFiles(paths ...string) ([]*Operation, error) {
+	operations := map[string]*Operation{}
+	for _, path := range paths {
+		if err := readFile(path, operations); err != nil {
+			return nil, fmt.Errorf("read history %s: %w", path, err)
+		}
+	}
+	return slices.SortedFunc(maps.Values(operations), compareStarts), nil
+}
+
+func compareStarts(left, right *Operation) int { return left.Start.Compare(right.Start) }
+
+func readFile(path string, operations map[string]*Operation) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); ; {
+		operation := new(Operation)
+		if err := decoder.Decode(operation); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if operation.ID == "" || operation.Kind == "" {
+			return fmt.Errorf("the line that ends at byte %d has no id or kind", decoder.InputOffset())
+		}
+		operations[operation.ID] = operation
+	}
+}

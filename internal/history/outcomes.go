@@ -1,0 +1,78 @@
+package history
+
+import "slices"
+
+// getPermittedExitCodes returns the exit codes that a fault other than data loss can explain.
+func (c *checker) getPermittedExitCodes(operation *Operation) []int {
+	codes := []int{exitOK}
+	if len(operation.Servers) > 0 || operation.Lazy {
+		codes = append(codes, exitUnreachable)
+	}
+	if operation.Fault == FaultKilled {
+		codes = append(codes, exitKilled)
+	}
+	if c.serverCount > 1 && slices.Contains([]Kind{KindPush, KindSync, KindRepair}, operation.Kind) {
+		codes = append(codes, exitPartial)
+	}
+	switch operation.Kind {
+	case KindPush:
+		codes = append(codes, exitRefused)
+	case KindSync:
+		codes = append(codes, exitRefused, exitConflict)
+	case KindPull, KindMerge:
+		codes = append(codes, exitConflict)
+	case KindFetch, KindClone:
+		codes = append(codes, exitNotFound)
+	}
+	if c.overlapsDiskLoss(operation, []int{0, 1}, KindEmptyDisk, KindOldDisk) && (len(operation.Servers) > 0 || operation.Lazy) {
+		codes = append(codes, exitCorrupt)
+	}
+	return codes
+}
+
+func (c *checker) checkExitCodes() {
+	pushStatuses := map[int][]string{
+		exitOK: {"saved", "up-to-date"}, exitRefused: {"refused"}, exitPartial: {"partial"}, exitUnreachable: {"unknown", ""},
+	}
+	for _, operation := range c.operations {
+		if operation.End.IsZero() {
+			continue
+		}
+		promise, codes := PromiseExitCode, c.getPermittedExitCodes(operation)
+		if operation.ExpectedExitCode != nil {
+			promise, codes = PromiseRecovery, []int{*operation.ExpectedExitCode}
+		}
+		switch {
+		case operation.Kind == KindVerify && len(operation.Servers) > 0:
+			promise = PromiseLateWrites
+		case operation.Kind == KindVerify, operation.Kind == KindExport, operation.Kind == KindLog:
+			promise = PromiseReadable
+		}
+		c.require(promise, slices.Contains(codes, operation.ExitCode) && len(operation.Problems) == 0, operation,
+			"exit code %d (expected one of %v), problems %q: %s", operation.ExitCode, codes, operation.Problems, operation.Diagnostics)
+		if statuses, found := pushStatuses[operation.ExitCode]; found && operation.Kind == KindPush {
+			c.require(PromiseExitCode, slices.Contains(statuses, operation.Status), operation, "status %q with exit code %d", operation.Status, operation.ExitCode)
+		}
+	}
+}
+
+// checkAudit rejects a record in which a lost push could have gone unnoticed.
+func (c *checker) checkAudit() {
+	var lastWrite *Operation
+	for _, operation := range c.operations {
+		if len(operation.Sent) > 0 && (lastWrite == nil || operation.End.After(lastWrite.End)) {
+			lastWrite = operation
+		}
+	}
+	if !c.require(PromiseComplete, len(c.saves) > 0, nil, "no push was saved") {
+		return
+	}
+	for server := range c.serverCount {
+		for _, kind := range []Kind{KindClone, KindVerify, KindLocks} {
+			c.require(PromiseComplete, slices.ContainsFunc(c.operations, func(operation *Operation) bool {
+				return operation.Kind == kind && operation.isOnlyOn(server) && len(operation.Branches) == 0 &&
+					!operation.End.IsZero() && operation.Start.After(lastWrite.End)
+			}), nil, "server %d has no %s after the last push; run the audit phase", server, kind)
+		}
+	}
+}
