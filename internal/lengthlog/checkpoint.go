@@ -26,6 +26,8 @@ type Bucket struct {
 // Checkpoint is the root of the replayed state at a durable position. A checkpoint file holds the
 // root, then the ref buckets, then the pack buckets.
 type Checkpoint struct {
+	// Server is the ID of the server whose record this is.
+	Server    ID
 	Summary   Summary
 	PackCount int64
 	Buckets   []Bucket
@@ -39,7 +41,9 @@ func (c *Checkpoint) getRefBucket(name string) int {
 
 func (c *Checkpoint) getPackBucket(id ID) int { return 1<<c.refBits + getHashPrefix(id, c.packBits) }
 
-func getHashPrefix(hash ID, bits int) int { return int(binary.BigEndian.Uint16(hash[:]) >> (16 - bits)) }
+func getHashPrefix(hash ID, bits int) int {
+	return int(binary.BigEndian.Uint16(hash[:]) >> (16 - bits))
+}
 
 // chooseBucketBits minimizes the size of the root plus one bucket, for a table of about tableSize bytes.
 func chooseBucketBits(tableSize int) (bits int) {
@@ -68,7 +72,6 @@ func (c *Checkpoint) SelectBuckets(selection Selection) []int {
 }
 
 // EncodeCheckpoint returns a checkpoint file for the complete state, and the length of its root.
-// The root is valid only with the same server ID.
 func EncodeCheckpoint(server ID, summary Summary, tables Tables) (file []byte, rootLength int) {
 	checkpoint := Checkpoint{refBits: chooseBucketBits(85 * len(tables.Refs)), packBits: chooseBucketBits(17 * len(tables.Packs))}
 	buckets := make([][]byte, 1<<checkpoint.refBits+1<<checkpoint.packBits)
@@ -80,7 +83,7 @@ func EncodeCheckpoint(server ID, summary Summary, tables Tables) (file []byte, r
 	for _, id := range slices.SortedFunc(maps.Keys(tables.Packs), ID.Compare) {
 		pack, index := tables.Packs[id], checkpoint.getPackBucket(id)
 		bucket := codec.AppendInt(codec.AppendInt(append(buckets[index], id[:]...), pack.Data), pack.Index)
-		buckets[index] = codec.AppendBool(codec.AppendInt(bucket, pack.Epoch), pack.Sealed)
+		buckets[index] = codec.AppendInt(codec.AppendInt(bucket, pack.Epoch), pack.SealOffset)
 	}
 
 	body := summary.Append(server[:])
@@ -96,18 +99,18 @@ func EncodeCheckpoint(server ID, summary Summary, tables Tables) (file []byte, r
 }
 
 // DecodeCheckpoint parses the root at the start of data.
-func DecodeCheckpoint(server ID, data []byte) (*Checkpoint, error) {
+func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	outer := codec.NewDecoder(data)
 	body := outer.ReadBytes()
-	var checksum, storedServer ID
+	var checksum, server ID
 	outer.ReadInto(checksum[:])
 
 	decoder := codec.NewDecoder(body)
-	decoder.ReadInto(storedServer[:])
-	if checksum != ComputeDigest(body) || storedServer != server {
+	decoder.ReadInto(server[:])
+	if checksum != ComputeDigest(body) {
 		decoder.Fail()
 	}
-	checkpoint := &Checkpoint{Summary: ReadSummary(decoder)}
+	checkpoint := &Checkpoint{Server: server, Summary: ReadSummary(decoder)}
 	checkpoint.refBits = decoder.ReadBounded(maxBucketBits)
 	checkpoint.packBits = decoder.ReadBounded(maxBucketBits)
 	checkpoint.PackCount = decoder.ReadInt()
@@ -140,7 +143,7 @@ func (c *Checkpoint) LoadBucket(index int, data []byte, tables Tables) error {
 			var id ID
 			decoder.ReadInto(id[:])
 			lengths := Lengths{Data: decoder.ReadInt(), Index: decoder.ReadInt()}
-			tables.Packs[id] = Pack{Lengths: lengths, Epoch: decoder.ReadInt(), Sealed: decoder.ReadBool()}
+			tables.Packs[id] = Pack{Lengths: lengths, Epoch: decoder.ReadInt(), SealOffset: decoder.ReadInt()}
 		}
 	}
 	return decoder.Finish("checkpoint bucket")

@@ -21,12 +21,16 @@ type Ref struct {
 // Pack is the state of a pack. The zero value is a pack that no entry has named.
 type Pack struct {
 	Lengths
-	Epoch  int64
-	Sealed bool
+	// Epoch is that of the pack's commits. A later epoch seals it.
+	Epoch int64
+	// SealOffset, if not 0, is the end of the pack's first seal entry.
+	SealOffset int64
 }
 
-// IsSealed reports whether p's lengths are final in the given epoch.
-func (p Pack) IsSealed(epoch int64) bool { return p.Sealed || (p.Epoch != 0 && p.Epoch < epoch) }
+// IsSealed reports whether p's lengths were final at position, which p's state must include.
+func (p Pack) IsSealed(position Position) bool {
+	return (p.SealOffset != 0 && p.SealOffset <= position.Offset) || (p.Epoch != 0 && p.Epoch < position.Epoch)
+}
 
 // Outcome is the effect of a commit entry.
 type Outcome int
@@ -56,12 +60,12 @@ func (t Tables) Apply(record *Record) Outcome {
 		return Voided
 	}
 	for _, id := range record.Packs {
-		pack := t.Packs[id]
-		pack.Sealed = true
-		t.Packs[id] = pack
+		if pack := t.Packs[id]; pack.SealOffset == 0 {
+			pack.SealOffset = record.End
+			t.Packs[id] = pack
+		}
 	}
-	isSealed := func(slice Slice) bool { return t.Packs[slice.Pack].IsSealed(record.Epoch) }
-	if record.Kind != KindCommit || slices.ContainsFunc(record.Slices, isSealed) {
+	if !t.HasCommitted(record) {
 		return Voided
 	}
 	for _, slice := range record.Slices {
@@ -76,6 +80,13 @@ func (t Tables) Apply(record *Record) Outcome {
 		t.Refs[update.Name] = record.GetRef(update)
 	}
 	return Accepted
+}
+
+// HasCommitted reports whether record commits its slices. t may be the state just before record, or
+// any later one.
+func (t Tables) HasCommitted(record *Record) bool {
+	isSealed := func(slice Slice) bool { return t.Packs[slice.Pack].IsSealed(record.After.Position) }
+	return !record.Void && record.Kind == KindCommit && !slices.ContainsFunc(record.Slices, isSealed)
 }
 
 // GetRef returns the state that one of r's updates gives its ref.

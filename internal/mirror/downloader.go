@@ -1,0 +1,154 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// minSplitCount is the number of objects from which a download uses both servers.
+const minSplitCount = 1024
+
+// Cache holds downloaded objects.
+type Cache interface {
+	object.Reader
+	Has(hash object.Hash) (bool, error)
+	WriteRecord(hash object.Hash, record []byte) error
+}
+
+// Downloader is an object.Reader that downloads into a cache what the cache lacks, from either
+// server (I6). It is safe for concurrent use, also beside the session's operations.
+type Downloader struct {
+	session *Session
+	cache   Cache
+	sources []*source
+}
+
+type source struct {
+	*member
+	finder *remote.Finder
+	// hasFailed puts the server last until it serves a request again.
+	hasFailed atomic.Bool
+}
+
+var _ object.Reader = (*Downloader)(nil)
+
+// NewDownloader returns a Downloader. It performs no I/O.
+func (s *Session) NewDownloader(cache Cache) *Downloader {
+	d := &Downloader{session: s, cache: cache}
+	for _, m := range s.members {
+		next := &source{member: m, finder: m.NewFinder()}
+		next.hasFailed.Store(m.getError() != nil)
+		d.sources = append(d.sources, next)
+	}
+	return d
+}
+
+// Read implements object.Reader.
+func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := d.cache.Read(ctx, hash)
+	if !errors.Is(err, object.ErrMissing) {
+		return kind, body, err
+	}
+	if err := d.Prefetch(ctx, []object.Hash{hash}); err != nil {
+		return 0, nil, err
+	}
+	return d.cache.Read(ctx, hash)
+}
+
+// Prefetch implements object.Reader. It fails unless every object is in the cache afterwards.
+func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
+	missing, err := ListAbsent(d.cache, hashes)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	order := d.sortSources(nil)
+	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
+		return d.download(ctx, order, missing, nil)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.download(ctx, order, missing[:len(missing)/2], nil) })
+	group.Go(func() error { return d.download(ctx, []*source{order[1], order[0]}, missing[len(missing)/2:], nil) })
+	return group.Wait()
+}
+
+// ListAbsent returns the distinct hashes that cache lacks, in their order.
+func ListAbsent(cache Cache, hashes []object.Hash) (absent []object.Hash, err error) {
+	var seen map[object.Hash]bool
+	for _, hash := range hashes {
+		if found, err := cache.Has(hash); err != nil {
+			return nil, err
+		} else if !found && !seen[hash] {
+			if seen == nil {
+				seen = map[object.Hash]bool{}
+			}
+			seen[hash], absent = true, append(absent, hash)
+		}
+	}
+	return absent, nil
+}
+
+// sortSources returns the sources with first, or else one that has not failed, in front.
+func (d *Downloader) sortSources(first *member) []*source {
+	order := slices.Clone(d.sources)
+	if last := order[len(order)-1]; last.member == first || (first == nil && order[0].hasFailed.Load()) {
+		slices.Reverse(order)
+	}
+	return order
+}
+
+// downloadHeads downloads the head commits of refs on m, which are usually in the refs' own slices.
+func (d *Downloader) downloadHeads(ctx context.Context, m *member, refs []lengthlog.Ref) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRefCount)
+	for _, ref := range refs {
+		group.Go(func() error {
+			missing, err := ListAbsent(d.cache, []object.Hash{ref.Head})
+			if err != nil || len(missing) == 0 {
+				return err
+			}
+			return d.download(ctx, d.sortSources(m), missing, []lengthlog.Slice{ref.Slice})
+		})
+	}
+	return group.Wait()
+}
+
+// download asks each source in turn for what is still missing. hints are slices on the first.
+func (d *Downloader) download(ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice) error {
+	var requestErr, damage error
+	for _, next := range order {
+		var serverDamage error
+		err := d.session.runMonitored(ctx, next.member, func(ctx context.Context, _ *member) (err error) {
+			missing, serverDamage, err = next.finder.Download(ctx, missing, hints, d.cache.WriteRecord)
+			return err
+		})
+		if len(missing) == 0 && err == nil {
+			next.hasFailed.Store(false)
+			return nil
+		}
+		if next.hasFailed.Store(true); err != nil {
+			requestErr = fmt.Errorf("%s: %w", next.URL, err)
+		} else if serverDamage != nil {
+			damage = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverDamage)
+			next.Warnf("%v", serverDamage)
+		}
+		hints = nil
+	}
+	if err := cmp.Or(context.Cause(ctx), damage); err != nil {
+		return err
+	}
+	if requestErr != nil {
+		return fmt.Errorf("download %d objects that this clone does not hold: %w", len(missing), requestErr)
+	}
+	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
+}

@@ -1,0 +1,245 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// closureBatchSize is the number of objects whose presence is checked, and repaired, at once.
+const closureBatchSize = 4096
+
+// FetchResult is the result of Fetch.
+type FetchResult struct {
+	Refs []Ref
+	// IsComplete is set if every server of the remote was read.
+	IsComplete bool
+}
+
+// Fetch makes the heads of the selected refs durable in the local store, with their closures unless
+// that is lazy. It warns if it did without a server.
+func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, error) {
+	defer s.saveMemories()
+	refs, err := s.loadRefs(ctx, patterns)
+	if err != nil {
+		return FetchResult{}, err
+	}
+	downloader := s.NewDownloader(s.local.Store)
+	for _, m := range s.getFetchOrder(refs) {
+		s.runOn(ctx, []*member{m}, func(ctx context.Context, m *member) error {
+			return s.fetchFrom(ctx, m, patterns, refs, downloader)
+		})
+	}
+	s.markLosses(ctx)
+	usable := s.listUsable()
+	if len(usable) == 0 {
+		return FetchResult{}, s.getFailure(ctx)
+	}
+	s.warnOfFailures()
+	for _, m := range s.members {
+		m.Memory.Fetched = nil
+	}
+	for _, m := range usable {
+		maps.DeleteFunc(m.Memory.Refs, func(name string, _ remote.KnownRef) bool {
+			_, found := refs[m][name]
+			return !found && patterns.Matches(name)
+		})
+		for name, ref := range refs[m] {
+			m.RememberRef(name, ref)
+		}
+	}
+	combined, err := s.combineRefs(ctx, refs, s.local.Graph)
+	return FetchResult{Refs: combined, IsComplete: len(usable) == usable[0].GetFormat().Count}, err
+}
+
+// getFetchOrder puts first the server that supplies the objects that both have.
+func (s *Session) getFetchOrder(refs serverRefs) []*member {
+	order := s.listUsable()
+	if len(order) < 2 {
+		return order
+	}
+	first, second := order[0], order[1]
+	firstLatency, secondLatency := first.Client.GetTiming().FirstLatency, second.Client.GetTiming().FirstLatency
+	var isReversed bool
+	switch {
+	case len(first.Memory.Fetched) != len(second.Memory.Fetched): // an interrupted fetch continues
+		isReversed = len(second.Memory.Fetched) > len(first.Memory.Fetched)
+	case !maps.EqualFunc(refs[first], refs[second], func(a, b lengthlog.Ref) bool { return a.Head == b.Head }):
+		// The first server is usually the one that is ahead.
+	case max(firstLatency, secondLatency) > 2*min(firstLatency, secondLatency)+10*time.Millisecond:
+		isReversed = secondLatency < firstLatency
+	default:
+		isReversed = first.DrawDuration(2) == 0
+	}
+	if isReversed {
+		slices.Reverse(order)
+	}
+	return order
+}
+
+// fetchFrom stores the heads of m. If their objects are missing because a power loss has removed a
+// provisional entry (I4), it replaces refs[m] and starts again.
+func (s *Session) fetchFrom(ctx context.Context, m *member, patterns Patterns, refs serverRefs, downloader *Downloader) error {
+	for {
+		err := s.storeHeads(ctx, m, refs, downloader)
+		if err == nil {
+			return s.checkDescent(ctx, m, patterns, refs[m])
+		}
+		if !errors.Is(err, failure.ErrCorrupt) {
+			return err
+		}
+		// Only a change to a provisional ref can explain the failure, and each pass makes one.
+		provisional := maps.Clone(refs[m])
+		maps.DeleteFunc(provisional, func(_ string, ref lengthlog.Ref) bool { return m.IsDurable(ref) })
+		if refreshErr := m.Refresh(ctx); refreshErr != nil {
+			return refreshErr
+		}
+		if !slices.ContainsFunc(slices.Collect(maps.Values(provisional)), m.HasVanished) {
+			return err
+		}
+		if refs[m], err = m.selectRefs(ctx, patterns); err != nil {
+			return err
+		}
+	}
+}
+
+// listNewRefs returns, in name order, the refs whose heads the graph lacks.
+func (s *Session) listNewRefs(refs map[string]lengthlog.Ref) (newRefs []lengthlog.Ref) {
+	for _, name := range slices.Sorted(maps.Keys(refs)) {
+		if !s.local.Graph.Contains(refs[name].Head) {
+			newRefs = append(newRefs, refs[name])
+		}
+	}
+	return newRefs
+}
+
+func getLinks(refs []lengthlog.Ref) (links []remote.Link) {
+	for _, ref := range refs {
+		links = append(links, remote.NewLink(ref.Slice, ref.Head))
+	}
+	return links
+}
+
+func getHeads(refs []lengthlog.Ref) (heads []object.Hash) {
+	for _, ref := range refs {
+		heads = append(heads, ref.Head)
+	}
+	return heads
+}
+
+func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, downloader *Downloader) error {
+	if s.local.IsLazy {
+		return s.storeCommits(ctx, m, refs[m], downloader)
+	}
+	newRefs := s.listNewRefs(refs[m])
+	if len(newRefs) == 0 {
+		return nil
+	}
+	damage := m.FetchSlices(ctx, s.local, getLinks(newRefs), remote.FetchOptions{})
+	if damage != nil && !errors.Is(damage, failure.ErrCorrupt) {
+		return damage
+	}
+	if damage != nil {
+		m.Warnf("%v; run `bkv repair`", damage)
+		// A damaged header hides whole slices, which the other server supplies faster in bulk.
+		if peer := s.getPeer(m); peer != nil && peer.getError() == nil && errors.Is(damage, remote.ErrDamagedHeader) {
+			_ = s.runMonitored(ctx, peer, func(ctx context.Context, _ *member) error {
+				return peer.FetchSlices(ctx, s.local, getLinks(s.listNewRefs(refs[peer])), remote.FetchOptions{})
+			})
+		}
+	}
+	err := s.completeClosures(ctx, getHeads(newRefs), downloader)
+	if damage != nil && errors.Is(err, object.ErrMissing) {
+		return fmt.Errorf("%w: %w", damage, err)
+	}
+	return err
+}
+
+// completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
+// and only then makes the commits durable and adds them to the graph (I6).
+func (s *Session) completeClosures(ctx context.Context, heads []object.Hash, downloader *Downloader) error {
+	var commits []object.Hash
+	for stack, seen := slices.Clone(heads), map[object.Hash]bool{}; len(stack) > 0; {
+		hash := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; seen[hash] || s.local.Graph.Contains(hash) {
+			continue
+		}
+		commit, err := object.ReadCommit(ctx, downloader, hash)
+		if err != nil {
+			return err
+		}
+		seen[hash], commits, stack = true, append(commits, hash), append(stack, commit.Parents...)
+	}
+	if !s.local.IsLazy {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for _, commit := range commits {
+			group.Go(func() error { return completeTree(ctx, commit, downloader) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := s.local.Store.Flush(); err != nil {
+		return err
+	}
+	return s.local.Graph.Add(ctx, heads...)
+}
+
+func completeTree(ctx context.Context, commit object.Hash, downloader *Downloader) error {
+	var batch []object.Hash
+	err := remote.WalkCommit(ctx, downloader, commit, func(hash object.Hash, _ object.Kind) error {
+		if batch = append(batch, hash); len(batch) < closureBatchSize {
+			return nil
+		}
+		full := batch
+		batch = batch[:0]
+		return downloader.Prefetch(ctx, full)
+	})
+	if err != nil {
+		return err
+	}
+	return downloader.Prefetch(ctx, batch)
+}
+
+// checkDescent checks that each head of m descends from the durable one last seen there (I6). In a
+// pair, repair may legitimately lack what only the repaired server had, which was never saved.
+func (s *Session) checkDescent(ctx context.Context, m *member, patterns Patterns, refs map[string]lengthlog.Ref) error {
+	epoch := m.GetSummary().Position.Epoch
+	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
+		previous := m.Memory.Refs[name]
+		current, isIntact := refs[name]
+		if !previous.IsDurable() || previous.Head == current.Head || !patterns.Matches(name) ||
+			(previous.Epoch != epoch && m.GetFormat().Count > 1) {
+			continue
+		}
+		if isIntact && !strings.HasPrefix(name, lengthlog.TagPrefix) {
+			if !s.local.Graph.Contains(current.Head) {
+				continue // its history is deferred
+			}
+			var err error
+			if isIntact, err = s.local.Graph.IsAncestor(ctx, previous.Head, current.Head); err != nil {
+				return err
+			} else if isIntact {
+				continue
+			}
+		}
+		return &remote.LossError{
+			Cause:     fmt.Errorf("%q no longer has commit %s", name, previous.Head),
+			IsEvident: previous.Epoch != epoch, // it has been repaired without this clone's commit
+		}
+	}
+	return nil
+}

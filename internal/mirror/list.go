@@ -1,0 +1,155 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// maxParallelRefCount bounds the refs whose heads are read at once.
+const maxParallelRefCount = 32
+
+// Ref is a ref of the remote as a whole.
+type Ref struct {
+	// Name includes lengthlog.BranchPrefix or lengthlog.TagPrefix.
+	Name string
+	// Head is the newest of the servers' heads. If they have diverged, Head is the first server's
+	// and SplitHead the second's.
+	Head, SplitHead object.Hash
+}
+
+// Patterns select refs by full name or by glob, as refname.Match defines it.
+type Patterns []string
+
+// AllRefs selects every branch and tag.
+var AllRefs = Patterns{"*"}
+
+func (p Patterns) getSelection() lengthlog.Selection {
+	if slices.ContainsFunc(p, refname.IsPattern) {
+		return lengthlog.Selection{AllRefs: true}
+	}
+	return lengthlog.Selection{Refs: p}
+}
+
+// Matches reports whether p selects the ref name.
+func (p Patterns) Matches(name string) bool {
+	return slices.ContainsFunc(p, func(pattern string) bool { return refname.Match(pattern, name) })
+}
+
+// serverRefs are the selected refs of each server.
+type serverRefs map[*member]map[string]lengthlog.Ref
+
+func (m *member) selectRefs(ctx context.Context, patterns Patterns) (map[string]lengthlog.Ref, error) {
+	state, err := m.Resolve(ctx, patterns.getSelection())
+	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !patterns.Matches(name) })
+	return state.Refs, err
+}
+
+// loadRefs begins an operation, and returns the selected refs of the usable servers.
+func (s *Session) loadRefs(ctx context.Context, patterns Patterns) (serverRefs, error) {
+	if err := s.load(ctx, patterns.getSelection()); err != nil {
+		return nil, err
+	}
+	selected := make([]map[string]lengthlog.Ref, len(s.members))
+	s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
+		selected[slices.Index(s.members, m)], err = m.selectRefs(ctx, patterns)
+		return err
+	})
+	refs := serverRefs{}
+	for _, m := range s.listUsable() {
+		refs[m] = selected[slices.Index(s.members, m)]
+	}
+	if len(refs) == 0 {
+		s.markLosses(ctx)
+		return nil, s.getFailure(ctx)
+	}
+	return refs, nil
+}
+
+// combineRefs returns the refs of the usable servers in name order, each with its newest head.
+func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *graph.Graph) ([]Ref, error) {
+	byName := map[string]Ref{}
+	for _, m := range s.listUsable() {
+		for name, ref := range refs[m] {
+			if previous, found := byName[name]; !found {
+				byName[name] = Ref{Name: name, Head: ref.Head}
+			} else if previous.Head != ref.Head {
+				byName[name] = Ref{Name: name, Head: previous.Head, SplitHead: ref.Head}
+			}
+		}
+	}
+	combined := slices.SortedFunc(maps.Values(byName), func(a, b Ref) int { return strings.Compare(a.Name, b.Name) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRefCount)
+	for index := range combined {
+		ref := &combined[index]
+		if ref.SplitHead.IsZero() || strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
+			continue
+		}
+		group.Go(func() error {
+			for _, pair := range [][2]object.Hash{{ref.SplitHead, ref.Head}, {ref.Head, ref.SplitHead}} {
+				if isAncestor, err := history.IsAncestor(ctx, pair[0], pair[1]); err != nil {
+					return err
+				} else if isAncestor {
+					ref.Head, ref.SplitHead = pair[1], object.Hash{}
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return combined, group.Wait()
+}
+
+// List returns the selected refs. It stores no object, and warns if it did without a server.
+func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
+	defer s.saveMemories()
+	refs, err := s.loadRefs(ctx, patterns)
+	if err != nil {
+		return nil, err
+	}
+	s.warnOfFailures()
+	// Heads that differ are ordered by their history, which is read into memory.
+	downloader := s.NewDownloader(&memoryCache{Memory: object.Memory{Base: s.local.Store}})
+	for _, m := range s.listUsable() {
+		var differing []lengthlog.Ref
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			if other, found := refs[s.getPeer(m)][name]; found && other.Head != refs[m][name].Head {
+				differing = append(differing, refs[m][name])
+			}
+		}
+		if err := downloader.downloadHeads(ctx, m, differing); err != nil {
+			return nil, err
+		}
+	}
+	return s.combineRefs(ctx, refs, graph.New(downloader))
+}
+
+// memoryCache is a Cache in memory.
+type memoryCache struct{ object.Memory }
+
+func (c *memoryCache) Has(hash object.Hash) (bool, error) {
+	_, _, err := c.Read(context.Background(), hash)
+	if errors.Is(err, object.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (c *memoryCache) WriteRecord(_ object.Hash, record []byte) error {
+	kind, body, err := pack.DecodeRecord(record)
+	if err == nil {
+		_, err = c.Write(kind, body)
+	}
+	return err
+}

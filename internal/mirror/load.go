@@ -1,0 +1,114 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// markTimeout bounds the marking of a stale server, which the next client can also do.
+const markTimeout = 5 * time.Second
+
+// Create initializes an empty remote.
+func (s *Session) Create(ctx context.Context) error {
+	repository := s.members[0].DrawRepositoryID()
+	for index, m := range s.members {
+		err := m.Claim(ctx, repository)
+		if err == nil && index == 1 {
+			// Two URLs of one directory would both be claimed, and hold a single copy.
+			err = m.RequireDistinct(ctx, s.members[0].Server)
+		}
+		if err != nil {
+			if !errors.Is(err, failure.ErrUnreachable) {
+				index++
+			}
+			for _, claimed := range s.members[:index] {
+				claimed.ReleaseClaim(ctx, repository)
+			}
+			m.setError(err)
+			return m.getError()
+		}
+	}
+	for index, m := range s.members {
+		if m.setError(m.Create(ctx, remote.NewFormat(repository, index, len(s.members)), 1)); m.getError() != nil {
+			return m.getError()
+		}
+	}
+	return nil
+}
+
+// load begins an operation: it reads the state of every server, and fails if none can be trusted.
+func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error {
+	s.clearErrors()
+	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
+	return s.compareServers(ctx)
+}
+
+// compareServers checks freshly loaded servers against each other, and marks those that lost data.
+func (s *Session) compareServers(ctx context.Context) error {
+	if usable := s.listUsable(); len(usable) == 2 {
+		first, second := usable[0].GetFormat(), usable[1].GetFormat()
+		if first.Repository != second.Repository || first.Index == second.Index {
+			usable[0].Memory.Format, usable[1].Memory.Format = remote.Format{}, remote.Format{}
+			return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
+				"create a pair with `bkv remote init URL URL`, or add them as separate remotes", usable[0].URL, usable[1].URL)
+		}
+		summaries := map[*member]lengthlog.Summary{usable[0]: usable[1].GetSummary(), usable[1]: usable[0].GetSummary()}
+		s.runAll(ctx, func(ctx context.Context, m *member) error { return m.CheckPeerSummary(ctx, summaries[m]) })
+	}
+	s.markLosses(ctx)
+	usable := s.listUsable()
+	if len(usable) == 0 {
+		return s.getFailure(ctx)
+	}
+	// A server that never answered is expected to be as quick as the other from now on.
+	if peer := s.getPeer(usable[0]); peer != nil && peer.Memory.Latency == 0 {
+		peer.Memory.Latency = usable[0].Memory.Latency
+	}
+	return context.Cause(ctx)
+}
+
+// markLosses appends a mark to every reachable record for each server found to have lost data (I9).
+func (s *Session) markLosses(ctx context.Context) {
+	for _, m := range s.members {
+		var loss *remote.LossError
+		if !errors.As(m.getError(), &loss) || loss.IsEvident {
+			continue
+		}
+		loss.IsEvident = true
+		// A client without write access cannot mark, and still does not trust the server.
+		markContext, cancel := context.WithTimeout(ctx, markTimeout)
+		_ = m.MarkStale(markContext)
+		if peer := s.getPeer(m); peer != nil && peer.getError() == nil {
+			_ = peer.MarkPeerStale(markContext, max(loss.Epoch, m.GetHighestEpoch()))
+		}
+		cancel()
+	}
+}
+
+// Maintain does the upkeep of every reachable server: a bounded step, or all of it if isComplete.
+// A step is skipped where the tail after the checkpoint is shorter than minTailLength.
+func (s *Session) Maintain(ctx context.Context, isComplete bool, minTailLength int64) error {
+	defer s.saveMemories()
+	if err := s.load(ctx, lengthlog.Selection{}); err != nil {
+		return err
+	}
+	s.runAll(ctx, func(ctx context.Context, m *member) error {
+		if m.GetTailLength() < minTailLength {
+			return nil
+		}
+		return m.Maintain(ctx, isComplete)
+	})
+	s.markLosses(ctx)
+	switch len(s.listUsable()) {
+	case len(s.members):
+		return nil
+	case 0:
+		return s.getFailure(ctx)
+	}
+	return failure.Errorf(failure.ErrPartial, "upkeep was done on one server only: %s", s.getFailure(ctx).Error())
+}

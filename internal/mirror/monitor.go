@@ -1,0 +1,100 @@
+package mirror
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// A server is given up before the retry timeout only if the other one answers meanwhile, which shows
+// that this machine and its link work. The silence that counts depends on what is known of it.
+const (
+	// refusedSilence applies while it refuses connections.
+	refusedSilence = 250 * time.Millisecond
+	// initialSilence applies until it has answered in this session, and laterSilence afterwards.
+	initialSilence = 600 * time.Millisecond
+	laterSilence   = 3 * time.Second
+	// unknownSilence applies if its latency has never been measured, or if it is all that is awaited.
+	unknownSilence = 5 * time.Second
+	// latencyFactor raises each of them on a slow link or a busy machine.
+	latencyFactor = 6
+
+	minRefusalCount   = 3
+	minPeerReplyCount = 3
+	pingPath          = "format"
+)
+
+type extendedSilenceKey struct{}
+
+// withExtendedSilence marks an operation that has nothing to do but wait for a silent server.
+func withExtendedSilence(ctx context.Context) context.Context {
+	return context.WithValue(ctx, extendedSilenceKey{}, true)
+}
+
+// runMonitored runs step, and cancels it if m is silent while the other server answers. It is safe
+// for concurrent use.
+func (s *Session) runMonitored(ctx context.Context, m *member, step func(context.Context, *member) error) error {
+	peer := s.getPeer(m)
+	if peer == nil {
+		return step(ctx, m)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	defer cancel(nil)
+	monitors.Go(func() { cancel(waitForSilence(ctx, m, peer, &monitors)) })
+	err := step(ctx, m)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func getSilenceLimit(ctx context.Context, own, peer reliable.Timing) time.Duration {
+	limit := laterSilence
+	switch {
+	case own.RefusalCount >= minRefusalCount:
+		return refusedSilence
+	case ctx.Value(extendedSilenceKey{}) != nil || (own.LastSign.IsZero() && own.ExpectedLatency == 0):
+		limit = unknownSilence
+	case own.LastSign.IsZero():
+		limit = initialSilence
+	}
+	return max(limit, latencyFactor*max(own.ExpectedLatency, own.FirstLatency, peer.FirstLatency))
+}
+
+// waitForSilence returns the reason to give m up, or ctx's cause. It pings both servers while m is silent.
+func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup) error {
+	silenceStart, peerReplyCount := time.Now(), &atomic.Int64{}
+	for {
+		limit := getSilenceLimit(ctx, m.Client.GetTiming(), peer.Client.GetTiming())
+		if err := reliable.Sleep(ctx, min(limit, laterSilence)/8); err != nil {
+			return err
+		}
+		timing := m.Client.GetTiming()
+		if timing.LastSign.After(silenceStart) {
+			silenceStart, peerReplyCount = timing.LastSign, &atomic.Int64{}
+		}
+		silence := time.Since(silenceStart)
+		if limit = getSilenceLimit(ctx, timing, peer.Client.GetTiming()); silence < limit/4 || peer.getError() != nil {
+			continue
+		}
+		if silence >= limit && peerReplyCount.Load() >= minPeerReplyCount {
+			if timing.RefusalCount > 0 {
+				return failure.Errorf(failure.ErrUnreachable, "cannot connect")
+			}
+			return failure.Errorf(failure.ErrUnreachable, "no reply for %s, while the other server answers", silence.Round(time.Millisecond))
+		}
+		replyCount := peerReplyCount
+		pings.Go(func() { m.Client.Ping(ctx, pingPath) })
+		pings.Go(func() {
+			if peer.Client.Ping(ctx, pingPath) {
+				replyCount.Add(1)
+			}
+		})
+	}
+}

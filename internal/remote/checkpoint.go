@@ -1,0 +1,221 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+const (
+	// latestCheckpointPath holds a copy of the root of the latest checkpoint file.
+	latestCheckpointPath = bucketsDirectory + "/checkpoint"
+	checkpointPrefix     = "checkpoint-"
+	// keptCheckpointCount covers the checkpoints that sessions in progress are likely to read.
+	keptCheckpointCount = 8
+	// maxRejectedCount is the number of unusable checkpoints after which a session replays from offset 0.
+	maxRejectedCount = 4
+	// maxBucketGap is the number of unneeded bytes that is cheaper to read than another request.
+	maxBucketGap = 512
+)
+
+var errUnusableCheckpoint = errors.New("unusable checkpoint")
+
+// getCheckpointName returns a file name that sorts by position.
+func getCheckpointName(position lengthlog.Position) string {
+	return fmt.Sprintf("%s%06d-%015d-%x", checkpointPrefix, position.Epoch, position.Offset, position.Hash)
+}
+
+// checkpointBase is a checkpoint with the buckets loaded so far. The zero value is the empty state
+// at offset 0.
+type checkpointBase struct {
+	*lengthlog.Checkpoint
+	tables lengthlog.Tables
+	loaded map[int]bool
+	// rejected names the checkpoints that this session could not use.
+	rejected []string
+}
+
+func newCheckpointBase(checkpoint *lengthlog.Checkpoint) checkpointBase {
+	return checkpointBase{Checkpoint: checkpoint, tables: lengthlog.NewTables(), loaded: map[int]bool{}}
+}
+
+func (b *checkpointBase) getSummary() lengthlog.Summary {
+	if b.Checkpoint == nil {
+		return lengthlog.Summary{}
+	}
+	return b.Summary
+}
+
+func (b *checkpointBase) cloneTables() lengthlog.Tables {
+	if b.Checkpoint == nil {
+		return lengthlog.NewTables()
+	}
+	return lengthlog.Tables{Refs: maps.Clone(b.tables.Refs), Packs: maps.Clone(b.tables.Packs)}
+}
+
+func (s *Server) readLatestCheckpoint(ctx context.Context) (checkpointBase, error) {
+	return s.readCheckpoint(ctx, latestCheckpointPath)
+}
+
+// readCheckpoint returns the zero value for a file that is missing or damaged (I7).
+func (s *Server) readCheckpoint(ctx context.Context, path string) (checkpointBase, error) {
+	data, err := s.Client.Read(ctx, path, 0, lengthlog.MaxRootSize)
+	if err != nil {
+		return checkpointBase{}, ignoreAbsence(err)
+	}
+	if checkpoint, err := lengthlog.DecodeCheckpoint(data); err == nil {
+		return newCheckpointBase(checkpoint), nil
+	}
+	return checkpointBase{}, nil
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// listCheckpoints returns the names of the checkpoint files, newest first.
+func (s *Server) listCheckpoints(ctx context.Context) ([]string, error) {
+	entries, err := s.Client.List(ctx, bucketsDirectory)
+	var names []string
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name, checkpointPrefix) && !strings.ContainsAny(entry.Name, `/\`) {
+			names = append(names, entry.Name)
+		}
+	}
+	slices.Sort(names)
+	slices.Reverse(names)
+	return names, ignoreAbsence(err)
+}
+
+// replaceCheckpoint moves the view to the newest usable checkpoint file, or to offset 0, and reads
+// the records after it. With isRejected, the current checkpoint is not usable.
+func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
+	rejected, durable := s.view.base.rejected, s.view.getDurableSummary().Position
+	if isRejected {
+		rejected = append(rejected, getCheckpointName(s.view.replay.Base.Position))
+	}
+	names, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	var base checkpointBase
+	for _, name := range names {
+		if base.Checkpoint != nil || len(rejected) >= maxRejectedCount {
+			break
+		}
+		if slices.Contains(rejected, name) {
+			continue
+		}
+		if base, err = s.readCheckpoint(ctx, bucketsDirectory+"/"+name); err != nil {
+			return err
+		}
+		if base.Checkpoint == nil || base.Server != s.view.format.Server {
+			base, rejected = checkpointBase{}, append(rejected, name)
+		}
+	}
+	base.rejected = rejected
+	s.view = view{format: s.view.format, base: base, replay: lengthlog.Replay{Base: base.getSummary()}}
+	if err := s.readRecords(ctx, &s.view.replay, keepEntries); err != nil {
+		return err
+	}
+	return s.restoreDurable(durable)
+}
+
+// loadBuckets adds the buckets for selection to base, from Memory's cache where a digest matches.
+func (s *Server) loadBuckets(ctx context.Context, base *checkpointBase, selection lengthlog.Selection) error {
+	if base.Checkpoint == nil {
+		return nil
+	}
+	path := bucketsDirectory + "/" + getCheckpointName(base.Summary.Position)
+	indexes := slices.DeleteFunc(base.SelectBuckets(selection), func(index int) bool { return base.loaded[index] })
+	contents := make([][]byte, len(indexes))
+	var ranges []fileRange
+	for position, index := range indexes {
+		bucket := base.Buckets[index]
+		if contents[position] = s.Memory.Buckets[bucket.Digest]; contents[position] == nil && bucket.Length > 0 {
+			ranges = append(ranges, fileRange{path: path, offset: bucket.Offset, length: bucket.Length, index: position})
+		}
+	}
+	err := s.readRanges(ctx, ranges, maxBucketGap, func(part fileRange, data []byte) error {
+		contents[part.index] = data
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		if err := base.LoadBucket(index, contents[position], base.tables); err != nil {
+			return fmt.Errorf("%w: %w", errUnusableCheckpoint, err)
+		}
+		base.loaded[index] = true
+	}
+	if selection.AllRefs {
+		s.cacheBuckets(base, indexes, contents)
+	}
+	return nil
+}
+
+// cacheBuckets keeps the ref buckets of base, so that the next session reads only those that differ.
+func (s *Server) cacheBuckets(base *checkpointBase, indexes []int, contents [][]byte) {
+	cache := map[lengthlog.ID][]byte{}
+	for _, index := range base.SelectBuckets(lengthlog.Selection{AllRefs: true}) {
+		digest := base.Buckets[index].Digest
+		if position, found := slices.BinarySearch(indexes, index); found {
+			cache[digest] = contents[position]
+		} else if content, found := s.Memory.Buckets[digest]; found {
+			cache[digest] = content
+		}
+	}
+	s.Memory.Buckets = cache
+}
+
+// WriteCheckpoint writes a checkpoint at the end of the durable prefix, and deletes superseded ones.
+func (s *Server) WriteCheckpoint(ctx context.Context) error {
+	state, err := s.resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true}, true)
+	if err != nil {
+		return err
+	}
+	summary := s.view.getDurableSummary()
+	if summary.Position.Offset == 0 || summary.DamageOffset != 0 {
+		return failure.Errorf(failure.ErrCorrupt, "%q has no intact durable prefix to checkpoint", lengthsPath)
+	}
+	file, rootLength := lengthlog.EncodeCheckpoint(s.view.format.Server, summary, state.Tables)
+	name := getCheckpointName(summary.Position)
+	if err := s.makeDirectory(ctx, bucketsDirectory); err != nil {
+		return err
+	}
+	if err := s.Client.Replace(ctx, bucketsDirectory+"/"+name, file); err != nil {
+		return err
+	}
+	// Another client's newer checkpoint keeps the pointer. This is only an optimization: a late
+	// replace can still move the pointer back.
+	latest, err := s.readLatestCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	if latest.getSummary().Position.Compare(summary.Position) < 0 || latest.Server != s.view.format.Server {
+		if err := s.Client.Replace(ctx, latestCheckpointPath, file[:rootLength]); err != nil {
+			return err
+		}
+	}
+	names, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	for _, superseded := range names[min(keptCheckpointCount, len(names)):] {
+		if err := s.Client.Delete(ctx, bucketsDirectory+"/"+superseded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// claimsDirectory holds one directory for each attempt to create the remote, named by repository ID.
+const claimsDirectory = "claims"
+
+// DrawRepositoryID returns the ID for a new remote.
+func (s *Server) DrawRepositoryID() lengthlog.ID { return s.drawID() }
+
+// Claim reserves the server's directory for a new repository. The directory must be absent or
+// empty, and safe for appends.
+//
+// A reply can be lost, so a client cannot tell whether it won one exclusive mkdir. Each client makes
+// a directory of its own and then lists them: at most one sees only its own.
+func (s *Server) Claim(ctx context.Context, repository lengthlog.ID) error {
+	if err := s.makeDirectory(ctx, "."); err != nil {
+		return err
+	}
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	if err := s.requireOnlyEntry(ctx, ".", claimsDirectory); err != nil {
+		return err
+	}
+	for _, path := range []string{claimsDirectory, claimsDirectory + "/" + repository.String()} {
+		if err := s.makeDirectory(ctx, path); err != nil {
+			return err
+		}
+	}
+	return s.requireOnlyEntry(ctx, claimsDirectory, repository.String())
+}
+
+// ReleaseClaim undoes Claim, as far as the server answers.
+func (s *Server) ReleaseClaim(ctx context.Context, repository lengthlog.ID) {
+	if s.Client.Delete(ctx, claimsDirectory+"/"+repository.String()) == nil {
+		_ = s.Client.Delete(ctx, claimsDirectory) // fails if another client has a claim
+	}
+}
+
+func (s *Server) requireOnlyEntry(ctx context.Context, directory, name string) error {
+	entries, err := s.Client.List(ctx, directory)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == formatPath }) {
+		return failure.Errorf(failure.ErrInvalid, "a remote exists here already; clone it, or choose another directory")
+	}
+	for _, entry := range entries {
+		if entry.Name != name && entry.Name != "lost+found" && !strings.HasPrefix(entry.Name, ".") {
+			return failure.Errorf(failure.ErrInvalid,
+				"directory %q holds %q; choose an empty directory, or empty it if an earlier `remote init` was interrupted", directory, entry.Name)
+		}
+	}
+	return nil
+}
+
+func (s *Server) makeDirectory(ctx context.Context, path string) error {
+	if err := s.Client.Mkdir(ctx, path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Create writes whatever the layout lacks, starts epoch, and writes the format file last.
+func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
+	for _, path := range []string{".", packsDirectory, locksDirectory, bucketsDirectory} {
+		if err := s.makeDirectory(ctx, path); err != nil {
+			return err
+		}
+	}
+	if err := s.writeReserve(ctx); err != nil {
+		return err
+	}
+	// Another append can tear both copies of an acknowledged entry, so the epoch is read back.
+	for backoff := s.Client.StartBackoff(); ; {
+		if _, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindEpoch, Epoch: epoch}); err != nil {
+			return err
+		}
+		var replay lengthlog.Replay
+		if err := s.readRecords(ctx, &replay, dropEntries); err != nil {
+			return err
+		}
+		if replay.GetSummary().Position.Epoch >= epoch {
+			break
+		}
+		if err := backoff.Wait(ctx, errTornEntry); err != nil {
+			return err
+		}
+	}
+	encoded, err := json.Marshal(format)
+	if err != nil {
+		return err
+	}
+	return s.Client.Replace(ctx, formatPath, append(encoded, '\n'))
+}
+
+func (s *Server) writeReserve(ctx context.Context) error {
+	// Random bytes, because a compressing file system would not reserve room for a repeated one.
+	var reserve bytes.Buffer
+	for reserve.Len() < reserveSize {
+		id := s.drawID()
+		reserve.Write(id[:])
+	}
+	return s.Client.Replace(ctx, reservePath, reserve.Bytes())
+}
+
+// RequireDistinct fails if s and other, which are both claimed, are the same directory.
+func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
+	path := claimsDirectory + "/" + s.drawID().String()
+	if err := other.makeDirectory(ctx, path); err != nil {
+		return err
+	}
+	_, statErr := s.Client.Stat(ctx, path)
+	if err := other.Client.Delete(ctx, path); err != nil {
+		return err
+	}
+	if statErr == nil {
+		return failure.Errorf(failure.ErrInvalid, "this is the same directory as %s; a pair needs two servers", other.URL)
+	}
+	return ignoreAbsence(statErr)
+}

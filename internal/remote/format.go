@@ -1,0 +1,98 @@
+package remote
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	formatVersion = 1
+	maxFormatSize = 4 << 10
+	// reserveSize is room for a few thousand seals.
+	reserveSize = 256 << 10
+)
+
+// errNoFormat marks a directory without a format file.
+var errNoFormat = errors.New("no format file")
+
+// Format is the content of a server's format file.
+type Format struct {
+	Version    int          `json:"bkv_format"`
+	Repository lengthlog.ID `json:"repository"`
+	// Index is the server's place in the commit order of the Count servers of its remote.
+	Index int `json:"index"`
+	Count int `json:"count"`
+	// Server is a digest of the fields above, so it is also their checksum.
+	Server lengthlog.ID `json:"server"`
+}
+
+// NewFormat returns the format of one server of a remote.
+func NewFormat(repository lengthlog.ID, index, count int) Format {
+	digest := lengthlog.ComputeDigest(fmt.Appendf(nil, "%d %s %d %d", formatVersion, repository, index, count))
+	return Format{Version: formatVersion, Repository: repository, Index: index, Count: count, Server: digest}
+}
+
+// IsZero reports whether f is the zero value.
+func (f Format) IsZero() bool { return f == Format{} }
+
+// ReadFormat reads the format file. A missing or damaged one is a *LossError.
+func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
+	for range 2 { // a damaged reply is not a damaged file
+		var data []byte
+		if data, err = s.Client.Read(ctx, formatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
+			return Format{}, &LossError{Cause: errNoFormat, IsEvident: true}
+		} else if err != nil {
+			return Format{}, err
+		}
+		if format, err = decodeFormat(data); err == nil {
+			break
+		}
+	}
+	return format, err
+}
+
+func decodeFormat(data []byte) (format Format, err error) {
+	err = json.Unmarshal(data, &format)
+	if err == nil && format == NewFormat(format.Repository, format.Index, format.Count) &&
+		format.Index >= 0 && format.Index < format.Count && format.Count <= 2 {
+		return format, nil
+	}
+	// If the checksum holds for this version, then only the version field is damaged.
+	if format.Version > formatVersion && format.Server != NewFormat(format.Repository, format.Index, format.Count).Server {
+		return Format{}, failure.Errorf(transport.ErrRejected,
+			"the remote has format version %d, and this program reads version %d; upgrade bkv", format.Version, formatVersion)
+	}
+	return Format{}, &LossError{Cause: fmt.Errorf("the file %q is damaged", formatPath), IsEvident: true}
+}
+
+// IsUninitialized reports whether err is the error of ReadFormat for a missing file.
+func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }
+
+// Probe checks that a server's storage is safe for appends.
+type Probe func(ctx context.Context, server transport.Transport) error
+
+// probeStorage runs the probe, unless this client has run it before.
+func (s *Server) probeStorage(ctx context.Context) error {
+	if probe := s.getProbe(); probe != nil {
+		if err := probe(ctx, s.Client.GetUnderlying()); err != nil {
+			return err
+		}
+		s.Memory.IsProbed = true
+	}
+	return nil
+}
+
+// getProbe returns the probe that must pass before the next write, or nil.
+func (s *Server) getProbe() Probe {
+	if s.Memory.IsProbed || s.environment.GetProbe == nil {
+		return nil
+	}
+	return s.environment.GetProbe(s.URL)
+}

@@ -1,0 +1,107 @@
+package remote
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// ErrDamagedHeader marks a slice header that is missing or does not match its digest.
+var ErrDamagedHeader = errors.New("damaged slice header")
+
+// Link refers from one slice to an earlier one on the same server.
+type Link struct {
+	lengthlog.Slice
+	// Commit is a prefix of the hash of the commit whose closure is needed from the slice. A client
+	// that has this commit does not follow the link. It is zero for a part of a large upload.
+	Commit lengthlog.ID `json:",omitzero"`
+	// HasCommits is false for a part from which a lazy clone needs nothing.
+	HasCommits bool `json:",omitzero"`
+	// Depth is the slice's Header.Depth. It is set only in skip links.
+	Depth int64 `json:",omitzero"`
+}
+
+// NewLink returns the link to a slice that holds the closure of commit.
+func NewLink(slice lengthlog.Slice, commit object.Hash) Link {
+	return Link{Slice: slice, Commit: lengthlog.ID(commit[:len(lengthlog.ID{})]), HasCommits: true}
+}
+
+// Header describes a slice. The last CommitLength bytes of its data extent hold its commits.
+type Header struct {
+	CommitLength int64
+	// Depth is the number of earlier pushes in this branch's chain of slices.
+	Depth int64
+	// Dependencies, transitively, hold the rest of the closure.
+	Dependencies []Link
+	// Skips are older slices of the chain. They are hints that shorten a walk of the dependencies.
+	Skips []Link
+}
+
+func (h *Header) encode() []byte {
+	buffer := codec.AppendInt(codec.AppendInt(nil, h.CommitLength), h.Depth)
+	for _, links := range [][]Link{h.Dependencies, h.Skips} {
+		buffer = codec.AppendInt(buffer, len(links))
+		for _, link := range links {
+			buffer = append(link.Append(buffer), link.Commit[:]...)
+			buffer = codec.AppendInt(codec.AppendBool(buffer, link.HasCommits), link.Depth)
+		}
+	}
+	return buffer
+}
+
+// decodeHeader verifies and parses the header of slice.
+func decodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
+	decoder := codec.NewDecoder(data)
+	header := &Header{CommitLength: int64(decoder.ReadBounded(int(slice.DataLength))), Depth: decoder.ReadInt()}
+	for _, links := range []*[]Link{&header.Dependencies, &header.Skips} {
+		*links = make([]Link, decoder.ReadCount(lengthlog.MinSliceSize))
+		for index := range *links {
+			link := &(*links)[index]
+			link.Slice = lengthlog.ReadSlice(decoder)
+			decoder.ReadInto(link.Commit[:])
+			link.HasCommits, link.Depth = decoder.ReadBool(), decoder.ReadInt()
+		}
+	}
+	if decoder.Finish("slice header") != nil || lengthlog.ComputeDigest(data) != slice.HeaderDigest {
+		return nil, failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrDamagedHeader, slice.IndexOffset, getIndexPath(slice.Pack))
+	}
+	return header, nil
+}
+
+// readHeader reads one header, twice if the first reply is damaged. It is safe for concurrent use.
+func (s *Server) readHeader(ctx context.Context, slice lengthlog.Slice) (header *Header, err error) {
+	for range 2 {
+		data, readErr := s.Client.ReadImmutable(ctx, getIndexPath(slice.Pack), slice.IndexOffset, slice.HeaderLength)
+		if readErr = ignoreAbsence(readErr); readErr != nil {
+			return nil, readErr
+		}
+		if header, err = decodeHeader(slice, data); err == nil {
+			break
+		}
+	}
+	return header, err
+}
+
+// extendChain makes h the successor of the slice behind parent, whose header is parentHeader.
+//
+// The skip links lead to the 3 previous slices, the 3 previous multiples of 4, and the depths that
+// result from clearing or lowering the higher base-4 digits. A walk of n slices then takes about
+// log4(n) + 2 round trips.
+func (h *Header) extendChain(parent Link, parentHeader *Header) {
+	h.Depth, parent.Depth = parentHeader.Depth+1, parentHeader.Depth
+	for _, link := range append([]Link{parent}, parentHeader.Skips...) {
+		isKept := h.Depth-link.Depth <= 3 || (link.Depth%4 == 0 && h.Depth-link.Depth <= 12)
+		for step := int64(16); !isKept && step <= parent.Depth && link.Depth%step == 0; step *= 4 {
+			isKept = link.Depth/(4*step) == parent.Depth/(4*step)
+		}
+		if isKept && len(h.Skips) < maxSkipCount {
+			h.Skips = append(h.Skips, link)
+		}
+	}
+}
+
+const maxSkipCount = 64

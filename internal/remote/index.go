@@ -1,0 +1,164 @@
+package remote
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+// maxIndexedTableBytes bounds the object tables that one step adds to the index: about 400,000 entries.
+const maxIndexedTableBytes = 16 << 20
+
+var errEndOfRange = errors.New("end of the requested range")
+
+// newCursor returns the index cursor for a durable position. Its token is the position's anchor.
+func newCursor(position lengthlog.Position) objectindex.Cursor {
+	return objectindex.Cursor{Epoch: uint64(position.Epoch), Offset: position.Offset, Token: uint64(binary.BigEndian.Uint32(position.Anchor[:]))}
+}
+
+func getPosition(cursor objectindex.Cursor) lengthlog.Position {
+	position := lengthlog.Position{Epoch: int64(cursor.Epoch), Offset: cursor.Offset}
+	binary.BigEndian.PutUint32(position.Anchor[:], uint32(cursor.Token))
+	return position
+}
+
+// OpenIndex opens the server's object index. It is safe for concurrent use.
+func (s *Server) OpenIndex(ctx context.Context) (*objectindex.Index, error) {
+	return objectindex.Open(ctx, s.Client, func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+		if cursor.Offset < lengthlog.AnchorSize {
+			return cursor.Offset == 0, nil
+		}
+		return s.readAnchor(ctx, getPosition(cursor))
+	})
+}
+
+// ScanRecords calls visit for each record after from, and keeps no entry in memory. If from is not
+// the zero position, the records' running hashes and damage offsets are meaningless. It stops after
+// endOffset, unless that is negative. It is safe for concurrent use.
+func (s *Server) ScanRecords(ctx context.Context, from lengthlog.Position, endOffset int64, visit func(*lengthlog.Record) error) error {
+	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: from}}
+	visitedCount := 0
+	visitRecords := func(count int) error {
+		for ; visitedCount < count; visitedCount++ {
+			record := &replay.Records[visitedCount]
+			if endOffset >= 0 && record.End > endOffset {
+				return errEndOfRange
+			}
+			if err := visit(record); err != nil {
+				return err
+			}
+			record.Entry = nil
+		}
+		return nil
+	}
+	// The last record of a window waits for the next, which may hold its second copy.
+	err := s.readRecords(ctx, &replay, func(*lengthlog.Replay) error { return visitRecords(len(replay.Records) - 1) })
+	if err == nil {
+		err = visitRecords(len(replay.Records))
+	}
+	if errors.Is(err, errEndOfRange) {
+		return nil
+	}
+	return err
+}
+
+// listNamedSlices returns, newest first, the slices that the entries after from name, committed or not.
+func (s *Server) listNamedSlices(ctx context.Context, from objectindex.Cursor, endOffset int64) ([]lengthlog.Slice, error) {
+	var named []lengthlog.Slice
+	collect := func(record *lengthlog.Record) error {
+		named = append(named, record.Slices...)
+		return nil
+	}
+	err := s.ScanRecords(ctx, getPosition(from), endOffset, collect)
+	if errors.Is(err, errAnchorMismatch) {
+		err = s.ScanRecords(ctx, lengthlog.Position{}, endOffset, collect)
+	}
+	slices.Reverse(named)
+	return slices.Compact(named), err
+}
+
+// extendIndex adds the slices committed between from and the durable position at endOffset to index.
+// With isBounded it stops after one step of maxIndexedTableBytes.
+func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from objectindex.Cursor, endOffset int64, isBounded bool) error {
+	if from.Offset >= endOffset {
+		return nil
+	}
+	state, err := s.resolve(ctx, lengthlog.Selection{AllPacks: true}, true)
+	if err != nil {
+		return err
+	}
+	var (
+		committed  []lengthlog.Slice
+		tableBytes int64
+		to         = from
+	)
+	addStep := func() error {
+		entries, err := s.ReadTables(ctx, committed)
+		if err == nil && to.Offset > from.Offset {
+			err = index.Add(ctx, from, to, entries)
+		}
+		from, committed, tableBytes = to, nil, 0
+		return err
+	}
+	err = s.ScanRecords(ctx, getPosition(from), endOffset, func(record *lengthlog.Record) error {
+		if tableBytes >= maxIndexedTableBytes {
+			if isBounded {
+				return errEndOfRange
+			}
+			if err := addStep(); err != nil {
+				return err
+			}
+		}
+		if state.HasCommitted(record) {
+			for _, slice := range record.Slices {
+				committed, tableBytes = append(committed, slice), tableBytes+slice.TableLength
+			}
+		}
+		if position := record.After.Position; position.Offset <= endOffset {
+			to = newCursor(position)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return addStep()
+}
+
+// ReadTables returns the entries of the object tables of slices, each once. It warns of a damaged
+// table and leaves it out. It is safe for concurrent use.
+func (s *Server) ReadTables(ctx context.Context, committed []lengthlog.Slice) ([]objectindex.Entry, error) {
+	var ranges []fileRange
+	seen := map[lengthlog.Slice]bool{}
+	for index, slice := range committed {
+		if !seen[slice] {
+			seen[slice], ranges = true, append(ranges, getTableRange(slice, index))
+		}
+	}
+	var mutex sync.Mutex
+	var result []objectindex.Entry
+	err := s.readRanges(ctx, ranges, maxHeaderGap, func(table fileRange, data []byte) error {
+		entries, err := pack.DecodeTable(data)
+		if err != nil {
+			if data, err = s.Client.ReadImmutable(ctx, table.path, table.offset, table.length); ignoreAbsence(err) != nil {
+				return err
+			}
+			if entries, err = pack.DecodeTable(data); err != nil {
+				s.Warnf("the object table at offset %d of %s is damaged; run `bkv repair`", table.offset, table.path)
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries {
+			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[table.index], entry)})
+		}
+		return nil
+	})
+	return result, err
+}

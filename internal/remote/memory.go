@@ -1,0 +1,135 @@
+package remote
+
+import (
+	"time"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// Store is the local object store. Its Read never downloads.
+type Store interface {
+	object.Reader
+	Has(hash object.Hash) (bool, error)
+	AppendRecord(buffer []byte, hash object.Hash) ([]byte, error)
+	WriteRecord(hash object.Hash, record []byte) error
+	Flush() error
+}
+
+// Local is the local repository. Unless it is lazy, a commit that Graph contains has its whole
+// closure in Store. If it is lazy, such a commit has only its ancestor commits there.
+type Local struct {
+	Store Store
+	Graph *graph.Graph
+	// Reader reads from Store and, in a lazy clone, downloads what is absent.
+	Reader object.Reader
+	IsLazy bool
+	// SaveMemory stores a server's Memory, so that a long transfer can be resumed.
+	SaveMemory func(server *Server) error
+}
+
+// hasHistory reports whether ancestry queries on commit can be answered without a walk of slices.
+func (l Local) hasHistory(commit object.Hash) bool {
+	return l.Graph.Contains(commit) || (l.IsLazy && l.has(commit))
+}
+
+// has treats an unreadable index as absence: the read that follows reports the error.
+func (l Local) has(hash object.Hash) bool {
+	found, err := l.Store.Has(hash)
+	return found && err == nil
+}
+
+// Memory is what a client keeps about one server, as JSON. Losing it, or restoring an old copy of
+// it, costs time and the evidence of what the server once held, but never a wrong result.
+type Memory struct {
+	// Format is the server's identity when it was first seen.
+	Format Format `json:",omitzero"`
+	// IsProbed is set once the storage has passed the probe.
+	IsProbed bool `json:",omitzero"`
+	// Latency is the time that the first reply of a session takes.
+	Latency time.Duration `json:",omitzero"`
+	// Durable is the latest position that this client has proved durable (I4), and Witnessed the
+	// latest that another client has. Only Durable is acted on; both reveal a loss (I9).
+	Durable   lengthlog.Position `json:",omitzero"`
+	Witnessed lengthlog.Position `json:",omitzero"`
+
+	// Refs are the refs as last pushed or fetched.
+	Refs map[string]KnownRef `json:",omitempty"`
+	// Unreferenced are heads that a refused push or a merge offer left committed, newest last.
+	Unreferenced []KnownRef `json:",omitempty"`
+
+	// Packs are this client's packs, one for each lane, and Parts the committed parts of an
+	// unfinished push. Both are valid only in PackEpoch.
+	PackEpoch int64     `json:",omitzero"`
+	Packs     []OwnPack `json:",omitempty"`
+	Parts     []Link    `json:",omitempty"`
+
+	// Fetched identifies the slices that an unfinished fetch has stored.
+	Fetched []lengthlog.ID `json:",omitempty"`
+	// Deferred are the heads whose history a lazy clone has not fetched.
+	Deferred map[object.Hash]lengthlog.Slice `json:",omitempty"`
+	// Buckets caches the ref buckets of the latest checkpoint by digest.
+	Buckets map[lengthlog.ID][]byte `json:",omitempty"`
+}
+
+// KnownRef is a head whose closure the server held in Epoch.
+type KnownRef struct {
+	lengthlog.Ref
+	Epoch int64
+	// Header is the slice's header, if this client wrote it.
+	Header []byte `json:",omitempty"`
+}
+
+// IsDurable reports whether the entry behind r is known to be durable.
+func (r KnownRef) IsDurable() bool { return r.Epoch != 0 && r.End == 0 }
+
+// OwnPack is a pack that this client appends to, with its committed lengths.
+type OwnPack struct {
+	ID lengthlog.ID
+	lengthlog.Lengths
+}
+
+// maxUnreferencedCount bounds Memory.Unreferenced, above the heads that one sync merges.
+const maxUnreferencedCount = 1024
+
+// SuggestRef notes that the server probably has head under name. A push checks that before it relies on it.
+func (m *Memory) SuggestRef(name string, head object.Hash) {
+	if _, found := m.Refs[name]; !found {
+		m.setRef(name, KnownRef{Ref: lengthlog.Ref{Head: head}})
+	}
+}
+
+func (m *Memory) setRef(name string, ref KnownRef) {
+	if m.Refs == nil {
+		m.Refs = map[string]KnownRef{}
+	}
+	m.Refs[name] = ref
+}
+
+// RememberRef records that the server holds ref under name, or under no name if name is empty.
+func (s *Server) RememberRef(name string, ref lengthlog.Ref) {
+	s.rememberRef(name, ref, nil)
+}
+
+func (s *Server) rememberRef(name string, ref lengthlog.Ref, header []byte) {
+	known := KnownRef{Ref: ref, Epoch: s.GetSummary().Position.Epoch, Header: header}
+	if s.IsDurable(ref) {
+		known.Start, known.End = 0, 0
+	}
+	memory := s.Memory
+	if name == "" {
+		memory.Unreferenced = append(memory.Unreferenced[max(len(memory.Unreferenced)-maxUnreferencedCount, 0):], known)
+		return
+	}
+	if previous := memory.Refs[name]; previous.Slice == ref.Slice && header == nil {
+		known.Header = previous.Header
+	}
+	memory.setRef(name, known)
+}
+
+// HasDurableHead reports whether head was durable on the server when it was last seen.
+func (m *Memory) HasDurableHead(head Head) bool {
+	known := m.Refs[head.Name]
+	return known.Head == head.Commit && known.IsDurable()
+}

@@ -1,0 +1,140 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// markerSize is the length of the nonce with which every append to a pack begins.
+const markerSize = 8
+
+// maxDisplacementCount is the number of unproved appends after which a pack counts as shared.
+const maxDisplacementCount = 2
+
+var (
+	errDisplaced  = errors.New("other bytes landed in or after the append")
+	errSharedPack = errors.New("another client is appending to the pack")
+)
+
+// packWriter appends slices to one pack, one at a time.
+type packWriter struct {
+	server *Server
+	id     lengthlog.ID
+	lock   *packLock
+	// proved are offsets known to be durable (I3): the committed lengths, or the end of a proved slice.
+	proved lengthlog.Lengths
+	// hasUnproved is set if an append was sent after the last proved slice.
+	hasUnproved bool
+}
+
+// writeSlice appends and proves a slice. data and index begin with markerSize spare bytes, and the
+// first headerLength bytes after those in index are the header.
+func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerLength int) (lengthlog.Slice, error) {
+	slice := lengthlog.Slice{
+		Pack:         w.id,
+		HeaderDigest: lengthlog.ComputeDigest(index[markerSize:][:headerLength]),
+		HeaderLength: int64(headerLength),
+		TableLength:  int64(len(index) - markerSize - headerLength),
+		DataLength:   int64(len(data) - markerSize),
+	}
+	w.hasUnproved = true
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		slice.IndexOffset, err = w.server.appendProved(ctx, getIndexPath(w.id), w.proved.Index, index)
+		return err
+	})
+	group.Go(func() (err error) {
+		slice.DataOffset, err = w.server.appendProved(ctx, getDataPath(w.id), w.proved.Data, data)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return slice, err
+	}
+	w.proved, w.hasUnproved = slice.GetLengths(), false
+	return slice, nil
+}
+
+// appendProved appends buffer until its content after the marker is proved to be durable and
+// contiguous (I3), and returns the offset of that content. durable is an offset known to be durable.
+//
+// Once an append of n bytes is acknowledged, a size of durable + n proves it. So does any size S
+// together with its fresh marker at S - n: the marker is durable, and all that follows it is the
+// append. The remains of earlier attempts stay in the file, where nothing refers to them.
+func (s *Server) appendProved(ctx context.Context, path string, durable int64, buffer []byte) (int64, error) {
+	length, displacementCount := int64(len(buffer)), 0
+	var expected atomic.Int64
+	expected.Store(durable)
+	for attemptCount, backoff := 0, s.Client.StartBackoff(); ; attemptCount++ {
+		marker := s.drawID()
+		copy(buffer, marker[:])
+
+		// A size check beside a retry usually tells where it lands, which saves a round trip below.
+		var sizeCheck sync.WaitGroup
+		checkContext, cancelCheck := context.WithCancel(ctx)
+		if attemptCount > 0 {
+			sizeCheck.Go(func() {
+				if info, err := s.Client.Stat(checkContext, path); err == nil {
+					expected.Store(info.Size)
+				}
+			})
+		}
+		err := s.Client.AppendMonitored(ctx, path, buffer, &expected, attemptCount)
+		cancelCheck()
+		sizeCheck.Wait()
+
+		if err == nil {
+			var start int64
+			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
+				return start + markerSize, nil
+			}
+		}
+		if errors.Is(err, errDisplaced) {
+			if displacementCount++; displacementCount == maxDisplacementCount {
+				return 0, errSharedPack
+			}
+		}
+		if err := backoff.Wait(ctx, err); err != nil {
+			return 0, fmt.Errorf("upload to %s: %w", path, err)
+		}
+	}
+}
+
+// locateAppend returns the offset of an acknowledged append, which probably began at expected.
+func (s *Server) locateAppend(ctx context.Context, path string, durable, expected int64, marker lengthlog.ID, length int64) (int64, error) {
+	hasMarker := func(offset int64) (bool, error) {
+		data, err := s.Client.Read(ctx, path, offset, markerSize)
+		return bytes.Equal(data, marker[:]), ignoreAbsence(err)
+	}
+	var (
+		group        errgroup.Group
+		isAtExpected bool
+	)
+	if expected > durable {
+		group.Go(func() (err error) {
+			isAtExpected, err = hasMarker(expected)
+			return err
+		})
+	}
+	info, err := s.Client.Stat(ctx, path)
+	if err := errors.Join(group.Wait(), ignoreAbsence(err)); err != nil {
+		return 0, err
+	}
+	start := info.Size - length
+	if start == durable || (start == expected && isAtExpected) {
+		return start, nil
+	}
+	if start > durable {
+		if found, err := hasMarker(start); found || err != nil {
+			return start, err
+		}
+	}
+	return 0, errDisplaced
+}

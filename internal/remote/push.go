@@ -1,0 +1,279 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// Status is the state of a push on one server.
+type Status int
+
+// The states of a push.
+const (
+	// Pending means that some ref must move, and can.
+	Pending Status = iota
+	// Refused means that some ref has a commit that the new head lacks.
+	Refused
+	// UpToDate means that the server durably had every head already.
+	UpToDate
+	// Saved means that the server durably has every head, and did not before.
+	Saved
+)
+
+// Push saves heads on one server. The calls are Check, then Proceed and Commit or else Withdraw,
+// and always Finish. The steps are separate so that a caller can order them across two servers.
+type Push struct {
+	// RefusedNames are the refs that made the status Refused.
+	RefusedNames []string
+	// ForeignCommitCount is the number of other clients' commit entries that arrived during the push.
+	ForeignCommitCount int
+
+	server    *Server
+	local     Local
+	heads     []Head
+	id        lengthlog.ID
+	mergeable bool
+	// background is the context of uploads and locks, which run between the calls.
+	background context.Context
+
+	status      Status
+	startOffset int64
+	// hasCommitted is set once an entry that could move a ref has been sent.
+	hasCommitted bool
+	isWithdrawn  bool
+	updates      []lengthlog.Update
+
+	current   *transfer
+	discarded []*transfer
+}
+
+// NewPush returns a push of heads. With mergeable, any client may merge them if they are refused.
+func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mergeable bool) *Push {
+	return &Push{server: s, local: local, heads: heads, id: s.drawID(), mergeable: mergeable, background: ctx}
+}
+
+// Check reads the server's state and compares it with the heads. If Memory suggests that the push
+// will be accepted, the upload starts first.
+func (p *Push) Check(ctx context.Context) (Status, error) {
+	s := p.server
+	if err := p.prepareWrites(ctx); err != nil {
+		return Pending, err
+	}
+	selection := lengthlog.Selection{AllRefs: len(s.Memory.Refs) == 0 && s.Memory.Format.IsZero(), Refs: p.getNames()}
+	for _, pack := range s.Memory.Packs {
+		selection.Packs = append(selection.Packs, pack.ID)
+	}
+	hasBarrier, err := p.startEarly(ctx)
+	if err != nil {
+		return Pending, err
+	}
+	if err := s.load(ctx, selection, hasBarrier); err != nil {
+		return Pending, err
+	}
+	p.startOffset = s.GetSummary().Position.Offset
+	state, err := s.Resolve(ctx, selection)
+	if err != nil {
+		return Pending, err
+	}
+	if selection.AllRefs {
+		for name, ref := range state.Refs {
+			if p.local.has(ref.Head) {
+				s.RememberRef(name, ref)
+			}
+		}
+	}
+	if s.forgetSealedPacks(state, selection.Packs) {
+		p.discardTransfer()
+	}
+	return p.classify(ctx, state)
+}
+
+// prepareWrites probes the storage, once the directory is known to be a remote.
+func (p *Push) prepareWrites(ctx context.Context) error {
+	if p.server.getProbe() == nil {
+		return nil
+	}
+	if _, err := p.server.ReadFormat(ctx); err != nil {
+		return err
+	}
+	return p.server.probeStorage(ctx)
+}
+
+func (p *Push) getNames() []string {
+	names := make([]string, len(p.heads))
+	for index, head := range p.heads {
+		names[index] = head.Name
+	}
+	return names
+}
+
+// forgetSealedPacks removes the sealed ones among packs from Memory, and reports whether there were any.
+func (s *Server) forgetSealedPacks(state State, packs []lengthlog.ID) bool {
+	count := len(s.Memory.Packs)
+	s.Memory.Packs = slices.DeleteFunc(s.Memory.Packs, func(pack OwnPack) bool {
+		return slices.Contains(packs, pack.ID) && state.Packs[pack.ID].IsSealed(s.GetSummary().Position)
+	})
+	return len(s.Memory.Packs) < count
+}
+
+// classify compares the heads with state, and sets the status and the updates that are needed.
+func (p *Push) classify(ctx context.Context, state State) (Status, error) {
+	s := p.server
+	for {
+		p.updates, p.RefusedNames = nil, nil
+		isDurable := true
+		for _, head := range p.heads {
+			current, found := state.Refs[head.Name]
+			order := commitIsNewer
+			if found && strings.HasPrefix(head.Name, lengthlog.TagPrefix) && current.Head != head.Commit {
+				order = headsDiverge
+			} else if found {
+				var err error
+				if order, err = s.compareHead(ctx, p.local, current, head.Commit); err != nil {
+					return Pending, err
+				}
+			}
+			switch order {
+			case serverHasCommit:
+				isDurable = isDurable && s.IsDurable(current)
+				p.rememberContained(head, current)
+				continue
+			case headsDiverge:
+				p.RefusedNames = append(p.RefusedNames, head.Name)
+			case commitIsNewer:
+				if found {
+					s.RememberRef(head.Name, current)
+				}
+			}
+			p.updates = append(p.updates, lengthlog.Update{Name: head.Name, Expected: current.Token, Head: head.Commit})
+		}
+
+		switch {
+		case len(p.RefusedNames) > 0:
+			p.status = Refused
+		case !isDurable:
+			// A head that the push leaves out must not vanish in a power loss (I4).
+			err := s.appendBarrier(ctx)
+			if err == nil {
+				state, err = s.resolve(ctx, lengthlog.Selection{Refs: p.getNames()}, true)
+			}
+			if err != nil {
+				return Pending, err
+			}
+			continue
+		case len(p.updates) > 0:
+			p.status = Pending
+		case p.hasCommitted:
+			p.status = Saved
+		default:
+			p.status = UpToDate
+		}
+		return p.status, nil
+	}
+}
+
+// rememberContained records that current, which equals or descends from head, holds head's closure.
+func (p *Push) rememberContained(head Head, current lengthlog.Ref) {
+	if !p.local.hasHistory(current.Head) {
+		current.Head = head.Commit
+	}
+	p.server.RememberRef(head.Name, current)
+}
+
+// Commit waits for the upload and moves the refs. It returns Saved or Refused. peer is a durable
+// position of the other server, or zero. After an error the outcome is unknown.
+func (p *Push) Commit(ctx context.Context, peer lengthlog.Position) (Status, error) {
+	s := p.server
+	for backoff := s.Client.StartBackoff(); p.status == Pending; {
+		if err := p.Proceed(ctx); err != nil {
+			return Pending, err
+		}
+		result, err := p.commitTransfer(ctx, peer)
+		switch {
+		case err == nil && result.outcome == lengthlog.Accepted:
+			p.status = Saved
+			continue
+		case errors.Is(err, errPackSealed) || errors.Is(err, errSharedPack):
+			p.discardTransfer()
+		case err != nil:
+			return Pending, err
+		}
+		state, err := s.Resolve(ctx, lengthlog.Selection{Refs: p.getNames()})
+		if err == nil {
+			_, err = p.classify(ctx, state)
+		}
+		if err == nil && p.status == Pending {
+			err = backoff.Wait(ctx, errUnconfirmedPlan)
+		}
+		if err != nil {
+			return Pending, err
+		}
+	}
+	return p.status, nil
+}
+
+// commitTransfer waits for the current transfer, and commits its slices with the updates.
+func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (commitResult, error) {
+	t := p.current
+	if err := t.wait(ctx); err != nil {
+		return commitResult{}, err
+	}
+	entry := lengthlog.Entry{Peer: peer, Mergeable: p.mergeable}
+	for _, update := range p.updates {
+		step := t.plan.getStep(update.Name)
+		if step == nil {
+			return commitResult{}, errPackSealed // the plan predates a change of the ref, and is made again
+		}
+		update.Slice = step.result.Slice
+		entry.Updates = append(entry.Updates, update)
+	}
+	p.hasCommitted = p.hasCommitted || !p.isWithdrawn
+	return p.commitSlices(ctx, entry)
+}
+
+// commitSlices commits the proved slices of the current transfer with entry, and releases its locks.
+func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitResult, error) {
+	s, t := p.server, p.current
+	var locks []*packLock
+	for _, writer := range t.writers {
+		if !writer.hasUnproved {
+			locks = append(locks, writer.lock)
+			writer.lock.beginRelease()
+		}
+	}
+	isFirstCommit := len(t.uncommitted) > 0
+	result, err := t.commit(ctx, entry, func() {
+		for _, lock := range locks {
+			lock.finishRelease()
+		}
+	})
+	if err != nil {
+		return result, err
+	}
+	p.ForeignCommitCount = 0
+	for _, record := range s.view.replay.Records[s.view.replay.CountRecordsBefore(p.startOffset):] {
+		if record.Kind == lengthlog.KindCommit && record.Push != p.id {
+			p.ForeignCommitCount++
+		}
+	}
+	if t.err == nil {
+		s.Memory.Parts = nil
+	}
+	for _, step := range t.plan.steps {
+		ref := result.record.GetRef(lengthlog.Update{Head: step.Commit, Slice: step.result.Slice})
+		hasUpdate := slices.ContainsFunc(entry.Updates, func(update lengthlog.Update) bool { return update.Name == step.Name })
+		if result.outcome == lengthlog.Accepted && hasUpdate {
+			s.rememberRef(step.Name, ref, step.result.Header)
+		} else if isFirstCommit && len(step.commits) > 0 && step.result.Header != nil {
+			s.rememberRef("", ref, nil)
+		}
+	}
+	return result, nil
+}
+
+// HasWritten reports whether the push has sent an entry that could move a ref.
+func (p *Push) HasWritten() bool { return p.hasCommitted }

@@ -1,0 +1,112 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// Withdraw ends a push without moving a ref. What a short upload has sent is committed, so that the
+// next push does not send it again. A mergeable push uploads everything and offers its heads.
+func (p *Push) Withdraw(ctx context.Context, peer lengthlog.Position) error {
+	p.isWithdrawn = true
+	err := p.withdraw(ctx, peer)
+	if errors.Is(err, errPackSealed) || errors.Is(err, errSharedPack) {
+		p.discardTransfer()
+		return nil
+	}
+	return err
+}
+
+func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
+	if p.mergeable && len(p.updates) > 0 {
+		if err := p.Proceed(ctx); err != nil {
+			return err
+		}
+		for index := range p.updates {
+			p.updates[index].Expected = p.server.drawID() // no ref has this token, so the entry is refused
+		}
+		_, err := p.commitTransfer(ctx, peer)
+		return err
+	}
+	t := p.current
+	if t == nil {
+		return nil
+	}
+	t.permit(false)
+	if !t.isStopped {
+		// A permitted upload may be long. It gets the time of a short one.
+		defer time.AfterFunc(4*p.server.Client.GetHedgeDelay(true), t.cancel).Stop()
+	}
+	_ = t.wait(ctx) // whatever was proved before a failure is still worth committing
+	if len(t.uncommitted) == 0 {
+		return context.Cause(ctx)
+	}
+	if !t.isConfirmed {
+		if err := p.confirmTransfer(ctx); err != nil || p.current == nil {
+			return err
+		}
+	}
+	_, err := p.commitSlices(ctx, lengthlog.Entry{Peer: peer})
+	return err
+}
+
+// Abort stops all requests of the push, and leaves its locks for the next writer.
+func (p *Push) Abort() {
+	for _, t := range p.listTransfers() {
+		t.stop()
+		for _, writer := range t.writers {
+			writer.lock.stop()
+		}
+	}
+}
+
+func (p *Push) listTransfers() []*transfer {
+	if p.current == nil {
+		return p.discarded
+	}
+	return append(slices.Clone(p.discarded), p.current)
+}
+
+// Finish waits until the push's locks are released, and rolls back whatever it left uncommitted.
+func (p *Push) Finish(ctx context.Context) error {
+	defer p.Abort()
+	var abandoned []abandonedPack
+	for _, t := range p.listTransfers() {
+		t.stop()
+		for _, writer := range t.writers {
+			if t.isDirty(writer) {
+				writer.lock.stop()
+				abandoned = append(abandoned, abandonedPack{id: writer.id, lockNames: []string{writer.lock.name}})
+				continue
+			}
+			writer.lock.finishRelease()
+			select {
+			case <-writer.lock.done:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return p.server.rollBack(ctx, abandoned)
+}
+
+// ReclaimSpace rolls back this push and abandoned ones, after the push has failed on a full disk.
+func (p *Push) ReclaimSpace(ctx context.Context) error {
+	p.discardTransfer()
+	p.Abort()
+	s := p.server
+	if err := s.Load(ctx, lengthlog.Selection{}); err != nil {
+		return err
+	}
+	if err := p.Finish(ctx); err != nil {
+		return err
+	}
+	if err := s.useReserve(ctx, func() error { return s.appendBarrier(ctx) }); err != nil {
+		return err
+	}
+	return s.RollBackAbandoned(ctx, true)
+}

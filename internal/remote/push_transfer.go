@@ -1,0 +1,136 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// transfer is a plan with its running upload.
+type transfer struct {
+	*upload
+	plan        *plan
+	isConfirmed bool
+	cancel      context.CancelFunc
+	done        chan struct{}
+	err         error
+}
+
+// startEarly starts the upload from Memory alone, and reports whether it will need a barrier.
+func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
+	memory := p.server.Memory
+	if memory.Format.IsZero() {
+		return false, nil
+	}
+	for _, head := range p.heads {
+		if known, found := memory.Refs[head.Name]; found && known.Head != head.Commit {
+			if !p.local.hasHistory(known.Head) {
+				return false, nil
+			}
+			if isAncestor, err := p.local.Graph.IsAncestor(ctx, known.Head, head.Commit); err != nil || !isAncestor {
+				return false, err
+			}
+		}
+	}
+	early, err := p.server.newPlan(ctx, p.local, p.heads)
+	if err != nil {
+		return false, err
+	}
+	durable := memory.Durable
+	durable.Epoch = max(durable.Epoch, 1) // nothing is durable yet on a remote without a checkpoint
+	if slices.ContainsFunc(early.relied, func(h *holder) bool { return h.Epoch != durable.Epoch }) {
+		return false, nil
+	}
+	p.startTransfer(early, durable.Epoch)
+	return early.needsBarrier(durable), nil
+}
+
+func (p *Push) startTransfer(plan *plan, epoch int64) {
+	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
+	var ctx context.Context
+	ctx, t.cancel = context.WithCancel(p.background)
+	parts := slices.Clone(p.server.Memory.Parts)
+	go func() {
+		defer close(t.done)
+		t.err = t.sendPlan(ctx, plan, parts)
+	}()
+	p.current = t
+}
+
+func (t *transfer) wait(ctx context.Context) error {
+	select {
+	case <-t.done:
+		return t.err
+	case <-ctx.Done():
+		t.stop()
+		return context.Cause(ctx)
+	}
+}
+
+func (t *transfer) stop() {
+	t.cancel()
+	<-t.done
+}
+
+// discardTransfer stops the current transfer. Finish rolls its packs back.
+func (p *Push) discardTransfer() {
+	if t := p.current; t != nil {
+		t.stop()
+		p.current, p.discarded = nil, append(p.discarded, t)
+		p.server.Memory.Packs = slices.DeleteFunc(p.server.Memory.Packs, func(pack OwnPack) bool {
+			return slices.ContainsFunc(t.writers, func(writer *packWriter) bool { return writer.id == pack.ID && t.isDirty(writer) })
+		})
+	}
+}
+
+// Proceed lets the upload run to its end, in the background. The status must be Pending.
+func (p *Push) Proceed(ctx context.Context) error {
+	s := p.server
+	for backoff := s.Client.StartBackoff(); ; {
+		if t := p.current; t != nil && t.isConfirmed {
+			return nil
+		} else if t != nil {
+			if err := p.confirmTransfer(ctx); err != nil {
+				return err
+			}
+			if p.current != nil {
+				p.current.permit(true)
+			}
+			continue
+		}
+		heads := make([]Head, len(p.updates))
+		for index, update := range p.updates {
+			heads[index] = Head{Name: update.Name, Commit: update.Head}
+		}
+		next, err := s.newPlan(ctx, p.local, heads)
+		if err != nil {
+			return err
+		}
+		epoch := s.GetSummary().Position.Epoch
+		isConfirmed, err := s.confirmPlan(ctx, p.local, next)
+		if err == nil && isConfirmed {
+			p.startTransfer(next, epoch)
+			p.current.isConfirmed = true
+			p.current.permit(true)
+		} else if err == nil {
+			err = backoff.Wait(ctx, errUnconfirmedPlan)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+var errUnconfirmedPlan = errors.New("the server's refs keep changing")
+
+// confirmTransfer discards a transfer that started early if it relies on what the server lacks.
+func (p *Push) confirmTransfer(ctx context.Context) (err error) {
+	t := p.current
+	if t.epoch == p.server.GetSummary().Position.Epoch {
+		t.isConfirmed, err = p.server.confirmPlan(ctx, p.local, t.plan)
+	}
+	if !t.isConfirmed {
+		p.discardTransfer()
+	}
+	return err
+}

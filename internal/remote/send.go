@@ -1,0 +1,188 @@
+package remote
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+const (
+	// maxSentCount and maxResumedCount bound the sets of objects that are not sent again. Beyond
+	// them an object may be stored twice.
+	maxSentCount    = 1 << 20
+	maxResumedCount = 4 << 20
+	// relayBatchSize is the number of objects that a lazy clone downloads at once to send them on.
+	relayBatchSize = 256
+)
+
+// shortHash is enough of a hash to identify an object among those of one push.
+type shortHash [16]byte
+
+// sender writes the steps of a plan.
+type sender struct {
+	upload *upload
+	// parts are those of an interrupted push, and resumed maps their objects to their indexes.
+	parts   []Link
+	resumed map[shortHash]int32
+}
+
+// sendPlan writes a slice for each step that has commits. parts are committed parts to reuse.
+func (u *upload) sendPlan(ctx context.Context, p *plan, parts []Link) error {
+	s := &sender{upload: u, parts: parts}
+	for _, step := range p.steps {
+		if len(step.commits) == 0 {
+			continue
+		}
+		if err := s.readParts(ctx); err != nil {
+			return err
+		}
+		if err := s.sendStep(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sender) readParts(ctx context.Context) error {
+	if s.resumed != nil {
+		return nil
+	}
+	s.resumed = map[shortHash]int32{}
+	var mutex sync.Mutex
+	ranges := make([]fileRange, len(s.parts))
+	for index, part := range s.parts {
+		ranges[index] = getTableRange(part.Slice, index)
+	}
+	return s.upload.server.readRanges(ctx, ranges, maxBucketGap, func(table fileRange, data []byte) error {
+		entries, _ := pack.DecodeTable(data) // the objects of a damaged table are sent again
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries[:min(len(entries), maxResumedCount-len(s.resumed))] {
+			key := shortHash(entry.Hash[:])
+			s.resumed[key] = max(s.resumed[key], int32(table.index))
+		}
+		return nil
+	})
+}
+
+func (s *sender) sendStep(ctx context.Context, step *planStep) error {
+	var header Header
+	var chainLookup sync.WaitGroup
+	defer chainLookup.Wait()
+	lookupContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, dependency := range step.dependencies {
+		source := dependency.holder
+		if source.name == step.Name && source.Head == dependency.commit {
+			chainLookup.Go(func() { s.extendChain(lookupContext, &header, source) })
+			break
+		}
+	}
+
+	usedParts := map[int32]bool{}
+	source := func(ctx context.Context, chain *chainWriter) error {
+		return s.addObjects(ctx, chain, step.commits, usedParts)
+	}
+	slice, encodedHeader, err := s.upload.writeChain(ctx, source, func() Header {
+		chainLookup.Wait()
+		for _, dependency := range step.dependencies {
+			header.Dependencies = append(header.Dependencies, NewLink(dependency.holder.Slice, dependency.commit))
+		}
+		for _, index := range slices.Sorted(maps.Keys(usedParts)) {
+			header.Dependencies = append(header.Dependencies, s.parts[index])
+		}
+		return header
+	})
+	if err == nil {
+		step.result.Slice, step.result.Header = slice, encodedHeader
+	}
+	return err
+}
+
+// extendChain gives header its skip links. They are hints, so a failure leaves it without them.
+func (s *sender) extendChain(ctx context.Context, header *Header, parent *holder) {
+	parentHeader, err := decodeHeader(parent.Slice, parent.Header)
+	if err != nil {
+		parentHeader, err = s.upload.server.readHeader(ctx, parent.Slice)
+	}
+	if err == nil {
+		header.extendChain(NewLink(parent.Slice, parent.Head), parentHeader)
+	}
+}
+
+// addObjects adds what commits add to their parents' trees, and then the commits.
+func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []object.Hash, usedParts map[int32]bool) error {
+	local := s.upload.local
+	var (
+		sent   = map[shortHash]struct{}{}
+		hashes []object.Hash
+		kinds  []object.Kind
+	)
+	flush := func() error {
+		if err := local.Reader.Prefetch(ctx, hashes); err != nil {
+			return err
+		}
+		for index, hash := range hashes {
+			appendRecord := func(buffer []byte) ([]byte, error) { return local.Store.AppendRecord(buffer, hash) }
+			if err := chain.add(hash, kinds[index], appendRecord); err != nil {
+				return err
+			}
+		}
+		hashes, kinds = hashes[:0], kinds[:0]
+		return context.Cause(ctx)
+	}
+	visit := func(hash object.Hash, kind object.Kind) error {
+		key := shortHash(hash[:])
+		if _, found := sent[key]; found {
+			return nil
+		}
+		if index, found := s.resumed[key]; found {
+			usedParts[index] = true
+			return nil
+		}
+		if len(sent) == maxSentCount {
+			clear(sent)
+		}
+		sent[key], hashes, kinds = struct{}{}, append(hashes, hash), append(kinds, kind)
+		if len(hashes) < relayBatchSize {
+			return nil
+		}
+		return flush()
+	}
+	for _, commit := range commits {
+		if err := WalkCommit(ctx, local.Reader, commit, visit); err != nil {
+			return err
+		}
+	}
+	for _, commit := range commits {
+		if err := visit(commit, object.KindCommit); err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+// WalkCommit visits the objects of a commit's tree that its parents' trees may lack.
+func WalkCommit(ctx context.Context, reader object.Reader, hash object.Hash, visit func(object.Hash, object.Kind) error) error {
+	commit, err := object.ReadCommit(ctx, reader, hash)
+	if err != nil {
+		return err
+	}
+	if err := reader.Prefetch(ctx, commit.Parents); err != nil {
+		return err
+	}
+	bases := make([]object.Hash, len(commit.Parents))
+	for index, parentHash := range commit.Parents {
+		parent, err := object.ReadCommit(ctx, reader, parentHash)
+		if err != nil {
+			return err
+		}
+		bases[index] = parent.Tree
+	}
+	return tree.WalkAdded(ctx, reader, commit.Tree, bases, visit)
+}

@@ -1,0 +1,118 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	// sweepPeriod is the mean number of upkeep steps between two listings of all packs.
+	sweepPeriod = 16
+	// maxMergeStepCount bounds the index merges of one upkeep step.
+	maxMergeStepCount = 4
+)
+
+// IsUpkeepDue reports whether this client should do a step of upkeep. It is due for the push whose
+// commit entry is the first to pass a multiple of the checkpoint interval, so in a crowd a few
+// clients are chosen without any agreement. A push without others beside it also makes up for a
+// chosen client that died.
+func (p *Push) IsUpkeepDue() bool {
+	s := p.server
+	interval := s.environment.Sizes.CheckpointInterval
+	if !p.hasCommitted {
+		return false
+	}
+	if p.ForeignCommitCount == 0 && s.GetTailLength() > interval+interval/4 {
+		return true
+	}
+	previousEnd := s.view.replay.Base.Position.Offset
+	for _, record := range s.view.replay.Records {
+		if record.Kind != lengthlog.KindCommit {
+			continue
+		}
+		if record.Push == p.id && record.End/interval != previousEnd/interval {
+			return true
+		}
+		previousEnd = record.End
+	}
+	return false
+}
+
+// GetTailLength returns the number of bytes of the length record after the loaded checkpoint.
+func (s *Server) GetTailLength() int64 {
+	return s.GetSummary().Position.Offset - s.view.replay.Base.Position.Offset
+}
+
+// Maintain writes a checkpoint, extends the object index, and rolls back abandoned pushes. Unless
+// isComplete, it does a bounded step of each. The state must have been loaded.
+func (s *Server) Maintain(ctx context.Context, isComplete bool) error {
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	if err := s.useReserve(ctx, func() error { return s.appendBarrier(ctx) }); err != nil {
+		return err
+	}
+	// The checkpoint comes first, as every client gains from it, but a full disk must not prevent
+	// the rollback that frees space.
+	checkpointErr := s.WriteCheckpoint(ctx)
+	if checkpointErr != nil && !errors.Is(checkpointErr, transport.ErrNoSpace) {
+		return checkpointErr
+	}
+	sweep := isComplete || checkpointErr != nil || s.drawUint64()%sweepPeriod == 0
+	if err := s.RollBackAbandoned(ctx, sweep); err != nil || checkpointErr != nil {
+		return errors.Join(err, checkpointErr)
+	}
+	if _, err := s.Client.Stat(ctx, reservePath); errors.Is(err, fs.ErrNotExist) {
+		if err := s.writeReserve(ctx); err != nil {
+			return err
+		}
+	}
+	return s.maintainIndex(ctx, isComplete)
+}
+
+func (s *Server) maintainIndex(ctx context.Context, isComplete bool) error {
+	index, err := s.OpenIndex(ctx)
+	if err != nil {
+		return err
+	}
+	if isComplete {
+		if _, err := index.Verify(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.fillGaps(ctx, index, isComplete); err != nil {
+		return err
+	}
+	if err := s.extendIndex(ctx, index, index.GetCursor(), s.view.getDurableSummary().Position.Offset, !isComplete); err != nil {
+		return err
+	}
+	if isComplete {
+		return index.MergeAll(ctx)
+	}
+	for step := 0; step < maxMergeStepCount && index.IsMergeDue(); step++ {
+		if err := index.MergeStep(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillGaps indexes again the intervals whose files are missing or damaged.
+func (s *Server) fillGaps(ctx context.Context, index *objectindex.Index, isComplete bool) error {
+	for previous := (objectindex.Gap{}); ; {
+		gap, found, err := index.FindGap(ctx)
+		if err != nil || !found || gap == previous {
+			return err
+		}
+		endOffset := min(gap.EndOffset, s.view.getDurableSummary().Position.Offset)
+		if err := s.extendIndex(ctx, index, gap.From, endOffset, !isComplete); err != nil || !isComplete {
+			return err
+		}
+		previous = gap
+	}
+}

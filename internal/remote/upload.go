@@ -1,0 +1,276 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+const (
+	// laneCount is the number of packs that a large upload fills at once. A pack takes one append at
+	// a time, so with fewer the link would idle while an append is being proved.
+	laneCount = 3
+	// partsPerCommit is the least number of parts between two commits of lengths.
+	partsPerCommit = 4
+	// minRestoreTime is less than it takes to put an old disk in place. A commit that is sent later
+	// than this after its upload began checks that the uploaded bytes are still there.
+	minRestoreTime = time.Second
+)
+
+var (
+	errUploadStopped = errors.New("the upload was stopped")
+	errPackSealed    = errors.New("a pack was sealed during the upload")
+)
+
+// upload writes slices to this client's packs on one server. It may start before the server's state
+// has been read, but until permit is called it writes only a few slices and commits nothing.
+type upload struct {
+	server *Server
+	local  Local
+	pushID lengthlog.ID
+	epoch  int64
+	// rollback is the rollback copy of every pack, without its lengths.
+	rollback rollbackCopy
+	// lockContext outlives the upload's context, as locks are released after the commit.
+	lockContext context.Context
+
+	decided    chan struct{}
+	isStopped  bool
+	decideOnce sync.Once
+
+	freeLanes  chan struct{}
+	commitSlot chan struct{}
+
+	mutex       sync.Mutex
+	lanes       [laneCount]lane
+	writers     []*packWriter
+	startCount  int
+	uncommitted []lengthlog.Slice
+	// newParts are the parts among uncommitted.
+	newParts       []Link
+	committedCount int
+	lastCommit     time.Time
+}
+
+type lane struct {
+	pack   OwnPack
+	writer *packWriter
+	isBusy bool
+}
+
+// newUpload returns an upload for epoch. After permit and until its writers have returned, it uses
+// the session's view and Memory.
+func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID, epoch int64) *upload {
+	if s.Memory.PackEpoch != epoch {
+		s.Memory.PackEpoch, s.Memory.Packs, s.Memory.Parts = epoch, nil, nil
+	}
+	u := &upload{
+		server: s, local: local, pushID: pushID, epoch: epoch, lockContext: ctx,
+		rollback:   rollbackCopy{Server: s.Memory.Format.Server, Epoch: epoch, Author: s.environment.Author},
+		decided:    make(chan struct{}),
+		freeLanes:  make(chan struct{}, laneCount),
+		commitSlot: make(chan struct{}, 1),
+		lastCommit: time.Now(),
+	}
+	for index, pack := range s.Memory.Packs[:min(len(s.Memory.Packs), laneCount)] {
+		u.lanes[index].pack = pack
+	}
+	return u
+}
+
+// permit lets the upload continue or, if isPermitted is false, makes it fail with errUploadStopped
+// where it would have waited. Only the first call counts.
+func (u *upload) permit(isPermitted bool) {
+	u.decideOnce.Do(func() {
+		u.isStopped = !isPermitted
+		close(u.decided)
+	})
+}
+
+func (u *upload) waitForPermit(ctx context.Context) error {
+	select {
+	case <-u.decided:
+		if u.isStopped {
+			return errUploadStopped
+		}
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// acquireLane waits for a free lane, and returns the lowest.
+func (u *upload) acquireLane(ctx context.Context) (*lane, error) {
+	u.mutex.Lock()
+	u.startCount++
+	needsPermit := u.startCount > laneCount
+	u.mutex.Unlock()
+	if needsPermit {
+		if err := u.waitForPermit(ctx); err != nil {
+			return nil, err
+		}
+	}
+	select {
+	case u.freeLanes <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	free := &u.lanes[slices.IndexFunc(u.lanes[:], func(l lane) bool { return !l.isBusy })]
+	free.isBusy = true
+	return free, nil
+}
+
+// getWriter returns the writer of a lane's pack. It starts a new pack if that is full, or if isReplaced.
+func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	length := l.pack.Data
+	if l.writer != nil {
+		length = l.writer.proved.Data
+	}
+	if isReplaced || l.pack.ID.IsZero() || length >= u.server.environment.Sizes.Pack {
+		l.pack, l.writer = OwnPack{ID: u.server.drawID()}, nil
+	}
+	if l.writer == nil {
+		stored := u.rollback
+		stored.Lengths = l.pack.Lengths
+		lock := u.server.startLock(u.lockContext, l.pack.ID, stored)
+		l.writer = &packWriter{server: u.server, id: l.pack.ID, lock: lock, proved: l.pack.Lengths}
+		u.writers = append(u.writers, l.writer)
+	}
+	return l.writer
+}
+
+// writeSlice writes content on a lane from acquireLane, and releases the lane.
+func (u *upload) writeSlice(ctx context.Context, l *lane, content *sliceContent, header []byte) (lengthlog.Slice, error) {
+	data, index := content.encode(header)
+	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header))
+	if errors.Is(err, errSharedPack) {
+		slice, err = u.getWriter(l, true).writeSlice(ctx, data, index, len(header))
+	}
+	u.mutex.Lock()
+	if l.isBusy = false; err == nil {
+		u.uncommitted = append(u.uncommitted, slice)
+		if content.isPart {
+			u.newParts = append(u.newParts, content.getPartLink(slice))
+		}
+		u.server.objectCount.Add(int64(len(content.entries)))
+		u.server.dataBytes.Add(slice.DataLength)
+	}
+	u.mutex.Unlock()
+	<-u.freeLanes
+	if err == nil {
+		u.server.environment.OnProgress(slice.DataLength, 0)
+	}
+	return slice, err
+}
+
+// commitIfDue commits the lengths of the proved slices if a crash would otherwise lose too much:
+// 2% of the upload so far, at least partsPerCommit parts, or half the lock timeout of work.
+func (u *upload) commitIfDue(ctx context.Context) error {
+	u.mutex.Lock()
+	isDue := len(u.uncommitted) >= max(partsPerCommit, min(u.committedCount/50, 1000)) ||
+		(len(u.uncommitted) > 0 && time.Since(u.lastCommit) > u.server.environment.LockTimeout/2)
+	u.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if err := u.waitForPermit(ctx); err != nil {
+		return err
+	}
+	select {
+	case u.commitSlot <- struct{}{}:
+		defer func() { <-u.commitSlot }()
+	default:
+		return nil
+	}
+	if _, err := u.commit(ctx, lengthlog.Entry{}, func() {}); err != nil {
+		return err
+	}
+	return u.local.SaveMemory(u.server)
+}
+
+// commit appends entry with the proved slices. It fails with errPackSealed if that had no effect.
+func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
+	u.mutex.Lock()
+	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
+	parts, oldestStart := slices.Clone(u.newParts), u.lastCommit
+	u.mutex.Unlock()
+
+	s := u.server
+	if entry = s.newEntry(entry); entry.Epoch != u.epoch {
+		return commitResult{}, errPackSealed
+	}
+	var sizeCheck *errgroup.Group
+	result, err := s.commitEntry(ctx, entry, func() {
+		onAcknowledged()
+		if time.Since(oldestStart) > minRestoreTime {
+			if sizeCheck != nil {
+				_ = sizeCheck.Wait() // the check after the last attempt decides
+			}
+			sizeCheck = &errgroup.Group{}
+			sizeCheck.Go(func() error { return s.checkSizes(ctx, entry.Slices) })
+		}
+	})
+	var sizeErr error
+	if sizeCheck != nil {
+		sizeErr = sizeCheck.Wait()
+	}
+	if err == nil && result.outcome == lengthlog.Voided {
+		return result, errPackSealed
+	}
+	if err := cmp.Or(err, sizeErr); err != nil {
+		return result, err
+	}
+
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.uncommitted, u.newParts = u.uncommitted[len(entry.Slices):], u.newParts[len(parts):]
+	u.committedCount, u.lastCommit = u.committedCount+len(entry.Slices), time.Now()
+	s.Memory.Parts, s.Memory.Packs = append(s.Memory.Parts, parts...), nil
+	for index := range u.lanes {
+		pack := &u.lanes[index].pack
+		for _, slice := range entry.Slices {
+			if slice.Pack == pack.ID {
+				pack.Lengths = pack.Extend(slice.GetLengths())
+			}
+		}
+		if pack.Index > 0 {
+			s.Memory.Packs = append(s.Memory.Packs, *pack)
+		}
+	}
+	return result, nil
+}
+
+// checkSizes returns a *LossError if a pack's files are too short for its slices.
+func (s *Server) checkSizes(ctx context.Context, committed []lengthlog.Slice) error {
+	var packs []OwnPack
+	for _, slice := range committed {
+		if index := slices.IndexFunc(packs, func(pack OwnPack) bool { return pack.ID == slice.Pack }); index >= 0 {
+			packs[index].Lengths = packs[index].Extend(slice.GetLengths())
+		} else {
+			packs = append(packs, OwnPack{ID: slice.Pack, Lengths: slice.GetLengths()})
+		}
+	}
+	return forEach(ctx, packs, func(ctx context.Context, pack OwnPack) error {
+		activity := Activity{Pack: pack.ID}
+		if err := s.statPack(ctx, &activity); err != nil || activity.Sizes.Covers(pack.Lengths) {
+			return err
+		}
+		return newLossError("the files of pack %s are shorter than when they were proved durable", pack.ID)
+	})
+}
+
+// isDirty reports whether writer's pack may end with uncommitted bytes of this upload.
+func (u *upload) isDirty(writer *packWriter) bool {
+	return writer.hasUnproved || slices.ContainsFunc(u.uncommitted, func(slice lengthlog.Slice) bool { return slice.Pack == writer.id })
+}

@@ -1,0 +1,177 @@
+package reliable
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+const (
+	// immediateRetryCount is the number of retries without a delay: most failures are single aborts.
+	immediateRetryCount = 3
+	minBackoff          = 20 * time.Millisecond
+	maxBackoff          = 2 * time.Second
+
+	minReadHedgeDelay  = 50 * time.Millisecond
+	minWriteHedgeDelay = 150 * time.Millisecond
+	maxIdleStep        = 500 * time.Millisecond
+	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
+	slowRate = 20 << 10
+)
+
+var errNoReply = errors.New("no reply")
+
+// Backoff paces the attempts at one step, and ends them after the retry timeout.
+type Backoff struct {
+	client       *Client
+	lastFailure  time.Time
+	elapsed      time.Duration
+	failureCount int
+}
+
+// StartBackoff returns a Backoff whose timeout runs from now.
+func (c *Client) StartBackoff() *Backoff { return &Backoff{client: c, lastFailure: time.Now()} }
+
+// Wait records a failure and sleeps until the next attempt is due. It returns an error, which wraps
+// cause, if there must be no further attempt.
+func (b *Backoff) Wait(ctx context.Context, cause error) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	if IsDefinite(cause) || errors.Is(cause, failure.ErrInvalid) || errors.Is(cause, failure.ErrUnreachable) {
+		return cause
+	}
+	// One attempt counts for at most half of the timeout, as the process may have been paused in it.
+	timeout := b.client.config.RetryTimeout
+	b.elapsed += min(time.Since(b.lastFailure), timeout/2)
+	b.lastFailure = time.Now()
+	b.failureCount++
+	if b.elapsed >= timeout && b.failureCount > immediateRetryCount {
+		return b.client.newTimeoutError(cause)
+	}
+	b.client.retries.Add(1)
+	if b.failureCount <= immediateRetryCount {
+		return nil
+	}
+	limit := min(minBackoff<<min(b.failureCount-immediateRetryCount, 10), maxBackoff, timeout/2)
+	return Sleep(ctx, limit/2+b.client.config.DrawDuration(limit/2+1))
+}
+
+// IdleTimer ends a wait for a reply after the retry timeout. It adds up the steps that its caller
+// meant to wait, not elapsed time, so that a pause of the process does not count.
+type IdleTimer struct {
+	client          *Client
+	idleTime, limit time.Duration
+}
+
+// StartIdleTimer returns an IdleTimer whose limit is the retry timeout plus allowance.
+func (c *Client) StartIdleTimer(allowance time.Duration) *IdleTimer {
+	return &IdleTimer{client: c, limit: c.config.RetryTimeout + allowance}
+}
+
+// Add records a step of waiting, and returns an error if the limit has passed without progress.
+func (t *IdleTimer) Add(step time.Duration, hasProgressed bool) error {
+	if t.idleTime += step; hasProgressed {
+		t.idleTime = 0
+	}
+	if t.idleTime >= t.limit {
+		return t.client.newTimeoutError(errNoReply)
+	}
+	return nil
+}
+
+func (c *Client) newTimeoutError(cause error) error {
+	return failure.Errorf(failure.ErrUnreachable, "no progress for %s: %w", c.config.RetryTimeout, cause)
+}
+
+// Sleep waits for delay, or returns the cause once ctx is done.
+func Sleep(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		timer := time.NewTimer(delay)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// Request describes the attempts of a Run.
+type Request struct {
+	IsWrite bool
+	// Size is the number of bytes that an attempt sends.
+	Size int
+}
+
+// GetHedgeDelay returns the time after which a small request without a reply is probably stalled.
+func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
+	timing := c.GetTiming()
+	if isWrite {
+		return max(3*timing.ReadLatency, 2*timing.WriteLatency, minWriteHedgeDelay)
+	}
+	return max(3*timing.ReadLatency, minReadHedgeDelay)
+}
+
+// Run returns the first definite result of attempt. It starts another attempt when one fails, and
+// also when those in progress get no reply while the link is idle, so attempts can overlap. All of
+// them have returned when Run does.
+func Run[T any](ctx context.Context, c *Client, request Request, attempt func(context.Context) (T, error)) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	var (
+		zero     T
+		attempts sync.WaitGroup
+		results  = make(chan result)
+	)
+	ctx, cancel := context.WithCancel(ctx)
+	defer attempts.Wait()
+	defer cancel()
+
+	transferTime := time.Duration(request.Size/slowRate) * time.Second
+	backoff, idle := c.StartBackoff(), c.StartIdleTimer(transferTime)
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for hedgeCount := 0; ; {
+		lastStart := time.Now()
+		attempts.Go(func() {
+			value, err := attempt(ctx)
+			select {
+			case results <- result{value, err}:
+			case <-ctx.Done():
+			}
+		})
+		for isRetryDue := false; !isRetryDue; {
+			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
+			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.GetTiming().LastTransfer))
+			if remaining <= 0 {
+				c.retries.Add(1)
+				hedgeCount++
+				break
+			}
+			step := min(remaining, maxIdleStep)
+			timer.Reset(step)
+			select {
+			case <-ctx.Done():
+				return zero, context.Cause(ctx)
+			case <-timer.C:
+				if err := idle.Add(step, time.Since(c.GetTiming().LastTransfer) < step); err != nil {
+					return zero, err
+				}
+			case first := <-results:
+				if first.err == nil {
+					return first.value, nil
+				}
+				if err := backoff.Wait(ctx, first.err); err != nil {
+					return zero, err
+				}
+				isRetryDue = true
+			}
+		}
+	}
+}
