@@ -274,8 +274,8 @@ func TestInitAtEveryFault(t *testing.T) {
 				return func() {
 					for variant := range 20 {
 						disk := process.Crash(newRandom(20*faultIndex + variant))
-						if err := Init(disk, testDirectory); !errors.Is(err, fs.ErrExist) && (err != nil || initError == nil) {
-							t.Fatalf("first Init: %v; second Init: %v", initError, err)
+						if _, err := Open(disk, testDirectory); initError != nil && errors.Is(err, fs.ErrNotExist) {
+							requireNoError(t, Init(disk, testDirectory))
 						}
 						requireNoError(t, writeCommit(mustOpenSmall(t, disk), 1))
 						requireConsistent(t, disk.Crash(nil), 1)

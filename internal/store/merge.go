@@ -67,6 +67,7 @@ func (s *Store) mergeDueRuns(addedCount int64) error {
 // blocked until the output is complete.
 func (s *Store) mergeRuns(ctx context.Context, descriptors []runDescriptor) error {
 	if len(descriptors) < 2 {
+		_ = s.fsys.Remove(s.getMergeOutputPath()) // It exists only after an interrupted merge.
 		return nil
 	}
 	runs, err := s.openRuns(descriptors, nil)

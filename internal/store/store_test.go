@@ -364,13 +364,15 @@ func runBeforeOperation(t *testing.T, process *vfs.Memory, expected vfs.Operatio
 	})
 }
 
-func TestOpenRacesWithRemovalOfMergedRuns(t *testing.T) {
+func TestVerifyRacesWithRemovalOfMergedRuns(t *testing.T) {
 	disk := newInitializedDisk(t)
 	writer, process := mustOpenSmall(t, disk), disk.NewProcess()
 	mustCommitObjects(t, writer, 0, 36)
+	reader := mustOpen(t, process)
 	runBeforeOperation(t, process, vfs.OperationOpen, indexDirectory, func() {
 		_, err := writer.Maintain(t.Context())
 		requireNoError(t, err)
 	})
-	requireObjects(t, mustOpen(t, process), 0, 36)
+	requireIntact(t, reader)
+	requireObjects(t, reader, 0, 36)
 }
