@@ -4,7 +4,7 @@ import "golang.org/x/sys/unix"
 
 // growDescriptorTable sizes the kernel's descriptor table for 16,384 entries now. In a process with
 // several threads, each doubling blocks every open and accept for an RCU grace period, and the first
-// burst of clients would wait for eight of them.
+// burst of clients would wait about 30 ms for each.
 func growDescriptorTable() {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {

@@ -101,6 +101,14 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	}
 }
 
+func TestProbeRefusesServerThatDeniesRequests(t *testing.T) {
+	for _, deniedRequest := range []string{"fsetstat", "mkdir", "posix-rename", "fsync"} {
+		server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: "internal-sftp -P " + deniedRequest}), t.TempDir()
+		ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected)
+		expectEmptyDirectory(t, directory)
+	}
+}
+
 // defectiveStorage has one of the defects of `rclone serve sftp`.
 type defectiveStorage struct {
 	transport.Transport

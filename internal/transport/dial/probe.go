@@ -27,10 +27,10 @@ const (
 	cleanupTimeout     = 3 * time.Second
 )
 
-// appendTester is a transport whose server could ignore the append flag in ways that its own
-// Append cannot show.
-type appendTester interface {
-	WriteAppendTest(ctx context.Context, path string) (expectedContent string, err error)
+// selfTester is a transport with its own test, which takes fewer round trips than runChecks and can
+// send requests that the seven operations do not.
+type selfTester interface {
+	FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error)
 }
 
 // Probe checks that the existing directory at location appends, truncates and creates directories
@@ -51,14 +51,26 @@ func ProbeTransport(ctx context.Context, server transport.Transport) error {
 	defer cancel()
 	var createdNames []string
 	err := retryTransient(ctx, func(ctx context.Context) error {
+		// A request of a failed attempt may still be applied, so each attempt has its own names.
+		prefix := ".bkv-probe-" + rand.Text()
+		names := []string{prefix + ".append", prefix + ".truncate", prefix + ".directory"}
+		earlierCount := len(createdNames)
+		recordNames := func() { createdNames = append(createdNames, names...) }
+		if tester, isTester := server.(selfTester); isTester {
+			defect, err := tester.FindStorageDefect(ctx, names[0], names[1], names[2], recordNames)
+			if defect != "" {
+				return newUnsafeStorageError("%s", defect)
+			} else if err == nil {
+				createdNames = createdNames[:earlierCount]
+			}
+			return err
+		}
 		// Stat connects first, so that a failure to connect leaves nothing to delete.
 		if _, err := server.Stat(ctx, "."); err != nil {
 			return err
 		}
-		// A request of a failed attempt may still be applied, so each attempt has its own names.
-		prefix := ".bkv-probe-" + rand.Text()
-		createdNames = append(createdNames, prefix+".append", prefix+".truncate", prefix+".directory")
-		return runChecks(ctx, server, prefix)
+		recordNames()
+		return runChecks(ctx, server, names)
 	})
 	if err != nil {
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
@@ -98,12 +110,12 @@ func newUnsafeStorageError(format string, arguments ...any) error {
 		fmt.Sprintf(format, arguments...))
 }
 
-func runChecks(ctx context.Context, server transport.Transport, prefix string) error {
+func runChecks(ctx context.Context, server transport.Transport, names []string) error {
 	var group sync.WaitGroup
 	var results [3]error
-	group.Go(func() { results[0] = checkAppend(ctx, server, prefix+".append") })
-	group.Go(func() { results[1] = checkTruncate(ctx, server, prefix+".truncate") })
-	group.Go(func() { results[2] = checkMkdir(ctx, server, prefix+".directory") })
+	group.Go(func() { results[0] = checkAppend(ctx, server, names[0]) })
+	group.Go(func() { results[1] = checkTruncate(ctx, server, names[1]) })
+	group.Go(func() { results[2] = checkMkdir(ctx, server, names[2]) })
 	group.Wait()
 	for _, err := range results {
 		if isPermanent(err) {
@@ -122,13 +134,6 @@ func checkContent(ctx context.Context, server transport.Transport, name, expecte
 }
 
 func checkAppend(ctx context.Context, server transport.Transport, name string) error {
-	if tester, isTester := server.(appendTester); isTester {
-		expectedContent, err := tester.WriteAppendTest(ctx, name)
-		if err != nil {
-			return err
-		}
-		return checkContent(ctx, server, name, expectedContent, "appends through two handles")
-	}
 	for _, piece := range []string{"AAAA", "B"} {
 		if err := server.Append(ctx, name, []byte(piece)); err != nil {
 			return err

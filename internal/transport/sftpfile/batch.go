@@ -53,6 +53,18 @@ func (b *batch) addWrites(handleSlot int, offset int64, data []byte, packetSize 
 	}
 }
 
+// addTruncate leaves the file open in slot 1.
+func (b *batch) addTruncate(serverPath string, size int64) {
+	// The append flag keeps a server from treating the open as a new upload.
+	b.addOpen(1, serverPath, openWrite|openAppend)
+	attributes := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, hasSize), uint64(size))
+	b.addRequest(request{packetType: typeFsetstat, handleSlot: 1, fields: attributes})
+}
+
+func (b *batch) addRename(oldPath, newPath string) {
+	b.addRequest(request{packetType: typeExtended, extension: renameExtension, fields: appendString(appendString(nil, oldPath), newPath)})
+}
+
 func (b *batch) addClose(handleSlot int) {
 	b.addRequest(request{packetType: typeClose, handleSlot: handleSlot})
 }

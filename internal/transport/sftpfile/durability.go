@@ -1,7 +1,6 @@
 package sftpfile
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -87,12 +86,10 @@ func (t *Transport) runWrite(ctx context.Context, operation, name string, action
 		if name == "." && operation != "mkdir" {
 			return failure.Errorf(transport.ErrRejected, "not permitted on the root directory")
 		}
-		// A failed probe must be able to delete its files, so a delete is attempted in any case.
-		extensionErr := s.checkExtensions()
-		if extensionErr != nil && operation != "delete" {
-			return extensionErr
+		if err := s.checkExtensions(); err != nil {
+			return err
 		}
-		err := cmp.Or(extensionErr, action(s))
+		err := action(s)
 		if errors.Is(err, errGenericFailure) {
 			return t.diagnoseFailure(ctx, s, operation, name, err)
 		}

@@ -84,6 +84,10 @@ func TestRoundTripsAndSyncsOfEachOperation(t *testing.T) {
 			t.Errorf("%d batches with %d syncs, expected %d with %d", batches, syncs, expectedBatches, expectedSyncs)
 		}
 	}
+	defect, err := client.FindStorageDefect(ctx, "x", "y", "z", func() {})
+	if expectCounts(err, 1, 0); defect != "" {
+		t.Errorf("OpenSSH has the defect %q", defect)
+	}
 	data := make([]byte, 700_000)
 	expectCounts(client.Mkdir(ctx, "a"), 1, 1)
 	expectCounts(client.Append(ctx, "a/file", data), 1, 2)
@@ -136,7 +140,7 @@ func TestFailedOpenNeverWritesToAnotherFile(t *testing.T) {
 				}
 				ExpectError(t, client.Append(ctx, "missing/file", []byte("b")), fs.ErrNotExist)
 				ExpectError(t, client.Truncate(ctx, "missing", 0), fs.ErrNotExist)
-				_, err := client.WriteAppendTest(ctx, "missing/file")
+				_, err := client.FindStorageDefect(ctx, "missing/a", "missing/b", "missing/c", func() {})
 				ExpectError(t, err, fs.ErrNotExist)
 			}
 		})

@@ -3,7 +3,6 @@ package sftpfile
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path"
@@ -71,8 +70,7 @@ func (t *Transport) Replace(ctx context.Context, name string, data []byte) error
 		writes.addSyncAndClose()
 		replies, err := s.runBatch(ctx, writes)
 		if err = cmp.Or(err, getFirstError(writes, replies)); err == nil {
-			paths := appendString(appendString(nil, temporaryPath), t.getServerPath(name))
-			rename.addRequest(request{packetType: typeExtended, extension: renameExtension, fields: paths})
+			rename.addRename(temporaryPath, t.getServerPath(name))
 			err = t.writeDurably(ctx, s, rename, name)
 		}
 		if errors.Is(err, errGenericFailure) {
@@ -113,10 +111,7 @@ func (t *Transport) Truncate(ctx context.Context, name string, size int64) error
 	}
 	return t.runWrite(ctx, "truncate", name, func(s *session) error {
 		var requests batch
-		// The append flag keeps ProFTPD from treating the open as a new upload.
-		requests.addOpen(1, t.getServerPath(name), openWrite|openAppend)
-		attributes := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, hasSize), uint64(size))
-		requests.addRequest(request{packetType: typeFsetstat, handleSlot: 1, fields: attributes})
+		requests.addTruncate(t.getServerPath(name), size)
 		requests.addSyncAndClose()
 		replies, err := s.runBatch(ctx, requests)
 		return cmp.Or(err, getFirstError(requests, replies))
@@ -185,25 +180,4 @@ func (s *session) removeTemporaryFiles(ctx context.Context, serverPath string) e
 	}
 	_, err = s.runBatch(ctx, requests)
 	return err
-}
-
-// WriteAppendTest creates the file name and appends through two handles in turn, always at a wrong
-// offset. It returns what the file contains now if the server honors the append flag.
-func (t *Transport) WriteAppendTest(ctx context.Context, name string) (expectedContent string, err error) {
-	return "AAAABCDE", t.runOperation(ctx, "append", name, func(s *session) error {
-		var requests batch
-		requests.addOpen(1, t.getServerPath(name), appendFlags)
-		requests.addWrites(1, 0, []byte("AAAA"), s.packetDataSize)
-		requests.addOpen(2, t.getServerPath(name), appendFlags)
-		for writeIndex, offset := range []int64{0, 0, 4096, 1} {
-			requests.addWrites(2-writeIndex%2, offset, []byte{'B' + byte(writeIndex)}, s.packetDataSize)
-		}
-		requests.addClose(2)
-		requests.addClose(1)
-		replies, err := s.runBatch(ctx, requests)
-		if err = cmp.Or(err, getFirstError(requests, replies)); errors.Is(err, errGenericFailure) {
-			return t.diagnoseFailure(ctx, s, "append", name, err)
-		}
-		return err
-	})
 }

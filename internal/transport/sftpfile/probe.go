@@ -1,0 +1,80 @@
+package sftpfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// FindStorageDefect tests the server's append, truncate, rename and mkdir in one batch, and returns
+// a description of the first defect, or "". The batch creates the three named paths and deletes them
+// again. onStart is called before it is sent: after an error, the paths may remain only if it was.
+func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error) {
+	err = t.runOperation(ctx, "probe", ".", func(s *session) error {
+		firstPath, secondPath, directoryPath := t.getServerPath(firstFile), t.getServerPath(secondFile), t.getServerPath(directory)
+		var requests batch
+		addReadBack := func(serverPath string) int {
+			requests.addOpen(1, serverPath, openRead)
+			readIndex := requests.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(0, 64)})
+			requests.addClose(1)
+			return readIndex
+		}
+
+		// Append through two handles in turn. Correct offsets would hide a server that uses them.
+		requests.addOpen(1, firstPath, appendFlags)
+		requests.addWrites(1, 0, []byte("AAAA"), s.packetDataSize)
+		requests.addOpen(2, firstPath, appendFlags)
+		for writeIndex, offset := range []int64{0, 0, 4096, 1} {
+			requests.addWrites(2-writeIndex%2, offset, []byte{'B' + byte(writeIndex)}, s.packetDataSize)
+		}
+		requests.addClose(2)
+		requests.addClose(1)
+		appendIndex := addReadBack(firstPath)
+
+		// Truncate the file, and rename it over another.
+		requests.addTruncate(firstPath, 5)
+		requests.addClose(1)
+		requests.addOpen(1, secondPath, appendFlags)
+		requests.addClose(1)
+		requests.addRename(firstPath, secondPath)
+		truncateIndex := addReadBack(secondPath)
+
+		requests.addPathRequest(typeMkdir, directoryPath)
+		mkdirIndex := requests.addPathRequest(typeMkdir, directoryPath)
+		requests.addPathRequest(typeRemove, firstPath) // It exists only if the rename failed.
+		cleanupIndex := requests.addPathRequest(typeRemove, secondPath)
+		requests.addPathRequest(typeRmdir, directoryPath)
+
+		onStart()
+		replies, err := s.runBatch(ctx, requests)
+		if err != nil {
+			return err
+		}
+		// checkContent checks the replies from startIndex through the read at readIndex.
+		checkContent := func(startIndex, readIndex int, expected, operation string) error {
+			content, readErr := replies[readIndex].decodeString(typeData)
+			if errors.Is(readErr, io.EOF) {
+				readErr = nil
+			}
+			err := cmp.Or(getFirstError(requests[startIndex:], replies[startIndex:readIndex]), readErr)
+			if err == nil && string(content) != expected {
+				defect = fmt.Sprintf("after %s, a test file contains %.64q, expected %q", operation, content, expected)
+			}
+			return err
+		}
+		if err = checkContent(0, appendIndex, "AAAABCDE", "appends through two handles"); err == nil && defect == "" {
+			err = cmp.Or(s.checkExtensions(), checkContent(appendIndex+1, truncateIndex, "AAAAB", "a truncate and a rename"),
+				replies[mkdirIndex-1].getError(typeStatus), getFirstError(requests[cleanupIndex:], replies[cleanupIndex:]))
+		}
+		if err == nil && defect == "" && replies[mkdirIndex].getError(typeStatus) == nil {
+			defect = "mkdir succeeded on an existing directory"
+		}
+		if errors.Is(err, errGenericFailure) {
+			return t.diagnoseFailure(ctx, s, "probe", firstFile, err)
+		}
+		return err
+	})
+	return defect, err
+}
