@@ -104,7 +104,7 @@ func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit
 			}
 		}
 	}
-	values, err := r.findInTrees(ctx, roots, key)
+	values, err := tree.GetInTrees(ctx, r.objects, roots, key)
 	if err != nil {
 		return nil, err
 	}
@@ -118,20 +118,6 @@ func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit
 		}
 	}
 	return selected, nil
-}
-
-func (r *Repository) findInTrees(ctx context.Context, roots []Hash, key []byte) ([]value.Ref, error) {
-	if err := r.objects.Prefetch(ctx, roots); err != nil {
-		return nil, err
-	}
-	values := make([]value.Ref, len(roots))
-	for index, root := range roots {
-		var err error
-		if values[index], _, err = tree.Get(ctx, r.objects, root, key); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
 }
 
 // FindMergeBases returns the best common ancestors of two revisions: those that are not ancestors of

@@ -27,6 +27,7 @@ func Apply(ctx context.Context, objects object.ReadWriter, root object.Hash, edi
 	output := builder{objects: objects}
 	expander := spanExpander{
 		reader:      objects,
+		isApply:     true,
 		classify:    func(s *span) bool { return len(s.edits) > 0 || s.takeItem(s.items[leftIndex]) },
 		joinEntries: func(s *span, entries *itemLists) error { return applyEdits(objects, s, entries[leftIndex]) },
 	}
@@ -96,13 +97,24 @@ func (b *editBuffer) addEdit(edit Entry) error {
 		b.edits = make([]Entry, 0, editsPerSpan)
 	}
 	if len(b.arena)+len(edit.Key) > cap(b.arena) {
-		b.arena = make([]byte, 0, 2*MaxKeySize)
+		b.arena = make([]byte, 0, min(2*(b.keyBytes+len(edit.Key)), 2*MaxKeySize))
 	}
 	b.arena = append(b.arena, edit.Key...)
 	b.previous = b.arena[len(b.arena)-len(edit.Key):]
 	b.edits = append(b.edits, Entry{b.previous, edit.Value})
 	b.keyBytes += len(edit.Key)
 	return nil
+}
+
+// countUnedited returns the number of leading items that lie within keys and before the first edit.
+func countUnedited(items []item, keys keyRange, edits []Entry) int {
+	if len(items) == 0 || !keys.containsItem(&items[0]) {
+		return 0
+	}
+	if len(edits) > 0 {
+		return findFirstReaching(items, edits[0].Key)
+	}
+	return findFirstReaching(items, keys.upper)
 }
 
 // applyEdits computes the output of s from the existing entries in its range.

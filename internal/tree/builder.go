@@ -51,7 +51,7 @@ type builder struct {
 }
 
 type unfinishedNode struct {
-	items    []item
+	*nodeBuffer
 	detector boundaryDetector
 }
 
@@ -169,7 +169,9 @@ func (b *builder) addItem(ctx context.Context, added *item, isLast bool) error {
 func (b *builder) appendToParent(child *item) error {
 	level := child.level + 1
 	for len(b.levels) <= level {
-		b.levels = append(b.levels, unfinishedNode{items: make([]item, 0, 2<<fanoutBits)})
+		buffer := acquireBuffer()
+		buffer.items = buffer.items[:0]
+		b.levels = append(b.levels, unfinishedNode{nodeBuffer: buffer})
 	}
 	parent := &b.levels[level]
 	parent.items = append(parent.items, *child)
@@ -181,7 +183,7 @@ func (b *builder) appendToParent(child *item) error {
 
 func (b *builder) finishNode(level int) error {
 	items := b.levels[level].items
-	b.levels[level] = unfinishedNode{items: items[:0]}
+	b.levels[level].items, b.levels[level].detector = items[:0], boundaryDetector{}
 	node, err := writeNode(b.objects, items)
 	if err != nil {
 		return err
@@ -190,8 +192,13 @@ func (b *builder) finishNode(level int) error {
 }
 
 // finishRoot writes the unfinished nodes, and returns the root: the node of the lowest level that has
-// only one.
+// only one. The builder cannot be used afterwards.
 func (b *builder) finishRoot(ctx context.Context) (object.Hash, error) {
+	defer func() {
+		for _, node := range b.levels {
+			bufferPool.Put(node.nodeBuffer)
+		}
+	}()
 	if err := b.flushQueue(ctx, true); err != nil {
 		return object.Hash{}, err
 	}

@@ -81,7 +81,7 @@ func (s *lazyStore) checkRequests(t *testing.T, maxBatchCount, maxDownloadCount 
 }
 
 func TestSequentialRequestCounts(t *testing.T) {
-	const keyCount = 200_000 // 4 levels, about 6,400 nodes
+	const keyCount = 200_000 // about 6,400 nodes
 	remote := &object.Memory{}
 	base := mustApplyRun(t, remote, EmptyRoot, "data/", 0, keyCount)
 	leftEdits := generateScatteredEdits(0, keyCount, 500)
@@ -94,6 +94,10 @@ func TestSequentialRequestCounts(t *testing.T) {
 	}{
 		{"Scan", 6, 7000, func(t *testing.T, lazy *lazyStore) { mustCountChanges(t, lazy, EmptyRoot, base, "") }},
 		{"ScanPrefix", 5, 12, func(t *testing.T, lazy *lazyStore) { mustCountChanges(t, lazy, EmptyRoot, base, "data/001234") }},
+		{"GetInTrees", 5, 15, func(t *testing.T, lazy *lazyStore) {
+			_, err := GetInTrees(t.Context(), lazy, []object.Hash{base, left, right}, []byte("data/00001234"))
+			mustSucceed(t, err)
+		}},
 		{"Diff", 7, 1400, func(t *testing.T, lazy *lazyStore) { mustCountChanges(t, lazy, base, left, "") }},
 		{"Apply", 8, 700, func(t *testing.T, lazy *lazyStore) { mustApply(t, lazy, base, leftEdits) }},
 		{"ApplyAppend", 5, 5, func(t *testing.T, lazy *lazyStore) { mustApplyRun(t, lazy, base, "next/", 0, 5000) }},

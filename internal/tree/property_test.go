@@ -57,6 +57,10 @@ func TestGetScanAndDiffMatchModel(t *testing.T) {
 		oldRoot, newRoot := mustBuildReference(t, objects, oldContents), mustBuildReference(t, objects, newContents)
 		for range 30 {
 			key := random.keys[random.IntN(len(random.keys))]
+			refs, err := GetInTrees(t.Context(), objects, []object.Hash{oldRoot, EmptyRoot, newRoot, oldRoot}, []byte(key))
+			if expected := []value.Ref{oldContents[key], {}, newContents[key], oldContents[key]}; err != nil || !slices.Equal(refs, expected) {
+				t.Fatalf("GetInTrees(%q) = %v, %v, expected %v", key, refs, err, expected)
+			}
 			actual, found, err := Get(t.Context(), objects, newRoot, []byte(key))
 			if expected := newContents[key]; err != nil || actual != expected || found == expected.IsZero() {
 				t.Fatalf("Get(%q) = %v, %t, %v, expected %v", key, actual, found, err, expected)

@@ -136,6 +136,8 @@ type spanExpander struct {
 	classify func(*span) bool
 	// joinEntries computes the result of a span from its entries. It must not retain the lists or their keys.
 	joinEntries func(*span, *itemLists) error
+	// isApply says that the only tree is at leftIndex, and that its unedited items are taken over.
+	isApply bool
 }
 
 // expandSpan reads the selected items of parent, and completes or splits parent.
@@ -175,6 +177,12 @@ func (e spanExpander) splitSpan(parent *span, lists itemLists) []*span {
 	child := new(span)
 	lower, edits := parent.lower, parent.edits
 	for isLast := false; !isLast; {
+		if list := lists[leftIndex]; e.isApply {
+			if count := countUnedited(list, keyRange{lower, parent.upper}, edits); count > 0 {
+				children = append(children, &span{complete: true, output: list[:count:count]})
+				lists[leftIndex], lower = list[count:], list[count-1].last
+			}
+		}
 		upper := lists.findSmallestLast()
 		if isLast = upper == nil || bytes.Compare(upper, parent.upper) >= 0; isLast {
 			upper = parent.upper

@@ -48,21 +48,63 @@ func ValidateKey(key []byte) error {
 
 // Get returns the value of key, and whether the tree holds key.
 func Get(ctx context.Context, reader object.Reader, root object.Hash, key []byte) (value.Ref, bool, error) {
-	if root == EmptyRoot {
-		return value.Ref{}, false, nil
+	refs, err := GetInTrees(ctx, reader, []object.Hash{root}, key)
+	if err != nil {
+		return value.Ref{}, false, err
 	}
+	return refs[0], !refs[0].IsZero(), nil
+}
+
+// GetInTrees returns the value of key under each of roots, or a zero Ref where key is absent. It
+// descends all trees together, with one Prefetch call a step, and reads a node that several of them
+// share once.
+func GetInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, key []byte) ([]value.Ref, error) {
 	buffer := acquireBuffer()
 	defer bufferPool.Put(buffer)
-	for current := (item{hash: root, level: unknownLevel}); ; {
-		children, err := readChildren(ctx, reader, &current, buffer)
-		if err != nil {
-			return value.Ref{}, false, err
-		}
-		if children = selectOverlapping(children, key, key); len(children) == 0 {
-			return value.Ref{}, false, nil
-		}
-		if current = children[0].cloneKeys(); current.level == entryLevel {
-			return current.getValue(), true, nil
+	// cursors holds the item of each tree that may contain key. A finished one is an entry, zero if absent.
+	cursors := make([]item, len(roots))
+	for index, root := range roots {
+		if cursors[index].level = entryLevel; root != EmptyRoot {
+			cursors[index] = item{hash: root, level: unknownLevel}
 		}
 	}
+	type step struct{ parent, child item }
+	steps := map[object.Hash]*step{}
+	for {
+		var hashes []object.Hash
+		for index := range cursors {
+			if cursors[index].level != entryLevel {
+				hashes = append(hashes, cursors[index].hash)
+			}
+		}
+		if len(hashes) == 0 {
+			break
+		}
+		if err := prefetchNodes(ctx, reader, hashes); err != nil {
+			return nil, err
+		}
+		for index, parent := range cursors {
+			if parent.level == entryLevel {
+				continue
+			}
+			next := steps[parent.hash]
+			if next == nil || !areEqual(&next.parent, &parent) {
+				children, err := readChildren(ctx, reader, &parent, buffer)
+				if err != nil {
+					return nil, err
+				}
+				next = &step{parent, item{level: entryLevel}}
+				if children = selectOverlapping(children, key, key); len(children) > 0 {
+					next.child = children[0].cloneKeys()
+				}
+				steps[parent.hash] = next
+			}
+			cursors[index] = next.child
+		}
+	}
+	refs := make([]value.Ref, len(roots))
+	for index := range cursors {
+		refs[index] = cursors[index].getValue()
+	}
+	return refs, nil
 }
