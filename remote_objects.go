@@ -2,25 +2,199 @@ package bkv
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/store"
 )
 
-// RemoteOptions configures the methods that contact servers.
-type RemoteOptions struct{}
+// downloadFlushSize is the number of downloaded bytes that a killed process may lose.
+const downloadFlushSize = 64 << 20
+
+// lazyObjects is the store, which in a lazy clone downloads the objects that it lacks.
+type lazyObjects struct {
+	*store.Store
+	repository *Repository
+	// lastIsLazy is the last result of isLazy. Another process can turn it from false to true.
+	lastIsLazy     atomic.Pointer[bool]
+	unflushedBytes atomic.Int64
+	upkeep         sync.WaitGroup
+
+	mutex       sync.Mutex
+	sessions    []*mirror.Session
+	downloaders []*mirror.Downloader
+	// closedCounters are the totals of the sessions that fetched history.
+	closedCounters TransferCounters
+}
 
 // newObjectAccess returns the reader and writer that all of the repository's objects go through.
-func (r *Repository) newObjectAccess() object.ReadWriter { return r.store }
+func (r *Repository) newObjectAccess() object.ReadWriter {
+	return &lazyObjects{Store: r.store, repository: r}
+}
+
+func (r *Repository) getLazyObjects() *lazyObjects { return r.objects.(*lazyObjects) }
 
 // isLazy reports whether objects may be absent because they are downloaded on demand.
-func (r *Repository) isLazy() bool { return false }
+func (r *Repository) isLazy() bool {
+	objects := r.getLazyObjects()
+	if last := objects.lastIsLazy.Load(); last != nil && *last {
+		return true
+	}
+	config, _ := r.readConfig() // the caller's next read of the store reports the error
+	objects.lastIsLazy.Store(&config.IsLazy)
+	return config.IsLazy
+}
 
-// ensureHistory makes the ancestors of commits readable.
-func (r *Repository) ensureHistory(context.Context, ...Hash) error { return nil }
+// isProbablyLazy is isLazy without I/O. After a wrong false, the read that misses corrects it.
+func (o *lazyObjects) isProbablyLazy() bool {
+	if last := o.lastIsLazy.Load(); last != nil {
+		return *last
+	}
+	return o.repository.isLazy()
+}
 
-// indexCommits adds durable commits to the commit graph. The graph is derived data, so a failure
-// only slows later queries.
-func (r *Repository) indexCommits(ctx context.Context, heads ...Hash) { _ = r.graph.Add(ctx, heads...) }
+type offlineKey struct{}
 
-// closeRemotes closes the connections to servers.
-func (r *Repository) closeRemotes() error { return nil }
+// withoutDownloads returns a context under which an absent object is object.ErrMissing.
+func withoutDownloads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, offlineKey{}, true)
+}
+
+// Read implements object.Reader.
+func (o *lazyObjects) Read(ctx context.Context, hash Hash) (object.Kind, []byte, error) {
+	kind, body, err := o.Store.Read(ctx, hash)
+	if !errors.Is(err, object.ErrMissing) || !o.repository.isLazy() {
+		return kind, body, err
+	}
+	if err := o.Prefetch(ctx, []Hash{hash}); err != nil {
+		return 0, nil, err
+	}
+	return o.Store.Read(ctx, hash)
+}
+
+// Prefetch implements object.Reader.
+func (o *lazyObjects) Prefetch(ctx context.Context, hashes []Hash) error {
+	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || !o.isProbablyLazy() {
+		return nil
+	}
+	absent, err := mirror.ListAbsent(o, hashes)
+	if err != nil || len(absent) == 0 {
+		return err
+	}
+	downloaders, err := o.getDownloaders()
+	if err != nil {
+		return err
+	}
+	var firstErr error
+	for _, downloader := range downloaders {
+		if err = downloader.Prefetch(ctx, absent); err == nil {
+			return nil
+		}
+		// While one remote is unreachable, its absence from another proves nothing.
+		if firstErr == nil || errors.Is(firstErr, object.ErrMissing) {
+			firstErr = err
+		}
+	}
+	return firstErr
+}
+
+// WriteRecord stores a downloaded object.
+func (o *lazyObjects) WriteRecord(hash Hash, record []byte) error {
+	if err := o.Store.WriteRecord(hash, record); err != nil {
+		return err
+	}
+	if size := o.unflushedBytes.Add(int64(len(record))); size >= downloadFlushSize && o.unflushedBytes.CompareAndSwap(size, 1) {
+		return o.Flush()
+	}
+	return nil
+}
+
+func (o *lazyObjects) getDownloaders() ([]*mirror.Downloader, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.downloaders != nil {
+		return o.downloaders, nil
+	}
+	remotes, err := o.repository.ListRemotes()
+	if err != nil {
+		return nil, err
+	}
+	var downloaders []*mirror.Downloader
+	for _, target := range remotes {
+		session, err := o.repository.openReadOnlySession(target.Name)
+		if err != nil {
+			return nil, err
+		}
+		o.sessions, downloaders = append(o.sessions, session), append(downloaders, session.NewDownloader(o))
+	}
+	o.downloaders = downloaders
+	return downloaders, nil
+}
+
+// forgetRemotes makes later downloads use the current list of remotes.
+func (o *lazyObjects) forgetRemotes() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.downloaders = nil
+}
+
+func (o *lazyObjects) getCounters() TransferCounters {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	total := o.closedCounters
+	for _, session := range o.sessions {
+		total.Add(session.GetCounters())
+	}
+	return total
+}
+
+// ensureHistory fetches in bulk the ancestors of commits that a lazy clone has deferred.
+func (r *Repository) ensureHistory(ctx context.Context, commits ...Hash) error {
+	if !r.isLazy() {
+		return nil
+	}
+	commits = slices.DeleteFunc(slices.Clone(commits), func(commit Hash) bool { return commit.IsZero() || r.graph.Contains(commit) })
+	if len(commits) == 0 {
+		return nil
+	}
+	remotes, err := r.ListRemotes()
+	for _, target := range remotes {
+		session, openErr := r.openReadOnlySession(target.Name)
+		if openErr != nil {
+			return openErr
+		}
+		err = session.FetchHistory(ctx, commits)
+		session.Close()
+		objects := r.getLazyObjects()
+		objects.mutex.Lock()
+		objects.closedCounters.Add(session.GetCounters())
+		objects.mutex.Unlock()
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// indexCommits adds durable commits to the commit graph, unless some of their history is deferred.
+// The graph is derived data, so a failure only slows later queries.
+func (r *Repository) indexCommits(ctx context.Context, heads ...Hash) {
+	_ = r.graph.Add(withoutDownloads(ctx), heads...)
+}
+
+// closeRemotes waits for upkeep, closes the connections to servers, and keeps what was downloaded.
+func (r *Repository) closeRemotes() error {
+	objects := r.getLazyObjects()
+	objects.upkeep.Wait()
+	for _, session := range objects.sessions {
+		session.Close()
+	}
+	if objects.unflushedBytes.Load() > 0 {
+		return r.store.Flush()
+	}
+	return nil
+}

@@ -50,6 +50,7 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, er
 	s.warnOfFailures()
 	for _, m := range s.members {
 		m.Memory.Fetched = nil
+		maps.DeleteFunc(m.Memory.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return s.local.Graph.Contains(head) })
 	}
 	for _, m := range usable {
 		maps.DeleteFunc(m.Memory.Refs, func(name string, _ remote.KnownRef) bool {

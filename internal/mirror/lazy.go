@@ -85,7 +85,6 @@ func (m *member) fetchCommits(ctx context.Context, local remote.Local, refs []le
 // FetchHistory stores all ancestors of commits, which a lazy clone has, and adds them to the graph.
 func (s *Session) FetchHistory(ctx context.Context, commits []object.Hash) error {
 	s.clearErrors()
-	defer s.saveMemories()
 	deferred, err := s.listDeferred(ctx, commits)
 	if err != nil {
 		return err
@@ -108,13 +107,7 @@ func (s *Session) FetchHistory(ctx context.Context, commits []object.Hash) error
 	if len(s.listUsable()) == 0 {
 		return s.getFailure(ctx)
 	}
-	if err := s.completeClosures(ctx, commits, downloader); err != nil {
-		return err
-	}
-	for _, m := range s.members {
-		maps.DeleteFunc(m.Memory.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return s.local.Graph.Contains(head) })
-	}
-	return nil
+	return s.completeClosures(ctx, commits, downloader)
 }
 
 // listDeferred returns the heads with deferred history that the local ancestors of commits lead to.

@@ -31,9 +31,6 @@ type Ref struct {
 // Patterns select refs by full name or by glob, as refname.Match defines it.
 type Patterns []string
 
-// AllRefs selects every branch and tag.
-var AllRefs = Patterns{"*"}
-
 func (p Patterns) getSelection() lengthlog.Selection {
 	if slices.ContainsFunc(p, refname.IsPattern) {
 		return lengthlog.Selection{AllRefs: true}
@@ -147,9 +144,5 @@ func (c *memoryCache) Has(hash object.Hash) (bool, error) {
 }
 
 func (c *memoryCache) WriteRecord(_ object.Hash, record []byte) error {
-	kind, body, err := pack.DecodeRecord(record)
-	if err == nil {
-		_, err = c.Write(kind, body)
-	}
-	return err
+	return pack.CopyRecord(c, record)
 }

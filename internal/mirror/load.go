@@ -91,24 +91,23 @@ func (s *Session) markLosses(ctx context.Context) {
 }
 
 // Maintain does the upkeep of every reachable server: a bounded step, or all of it if isComplete.
-// A step is skipped where the tail after the checkpoint is shorter than minTailLength.
-func (s *Session) Maintain(ctx context.Context, isComplete bool, minTailLength int64) error {
-	defer s.saveMemories()
+func (s *Session) Maintain(ctx context.Context, isComplete bool) error {
 	if err := s.load(ctx, lengthlog.Selection{}); err != nil {
 		return err
 	}
-	s.runAll(ctx, func(ctx context.Context, m *member) error {
-		if m.GetTailLength() < minTailLength {
-			return nil
-		}
-		return m.Maintain(ctx, isComplete)
-	})
+	return s.MaintainLoaded(ctx, isComplete)
+}
+
+// MaintainLoaded is Maintain on the servers that the previous operation could use.
+func (s *Session) MaintainLoaded(ctx context.Context, isComplete bool) error {
+	defer s.saveMemories()
+	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Maintain(ctx, isComplete) })
 	s.markLosses(ctx)
-	switch len(s.listUsable()) {
-	case len(s.members):
-		return nil
-	case 0:
+	switch count := len(s.listUsable()); {
+	case count == 0:
 		return s.getFailure(ctx)
+	case count == len(s.members) || !isComplete:
+		return nil
 	}
 	return failure.Errorf(failure.ErrPartial, "upkeep was done on one server only: %s", s.getFailure(ctx).Error())
 }

@@ -3,28 +3,17 @@
 package mirror
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 )
-
-// Files stores each server's remote.Memory. A missing file is fs.ErrNotExist, and a damaged one
-// failure.ErrCorrupt.
-type Files interface {
-	ReadFile(name string) ([]byte, error)
-	WriteFile(name string, data []byte, isDurable bool) error
-}
 
 // Config describes a session.
 type Config struct {
@@ -78,8 +67,8 @@ func Open(config Config) (*Session, error) {
 		return s.saveMemory(s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Server == server })])
 	}
 	for index, url := range config.URLs {
-		m := &member{fileName: GetMemoryFileName(config.Name, index)}
-		memory, encoded, err := ReadMemory(config.Files, m.fileName)
+		m := &member{fileName: getMemoryFileName(config.Name, index)}
+		memory, encoded, err := readMemory(config.Files, m.fileName)
 		if err == nil {
 			m.savedMemory = encoded
 			m.Server, err = remote.NewServer(url, memory, config.Environment)
@@ -91,48 +80,6 @@ func Open(config Config) (*Session, error) {
 		s.members = append(s.members, m)
 	}
 	return s, nil
-}
-
-// GetMemoryFileName returns the name of the file for the URL at index of the named remote.
-func GetMemoryFileName(name string, index int) string {
-	return fmt.Sprintf("server-%s-%d", lengthlog.ComputeDigest([]byte(name)), index)
-}
-
-// ReadMemory returns a stored Memory with its encoding. It is empty if the file is missing or damaged.
-func ReadMemory(files Files, fileName string) (*remote.Memory, []byte, error) {
-	if files == nil {
-		return &remote.Memory{}, nil, nil
-	}
-	encoded, err := files.ReadFile(fileName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, failure.ErrCorrupt) {
-		return nil, nil, err
-	}
-	memory := &remote.Memory{}
-	if err != nil || json.Unmarshal(encoded, memory) != nil {
-		return &remote.Memory{}, nil, nil
-	}
-	return memory, encoded, nil
-}
-
-func (s *Session) saveMemory(m *member) error {
-	encoded, err := json.Marshal(m.Memory)
-	if err != nil || s.config.Files == nil || bytes.Equal(encoded, m.savedMemory) {
-		return err
-	}
-	if err := s.config.Files.WriteFile(m.fileName, encoded, false); err != nil {
-		return fmt.Errorf("store the state of %s: %w", m.URL, err)
-	}
-	m.savedMemory = encoded
-	return nil
-}
-
-// saveMemories ends an operation. Its result stands even if they cannot be stored.
-func (s *Session) saveMemories() {
-	for _, m := range s.members {
-		if err := s.saveMemory(m); err != nil {
-			m.Warnf("%v", err)
-		}
-	}
 }
 
 // Close closes the connections.

@@ -207,6 +207,9 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 
 	switch {
 	case len(holders) > 0 && len(holders) == holders[0].GetFormat().Count:
+		for _, m := range holders {
+			m.NoteSaved()
+		}
 		return result, nil
 	case len(holders) > 0:
 		result.Status = Partial

@@ -27,7 +27,8 @@ const minCompressedSize = 256
 
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// NewWriter fails only for invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
 	return encoder
 })
 
@@ -94,4 +95,13 @@ func VerifyRecord(record []byte, expected object.Hash) (object.Kind, []byte, err
 		return 0, nil, failure.Errorf(failure.ErrCorrupt, "object %s does not match its hash", expected)
 	}
 	return kind, body, nil
+}
+
+// CopyRecord writes the object in record to writer.
+func CopyRecord(writer object.Writer, record []byte) error {
+	kind, body, err := DecodeRecord(record)
+	if err == nil {
+		_, err = writer.Write(kind, body)
+	}
+	return err
 }

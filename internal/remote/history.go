@@ -3,8 +3,10 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -28,6 +30,9 @@ func (s *Server) compareHead(ctx context.Context, local Local, ref lengthlog.Ref
 	}
 	history := local.Graph
 	if !local.hasHistory(ref.Head) {
+		if merged, err := s.ListMerged(ctx, local, ref); err != nil || merged[commit] {
+			return serverHasCommit, err
+		}
 		commits, err := s.readHistory(ctx, local, ref, commit)
 		if err != nil {
 			return 0, fmt.Errorf("read the history of %s: %w", ref.Head, err)
@@ -41,6 +46,50 @@ func (s *Server) compareHead(ctx context.Context, local Local, ref lengthlog.Ref
 		return serverHasCommit, err
 	}
 	return headsDiverge, nil
+}
+
+// ListMerged returns some ancestors of ref's head: the commits in the recent slices of its own chain,
+// and their parents. It reads none of the slices that those merge, of which there may be hundreds.
+func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref) (map[object.Hash]bool, error) {
+	header, err := s.readHeader(ctx, ref.Slice)
+	if err != nil {
+		return nil, ignoreDamage(err)
+	}
+	chain, hasCommit := []WalkedSlice{{Slice: ref.Slice, Header: header}}, local.newCommitFilter(s.ListReadableHeads(local))
+	for _, link := range header.Skips {
+		if link.Depth == header.Depth-int64(len(chain)) && !hasCommit(link) {
+			chain = append(chain, WalkedSlice{Slice: link.Slice})
+		}
+	}
+	if err := s.readHeaders(ctx, chain[1:]); err != nil {
+		return nil, err
+	}
+	commits := &object.Memory{}
+	if err := ignoreDamage(s.readCommits(ctx, chain, 0, newMemoryWriter(commits))); err != nil {
+		return nil, err
+	}
+	merged := map[object.Hash]bool{}
+	for stack := []object.Hash{ref.Head}; len(stack) > 0; {
+		hash := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; !merged[hash] {
+			merged[hash] = true
+			if commit, err := object.ReadCommit(ctx, commits, hash); err == nil {
+				stack = append(stack, commit.Parents...)
+			}
+		}
+	}
+	return merged, nil
+}
+
+func ignoreDamage(err error) error {
+	if errors.Is(err, failure.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+func newMemoryWriter(objects *object.Memory) recordFunc {
+	return func(_ object.Hash, record []byte) error { return pack.CopyRecord(objects, record) }
 }
 
 // readHistory returns a reader of the local objects and the commits from ref back to local ones.
@@ -57,13 +106,7 @@ func (s *Server) readHistory(ctx context.Context, local Local, ref lengthlog.Ref
 		return nil, err
 	}
 	commits := &object.Memory{Base: local.Reader}
-	err = s.readCommits(ctx, walked, 0, func(_ object.Hash, record []byte) error {
-		kind, body, err := pack.DecodeRecord(record)
-		if err == nil {
-			_, err = commits.Write(kind, body)
-		}
-		return err
-	})
+	err = s.readCommits(ctx, walked, 0, newMemoryWriter(commits))
 	return commits, cmp.Or(err, findDamage(walked))
 }
 

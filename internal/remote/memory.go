@@ -54,6 +54,9 @@ type Memory struct {
 	Durable   lengthlog.Position `json:",omitzero"`
 	Witnessed lengthlog.Position `json:",omitzero"`
 
+	// SavedAt is when a push last found its heads on every server of the remote.
+	SavedAt time.Time `json:",omitzero"`
+
 	// Refs are the refs as last pushed or fetched.
 	Refs map[string]KnownRef `json:",omitempty"`
 	// Unreferenced are heads that a refused push or a merge offer left committed, newest last.
@@ -133,3 +136,6 @@ func (m *Memory) HasDurableHead(head Head) bool {
 	known := m.Refs[head.Name]
 	return known.Head == head.Commit && known.IsDurable()
 }
+
+// NoteSaved records that a push has found its heads on every server.
+func (s *Server) NoteSaved() { s.Memory.SavedAt = s.environment.Now().UTC().Truncate(time.Second) }

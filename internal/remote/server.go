@@ -183,3 +183,14 @@ func (s *Server) GetCounters() Counters {
 		RetryCount:   counters.Retries,
 	}
 }
+
+// Subtract returns the growth of c since earlier.
+func (c Counters) Subtract(earlier Counters) Counters {
+	return Counters{
+		ObjectCount:  c.ObjectCount - earlier.ObjectCount,
+		DataBytes:    c.DataBytes - earlier.DataBytes,
+		IndexBytes:   c.IndexBytes - earlier.IndexBytes,
+		RequestCount: c.RequestCount - earlier.RequestCount,
+		RetryCount:   c.RetryCount - earlier.RetryCount,
+	}
+}

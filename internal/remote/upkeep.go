@@ -27,7 +27,7 @@ func (p *Push) IsUpkeepDue() bool {
 	if !p.hasCommitted {
 		return false
 	}
-	if p.ForeignCommitCount == 0 && s.GetTailLength() > interval+interval/4 {
+	if p.ForeignCommitCount == 0 && s.getTailLength() > interval+interval/4 {
 		return true
 	}
 	previousEnd := s.view.replay.Base.Position.Offset
@@ -43,14 +43,17 @@ func (p *Push) IsUpkeepDue() bool {
 	return false
 }
 
-// GetTailLength returns the number of bytes of the length record after the loaded checkpoint.
-func (s *Server) GetTailLength() int64 {
+// getTailLength returns the number of bytes of the length record after the loaded checkpoint.
+func (s *Server) getTailLength() int64 {
 	return s.GetSummary().Position.Offset - s.view.replay.Base.Position.Offset
 }
 
 // Maintain writes a checkpoint, extends the object index, and rolls back abandoned pushes. Unless
 // isComplete, it does a bounded step of each. The state must have been loaded.
 func (s *Server) Maintain(ctx context.Context, isComplete bool) error {
+	if !isComplete && s.getTailLength() < s.environment.Sizes.CheckpointInterval/2 {
+		return nil // another client has just done a step
+	}
 	if err := s.probeStorage(ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,115 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// CloneOptions configures Clone.
+type CloneOptions struct {
+	Options
+	// Branches limits the clone and its later plain fetches to these names and globs. The first name
+	// becomes the current branch.
+	Branches []string
+	// Lazy fetches commits only. Tree nodes and values are downloaded when they are first read.
+	Lazy bool
+}
+
+// Clone creates a repository in directory from one server, or the two of a pair, and opens it.
+// If a clone fails or is killed after it has received objects, the same call continues it.
+func Clone(ctx context.Context, urls []string, directory string, options CloneOptions) (*Repository, FetchResult, error) {
+	urls, err := normalizeURLs(urls, options.Remote)
+	if err = errors.Join(err, validateBranchPatterns(options.Branches)); err != nil {
+		return nil, FetchResult{}, err
+	}
+	_, statErr := os.Stat(directory)
+	r, isResumed, err := openForClone(directory, options.Options)
+	if err != nil {
+		return nil, FetchResult{}, err
+	}
+	result, err := r.clone(ctx, Remote{Name: DefaultRemote, URLs: urls, Branches: options.Branches}, options.Lazy)
+	if err == nil {
+		return r, result, nil
+	}
+	err = errors.Join(err, r.Close())
+	if isResumed || result.ObjectCount > 0 {
+		return nil, result, fmt.Errorf("%w; the same command continues the clone", err)
+	}
+	if err = errors.Join(err, os.RemoveAll(getStoreDirectory(directory))); statErr != nil {
+		_ = os.Remove(directory) // fails only if someone has put files there meanwhile
+	}
+	return nil, result, err
+}
+
+// openForClone creates a repository, or opens one that an interrupted Clone left.
+func openForClone(directory string, options Options) (r *Repository, isResumed bool, err error) {
+	r, initErr := Init(directory, options)
+	if initErr == nil {
+		return r, false, nil
+	}
+	if r, err = Open(directory, options); err != nil {
+		return nil, false, initErr
+	}
+	config, configErr := r.readConfig()
+	refs, refsErr := r.store.ListRefs("")
+	head, headErr := r.readHeadRef()
+	isUnused := len(config.Remotes) == 0 && len(refs) == 0 && head.stagedTree.IsZero()
+	if errors.Join(configErr, refsErr, headErr) != nil || (!config.IsCloning && !isUnused) {
+		return nil, false, errors.Join(initErr, r.Close())
+	}
+	return r, true, nil
+}
+
+func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (result FetchResult, err error) {
+	err = r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: config.IsLazy || isLazy, IsCloning: true}
+		return nil, nil
+	})
+	if err != nil {
+		return result, err
+	}
+	var listing RemoteListing
+	result.TransferCounters, err = r.runTransfer(ctx, origin.Name, func(t *transfer) error {
+		listing, result.Updated, err = t.fetch(ctx, t.getPatterns(nil))
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	if err := r.checkOutClone(ctx, origin, listing.Branches); err != nil {
+		return result, err
+	}
+	return result, r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		config.IsCloning, config.Remotes[0].WasEmpty = false, len(listing.Branches) == 0
+		return nil, nil
+	})
+}
+
+// checkOutClone switches to the first branch that was asked for by name, or else to DefaultBranch.
+func (r *Repository) checkOutClone(ctx context.Context, origin Remote, branches []RemoteRef) error {
+	name := DefaultBranch
+	if index := slices.IndexFunc(origin.Branches, func(branch string) bool { return !refname.IsPattern(branch) }); index >= 0 {
+		name = origin.Branches[index]
+	}
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !head.Commit.IsZero() {
+		return nil // an interrupted clone has been used since
+	}
+	var commit Hash
+	if index := slices.IndexFunc(branches, func(branch RemoteRef) bool { return branch.Name == name }); index >= 0 {
+		commit = branches[index].Commit
+	} else if name != DefaultBranch {
+		r.options.Remote.warn(fmt.Sprintf("the remote has no branch %s yet, so it starts empty", name))
+	}
+	return r.moveHead(ctx, head, name, commit)
+}

@@ -1,0 +1,192 @@
+package bkv
+
+import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// DefaultRemote is the name that Clone gives its remote.
+const DefaultRemote = "origin"
+
+const (
+	configMetadata = "remotes"
+	configLock     = "config"
+)
+
+// Remote is a named server, or mirrored pair of servers.
+type Remote struct {
+	Name string   `json:"name"`
+	URLs []string `json:"urls"`
+	// Branches, if not empty, are the names and globs that a plain fetch is limited to.
+	Branches []string `json:"branches,omitempty"`
+	// WasEmpty is set if the remote had no branch when it was cloned. Its clones then start unrelated
+	// histories, which Pull and Sync merge.
+	WasEmpty bool `json:"was_empty,omitempty"`
+}
+
+type remoteConfig struct {
+	Remotes []Remote `json:"remotes"`
+	// IsLazy is never cleared, as a commit no longer implies that its values are here.
+	IsLazy bool `json:"lazy,omitempty"`
+	// IsCloning is set until Clone has finished.
+	IsCloning bool `json:"cloning,omitempty"`
+}
+
+func (c *remoteConfig) findIndex(name string) int {
+	return slices.IndexFunc(c.Remotes, func(remote Remote) bool { return remote.Name == name })
+}
+
+func (r *Repository) readConfig() (config remoteConfig, err error) {
+	encoded, err := r.store.GetMetadata(configMetadata)
+	if err == nil && encoded != nil {
+		err = json.Unmarshal(encoded, &config)
+	}
+	return config, err
+}
+
+// updateConfig applies change, and the ref updates that it returns, in one durable step.
+func (r *Repository) updateConfig(ctx context.Context, change func(*remoteConfig) ([]store.RefUpdate, error)) error {
+	unlock, err := r.store.Lock(ctx, configLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	config, err := r.readConfig()
+	if err != nil {
+		return err
+	}
+	updates, err := change(&config)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(config)
+	if err != nil {
+		return err
+	}
+	defer r.getLazyObjects().forgetRemotes()
+	return r.store.UpdateRefs(updates, store.WithMetadata(configMetadata, encoded))
+}
+
+// ListRemotes returns the remotes in the order in which they were added.
+func (r *Repository) ListRemotes() ([]Remote, error) {
+	config, err := r.readConfig()
+	return config.Remotes, err
+}
+
+// GetRemote returns the named remote. The empty name stands for DefaultRemote, or for the only remote.
+func (r *Repository) GetRemote(name string) (Remote, error) {
+	config, err := r.readConfig()
+	if err != nil {
+		return Remote{}, err
+	}
+	if name == "" {
+		if name = DefaultRemote; len(config.Remotes) == 1 {
+			return config.Remotes[0], nil
+		}
+	}
+	index := config.findIndex(name)
+	if index < 0 {
+		return Remote{}, newUnknownRemoteError(name)
+	}
+	return config.Remotes[index], nil
+}
+
+func newUnknownRemoteError(name string) error {
+	return failure.Errorf(ErrInvalid, "there is no remote %q; `bkv remote` lists the remotes, and `bkv remote add NAME URL [URL]` adds one", name)
+}
+
+// normalizeURLs validates the one or two URLs of a remote, and makes local paths absolute.
+func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, err error) {
+	for _, url := range urls {
+		if url != "" && !strings.Contains(url, "://") {
+			if url, err = filepath.Abs(url); err != nil {
+				return nil, err
+			}
+		}
+		normalized = append(normalized, url)
+	}
+	session, err := mirror.Open(mirror.Config{URLs: normalized, Environment: options.getEnvironment("")})
+	if err != nil {
+		return nil, err
+	}
+	session.Close()
+	return normalized, nil
+}
+
+// AddRemote names one server, or the two of a pair. It does not contact them.
+func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string) error {
+	if err := refname.Validate(name); err != nil {
+		return err
+	}
+	if strings.Contains(name, "/") {
+		return failure.Errorf(ErrInvalid, "remote name %q must not contain a slash", name)
+	}
+	urls, err := normalizeURLs(urls, r.options.Remote)
+	if err != nil {
+		return err
+	}
+	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		if config.findIndex(name) >= 0 {
+			return nil, failure.Errorf(ErrInvalid, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
+		}
+		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
+		return nil, nil
+	})
+}
+
+// SetRemoteURLs changes where the servers of a remote are. A new URL stands for the same server of the
+// pair as the URL that it replaces.
+func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...string) error {
+	urls, err := normalizeURLs(urls, r.options.Remote)
+	if err != nil {
+		return err
+	}
+	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
+		previous := config.Remotes[index].URLs
+		config.Remotes[index].URLs = urls
+		return nil, mirror.MoveMemories(r.store, name, previous, urls)
+	})
+}
+
+// RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers.
+func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
+	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) (updates []store.RefUpdate, err error) {
+		if config.IsLazy && len(config.Remotes) == 1 {
+			return nil, failure.Errorf(ErrInvalid, "this lazy clone reads its values from %q; add another remote first, or use `bkv remote set-url`", name)
+		}
+		refs, err := r.store.ListRefs(getTrackingPrefix(name))
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range refs {
+			updates = append(updates, store.RefUpdate{Name: ref.Name})
+		}
+		previous := config.Remotes[index].URLs
+		config.Remotes = slices.Delete(config.Remotes, index, index+1)
+		return updates, mirror.MoveMemories(r.store, name, previous, nil)
+	})
+}
+
+// changeRemote is updateConfig for an existing remote, once its transfers have ended.
+func (r *Repository) changeRemote(ctx context.Context, name string, change func(*remoteConfig, int) ([]store.RefUpdate, error)) error {
+	unlock, err := r.store.Lock(ctx, getRemoteLock(name))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		index := config.findIndex(name)
+		if index < 0 {
+			return nil, newUnknownRemoteError(name)
+		}
+		return change(config, index)
+	})
+}

@@ -1,0 +1,204 @@
+package bkv
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// RemoteRef is a branch or tag of a remote.
+type RemoteRef struct {
+	Name   string `json:"name"`
+	Commit Hash   `json:"commit"`
+	// SplitCommit is the second server's head if partial pushes have made the two diverge. After a
+	// fetch it is the revision REMOTE/BRANCH:2. Pull and Sync merge the two.
+	SplitCommit Hash `json:"split_commit,omitzero"`
+}
+
+// RemoteListing holds the branches and tags of a remote, each in byte order.
+type RemoteListing struct {
+	Branches []RemoteRef `json:"branches,omitempty"`
+	Tags     []RemoteRef `json:"tags,omitempty"`
+}
+
+func newRemoteListing(refs []mirror.Ref) (listing RemoteListing) {
+	for _, ref := range refs {
+		if name, isBranch := strings.CutPrefix(ref.Name, branchNamespace); isBranch {
+			listing.Branches = append(listing.Branches, RemoteRef{name, ref.Head, ref.SplitHead})
+		} else {
+			listing.Tags = append(listing.Tags, RemoteRef{strings.TrimPrefix(ref.Name, tagNamespace), ref.Head, ref.SplitHead})
+		}
+	}
+	return listing
+}
+
+// ListRemote lists one server, or the two of a pair, without a repository.
+func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (RemoteListing, error) {
+	session, err := openURLs(urls, options)
+	if err != nil {
+		return RemoteListing{}, err
+	}
+	return listAndClose(ctx, session)
+}
+
+// ListRemote lists the named remote, and changes nothing locally.
+func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteListing, error) {
+	session, err := r.openReadOnlySession(remoteName)
+	if err != nil {
+		return RemoteListing{}, err
+	}
+	return listAndClose(ctx, session)
+}
+
+func listAndClose(ctx context.Context, session *mirror.Session) (RemoteListing, error) {
+	defer session.Close()
+	refs, err := session.List(ctx, mirror.Patterns{"*"})
+	return newRemoteListing(refs), err
+}
+
+// FetchOptions configures Fetch. The zero value fetches from the default remote every branch and
+// tag, or the branches that the clone was limited to.
+type FetchOptions struct {
+	Remote string
+	// Branches are names or globs of the remote's branches. A name may also be a tag's.
+	Branches []string
+	// Lazy fetches commits only, and makes the repository a lazy clone from now on.
+	Lazy bool
+	// Prefixes makes a lazy clone also download the keys with these prefixes at the fetched heads, for
+	// offline use. The empty prefix selects all keys.
+	Prefixes []string
+}
+
+// FetchResult describes a fetch.
+type FetchResult struct {
+	// Updated are the remote branches that moved or are new.
+	Updated []RemoteRef `json:"updated,omitempty"`
+	TransferCounters
+}
+
+// Fetch updates the remote branches, REMOTE/BRANCH. It succeeds, with a warning, if one server of a
+// pair can be read. An interrupted fetch continues where it stopped.
+func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result FetchResult, err error) {
+	if err := validateBranchPatterns(options.Branches); err != nil {
+		return result, err
+	}
+	if _, err := r.GetRemote(options.Remote); err != nil {
+		return result, err
+	}
+	if options.Lazy && !r.isLazy() {
+		err := r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+			config.IsLazy = true
+			return nil, nil
+		})
+		if err != nil {
+			return result, err
+		}
+	}
+	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+		var listing RemoteListing
+		if listing, result.Updated, err = t.fetch(ctx, t.getPatterns(options.Branches)); err != nil {
+			return err
+		}
+		fetched := slices.Concat(listing.Branches, listing.Tags)
+		if err := t.requireMatches(options.Branches, fetched); err != nil {
+			return err
+		}
+		return r.downloadPrefixes(ctx, fetched, options.Prefixes)
+	})
+	return result, err
+}
+
+func validateBranchPatterns(patterns []string) error {
+	for _, pattern := range patterns {
+		if !refname.IsPattern(pattern) {
+			if err := refname.Validate(pattern); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// getPatterns returns the refs that branches select, or those of a plain fetch if it is empty.
+func (t *transfer) getPatterns(branches []string) (patterns mirror.Patterns) {
+	if len(branches) == 0 {
+		if branches = t.remote.Branches; len(branches) == 0 {
+			return mirror.Patterns{"*"}
+		}
+	}
+	for _, branch := range branches {
+		if patterns = append(patterns, branchNamespace+branch); !refname.IsPattern(branch) {
+			patterns = append(patterns, tagNamespace+branch)
+		}
+	}
+	return patterns
+}
+
+// requireMatches fails if one of names, other than a glob, is not among refs.
+func (t *transfer) requireMatches(names []string, refs []RemoteRef) error {
+	for _, name := range names {
+		if !refname.IsPattern(name) && !slices.ContainsFunc(refs, func(ref RemoteRef) bool { return ref.Name == name }) {
+			return failure.Errorf(ErrNotFound, "remote %s has no branch %q; `bkv ls-remote` lists its branches", t.remote.Name, name)
+		}
+	}
+	return nil
+}
+
+// fetch returns the selected refs of the remote, and the branches among them that moved.
+func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
+	r := t.repository
+	if !r.isLazy() {
+		r.indexRefs(ctx)
+	}
+	fetched, err := t.Fetch(ctx, patterns)
+	if err != nil {
+		return listing, nil, err
+	}
+	state, err := r.store.GetState()
+	if err != nil {
+		return listing, nil, err
+	}
+	var updates []store.RefUpdate
+	listing = newRemoteListing(fetched.Refs)
+	for _, branch := range listing.Branches {
+		name := getTrackingPrefix(t.remote.Name) + branch.Name
+		previous, _ := state.GetRef(name)
+		previousSplit, _ := state.GetRef(name + splitSuffix)
+		if !branch.SplitCommit.IsZero() {
+			r.options.Remote.warn(fmt.Sprintf("the two servers have diverged on branch %s; `bkv sync` on that branch merges them", branch.Name))
+		}
+		if previous == branch.Commit && previousSplit == branch.SplitCommit {
+			continue
+		}
+		if !fetched.IsComplete && !previous.IsZero() {
+			// The server that was not read may still have the newer head.
+			if isBehind, err := r.graph.IsAncestor(ctx, branch.Commit, previous); err != nil {
+				return listing, nil, err
+			} else if isBehind {
+				continue
+			}
+		}
+		updated = append(updated, branch)
+		updates = append(updates, store.RefUpdate{Name: name, New: branch.Commit})
+		if previousSplit != branch.SplitCommit {
+			updates = append(updates, store.RefUpdate{Name: name + splitSuffix, New: branch.SplitCommit})
+		}
+	}
+	for _, tag := range listing.Tags {
+		if previous, found := state.GetRef(tagNamespace + tag.Name); !found && tag.SplitCommit.IsZero() {
+			updates = append(updates, store.RefUpdate{Name: tagNamespace + tag.Name, Old: &Hash{}, New: tag.Commit})
+		} else if previous != tag.Commit || !tag.SplitCommit.IsZero() {
+			r.options.Remote.warn(fmt.Sprintf("tag %s names different commits here and on the servers, and is left as it is", tag.Name))
+		}
+	}
+	if len(updates) > 0 {
+		err = r.store.UpdateRefs(updates)
+	}
+	return listing, updated, err
+}

@@ -1,0 +1,56 @@
+package bkv
+
+import (
+	"context"
+	"io"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// prefixBatchSize is the number of values that a lazy clone downloads at once for offline use.
+const prefixBatchSize = 8192
+
+// downloadPrefixes makes a lazy clone hold the keys with prefixes at refs.
+func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, prefixes []string) error {
+	if len(prefixes) == 0 || !r.isLazy() {
+		return nil
+	}
+	for _, ref := range refs {
+		root, err := r.readTree(ctx, ref.Commit)
+		if err != nil {
+			return err
+		}
+		for _, prefix := range prefixes {
+			if err := r.downloadPrefix(ctx, root, prefix); err != nil {
+				return err
+			}
+		}
+	}
+	return r.store.Flush()
+}
+
+func (r *Repository) downloadPrefix(ctx context.Context, root Hash, prefix string) error {
+	entries := tree.Scan(ctx, r.objects, root, []byte(prefix))
+	for batch, err := range pipeline.Group(entries, prefixBatchSize, func(tree.Entry) int64 { return 1 }) {
+		if err != nil {
+			return err
+		}
+		hashes := make([]Hash, len(batch))
+		for index, entry := range batch {
+			hashes[index] = entry.Value.Hash
+		}
+		if err := r.objects.Prefetch(ctx, hashes); err != nil {
+			return err
+		}
+		for _, entry := range batch {
+			if entry.Value.Size > value.MaxBlobSize { // reading it downloads its chunks
+				if err := value.Copy(ctx, io.Discard, r.objects, entry.Value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

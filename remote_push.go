@@ -1,0 +1,204 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// PushStatus is the outcome of a push.
+type PushStatus = mirror.Status
+
+// The outcomes of a push.
+const (
+	// PushSaved means that every server of the remote durably has the commits.
+	PushSaved = mirror.Saved
+	// PushUpToDate means that every server had them already.
+	PushUpToDate = mirror.UpToDate
+	// PushRefused goes with ErrRefused: the push would have dropped a commit, and moved no branch.
+	PushRefused = mirror.Refused
+	// PushPartial goes with ErrPartial: one server of a pair has the commits.
+	PushPartial = mirror.Partial
+	// PushUnknown goes with any other error of the transfer. Pushing again is safe.
+	PushUnknown = mirror.Unknown
+)
+
+// PushOptions configures Push. The zero value pushes the current branch to the default remote.
+type PushOptions struct {
+	Remote string
+	// Branches are names or globs of local branches.
+	Branches []string
+	// Tags also pushes every tag.
+	Tags bool
+}
+
+// PushResult describes a push.
+type PushResult struct {
+	Status PushStatus `json:"status,omitempty"`
+	// Branches are the branches that were to be saved.
+	Branches []Ref `json:"branches,omitempty"`
+	TransferCounters
+}
+
+// Push saves branches on every server of a remote, all or nothing on each. A branch moves only to a
+// descendant of its head. The result is filled in with an error too.
+func (r *Repository) Push(ctx context.Context, options PushOptions) (result PushResult, err error) {
+	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+		heads, err := r.selectPushedHeads(options)
+		if err != nil {
+			return err
+		}
+		for _, head := range heads {
+			if name, isBranch := strings.CutPrefix(head.Name, branchNamespace); isBranch {
+				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
+			}
+		}
+		pushed, err := t.push(ctx, heads, false)
+		result.Status = pushed.Status
+		return err
+	})
+	return result, err
+}
+
+func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head, err error) {
+	state, err := r.store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	patterns := options.Branches
+	if len(patterns) == 0 {
+		current, err := r.GetCurrentBranch()
+		if err != nil {
+			return nil, err
+		}
+		if !current.Commit.IsZero() {
+			patterns = []string{current.Name}
+		} else if !options.Tags {
+			return nil, failure.Errorf(ErrNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
+		}
+	}
+	var refs []store.Ref
+	for _, pattern := range patterns {
+		countBefore := len(refs)
+		for _, ref := range state.ListRefs(branchNamespace) {
+			if refname.Match(pattern, strings.TrimPrefix(ref.Name, branchNamespace)) {
+				refs = append(refs, ref)
+			}
+		}
+		if len(refs) == countBefore {
+			return nil, failure.Errorf(ErrNotFound, "no local branch matches %q; `bkv branch` lists the branches, and `bkv push --tags` pushes tags", pattern)
+		}
+	}
+	if options.Tags {
+		refs = append(refs, state.ListRefs(tagNamespace)...)
+	}
+	for _, ref := range refs {
+		heads = append(heads, remote.Head{Name: ref.Name, Commit: ref.Hash})
+	}
+	slices.SortFunc(heads, func(a, b remote.Head) int { return strings.Compare(a.Name, b.Name) })
+	return slices.Compact(heads), nil
+}
+
+func (t *transfer) push(ctx context.Context, heads []remote.Head, isMergeable bool) (mirror.PushResult, error) {
+	tracked, err := t.listTracked()
+	if err != nil {
+		return mirror.PushResult{}, err
+	}
+	result, err := t.Push(ctx, mirror.PushRequest{Heads: heads, Tracked: tracked, IsMergeable: isMergeable})
+	if result.Status == PushRefused || result.Status == PushUnknown {
+		return result, err
+	}
+	// The push stands whatever happens here, and the next fetch also sets the remote branches.
+	if trackErr := t.trackPushed(ctx, heads, result.Status); trackErr != nil {
+		t.repository.options.Remote.warn("cannot update the remote branches: " + trackErr.Error())
+	}
+	if result.IsUpkeepDue {
+		t.startUpkeep(ctx, result)
+	}
+	return result, err
+}
+
+// splitSuffix ends the name of the second server's head of a split branch. No branch name has a colon.
+const splitSuffix = ":2"
+
+func getTrackingPrefix(remoteName string) string { return remoteNamespace + remoteName + "/" }
+
+// getTrackingName returns the local ref that tracks a ref of the remote, if that is a branch.
+func (t *transfer) getTrackingName(refName string) (string, bool) {
+	branch, isBranch := strings.CutPrefix(refName, branchNamespace)
+	return getTrackingPrefix(t.remote.Name) + branch, isBranch
+}
+
+// listTracked returns the remote branches under the names that the remote gives them.
+func (t *transfer) listTracked() (tracked []remote.Head, err error) {
+	refs, err := t.repository.listRefs(getTrackingPrefix(t.remote.Name))
+	for _, ref := range refs {
+		if !strings.HasSuffix(ref.Name, splitSuffix) {
+			tracked = append(tracked, remote.Head{Name: branchNamespace + ref.Name, Commit: ref.Commit})
+		}
+	}
+	return tracked, err
+}
+
+// trackPushed advances the remote branches to the pushed heads.
+func (t *transfer) trackPushed(ctx context.Context, heads []remote.Head, status PushStatus) error {
+	r := t.repository
+	state, err := r.store.GetState()
+	if err != nil {
+		return err
+	}
+	var updates []store.RefUpdate
+	for _, head := range heads {
+		name, isBranch := t.getTrackingName(head.Name)
+		previous, found := state.GetRef(name)
+		if !isBranch || previous == head.Commit {
+			continue
+		}
+		if found {
+			if isBehind, err := r.graph.IsAncestor(ctx, head.Commit, previous); err != nil {
+				return err
+			} else if isBehind {
+				continue
+			}
+		}
+		updates = append(updates, store.RefUpdate{Name: name, New: head.Commit})
+		if _, isSplit := state.GetRef(name + splitSuffix); isSplit && status != PushPartial {
+			updates = append(updates, store.RefUpdate{Name: name + splitSuffix})
+		}
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	return r.store.UpdateRefs(updates, store.WithoutSync())
+}
+
+// getSavedState returns, without contacting the remote, the newest commit of branch that every
+// server was last seen to have, and when a push last ended as saved. Either may be zero.
+func (r *Repository) getSavedState(ctx context.Context, target Remote, branch string) (commit Hash, savedAt time.Time, err error) {
+	memories, err := mirror.ReadMemories(r.store, target.Name, len(target.URLs))
+	if err != nil {
+		return Hash{}, time.Time{}, err
+	}
+	savedAt, commit = memories[0].SavedAt, memories[0].Refs[branchNamespace+branch].Head
+	for _, memory := range memories {
+		known := memory.Refs[branchNamespace+branch]
+		if known.Epoch == 0 || memory.Format.Count != len(memories) {
+			return Hash{}, savedAt, nil
+		}
+		if known.Head != commit {
+			bases, err := r.graph.FindMergeBases(withoutDownloads(ctx), commit, known.Head)
+			if err != nil || len(bases) == 0 {
+				return Hash{}, savedAt, context.Cause(ctx) // a head that is absent here proves nothing
+			}
+			commit = bases[0]
+		}
+	}
+	return commit, savedAt, nil
+}

@@ -1,0 +1,152 @@
+package bkv
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/dial"
+)
+
+// RemoteOptions configures the methods that contact servers. The zero value is ready for use.
+type RemoteOptions struct {
+	// Token is the bearer token for HTTP servers.
+	Token string
+	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
+	SSHKeyPath, KnownHostsPath string
+	// LockTimeout is how long another client's push may make no progress before this client rolls it
+	// back. The default is 60 seconds.
+	LockTimeout time.Duration
+	// RetryTimeout is how long a request is retried without progress. The default is 30 seconds.
+	RetryTimeout time.Duration
+
+	// OnProgress, if not nil, is called concurrently with the bytes that an operation has transferred,
+	// and with its total as far as that is known. The total of a large push grows as it goes.
+	OnProgress func(transferredBytes, totalBytes int64)
+	// OnWarning, if not nil, is called concurrently for problems that do not make an operation fail.
+	OnWarning func(message string)
+	// StartUpkeep, if not nil, is called when a push has made a step of upkeep due. It arranges, without
+	// waiting, for MaintainStep to be called on the repository after delay. The default is a
+	// goroutine, which Close waits for.
+	StartUpkeep func(directory, remoteName string, delay time.Duration) error
+}
+
+// TransferCounters are the totals of an operation on all servers.
+type TransferCounters = remote.Counters
+
+func (o RemoteOptions) warn(message string) {
+	if o.OnWarning != nil {
+		o.OnWarning(message)
+	}
+}
+
+// maxAuthorLength bounds the author in each entry of a server's audit log.
+const maxAuthorLength = 64
+
+func (o RemoteOptions) getEnvironment(author string) remote.Environment {
+	environment := remote.Environment{
+		Dial: func(url string, onReceive func(int)) (transport.Transport, error) {
+			return dial.Open(url, transport.Options{Token: o.Token, SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive})
+		},
+		GetProbe: func(url string) remote.Probe {
+			if dial.NeedsProbe(url) {
+				return dial.ProbeTransport
+			}
+			return nil
+		},
+		Author:       strings.ToValidUTF8(author[:min(len(author), maxAuthorLength)], ""),
+		LockTimeout:  o.LockTimeout,
+		RetryTimeout: o.RetryTimeout,
+		OnWarning:    o.OnWarning,
+	}
+	if o.OnProgress != nil {
+		var transferred, total atomic.Int64
+		environment.OnProgress = func(transferredBytes, plannedBytes int64) {
+			o.OnProgress(transferred.Add(transferredBytes), total.Add(plannedBytes))
+		}
+	}
+	return environment
+}
+
+// openURLs returns a session that belongs to no repository.
+func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
+	urls, err := normalizeURLs(urls, options)
+	if err != nil {
+		return nil, err
+	}
+	return mirror.Open(mirror.Config{URLs: urls, Environment: options.getEnvironment("")})
+}
+
+// openSession returns a session with a remote. files is the store, for a caller that holds the
+// remote's lock, or else a read-only view of it.
+func (r *Repository) openSession(target Remote, files mirror.Files) (*mirror.Session, error) {
+	environment := r.options.Remote.getEnvironment(r.getAuthor())
+	environment.Now = r.options.GetTime
+	return mirror.Open(mirror.Config{
+		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
+		Local: remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.isLazy()},
+	})
+}
+
+// openReadOnlySession returns a session that waits for no other, and stores nothing about the servers.
+func (r *Repository) openReadOnlySession(remoteName string) (*mirror.Session, error) {
+	target, err := r.GetRemote(remoteName)
+	if err != nil {
+		return nil, err
+	}
+	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store})
+}
+
+func getRemoteLock(remoteName string) string {
+	return "remote-" + lengthlog.ComputeDigest([]byte(remoteName)).String()
+}
+
+// transfer is a session that holds its remote's lock.
+type transfer struct {
+	*mirror.Session
+	repository *Repository
+	remote     Remote
+}
+
+// runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
+// including what a lazy clone downloaded on demand meanwhile.
+func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(*transfer) error) (TransferCounters, error) {
+	target, err := r.GetRemote(remoteName)
+	if err != nil {
+		return TransferCounters{}, err
+	}
+	unlock, err := r.store.Lock(ctx, getRemoteLock(target.Name))
+	if err != nil {
+		return TransferCounters{}, err
+	}
+	defer unlock()
+	if target, err = r.GetRemote(target.Name); err != nil { // it may have changed during the wait
+		return TransferCounters{}, err
+	}
+	session, err := r.openSession(target, r.store)
+	if err != nil {
+		return TransferCounters{}, err
+	}
+	defer session.Close()
+	before := r.getLazyObjects().getCounters()
+	err = run(&transfer{Session: session, repository: r, remote: target})
+	counters := r.getLazyObjects().getCounters().Subtract(before)
+	counters.Add(session.GetCounters())
+	return counters, err
+}
+
+// InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent
+// or empty, and on storage that is safe for appends.
+func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error {
+	session, err := openURLs(urls, options)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return session.Create(ctx)
+}
