@@ -24,7 +24,7 @@ const (
 
 // Add indexes entries, which must be all those committed between from and to, in any order. from
 // is usually GetCursor or the start of a gap; Add skips the regions that are already covered. It
-// needs 48 bytes of memory for each entry, so callers split a long interval.
+// needs 72 bytes of memory for each entry, so callers split a long interval.
 func (x *Index) Add(ctx context.Context, from, to Cursor, entries []Entry) error {
 	if from == to && len(entries) == 0 {
 		return nil

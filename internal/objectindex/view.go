@@ -10,7 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 )
 
-// maxViewSize bounds the sum of the run counts of all partitions. 400 million entries need about 30,000.
+// maxViewSize bounds the sum of the run counts of all partitions. 400 million entries need about 60,000.
 const maxViewSize = 1 << 22
 
 // partition is a region in which every hash is served by the same runs.
