@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -158,22 +157,27 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 // narrowSides clears IsConflicting on the sides whose cells or fields are not in dispute. If 50 heads
 // changed one table and two of them the same cell, only those two remain.
 func (m *merger) narrowSides(ctx context.Context, entry *contendedKey, sides []Side) error {
-	rejected := slices.DeleteFunc(slices.Clone(entry.changes), func(candidate change) bool { return !candidate.isRejected })
 	isConflicting := make([]bool, len(sides))
-	for index, side := range sides {
-		if isConflicting[index] = slices.ContainsFunc(rejected, func(c change) bool { return c.value == side.Value }); isConflicting[index] {
-			continue
-		}
-		current, err := m.readVersion(ctx, side.Value)
+	for _, rejected := range entry.rejected {
+		own, err := m.readVersion(ctx, rejected.value)
 		if err != nil {
 			return err
 		}
-		for _, other := range rejected {
-			if isConflicting[index], err = m.isDisputed(ctx, entry.rule, current, other); err != nil {
-				return err
-			} else if isConflicting[index] {
-				break
+		// A malformed version is at fault by itself.
+		isMalformed := entry.rule.Validate(own) != nil
+		for index, side := range sides {
+			if isConflicting[index] = isConflicting[index] || side.Value == rejected.value; isConflicting[index] || isMalformed {
+				continue
 			}
+			current, err := m.readVersion(ctx, side.Value)
+			if err != nil {
+				return err
+			}
+			_, reason, err := m.mergeChange(ctx, entry.rule, current, rejected)
+			if err != nil {
+				return err
+			}
+			isConflicting[index] = reason != ""
 		}
 	}
 	if slices.Contains(isConflicting, true) {
@@ -182,19 +186,4 @@ func (m *merger) narrowSides(ctx context.Context, entry *contendedKey, sides []S
 		}
 	}
 	return nil
-}
-
-// isDisputed reports whether current causes the rejection of a change. It does not if the change
-// conflicts even with its own base, as a malformed version does.
-func (m *merger) isDisputed(ctx context.Context, rule *rules.Rule, current []byte, rejected change) (bool, error) {
-	_, reason, err := m.mergeChange(ctx, rule, current, rejected)
-	if err != nil || reason == "" {
-		return false, err
-	}
-	own, err := m.readVersion(ctx, rejected.value)
-	if err != nil {
-		return false, err
-	}
-	_, reason, err = m.mergeChange(ctx, rule, own, rejected)
-	return reason == "", err
 }

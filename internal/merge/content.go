@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,16 +144,24 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 	if err != nil {
 		return err
 	}
-	for index := range entry.changes {
-		change := &entry.changes[index]
-		result, reason, err := m.mergeChange(ctx, entry.rule, merged, *change)
+	if len(entry.changes) > 1 {
+		// A malformed initial value would reject every change, and the report would name every head.
+		if err := entry.rule.Validate(merged); err != nil {
+			entry.reason, entry.rejected = err.Error(), []change{{value: entry.initial}}
+			if merged, err = m.readVersion(ctx, entry.changes[0].value); err != nil {
+				return err
+			}
+		}
+	}
+	for _, change := range entry.changes {
+		result, reason, err := m.mergeChange(ctx, entry.rule, merged, change)
 		if err != nil {
 			return err
 		}
-		if change.isRejected = reason != ""; !change.isRejected {
+		if reason == "" {
 			merged = result
-		} else if entry.reason == "" {
-			entry.reason = reason
+		} else {
+			entry.reason, entry.rejected = cmp.Or(entry.reason, reason), append(entry.rejected, change)
 		}
 	}
 	if entry.isSettled = entry.reason == ""; entry.isSettled {

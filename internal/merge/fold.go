@@ -30,8 +30,6 @@ func isSentinel(ref value.Ref) bool { return string(ref.Hash[:len(sentinelPrefix
 type change struct {
 	head        object.Hash
 	base, value value.Ref
-	// isRejected is set if a rule could not merge this change.
-	isRejected bool
 }
 
 // contendedKey is a key that two heads changed differently.
@@ -48,7 +46,9 @@ type contendedKey struct {
 	source     object.Hash
 	// reason says why the key is not settled.
 	reason string
-	rule   *rules.Rule
+	// rule is set if one was tried, and rejected then lists the changes that it could not merge.
+	rule     *rules.Rule
+	rejected []change
 }
 
 // fold is the structural merge of some heads.

@@ -185,3 +185,9 @@ func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
 	}
 	return encoding.encodeText(merged)
 }
+
+// Validate returns the reason why r cannot merge data with anything, or nil.
+func (r *Rule) Validate(data []byte) error {
+	_, err := r.Merge(nil, data, data)
+	return err
+}

@@ -59,7 +59,7 @@ func decodeText(data []byte) (text string, mark textEncoding, err error) {
 func decodeVersions(base, left, right []byte) (texts versions[string], merged textEncoding, err error) {
 	var marks versions[textEncoding]
 	var hasUnicode, hasOtherEncoding bool
-	for index, data := range (versions[[]byte]{base, left, right}) {
+	for index, data := range [][]byte{base, left, right} {
 		if texts[index], marks[index], err = decodeText(data); err != nil {
 			return texts, "", err
 		}

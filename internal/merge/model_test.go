@@ -1,0 +1,279 @@
+package merge
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// contents maps keys to values. An absent key reads as "".
+type contents map[string]string
+
+// fixture is a history, with the contents and the ancestors of each commit for a brute-force merge.
+type fixture struct {
+	testing.TB
+	objects       *object.Memory
+	graph         *graph.Graph
+	hashes        []object.Hash
+	contents      map[object.Hash]contents
+	ancestors     map[object.Hash]map[object.Hash]bool
+	conflictCount int
+}
+
+func newFixture(t testing.TB) *fixture {
+	objects := &object.Memory{}
+	return &fixture{TB: t, objects: objects, graph: graph.New(objects), contents: map[object.Hash]contents{}, ancestors: map[object.Hash]map[object.Hash]bool{}}
+}
+
+func (f *fixture) check(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) writeValue(text string) value.Ref {
+	if text == "" {
+		return value.Ref{}
+	}
+	ref, err := value.WriteBytes(f.objects, []byte(text))
+	f.check(err)
+	return ref
+}
+
+func (f *fixture) writeTree(keys contents) object.Hash {
+	root, err := tree.Apply(f.Context(), f.objects, tree.EmptyRoot, func(yield func(tree.Entry, error) bool) {
+		for _, key := range slices.Sorted(maps.Keys(keys)) {
+			if !yield(tree.Entry{Key: []byte(key), Value: f.writeValue(keys[key])}, nil) {
+				return
+			}
+		}
+	})
+	f.check(err)
+	return root
+}
+
+// readTree reads every node and value from the store.
+func (f *fixture) readTree(root object.Hash) contents {
+	keys := contents{}
+	for entry, err := range tree.Scan(f.Context(), f.objects, root, nil) {
+		f.check(err)
+		data, err := value.ReadAll(f.Context(), f.objects, entry.Value, 1<<30)
+		f.check(err)
+		keys[string(entry.Key)] = string(data)
+	}
+	return keys
+}
+
+// addCommit applies edits to the contents of the first parent.
+func (f *fixture) addCommit(edits contents, parents ...object.Hash) object.Hash {
+	keys, commit := contents{}, object.Commit{Parents: parents, Generation: 1, Message: fmt.Sprint(len(f.hashes))}
+	if len(parents) > 0 {
+		maps.Copy(keys, f.contents[parents[0]])
+	}
+	maps.Copy(keys, edits)
+	maps.DeleteFunc(keys, func(_, text string) bool { return text == "" })
+	for _, parent := range parents {
+		stored, err := object.ReadCommit(f.Context(), f.objects, parent)
+		f.check(err)
+		commit.Generation = max(commit.Generation, stored.Generation+1)
+	}
+	commit.Tree = f.writeTree(keys)
+	hash, err := f.objects.Write(object.KindCommit, commit.Encode())
+	f.check(err)
+	return f.recordCommit(hash)
+}
+
+func (f *fixture) recordCommit(hash object.Hash) object.Hash {
+	commit, err := object.ReadCommit(f.Context(), f.objects, hash)
+	f.check(err)
+	f.ancestors[hash] = f.getAncestors(commit.Parents)
+	f.ancestors[hash][hash] = true
+	f.hashes, f.contents[hash] = append(f.hashes, hash), f.readTree(commit.Tree)
+	return hash
+}
+
+// runMerge names the other heads "head-0", "head-1" and so on.
+func (f *fixture) runMerge(options Options, ours object.Hash, others ...object.Hash) (Result, error) {
+	var heads []Head
+	for index, other := range others {
+		heads = append(heads, Head{fmt.Sprint("head-", index), other})
+	}
+	return Merge(f.Context(), f.objects, f.graph, ours, heads, options)
+}
+
+func (f *fixture) mustMerge(options Options, ours object.Hash, others ...object.Hash) object.Hash {
+	f.Helper()
+	result, err := f.runMerge(options, ours, others...)
+	if err != nil || result.Status == StatusConflict {
+		f.Fatalf("merge: %+v, %v", result.Conflicts, err)
+	}
+	return f.recordCommit(result.Commit)
+}
+
+func (f *fixture) getAncestors(heads []object.Hash) map[object.Hash]bool {
+	ancestors := map[object.Hash]bool{}
+	for _, head := range heads {
+		maps.Copy(ancestors, f.ancestors[head])
+	}
+	return ancestors
+}
+
+// dropAncestors returns, in hash order, the commits that are no ancestor of another.
+func (f *fixture) dropAncestors(commits []object.Hash) []object.Hash {
+	sorted := slices.Compact(slices.SortedFunc(slices.Values(commits), object.Hash.Compare))
+	return slices.DeleteFunc(sorted, func(hash object.Hash) bool {
+		return slices.ContainsFunc(commits, func(other object.Hash) bool { return other != hash && f.ancestors[other][hash] })
+	})
+}
+
+func (f *fixture) findBases(head object.Hash, others []object.Hash) []object.Hash {
+	common := f.getAncestors(slices.DeleteFunc(slices.Clone(others), func(other object.Hash) bool { return other == head }))
+	maps.DeleteFunc(common, func(hash object.Hash, _ bool) bool { return !f.ancestors[head][hash] })
+	return f.dropAncestors(slices.Collect(maps.Keys(common)))
+}
+
+// mergeByBruteForce follows the specification on whole maps. A conflict is a unique value that
+// starts with "!".
+func (f *fixture) mergeByBruteForce(heads []object.Hash, set rules.Set) contents {
+	heads = f.dropAncestors(heads)
+	pending := slices.Clone(heads)
+	slices.SortStableFunc(pending, func(a, b object.Hash) int { return len(f.findBases(b, heads)) - len(f.findBases(a, heads)) })
+	result := contents{}
+	var merged []object.Hash
+	for len(pending) > 0 {
+		index := max(0, slices.IndexFunc(pending, func(head object.Hash) bool { return len(f.findBases(head, merged)) > 0 }))
+		base, side := f.mergeByBruteForce(f.findBases(pending[index], merged), set), f.contents[pending[index]]
+		for _, key := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(side))) {
+			if side[key] != base[key] {
+				result[key] = f.mergeKey(set.Find(key), base[key], result[key], side[key])
+				base[key] = side[key] // visit each key once
+			}
+		}
+		merged, pending = append(merged, pending[index]), slices.Delete(pending, index, index+1)
+	}
+	maps.DeleteFunc(result, func(_, text string) bool { return text == "" })
+	return result
+}
+
+func isConflict(text string) bool { return strings.HasPrefix(text, "!") }
+
+func (f *fixture) mergeKey(rule *rules.Rule, base, left, right string) string {
+	if left == base || left == right {
+		return right
+	}
+	if rule != nil && left != "" && right != "" && !isConflict(base) && !isConflict(left) {
+		if merged, err := rule.Merge([]byte(base), []byte(left), []byte(right)); err == nil {
+			return string(merged)
+		}
+	}
+	f.conflictCount++
+	return fmt.Sprint("!", f.conflictCount)
+}
+
+func (f *fixture) pickCommits(random *rand.Rand, count, window int) (commits []object.Hash) {
+	for range count {
+		commits = append(commits, f.hashes[max(0, len(f.hashes)-1-random.IntN(window))])
+	}
+	return commits
+}
+
+// generateHistory adds commits with few keys and few values, so that changes often coincide or collide.
+func (f *fixture) generateHistory(random *rand.Rand, set rules.Set, commitCount, window int) {
+	f.addCommit(contents{"k0": "0", "json0": `{"a":0,"b":0,"c":0}`})
+	for keyCount := 2 + random.IntN(12); len(f.hashes) < commitCount; {
+		parents, edits := f.pickCommits(random, []int{1, 1, 1, 2, 2, 3}[random.IntN(6)], window), contents{}
+		if parents = f.dropAncestors(parents); random.IntN(40) == 0 {
+			parents = nil
+		}
+		if len(parents) > 1 {
+			merged := f.mergeByBruteForce(parents, set)
+			for key := range f.contents[parents[0]] {
+				edits[key] = ""
+			}
+			for key, text := range merged {
+				if edits[key] = text; isConflict(text) {
+					edits[key] = f.contents[parents[len(key)%len(parents)]][key]
+				}
+			}
+		} else if random.IntN(3) > 0 {
+			edits[fmt.Sprint("k", random.IntN(keyCount))] = []string{"", "0", "1", "2"}[random.IntN(4)]
+		} else if len(parents) > 0 && f.contents[parents[0]]["json0"] != "" {
+			document := []byte(f.contents[parents[0]]["json0"])
+			document[5+6*random.IntN(3)] = byte('0' + random.IntN(3))
+			edits["json0"] = string(document)
+		}
+		f.addCommit(edits, parents...)
+	}
+}
+
+func TestMergeMatchesBruteForce(t *testing.T) {
+	counts := map[Status]int{}
+	for seed := range uint64(5000) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		options := Options{AllowUnrelated: true}
+		if seed%2 == 0 {
+			options.Rules = rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
+		}
+		window := 3 + random.IntN(6)
+		f.generateHistory(random, options.Rules, 5+random.IntN(22), window)
+		f.check(f.graph.Add(t.Context(), f.pickCommits(random, random.IntN(3), window)...))
+		heads := f.pickCommits(random, 2+random.IntN(4), window)
+		expected := f.mergeByBruteForce(heads, options.Rules)
+
+		result, err := f.runMerge(options, heads[0], heads[1:]...)
+		f.check(err)
+		counts[result.Status]++
+		expectedConflicts := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !isConflict(expected[key]) })
+		if conflicts := listKeys(result.Conflicts); !slices.Equal(conflicts, expectedConflicts) {
+			t.Fatalf("seed %d: conflicts in %v, expected %v", seed, conflicts, expectedConflicts)
+		}
+		if result.Status == StatusConflict {
+			f.checkConflicts(seed, result, heads[0])
+		} else if actual := f.readTree(result.Tree); !maps.Equal(actual, expected) || result.Tree != f.writeTree(expected) {
+			t.Fatalf("seed %d: merged to %v, expected %v", seed, actual, expected)
+		}
+
+		// Neither the order, nor the direction, nor an additional ancestor may change the outcome.
+		heads = append(heads, slices.MinFunc(slices.Collect(maps.Keys(f.ancestors[heads[0]])), object.Hash.Compare))
+		random.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
+		options.DryRun, f.graph = true, graph.New(f.objects)
+		shuffled, err := f.runMerge(options, heads[0], heads[1:]...)
+		if err != nil || shuffled.Commit != result.Commit || !slices.Equal(listKeys(shuffled.Conflicts), expectedConflicts) {
+			t.Fatalf("seed %d: another order gives %s, %v; expected %s", seed, shuffled.Commit, err, result.Commit)
+		}
+	}
+	if counts[StatusMerged] < 1000 || counts[StatusConflict] < 500 {
+		t.Errorf("the histories cover too little: %v", counts)
+	}
+}
+
+func listKeys(conflicts []Conflict) (keys []string) {
+	for _, conflict := range conflicts {
+		keys = append(keys, conflict.Key)
+	}
+	return keys
+}
+
+func (f *fixture) checkConflicts(seed uint64, result Result, ours object.Hash) {
+	for _, conflict := range result.Conflicts {
+		if conflict.Reason == "" || conflict.Ours != f.writeValue(f.contents[ours][conflict.Key]) ||
+			!slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.IsConflicting }) {
+			f.Fatalf("seed %d: wrong or incomplete conflict %+v", seed, conflict)
+		}
+		for _, side := range conflict.Theirs {
+			if side.Commit == ours || side.Value != f.writeValue(f.contents[side.Commit][conflict.Key]) {
+				f.Fatalf("seed %d: wrong side %+v", seed, side)
+			}
+		}
+	}
+}
