@@ -30,13 +30,9 @@ type Change struct {
 // Diff yields the keys that start with prefix and differ between two revisions, in byte order.
 // Either revision may be Staged. The cost follows the size of the difference. An error ends the sequence.
 func (r *Repository) Diff(ctx context.Context, oldRevision, newRevision, prefix string) iter.Seq2[Change, error] {
-	var roots [2]Hash
-	for index, revision := range []string{oldRevision, newRevision} {
-		snapshot, err := r.OpenSnapshot(ctx, revision)
-		if err != nil {
-			return pipeline.Fail[Change](err)
-		}
-		roots[index] = snapshot.root
+	roots, err := r.readRoots(ctx, oldRevision, newRevision)
+	if err != nil {
+		return pipeline.Fail[Change](err)
 	}
 	return r.diffTrees(ctx, roots[0], roots[1], prefix)
 }
@@ -64,13 +60,5 @@ func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Ch
 }
 
 func (r *Repository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
-	return pipeline.Convert(tree.Diff(ctx, r.objects, oldRoot, newRoot, []byte(prefix)), func(change tree.Change) Change {
-		kind := Modified
-		if change.Old.Hash.IsZero() {
-			kind = Added
-		} else if change.New.Hash.IsZero() {
-			kind = Deleted
-		}
-		return Change{Key: string(change.Key), Kind: kind, OldSize: change.Old.Size, NewSize: change.New.Size}
-	})
+	return pipeline.Convert(tree.Diff(ctx, r.objects, oldRoot, newRoot, []byte(prefix)), describeChange)
 }

@@ -198,7 +198,7 @@ func TestFailedBatchChangesNothing(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("Update = %v, expected context.Canceled", err)
 	}
-	status := mustReturn(repository.GetStatus(ctx))
+	status := mustReturn(repository.GetStatus(ctx, ""))
 	if !status.Commit.IsZero() || !slices.Equal(status.Staged, []Change{{Key: "kept", Kind: Added, NewSize: 1}}) {
 		t.Fatalf("status is %+v, expected only the change from before the batches", status)
 	}

@@ -1,11 +1,18 @@
 package bkv
 
-import "context"
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/object"
+)
 
 // MaxStatusChanges is the number of staged changes that a Status lists at most.
 const MaxStatusChanges = 100
 
-// Status describes the current branch and its staged changes.
+// Status describes the current branch, its staged changes, and how much of it is saved.
 type Status struct {
 	Branch string `json:"branch"`
 	// Commit is zero if the branch has no commit yet.
@@ -13,10 +20,28 @@ type Status struct {
 	// StagedCount is the number of staged changes. Staged lists the first MaxStatusChanges of them.
 	StagedCount int64    `json:"staged_count"`
 	Staged      []Change `json:"staged"`
+	SaveStatus
 }
 
-// GetStatus describes the current branch. It contacts no server.
-func (r *Repository) GetStatus(ctx context.Context) (Status, error) {
+// SaveStatus says how much of the current branch a remote was last seen to hold.
+type SaveStatus struct {
+	// Remote is empty if the repository has no default remote. No commit is saved then.
+	Remote string `json:"remote,omitempty"`
+	// IsSaved is set if the branch on every server contains the current commit, or if there is no commit.
+	IsSaved bool `json:"saved"`
+	// UnsavedCommitCount counts the ancestors of the current commit, itself included, that are neither
+	// in the branch on every server nor in another remote branch.
+	UnsavedCommitCount int `json:"unsaved_commit_count"`
+	// OldestUnsavedAt is the time of the oldest of those commits. It is zero if they are all merges.
+	OldestUnsavedAt time.Time `json:"oldest_unsaved_at,omitzero"`
+	// LastSavedAt is when a push from this repository last ended as saved. It is zero if none has.
+	LastSavedAt time.Time `json:"last_saved_at,omitzero"`
+}
+
+// GetStatus describes the current branch in relation to the named remote, or to the default one if
+// remoteName is empty. It contacts no server, except that a lazy clone may need tree nodes to list the
+// staged changes.
+func (r *Repository) GetStatus(ctx context.Context, remoteName string) (Status, error) {
 	head, err := r.readHead(ctx)
 	if err != nil {
 		return Status{}, err
@@ -30,5 +55,48 @@ func (r *Repository) GetStatus(ctx context.Context) (Status, error) {
 			status.Staged = append(status.Staged, change)
 		}
 	}
-	return status, nil
+	status.SaveStatus, err = r.getSaveStatus(withoutDownloads(ctx), head, remoteName)
+	return status, err
+}
+
+func (r *Repository) getSaveStatus(ctx context.Context, head headState, remoteName string) (status SaveStatus, err error) {
+	var savedCommit Hash
+	var known []Hash
+	if target, err := r.GetRemote(remoteName); err == nil {
+		status.Remote = target.Name
+		if savedCommit, status.LastSavedAt, err = r.getSavedState(ctx, target, head.Branch); err != nil {
+			return status, err
+		}
+		refs, err := r.listRefs(getTrackingPrefix(target.Name))
+		if err != nil {
+			return status, err
+		}
+		// This branch's own remote branch also moves with a partial push, so savedCommit replaces it.
+		known = collectCommits(slices.DeleteFunc(refs, func(ref Ref) bool { return ref.Name == head.Branch || ref.Name == head.Branch+splitSuffix }))
+	} else if remoteName != "" || !errors.Is(err, ErrInvalid) {
+		return status, err
+	}
+	if status.IsSaved = head.Commit.IsZero() || head.Commit == savedCommit; status.IsSaved {
+		return status, nil
+	}
+	if !savedCommit.IsZero() {
+		known = append(known, savedCommit)
+		if status.IsSaved, err = r.graph.IsAncestor(ctx, head.Commit, savedCommit); status.IsSaved {
+			return status, err
+		}
+	}
+	var unsaved []Hash
+	if err == nil {
+		unsaved, _, err = r.graph.ListNew(ctx, []Hash{head.Commit}, known)
+	}
+	if errors.Is(err, object.ErrMissing) && r.isLazy() {
+		unsaved, err = []Hash{head.Commit}, nil // without the deferred history, this is a lower bound
+	}
+	status.UnsavedCommitCount = len(unsaved)
+	for index := 0; err == nil && index < len(unsaved) && status.OldestUnsavedAt.IsZero(); index++ {
+		var commit Commit
+		commit, err = r.loadCommit(ctx, unsaved[index]) // parents come first
+		status.OldestUnsavedAt = commit.Time
+	}
+	return status, err
 }

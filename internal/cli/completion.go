@@ -68,3 +68,11 @@ func completeKeys(ctx context.Context, repository *bkv.Repository, prefix string
 	}
 	return slices.Compact(candidates)
 }
+
+func completeRemotes(_ context.Context, repository *bkv.Repository, _ string) (names []string) {
+	remotes, _ := repository.ListRemotes()
+	for _, remote := range remotes {
+		names = append(names, remote.Name)
+	}
+	return names
+}

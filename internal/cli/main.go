@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -16,12 +15,8 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-const (
-	// memoryLimit makes the garbage collector keep the heap below 512 MiB, unless GOMEMLIMIT is set.
-	memoryLimit = 400 << 20
-	// interruptTimeout is how long a command may clean up after a signal. Exiting earlier is safe too.
-	interruptTimeout = 5 * time.Second
-)
+// interruptTimeout is how long a command may clean up after a signal. Exiting earlier is safe too.
+const interruptTimeout = 5 * time.Second
 
 // The exit codes, which docs/commands.md describes.
 const (
@@ -53,13 +48,12 @@ type app struct {
 	// hasPrintedJSON is set once the command has produced its --json output, including any error.
 	hasPrintedJSON bool
 	progress       progressBar
+	// transferLabel names the progress bar for transfers. Without one, they show no bar.
+	transferLabel string
 }
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
 	root := newRootCommand(a)
 	root.SetArgs(protectNegativeNumber(root, os.Args[1:]))

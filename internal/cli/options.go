@@ -2,11 +2,58 @@ package cli
 
 import (
 	"os"
+	"os/exec"
+	"time"
 
 	"github.com/cuvela/bkv"
 )
 
 // readOptions builds the repository's options from the environment.
 func (a *app) readOptions() (bkv.Options, error) {
-	return bkv.Options{Author: os.Getenv("BKV_AUTHOR")}, nil
+	remote := bkv.RemoteOptions{
+		Token:          os.Getenv("BKV_TOKEN"),
+		SSHKeyPath:     os.Getenv("BKV_SSH_KEY"),
+		KnownHostsPath: os.Getenv("BKV_KNOWN_HOSTS"),
+		OnWarning:      a.printWarning,
+		StartUpkeep:    startDetachedUpkeep,
+	}
+	if label := a.transferLabel; label != "" && a.showsProgress() {
+		remote.OnProgress = func(transferredBytes, totalBytes int64) {
+			a.progress.start(a.stderr, label)
+			a.progress.doneBytes.Store(transferredBytes)
+			a.progress.totalBytes.Store(totalBytes)
+		}
+	}
+	var err error
+	if remote.LockTimeout, err = readDuration("BKV_LOCK_TIMEOUT"); err == nil {
+		remote.RetryTimeout, err = readDuration("BKV_RETRY_TIMEOUT")
+	}
+	return bkv.Options{Author: os.Getenv("BKV_AUTHOR"), Remote: remote}, err
+}
+
+// readDuration returns the value of an environment variable, or 0 if it is not set.
+func readDuration(name string) (time.Duration, error) {
+	text := os.Getenv(name)
+	if text == "" {
+		return 0, nil
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return 0, newUsageError("%s is %q; expected a duration such as 30s or 2m", name, text)
+	}
+	return max(duration, time.Nanosecond), nil // in RemoteOptions, 0 selects the default
+}
+
+// startDetachedUpkeep starts `bkv maintain --step` as a process that outlives this one, so that
+// upkeep adds nothing to the time of a push.
+func startDetachedUpkeep(directory, remoteName string, delay time.Duration) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	command := exec.Command(program, "-C", directory, "maintain", "--step", "--delay", delay.String(), "--", remoteName)
+	if err := startDetached(command); err != nil {
+		return err
+	}
+	return command.Process.Release()
 }

@@ -38,6 +38,7 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			tuneGarbageCollector(command.Name())
 			err := command.ValidateFlagGroups()
 			a.hasStarted = err == nil
 			return err
@@ -57,6 +58,7 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 	}
 	addGroup("Start a repository:",
 		newInitCommand(a),
+		newCloneCommand(a),
 	)
 	addGroup("Change data:",
 		newPutCommand(a),
@@ -85,8 +87,17 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 		newRevertCommand(a),
 		newCherryPickCommand(a),
 	)
+	addGroup("Work with remotes:",
+		newRemoteCommand(a),
+		newListRemoteCommand(a),
+		newPushCommand(a),
+		newFetchCommand(a),
+		newPullCommand(a),
+		newSyncCommand(a),
+	)
 	addGroup("Check and maintain:",
 		newVerifyCommand(a),
+		newMaintainCommand(a),
 	)
 	return root
 }
@@ -154,7 +165,8 @@ func (a *app) enterDirectory() error {
 	return nil
 }
 
-func (a *app) openRepository() (*bkv.Repository, error) {
+// openRepository opens the repository with the options from the environment, as changed by adjustments.
+func (a *app) openRepository(adjustments ...func(*bkv.Options)) (*bkv.Repository, error) {
 	if err := a.enterDirectory(); err != nil {
 		return nil, err
 	}
@@ -165,6 +177,9 @@ func (a *app) openRepository() (*bkv.Repository, error) {
 	options, err := a.readOptions()
 	if err != nil {
 		return nil, err
+	}
+	for _, adjust := range adjustments {
+		adjust(&options)
 	}
 	return bkv.Open(directory, options)
 }

@@ -33,7 +33,7 @@ func TestScripts(t *testing.T) {
 		t.Fatal(err)
 	}
 	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+		Dir: "testdata",
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("BKV_AUTHOR", "tester")
 			environment.Setenv("EXAMPLES", filepath.Join(repositoryRoot, "examples"))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,20 +11,51 @@ import (
 
 func newStatusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "status",
+		Use:   "status [REMOTE]",
 		Short: "Show the current branch, its staged changes and its unsaved commits",
 		Long:  "Show the current branch, its staged changes and its unsaved commits. No server is contacted.",
 		Example: `  bkv status
   bkv status --json | jq .unsaved_commit_count`,
-		Args:              acceptArguments(0, 0),
-		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) error {
-			status, err := repository.GetStatus(ctx)
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+			status, err := repository.GetStatus(ctx, getArgument(args, 0, ""))
 			if err != nil {
 				return err
 			}
-			return a.printResult(status, nil, func() { a.printStatus(status) })
+			return a.printResult(statusReport{status, getAge(status.OldestUnsavedAt), getAge(status.LastSavedAt)}, nil, func() { a.printStatus(status) })
 		}),
+	}
+}
+
+// statusReport adds ages in seconds, so that monitoring needs no date arithmetic. Each is null without its time.
+type statusReport struct {
+	bkv.Status
+	OldestUnsavedAge *int64 `json:"oldest_unsaved_age_seconds"`
+	LastSaveAge      *int64 `json:"seconds_since_last_save"`
+}
+
+// getAge returns the seconds since moment, or nil if moment is zero.
+func getAge(moment time.Time) *int64 {
+	if moment.IsZero() {
+		return nil
+	}
+	return new(max(int64(time.Since(moment).Seconds()), 0))
+}
+
+func (a *app) printSaveStatus(status bkv.SaveStatus) {
+	switch {
+	case status.IsSaved:
+		a.printf("Saved on %s\n", status.Remote)
+	case status.Remote == "":
+		a.printText("Not saved: there is no default remote\n")
+	case status.UnsavedCommitCount == 0:
+		a.printf("The branch is not saved on %s; `bkv push` saves it\n", status.Remote)
+	default:
+		a.printf("%s not saved on every server of %s; run `bkv sync`\n", formatCount(status.UnsavedCommitCount, "commit"), status.Remote)
+	}
+	if age := getAge(status.LastSavedAt); age != nil {
+		a.printf("The last save was %s ago\n", time.Duration(*age)*time.Second)
 	}
 }
 
@@ -32,6 +64,7 @@ func (a *app) printStatus(status bkv.Status) {
 		a.printf("On branch %s, which has no commits yet\n", status.Branch)
 	} else {
 		a.printf("On branch %s at %.12s\n", status.Branch, status.Commit)
+		a.printSaveStatus(status.SaveStatus)
 	}
 	if status.StagedCount == 0 {
 		a.printText("Nothing is staged\n")

@@ -1,0 +1,266 @@
+package cli
+
+import (
+	"context"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+const urlHelp = `A URL is http://HOST:PORT or https://HOST:PORT (bkv-fileserver), sftp://USER@HOST:PORT/PATH, or a local path.`
+
+// withTransfer returns a RunE for a command that contacts servers, whose progress bar shows label.
+func (a *app) withTransfer(label string, run runFunction) runFunction {
+	return a.withSignals(func(command *cobra.Command, args []string) error {
+		a.transferLabel = label
+		defer a.progress.stop()
+		return run(command, args)
+	})
+}
+
+// readRemoteOptions applies -C and reads the environment, for a command that needs no repository.
+func (a *app) readRemoteOptions() (bkv.RemoteOptions, error) {
+	if err := a.enterDirectory(); err != nil {
+		return bkv.RemoteOptions{}, err
+	}
+	options, err := a.readOptions()
+	return options.Remote, err
+}
+
+func newCloneCommand(a *app) *cobra.Command {
+	var options bkv.CloneOptions
+	var mirrorURL string
+	command := &cobra.Command{
+		Use:   "clone URL [DIR] [--mirror URL] [--branch B]... [--lazy]",
+		Short: "Create a repository from a remote, which it calls origin",
+		Long: `Create a repository from a remote, which it calls origin. The remote may be empty. DIR defaults to
+the directory of -C, or else to the last name in URL. After an interruption, the same command continues.
+
+` + urlHelp,
+		Example: `  bkv clone sftp://lab@store1/srv/results lab --mirror sftp://lab@store2/srv/results --branch lab/17
+  bkv clone https://store1:8443 analysis --lazy`,
+		Args: acceptArguments(1, 2),
+	}
+	command.Flags().StringVar(&mirrorURL, "mirror", "", "the `URL` of the other server of a mirrored pair")
+	command.Flags().StringArrayVarP(&options.Branches, "branch", "b", nil, "fetch only branch or pattern `B`, now and in plain fetches; may be repeated")
+	command.Flags().BoolVar(&options.Lazy, "lazy", false, "fetch commits only, and download keys and values when they are read")
+	command.RunE = a.withTransfer("Cloning", func(command *cobra.Command, args []string) (err error) {
+		urls, directory := []string{args[0]}, getArgument(args, 1, ".")
+		if command.Flags().Changed("mirror") {
+			urls = append(urls, mirrorURL)
+		}
+		if len(args) == 1 && a.directory == "" {
+			directory = deriveDirectory(args[0])
+		}
+		for index, location := range urls {
+			if location != "" && !strings.Contains(location, "://") {
+				urls[index] = a.resolvePath(location)
+			}
+		}
+		if options.Options, err = a.readOptions(); err != nil {
+			return err
+		}
+		if directory = a.resolvePath(directory); slices.ContainsFunc(urls, func(location string) bool { return isSameFile(location, directory) }) {
+			return newUsageError("%s is the remote itself; name another DIR for the clone", directory)
+		}
+		repository, result, err := bkv.Clone(command.Context(), urls, directory, options)
+		if err == nil {
+			err = repository.Close()
+		}
+		return a.printResult(result, err, func() {
+			a.printSummary("Cloned into %s%s", directory, formatTransfer(result.TransferCounters))
+		})
+	})
+	return command
+}
+
+// deriveDirectory returns the last name in the path of location, or else its host.
+func deriveDirectory(location string) string {
+	parsed, err := url.Parse(location)
+	if err != nil || parsed.Host == "" {
+		return filepath.Base(location)
+	}
+	if name := path.Base(parsed.Path); filepath.IsLocal(name) && name != "." {
+		return name
+	}
+	return parsed.Hostname()
+}
+
+func isSameFile(leftPath, rightPath string) bool {
+	left, leftErr := os.Stat(leftPath)
+	right, rightErr := os.Stat(rightPath)
+	return leftErr == nil && rightErr == nil && os.SameFile(left, right)
+}
+
+func newRemoteCommand(a *app) *cobra.Command {
+	listRemotes := a.withRepository(func(_ context.Context, repository *bkv.Repository, _ []string) error {
+		return printList(a, iterateSlice(repository.ListRemotes()), func(remote bkv.Remote) {
+			a.printf("%s\t%s\n", remote.Name, strings.Join(remote.URLs, " "))
+		})
+	})
+	command := &cobra.Command{
+		Use:     "remote",
+		Short:   "Create, name and list remotes",
+		Long:    "Create, name and list remotes. A remote is one server, or a mirrored pair.\n\n" + urlHelp,
+		Example: "  bkv remote",
+		Args:    cobra.NoArgs,
+		RunE:    listRemotes,
+	}
+	command.AddCommand(
+		newRemoteInitCommand(a),
+		a.newRemoteURLCommand("add", "Name a remote, or a mirrored pair", (*bkv.Repository).AddRemote),
+		a.newRemoteURLCommand("set-url", "Change the URLs of a remote", (*bkv.Repository).SetRemoteURLs),
+		&cobra.Command{Use: "list", Short: "List the remotes and their URLs", Example: "  bkv remote list", Args: acceptArguments(0, 0), RunE: listRemotes},
+		&cobra.Command{
+			Use:               "remove NAME",
+			Aliases:           []string{"rm"},
+			Short:             "Forget a remote and its remote branches; the servers are not changed",
+			Example:           "  bkv remote remove backup",
+			Args:              acceptArguments(1, 1),
+			ValidArgsFunction: a.completeArguments(completeRemotes),
+			RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+				return a.printResult(map[string]string{"name": args[0]}, repository.RemoveRemote(ctx, args[0]), nil)
+			}),
+		},
+	)
+	return command
+}
+
+func newRemoteInitCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "init URL [URL]",
+		Short:   "Create an empty remote, or a mirrored pair",
+		Long:    "Create an empty remote, or a mirrored pair. Each directory must be absent or empty.\n\n" + urlHelp,
+		Example: "  bkv remote init sftp://lab@store1/srv/results sftp://lab@store2/srv/results",
+		Args:    acceptArguments(1, 2),
+		RunE: a.withSignals(func(command *cobra.Command, urls []string) error {
+			options, err := a.readRemoteOptions()
+			if err == nil {
+				err = bkv.InitRemote(command.Context(), urls, options)
+			}
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string][]string{"urls": urls}, nil, func() {
+				a.printSummary("Created an empty remote at %s", strings.Join(urls, " and "))
+			})
+		}),
+	}
+}
+
+func (a *app) newRemoteURLCommand(name, summary string, change func(*bkv.Repository, context.Context, string, ...string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:     name + " NAME URL [URL]",
+		Short:   summary,
+		Example: "  bkv remote " + name + " origin sftp://lab@store1/srv/results sftp://lab@store2/srv/results",
+		Args:    acceptArguments(2, 3),
+		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+			return a.printResult(map[string]string{"name": args[0]}, change(repository, ctx, args[0], args[1:]...), nil)
+		}),
+	}
+}
+
+// withRemoteOrURLs returns a RunE for a command whose arguments are a remote's name, one or two
+// URLs, or nothing for the default remote. Only a name needs a repository.
+func (a *app) withRemoteOrURLs(runURLs func(context.Context, []string, bkv.RemoteOptions) error, runRemote func(context.Context, *bkv.Repository, string) error) runFunction {
+	return func(command *cobra.Command, args []string) error {
+		options, err := a.readRemoteOptions()
+		if err != nil {
+			return err
+		}
+		name := getArgument(args, 0, "")
+		if len(args) > 1 || strings.ContainsAny(name, `/\`) {
+			return runURLs(command.Context(), args, options)
+		}
+		info, err := os.Stat(name)
+		isDirectory := err == nil && info.IsDir()
+		if _, err := bkv.FindRepository("."); err != nil && isDirectory {
+			return runURLs(command.Context(), args, options)
+		}
+		return a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) error {
+			if _, err := repository.GetRemote(name); err != nil && isDirectory {
+				return runURLs(ctx, args, options)
+			}
+			return runRemote(ctx, repository, name)
+		})(command, args)
+	}
+}
+
+func newListRemoteCommand(a *app) *cobra.Command {
+	var listTags bool
+	command := &cobra.Command{
+		Use:   "ls-remote [REMOTE | URL [URL]]",
+		Short: "List the saved branch heads of a remote",
+		Example: `  bkv ls-remote
+  bkv ls-remote https://store1:8443 --tags`,
+		Args:              acceptArguments(0, 2),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+	}
+	command.Flags().BoolVarP(&listTags, "tags", "t", false, "list the tags instead")
+	printListing := func(listing bkv.RemoteListing, err error) error {
+		refs := listing.Branches
+		if listTags {
+			refs = listing.Tags
+		}
+		return printList(a, iterateSlice(refs, err), func(ref bkv.RemoteRef) {
+			a.printf("%s\t%s\n", ref.Commit, ref.Name)
+			if !ref.SplitCommit.IsZero() {
+				a.printf("%s\t%s:2\n", ref.SplitCommit, ref.Name)
+			}
+		})
+	}
+	command.RunE = a.withRemoteOrURLs(func(ctx context.Context, urls []string, options bkv.RemoteOptions) error {
+		return printListing(bkv.ListRemote(ctx, urls, options))
+	}, func(ctx context.Context, repository *bkv.Repository, name string) error {
+		return printListing(repository.ListRemote(ctx, name))
+	})
+	return command
+}
+
+func newMaintainCommand(a *app) *cobra.Command {
+	var isStep bool
+	var delay time.Duration
+	command := &cobra.Command{
+		Use:   "maintain [REMOTE]",
+		Short: "Do all upkeep now, locally and on the remotes",
+		Long: `Merge the local object index, and rebuild it if it is damaged. On REMOTE, or on every remote, write a
+checkpoint, complete the object index and roll back abandoned pushes. Pushes do this in small steps
+by themselves, so it is rarely needed.`,
+		Example:           "  bkv maintain origin",
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+	}
+	command.Flags().BoolVar(&isStep, "step", false, "do only one bounded step on REMOTE, as a push does in the background")
+	command.Flags().DurationVar(&delay, "delay", 0, "wait for `DURATION` first")
+	run := a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		if isStep {
+			return a.printResult(struct{}{}, repository.MaintainStep(ctx, getArgument(args, 0, "")), nil)
+		}
+		counters, err := repository.Maintain(ctx, getArgument(args, 0, ""))
+		return a.printResult(counters, err, func() { a.printSummary("Upkeep is complete") })
+	})
+	command.RunE = a.withSignals(func(command *cobra.Command, args []string) error {
+		if err := sleep(command.Context(), delay); err != nil {
+			return err
+		}
+		return run(command, args)
+	})
+	return command
+}
+
+// sleep waits for duration, or returns the error of ctx once it is done.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}

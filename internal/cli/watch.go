@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+const (
+	// commitPollInterval is how often the current branch is checked for a new commit.
+	commitPollInterval = 500 * time.Millisecond
+	// firstRetryDelay doubles with each consecutive failure, up to the interval.
+	firstRetryDelay = time.Second
+)
+
+type watchFlags struct {
+	isEnabled, isVerbose bool
+	interval             time.Duration
+}
+
+func addWatchFlags(command *cobra.Command) *watchFlags {
+	flags := &watchFlags{}
+	command.Flags().BoolVar(&flags.isEnabled, "watch", false, "keep syncing until SIGTERM or Ctrl-C")
+	command.Flags().DurationVar(&flags.interval, "interval", 30*time.Second, "with --watch, look for remote commits about every `DURATION`")
+	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "with --watch, also log the syncs that changed nothing")
+	return flags
+}
+
+// watcher is the state of `sync --watch`.
+type watcher struct {
+	repository   *bkv.Repository
+	options      bkv.SyncOptions
+	interval     time.Duration
+	logger       *slog.Logger
+	failureCount int  // consecutive
+	hasSynced    bool // at least once
+	isUpkeepDue  bool
+}
+
+func (a *app) newLogger(isVerbose bool) *slog.Logger {
+	options := &slog.HandlerOptions{}
+	if isVerbose {
+		options.Level = slog.LevelDebug
+	} else if a.quiet {
+		options.Level = slog.LevelWarn
+	}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(os.Stdout, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+// runWatch syncs until ctx is done. It fails only at the start, for a mistake in the arguments.
+func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags, mergeFlags *mergeFlags) error {
+	if flags.interval <= 0 {
+		return newUsageError("--interval is %s; expected a positive duration", flags.interval)
+	}
+	w := &watcher{interval: flags.interval, logger: a.newLogger(flags.isVerbose)}
+	var err error
+	w.repository, err = a.openRepository(func(options *bkv.Options) {
+		options.Remote.OnWarning = func(message string) { w.logger.Warn("warning", "detail", message) }
+		options.Remote.StartUpkeep = func(string, string, time.Duration) error {
+			w.isUpkeepDue = true
+			return nil
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer w.repository.Close()
+	remote, err := w.repository.GetRemote(remoteName)
+	if err != nil {
+		return err
+	}
+	w.options.Remote, w.logger = remote.Name, w.logger.With("remote", remote.Name)
+	if w.options.Merge, err = mergeFlags.readOptions(); err != nil {
+		return err
+	}
+	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
+	for ctx.Err() == nil {
+		// A commit that arrives during the sync differs from this head, and so starts the next one.
+		head, _ := w.repository.GetCurrentBranch() // Sync reports an error of the store
+		w.waitForCommit(ctx, head, w.syncOnce(ctx, head.Name))
+	}
+	w.logger.Info("stopped")
+	return nil
+}
+
+// syncOnce runs and logs one sync, and returns the delay until the next.
+func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
+	startTime := time.Now()
+	result, err := w.repository.Sync(ctx, w.options)
+	if err != nil && ctx.Err() != nil {
+		return 0
+	}
+	report := newSyncReport(result, err)
+	logger := w.logger.With("branch", branch, "status", report.Status, "merge_status", report.MergeStatus,
+		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "retry_count", report.RetryCount,
+		"duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
+	delay := w.interval
+	if err == nil {
+		level := slog.LevelInfo
+		if w.hasSynced && w.failureCount == 0 && result.Status == bkv.PushUpToDate && result.Merge.Status == bkv.MergeUpToDate {
+			level = slog.LevelDebug
+		}
+		logger.Log(ctx, level, "synced", "commit", result.Merge.Commit)
+		w.failureCount, w.hasSynced = 0, true
+	} else {
+		// An outage ends by itself. Any other failure needs a person, so it is retried less often.
+		level, exitCode := slog.LevelError, getExitCode(err)
+		if exitCode == exitPartial || exitCode == exitUnreachable {
+			level, delay = slog.LevelWarn, min(firstRetryDelay<<min(w.failureCount, 20), w.interval)
+		}
+		w.failureCount++
+		logger.Log(ctx, level, "sync failed", "error", err.Error(), "exit_code", exitCode, "failure_count", w.failureCount)
+	}
+	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
+	return delay - delay/4 + rand.N(delay/2+1)
+}
+
+// waitForCommit does any due upkeep, and returns after delay, or once the current branch is no longer head.
+func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
+	deadline := time.Now().Add(delay)
+	for sleep(ctx, min(time.Until(deadline), commitPollInterval)) == nil {
+		if w.isUpkeepDue {
+			w.isUpkeepDue = false
+			if err := w.repository.MaintainStep(ctx, w.options.Remote); err != nil && ctx.Err() == nil {
+				w.logger.Warn("upkeep failed", "error", err.Error())
+			}
+		}
+		if current, err := w.repository.GetCurrentBranch(); (err == nil && current != head) || !time.Now().Before(deadline) {
+			return
+		}
+	}
+}
