@@ -64,7 +64,7 @@ func getSilenceLimit(ctx context.Context, own, peer reliable.Timing) time.Durati
 	case own.LastSign.IsZero():
 		limit = initialSilence
 	}
-	return max(limit, latencyFactor*max(own.ExpectedLatency, own.FirstLatency, peer.FirstLatency))
+	return max(limit, latencyFactor*max(own.ExpectedLatency, own.FirstLatency, peer.MaxLatency))
 }
 
 // waitForSilence returns the reason to give m up, or ctx's cause. It pings both servers while m is silent.

@@ -28,7 +28,8 @@ const minCompressedSize = 256
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// NewWriter fails only for invalid options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true))
+		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true),
+		zstd.WithAllLitEntropyCompression(true)) // numeric text has few matches, and only entropy coding shrinks it
 	return encoder
 })
 

@@ -50,6 +50,8 @@ type Timing struct {
 	ExpectedLatency time.Duration
 	// FirstLatency is the time of the first small request that was answered, and 0 before that.
 	FirstLatency time.Duration
+	// MaxLatency is the longest time that a small read has taken.
+	MaxLatency time.Duration
 	// ReadLatency and WriteLatency are smoothed times of small requests.
 	ReadLatency, WriteLatency time.Duration
 	// LastSign is when the server last showed that it runs, and LastTransfer when it last sent bulk data.
@@ -104,6 +106,9 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 		estimate = &c.timing.WriteLatency
 	} else if c.timing.FirstLatency == 0 {
 		c.timing.FirstLatency, *estimate = elapsed, elapsed
+	}
+	if !isWrite {
+		c.timing.MaxLatency = max(c.timing.MaxLatency, elapsed)
 	}
 	if *estimate == 0 {
 		*estimate = elapsed
