@@ -123,8 +123,7 @@ func computeBlockChecksum(id uint64, columns []byte, block int) uint32 {
 
 // readField returns a field of at most blockSize bytes.
 func (s *segment) readField(offset, length int) []byte {
-	first, last := offset/blockSize, (offset+length-1)/blockSize
-	if s.verifiedBlocks[first].Load() && s.verifiedBlocks[last].Load() || s.verifyBlock(first) && s.verifyBlock(last) {
+	if s.verifyBlock(offset/blockSize) && s.verifyBlock((offset+length-1)/blockSize) {
 		return s.columns[offset : offset+length]
 	}
 	return make([]byte, length)
@@ -142,8 +141,12 @@ func (s *segment) verifyBlock(block int) bool {
 	return true
 }
 
+// readUint32 is the inner loop of every search. offset is a multiple of 4, so the field lies in one block.
 func (s *segment) readUint32(offset int) uint32 {
-	return binary.LittleEndian.Uint32(s.readField(offset, 4))
+	if block := uint(offset) / blockSize; !s.verifiedBlocks[block].Load() && !s.verifyBlock(int(block)) {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(s.columns[offset:])
 }
 
 func (s *segment) getGeneration(position uint32) uint32 {

@@ -76,7 +76,7 @@ func (m *merger) findSides(ctx context.Context, folded *fold, entries []*contend
 		} else if entry.changes[0].head == m.ours {
 			conflicts[index].Ours = entry.changes[0].value
 		} else {
-			conflicts[index].Ours, _, err = tree.Get(ctx, m.objects, m.commits[m.ours].Tree, []byte(entry.key))
+			conflicts[index].Ours, _, err = tree.Get(ctx, m.objects, m.getTree(m.ours), []byte(entry.key))
 		}
 		for _, change := range entry.changes {
 			addSide(index, change.head, change.value)
@@ -131,7 +131,7 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 		if err != nil {
 			return err
 		}
-		heads, pairs = append(heads, step.head), append(pairs, tree.RootPair{Base: baseTree, Side: m.commits[step.head].Tree})
+		heads, pairs = append(heads, step.head), append(pairs, tree.RootPair{Base: baseTree, Side: m.getTree(step.head)})
 	}
 	changes := make([]map[int]value.Ref, len(heads))
 	err := runConcurrently(ctx, len(heads), func(ctx context.Context, headIndex int) error {

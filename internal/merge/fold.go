@@ -61,16 +61,20 @@ type fold struct {
 	rules rules.Set
 }
 
-func (m *merger) foldTrees(ctx context.Context, steps []step) (*fold, error) {
+// baseFinder returns a tree that equals the base of a step wherever the trees left and right differ.
+type baseFinder func(ctx context.Context, bases []object.Hash, left, right object.Hash) (object.Hash, error)
+
+// foldTrees merges the trees that getTree returns for the heads of steps.
+func (m *merger) foldTrees(ctx context.Context, steps []step, getTree func(commit object.Hash) object.Hash, findBase baseFinder) (*fold, error) {
 	var mutex sync.Mutex
 	contended, sentinel := map[string]*contendedKey{}, m.newSentinel()
-	root := m.commits[steps[0].head].Tree
+	root := getTree(steps[0].head)
 	for _, step := range steps[1:] {
-		base, err := m.getBaseTree(ctx, step.bases)
+		base, err := findBase(ctx, step.bases, root, getTree(step.head))
 		if err != nil {
 			return nil, err
 		}
-		root, err = tree.Merge(ctx, m.objects, base, root, m.commits[step.head].Tree, func(key []byte, base, left, right value.Ref) (value.Ref, error) {
+		root, err = tree.Merge(ctx, m.objects, base, root, getTree(step.head), func(key []byte, base, left, right value.Ref) (value.Ref, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			entry := contended[string(key)]
@@ -89,48 +93,13 @@ func (m *merger) foldTrees(ctx context.Context, steps []step) (*fold, error) {
 	return &fold{steps: steps, root: root, keys: keys}, nil
 }
 
-// getBaseTree returns the tree of the only base, or the merge of several, in which a conflict stays
-// a sentinel.
-func (m *merger) getBaseTree(ctx context.Context, bases []object.Hash) (object.Hash, error) {
-	switch len(bases) {
-	case 0:
-		return tree.EmptyRoot, nil
-	case 1:
-		return m.commits[bases[0]].Tree, nil
-	}
-	var name []byte
-	for _, base := range bases {
-		name = append(name, base[:]...)
-	}
-	if root, found := m.virtualBases[string(name)]; found {
-		return root, nil
-	}
-	steps, err := m.planSteps(ctx, bases)
-	if err != nil {
-		return object.Hash{}, err
-	}
-	folded, err := m.foldTrees(ctx, steps)
-	if err != nil {
-		return object.Hash{}, err
-	}
-	if err := m.applyRules(ctx, folded); err != nil {
-		return object.Hash{}, err
-	}
-	root, err := m.writeSettledKeys(ctx, folded)
-	m.virtualBases[string(name)] = root
-	return root, err
-}
-
 // writeSettledKeys replaces the sentinels of the settled keys.
 func (m *merger) writeSettledKeys(ctx context.Context, folded *fold) (object.Hash, error) {
-	if len(folded.keys) == 0 {
-		return folded.root, nil
-	}
-	return tree.Apply(ctx, m.objects, folded.root, func(yield func(tree.Entry, error) bool) {
-		for _, entry := range folded.keys {
-			if entry.isSettled && !yield(tree.Entry{Key: []byte(entry.key), Value: entry.result}, nil) {
-				return
-			}
+	var entries []tree.Entry
+	for _, entry := range folded.keys {
+		if entry.isSettled {
+			entries = append(entries, tree.Entry{Key: []byte(entry.key), Value: entry.result})
 		}
-	})
+	}
+	return applyEntries(ctx, m.objects, folded.root, entries)
 }

@@ -85,7 +85,7 @@ type merger struct {
 	others  []Head
 	// commits holds the heads and the bases that were read. The zero hash is the empty history.
 	commits map[object.Hash]*object.Commit
-	// virtualBases memoizes getBaseTree.
+	// virtualBases memoizes mergeBases.
 	virtualBases map[string]object.Hash
 	foldCount    uint64
 }
@@ -116,7 +116,7 @@ func Merge(ctx context.Context, objects object.ReadWriter, commitGraph *graph.Gr
 		if len(steps) == 1 && steps[0].head != ours {
 			result.Status, result.Commit = StatusFastForward, steps[0].head
 		}
-		result.Tree = m.commits[result.Commit].Tree
+		result.Tree = m.getTree(result.Commit)
 		return result, nil
 	}
 	if err := m.checkRelated(steps); err != nil {
@@ -149,7 +149,7 @@ func ApplyChange(ctx context.Context, objects object.ReadWriter, ours, base obje
 		return Result{}, err
 	}
 	result, _, err := m.mergeTrees(ctx, []step{{head: ours}, {head: target.Commit, bases: []object.Hash{base}}})
-	if err == nil && result.Tree == m.commits[ours].Tree {
+	if err == nil && result.Tree == m.getTree(ours) {
 		result.Status = StatusUpToDate
 	}
 	return result, err
@@ -160,7 +160,9 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 	if err := m.prefetchSteps(ctx, steps); err != nil {
 		return Result{}, nil, err
 	}
-	folded, err := m.foldTrees(ctx, steps)
+	folded, err := m.foldTrees(ctx, steps, m.getTree, func(ctx context.Context, bases []object.Hash, _, _ object.Hash) (object.Hash, error) {
+		return m.getBaseTree(ctx, bases)
+	})
 	if err != nil {
 		return Result{}, nil, err
 	}
@@ -185,7 +187,7 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 	default:
 		var headTrees []object.Hash
 		for _, step := range steps {
-			headTrees = append(headTrees, m.commits[step.head].Tree)
+			headTrees = append(headTrees, m.getTree(step.head))
 		}
 		err = m.objects.storeReachable(ctx, result.Tree, headTrees)
 	}
@@ -210,6 +212,9 @@ func (m *merger) readCommits(ctx context.Context, hashes []object.Hash) error {
 	}
 	return nil
 }
+
+// getTree returns the tree of a commit that was read.
+func (m *merger) getTree(commit object.Hash) object.Hash { return m.commits[commit].Tree }
 
 // getName returns the name of a head, for a message.
 func (m *merger) getName(commit object.Hash) string {

@@ -187,36 +187,59 @@ func (f *fixture) pickCommits(random *rand.Rand, count, window int) (commits []o
 	return commits
 }
 
-// generateHistory adds commits with few keys and few values, so that changes often coincide or collide.
+// addRandomCommit merges parents, taking any side of a conflict, or edits a key of the only parent.
+// There are few keys and few values, so that changes often coincide or collide.
+func (f *fixture) addRandomCommit(random *rand.Rand, set rules.Set, parents ...object.Hash) object.Hash {
+	edits := contents{}
+	switch {
+	case len(parents) > 1:
+		for key := range f.contents[parents[0]] {
+			edits[key] = ""
+		}
+		source := f.contents[parents[random.IntN(len(parents))]]
+		for key, text := range f.mergeByBruteForce(parents, set) {
+			if edits[key] = text; isConflict(text) {
+				edits[key] = source[key]
+			}
+		}
+	case len(parents) == 0:
+		edits = contents{"k0": "0", "json0": `{"a":0,"b":0,"c":0}`}
+	case random.IntN(3) > 0:
+		edits[fmt.Sprint("k", random.IntN(1+random.IntN(12)))] = []string{"", "0", "1", "2"}[random.IntN(4)]
+	default:
+		document := []byte(f.contents[parents[0]]["json0"])
+		document[5+6*random.IntN(3)] = byte('0' + random.IntN(3))
+		edits["json0"] = string(document)
+	}
+	return f.addCommit(edits, parents...)
+}
+
 func (f *fixture) generateHistory(random *rand.Rand, set rules.Set, commitCount, window int) {
-	f.addCommit(contents{"k0": "0", "json0": `{"a":0,"b":0,"c":0}`})
-	for keyCount := 2 + random.IntN(12); len(f.hashes) < commitCount; {
-		parents, edits := f.pickCommits(random, []int{1, 1, 1, 2, 2, 3}[random.IntN(6)], window), contents{}
-		if parents = f.dropAncestors(parents); random.IntN(40) == 0 {
+	for f.addRandomCommit(random, set); len(f.hashes) < commitCount; {
+		parents := f.dropAncestors(f.pickCommits(random, []int{1, 1, 1, 2, 2, 3}[random.IntN(6)], window))
+		if random.IntN(40) == 0 {
 			parents = nil
 		}
-		if len(parents) > 1 {
-			merged := f.mergeByBruteForce(parents, set)
-			for key := range f.contents[parents[0]] {
-				edits[key] = ""
-			}
-			for key, text := range merged {
-				if edits[key] = text; isConflict(text) {
-					edits[key] = f.contents[parents[len(key)%len(parents)]][key]
-				}
-			}
-		} else if random.IntN(3) > 0 {
-			edits[fmt.Sprint("k", random.IntN(keyCount))] = []string{"", "0", "1", "2"}[random.IntN(4)]
-		} else if len(parents) > 0 && f.contents[parents[0]]["json0"] != "" {
-			document := []byte(f.contents[parents[0]]["json0"])
-			document[5+6*random.IntN(3)] = byte('0' + random.IntN(3))
-			edits["json0"] = string(document)
+		f.addRandomCommit(random, set, parents...)
+	}
+}
+
+// generateCrissCross makes every branch merge all branches in each round, so that bases nest deeply.
+func (f *fixture) generateCrissCross(random *rand.Rand, set rules.Set, roundCount, branchCount int) {
+	heads := slices.Repeat([]object.Hash{f.addRandomCommit(random, set)}, branchCount)
+	for round := range roundCount {
+		previous := slices.Clone(heads)
+		for index := 0; round > 0 && index < len(heads); index++ {
+			heads[index] = f.addRandomCommit(random, set, previous...)
 		}
-		f.addCommit(edits, parents...)
+		for index := range heads {
+			heads[index] = f.addRandomCommit(random, set, heads[index])
+		}
 	}
 }
 
 func TestMergeMatchesBruteForce(t *testing.T) {
+	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
 	counts := map[Status]int{}
 	for seed := range uint64(5000) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
@@ -225,7 +248,11 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 			options.Rules = rules.Set{{Pattern: "json*", Strategy: rules.JSON}}
 		}
 		window := 3 + random.IntN(6)
-		f.generateHistory(random, options.Rules, 5+random.IntN(22), window)
+		if maxProjectedKeyCount = []int{0, 1, 100, 100, 100}[seed%5]; seed%3 == 0 {
+			f.generateCrissCross(random, options.Rules, window/2+1, 2+random.IntN(2))
+		} else {
+			f.generateHistory(random, options.Rules, 5+random.IntN(22), window)
+		}
 		f.check(f.graph.Add(t.Context(), f.pickCommits(random, random.IntN(3), window)...))
 		heads := f.pickCommits(random, 2+random.IntN(4), window)
 		expected := f.mergeByBruteForce(heads, options.Rules)

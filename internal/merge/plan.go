@@ -119,15 +119,15 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		return nil
 	}
 	var pairs []tree.RootPair
-	first := m.commits[steps[0].head].Tree
+	first := m.getTree(steps[0].head)
 	for _, step := range steps[1:] {
 		bases := step.bases
 		if len(bases) == 0 {
 			bases = []object.Hash{{}}
 		}
 		for _, base := range bases {
-			for _, side := range []object.Hash{m.commits[step.head].Tree, first} {
-				if pair := (tree.RootPair{Base: m.commits[base].Tree, Side: side}); !slices.Contains(pairs, pair) {
+			for _, side := range []object.Hash{m.getTree(step.head), first} {
+				if pair := (tree.RootPair{Base: m.getTree(base), Side: side}); !slices.Contains(pairs, pair) {
 					pairs = append(pairs, pair)
 				}
 			}

@@ -99,7 +99,7 @@ func (m *merger) takeHead(ctx context.Context, entry *contendedKey, name string)
 	if err := m.readCommits(ctx, []object.Hash{entry.source}); err != nil {
 		return err
 	}
-	entry.result, _, err = tree.Get(ctx, m.objects, m.commits[entry.source].Tree, []byte(entry.key))
+	entry.result, _, err = tree.Get(ctx, m.objects, m.getTree(entry.source), []byte(entry.key))
 	return err
 }
 
