@@ -1,12 +1,16 @@
 export CGO_ENABLED = 0
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
 .PHONY: build install dist test lint demo
 
+# Linux caches the linker's output in small pages, and a copy in large ones. The copy starts about
+# 1 ms sooner (journal/process-start.md).
 build:
 	go build -trimpath -o bin/ ./cmd/...
+	cp bin/bkv$(EXE) bin/bkv.copy && mv bin/bkv.copy bin/bkv$(EXE)
 
 install:
 	go install -trimpath ./cmd/bkv ./cmd/bkv-fileserver
