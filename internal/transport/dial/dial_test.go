@@ -1,7 +1,9 @@
 package dial
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/pkg/sftp"
+	"golang.org/x/crypto/ssh"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fileserver"
@@ -20,14 +23,32 @@ import (
 )
 
 // subsystemArgument makes the test binary run pkg/sftp's server, which ignores the append flag.
+// Further arguments are extensions that it claims to support.
 const subsystemArgument = "serve-sftp"
 
+// extensionAdvertiser adds extensions to the first packet, which is the version packet.
+type extensionAdvertiser struct {
+	io.WriteCloser
+	extensions []string
+}
+
+func (a *extensionAdvertiser) Write(data []byte) (int, error) {
+	packet := bytes.Clone(data)
+	for _, name := range a.extensions {
+		packet = append(packet, ssh.Marshal(struct{ Name, Version string }{name, "1"})...)
+		binary.BigEndian.PutUint32(packet, uint32(len(packet)-4))
+	}
+	a.extensions = nil
+	_, err := a.WriteCloser.Write(packet)
+	return len(data), err
+}
+
 func TestMain(m *testing.M) {
-	if len(os.Args) == 2 && os.Args[1] == subsystemArgument {
+	if len(os.Args) > 1 && os.Args[1] == subsystemArgument {
 		server, err := sftp.NewServer(struct {
 			io.Reader
 			io.WriteCloser
-		}{os.Stdin, os.Stdout})
+		}{os.Stdin, &extensionAdvertiser{WriteCloser: os.Stdout, extensions: os.Args[2:]}})
 		if err != nil || server.Serve() != nil {
 			os.Exit(1)
 		}
@@ -88,11 +109,13 @@ func TestProbeRetriesTransientErrors(t *testing.T) {
 func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	executable, err := os.Executable()
 	MustSucceed(t, err)
-	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument}), t.TempDir()
+	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument + " fsync@openssh.com"}), t.TempDir()
 	ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "would lose data", "AAAABCDE", "OpenSSH")
 	expectEmptyDirectory(t, directory)
 
-	// Even without a probe it can be read, and not written.
+	// Without the false extension it is refused even before the probe, and can still be read.
+	server = sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument})
+	ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "fsync")
 	MustSucceed(t, os.WriteFile(filepath.Join(directory, "file"), []byte("AAAA"), 0o666))
 	client := mustOpen(t, server.GetURL(directory), server.GetOptions())
 	ExpectError(t, client.Append(t.Context(), "file", []byte("B")), transport.ErrRejected, "fsync")

@@ -27,7 +27,6 @@ type Transport struct {
 	onReceive func(byteCount int)
 	syncer    syncer
 	entries   entryCache
-	limiter   directoryLimiter
 	root      atomic.Pointer[openRoot]
 }
 

@@ -38,10 +38,7 @@ func (t *Transport) Append(ctx context.Context, name string, data []byte) error 
 // fails, the pieces written so far remain.
 func (t *Transport) AppendFrom(ctx context.Context, name string, content io.WriterTo) error {
 	return t.writeInRoot(ctx, "append", name, func(root *os.Root) error {
-		file, info, err := openRegularFile(root, name, os.O_WRONLY|os.O_APPEND)
-		if errors.Is(err, fs.ErrNotExist) {
-			file, info, err = t.createFile(root, name, os.O_WRONLY|os.O_APPEND)
-		}
+		file, info, err := openRegularFile(root, name, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
 		if err != nil {
 			return err
 		}
@@ -69,7 +66,7 @@ func (t *Transport) Replace(ctx context.Context, name string, data []byte) error
 func (t *Transport) ReplaceFrom(ctx context.Context, name string, content io.WriterTo) error {
 	return t.writeInRoot(ctx, "replace", name, func(root *os.Root) error {
 		temporaryName := remotepath.NewTemporary(name)
-		file, info, err := t.createFile(root, temporaryName, os.O_WRONLY|os.O_EXCL)
+		file, info, err := openRegularFile(root, temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 		if err != nil {
 			return err
 		}
@@ -77,7 +74,7 @@ func (t *Transport) ReplaceFrom(ctx context.Context, name string, content io.Wri
 			err = t.syncer.syncFile(temporaryName, file, info)
 		}
 		if err = errors.Join(err, file.Close()); err == nil {
-			err = t.limiter.modifyEntry(name, func() error { return root.Rename(temporaryName, name) })
+			err = root.Rename(temporaryName, name)
 		}
 		if err != nil {
 			_ = root.Remove(temporaryName) // A remaining temporary file is omitted from listings.
@@ -96,7 +93,7 @@ func (t *Transport) Mkdir(ctx context.Context, name string) error {
 		return t.createRoot(ctx)
 	}
 	return t.writeInRoot(ctx, "mkdir", name, func(root *os.Root) error {
-		if err := t.limiter.modifyEntry(name, func() error { return root.Mkdir(name, 0o777) }); err != nil {
+		if err := root.Mkdir(name, 0o777); err != nil {
 			return err
 		}
 		t.entries.removeEntry(name)
@@ -141,7 +138,7 @@ func (t *Transport) Truncate(ctx context.Context, name string, size int64) error
 // Delete implements transport.Transport.
 func (t *Transport) Delete(ctx context.Context, name string) error {
 	return t.writeInRoot(ctx, "delete", name, func(root *os.Root) error {
-		err := t.limiter.modifyEntry(name, func() error { return root.Remove(name) })
+		err := root.Remove(name)
 		if errors.Is(err, fs.ErrExist) && removeTemporaryFiles(root, name) {
 			err = root.Remove(name)
 		}

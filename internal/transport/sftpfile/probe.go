@@ -13,6 +13,10 @@ import (
 // again. onStart is called before it is sent: after an error, the paths may remain only if it was.
 func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error) {
 	err = t.runOperation(ctx, "probe", ".", func(s *session) error {
+		// This comes first because some servers without the extensions never answer the batch.
+		if err := s.checkExtensions(); err != nil {
+			return err
+		}
 		firstPath, secondPath, directoryPath := t.getServerPath(firstFile), t.getServerPath(secondFile), t.getServerPath(directory)
 		var requests batch
 		addReadBack := func(serverPath string) int {
@@ -65,7 +69,7 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 			return err
 		}
 		if err = checkContent(0, appendIndex, "AAAABCDE", "appends through two handles"); err == nil && defect == "" {
-			err = cmp.Or(s.checkExtensions(), checkContent(appendIndex+1, truncateIndex, "AAAAB", "a truncate and a rename"),
+			err = cmp.Or(checkContent(appendIndex+1, truncateIndex, "AAAAB", "a truncate and a rename"),
 				replies[mkdirIndex-1].getError(typeStatus), getFirstError(requests[cleanupIndex:], replies[cleanupIndex:]))
 		}
 		if err == nil && defect == "" && replies[mkdirIndex].getError(typeStatus) == nil {
