@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -38,12 +39,14 @@ const (
 	TakeBase   = merge.TakeBase
 )
 
-// Resolution gives a conflicting key its whole value. Exactly one of Take, Value, ValuePath and
-// Delete must be set.
+// Resolution settles a conflicting key. Exactly one of Take, Prefer, Value, ValuePath and Delete must be set.
 type Resolution struct {
 	Key string
-	// Take names the side whose value is kept.
+	// Take names the side whose whole value is kept.
 	Take string
+	// Prefer names the side that wins the cells or fields in conflict, while the key's rule merges the
+	// rest. It requires that only two heads changed the key.
+	Prefer string
 	// Value is the new value, unless it is nil.
 	Value []byte
 	// ValuePath names a file that holds the new value.
@@ -64,7 +67,9 @@ func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptio
 		if err != nil {
 			return merge.Options{}, err
 		}
-		converted.Resolutions[resolution.Key] = merge.Resolution{Take: resolution.Take, Value: ref, ConflictID: resolution.ConflictID}
+		converted.Resolutions[resolution.Key] = merge.Resolution{
+			Take: cmp.Or(resolution.Take, resolution.Prefer), IsPartial: resolution.Prefer != "", Value: ref, ConflictID: resolution.ConflictID,
+		}
 	}
 	return converted, nil
 }
@@ -75,14 +80,14 @@ func (r *Repository) storeResolvedValue(ctx context.Context, resolution Resoluti
 		return value.Ref{}, err
 	}
 	choiceCount := 0
-	for _, isSet := range []bool{resolution.Take != "", resolution.Value != nil, resolution.ValuePath != "", resolution.Delete} {
+	for _, isSet := range []bool{resolution.Take != "", resolution.Prefer != "", resolution.Value != nil, resolution.ValuePath != "", resolution.Delete} {
 		if isSet {
 			choiceCount++
 		}
 	}
 	switch {
 	case choiceCount != 1:
-		return value.Ref{}, failure.Errorf(ErrInvalid, "the resolution of key %q has %d choices; expected one side to take, one value, one file, or a deletion", resolution.Key, choiceCount)
+		return value.Ref{}, failure.Errorf(ErrInvalid, "the resolution of key %q has %d choices; expected one side to take or prefer, one value, one file, or a deletion", resolution.Key, choiceCount)
 	case resolution.Value != nil:
 		return value.WriteBytes(r.objects, resolution.Value)
 	case resolution.ValuePath == "":

@@ -25,6 +25,8 @@ type Conflict struct {
 	Reason string `json:"reason"`
 	// ID identifies the values in contention. See Resolution.ConflictID.
 	ID string `json:"conflict_id"`
+	// HasRule is set if a rule applies to the key, but could not merge it. See Resolution.Prefer.
+	HasRule bool `json:"has_rule,omitempty"`
 	// Base and Ours are nil where the key is absent. Base is also nil with HasBaseConflict, which means
 	// that several best common ancestors conflict on the key.
 	Base            *ValueSummary `json:"base"`
@@ -65,7 +67,10 @@ func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Re
 		return summary
 	}
 	for _, found := range computed.Conflicts {
-		conflict := Conflict{Key: found.Key, Reason: found.Reason, ID: found.ID, Base: summarize(found.Base), HasBaseConflict: found.HasBaseConflict, Ours: summarize(found.Ours)}
+		conflict := Conflict{
+			Key: found.Key, Reason: found.Reason, ID: found.ID, HasRule: found.HasRule,
+			Base: summarize(found.Base), HasBaseConflict: found.HasBaseConflict, Ours: summarize(found.Ours),
+		}
 		for _, side := range found.Theirs {
 			conflict.Theirs = append(conflict.Theirs, ConflictSide{Ref(side.Head), summarize(side.Value), side.IsConflicting})
 		}
@@ -81,10 +86,11 @@ func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Re
 	}
 	slices.Sort(result.ConflictingBranches)
 	result.ConflictingBranches = slices.Compact(result.ConflictingBranches)
+	first := result.Conflicts[0]
 	if len(result.Conflicts) == 1 {
-		return failure.Errorf(ErrConflict, "conflict in key %q; nothing was changed", result.Conflicts[0].Key)
+		return failure.Errorf(ErrConflict, "nothing was changed, because of a conflict in key %q: %s", first.Key, first.Reason)
 	}
-	return failure.Errorf(ErrConflict, "conflicts in %d keys, the first %q; nothing was changed", len(result.Conflicts), result.Conflicts[0].Key)
+	return failure.Errorf(ErrConflict, "nothing was changed, because of conflicts in %d keys, the first in %q: %s", len(result.Conflicts), first.Key, first.Reason)
 }
 
 // readPreviews sets Text where it can. The report is complete without it, so it ignores errors.

@@ -115,6 +115,7 @@ conflict. After a conflict (exit code 4) nothing has changed. The rules come fro
 
 Each line of a --resolve file is one of:
   {"key": KEY, "take": "ours"}     or "theirs", "base", or the name of a merged branch
+  {"key": KEY, "prefer": "ours"}   only in the cells or fields that conflict; the rule merges the rest
   {"key": KEY, "value": TEXT}      or "value_base64": BASE64, or "file": PATH
   {"key": KEY, "delete": true}`,
 		Example: `  bkv merge 'origin/lab/*' --dry-run

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,8 @@ const maxResolveFileSize = 128 << 20
 // resolveRecord is one line of a --resolve file.
 type resolveRecord struct {
 	Key         string  `json:"key"`
-	Take        string  `json:"take"`
+	Take        *string `json:"take,omitzero"`
+	Prefer      *string `json:"prefer,omitzero"`
 	Value       *string `json:"value,omitzero"`
 	ValueBase64 []byte  `json:"value_base64,omitzero"`
 	File        string  `json:"file,omitzero"`
@@ -70,14 +72,17 @@ func readResolveFile(path string) (resolutions []bkv.Resolution, err error) {
 				path, 1+strings.Count(text[:start], "\n"), err)
 		}
 		isSeen[record.Key] = true
-		resolution := bkv.Resolution{Key: record.Key, Take: record.Take, Value: record.ValueBase64, ValuePath: record.File, Delete: record.Delete, ConflictID: record.ConflictID}
+		resolution := bkv.Resolution{
+			Key: record.Key, Take: *cmp.Or(record.Take, new("")), Prefer: *cmp.Or(record.Prefer, new("")),
+			Value: record.ValueBase64, ValuePath: record.File, Delete: record.Delete, ConflictID: record.ConflictID,
+		}
 		if record.Value != nil {
 			resolution.Value = append([]byte{}, *record.Value...)
 		}
 		if record.File != "" && !filepath.IsAbs(record.File) {
 			resolution.ValuePath = filepath.Join(filepath.Dir(path), record.File)
 		}
-		if resolution.Take != "" || resolution.Value != nil || resolution.ValuePath != "" || resolution.Delete {
+		if resolution.Take != "" || resolution.Prefer != "" || resolution.Value != nil || resolution.ValuePath != "" || resolution.Delete {
 			resolutions = append(resolutions, resolution)
 		}
 	}
@@ -95,6 +100,11 @@ func writeResolveFile(path string, conflicts []bkv.Conflict) error {
 			choices[side.Name] = describeChoice(side.Value)
 		}
 		record := resolveRecord{Key: conflict.Key, Reason: conflict.Reason, Choices: choices, ConflictID: conflict.ID}
+		if conflict.HasRule {
+			record.Prefer = new("")
+		} else {
+			record.Take = new("")
+		}
 		line, err := json.Marshal(record, json.Deterministic(true), jsontext.SpaceAfterColon(true), jsontext.SpaceAfterComma(true), jsontext.AllowInvalidUTF8(true))
 		if err != nil {
 			return err

@@ -16,6 +16,8 @@ type Conflict struct {
 	Reason string
 	// ID changes when one of the values in contention does. See Resolution.ConflictID.
 	ID string
+	// HasRule is set if a rule applies to Key, but could not merge it.
+	HasRule bool
 	// Base is zero if HasBaseConflict is set, which means that the common ancestors conflict on Key.
 	Base            value.Ref
 	HasBaseConflict bool
@@ -41,6 +43,7 @@ func (m *merger) describeConflicts(ctx context.Context, folded *fold) ([]Conflic
 	for index, entry := range open {
 		conflict := &conflicts[index]
 		conflict.Key, conflict.Reason, conflict.ID, conflict.Base = entry.key, entry.reason, entry.computeID(), entry.changes[0].base
+		conflict.HasRule = entry.rule != nil
 		if isSentinel(conflict.Base) {
 			conflict.Base, conflict.HasBaseConflict = value.Ref{}, true
 		}
@@ -173,7 +176,7 @@ func (m *merger) narrowSides(ctx context.Context, entry *contendedKey, sides []S
 			if err != nil {
 				return err
 			}
-			_, reason, err := m.mergeChange(ctx, entry.rule, current, rejected)
+			_, reason, err := m.mergeChange(ctx, entry, current, rejected)
 			if err != nil {
 				return err
 			}

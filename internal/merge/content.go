@@ -74,6 +74,8 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 			for _, ref := range slices.DeleteFunc(entry.listVersions(), value.Ref.IsZero) {
 				valueHashes = append(valueHashes, ref.Hash)
 			}
+		} else if entry.isResolved {
+			entry.reason += "; no rule merges it, so take a side instead of preferring one"
 		} else if rulesProblem != "" && entry.key != RulesKey {
 			entry.reason += "; " + rulesProblem
 		}
@@ -154,7 +156,7 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 		}
 	}
 	for _, change := range entry.changes {
-		result, reason, err := m.mergeChange(ctx, entry.rule, merged, change)
+		result, reason, err := m.mergeChange(ctx, entry, merged, change)
 		if err != nil {
 			return err
 		}
@@ -171,7 +173,7 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 }
 
 // mergeChange applies a change to current, or returns the reason why that conflicts.
-func (m *merger) mergeChange(ctx context.Context, rule *rules.Rule, current []byte, applied change) (merged []byte, reason string, err error) {
+func (m *merger) mergeChange(ctx context.Context, entry *contendedKey, current []byte, applied change) (merged []byte, reason string, err error) {
 	base, err := m.readVersion(ctx, applied.base)
 	if err != nil {
 		return nil, "", err
@@ -180,7 +182,15 @@ func (m *merger) mergeChange(ctx context.Context, rule *rules.Rule, current []by
 	if err != nil {
 		return nil, "", err
 	}
-	if merged, err = rule.Merge(base, current, side); err != nil {
+	switch entry.preferred {
+	case entry.initial:
+		merged, err = entry.rule.MergePreferring(base, current, side)
+	case applied.value:
+		merged, err = entry.rule.MergePreferring(base, side, current)
+	default:
+		merged, err = entry.rule.Merge(base, current, side)
+	}
+	if err != nil {
 		return nil, err.Error(), nil
 	}
 	return merged, "", nil

@@ -44,6 +44,8 @@ type contendedKey struct {
 	// isResolved is set if a Resolution gave the result, and source if that took a head's value.
 	isResolved bool
 	source     object.Hash
+	// preferred, unless zero, is the value whose cells and fields win where the rule finds a conflict.
+	preferred value.Ref
 	// reason says why the key is not settled.
 	reason string
 	// rule is set if one was tried, and rejected then lists the changes that it could not merge.

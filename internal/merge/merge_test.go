@@ -318,3 +318,26 @@ func TestGoldenHashes(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialResolutionKeepsOtherCells(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{RulesKey: tableRules, "t.csv": "id,v,w\n1,0,0\n2,0,0\n", "k": "0"})
+	a, b := f.addCommit(contents{"t.csv": "id,v,w\n1,a,a\n2,0,0\n"}, root), f.addCommit(contents{"t.csv": "id,v,w\n1,b,0\n2,b,0\n"}, root)
+	prefer := func(key, side string) Options {
+		return Options{Resolutions: map[string]Resolution{key: {Take: side, IsPartial: true}}}
+	}
+	for side, expected := range map[string]string{TakeOurs: "id,v,w\n1,a,a\n2,b,0\n", TakeTheirs: "id,v,w\n1,b,a\n2,b,0\n"} {
+		if actual := f.contents[f.mustMerge(prefer("t.csv", side), a, b)]["t.csv"]; actual != expected {
+			t.Errorf("preferring %s gives %q, expected %q", side, actual, expected)
+		}
+	}
+	if f.mustMerge(prefer("t.csv", TakeOurs), a, b) != f.mustMerge(prefer("t.csv", TakeTheirs), b, a) {
+		t.Error("preferring the same side in both directions gives two hashes")
+	}
+	deleting := f.addCommit(contents{"t.csv": "id,v,w\n2,0,0\n"}, root)
+	f.expectConflict(prefer("t.csv", TakeOurs), "t.csv", "deleted on one side", a, deleting)
+	f.expectConflict(prefer("k", TakeOurs), "k", "no rule merges it", f.addCommit(contents{"k": "1"}, root), f.addCommit(contents{"k": "2"}, root))
+	if _, err := f.runMerge(prefer("t.csv", TakeOurs), a, b, deleting); !errors.Is(err, failure.ErrInvalid) {
+		t.Errorf("preferring one of three sides = %v", err)
+	}
+}

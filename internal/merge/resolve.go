@@ -22,10 +22,13 @@ const (
 	TakeBase   = "base"
 )
 
-// Resolution gives a contended key its whole value.
+// Resolution settles a contended key.
 type Resolution struct {
 	// Take selects the side whose value is kept. If it is empty, Value is kept.
 	Take string
+	// IsPartial limits Take to the cells or fields in conflict, and leaves the rest to the key's rule.
+	// It requires that only two heads changed the key.
+	IsPartial bool
 	// Value must be stored already. A zero Value deletes the key.
 	Value value.Ref
 	// ConflictID, if not empty, must equal Conflict.ID. Otherwise the key stays a conflict, since a
@@ -82,6 +85,24 @@ func (m *merger) applyResolutions(ctx context.Context, folded *fold) error {
 		}
 		entry.result = sides[0].Value
 		entry.source = slices.MinFunc(sides, func(a, b Side) int { return a.Commit.Compare(b.Commit) }).Commit
+	}
+	return m.reopenPartialResolutions(folded)
+}
+
+// reopenPartialResolutions hands the keys with a partial resolution over to applyRules.
+func (m *merger) reopenPartialResolutions(folded *fold) error {
+	for _, entry := range folded.keys {
+		if !entry.isResolved || !m.options.Resolutions[entry.key].IsPartial {
+			continue
+		}
+		if len(entry.changes) > 1 {
+			return failure.Errorf(failure.ErrInvalid, "key %q: cannot prefer a side, because more than two heads changed the key; "+
+				"exclude the conflicting branch, merge the others, and then merge it alone", entry.key)
+		}
+		if !slices.Contains(entry.listValues(), entry.result) {
+			return failure.Errorf(failure.ErrInvalid, "key %q: cannot prefer %q, which did not change the key", entry.key, m.options.Resolutions[entry.key].Take)
+		}
+		entry.preferred, entry.isSettled = entry.result, false
 	}
 	return nil
 }

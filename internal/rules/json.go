@@ -110,7 +110,7 @@ func (v *jsonValue) getText() string {
 
 func (v *jsonValue) isObject() bool { return v != nil && v.members != nil }
 
-func mergeJSON(texts versions[string]) (string, error) {
+func mergeJSON(texts versions[string], conflicts *conflictList) (string, error) {
 	var documents versions[*jsonValue]
 	for index, text := range texts {
 		if index == baseIndex && text == "" {
@@ -121,8 +121,7 @@ func mergeJSON(texts versions[string]) (string, error) {
 			return "", err
 		}
 	}
-	var conflicts conflictList
-	merged := mergeJSONValues(documents, "", &conflicts)
+	merged := mergeJSONValues(documents, "", conflicts)
 	return merged.leadingSpace + merged.text + merged.trailingSpace, conflicts.getError()
 }
 
@@ -156,9 +155,9 @@ func mergeJSONValues(values versions[*jsonValue], path jsontext.Pointer, conflic
 		canonical := mapVersions(values, (*jsonValue).getCanonicalText)
 		index, isClean = selectVersion(canonical)
 		if !isClean && isDeleted(values) {
-			conflicts.addConflict("field %.200q was deleted on one side and changed on the other", path)
+			conflicts.addDispute("field %.200q was deleted on one side and changed on the other", path)
 		} else if !isClean {
-			conflicts.addConflict("field %.200q was changed to both %.40s and %.40s", path, canonical[leftIndex], canonical[rightIndex])
+			conflicts.addDispute("field %.200q was changed to both %.40s and %.40s", path, canonical[leftIndex], canonical[rightIndex])
 		}
 	}
 	merged.text = values[index].getText()

@@ -165,6 +165,16 @@ func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
 	if bytes.Compare(left, right) > 0 {
 		left, right = right, left
 	}
+	return r.mergeVersions(base, left, right, &conflictList{})
+}
+
+// MergePreferring is Merge, except that a cell or field that both sides changed gets its version in
+// preferred. A row or column that one side deleted and the other changed is still a conflict.
+func (r *Rule) MergePreferring(base, preferred, other []byte) ([]byte, error) {
+	return r.mergeVersions(base, preferred, other, &conflictList{prefersLeft: true})
+}
+
+func (r *Rule) mergeVersions(base, left, right []byte, conflicts *conflictList) ([]byte, error) {
 	texts, encoding, err := decodeVersions(base, left, right)
 	if err != nil {
 		return nil, err
@@ -172,9 +182,9 @@ func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
 	var merged string
 	switch r.Strategy {
 	case JSON:
-		merged, err = mergeJSON(texts)
+		merged, err = mergeJSON(texts, conflicts)
 	case CSV, TSV:
-		merged, err = r.mergeTables(texts)
+		merged, err = r.mergeTables(texts, conflicts)
 	case Union:
 		merged = mergeLines(texts)
 	default:

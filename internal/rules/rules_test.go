@@ -111,6 +111,13 @@ func TestMergeJSON(t *testing.T) {
 	})
 }
 
+func TestMergePreferringSettlesOnlyDisputedFields(t *testing.T) {
+	merged, err := (&Rule{Strategy: JSON}).MergePreferring([]byte(`{"a":0,"b":0,"c":0}`), []byte(`{"a":1,"b":0}`), []byte(`{"a":2,"b":2,"c":2}`))
+	if expected := `{"a":1,"b":2}`; err != nil || string(merged) != expected {
+		t.Errorf("merged to %s, %v; expected %s", merged, err, expected)
+	}
+}
+
 func TestMergeLines(t *testing.T) {
 	runMergeCases(t, &Rule{Strategy: Union}, []mergeCase{
 		{"appended", "a\n", "a\nc\nd\n", "a\nb\n", "a\nb\nc\nd\n"},

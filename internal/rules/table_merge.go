@@ -18,7 +18,7 @@ type tableMerger struct {
 	hasMergedLayout versions[bool]
 	hasMixedDialect bool
 	writer          lineWriter
-	conflicts       conflictList
+	conflicts       *conflictList
 }
 
 type mergedColumn struct {
@@ -32,8 +32,8 @@ type cell struct {
 	isPresent bool
 }
 
-func (r *Rule) mergeTables(texts versions[string]) (string, error) {
-	m := &tableMerger{}
+func (r *Rule) mergeTables(texts versions[string], conflicts *conflictList) (string, error) {
+	m := &tableMerger{conflicts: conflicts}
 	for index, text := range texts {
 		var err error
 		if m.tables[index], err = r.parseTable(text); err != nil {
@@ -78,7 +78,7 @@ func (m *tableMerger) writePreamble() {
 		return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(t.preamble)
 	}))
 	if !isClean {
-		m.conflicts.addConflict("both sides changed the lines above the header")
+		m.conflicts.addDispute("both sides changed the lines above the header")
 	}
 	for rest := m.tables[source].preamble; rest != ""; {
 		var line, terminator string
@@ -163,10 +163,10 @@ func (m *tableMerger) mergeCells(rowName string, rows versions[*record]) string 
 			// Only the side that kept the row or column has the cell.
 			kept := cmp.Or(cells[leftIndex], cells[rightIndex])
 			if kept.isPresent && kept.value != cells[baseIndex].value {
-				m.conflicts.addConflict("row %.80q, column %.80q was deleted on one side and set to %.40q on the other", rowName, column.name, kept.value)
+				m.conflicts.addConflict("row %.80q, column %.80q was deleted on one side (or its row key or column was renamed) and set to %.40q on the other", rowName, column.name, kept.value)
 			}
 		case !isClean:
-			m.conflicts.addConflict("row %.80q, column %.80q was changed to both %.40q and %.40q", rowName, column.name, cells[leftIndex].value, cells[rightIndex].value)
+			m.conflicts.addDispute("row %.80q, column %.80q was changed to both %.40q and %.40q", rowName, column.name, cells[leftIndex].value, cells[rightIndex].value)
 		case source == baseIndex:
 			// The value is unchanged, but one side may have changed its quoting.
 			if requoted, isClean := selectVersion(texts); isClean {

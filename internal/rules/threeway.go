@@ -22,7 +22,7 @@ func mapVersions[T, U any](inputs versions[T], transform func(T) U) versions[U] 
 }
 
 // selectVersion returns the index of the version that a merge keeps: the base if nothing changed.
-// It returns false if the two sides changed differently.
+// If the two sides changed differently, it returns leftIndex and false.
 func selectVersion[T comparable](values versions[T]) (int, bool) {
 	switch {
 	case values[leftIndex] != values[baseIndex]:
@@ -109,13 +109,22 @@ const maxReasonCount = 5
 
 // conflictList collects the conflicts within one value.
 type conflictList struct {
-	reasons []string
-	count   int
+	// prefersLeft is set if a cell or field that both sides changed is no conflict.
+	prefersLeft bool
+	reasons     []string
+	count       int
 }
 
 func (c *conflictList) addConflict(format string, args ...any) {
 	if c.count++; c.count <= maxReasonCount {
 		c.reasons = append(c.reasons, fmt.Sprintf(format, args...))
+	}
+}
+
+// addDispute is addConflict for a case in which the caller keeps the left version.
+func (c *conflictList) addDispute(format string, args ...any) {
+	if !c.prefersLeft {
+		c.addConflict(format, args...)
 	}
 }
 
