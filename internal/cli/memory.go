@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 )
@@ -13,17 +14,35 @@ const (
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.
 	tuningDelay = 10 * time.Millisecond
+	// shortTransferTime is how long a push or sync counts as short.
+	shortTransferTime = 3 * time.Second
+	// shortTransferGCPercent puts the first collection at a heap of 24 MiB.
+	shortTransferGCPercent = 600
 )
 
-// tuneGarbageCollector configures the runtime for the named command, unless GOMEMLIMIT or GOGC does.
-func tuneGarbageCollector(commandName string) {
-	time.AfterFunc(tuningDelay, func() {
+// tuneRuntime configures the runtime for the named command, unless GOMEMLIMIT, GOGC or GOMAXPROCS does.
+//
+// A short push or sync mostly waits for the network, and hundreds may share a machine. It runs on one
+// thread and does not collect garbage, which halves its CPU time (journal/push-storm.md).
+func tuneRuntime(commandName string) {
+	setGCPercent := func(percent int) {
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(percent)
+		}
+	}
+	delay, threadCount := tuningDelay, runtime.GOMAXPROCS(0)
+	if commandName == "push" || commandName == "sync" {
+		delay = shortTransferTime
+		setGCPercent(shortTransferGCPercent)
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(1)
+		}
+	}
+	time.AfterFunc(delay, func() {
+		runtime.GOMAXPROCS(threadCount)
+		setGCPercent(bulkGCPercent)
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(memoryLimit)
-		}
-		// Hundreds of push or sync processes may share a machine, so they keep a small heap.
-		if os.Getenv("GOGC") == "" && commandName != "push" && commandName != "sync" && commandName != "maintain" {
-			debug.SetGCPercent(bulkGCPercent)
 		}
 	})
 }

@@ -38,7 +38,7 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			tuneGarbageCollector(command.Name())
+			tuneRuntime(command.Name())
 			err := command.ValidateFlagGroups()
 			a.hasStarted = err == nil
 			return err
