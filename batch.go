@@ -148,6 +148,25 @@ func (r *Repository) Delete(ctx context.Context, key string) error {
 	})
 }
 
+// DeletePrefix stages the deletion of every key that starts with prefix, and returns their number. If
+// there is none, it returns ErrNotFound.
+func (r *Repository) DeletePrefix(ctx context.Context, prefix string) (keyCount int64, err error) {
+	err = r.Update(ctx, func(batch *Batch) error {
+		if err := batch.lockHead(ctx); err != nil {
+			return err
+		}
+		deletions := pipeline.Convert(r.newStagedSnapshot(batch.after).scanEntries(ctx, prefix), func(entry tree.Entry) tree.Entry {
+			keyCount++
+			return tree.Entry{Key: entry.Key}
+		})
+		if err := batch.applyEdits(ctx, deletions); err != nil || keyCount > 0 {
+			return err
+		}
+		return failure.Errorf(ErrNotFound, "no key starts with %q on branch %s", prefix, batch.after.Branch)
+	})
+	return keyCount, err
+}
+
 // Reset discards all staged changes.
 func (r *Repository) Reset(ctx context.Context) error {
 	return r.Update(ctx, func(batch *Batch) error {

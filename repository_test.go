@@ -285,3 +285,18 @@ func TestAmbiguousHashPrefix(t *testing.T) {
 		t.Errorf("Resolve of a blob's hash = %v, expected ErrNotFound", err)
 	}
 }
+
+func TestHashOfIncompleteCommitIsNotFound(t *testing.T) {
+	ctx, repository := t.Context(), mustInit(t)
+	ref := value.Ref{Hash: object.ComputeHash(object.KindBlob, []byte("x")), Size: 1}
+	root := mustReturn(tree.Apply(ctx, repository.objects, tree.EmptyRoot, func(yield func(tree.Entry, error) bool) {
+		yield(tree.Entry{Key: []byte("k"), Value: ref}, nil)
+	}))
+	commit := mustReturn(repository.writeCommit(ctx, root, Hash{}, "as an interrupted fetch leaves it"))
+	mustSucceed(repository.store.Flush())
+	if _, err := repository.CreateBranch(ctx, "partial", commit.String()); !errors.Is(err, ErrNotFound) {
+		t.Fatalf("CreateBranch = %v, expected ErrNotFound", err)
+	}
+	mustReturn(value.WriteBytes(repository.objects, []byte("x")))
+	mustReturn(repository.CreateBranch(ctx, "complete", commit.String()))
+}

@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -101,30 +102,77 @@ func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error)
 }
 
 func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, error) {
-	var commits []Hash
 	prefix := strings.ToLower(name)
-	if len(prefix) >= minHashPrefixLength && len(prefix) <= 2*object.HashSize && strings.Trim(prefix, "0123456789abcdef") == "" {
-		matches, err := r.store.FindByPrefix(prefix, maxPrefixMatches)
+	if len(prefix) < minHashPrefixLength || len(prefix) > 2*object.HashSize || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return Hash{}, newUnknownRevisionError(name)
+	}
+	commits, err := r.findCommitsByPrefix(prefix)
+	if err == nil && len(commits) == 0 && r.isLazy() { // it may be in the history that the clone has deferred
+		var refs []Ref
+		if refs, err = r.listRefs(""); err == nil {
+			err = r.ensureHistory(ctx, collectCommits(refs)...)
+		}
+		if err == nil {
+			commits, err = r.findCommitsByPrefix(prefix)
+		}
+	}
+	switch {
+	case err != nil:
+		return Hash{}, err
+	case len(commits) == 0:
+		return Hash{}, newUnknownRevisionError(name)
+	case len(commits) > 1:
+		return Hash{}, newAmbiguousPrefixError(name)
+	}
+	return commits[0], r.checkComplete(ctx, commits[0])
+}
+
+func (r *Repository) findCommitsByPrefix(prefix string) (commits []Hash, err error) {
+	matches, err := r.store.FindByPrefix(prefix, maxPrefixMatches)
+	if len(matches) == maxPrefixMatches {
+		return nil, newAmbiguousPrefixError(prefix)
+	}
+	for _, hash := range matches {
+		record, err := r.store.ReadRecord(hash)
 		if err != nil {
-			return Hash{}, err
+			return nil, err
 		}
-		for _, hash := range matches {
-			record, err := r.store.ReadRecord(hash)
-			if err != nil {
-				return Hash{}, err
-			}
-			if pack.GetRecordKind(record) == object.KindCommit {
-				commits = append(commits, hash)
-			}
-		}
-		if len(commits) > 1 || len(matches) == maxPrefixMatches {
-			return Hash{}, failure.Errorf(ErrInvalid, "hash prefix %q is ambiguous; give more digits", name)
+		if pack.GetRecordKind(record) == object.KindCommit {
+			commits = append(commits, hash)
 		}
 	}
-	if len(commits) == 0 {
-		return Hash{}, failure.Errorf(ErrNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
+	return commits, err
+}
+
+// checkComplete returns ErrNotFound for a commit that an interrupted fetch left without some of its
+// objects, so that no branch is pointed at it. Only commits that no ref has reached are examined.
+func (r *Repository) checkComplete(ctx context.Context, commit Hash) error {
+	if r.graph.Contains(commit) || r.isLazy() {
+		return nil
 	}
-	return commits[0], ctx.Err()
+	r.indexRefs(ctx)
+	unindexed, err := r.graph.ListUnindexed(ctx, []Hash{commit})
+	checker := &referenceChecker{repository: r}
+	for index := 0; err == nil && index < len(unindexed); index++ {
+		checked := version{hash: unindexed[index]}
+		if checked.commit, err = object.ReadCommit(ctx, r.store, checked.hash); err == nil {
+			var damage error
+			err = checker.checkVersion(ctx, checked, func(_ Hash, cause error) { damage = cause })
+			err = cmp.Or(err, damage)
+		}
+	}
+	if errors.Is(err, object.ErrMissing) {
+		return failure.Errorf(ErrNotFound, "commit %.12s is only partly here; run `bkv fetch` again to complete it", commit)
+	}
+	return err
+}
+
+func newUnknownRevisionError(name string) error {
+	return failure.Errorf(ErrNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
+}
+
+func newAmbiguousPrefixError(prefix string) error {
+	return failure.Errorf(ErrInvalid, "hash prefix %q is ambiguous; give more digits", prefix)
 }
 
 // expandRevisions resolves revisions. A pattern such as "origin/lab/*" stands for every branch,

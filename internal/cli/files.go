@@ -36,7 +36,9 @@ Each line of JSON Lines is one of:
 	}
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "add `P` to the start of each key")
 	command.Flags().BoolVar(&options.DeleteMissing, "delete", false, "also delete the keys under the prefix that PATH lacks")
-	command.RunE = a.withSignals(a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+	// A signal ends the process at once. Handling it could lose a race with the end of input from a
+	// producer that the same Ctrl-C has stopped, and stage a truncated input.
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		result, err := a.importPath(ctx, repository, args[0], options)
 		if err != nil {
 			return err
@@ -48,7 +50,7 @@ Each line of JSON Lines is one of:
 				a.printSummary("Imported %s in %s, up to %.12s", formatCount(result.KeyCount, "key"), formatCount(result.CommitCount, "commit"), result.Commit)
 			}
 		})
-	}))
+	})
 	return command
 }
 

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
+	"iter"
 	"strconv"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
@@ -82,7 +85,11 @@ func newListCommand(a *app) *cobra.Command {
 		if endWithNull {
 			terminator = "\x00"
 		}
-		return printList(a, snapshot.List(ctx, getArgument(args, 0, "")), func(entry bkv.Entry) {
+		entries := snapshot.List(ctx, getArgument(args, 0, ""))
+		if a.json && !a.stdoutIsTerminal {
+			return a.writeEntries(entries)
+		}
+		return printList(a, entries, func(entry bkv.Entry) {
 			if showSizes {
 				a.printText(strconv.FormatInt(entry.Size, 10) + "\t")
 			}
@@ -91,4 +98,23 @@ func newListCommand(a *app) *cobra.Command {
 		})
 	})
 	return command
+}
+
+// writeEntries prints the JSON that printList would, about three times as fast.
+func (a *app) writeEntries(entries iter.Seq2[bkv.Entry, error]) error {
+	var line []byte
+	for entry, err := range entries {
+		if err == nil {
+			line, err = jsontext.AppendQuote(append(line[:0], `{"key":`...), entry.Key)
+		}
+		if err != nil {
+			return err
+		}
+		line = strconv.AppendInt(append(line, `,"size":`...), entry.Size, 10)
+		line = append(hex.AppendEncode(append(line, `,"hash":"`...), entry.Hash[:]), "\"}\n"...)
+		if _, err := a.stdout.Write(line); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -125,16 +125,32 @@ func newPutCommand(a *app) *cobra.Command {
 }
 
 func newRemoveCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:               "rm KEY",
-		Short:             "Stage the deletion of a key",
-		Example:           "  bkv rm runs/17.csv",
-		Args:              acceptArguments(1, 1),
+	var prefix string
+	command := &cobra.Command{
+		Use:   "rm (KEY | --prefix P)",
+		Short: "Stage the deletion of a key",
+		Example: `  bkv rm runs/17.csv
+  bkv rm --prefix runs/2025/`,
+		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeKeys),
-		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-			return a.printResult(map[string]string{"key": args[0]}, repository.Delete(ctx, args[0]), nil)
-		}),
 	}
+	command.Flags().StringVar(&prefix, "prefix", "", "delete every key that starts with `P`")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		if (len(args) == 1) == (prefix != "") {
+			return newUsageError("name either a KEY or a --prefix that is not empty")
+		}
+		if len(args) == 1 {
+			return a.printResult(map[string]string{"key": args[0]}, repository.Delete(ctx, args[0]), nil)
+		}
+		keyCount, err := repository.DeletePrefix(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		return a.printResult(map[string]int64{"key_count": keyCount}, nil, func() {
+			a.printSummary("Staged the deletion of %s", formatCount(keyCount, "key"))
+		})
+	})
+	return command
 }
 
 func newRestoreCommand(a *app) *cobra.Command {
