@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"time"
 )
 
 // Request is one line of a server's access log.
 type Request struct {
-	Client    string `json:"client"`
-	Operation string `json:"op"`
-	Path      string `json:"path"`
-	Offset    int64  `json:"offset"`
-	Bytes     int64  `json:"bytes"`
-	Fault     string `json:"fault"`
+	// Time is when the request ended.
+	Time      time.Time `json:"time"`
+	Client    string    `json:"client"`
+	Operation string    `json:"op"`
+	Path      string    `json:"path"`
+	Offset    int64     `json:"offset"`
+	Bytes     int64     `json:"bytes"`
+	Fault     string    `json:"fault"`
 }
 
 // ReadAccessLog returns the requests that are logged from byte offset onwards, and the offset at

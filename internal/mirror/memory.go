@@ -48,8 +48,11 @@ func readMemory(files Files, fileName string) (*remote.Memory, []byte, error) {
 }
 
 func (s *Session) saveMemory(m *member) error {
+	if s.config.Files == nil {
+		return nil
+	}
 	encoded, err := json.Marshal(m.Memory)
-	if err != nil || s.config.Files == nil || bytes.Equal(encoded, m.savedMemory) {
+	if err != nil || bytes.Equal(encoded, m.savedMemory) {
 		return err
 	}
 	if err := s.config.Files.WriteFile(m.fileName, encoded, false); err != nil {

@@ -36,6 +36,8 @@ func getIndexPath(pack lengthlog.ID) string { return packsDirectory + "/" + pack
 const (
 	DefaultLockTimeout  = 60 * time.Second
 	DefaultRetryTimeout = 30 * time.Second
+
+	DefaultCheckpointInterval = 5 << 10
 )
 
 // Environment is everything that the protocol takes from outside. Only Dial is required.
@@ -88,7 +90,7 @@ func (e Environment) applyDefaults() Environment {
 	e.RetryTimeout = cmp.Or(e.RetryTimeout, DefaultRetryTimeout)
 	e.Sizes.Part = cmp.Or(e.Sizes.Part, 2<<20)
 	e.Sizes.Pack = cmp.Or(e.Sizes.Pack, 1<<30)
-	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, 5<<10)
+	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, DefaultCheckpointInterval)
 	return e
 }
 

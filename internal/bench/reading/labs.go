@@ -1,0 +1,87 @@
+package reading
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/aging"
+)
+
+// setupConcurrency is the number of untimed commands that run at once.
+const setupConcurrency = 8
+
+// agedPair is a served copy of an aged pair, with lazy clones that continue some of its branches.
+type agedPair struct {
+	meter
+	aging.Description
+	labs []*lab
+}
+
+// lab adds keys to one branch.
+type lab struct {
+	*bench.Client
+	branch string
+	random *rand.Rand
+	// addedKeys are the keys that the aged pair does not have.
+	addedKeys []string
+}
+
+func startAgedPair(ctx context.Context, environment *bench.Environment, directory string, labCount int, seed uint64) (p *agedPair, err error) {
+	if directory == "" {
+		return nil, errors.New("--aged is required; \"bkv-bench age --output DIR\" creates the directory")
+	}
+	p = &agedPair{meter: meter{environment: environment}}
+	p.Description, p.servers, err = aging.StartCopy(ctx, environment, directory, bench.ServerOptions{Seed: seed, AccessLogDirectory: environment.Root})
+	if err != nil {
+		return nil, err
+	}
+	environment.Printf("aged pair: %d objects, %d pushes, %d branches; seed %d\n", p.ObjectCount, p.GetPushCount(), p.BranchCount, seed)
+	for index := range min(labCount, p.BranchCount) {
+		branch := aging.GetBranch(index)
+		p.labs = append(p.labs, &lab{Client: environment.NewClient(branch), branch: branch, random: bench.NewRandom(seed, branch)})
+	}
+	return p, p.runOnLabs(ctx, p.labs, func(ctx context.Context, l *lab) error {
+		_, err := l.Clone(ctx, p.getURLs(), "--lazy", "--branch", l.branch)
+		return err
+	})
+}
+
+// runOnLabs runs an untimed step for each of labs, without delay or faults.
+func (p *agedPair) runOnLabs(ctx context.Context, labs []*lab, step func(context.Context, *lab) error) error {
+	if err := p.setLink(ctx, bench.Link{}); err != nil {
+		return err
+	}
+	return bench.RunParallel(ctx, len(labs), setupConcurrency, func(ctx context.Context, index int) error { return step(ctx, labs[index]) })
+}
+
+// addedInfix follows the branch in the keys that a lab adds, and precedes the value's size.
+const addedInfix = "/added/"
+
+// getValue returns the value of any key.
+func (p *agedPair) getValue(key string) string {
+	var lab, size int
+	if _, err := fmt.Sscanf(key, "lab/%d"+addedInfix+"%d/", &lab, &size); err != nil {
+		return p.GetValue(key)
+	}
+	return string(bench.GenerateCSV(bench.NewRandom(p.Seed, key), size))
+}
+
+// pushValues commits valueCount new random keys in l, pushes them, and returns the push's report.
+func (p *agedPair) pushValues(ctx context.Context, l *lab, valueCount, valueSize int) (bench.Report, error) {
+	records := make([]bench.Record, valueCount)
+	for index := range records {
+		key := bench.GenerateKey(l.random, fmt.Sprintf("%s%s%d/", l.branch, addedInfix, valueSize))
+		records[index], l.addedKeys = bench.Record{Key: key, Value: p.getValue(key)}, append(l.addedKeys, key)
+	}
+	if err := l.Commit(ctx, "add values", records...); err != nil {
+		return bench.Report{}, err
+	}
+	reports, err := l.List(ctx, "push")
+	if err != nil {
+		return bench.Report{}, err
+	}
+	return reports[0], nil
+}

@@ -1,0 +1,205 @@
+package reading
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/aging"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// PullOptions configure RunPull.
+type PullOptions struct {
+	// Aged is the output directory of aging.Generate.
+	Aged string
+	// CountingLatency is the round-trip time of the link without faults on which round trips are counted.
+	CountingLatency time.Duration
+	// Link is the link of the timed lazy reads, which run RepeatCount times.
+	Link        bench.Link
+	RepeatCount int
+	// ClonesAll adds a full clone of every branch.
+	ClonesAll bool
+	Seed      uint64
+}
+
+const (
+	pulledObjectCount = 2000
+	pulledValueSize   = 100
+	// movingBranchCount is the number of branches that other clients push to.
+	movingBranchCount = 20
+	// maxEntrySize exceeds what one push appends to the length record.
+	maxEntrySize = 450
+)
+
+type pullWorkload struct {
+	*agedPair
+	options      PullOptions
+	countingLink bench.Link
+	// follower is a full clone of the first lab's branch, and observer a lazy clone of all branches.
+	follower, observer *bench.Client
+}
+
+// RunPull measures pulls, lazy reads and comparisons on a copy of an aged pair: first just before a
+// step of upkeep is due, then just after "bkv maintain".
+func RunPull(ctx context.Context, environment *bench.Environment, options PullOptions) error {
+	pair, err := startAgedPair(ctx, environment, options.Aged, 1+movingBranchCount, options.Seed)
+	if err != nil {
+		return err
+	}
+	if len(pair.labs) < 2 {
+		return errors.New("the aged pair needs at least 2 branches")
+	}
+	w := &pullWorkload{
+		agedPair: pair, options: options, countingLink: bench.Link{Latency: options.CountingLatency},
+		follower: environment.NewClient("follower"), observer: environment.NewClient("observer"),
+	}
+	if _, err := w.measure(ctx, options.Link, "clone one branch", w.follower.NewCloneCommand(ctx, w.getURLs(), "--branch", w.labs[0].branch)); err != nil {
+		return err
+	}
+	if _, err := w.measure(ctx, options.Link, "lazy clone of all branches", w.observer.NewCloneCommand(ctx, w.getURLs(), "--lazy")); err != nil {
+		return err
+	}
+	for _, phase := range []struct {
+		name    string
+		prepare func(context.Context) error
+	}{{"just before upkeep", w.lengthenTail}, {"just after upkeep", w.maintain}} {
+		environment.Printf("\n%s\n", phase.name)
+		for _, step := range []func(context.Context, func(context.Context) error) error{w.measurePulls, w.measureFetches, w.measureIdleReads} {
+			if err := step(ctx, phase.prepare); err != nil {
+				return err
+			}
+		}
+	}
+	if options.ClonesAll {
+		return w.measureFullClone(ctx)
+	}
+	return nil
+}
+
+// pushToOthers pushes one value to each of count branches other than the first lab's.
+func (w *pullWorkload) pushToOthers(ctx context.Context, count int) error {
+	others := w.labs[1:]
+	return w.runOnLabs(ctx, others[:min(count, len(others))], func(ctx context.Context, l *lab) error {
+		_, err := w.pushValues(ctx, l, 1, pulledValueSize)
+		return err
+	})
+}
+
+// lengthenTail pushes to one other branch until the next push would make upkeep due.
+func (w *pullWorkload) lengthenTail(ctx context.Context) error {
+	for {
+		info, err := os.Stat(filepath.Join(w.servers[0].Root, "lengths"))
+		if err != nil || info.Size()%remote.DefaultCheckpointInterval >= remote.DefaultCheckpointInterval-maxEntrySize {
+			return err
+		}
+		if err := w.pushToOthers(ctx, 1); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *pullWorkload) maintain(ctx context.Context) error {
+	if err := w.setLink(ctx, bench.Link{}); err != nil {
+		return err
+	}
+	result, peakBytes := bench.RunWithPeakMemory(w.follower.NewCommand(ctx, "maintain"))
+	w.environment.Printf("%-34s seconds=%.2f memory_mib=%d\n", "(maintain)", result.GetDuration().Seconds(), peakBytes>>20)
+	return result.Err()
+}
+
+func (w *pullWorkload) measurePulls(ctx context.Context, prepare func(context.Context) error) error {
+	writer := w.labs[0]
+	for _, pushCount := range []int{1, 10} {
+		var storedBytes int64
+		for range pushCount {
+			if err := w.pushToOthers(ctx, 3); err != nil {
+				return err
+			}
+			report, err := w.pushValues(ctx, writer, pulledObjectCount/pushCount, pulledValueSize)
+			if storedBytes += report.DataBytes / 2; err != nil {
+				return err
+			}
+		}
+		if err := prepare(ctx); err != nil {
+			return err
+		}
+		label := fmt.Sprintf("pull %d pushes of %.1f KiB", pushCount, float64(storedBytes)/1024)
+		pulled, err := w.measure(ctx, w.countingLink, label, w.follower.NewCommand(ctx, "--json", "pull"))
+		if err != nil {
+			return err
+		}
+		if pulled.RetryCount == 0 && pulled.DataBytes+pulled.IndexBytes != pulled.readBytes {
+			return fmt.Errorf("the pull reports %d + %d bytes, and the access logs %d", pulled.DataBytes, pulled.IndexBytes, pulled.readBytes)
+		}
+	}
+	for _, command := range []string{"pull", "push"} {
+		result, err := w.measure(ctx, w.countingLink, command+" of nothing new", w.follower.NewCommand(ctx, "--json", command))
+		if err != nil {
+			return err
+		}
+		if result.Status != "up-to-date" {
+			return fmt.Errorf("%s of nothing new has the status %q", command, result.Status)
+		}
+	}
+	return errors.Join(checkSameCommit(ctx, w.follower, "HEAD", writer.Client, "HEAD"),
+		checkExport(ctx, w.follower, w.GetKeysPerBranch()+len(writer.addedKeys), w.getValue, "--prefix", writer.branch+"/"))
+}
+
+// measureFetches fetches all branches after none, one and many of them have moved.
+func (w *pullWorkload) measureFetches(ctx context.Context, prepare func(context.Context) error) error {
+	for _, movedCount := range []int{0, 1, len(w.labs) - 1} {
+		err := w.setLink(ctx, bench.Link{})
+		if err == nil {
+			_, err = w.observer.Run(ctx, "fetch")
+		}
+		if err == nil && movedCount > 0 {
+			err = errors.Join(w.pushToOthers(ctx, movedCount), prepare(ctx))
+		}
+		if err == nil {
+			_, err = w.measure(ctx, w.countingLink, fmt.Sprintf("lazy fetch of all, %d moved", movedCount), w.observer.NewCommand(ctx, "--json", "fetch"))
+		}
+		for _, l := range w.labs {
+			err = errors.Join(err, checkSameCommit(ctx, w.observer, "origin/"+l.branch, l.Client, "HEAD"))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureIdleReads measures what needs no further push: lazy reads, the comparison and the size.
+func (w *pullWorkload) measureIdleReads(ctx context.Context, _ func(context.Context) error) error {
+	random := w.labs[0].random
+	for repeat := range 1 + w.options.RepeatCount {
+		link, label := w.options.Link, "lazy clone and get, timed"
+		if repeat == 0 {
+			link, label = w.countingLink, "lazy clone and get"
+		}
+		client, key := w.environment.NewClient("reader"), aging.GetKey(random.IntN(w.BranchCount), random.IntN(w.GetKeysPerBranch()))
+		result, err := w.measure(ctx, link, label, client.NewCloneCommand(ctx, w.getURLs(), "--lazy", "--branch", aging.MainBranch), client.NewCommand(ctx, "get", key))
+		if err == nil && string(result.Stdout) != w.getValue(key) {
+			err = fmt.Errorf("key %q has the value %q, expected %q", key, result.Stdout, w.getValue(key))
+		}
+		if err := errors.Join(err, os.RemoveAll(client.Directory)); err != nil {
+			return err
+		}
+	}
+	size, err := bench.MeasureDirectory(w.servers[0].Root)
+	overhead := float64(size-w.ObjectBytes) / float64(w.GetPushCount())
+	w.environment.Printf("%-34s megabytes=%.1f object_megabytes=%.1f other_bytes_per_push=%.0f\n", "size of one server", float64(size)/1e6, float64(w.ObjectBytes)/1e6, overhead)
+	return err
+}
+
+func (w *pullWorkload) measureFullClone(ctx context.Context) error {
+	client := w.environment.NewClient("full")
+	if _, err := w.measure(ctx, bench.Link{}, "clone all branches, no delay", client.NewCloneCommand(ctx, w.getURLs())); err != nil {
+		return err
+	}
+	return checkExport(ctx, client, w.BranchCount*w.GetKeysPerBranch(), w.getValue, "--prefix", "lab/")
+}
