@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // CloneOptions configures Clone.
@@ -28,7 +28,8 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	if err = errors.Join(err, validateBranchPatterns(options.Branches)); err != nil {
 		return nil, FetchResult{}, err
 	}
-	_, statErr := os.Stat(directory)
+	fileSystem := options.getFileSystem()
+	_, statErr := fileSystem.Stat(directory)
 	r, isResumed, err := openForClone(directory, options.Options)
 	if err != nil {
 		return nil, FetchResult{}, err
@@ -41,8 +42,8 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	if isResumed || result.ObjectCount > 0 {
 		return nil, result, fmt.Errorf("%w; the same command continues the clone", err)
 	}
-	if err = errors.Join(err, os.RemoveAll(getStoreDirectory(directory))); statErr != nil {
-		_ = os.Remove(directory) // fails only if someone has put files there meanwhile
+	if err = errors.Join(err, vfs.RemoveAll(fileSystem, getStoreDirectory(directory))); statErr != nil {
+		_ = fileSystem.Remove(directory) // fails only if someone has put files there meanwhile
 	}
 	return nil, result, err
 }

@@ -34,6 +34,8 @@ type RemoteOptions struct {
 	// waiting, for MaintainStep to be called on the repository after delay. The default is a
 	// goroutine, which Close waits for.
 	StartUpkeep func(directory, remoteName string, delay time.Duration) error
+
+	adjustEnvironment func(*remote.Environment) // nil except in tests, which replace the network
 }
 
 // TransferCounters are the totals of an operation on all servers.
@@ -69,6 +71,9 @@ func (o RemoteOptions) getEnvironment(author string) remote.Environment {
 		environment.OnProgress = func(transferredBytes, plannedBytes int64) {
 			o.OnProgress(transferred.Add(transferredBytes), total.Add(plannedBytes))
 		}
+	}
+	if o.adjustEnvironment != nil {
+		o.adjustEnvironment(&environment)
 	}
 	return environment
 }

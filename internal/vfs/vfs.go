@@ -172,3 +172,22 @@ func MkdirAll(fsys FS, path string, durable bool) error {
 	}
 	return fsys.SyncDirectory(parent)
 }
+
+// RemoveAll deletes path and everything below it. A symbolic link is deleted, not followed.
+func RemoveAll(fsys FS, path string) error {
+	err := fsys.Remove(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if !errors.Is(err, fs.ErrExist) && !errors.Is(err, errDirectoryNotEmpty) {
+		return err
+	}
+	names, err := fsys.ListDirectory(path)
+	for _, name := range names {
+		err = errors.Join(err, RemoveAll(fsys, filepath.Join(path, name)))
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.Remove(path)
+}
