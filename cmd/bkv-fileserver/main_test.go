@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
@@ -31,11 +32,11 @@ func mustWriteFile(t *testing.T, content string) string {
 	return filePath
 }
 
+// mustWriteCertificate always writes the same certificate, because a process reads SSL_CERT_FILE only once.
 func mustWriteCertificate(t *testing.T) (certificatePath, keyPath string) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	MustSucceed(t, err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	MustSucceed(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	MustSucceed(t, err)

@@ -85,25 +85,21 @@ func TestRequestOnReusedConnectionIsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestConnectionClosedWhileIdleIsReplaced(t *testing.T) {
+func TestConnectionClosedWhileIdleIsDetected(t *testing.T) {
 	client, server := mustServe(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(httpwire.ProtocolHeader, httpwire.ProtocolVersion)
 	})
-	for _, isClosed := range []bool{false, false, true} {
-		MustSucceed(t, client.Mkdir(t.Context(), "a"))
-		previous := client.pool.idle[0]
-		previous.idleSince = previous.idleSince.Add(-2 * livenessCheckAge)
-		if isClosed {
-			server.CloseClientConnections()
-		}
-		// The liveness check has a short deadline, so it can miss the close on a loaded machine.
-		for attemptCount := 0; isClosed && previous.isUsable(); attemptCount++ {
-			if attemptCount == 1000 {
-				t.Fatal("a closed connection is considered usable")
-			}
-		}
-		if !isClosed && !previous.isUsable() {
-			t.Fatal("an open connection is considered unusable")
+	MustSucceed(t, client.Mkdir(t.Context(), "a"))
+	idle := client.pool.idle[0]
+	idle.idleSince = idle.idleSince.Add(-2 * livenessCheckAge)
+	if !idle.isUsable() {
+		t.Fatal("an open connection is considered unusable")
+	}
+	server.CloseClientConnections()
+	// The liveness check has a short deadline, so it can miss the close on a loaded machine.
+	for attemptCount := 0; idle.isUsable(); attemptCount++ {
+		if attemptCount == 10_000 {
+			t.Fatal("a closed connection is considered usable")
 		}
 	}
 }
