@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"bytes"
+	"path"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+const lengthsPath = "lengths"
+
+func getDataPath(id lengthlog.ID) string  { return "packs/" + id.String() + ".data" }
+func getIndexPath(id lengthlog.ID) string { return "packs/" + id.String() + ".index" }
+
+// parsePackPath returns the pack that a path belongs to.
+func parsePackPath(name string) (id lengthlog.ID, isPack bool) {
+	stem, isPack := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), "packs/")
+	return id, isPack && id.UnmarshalText([]byte(stem)) == nil
+}
+
+// getCommittedLength returns the committed length of the pack file at name.
+func getCommittedLength(state lengthlog.Pack, name string) int64 {
+	if path.Ext(name) == ".data" {
+		return state.Data
+	}
+	return state.Index
+}
+
+// logState is the replay of a prefix of the length record from offset 0, without any checkpoint.
+type logState struct {
+	replay lengthlog.Replay
+	tables lengthlog.Tables
+}
+
+func newLogState() *logState { return &logState{tables: lengthlog.NewTables()} }
+
+// extendTo feeds the part of prefix that is new, and returns its records, which are not yet applied.
+func (l *logState) extendTo(prefix []byte) []lengthlog.Record {
+	recordCount := len(l.replay.Records)
+	l.replay.Feed(prefix[l.replay.GetLength():])
+	return l.replay.Records[recordCount:]
+}
+
+// applyPrefix is extendTo, and applies the records.
+func (l *logState) applyPrefix(prefix []byte) *logState {
+	for _, record := range l.extendTo(prefix) {
+		l.tables.Apply(&record)
+	}
+	return l
+}
+
+// auditor checks the invariants at each change of a server that has lost no data. The methods of a
+// nil auditor check nothing.
+type auditor struct {
+	server *server
+	// visible covers every byte that a reader can see, and durable those that survive a power loss.
+	visible, durable *logState
+	// closures has, for each committed slice, its objects and those of its transitive dependencies.
+	closures map[lengthlog.Slice]*objectSet
+	// accepted has the author of each accepted commit entry.
+	accepted map[string]bool
+}
+
+func newAuditor(s *server) *auditor {
+	a := &auditor{server: s}
+	a.restartAudit()
+	return a
+}
+
+// restartAudit checks the whole length record again.
+func (a *auditor) restartAudit() {
+	if a != nil {
+		*a = auditor{server: a.server, visible: newLogState(), durable: newLogState(), closures: map[lengthlog.Slice]*objectSet{}, accepted: map[string]bool{}}
+		a.checkNewRecords()
+	}
+}
+
+func (a *auditor) failf(format string, args ...any) {
+	a.server.world.failf(format+" on server%d", append(args, a.server.index)...)
+}
+
+func (a *auditor) getDurableState() *logState {
+	return a.durable.applyPrefix(a.server.disk.getDurableData(lengthsPath))
+}
+
+// checkNewRecords checks each entry at the moment at which a reader can first see it.
+func (a *auditor) checkNewRecords() {
+	if a == nil {
+		return
+	}
+	w := a.server.world
+	for _, record := range a.visible.extendTo(a.server.disk.getData(lengthsPath)) {
+		previousHeads := make([]object.Hash, len(record.Updates))
+		for index, update := range record.Updates {
+			previousHeads[index] = a.visible.tables.Refs[update.Name].Head
+		}
+		outcome := a.visible.tables.Apply(&record)
+		w.tracef("    entry of kind %d at %d by %q: outcome %d, %d slices, seals %v", record.Kind, record.End, record.Author, outcome, len(record.Slices), record.Packs)
+		a.checkMarks(&record)
+		if outcome == lengthlog.Voided {
+			continue
+		}
+		a.checkSlices(record.Slices)
+		for index, update := range record.Updates {
+			// A refused head that is offered for merging is read too.
+			if outcome == lengthlog.Accepted || record.Mergeable {
+				a.checkClosure(update)
+			}
+			if outcome == lengthlog.Accepted {
+				a.checkDescent(update, previousHeads[index])
+				a.accepted[record.Author] = true
+			}
+		}
+	}
+}
+
+// checkMarks checks the positions that an entry calls durable (I4), and that it reports no loss
+// that did not happen (I9).
+func (a *auditor) checkMarks(record *lengthlog.Record) {
+	s := a.server
+	if record.Kind == lengthlog.KindStale || record.After.DamageOffset != 0 {
+		a.failf("I9: the entry that ends at %d marks an intact server as stale or damaged", record.End)
+	}
+	if record.Durable.Offset > int64(len(s.disk.getDurableData(lengthsPath))) {
+		a.failf("I4: the entry that ends at %d calls the unsynced offset %d durable", record.End, record.Durable.Offset)
+	}
+	if peer := s.world.servers[len(s.world.servers)-1-s.index]; !peer.hasLostData {
+		if record.Kind == lengthlog.KindPeerStale {
+			a.failf("I9: the entry that ends at %d marks the intact other server as stale", record.End)
+		}
+		if record.Peer.Offset > int64(len(peer.disk.getDurableData(lengthsPath))) {
+			a.failf("I4: the entry that ends at %d calls the other server's unsynced offset %d durable", record.End, record.Peer.Offset)
+		}
+	}
+}
+
+// checkSlices checks the slices that one entry commits, which can depend on each other.
+func (a *auditor) checkSlices(named []lengthlog.Slice) {
+	for _, slice := range named {
+		if _, found := a.closures[slice]; !found {
+			a.closures[slice] = nil
+		}
+	}
+	for _, slice := range named {
+		a.getSliceClosure(slice)
+	}
+}
+
+// getSliceClosure checks that a slice and its dependencies are committed (I5), durable and intact (I3).
+func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
+	closure, isCommitted := a.closures[slice]
+	if !isCommitted {
+		a.failf("I5: the slice at %d of pack %s is referred to, and not committed", slice.IndexOffset, slice.Pack)
+	}
+	if closure != nil {
+		return closure
+	}
+	w, lengths := a.server.world, slice.GetLengths()
+	data, index := a.server.disk.getDurableData(getDataPath(slice.Pack)), a.server.disk.getDurableData(getIndexPath(slice.Pack))
+	if int64(len(data)) < lengths.Data || int64(len(index)) < lengths.Index {
+		a.failf("I3: the committed slice at %d of pack %s is not durable", slice.IndexOffset, slice.Pack)
+	}
+	header := index[slice.IndexOffset:slice.GetTableOffset()]
+	entries, err := pack.DecodeTable(index[slice.GetTableOffset():lengths.Index])
+	if err != nil || lengthlog.ComputeDigest(header) != slice.HeaderDigest {
+		a.failf("I3: the committed slice at %d of pack %s is not where its entry says", slice.IndexOffset, slice.Pack)
+	}
+	closure = new(objectSet)
+	for _, entry := range entries {
+		kind, body, err := pack.VerifyRecord(data[slice.DataOffset+entry.Offset:][:entry.Length], entry.Hash)
+		if err != nil {
+			a.failf("I3: the committed slice at %d of pack %s: %v", slice.IndexOffset, slice.Pack, err)
+		}
+		_, _ = w.history.objects.Write(kind, body) // a write to memory cannot fail
+		closure.SetBit(closure, w.history.getIndex(entry.Hash), 1)
+		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
+			w.checkMerge(entry.Hash, commit.Parents)
+		}
+	}
+	for _, dependency := range decodeDependencies(header) {
+		closure.Or(closure, a.getSliceClosure(dependency))
+	}
+	a.closures[slice] = closure
+	return closure
+}
+
+// decodeDependencies returns the dependencies in a slice header that matches its digest.
+func decodeDependencies(header []byte) []lengthlog.Slice {
+	decoder := codec.NewDecoder(header)
+	decoder.ReadInt() // commit length
+	decoder.ReadInt() // depth
+	dependencies := make([]lengthlog.Slice, decoder.ReadCount(lengthlog.MinSliceSize))
+	for index := range dependencies {
+		dependencies[index] = lengthlog.ReadSlice(decoder)
+		decoder.ReadRaw(len(lengthlog.ID{})) // commit prefix
+		decoder.ReadBool()                   // whether it has commits
+		decoder.ReadInt()                    // depth
+	}
+	return dependencies
+}
+
+// checkClosure checks that a head's slices hold every object that it leads to (promise 2, I5).
+func (a *auditor) checkClosure(update lengthlog.Update) {
+	available := a.getSliceClosure(update.Slice)
+	if needed, err := a.server.world.history.getClosure(update.Head); err != nil || !isSubset(needed, available) {
+		a.failf("I5: the slices of %s at %.8s lack part of its closure", update.Name, update.Head)
+	}
+}
+
+// checkDescent checks that a branch moves only to a descendant, and a tag never (promise 3).
+func (a *auditor) checkDescent(update lengthlog.Update, previous object.Hash) {
+	if previous.IsZero() || previous == update.Head {
+		return
+	}
+	if strings.HasPrefix(update.Name, lengthlog.TagPrefix) || !a.server.world.history.containsCommit(update.Head, previous) {
+		a.failf("promise 3: %s moves from %.8s to %.8s, which drops a commit", update.Name, previous, update.Head)
+	}
+}
+
+// checkTruncate checks a truncate, or a delete as size 0, at the moment at which it lands (promise 4, I2).
+func (a *auditor) checkTruncate(r *request, size int64) {
+	if a == nil {
+		return
+	}
+	if r.path == lengthsPath || r.path == "format" {
+		a.failf("I1: %s", r)
+	}
+	id, isPack := parsePackPath(r.path)
+	if !isPack {
+		return
+	}
+	durable := a.getDurableState()
+	if state := durable.tables.Packs[id]; !state.IsSealed(durable.replay.GetSummary().Position) {
+		a.failf("I2: %s, whose pack is not durably sealed", r)
+	} else if committed := getCommittedLength(state, r.path); size != committed {
+		a.failf("I2: %s to %d bytes, whose committed length is %d", r, size, committed)
+	}
+	a.server.world.countEvent("protocol: pack file rolled back")
+}
+
+// checkReplace checks that only derived data is replaced (I1), and that a checkpoint is the true
+// state at a durable position (I4, I7).
+func (a *auditor) checkReplace(r *request) {
+	if a == nil {
+		return
+	}
+	w := a.server.world
+	if _, isPack := parsePackPath(r.path); isPack || r.path == lengthsPath {
+		a.failf("I1: %s", r)
+	}
+	if strings.HasPrefix(r.path, "buckets/objects/") {
+		w.countEvent("protocol: index file written")
+	}
+	if !strings.HasPrefix(r.path, "buckets/checkpoint-") {
+		return
+	}
+	w.countEvent("protocol: checkpoint written")
+	checkpoint, err := lengthlog.DecodeCheckpoint(r.data)
+	durable := a.server.disk.getDurableData(lengthsPath)
+	if err != nil || checkpoint.Summary.Position.Offset > int64(len(durable)) {
+		a.failf("I4: %s is not at a durable position", r)
+	}
+	state := newLogState().applyPrefix(durable[:checkpoint.Summary.Position.Offset])
+	if expected, _ := lengthlog.EncodeCheckpoint(checkpoint.Server, state.replay.GetSummary(), state.tables); !bytes.Equal(r.data, expected) {
+		a.failf("I7: %s differs from the replay of the length record", r)
+	}
+}

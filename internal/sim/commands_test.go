@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+const sharedBranch = bkv.DefaultBranch
+
+// mergeOptions accept unrelated histories, which clients of an empty remote start.
+var mergeOptions = bkv.MergeOptions{AllowUnrelated: true}
+
+// A step is one call of the public API, with the checks of its result.
+type step func(*process, *bkv.Repository) error
+
+// startCommand runs steps in a new process on c, until one fails. It clones first if c has no clone.
+func (w *world) startCommand(c *client, name string, steps ...step) *process {
+	isCloned := c.isCloned
+	return w.startProcess(c, name, func(p *process) error {
+		repository, err := openOrClone(p, isCloned)
+		if err != nil {
+			return err
+		}
+		for _, next := range steps {
+			if err = next(p, repository); err != nil {
+				break
+			}
+		}
+		return errors.Join(err, repository.Close())
+	})
+}
+
+// runCommand is startCommand for a command that must succeed, and waits for it.
+func (w *world) runCommand(c *client, name string, steps ...step) *process {
+	return w.requireSuccess(w.startCommand(c, name, steps...))
+}
+
+func openOrClone(p *process, isCloned bool) (*bkv.Repository, error) {
+	if isCloned {
+		return bkv.Open(repositoryDirectory, p.options)
+	}
+	repository, _, err := bkv.Clone(p.ctx, p.client.urls, repositoryDirectory, bkv.CloneOptions{Options: p.options, Lazy: p.client.isLazy})
+	if errors.Is(err, bkv.ErrInvalid) && strings.Contains(err.Error(), "use it as it is") {
+		// The previous clone was killed after its last write.
+		p.addCheck(func() { p.client.isCloned = true })
+		return bkv.Open(repositoryDirectory, p.options)
+	} else if err != nil {
+		return nil, err
+	}
+	p.addCheck(func() {
+		p.client.isCloned = true
+		p.world.countEvent(fmt.Sprintf("command: clone (lazy: %t)", p.client.isLazy))
+	})
+	return repository, reportFetched(p, repository, "")
+}
+
+// reportFetched has the remote branches and tags whose full names begin with prefix checked.
+func reportFetched(p *process, r *bkv.Repository, prefix string) error {
+	branches, branchesErr := r.ListRemoteBranches()
+	tags, tagsErr := r.ListTags()
+	if err := errors.Join(branchesErr, tagsErr); err != nil {
+		return err
+	}
+	var heads []savedHead
+	for _, branch := range branches {
+		name, isSplit := strings.CutSuffix(strings.TrimPrefix(branch.Name, bkv.DefaultRemote+"/"), ":2")
+		if heads = append(heads, savedHead{lengthlog.BranchPrefix + name, branch.Commit}); isSplit {
+			p.addCheck(func() { p.world.countEvent("protocol: split heads fetched") })
+		}
+	}
+	heads = append(heads, getHeads(lengthlog.TagPrefix, tags)...)
+	p.addCheck(func() { p.world.checkFetchedHeads(p, prefix, heads) })
+	return nil
+}
+
+func getHeads(namespace string, refs []bkv.Ref) (heads []savedHead) {
+	for _, ref := range refs {
+		heads = append(heads, savedHead{namespace + ref.Name, ref.Commit})
+	}
+	return heads
+}
+
+// switchTo makes branch current, and creates it at the current commit if necessary.
+func switchTo(branch string) step {
+	return func(p *process, r *bkv.Repository) error {
+		if current, err := r.GetCurrentBranch(); err != nil || current.Name == branch {
+			return err
+		}
+		_, err := r.Switch(p.ctx, branch)
+		if errors.Is(err, bkv.ErrNotFound) {
+			_, err = r.SwitchToNewBranch(p.ctx, branch, "HEAD")
+		}
+		return err
+	}
+}
+
+// commitKeys commits keyCount new keys on the current branch. Some of their values are ones that
+// other commits have too.
+func (w *world) commitKeys(keyCount int) step {
+	values := map[string][]byte{}
+	for range keyCount {
+		content := w.random.Uint32()
+		if w.drawBool(0.2) {
+			content %= 4
+		}
+		values[fmt.Sprintf("%08x", w.random.Uint32())] = []byte(strings.Repeat(fmt.Sprintf("%08x", content), 1+int(content%24)))
+	}
+	return func(p *process, r *bkv.Repository) error {
+		err := r.Update(p.ctx, func(batch *bkv.Batch) error {
+			for _, key := range slices.Sorted(maps.Keys(values)) {
+				if err := batch.PutBytes(key, values[key]); err != nil {
+					return err
+				}
+			}
+			_, err := batch.Commit(p.ctx, "add keys")
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		current, err := r.GetCurrentBranch()
+		if err == nil {
+			p.addCheck(func() {
+				w.history.committed = append(w.history.committed, savedHead{lengthlog.BranchPrefix + current.Name, current.Commit})
+				w.history.values[current.Commit] = values
+			})
+		}
+		return err
+	}
+}
+
+func createTag(p *process, r *bkv.Repository) error {
+	_, err := r.CreateTag(p.ctx, "by-"+p.name, "HEAD")
+	return err
+}
+
+func pushBranch(p *process, r *bkv.Repository) error { return pushRefs(p, r, bkv.PushOptions{}) }
+
+func pushEverything(p *process, r *bkv.Repository) error {
+	return pushRefs(p, r, bkv.PushOptions{Branches: []string{"*"}, Tags: true})
+}
+
+func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) (err error) {
+	var tags []bkv.Ref
+	if options.Tags {
+		if tags, err = r.ListTags(); err != nil {
+			return err
+		}
+	}
+	result, err := r.Push(p.ctx, options)
+	reportPushed(p, "push", result.Status, append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...))
+	if result.Status == bkv.PushRefused {
+		p.addCheck(func() {
+			if slices.ContainsFunc(p.world.servers, func(s *server) bool { return s.auditor != nil && s.auditor.accepted[p.name] }) {
+				p.world.failf("promise 3: the push of %s was reported as refused, and has moved a ref", p.name)
+			}
+		})
+	}
+	return err
+}
+
+// reportPushed has the status of a push checked. It must be the last step of its process.
+func reportPushed(p *process, command string, status bkv.PushStatus, heads []savedHead) {
+	p.status = status
+	p.addCheck(func() {
+		w := p.world
+		w.countEvent(fmt.Sprintf("command: %s (%s)", command, status))
+		for _, head := range heads {
+			switch status {
+			case bkv.PushSaved, bkv.PushUpToDate:
+				w.requireHolders(head, w.countHolders(head), len(w.servers))
+				w.history.saved = append(w.history.saved, head)
+			case bkv.PushPartial:
+				w.requireHolders(head, w.countHolders(head), 1)
+			}
+		}
+	})
+}
+
+func syncBranch(p *process, r *bkv.Repository) error {
+	result, syncErr := r.Sync(p.ctx, bkv.SyncOptions{Merge: mergeOptions})
+	current, err := r.GetCurrentBranch()
+	// After a failed pull, the status is that of a push of an earlier commit.
+	if err == nil && !current.Commit.IsZero() && (syncErr == nil || errors.Is(syncErr, bkv.ErrPartial)) {
+		reportPushed(p, "sync", result.Status, getHeads(lengthlog.BranchPrefix, []bkv.Ref{current}))
+	}
+	return errors.Join(syncErr, err)
+}
+
+func fetchEverything(p *process, r *bkv.Repository) error {
+	if _, err := r.Fetch(p.ctx, bkv.FetchOptions{}); err != nil {
+		return err
+	}
+	p.addCheck(func() { p.world.countEvent("command: fetch") })
+	return reportFetched(p, r, "")
+}
+
+// pullBranches merges the remote branches whose names begin with prefix into the current branch.
+func pullBranches(prefix string) step {
+	return func(p *process, r *bkv.Repository) error {
+		result, err := r.Pull(p.ctx, bkv.PullOptions{Branch: prefix + "*", Merge: mergeOptions})
+		if err != nil || result.Commit.IsZero() {
+			return err
+		}
+		merged, err := r.ReadCommit(p.ctx, "HEAD")
+		if err != nil {
+			return err
+		}
+		p.addCheck(func() {
+			p.world.countEvent(fmt.Sprintf("command: pull (%s)", result.Status))
+			p.world.checkMerge(merged.Hash, merged.Parents)
+		})
+		return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
+	}
+}
+
+func listRemote(p *process, r *bkv.Repository) error {
+	listing, err := r.ListRemote(p.ctx, "")
+	if err != nil {
+		return err
+	}
+	var heads []savedHead
+	for namespace, refs := range map[string][]bkv.RemoteRef{lengthlog.BranchPrefix: listing.Branches, lengthlog.TagPrefix: listing.Tags} {
+		for _, ref := range refs {
+			if heads = append(heads, savedHead{namespace + ref.Name, ref.Commit}); !ref.SplitCommit.IsZero() {
+				heads = append(heads, savedHead{namespace + ref.Name, ref.SplitCommit})
+			}
+		}
+	}
+	p.addCheck(func() { p.world.checkFetchedHeads(p, "", heads) })
+	return nil
+}
+
+// readValues lists the keys of every remote branch, and reads every stride-th value.
+func readValues(stride int) step {
+	return func(p *process, r *bkv.Repository) error {
+		branches, err := r.ListRemoteBranches()
+		if err != nil {
+			return err
+		}
+		for _, branch := range branches {
+			values, err := readSnapshot(p, r, branch.Commit, stride)
+			if err != nil {
+				return err
+			}
+			p.addCheck(func() { p.world.checkValues(p, branch.Commit, values) })
+		}
+		return nil
+	}
+}
+
+func readSnapshot(p *process, r *bkv.Repository, commit bkv.Hash, stride int) (map[string][]byte, error) {
+	snapshot, err := r.OpenSnapshot(p.ctx, commit.String())
+	if err != nil {
+		return nil, err
+	}
+	values := map[string][]byte{}
+	for entry, err := range snapshot.List(p.ctx, "") {
+		var value []byte
+		if err == nil && len(values)%stride == 0 {
+			value, err = snapshot.Get(p.ctx, entry.Key)
+		}
+		if values[entry.Key] = value; err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// verifyClone checks that the local refs have their closures (I6).
+func verifyClone(p *process, r *bkv.Repository) error {
+	result, err := r.Verify(p.ctx)
+	if result.ProblemCount > 0 {
+		p.addCheck(func() { p.world.failf("I6: the repository of %s is damaged: %v", p.name, result.Problems[0]) })
+	}
+	return err
+}
+
+func runUpkeepStep(p *process, r *bkv.Repository) error { return r.MaintainStep(p.ctx, "") }
+
+func runCompleteUpkeep(p *process, r *bkv.Repository) error {
+	_, err := r.Maintain(p.ctx, "")
+	return err
+}

@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const (
+	operationList     = "list"
+	operationStat     = "stat"
+	operationRead     = "read"
+	operationAppend   = "append"
+	operationReplace  = "replace"
+	operationMkdir    = "mkdir"
+	operationTruncate = "truncate"
+	operationDelete   = "delete"
+)
+
+var (
+	errConnectionReset = errors.New("connection reset")
+	errProcessKilled   = fmt.Errorf("%w: the process was killed", transport.ErrRejected)
+)
+
+// request is one operation on its way to a server.
+type request struct {
+	ctx             context.Context
+	process         *process
+	server          *server
+	operation, path string
+	offset, length  int64
+	data            []byte
+	replies         chan reply
+
+	// number counts the requests of the process from 1.
+	number int
+	// The state of an append that has begun to land.
+	file                               *file
+	writtenCount, endOffset, bootCount int
+}
+
+type reply struct {
+	data    []byte
+	entries []transport.FileInfo
+	err     error
+}
+
+func (r *request) String() string {
+	return fmt.Sprintf("%s#%d server%d %s %s", r.process.name, r.number, r.server.index, r.operation, r.path)
+}
+
+func (r *request) isWrite() bool {
+	return r.operation != operationList && r.operation != operationStat && r.operation != operationRead
+}
+
+func compareRequests(a, b *request) int {
+	return cmp.Or(a.process.number-b.process.number, a.server.index-b.server.index,
+		strings.Compare(a.path, b.path), strings.Compare(a.operation, b.operation),
+		cmp.Compare(a.offset, b.offset), cmp.Compare(a.length, b.length), bytes.Compare(a.data, b.data))
+}
+
+// delivery says what happens to one request. The zero value is a prompt and correct delivery.
+type delivery struct {
+	// delay is added before the request lands.
+	delay time.Duration
+	// isDropped makes the request never land.
+	isDropped bool
+	// pieceCount above 1 splits an append, with up to pieceGap between two pieces.
+	pieceCount int
+	pieceGap   time.Duration
+	// isTorn ends an append before its last byte, and isUnsynced before its sync.
+	isTorn, isUnsynced bool
+	syncDelay          time.Duration
+	// isReplyLost sends no reply. isReplyError sends an error, after part of the data for a read.
+	isReplyLost, isReplyError, isReplyZeroed bool
+}
+
+// acceptRequest handles a request that a process has just made.
+func (w *world) acceptRequest(r *request) {
+	p := r.process
+	if r.ctx.Err() != nil || p.isKilled.Load() {
+		return
+	}
+	if wait := p.pausedUntil - w.getElapsed(); wait > 0 {
+		w.scheduleEvent(wait, func() { w.acceptRequest(r) })
+		return
+	}
+	p.requestCount++
+	r.number = p.requestCount
+	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
+	w.traceHash.Write(r.data)
+	if w.intercept == nil || !w.intercept(r) {
+		w.deliverRequest(r, w.drawDelivery(r))
+	}
+}
+
+func (w *world) drawLatency(s *server) time.Duration { return w.drawDuration(s.latency/3, s.latency) }
+
+// deliverRequest sends r to its server.
+func (w *world) deliverRequest(r *request, plan delivery) {
+	s := r.server
+	w.scheduleEvent(plan.delay+w.drawLatency(s), func() {
+		switch {
+		case s.isDown():
+			w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
+		case plan.isDropped:
+			w.sendReply(r, plan, reply{err: errConnectionReset})
+		case r.operation == operationAppend:
+			w.continueAppend(r, plan)
+		default:
+			w.sendReply(r, plan, s.applyRequest(r))
+		}
+	})
+}
+
+// continueAppend lands the next piece of an append, and arranges for what follows it.
+func (w *world) continueAppend(r *request, plan delivery) {
+	s, byteCount := r.server, len(r.data)-r.writtenCount
+	if plan.pieceCount--; (plan.pieceCount > 0 || plan.isTorn) && byteCount > 0 {
+		// A cut in the middle of a length record append falls between the two copies of its entry.
+		byteCount = drawElement(w, w.random.IntN(byteCount), w.random.IntN(byteCount), byteCount/2)
+	}
+	switch err := s.appendPiece(r, byteCount); {
+	case err != nil:
+		w.sendReply(r, plan, reply{err: err})
+	case plan.pieceCount > 0:
+		w.scheduleEvent(w.drawDuration(time.Microsecond*100, plan.pieceGap), func() { w.continueAppend(r, plan) })
+	case plan.isTorn || plan.isUnsynced:
+		w.sendReply(r, plan, reply{err: errConnectionReset})
+	default:
+		w.scheduleEvent(plan.syncDelay+w.drawDuration(s.syncLatency/4, s.syncLatency), func() {
+			w.sendReply(r, plan, reply{err: s.syncAppend(r)})
+		})
+	}
+}
+
+func (w *world) sendReply(r *request, plan delivery, result reply) {
+	switch size := len(result.data); {
+	case plan.isReplyLost:
+		w.tracef("  %s: reply lost (%v)", r, result.err)
+		return
+	case plan.isReplyError:
+		result = reply{data: result.data[:w.random.IntN(size+1)], err: errConnectionReset}
+	case plan.isReplyZeroed && size > 0:
+		start := w.random.IntN(size)
+		clear(result.data[start:min(start+1+w.random.IntN(500), size)])
+		w.tracef("  %s: reply zeroed from %d", r, start)
+	}
+	var receiveReply func()
+	receiveReply = func() {
+		if wait := r.process.pausedUntil - w.getElapsed(); wait > 0 {
+			w.scheduleEvent(wait, receiveReply)
+			return
+		}
+		w.tracef("  %s: reply of %d bytes, %d entries, error %v", r, len(result.data), len(result.entries), result.err)
+		r.replies <- result
+	}
+	w.scheduleEvent(w.drawLatency(r.server), receiveReply)
+}
+
+// connection is a process's transport.Transport to one server.
+type connection struct {
+	process   *process
+	server    *server
+	onReceive func(byteCount int)
+}
+
+var _ transport.Transport = (*connection)(nil)
+
+func (c *connection) exchange(ctx context.Context, r *request) reply {
+	w := c.server.world
+	r.ctx, r.process, r.server, r.replies = ctx, c.process, c.server, make(chan reply, 1)
+	w.inboxMutex.Lock()
+	w.requests = append(w.requests, r)
+	w.inboxMutex.Unlock()
+	w.wakeScheduler()
+	select {
+	case result := <-r.replies:
+		if !errors.Is(result.err, transport.ErrNoConnection) {
+			c.onReceive(len(result.data) + 40*len(result.entries))
+		}
+		return result
+	case <-ctx.Done():
+		return reply{err: context.Cause(ctx)}
+	case <-c.process.ctx.Done():
+		return reply{err: errProcessKilled}
+	}
+}
+
+func (c *connection) List(ctx context.Context, path string) ([]transport.FileInfo, error) {
+	result := c.exchange(ctx, &request{operation: operationList, path: path})
+	return result.entries, result.err
+}
+
+func (c *connection) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
+	result := c.exchange(ctx, &request{operation: operationStat, path: path})
+	if result.err != nil {
+		return transport.FileInfo{}, result.err
+	}
+	return result.entries[0], nil
+}
+
+func (c *connection) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	result := c.exchange(ctx, &request{operation: operationRead, path: path, offset: offset, length: length})
+	return result.data, result.err
+}
+
+func (c *connection) Append(ctx context.Context, path string, data []byte) error {
+	return c.exchange(ctx, &request{operation: operationAppend, path: path, data: bytes.Clone(data)}).err
+}
+
+func (c *connection) Replace(ctx context.Context, path string, data []byte) error {
+	return c.exchange(ctx, &request{operation: operationReplace, path: path, data: bytes.Clone(data)}).err
+}
+
+func (c *connection) Mkdir(ctx context.Context, path string) error {
+	return c.exchange(ctx, &request{operation: operationMkdir, path: path}).err
+}
+
+func (c *connection) Truncate(ctx context.Context, path string, size int64) error {
+	return c.exchange(ctx, &request{operation: operationTruncate, path: path, length: size}).err
+}
+
+func (c *connection) Delete(ctx context.Context, path string) error {
+	return c.exchange(ctx, &request{operation: operationDelete, path: path}).err
+}
+
+func (c *connection) Close() error { return nil }

@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// repositoryDirectory is where each client's in-memory disk has its repository.
+const repositoryDirectory = "/repository"
+
+// client is a machine with one repository.
+type client struct {
+	name string
+	// branch is the branch that only this client, and copies of its directory, commit to.
+	branch           string
+	disk             *vfs.Memory
+	urls             []string
+	isLazy, isCloned bool
+	clockOffset      time.Duration
+	// partitions holds, by server index, the fault of the link to that server.
+	partitions [2]partition
+}
+
+func (w *world) addClient() *client {
+	name := fmt.Sprintf("lab%d", len(w.clients))
+	c := &client{name: name, branch: name, disk: vfs.NewMemory()}
+	for _, s := range w.servers {
+		c.urls = append(c.urls, s.url)
+	}
+	w.clients = append(w.clients, c)
+	return c
+}
+
+// copyClient returns a new machine with a copy of original's repository directory.
+func (w *world) copyClient(original *client) *client {
+	w.countEvent("fault: copied repository")
+	c := w.addClient()
+	w.tracef("FAULT %s is a copy of %s", c.name, original.name)
+	c.branch, c.disk, c.urls, c.isLazy, c.isCloned = original.branch, original.disk.Clone(), original.urls, original.isLazy, original.isCloned
+	return c
+}
+
+// process is one command on a client.
+type process struct {
+	world  *world
+	client *client
+	number int
+	// name is also the author of the process's commits and length record entries.
+	name       string
+	ctx        context.Context
+	cancel     context.CancelFunc
+	fileSystem *vfs.Memory
+	options    bkv.Options
+	isKilled   atomic.Bool
+	exited     chan struct{}
+	// onExit, if not nil, is called by the scheduler after the process's checks have run.
+	onExit func()
+
+	// The fields that the scheduler owns.
+	requestCount int
+	pausedUntil  time.Duration
+	zeroedPaths  map[string]bool
+	// savedCount is the length of history.saved when the process started.
+	savedCount int
+	isFinished bool
+
+	// The fields that the process owns until it exits.
+	err    error
+	status bkv.PushStatus
+	mutex  sync.Mutex
+	random *rand.ChaCha8
+	// checks are run by the scheduler when the process has exited.
+	checks   []func()
+	warnings []string
+}
+
+// startProcess runs main as a new process on c.
+func (w *world) startProcess(c *client, command string, main func(*process) error) *process {
+	w.processCount++
+	p := &process{
+		world: w, client: c, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
+		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
+	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
+	p.random = rand.NewChaCha8(seed)
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.options = p.newOptions()
+	w.tracef("START %s %s (lazy: %t)", p.name, command, c.isLazy)
+	w.processes = append(w.processes, p)
+	// The start is an event, so that the caller can still set up faults.
+	started := make(chan struct{})
+	w.scheduleEvent(0, func() { close(started) })
+	go func() {
+		defer w.wakeScheduler()
+		defer close(p.exited)
+		select {
+		case <-started:
+			p.err = main(p)
+		case <-p.ctx.Done():
+		}
+	}()
+	return p
+}
+
+func (p *process) newOptions() bkv.Options {
+	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
+	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
+	options.Remote.LockTimeout = w.lockTimeout
+	options.Remote.OnWarning = func(message string) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.warnings = append(p.warnings, message)
+	}
+	options.Remote.StartUpkeep = func(_, _ string, delay time.Duration) error {
+		p.addCheck(func() {
+			w.scheduleEvent(delay.Truncate(time.Second), func() { w.startCommand(p.client, "upkeep", runUpkeepStep) })
+		})
+		return nil
+	}
+	setUnexportedField(&options, "fileSystem", p.fileSystem)
+	setUnexportedField(&options.Remote, "adjustEnvironment", func(environment *remote.Environment) {
+		environment.Dial, environment.GetProbe, environment.Random, environment.Sizes = p.dialServer, nil, p, sizes
+	})
+	return options
+}
+
+// setUnexportedField sets an injection point that the public API does not offer.
+func setUnexportedField(structPointer any, name string, value any) {
+	field := reflect.ValueOf(structPointer).Elem().FieldByName(name)
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
+}
+
+// Read implements io.Reader with the process's seeded random bytes.
+func (p *process) Read(buffer []byte) (int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.random.Read(buffer)
+}
+
+func (p *process) dialServer(url string, onReceive func(int)) (transport.Transport, error) {
+	index := slices.IndexFunc(p.world.servers, func(s *server) bool { return s.url == url })
+	return &connection{process: p, server: p.world.servers[index], onReceive: onReceive}, nil
+}
+
+// addCheck reports something that the process has seen or done. A killed process reports nothing.
+func (p *process) addCheck(check func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isKilled.Load() {
+		p.checks = append(p.checks, check)
+	}
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// terminate makes every further operation of p fail. Its requests in flight can still land.
+func (p *process) terminate() {
+	p.isKilled.Store(true)
+	p.fileSystem.Kill()
+	p.cancel()
+}
+
+func (w *world) killProcess(p *process) {
+	w.tracef("FAULT %s is killed", p.name)
+	p.terminate()
+}
+
+// pauseProcess withholds the requests and replies of p for duration.
+func (w *world) pauseProcess(p *process, duration time.Duration) {
+	w.tracef("FAULT %s is paused for %s", p.name, duration)
+	w.countEvent("fault: process paused")
+	p.pausedUntil = max(p.pausedUntil, w.getElapsed()+duration)
+}
+
+// loseClientPower kills the processes of c, and loses a random part of its unsynced writes.
+func (w *world) loseClientPower(c *client) {
+	w.tracef("FAULT %s loses power", c.name)
+	w.countEvent("fault: client power loss")
+	for _, p := range w.processes {
+		if p.client == c {
+			p.terminate()
+		}
+	}
+	c.disk = c.disk.Crash(rand.New(rand.NewPCG(w.random.Uint64(), 0)))
+}
+
+func (w *world) finishProcess(p *process) {
+	p.isFinished = true
+	p.cancel()
+	if p.isKilled.Load() {
+		p.err, p.warnings = errProcessKilled, nil
+		w.countEvent("fault: process killed")
+	}
+	w.tracef("EXIT %s %s failed=%t", p.name, p.status, p.err != nil)
+	if w.traceOutput != nil && (p.err != nil || len(p.warnings) > 0) {
+		fmt.Fprintf(w.traceOutput, "\terror: %v\n\twarnings: %q\n", p.err, p.warnings)
+	}
+	for _, check := range p.checks {
+		check()
+	}
+	if !w.isExpectedError(p.err) {
+		w.failf("unexpected error: %s: %v", p.name, p.err)
+	}
+	if p.onExit != nil {
+		p.onExit()
+	}
+}
+
+// isExpectedError reports whether the faults of the run can explain err.
+func (w *world) isExpectedError(err error) bool {
+	matches := func(class error) bool { return errors.Is(err, class) }
+	if matches(bkv.ErrCorrupt) {
+		return w.hasLostData()
+	}
+	return err == nil || slices.ContainsFunc([]error{errProcessKilled, bkv.ErrUnreachable, bkv.ErrPartial, bkv.ErrRefused, transport.ErrNoSpace}, matches)
+}
+
+func (w *world) hasLostData() bool {
+	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasLostData })
+}
+
+// waitForExit runs the world until p has exited, and returns p.
+func (w *world) waitForExit(p *process) *process {
+	w.runUntil(p.name+" to exit", func() bool { return p.isFinished })
+	return p
+}
+
+// requireSuccess runs the world until p has exited, which must be without an error.
+func (w *world) requireSuccess(p *process) *process {
+	if w.waitForExit(p).err != nil {
+		w.failf("liveness: %s failed: %v", p.name, p.err)
+	}
+	return p
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// runSchedule is the script of a seeded run: a random workload under random faults, then recovery.
+func runSchedule(w *world) {
+	w.lockTimeout = drawElement(w, time.Second, 2*time.Second, 4*time.Second)
+	w.sizes = remote.Sizes{
+		Part:               drawElement(w, 300, 1000, 4000),
+		Pack:               drawElement[int64](w, 2000, 1<<20, 1<<20),
+		CheckpointInterval: drawElement[int64](w, 600, 1500, 5000),
+	}
+	w.createRemote(1 + w.random.IntN(2))
+	for _, s := range w.servers {
+		s.latency, s.syncLatency = w.drawDuration(time.Millisecond, 100*time.Millisecond), w.drawDuration(time.Millisecond, 100*time.Millisecond)
+		s.clockResolution = drawElement(w, 0, time.Second)
+	}
+	for range 2 + w.random.IntN(2) {
+		c := w.addClient()
+		c.isLazy, c.clockOffset = w.drawBool(0.3), drawElement[time.Duration](w, -1, 0, 1)*w.drawDuration(time.Second, 24*time.Hour)
+		if c.urls = slices.Clone(c.urls); w.drawBool(0.3) {
+			slices.Reverse(c.urls)
+		}
+	}
+	if w.drawBool(0.5) {
+		w.runCommand(w.clients[0], "first push", w.commitKeys(3), pushBranch)
+	}
+
+	w.rates = w.drawRates()
+	load := &workload{world: w, remainingCount: 5 + w.random.IntN(10), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
+	for _, c := range w.clients {
+		load.scheduleCommand(c)
+	}
+	w.runUntil("the workload to end", func() bool { return load.remainingCount == 0 && load.activeCount == 0 })
+
+	w.rates = faultRates{}
+	w.checkRecovery()
+	w.countRecords()
+}
+
+// createRemote adds serverCount servers, and initializes them as one remote.
+func (w *world) createRemote(serverCount int) {
+	var urls []string
+	for range serverCount {
+		urls = append(urls, w.addServer().url)
+	}
+	administrator := w.addClient()
+	w.clients = nil
+	w.requireSuccess(w.startProcess(administrator, "remote init", func(p *process) error { return bkv.InitRemote(p.ctx, urls, p.options.Remote) }))
+}
+
+// workload starts random commands, one at a time on each client.
+type workload struct {
+	*world
+	remainingCount, activeCount int
+	// sharedRate is the probability that a command works on the shared branch.
+	sharedRate float64
+	maxDelay   time.Duration
+}
+
+func (l *workload) scheduleCommand(c *client) {
+	if l.remainingCount == 0 {
+		return
+	}
+	l.remainingCount, l.activeCount = l.remainingCount-1, l.activeCount+1
+	l.scheduleEvent(l.drawDuration(time.Millisecond, l.maxDelay), func() {
+		if c.isCloned && len(l.clients) < 4 && l.drawBool(0.08) {
+			l.scheduleCommand(l.copyClient(c))
+		}
+		p := l.startRandomCommand(c)
+		isFileKill := l.drawBool(l.rates.fileKill)
+		if isFileKill {
+			killAtFileOperation(p, 1+l.random.IntN(30))
+		}
+		p.onExit = func() {
+			if isFileKill && p.isKilled.Load() && l.drawBool(0.5) {
+				l.loseClientPower(c)
+			}
+			l.activeCount--
+			l.scheduleCommand(c)
+		}
+	})
+}
+
+func (l *workload) startRandomCommand(c *client) *process {
+	branch := c.branch
+	if l.drawBool(l.sharedRate) {
+		branch = sharedBranch
+	}
+	start := func(name string, steps ...step) *process {
+		return l.startCommand(c, name+" on "+branch, append([]step{switchTo(branch)}, steps...)...)
+	}
+	commit := l.commitKeys(drawElement(l.world, 1, 1, 1, 2, 3, 6, 20))
+	switch choice := l.random.IntN(20); {
+	case choice < 5:
+		return start("commit, push", commit, pushBranch)
+	case choice < 11:
+		return start("commit, sync", commit, syncBranch)
+	case choice < 12:
+		return start("sync", syncBranch)
+	case choice < 14:
+		return start("commit, tag, push everything", commit, createTag, pushEverything)
+	case choice < 16:
+		return start("pull, commit, push", pullBranches(drawElement(l.world, "", "lab", sharedBranch)), commit, pushBranch)
+	case choice < 18:
+		return l.startCommand(c, "fetch, read", fetchEverything, readValues(7))
+	case choice < 19:
+		return l.startCommand(c, "list", listRemote)
+	default:
+		return l.startCommand(c, "maintain", runCompleteUpkeep)
+	}
+}
+
+// checkRecovery requires that, without further faults and without a manual step, every commit gets
+// saved and the servers become clean.
+func (w *world) checkRecovery() {
+	w.intercept = nil
+	if w.drawBool(0.5) {
+		w.runUntilIdle() // otherwise late requests land during the recovery
+	}
+	w.runFor(time.Second)
+	for _, s := range w.servers {
+		s.capacity, s.downUntil = math.MaxInt, 0
+	}
+	for _, c := range w.clients {
+		c.partitions = [2]partition{}
+	}
+	w.tracef("RECOVERY")
+	for _, c := range w.clients {
+		if c.isCloned {
+			w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
+		}
+	}
+	for _, head := range w.history.committed {
+		w.requireHolders(head, w.countHolders(head), len(w.servers))
+	}
+
+	w.runUntilIdle()
+	w.runFor(3 * maxClockOffset)
+	reader := w.addClient()
+	reader.isLazy = w.drawBool(0.5)
+	stride := 1
+	if reader.isLazy {
+		stride = 5
+	}
+	w.runCommand(reader, "clone, read, push", readValues(stride), switchTo(reader.branch), w.commitKeys(1), pushBranch)
+	w.runUntilIdle()
+	w.checkSavedHeads()
+	for _, s := range w.servers {
+		s.auditor.restartAudit()
+		w.checkClean(s)
+	}
+}
+
+func syncAllBranches(p *process, r *bkv.Repository) error {
+	branches, err := r.ListBranches()
+	for _, branch := range branches {
+		if err == nil {
+			err = switchTo(branch.Name)(p, r)
+		}
+		if err == nil {
+			err = syncBranch(p, r)
+		}
+	}
+	return err
+}
+
+// checkClean checks that s has no lock and no byte beyond a committed length.
+func (w *world) checkClean(s *server) {
+	state := newLogState().applyPrefix(s.disk.getData(lengthsPath))
+	for _, name := range s.disk.listPaths() {
+		if strings.HasPrefix(name, "locks/") {
+			w.failf("liveness: server%d still has %s", s.index, name)
+		}
+		id, isPack := parsePackPath(name)
+		if committed := getCommittedLength(state.tables.Packs[id], name); isPack && int64(len(s.disk[name].data)) > committed {
+			w.failf("liveness: server%d still has %d bytes in %s, of which %d are committed", s.index, len(s.disk[name].data), name, committed)
+		}
+	}
+}
+
+// countRecords adds the entries of the servers' length records to the coverage.
+func (w *world) countRecords() {
+	kindNames := map[lengthlog.Kind]string{
+		lengthlog.KindBarrier: "barrier", lengthlog.KindSeal: "seal", lengthlog.KindStale: "stale mark",
+		lengthlog.KindPeerStale: "stale mark for the other server", lengthlog.KindRestored: "repair finished",
+	}
+	outcomeNames := map[lengthlog.Outcome]string{lengthlog.Voided: "voided", lengthlog.Refused: "refused", lengthlog.Accepted: "accepted"}
+	for _, s := range w.servers {
+		state := newLogState()
+		for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
+			name, outcome := kindNames[record.Kind], state.tables.Apply(&record)
+			switch {
+			case record.Kind != lengthlog.KindCommit:
+			case len(record.Updates) == 0 && outcome == lengthlog.Accepted:
+				name = "commit of lengths only"
+			case record.Mergeable && outcome == lengthlog.Refused:
+				name = "commit offered for merging"
+			default:
+				name = "commit " + outcomeNames[outcome]
+			}
+			if name != "" {
+				w.countEvent("entry: " + name)
+			}
+		}
+	}
+}

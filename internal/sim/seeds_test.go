@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+var (
+	seedsFlag   = flag.String("seeds", "0:400", "the seeds of TestSchedules, as FIRST:END with END excluded")
+	workersFlag = flag.Int("workers", 2, "the number of worker processes of TestSchedules")
+	seedFlag    = flag.Int64("seed", -1, "the seed whose trace TestTrace prints")
+	workerFlag  = flag.Bool("worker", false, "make TestWorker run -seeds and print each outcome as JSON")
+)
+
+// seedsPerWorker is the most seeds that one worker process runs.
+const seedsPerWorker = 200
+
+func TestMain(m *testing.M) {
+	// The process-wide compressor's channels must be created outside any synctest bubble.
+	if _, _, err := pack.DecodeRecord(pack.AppendRecord(nil, object.KindBlob, make([]byte, 1024))); err != nil {
+		panic(err)
+	}
+	// With one thread, and no collection during a run, goroutines run in a reproducible order.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(2 << 30)
+	os.Exit(m.Run())
+}
+
+func parseSeedRange(t *testing.T) (first, end uint64) {
+	if _, err := fmt.Sscanf(*seedsFlag, "%d:%d", &first, &end); err != nil || first >= end {
+		t.Fatalf("-seeds is %q, expected FIRST:END with FIRST < END", *seedsFlag)
+	}
+	return first, end
+}
+
+// TestWorker is the entry point of the worker processes.
+func TestWorker(t *testing.T) {
+	if !*workerFlag {
+		t.Skip("runs only in a worker process of TestSchedules")
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	for seed, end := parseSeedRange(t); seed < end; seed++ {
+		if err := encoder.Encode(runWorld(t, seed, nil, runSchedule)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// runWorker runs the seeds from first to end in executable. A crash is the violation of its seed.
+func runWorker(executable string, environment []string, first, end uint64) (outcomes []outcome) {
+	for first < end {
+		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout=5m", "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
+		command.Env = append(os.Environ(), environment...)
+		output, err := command.CombinedOutput()
+		decoder := json.NewDecoder(bytes.NewReader(output))
+		for result := (outcome{}); decoder.Decode(&result) == nil; result = (outcome{}) {
+			outcomes, first = append(outcomes, result), first+1
+		}
+		if first < end {
+			outcomes = append(outcomes, outcome{Seed: first, Violation: fmt.Sprintf("crash: %v: %.3000s", err, output[decoder.InputOffset():])})
+			first++
+		}
+	}
+	return outcomes
+}
+
+func mustGetExecutable(t *testing.T) string {
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return executable
+}
+
+// TestSchedules runs the seeds of -seeds, and prints how often each fault and protocol event happened.
+func TestSchedules(t *testing.T) {
+	first, end := parseSeedRange(t)
+	var (
+		workers      errgroup.Group
+		mutex        sync.Mutex
+		coverage     = map[string]int{}
+		failureCount int
+		start        = time.Now()
+		executable   = mustGetExecutable(t)
+	)
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	workers.SetLimit(*workersFlag)
+	for seed := first; seed < end; seed += seedsPerWorker {
+		workers.Go(func() error {
+			outcomes := runWorker(executable, nil, seed, min(seed+seedsPerWorker, end))
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, result := range outcomes {
+				for name, count := range result.Coverage {
+					coverage[name] += count
+				}
+				if result.Violation != "" {
+					failureCount++
+					t.Errorf("seed %d: %s", result.Seed, result.Violation)
+				}
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // the workers report through t
+	var report strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(coverage)) {
+		fmt.Fprintf(&report, "\n%12d %s", coverage[name], name)
+	}
+	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
+	for _, name := range requiredCoverage {
+		if end-first >= 400 && coverage[name] == 0 {
+			t.Errorf("no schedule reached %q", name)
+		}
+	}
+}
+
+// requiredCoverage are events without which a passing range of seeds would show little.
+var requiredCoverage = []string{
+	"entry: seal", "entry: commit voided", "entry: commit refused", "entry: commit of lengths only", "entry: commit offered for merging",
+	"protocol: pack file rolled back", "protocol: checkpoint written", "protocol: index file written", "protocol: split heads fetched",
+	"command: push (partial)", "command: push (unknown)", "command: clone (lazy: true)",
+	"fault: unsynced bytes lost", "fault: interleaved append", "fault: derived files damaged", "fault: copied repository",
+}
+
+// TestTrace replays the seed of -seed, and prints every event.
+func TestTrace(t *testing.T) {
+	if *seedFlag < 0 {
+		t.Skip("needs -seed")
+	}
+	if result := runWorld(t, uint64(*seedFlag), os.Stdout, runSchedule); result.Violation != "" {
+		t.Fatal(result.Violation)
+	}
+}
+
+// TestReplay checks that a seed gives the same trace here and in another process.
+func TestReplay(t *testing.T) {
+	first, end := parseSeedRange(t)
+	hashes := map[uint64]bool{}
+	for _, expected := range runWorker(mustGetExecutable(t), nil, first, first+max((end-first)/10, 1)) {
+		if result := runWorld(t, expected.Seed, io.Discard, runSchedule); result.TraceHash != expected.TraceHash {
+			t.Errorf("seed %d: trace hash %x, expected %x", expected.Seed, result.TraceHash, expected.TraceHash)
+		}
+		if hashes[expected.TraceHash] {
+			t.Errorf("seed %d has the trace hash of another seed", expected.Seed)
+		}
+		hashes[expected.TraceHash] = true
+	}
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// server is a file server with its true bytes.
+type server struct {
+	world *world
+	index int
+	url   string
+	disk  disk
+	// auditor, if not nil, checks each change of disk.
+	auditor *auditor
+
+	latency, syncLatency time.Duration
+	capacity             int
+	clockOffset          time.Duration
+	clockResolution      time.Duration
+	// downUntil is the elapsed time up to which connections are refused.
+	downUntil time.Duration
+	// bootCount increases with each power loss and each change of disk.
+	bootCount int
+	// hasLostData is set once the disk has been replaced or saved bytes have been damaged.
+	hasLostData bool
+}
+
+func (w *world) addServer() *server {
+	s := &server{
+		world: w, index: len(w.servers), url: fmt.Sprintf("sim://server%d", len(w.servers)), disk: newDisk(),
+		latency: 10 * time.Millisecond, syncLatency: 5 * time.Millisecond, capacity: math.MaxInt,
+	}
+	s.auditor = newAuditor(s)
+	w.servers = append(w.servers, s)
+	return s
+}
+
+func (s *server) getTime() time.Time {
+	return time.Now().Add(s.clockOffset).Truncate(s.clockResolution)
+}
+
+func (s *server) isDown() bool { return s.world.getElapsed() < s.downUntil }
+
+func (s *server) getFreeBytes() int {
+	if s.capacity == math.MaxInt {
+		return math.MaxInt
+	}
+	return max(s.capacity-s.disk.getUsedBytes(), 0)
+}
+
+// applyRequest performs any operation but an append.
+func (s *server) applyRequest(r *request) (result reply) {
+	f := s.disk[r.path]
+	switch {
+	case r.operation == operationReplace:
+		if len(r.data) > s.getFreeBytes() {
+			return reply{err: transport.ErrNoSpace}
+		}
+		s.auditor.checkReplace(r)
+		result.err = s.disk.setEntry(r.path, &file{data: bytes.Clone(r.data), durableLength: len(r.data)}, s.getTime())
+	case r.operation == operationMkdir && f != nil:
+		result.err = fs.ErrExist
+	case r.operation == operationMkdir && s.getFreeBytes() == 0:
+		result.err = transport.ErrNoSpace
+	case r.operation == operationMkdir:
+		result.err = s.disk.setEntry(r.path, &file{isDirectory: true}, s.getTime())
+	case f == nil:
+		result.err = fs.ErrNotExist
+	case r.operation == operationStat:
+		result.entries = []transport.FileInfo{s.disk.getInfo(r.path)}
+	case r.operation == operationList:
+		entries := s.disk.listDirectory(r.path)
+		s.world.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+		result.entries = entries
+	case r.operation == operationRead:
+		rest := f.data[min(r.offset, int64(len(f.data))):]
+		result.data = bytes.Clone(rest[:min(r.length, int64(len(rest)))])
+	case r.operation == operationTruncate:
+		s.auditor.checkTruncate(r, r.length)
+		size := int(r.length)
+		f.data = append(f.data, make([]byte, max(size-len(f.data), 0))...)[:size]
+		f.durableLength, f.modTime = min(f.durableLength, size), s.getTime()
+	case f.isDirectory && len(s.disk.listDirectory(r.path)) > 0:
+		result.err = fs.ErrExist
+	default:
+		s.auditor.checkTruncate(r, 0)
+		result.err = s.disk.setEntry(r.path, nil, s.getTime())
+	}
+	return result
+}
+
+// appendPiece adds the next byteCount bytes of an append to its file, without syncing them.
+func (s *server) appendPiece(r *request, byteCount int) (err error) {
+	if r.file == nil {
+		r.bootCount = s.bootCount
+		if r.file = s.disk[r.path]; r.file == nil {
+			r.file = &file{}
+			if err := s.disk.setEntry(r.path, r.file, s.getTime()); err != nil {
+				return err
+			}
+		}
+	}
+	if r.bootCount != s.bootCount {
+		return errConnectionReset
+	}
+	if freeBytes := s.getFreeBytes(); byteCount > freeBytes {
+		byteCount, err = freeBytes, transport.ErrNoSpace
+	}
+	s.world.tracef("  %s: %d bytes land at %d", r, byteCount, len(r.file.data))
+	if r.writtenCount > 0 && r.endOffset != len(r.file.data) {
+		s.world.countEvent("fault: interleaved append")
+	}
+	r.file.data, r.file.modTime = append(r.file.data, r.data[r.writtenCount:][:byteCount]...), s.getTime()
+	r.writtenCount, r.endOffset = r.writtenCount+byteCount, len(r.file.data)
+	if r.path == lengthsPath {
+		s.auditor.checkNewRecords()
+	}
+	return err
+}
+
+// syncAppend makes a file durable up to the last byte of an append, and no further.
+func (s *server) syncAppend(r *request) error {
+	if r.bootCount != s.bootCount {
+		return errConnectionReset
+	}
+	r.file.durableLength = max(r.file.durableLength, min(r.endOffset, len(r.file.data)))
+	return nil
+}
+
+// losePower restarts the server after downtime. random is the argument of disk.loseUnsynced.
+func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
+	s.world.tracef("FAULT server%d loses power for %s", s.index, downtime)
+	s.world.countEvent("fault: server power loss")
+	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
+	if s.disk.loseUnsynced(random) {
+		s.world.countEvent("fault: unsynced bytes lost")
+	}
+	s.auditor.restartAudit()
+}
+
+// replaceDisk restarts the server, after downtime, with other contents.
+func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
+	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
+	s.disk, s.hasLostData, s.auditor = replacement, true, nil
+	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
+}
