@@ -110,7 +110,7 @@ func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
 func (s *Server) writeReserve(ctx context.Context) error {
 	// Random bytes, because a compressing file system would not reserve room for a repeated one.
 	var reserve bytes.Buffer
-	for reserve.Len() < reserveSize {
+	for reserve.Len() < s.environment.Sizes.Reserve {
 		id := s.drawID()
 		reserve.Write(id[:])
 	}

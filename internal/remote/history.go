@@ -25,6 +25,15 @@ const (
 // compareHead relates a server's head to commit. It reads the head's history, without storing it,
 // if local lacks that.
 func (s *Server) compareHead(ctx context.Context, local Local, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
+	order, err := s.compareHeadOnce(ctx, local, ref, commit)
+	if errors.Is(err, object.ErrMissing) {
+		// A commit that was damaged in a reply can still decode, and then has another hash.
+		return s.compareHeadOnce(ctx, local, ref, commit)
+	}
+	return order, err
+}
+
+func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
 	if ref.Head == commit {
 		return serverHasCommit, nil
 	}

@@ -113,7 +113,9 @@ func (p *plan) needsBarrier(durable lengthlog.Position) bool {
 // confirmPlan reports whether every slice that p relies on is durably committed (I4, I5). If not, it
 // corrects Memory, so that another plan gets further.
 func (s *Server) confirmPlan(ctx context.Context, local Local, p *plan) (bool, error) {
-	if p.needsBarrier(s.view.getDurableSummary().Position) {
+	// The durable prefix may be empty, or end in an earlier epoch.
+	epoch := s.GetSummary().Position.Epoch
+	if p.needsBarrier(lengthlog.Position{Epoch: epoch, Offset: s.view.getDurableSummary().Position.Offset}) {
 		if err := s.appendBarrier(ctx); err != nil {
 			return false, err
 		}
@@ -123,7 +125,7 @@ func (s *Server) confirmPlan(ctx context.Context, local Local, p *plan) (bool, e
 	durable, records := s.view.getDurableSummary().Position, s.view.replay.Records
 	for index, relied := range p.relied {
 		switch count := s.view.replay.CountRecordsBefore(relied.End); {
-		case relied.Epoch != durable.Epoch || relied.End > durable.Offset:
+		case relied.Epoch != epoch || relied.End > durable.Offset:
 		case relied.IsDurable():
 			isConfirmed[index] = true
 		case count > 0:

@@ -31,7 +31,7 @@ func (w *world) drawRates() (rates faultRates) {
 	return faultRates{
 		late: draw(0.15), dropped: draw(0.1), split: draw(0.6), torn: draw(0.2), unsynced: draw(0.3), slowSync: draw(0.4),
 		lostReply: draw(0.1), errorReply: draw(0.15), zeroedReply: draw(0.1),
-		kill: draw(0.03), pause: draw(0.03), clientPowerLoss: draw(0.01), serverPowerLoss: draw(0.05),
+		kill: draw(0.03), pause: draw(0.03), clientPowerLoss: draw(0.01), serverPowerLoss: draw(0.08),
 		fullDisk: draw(0.01), partition: draw(0.02), clockStep: draw(0.02), derivedDamage: draw(0.05), fileKill: draw(0.5),
 	}
 }
@@ -94,7 +94,11 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 func (w *world) triggerFaults(r *request) {
 	p, s, rates := r.process, r.server, &w.rates
 	trigger := func(rate float64, start func()) {
-		if w.drawBool(rate) {
+		if !r.isWrite() {
+			rate /= 4 // most requests are reads, and most of those change no outcome
+		}
+		if w.triggerBudget > 0 && w.drawBool(rate) {
+			w.triggerBudget--
 			w.scheduleEvent(w.drawDuration(s.latency/8, 4*s.latency), start)
 		}
 	}
@@ -103,14 +107,14 @@ func (w *world) triggerFaults(r *request) {
 			w.killProcess(p)
 		}
 	})
-	trigger(rates.pause, func() { w.pauseProcess(p, w.drawDuration(w.lockTimeout/4, 6*w.lockTimeout)) })
+	trigger(rates.pause, func() { w.pauseProcess(p, w.drawDuration(w.lockTimeout/2, 3*w.lockTimeout)) })
 	trigger(rates.clientPowerLoss, func() { w.loseClientPower(p.client) })
 	trigger(rates.serverPowerLoss, func() {
 		s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
 		w.checkSavedHeads()
 	})
 	trigger(rates.fullDisk, func() { w.fillDisk(s, w.random.IntN(2000), w.drawDuration(100*time.Millisecond, 20*time.Second)) })
-	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, time.Minute)) })
+	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, 15*time.Second)) })
 	trigger(rates.clockStep, func() {
 		w.countEvent("fault: server clock step")
 		s.clockOffset = drawElement[time.Duration](w, -1, 1) * w.drawDuration(time.Second, maxClockOffset)
@@ -134,7 +138,8 @@ func (w *world) startPartition(c *client, s *server, duration time.Duration) {
 	link := drawElement(w,
 		partition{plan: delivery{isDropped: true, isReplyLost: true}},
 		partition{plan: delivery{isReplyLost: true}},
-		partition{isQueued: true})
+		partition{isQueued: true},
+		partition{plan: delivery{isRefused: true}})
 	link.until = w.getElapsed() + duration
 	c.partitions[s.index] = link
 }

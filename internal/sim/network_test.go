@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -69,8 +70,8 @@ func compareRequests(a, b *request) int {
 type delivery struct {
 	// delay is added before the request lands.
 	delay time.Duration
-	// isDropped makes the request never land.
-	isDropped bool
+	// isDropped makes the request never land, and isRefused also refuses the connection.
+	isDropped, isRefused bool
 	// pieceCount above 1 splits an append, with up to pieceGap between two pieces.
 	pieceCount int
 	pieceGap   time.Duration
@@ -94,6 +95,8 @@ func (w *world) acceptRequest(r *request) {
 	p.requestCount++
 	r.number = p.requestCount
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
+	w.hashBuffer = binary.AppendVarint(binary.AppendVarint(append(append(w.hashBuffer[:0], r.operation...), r.path...), r.offset), r.length)
+	w.traceHash.Write(w.hashBuffer)
 	w.traceHash.Write(r.data)
 	if w.intercept == nil || !w.intercept(r) {
 		w.deliverRequest(r, w.drawDelivery(r))
@@ -107,7 +110,7 @@ func (w *world) deliverRequest(r *request, plan delivery) {
 	s := r.server
 	w.scheduleEvent(plan.delay+w.drawLatency(s), func() {
 		switch {
-		case s.isDown():
+		case s.isDown() || plan.isRefused:
 			w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
 		case plan.isDropped:
 			w.sendReply(r, plan, reply{err: errConnectionReset})

@@ -119,7 +119,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 func (p *process) newOptions() bkv.Options {
 	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
 	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
-	options.Remote.LockTimeout = w.lockTimeout
+	options.Remote.LockTimeout, options.Remote.RetryTimeout = w.lockTimeout, w.retryTimeout
 	options.Remote.OnWarning = func(message string) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

@@ -13,11 +13,13 @@ import (
 
 // runSchedule is the script of a seeded run: a random workload under random faults, then recovery.
 func runSchedule(w *world) {
-	w.lockTimeout = drawElement(w, time.Second, 2*time.Second, 4*time.Second)
+	w.lockTimeout = drawElement(w, 500*time.Millisecond, time.Second, 2*time.Second)
+	w.retryTimeout = 8 * time.Second
 	w.sizes = remote.Sizes{
 		Part:               drawElement(w, 300, 1000, 4000),
 		Pack:               drawElement[int64](w, 2000, 1<<20, 1<<20),
 		CheckpointInterval: drawElement[int64](w, 600, 1500, 5000),
+		Reserve:            1000,
 	}
 	w.createRemote(1 + w.random.IntN(2))
 	for _, s := range w.servers {
@@ -35,8 +37,15 @@ func runSchedule(w *world) {
 		w.runCommand(w.clients[0], "first push", w.commitKeys(3), pushBranch)
 	}
 
-	w.rates = w.drawRates()
-	load := &workload{world: w, remainingCount: 5 + w.random.IntN(10), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
+	if len(w.servers) == 2 && w.drawBool(0.25) {
+		// The clients reach different servers, which splits the shared branch.
+		for index, c := range w.clients {
+			c.partitions[index%2] = partition{until: w.getElapsed() + 10*time.Second, plan: delivery{isRefused: true}}
+		}
+	}
+
+	w.rates, w.triggerBudget = w.drawRates(), 1+w.random.IntN(12)
+	load := &workload{world: w, remainingCount: 4 + w.random.IntN(8), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
 	for _, c := range w.clients {
 		load.scheduleCommand(c)
 	}

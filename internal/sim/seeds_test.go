@@ -42,7 +42,19 @@ func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(2 << 30)
+	go holdStack(8)
 	os.Exit(m.Run())
+}
+
+// holdStack blocks forever with a deep stack. The runtime starts goroutines with the mean stack size,
+// so this saves the time that thousands of short goroutines would spend growing theirs.
+func holdStack(depth int) byte {
+	var frame [4096]byte
+	if depth == 0 {
+		select {}
+	}
+	frame[depth] = holdStack(depth - 1)
+	return frame[depth/2]
 }
 
 func parseSeedRange(t *testing.T) (first, end uint64) {
@@ -155,7 +167,7 @@ func TestTrace(t *testing.T) {
 // TestReplay checks that a seed gives the same trace here and in another process.
 func TestReplay(t *testing.T) {
 	first, end := parseSeedRange(t)
-	hashes := map[uint64]bool{}
+	hashes := map[uint32]bool{}
 	for _, expected := range runWorker(mustGetExecutable(t), nil, first, first+max((end-first)/10, 1)) {
 		if result := runWorld(t, expected.Seed, io.Discard, runSchedule); result.TraceHash != expected.TraceHash {
 			t.Errorf("seed %d: trace hash %x, expected %x", expected.Seed, result.TraceHash, expected.TraceHash)

@@ -3,9 +3,10 @@ package sim
 import (
 	"cmp"
 	"container/heap"
+	"encoding/binary"
 	"fmt"
 	"hash"
-	"hash/fnv"
+	"hash/crc32"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -35,16 +36,19 @@ type world struct {
 	processes []*process // those that are running
 	history   *history
 
-	lockTimeout time.Duration
-	sizes       remote.Sizes
+	lockTimeout, retryTimeout time.Duration
+	sizes                     remote.Sizes
 	// intercept, if not nil, sees each request first, and returns true to take over its delivery.
 	intercept func(*request) bool
 	// rates are the probabilities of the faults of single requests.
 	rates faultRates
+	// triggerBudget is the number of faults that requests can still trigger.
+	triggerBudget int
 
 	processCount int
 	coverage     map[string]int
-	traceHash    hash.Hash64
+	traceHash    hash.Hash32
+	hashBuffer   []byte
 	traceOutput  io.Writer
 
 	inboxMutex sync.Mutex
@@ -57,7 +61,7 @@ type outcome struct {
 	Seed uint64
 	// Violation is empty if every check passed.
 	Violation string
-	TraceHash uint64
+	TraceHash uint32
 	Coverage  map[string]int
 }
 
@@ -69,8 +73,8 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 	synctest.Test(t, func(*testing.T) {
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
-			history: newHistory(), lockTimeout: 3 * time.Second,
-			coverage: map[string]int{}, traceHash: fnv.New64a(), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
+			history: newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},
+			coverage: map[string]int{}, traceHash: crc32.NewIEEE(), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
 		defer func() {
 			recovered := recover()
@@ -78,7 +82,7 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 			if recovered != nil && !isViolation {
 				panic(recovered)
 			}
-			result = outcome{Seed: seed, Violation: string(message), TraceHash: w.traceHash.Sum64(), Coverage: w.coverage}
+			result = outcome{Seed: seed, Violation: string(message), TraceHash: w.traceHash.Sum32(), Coverage: w.coverage}
 			for _, p := range w.processes {
 				p.terminate()
 				<-p.exited
@@ -96,9 +100,10 @@ func (w *world) failf(format string, args ...any) {
 	panic(violation(fmt.Sprintf(format, args...)))
 }
 
-// tracef adds an event to the trace.
+// tracef adds an event to the trace. The hash covers its time and format, and the caller adds the rest.
 func (w *world) tracef(format string, args ...any) {
-	fmt.Fprintf(w.traceHash, format, args...)
+	w.hashBuffer = append(binary.AppendVarint(w.hashBuffer[:0], int64(w.getElapsed())), format...)
+	w.traceHash.Write(w.hashBuffer)
 	if w.traceOutput != nil {
 		fmt.Fprintf(w.traceOutput, "%11.6f %s\n", w.getElapsed().Seconds(), fmt.Sprintf(format, args...))
 	}
