@@ -58,7 +58,7 @@ type Resolution struct {
 }
 
 func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (merge.Options, error) {
-	converted := merge.Options{AllowUnrelated: options.AllowUnrelated, DryRun: options.DryRun, Resolutions: map[string]merge.Resolution{}}
+	converted := merge.Options{AllowUnrelated: options.AllowUnrelated, DryRun: options.DryRun, IsLazy: r.isLazy(), Resolutions: map[string]merge.Resolution{}}
 	if options.Rules != nil {
 		converted.Rules = append(rules.Set{}, options.Rules.set...)
 	}

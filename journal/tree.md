@@ -58,7 +58,7 @@ Workers write the leaves, and one goroutine assembles the upper levels.
 | A pipeline of task groups instead of a barrier every 256 tasks, and one span for a run of reused items | scattered merge in memory: 182 to 221 ms before, 170 ms after; within the noise |
 | Pooled key buffers for leaves, reads selected on the workers, no builder queue until an item needs a read | scattered merge on the store, three alternating runs: 320, 246, 273 ms before; 241, 219, 221 ms after. `Scan` did not change |
 | `Apply` takes over runs of unedited children as slices, and the builder's levels are pooled | one-key `Apply` in memory, three alternating runs: 137, 125, 137 us before; 89, 87, 98 us after |
-| `PrefetchDiffs` before merging many heads | 50 heads take 5 to 7 requests. Without it, 300 heads take 993 |
+| Prefetching every head's differences before merging many heads | 50 heads take 5 to 7 requests. Without it, 300 heads take 993. `PrefetchMerges` has since replaced it: see [merge.md](merge.md) |
 
 Wrong guess: decoding was expected to limit the merge. It is a quarter of the CPU time. One core takes
 1.0 s and four take 0.41 s, but more gain little: an execution trace shows workers waiting for garbage

@@ -37,6 +37,8 @@ type Options struct {
 	AllowUnrelated bool
 	// DryRun leaves the result out of the object store.
 	DryRun bool
+	// IsLazy says that reading an absent object costs a round trip. It affects only the speed.
+	IsLazy bool
 }
 
 // Status is the outcome of a merge.

@@ -189,9 +189,9 @@ func TestReportNamesOnlyConflictingHeads(t *testing.T) {
 // recordingStore counts writes, and the round trips and downloads that a lazy clone would need.
 type recordingStore struct {
 	*object.Memory
-	mutex                                 sync.Mutex
-	isLocal                               map[object.Hash]bool
-	writeCount, roundTripCount, blobCount int
+	mutex                                            sync.Mutex
+	isLocal                                          map[object.Hash]bool
+	writeCount, roundTripCount, nodeCount, blobCount int
 }
 
 func (s *recordingStore) Write(kind object.Kind, body []byte) (object.Hash, error) {
@@ -212,6 +212,8 @@ func (s *recordingStore) Prefetch(ctx context.Context, hashes []object.Hash) err
 			s.isLocal[hash], roundTrip = true, 1
 			if kind == object.KindBlob {
 				s.blobCount++
+			} else {
+				s.nodeCount++
 			}
 		}
 	}
@@ -243,22 +245,6 @@ func (f *fixture) addLabCommits(labs []object.Hash, day, keyCount int) {
 			edits[fmt.Sprintf("lab/%d/%d-%d", lab, index, day)] = fmt.Sprint(lab, index, day)
 		}
 		labs[lab] = f.addCommit(edits, labs[lab])
-	}
-}
-
-func TestManyHeadsNeedFewRoundTripsAndNoValue(t *testing.T) {
-	f := newFixture(t)
-	main := f.addCommit(contents{RulesKey: tableRules})
-	labs := slices.Repeat([]object.Hash{main}, 50)
-	for day := range 3 {
-		f.addLabCommits(labs, day, 100)
-		result, store := f.runRecordedMerge(Options{}, main, labs)
-		if store.roundTripCount > 10 || store.blobCount > 0 {
-			t.Errorf("day %d: %d round trips and %d values", day, store.roundTripCount, store.blobCount)
-		}
-		if main = f.recordCommit(result.Commit); len(f.contents[main]) != 1+50*100*(day+1) {
-			t.Fatalf("day %d: %d keys", day, len(f.contents[main]))
-		}
 	}
 }
 

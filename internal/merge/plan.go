@@ -115,23 +115,17 @@ func (m *merger) checkRelated(steps []step) error {
 // prefetchSteps downloads, in a few batches, the nodes that the steps would otherwise miss one step
 // after another. A single tree.Merge batches its own reads.
 func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
-	if len(steps) < 3 {
+	if len(steps) < 3 || !m.options.IsLazy {
 		return nil
 	}
 	var pairs []tree.RootPair
-	first := m.getTree(steps[0].head)
 	for _, step := range steps[1:] {
-		bases := step.bases
-		if len(bases) == 0 {
-			bases = []object.Hash{{}}
+		if len(step.bases) == 0 {
+			pairs = append(pairs, tree.RootPair{Base: tree.EmptyRoot, Side: m.getTree(step.head)})
 		}
-		for _, base := range bases {
-			for _, side := range []object.Hash{m.getTree(step.head), first} {
-				if pair := (tree.RootPair{Base: m.getTree(base), Side: side}); !slices.Contains(pairs, pair) {
-					pairs = append(pairs, pair)
-				}
-			}
+		for _, base := range step.bases {
+			pairs = append(pairs, tree.RootPair{Base: m.getTree(base), Side: m.getTree(step.head)})
 		}
 	}
-	return tree.PrefetchDiffs(ctx, m.objects, pairs)
+	return tree.PrefetchMerges(ctx, m.objects, m.getTree(steps[0].head), pairs)
 }

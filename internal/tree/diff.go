@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/value"
@@ -76,52 +75,4 @@ func collectChanges(s *span, entries *itemLists) error {
 		change.Key = slices.Clip(keys[len(keys)-len(change.Key):])
 	}
 	return nil
-}
-
-// RootPair is the root of a merge base and the root of one side.
-type RootPair struct{ Base, Side object.Hash }
-
-// minSkippedLevel is the level from which PrefetchDiffs skips added subtrees: about 32,000 keys.
-const minSkippedLevel = 2
-
-// PrefetchDiffs prefetches the nodes in which the trees of each pair differ, with one Prefetch call
-// for a level of all pairs. Merges of those sides then rarely miss a node. It skips the interior of a
-// long run of added or deleted keys, which a merge normally takes over without reading it.
-func PrefetchDiffs(ctx context.Context, reader object.Reader, pairs []RootPair) error {
-	var hashes []object.Hash
-	for _, pair := range pairs {
-		hashes = append(hashes, pair.Base, pair.Side)
-	}
-	roots, err := readRoots(ctx, reader, hashes...)
-	if err != nil {
-		return err
-	}
-	expander := spanExpander{reader: reader, classify: hasDifference}
-	var spans []*span
-	for pair := range slices.Chunk(roots, 2) {
-		spans = append(spans, expander.newRootSpans(newPrefixRange(nil), pair)...)
-	}
-	return traversal[*span]{reader: reader, expand: func(parent *span) ([]*span, error) {
-		if parent.isFinal {
-			return nil, nil
-		}
-		children, err := expander.expandSpan(ctx, parent)
-		var kept []*span
-		for index, child := range children {
-			if index == 0 || index == len(children)-1 || slices.ContainsFunc(children[index-1:index+2], isSmallOrTwoSided) {
-				kept = append(kept, child)
-			}
-		}
-		return kept, err
-	}}.runTasks(ctx, spans)
-}
-
-func isSmallOrTwoSided(s *span) bool {
-	only := s.items[0]
-	if only == nil {
-		only = s.items[1]
-	} else if s.items[1] != nil {
-		return true
-	}
-	return only.level < minSkippedLevel
 }

@@ -126,7 +126,7 @@ func mustBuildLabs(t testing.TB, objects object.ReadWriter, labCount, keyCount, 
 	return base, sides
 }
 
-func TestPrefetchDiffsServesManyMerges(t *testing.T) {
+func TestPrefetchMergesServesManyMerges(t *testing.T) {
 	for _, keyCount := range []int{0, 3, 2000} {
 		remote := &object.Memory{}
 		base, sides := mustBuildLabs(t, remote, 50, keyCount, 1200)
@@ -135,24 +135,24 @@ func TestPrefetchDiffsServesManyMerges(t *testing.T) {
 			pairs = append(pairs, RootPair{base, side})
 		}
 		lazy := newLazyStore(remote)
-		mustSucceed(t, PrefetchDiffs(t.Context(), lazy, pairs))
+		mustSucceed(t, PrefetchMerges(t.Context(), lazy, base, pairs))
 		merged := base
 		for _, side := range sides {
 			merged = mustMerge(t, lazy, base, merged, side)
 		}
-		lazy.checkRequests(t, 8, 3000)
+		lazy.checkRequests(t, 8, 1000)
 		if expected, _ := mustBuildLabs(t, remote, 50, keyCount+1200, 0); merged != expected {
 			t.Errorf("keyCount %d: merged root is %s, expected %s", keyCount, merged, expected)
 		}
 	}
 }
 
-func TestPrefetchDiffsSkipsLongRuns(t *testing.T) {
+func TestPrefetchMergesSkipsLongRuns(t *testing.T) {
 	remote := &object.Memory{}
 	lazy := newLazyStore(remote)
 	side := mustApplyRun(t, remote, EmptyRoot, "data/", 0, 600_000) // about 19,000 nodes
-	mustSucceed(t, PrefetchDiffs(t.Context(), lazy, []RootPair{{EmptyRoot, side}}))
-	lazy.checkRequests(t, 6, 5000)
+	mustSucceed(t, PrefetchMerges(t.Context(), lazy, EmptyRoot, []RootPair{{EmptyRoot, side}}))
+	lazy.checkRequests(t, 6, 50)
 }
 
 func TestConcurrentMerges(t *testing.T) {
