@@ -1,6 +1,7 @@
 export CGO_ENABLED = 0
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+LDFLAGS = -X github.com/cuvela/bkv/internal/cli.version=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
@@ -13,7 +14,7 @@ build:
 	cp bin/bkv$(EXE) bin/bkv.copy && mv bin/bkv.copy bin/bkv$(EXE)
 
 install:
-	go install -trimpath ./cmd/bkv ./cmd/bkv-fileserver
+	go install -trimpath -ldflags '$(LDFLAGS)' ./cmd/bkv ./cmd/bkv-fileserver
 
 # Writes one archive for each of PLATFORMS, and their checksums, to dist/.
 dist:
@@ -21,7 +22,7 @@ dist:
 	set -e; for platform in $(PLATFORMS); do \
 		name=bkv-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ \
-			-ldflags '-s -w -X github.com/cuvela/bkv/internal/cli.version=$(VERSION)' ./cmd/bkv ./cmd/bkv-fileserver; \
+			-ldflags '-s -w $(LDFLAGS)' ./cmd/bkv ./cmd/bkv-fileserver; \
 		cp -R $(wildcard README.md LICENSE) docs deploy examples dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

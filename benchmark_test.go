@@ -51,6 +51,7 @@ func BenchmarkLargeRepository(b *testing.B) {
 		}
 	})
 	runBenchmark("Export", func() { mustReturn(snapshot.ExportJSONLines(ctx, io.Discard, ExportOptions{})) })
+	runBenchmark("Verify", func() { mustReturn(repository.Verify(ctx)) })
 	runBenchmark("PutAndCommit", func() {
 		mustSucceed(repository.PutBytes(ctx, chooseKey(), fmt.Append(nil, rand.Int())))
 		mustReturn(repository.Commit(ctx, "change"))

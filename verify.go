@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -14,6 +15,9 @@ import (
 
 // MaxProblems is the number of problems that a VerifyResult lists at most.
 const MaxProblems = 1000
+
+// lookupsPerTask is the number of objects whose presence one goroutine checks.
+const lookupsPerTask = 1024
 
 // Problem is one piece of damage.
 type Problem struct {
@@ -156,11 +160,27 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	if !checked.hash.IsZero() && len(bases) == len(checked.commit.Parents) && checked.commit.Generation != expectedGeneration {
 		reportDamage(checked.hash, fmt.Errorf("generation is %d, expected %d", checked.commit.Generation, expectedGeneration))
 	}
-	return tree.WalkAdded(ctx, localStore, checked.commit.Tree, bases, func(hash Hash, _ object.Kind) error {
-		found, err := localStore.Has(hash)
-		if err == nil && !found {
-			reportDamage(hash, object.NewMissingError(hash))
+	added := func(yield func(Hash, error) bool) {
+		errStopped := errors.New("iteration stopped")
+		err := tree.WalkAdded(ctx, localStore, checked.commit.Tree, bases, func(hash Hash, _ object.Kind) error {
+			if !yield(hash, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Hash{}, err)
 		}
-		return err
-	})
+	}
+	// The walk is sequential, so the index lookups, which cost more, run beside it.
+	groups := pipeline.Group(added, lookupsPerTask, func(Hash) int64 { return 1 })
+	for hash, err := range pipeline.Flatten(pipeline.Map(ctx, groups, func(_ context.Context, hashes []Hash) ([]Hash, error) {
+		return mirror.ListAbsent(localStore, hashes)
+	})) {
+		if err != nil {
+			return err
+		}
+		reportDamage(hash, object.NewMissingError(hash))
+	}
+	return nil
 }

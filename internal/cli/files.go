@@ -104,7 +104,10 @@ func measureDirectory(ctx context.Context, directory string) (totalBytes int64) 
 }
 
 func measureValues(ctx context.Context, snapshot *bkv.Snapshot, prefix string) (totalBytes int64) {
-	for entry := range snapshot.List(ctx, prefix) { // the export reports errors
+	for entry, err := range snapshot.List(ctx, prefix) {
+		if err != nil {
+			return 0 // the export reports it
+		}
 		totalBytes += entry.Size
 	}
 	return totalBytes

@@ -119,9 +119,12 @@ func describeError(err error) string {
 	return err.Error()
 }
 
-// usageError is an error of the class bkv.ErrInvalid.
-type usageError struct{ error }
+// classifiedError is cause, which also matches class.
+type classifiedError struct{ class, cause error }
 
-func (e usageError) Unwrap() []error { return []error{bkv.ErrInvalid, e.error} }
+func (e classifiedError) Error() string   { return e.cause.Error() }
+func (e classifiedError) Unwrap() []error { return []error{e.class, e.cause} }
 
-func newUsageError(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+func newUsageError(format string, args ...any) error {
+	return classifiedError{bkv.ErrInvalid, fmt.Errorf(format, args...)}
+}

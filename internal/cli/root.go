@@ -15,7 +15,7 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// version is set by `make dist`. Otherwise it comes from the module's build information.
+// version is set by `make dist` and `make install`. Otherwise it comes from the module's build information.
 var version string
 
 func newRootCommand(a *app) *cobra.Command {

@@ -42,6 +42,14 @@ func splitRemoteArgument(repository *bkv.Repository, args []string) (remoteName 
 	return first, args[1:]
 }
 
+// classifyInterruption gives a push that a signal has ended the exit code of an unknown outcome.
+func classifyInterruption(status bkv.PushStatus, err error) error {
+	if status == bkv.PushUnknown && errors.Is(err, context.Canceled) {
+		return classifiedError{bkv.ErrUnreachable, errors.New("interrupted, so the push may or may not be saved; running the command again is safe")}
+	}
+	return err
+}
+
 func newPushCommand(a *app) *cobra.Command {
 	var options bkv.PushOptions
 	command := &cobra.Command{
@@ -60,6 +68,7 @@ so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the out
 	command.RunE = a.withTransfer("Pushing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote, options.Branches = splitRemoteArgument(repository, args)
 		result, err := repository.Push(ctx, options)
+		err = classifyInterruption(result.Status, err)
 		return a.printResult(result, err, func() {
 			if result.Status == bkv.PushUpToDate {
 				a.printSummary("Everything is already saved")
@@ -184,6 +193,7 @@ Events are logged to stderr, or with --json to stdout. SIGTERM or Ctrl-C ends it
 			return err
 		}
 		result, err := repository.Sync(ctx, bkv.SyncOptions{Remote: getArgument(args, 0, ""), Merge: mergeOptions})
+		err = classifyInterruption(result.Status, err)
 		a.reportMerge(flags, result.Merge)
 		return a.printResult(newSyncReport(result, err), err, func() {
 			if result.Merge.Status != bkv.MergeUpToDate {

@@ -60,7 +60,7 @@ func ignoresCase(root *os.Root) bool {
 	if err := root.WriteFile(name, nil, 0o600); err != nil {
 		return false // writing the first key reports the cause
 	}
-	defer root.Remove(name)
 	_, err := root.Lstat(strings.ToUpper(name))
+	_ = root.Remove(name) // at worst, an empty file remains
 	return err == nil
 }

@@ -63,7 +63,10 @@ func TestMapKeepsOrderAndEndsAtFirstError(t *testing.T) {
 
 func TestGroup(t *testing.T) {
 	var groups [][]int
-	for group := range Group(countUp(7, nil), 5, func(item int) int64 { return int64(item) }) {
+	for group, err := range Group(countUp(7, nil), 5, func(item int) int64 { return int64(item) }) {
+		if err != nil {
+			t.Fatal(err)
+		}
 		groups = append(groups, group)
 	}
 	if expected := [][]int{{0, 1, 2}, {3}, {4}, {5}, {6}}; !slices.EqualFunc(groups, expected, slices.Equal) {

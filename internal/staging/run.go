@@ -93,8 +93,8 @@ func (c *cursor) compare(other *cursor) int {
 	return other.rank - c.rank
 }
 
-// siftDown restores the order of a binary min-heap whose first element was replaced. It is about
-// twice as fast as container/heap, which calls through an interface for each comparison and swap.
+// siftDown restores the order of a binary min-heap whose first element was replaced. Unlike
+// container/heap, it makes no interface call for each comparison and swap.
 func siftDown(heap []*cursor) {
 	for parent, child := 0, 1; child < len(heap); parent, child = child, 2*child+1 {
 		if child+1 < len(heap) && heap[child+1].compare(heap[child]) < 0 {

@@ -90,7 +90,10 @@ func (s *Sorter) spillRuns(runs []run) (err error) {
 		offsets, block = append(offsets, s.fileSize), block[:0]
 		return err
 	}
-	for edit := range mergeRuns(runs) { // runs in memory yield no error
+	for edit, err := range mergeRuns(runs) {
+		if err != nil {
+			return err
+		}
 		if block = append(block, edit...); len(block) >= s.limits.spillBlockSize {
 			if err := writeBlock(); err != nil {
 				return err
