@@ -20,6 +20,9 @@ const (
 	MergeConflict    = merge.StatusConflict
 )
 
+// MaxPlannedChanges is the length limit of MergeResult.Changes.
+const MaxPlannedChanges = 200_000
+
 // MergeOptions configures Merge, Revert and CherryPick. The zero value is ready for use.
 type MergeOptions struct {
 	// Rules, if not nil, is used instead of the rules stored under RulesKey.
@@ -49,8 +52,10 @@ type MergeResult struct {
 	ConflictingBranches []string `json:"conflicting_branches,omitempty"`
 	// UnusedResolutions lists the resolved keys that were not changed differently, and so were ignored.
 	UnusedResolutions []string `json:"unused_resolutions,omitempty"`
-	// Changes lists, for a dry run, how the branch's keys would change.
-	Changes []Change `json:"changes,omitzero"`
+	// For a dry run, ChangeCount is the number of keys that would change, and Changes lists the first
+	// MaxPlannedChanges of them.
+	Changes     []Change `json:"changes,omitzero"`
+	ChangeCount int64    `json:"change_count,omitzero"`
 }
 
 // Merge merges revisions, which may be patterns such as "origin/lab/*", into the current branch in
@@ -98,7 +103,7 @@ func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, o
 	}
 	commits := slices.DeleteFunc(append(collectCommits(heads), ours), Hash.IsZero)
 	if len(commits) > 1 {
-		if err := r.ensureHistory(ctx, commits...); err != nil {
+		if err := r.ensureMergeHistory(ctx, commits...); err != nil {
 			return merge.Result{}, err
 		}
 	}
@@ -134,7 +139,7 @@ func (r *Repository) updateHead(ctx context.Context, heads []Ref, isDryRun bool,
 		result.Commit = head.Commit
 		return result, reportConflicts(ctx, &result, computed, heads)
 	case isDryRun:
-		result.Changes, err = listPlannedChanges(ctx, computed, head)
+		result.Changes, result.ChangeCount, err = listPlannedChanges(ctx, computed, head)
 	case computed.Status != MergeUpToDate:
 		if err = r.moveHead(ctx, head, head.Branch, computed.Commit); err == nil {
 			r.indexCommits(ctx, computed.Commit)

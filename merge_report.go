@@ -112,22 +112,24 @@ func readPreviews(ctx context.Context, computed merge.Result, previews []*ValueS
 
 // listPlannedChanges returns the difference from head to a dry run's result. It fails as the real
 // run would if that overwrites a staged change.
-func listPlannedChanges(ctx context.Context, computed merge.Result, head headState) ([]Change, error) {
-	changes := []Change{}
+func listPlannedChanges(ctx context.Context, computed merge.Result, head headState) (changes []Change, count int64, err error) {
+	changes = []Change{}
 	for change, err := range tree.Diff(ctx, computed.Objects, head.tree, computed.Tree, nil) {
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if head.hasStagedChanges() {
 			staged, _, err := tree.Get(ctx, computed.Objects, head.stagedTree, change.Key)
 			if err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 			if staged != change.Old && staged != change.New {
-				return nil, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", change.Key)
+				return nil, 0, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", change.Key)
 			}
 		}
-		changes = append(changes, describeChange(change))
+		if count++; count <= MaxPlannedChanges {
+			changes = append(changes, describeChange(change))
+		}
 	}
-	return changes, nil
+	return changes, count, nil
 }

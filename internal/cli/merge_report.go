@@ -43,9 +43,21 @@ func (a *app) reportMerge(flags *mergeFlags, result bkv.MergeResult) {
 		}
 	}
 	if len(flags.revisions) > 1 || len(flags.revisions) == 1 && strings.ContainsAny(flags.revisions[0], "*?") {
-		a.printSummary("To merge the other branches, add --exclude %s", strings.Join(result.ConflictingBranches, " --exclude "))
+		var arguments string
+		for _, name := range result.ConflictingBranches {
+			arguments += " --exclude " + quoteForShell(name)
+		}
+		a.printSummary("To merge the other branches, add%s", arguments)
 	}
 	a.printSummary("%s", advice)
+}
+
+// quoteForShell keeps a name one literal word when the advice is pasted into a POSIX shell.
+func quoteForShell(name string) string {
+	if !strings.ContainsAny(name, "!\"#$&'();<>`{|}~^") {
+		return name
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
 func (a *app) printSides(conflict bkv.Conflict) {
@@ -82,11 +94,14 @@ func (a *app) printMergeSummary(result bkv.MergeResult, successFormat string) {
 	for _, change := range result.Changes {
 		a.printChange(change)
 	}
+	if omittedCount := result.ChangeCount - int64(len(result.Changes)); omittedCount > 0 {
+		a.printf("and %d more\n", omittedCount)
+	}
 	switch {
 	case result.Status == bkv.MergeUpToDate:
 		a.printSummary("Already up to date")
 	case result.Changes != nil:
-		a.printSummary("Would change %s, without conflicts", formatCount(len(result.Changes), "key"))
+		a.printSummary("Would change %s, without conflicts", formatCount(result.ChangeCount, "key"))
 	case result.Status == bkv.MergeFastForward:
 		a.printSummary("Fast-forwarded to %.12s", result.Commit)
 	default:

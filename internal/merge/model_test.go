@@ -257,6 +257,9 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 		heads := f.pickCommits(random, 2+random.IntN(4), window)
 		expected := f.mergeByBruteForce(heads, options.Rules)
 
+		if seed%7 == 0 {
+			heads = append([]object.Hash{{}}, heads...) // a branch without commits
+		}
 		result, err := f.runMerge(options, heads[0], heads[1:]...)
 		f.check(err)
 		counts[result.Status]++
@@ -271,7 +274,7 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 		}
 
 		// Neither the order, nor the direction, nor an additional ancestor may change the outcome.
-		heads = append(heads, slices.MinFunc(slices.Collect(maps.Keys(f.ancestors[heads[0]])), object.Hash.Compare))
+		heads = append(heads, slices.MinFunc(slices.Collect(maps.Keys(f.ancestors[heads[1]])), object.Hash.Compare))
 		random.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
 		options.DryRun, f.graph = true, graph.New(f.objects)
 		shuffled, err := f.runMerge(options, heads[0], heads[1:]...)
