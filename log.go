@@ -33,11 +33,9 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 		hashes = append(hashes, ref.Commit)
 	}
 	var frontier []Commit // oldest first
-	for visitCount := 0; ; visitCount++ {
-		if visitCount == 1 { // the newest commit alone needs no history
-			if err := r.ensureHistory(ctx, collectCommits(refs)...); err != nil {
-				return err
-			}
+	for heads := slices.Clone(hashes); ; {
+		if err := r.ensureHistoryIfAbsent(ctx, hashes, heads); err != nil {
+			return err
 		}
 		for _, hash := range hashes {
 			commit, err := r.loadCommit(ctx, hash)
@@ -131,7 +129,7 @@ func (r *Repository) FindMergeBases(ctx context.Context, leftRevision, rightRevi
 	if err != nil {
 		return nil, err
 	}
-	if err := r.ensureHistory(ctx, left, right); err != nil {
+	if err := r.ensureMergeHistory(ctx, left, right); err != nil {
 		return nil, err
 	}
 	return r.graph.FindMergeBases(ctx, left, right)

@@ -3,7 +3,6 @@ package bkv
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -152,32 +151,10 @@ func (o *lazyObjects) getCounters() TransferCounters {
 	return total
 }
 
-// ensureHistory fetches in bulk the ancestors of commits that a lazy clone has deferred.
-func (r *Repository) ensureHistory(ctx context.Context, commits ...Hash) error {
-	if !r.isLazy() {
-		return nil
-	}
-	commits = slices.DeleteFunc(slices.Clone(commits), func(commit Hash) bool { return commit.IsZero() || r.graph.Contains(commit) })
-	if len(commits) == 0 {
-		return nil
-	}
-	remotes, err := r.ListRemotes()
-	for _, target := range remotes {
-		session, openErr := r.openReadOnlySession(target.Name)
-		if openErr != nil {
-			return openErr
-		}
-		err = session.FetchHistory(ctx, commits)
-		session.Close()
-		objects := r.getLazyObjects()
-		objects.mutex.Lock()
-		objects.closedCounters.Add(session.GetCounters())
-		objects.mutex.Unlock()
-		if err == nil {
-			break
-		}
-	}
-	return err
+func (o *lazyObjects) addCounters(counters TransferCounters) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.closedCounters.Add(counters)
 }
 
 // indexCommits adds durable commits to the commit graph, unless some of their history is deferred.

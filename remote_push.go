@@ -108,6 +108,9 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 
 func (t *transfer) push(ctx context.Context, heads []remote.Head, isMergeable bool) (mirror.PushResult, error) {
 	tracked, err := t.listTracked()
+	if err == nil {
+		err = t.ensurePushHistory(ctx, heads)
+	}
 	if err != nil {
 		return mirror.PushResult{}, err
 	}

@@ -34,10 +34,7 @@ const (
 func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error) {
 	name, suffixes := splitAtOperator(revision)
 	commit, err := r.resolveName(ctx, name)
-	if err == nil && suffixes != "" {
-		err = r.ensureHistory(ctx, commit)
-	}
-	for err == nil && suffixes != "" {
+	for start := commit; err == nil && suffixes != ""; {
 		operator := suffixes[0]
 		var digits string
 		digits, suffixes = splitAtOperator(suffixes[1:])
@@ -52,7 +49,12 @@ func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error)
 			continue
 		}
 		for ; count > 0 && err == nil; count-- {
-			commit, err = r.findParent(ctx, revision, commit, 0)
+			if count > maxSingleCommitCount {
+				err = r.ensureHistoryIfAbsent(ctx, []Hash{commit}, []Hash{start})
+			}
+			if err == nil {
+				commit, err = r.findParent(ctx, revision, commit, 0)
+			}
 		}
 	}
 	return commit, err
@@ -107,7 +109,11 @@ func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, 
 		return Hash{}, newUnknownRevisionError(name)
 	}
 	commits, err := r.findCommitsByPrefix(prefix)
-	if err == nil && len(commits) == 0 && r.isLazy() { // it may be in the history that the clone has deferred
+	// A lazy clone may have deferred the commit.
+	isAbsent := err == nil && len(commits) == 0 && r.isLazy()
+	if hash, parseErr := object.ParseHash(prefix); isAbsent && parseErr == nil {
+		commits, err = r.downloadCommit(ctx, hash)
+	} else if isAbsent {
 		var refs []Ref
 		if refs, err = r.listRefs(""); err == nil {
 			err = r.ensureHistory(ctx, collectCommits(refs)...)

@@ -21,6 +21,8 @@ const lookupsPerTask = 1024
 
 // Problem is one piece of damage.
 type Problem struct {
+	// URL is the server, unless the problem is local.
+	URL string `json:"url,omitempty"`
 	// Object is the damaged or missing object, if the problem concerns one.
 	Object Hash `json:"object,omitzero"`
 	// Path is the damaged file, if it is known.

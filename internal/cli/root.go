@@ -94,9 +94,11 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 		newFetchCommand(a),
 		newPullCommand(a),
 		newSyncCommand(a),
+		newReflogCommand(a),
 	)
 	addGroup("Check and maintain:",
 		newVerifyCommand(a),
+		newRepairCommand(a),
 		newMaintainCommand(a),
 	)
 	return root

@@ -127,6 +127,10 @@ func (d *Downloader) downloadHeads(ctx context.Context, m *member, refs []length
 func (d *Downloader) download(ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice) error {
 	var requestErr, damage error
 	for _, next := range order {
+		// While the first server was silent, this one was tried too.
+		if errors.Is(requestErr, failure.ErrUnreachable) && next.Client.GetTiming().RefusalCount >= minRefusalCount {
+			break
+		}
 		var serverDamage error
 		err := d.session.runMonitored(ctx, next.member, func(ctx context.Context, _ *member) (err error) {
 			missing, serverDamage, err = next.finder.Download(ctx, missing, hints, d.cache.WriteRecord)

@@ -116,7 +116,11 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 		return nil, err
 	}
 	s.warnOfFailures()
-	// Heads that differ are ordered by their history, which is read into memory.
+	return s.orderRefs(ctx, refs)
+}
+
+// orderRefs is combineRefs with a history that it reads into memory.
+func (s *Session) orderRefs(ctx context.Context, refs serverRefs) ([]Ref, error) {
 	downloader := s.NewDownloader(&memoryCache{Memory: object.Memory{Base: s.local.Store}})
 	for _, m := range s.listUsable() {
 		var differing []lengthlog.Ref

@@ -48,17 +48,34 @@ func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error
 	return s.compareServers(ctx)
 }
 
+// checkPair fails unless the formats that two servers have shown are those of one pair.
+func checkPair(first, second *member) error {
+	if one, other := first.GetFormat(), second.GetFormat(); one.Repository == other.Repository && one.Index != other.Index {
+		return nil
+	}
+	first.Memory.Format, second.Memory.Format = remote.Format{}, remote.Format{}
+	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
+		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
+}
+
+// checkPeers checks freshly loaded servers against each other. It writes nothing.
+func (s *Session) checkPeers(ctx context.Context) error {
+	usable := s.listUsable()
+	if len(usable) < 2 {
+		return nil
+	}
+	if err := checkPair(usable[0], usable[1]); err != nil {
+		return err
+	}
+	summaries := map[*member]lengthlog.Summary{usable[0]: usable[1].GetSummary(), usable[1]: usable[0].GetSummary()}
+	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.CheckPeerSummary(ctx, summaries[m]) })
+	return nil
+}
+
 // compareServers checks freshly loaded servers against each other, and marks those that lost data.
 func (s *Session) compareServers(ctx context.Context) error {
-	if usable := s.listUsable(); len(usable) == 2 {
-		first, second := usable[0].GetFormat(), usable[1].GetFormat()
-		if first.Repository != second.Repository || first.Index == second.Index {
-			usable[0].Memory.Format, usable[1].Memory.Format = remote.Format{}, remote.Format{}
-			return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
-				"create a pair with `bkv remote init URL URL`, or add them as separate remotes", usable[0].URL, usable[1].URL)
-		}
-		summaries := map[*member]lengthlog.Summary{usable[0]: usable[1].GetSummary(), usable[1]: usable[0].GetSummary()}
-		s.runAll(ctx, func(ctx context.Context, m *member) error { return m.CheckPeerSummary(ctx, summaries[m]) })
+	if err := s.checkPeers(ctx); err != nil {
+		return err
 	}
 	s.markLosses(ctx)
 	usable := s.listUsable()

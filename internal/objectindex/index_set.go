@@ -109,7 +109,7 @@ func readParts[R any](ctx context.Context, s *indexSet, read func(context.Contex
 	for attempt := 0; ; attempt++ {
 		gap := joinGaps(s.view.findGaps(bucket.Region{}, s.cursor.Offset))
 		if gap.isEmpty() {
-			results, err := mapConcurrently(ctx, maxConcurrentRequests, s.parts, func(ctx context.Context, part *runPart) (R, error) {
+			results, err := mapConcurrently(ctx, maxConcurrentParts, s.parts, func(ctx context.Context, part *runPart) (R, error) {
 				result, err := read(ctx, part)
 				return result, s.index.classifyError(part.run, err)
 			})

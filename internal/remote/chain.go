@@ -78,9 +78,16 @@ func (u *upload) writeChain(ctx context.Context, source recordSource, getHeader 
 	if err != nil {
 		return lengthlog.Slice{}, nil, err
 	}
-	u.server.environment.OnProgress(0, int64(chain.content.getSize()-markerSize))
+	u.announce(chain.content)
 	slice, err := u.writeSlice(ctx, lane, chain.content, encoded)
 	return slice, encoded, err
+}
+
+// announce adds content to the planned bytes.
+func (u *upload) announce(content *sliceContent) {
+	if !u.isAnnounced {
+		u.server.environment.OnProgress(0, int64(content.getSize()-markerSize))
+	}
 }
 
 func (w *chainWriter) startContent() {
@@ -101,17 +108,20 @@ func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func(
 			return err
 		}
 	}
-	content := w.content
-	buffer, base := &content.data, markerSize
+	return w.content.add(hash, kind, appendRecord)
+}
+
+func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
+	buffer, base := &c.data, markerSize
 	if kind == object.KindCommit {
-		buffer, base = &content.commits, 0
-		content.commitIndexes = append(content.commitIndexes, len(content.entries))
+		buffer, base = &c.commits, 0
+		c.commitIndexes = append(c.commitIndexes, len(c.entries))
 	}
 	start := len(*buffer)
 	if *buffer, err = appendRecord(*buffer); err != nil {
 		return err
 	}
-	content.entries = append(content.entries, pack.Entry{Hash: hash, Offset: int64(start - base), Length: len(*buffer) - start})
+	c.entries = append(c.entries, pack.Entry{Hash: hash, Offset: int64(start - base), Length: len(*buffer) - start})
 	return nil
 }
 
@@ -122,7 +132,7 @@ func (w *chainWriter) startPart() error {
 	}
 	content, link := w.content, &Link{}
 	content.isPart, w.parts = true, append(w.parts, link)
-	w.upload.server.environment.OnProgress(0, int64(content.getSize()-markerSize))
+	w.upload.announce(content)
 	w.group.Go(func() error {
 		header := Header{CommitLength: int64(len(content.commits))}
 		slice, err := w.upload.writeSlice(w.ctx, lane, content, header.encode())

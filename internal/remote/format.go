@@ -22,6 +22,8 @@ const (
 // errNoFormat marks a directory without a format file.
 var errNoFormat = errors.New("no format file")
 
+var errDamagedFormat = errors.New("the format file is damaged")
+
 // Format is the content of a server's format file.
 type Format struct {
 	Version    int          `json:"bkv_format"`
@@ -69,7 +71,7 @@ func decodeFormat(data []byte) (format Format, err error) {
 		return Format{}, failure.Errorf(transport.ErrRejected,
 			"the remote has format version %d, and this program reads version %d; upgrade bkv", format.Version, formatVersion)
 	}
-	return Format{}, &LossError{Cause: fmt.Errorf("the file %q is damaged", formatPath), IsEvident: true}
+	return Format{}, &LossError{Cause: errDamagedFormat, IsEvident: true}
 }
 
 // IsUninitialized reports whether err is the error of ReadFormat for a missing file.

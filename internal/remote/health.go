@@ -27,6 +27,15 @@ func (e *LossError) Error() string {
 	return fmt.Sprintf("the server has lost data (%v); run `bkv repair`", e.Cause)
 }
 
+// GetProblem returns e as a problem of the file that shows it.
+func (e *LossError) GetProblem() Problem {
+	problem := Problem{Path: lengthsPath, Message: fmt.Sprintf("the server has lost data: %v", e.Cause)}
+	if errors.Is(e, errNoFormat) || errors.Is(e, errDamagedFormat) {
+		problem.Path = formatPath
+	}
+	return problem
+}
+
 func (e *LossError) Unwrap() []error { return []error{failure.ErrCorrupt, e.Cause} }
 
 // checkRecords decides whether the records just read can be trusted. readErr is that read's error.
@@ -48,7 +57,7 @@ func (s *Server) checkRecords(ctx context.Context, readErr error) error {
 
 func (s *Server) checkSummary() error {
 	switch summary := s.GetSummary(); {
-	case !summary.Mark.IsZero():
+	case !summary.Mark.IsZero() && summary.Mark != s.toleratedMark:
 		return &LossError{Cause: errors.New("it is marked as stale, or is being repaired"), IsEvident: true}
 	case summary.DamageOffset != 0:
 		return newLossError("the entry of %q that ends at offset %d is of an unknown type or contradicts the entries before it",

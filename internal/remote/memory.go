@@ -110,6 +110,12 @@ func (m *Memory) setRef(name string, ref KnownRef) {
 	m.Refs[name] = ref
 }
 
+// AddUnreferenced records a head that the server holds, although no ref may point at it.
+func (m *Memory) AddUnreferenced(known KnownRef) {
+	known.Header = nil
+	m.Unreferenced = append(m.Unreferenced[max(len(m.Unreferenced)-maxUnreferencedCount, 0):], known)
+}
+
 // RememberRef records that the server holds ref under name, or under no name if name is empty.
 func (s *Server) RememberRef(name string, ref lengthlog.Ref) {
 	s.rememberRef(name, ref, nil)
@@ -122,7 +128,7 @@ func (s *Server) rememberRef(name string, ref lengthlog.Ref, header []byte) {
 	}
 	memory := s.Memory
 	if name == "" {
-		memory.Unreferenced = append(memory.Unreferenced[max(len(memory.Unreferenced)-maxUnreferencedCount, 0):], known)
+		memory.AddUnreferenced(known)
 		return
 	}
 	if previous := memory.Refs[name]; previous.Slice == ref.Slice && header == nil {

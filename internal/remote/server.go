@@ -108,6 +108,9 @@ type Server struct {
 
 	environment Environment
 	view        view
+	// toleratedMark is the mark of the epoch that this session is restoring. isRepairing is set during a repair.
+	toleratedMark lengthlog.ID
+	isRepairing   bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 

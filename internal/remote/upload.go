@@ -40,6 +40,8 @@ type upload struct {
 	rollback rollbackCopy
 	// lockContext outlives the upload's context, as locks are released after the commit.
 	lockContext context.Context
+	// isAnnounced is set if the caller has reported the planned bytes of the whole upload.
+	isAnnounced bool
 
 	decided    chan struct{}
 	isStopped  bool

@@ -113,6 +113,11 @@ func Init(fsys vfs.FS, directory string) error {
 	if err := fsys.SyncDirectory(directory); err != nil {
 		return err
 	}
+	// An interrupted Init may have created an ancestor without syncing its entry. A directory that
+	// cannot be synced is not one in which this user has created anything.
+	for ancestor := filepath.Dir(directory); ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
+		_ = fsys.SyncDirectory(filepath.Dir(ancestor))
+	}
 	return s.writeSnapshot(snapshot{})
 }
 

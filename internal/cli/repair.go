@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+func newRepairCommand(a *app) *cobra.Command {
+	var options bkv.RepairOptions
+	command := &cobra.Command{
+		Use:   "repair [REMOTE]",
+		Short: "Bring a stale, empty or damaged server up to date",
+		Long: `Bring a stale, empty or damaged server up to date from the other server and from this clone, replace
+this clone's damaged objects, and roll back abandoned pushes. Other machines keep working meanwhile.
+After an interruption, the same command continues. A split branch is reported, and never merged.`,
+		Example: `  bkv repair origin
+  bkv repair origin --quick`,
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+	}
+	command.Flags().BoolVar(&options.Quick, "quick", false, "compare only heads and file sizes, which finds no bit rot")
+	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
+	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		options.Remote = getArgument(args, 0, "")
+		result, err := repository.Repair(ctx, options)
+		a.printProblems(result.Problems)
+		return a.printResult(result, err, func() {
+			for _, server := range result.Servers {
+				a.printSummary("%s: %s", server.URL, describeRepair(server))
+			}
+			if result.LocalObjectCount > 0 {
+				a.printSummary("This clone: replaced %s", formatCount(result.LocalObjectCount, "object"))
+			}
+			a.printSummary("Repair is complete%s", formatTransfer(result.TransferCounters))
+		})
+	}))
+	return command
+}
+
+func describeRepair(server *bkv.ServerRepair) string {
+	var parts []string
+	if server.Loss != "" {
+		parts = append(parts, "restored ("+server.Loss+")")
+	}
+	if server.CheckedBytes > 0 {
+		parts = append(parts, "checked "+formatBytes(server.CheckedBytes))
+	}
+	if server.ReplacedCount > 0 {
+		parts = append(parts, "wrote "+formatCount(server.ReplacedCount, "replacement"))
+	}
+	if server.MovedRefCount > 0 {
+		return strings.Join(append(parts, "updated "+formatCount(server.MovedRefCount, "ref")), ", ")
+	}
+	return strings.Join(append(parts, "no ref to update"), ", ")
+}
+
+func newRemoteStatusCommand(a *app) *cobra.Command {
+	printStatus := func(servers []bkv.ServerStatus, err error) error {
+		if err != nil {
+			return err
+		}
+		return a.printResult(map[string]any{"servers": servers}, nil, func() {
+			for _, server := range servers {
+				a.printServerStatus(server)
+			}
+		})
+	}
+	return &cobra.Command{
+		Use:               "status [REMOTE | URL [URL]]",
+		Short:             "Show each server's health, lag, stale locks and uncommitted bytes",
+		Example:           "  bkv remote status origin",
+		Args:              acceptArguments(0, 2),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+		RunE: a.withRemoteOrURLs(func(ctx context.Context, urls []string, options bkv.RemoteOptions) error {
+			return printStatus(bkv.GetRemoteStatus(ctx, urls, options))
+		}, func(ctx context.Context, repository *bkv.Repository, name string) error {
+			return printStatus(repository.GetRemoteStatus(ctx, name))
+		}),
+	}
+}
+
+func (a *app) printServerStatus(server bkv.ServerStatus) {
+	a.printf("%s: %s\n", server.URL, server.Health)
+	switch server.Health {
+	case bkv.ServerUnreachable:
+		a.printf("  %s\n", server.Reason)
+		return
+	case bkv.ServerLost:
+		a.printf("  %s; run `bkv repair`\n", server.Reason)
+		return
+	}
+	a.printf("  %s, %s in %s, epoch %d\n",
+		formatCount(server.RefCount, "ref"), formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch)
+	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
+	if len(server.BehindRefs) > 0 {
+		a.printf("  behind on %s; run `bkv repair --quick`\n", formatRefNames(server.BehindRefs))
+	}
+	if len(server.SplitRefs) > 0 {
+		a.printf("  diverged on %s; run `bkv sync` on each branch\n", formatRefNames(server.SplitRefs))
+	}
+}
+
+func formatRefNames(names []string) string {
+	const maxListedCount = 5
+	if len(names) <= maxListedCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedCount], ", "), len(names)-maxListedCount)
+}
+
+func newReflogCommand(a *app) *cobra.Command {
+	var maxCount uint
+	command := &cobra.Command{
+		Use:   "reflog [REMOTE] [BRANCH...] [-n N]",
+		Short: "Show who moved which branch of a remote, newest first",
+		Example: `  bkv reflog origin
+  bkv reflog origin 'lab/*' -n 20`,
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+	}
+	command.Flags().UintVarP(&maxCount, "max-count", "n", 0, "show at most `N` moves")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		remoteName, branches := splitRemoteArgument(repository, args)
+		entries, err := repository.ReadReflog(ctx, remoteName, branches...)
+		if command.Flags().Changed("max-count") {
+			entries = entries[:min(uint(len(entries)), maxCount)]
+		}
+		return printList(a, iterateSlice(entries, err), func(entry bkv.ReflogEntry) {
+			change := fmt.Sprintf("%.12s..%.12s", entry.Previous, entry.Commit)
+			if entry.IsTag {
+				change = fmt.Sprintf("%-14s%.12s", "(new tag)", entry.Commit)
+			} else if entry.Previous.IsZero() {
+				change = fmt.Sprintf("%-14s%.12s", "(new branch)", entry.Commit)
+			}
+			a.printf("%s  %s  %s  %s\n", entry.Time.Local().Format(time.DateTime), change, entry.Name, a.formatKey(entry.Author))
+		})
+	})
+	return command
+}

@@ -1,0 +1,88 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// Health is the condition of a server.
+type Health string
+
+// The conditions of a server.
+const (
+	Healthy Health = "ok"
+	// Behind means that the other server has a newer head, and Split that a ref has diverged.
+	Behind Health = "behind"
+	Split  Health = "split"
+	// Lost means that the server has lost data, or that its repair has not finished.
+	Lost Health = "lost"
+	// Unreachable means that the server did not answer, or that it refused the requests.
+	Unreachable Health = "unreachable"
+)
+
+// ServerStatus describes one server.
+type ServerStatus struct {
+	URL    string `json:"url"`
+	Health Health `json:"health"`
+	// Reason is set if the server is lost or unreachable. The fields after it may then be zero.
+	Reason string `json:"reason,omitempty"`
+	// Epoch is 1, plus the number of times that the server has been restored.
+	Epoch    int64 `json:"epoch"`
+	RefCount int   `json:"ref_count"`
+	// BehindRefs and SplitRefs are full names, such as heads/main.
+	BehindRefs []string `json:"behind_refs,omitempty"`
+	SplitRefs  []string `json:"split_refs,omitempty"`
+	remote.Usage
+}
+
+// GetStatus describes every server. A server that cannot be used is a status, not an error.
+func (s *Session) GetStatus(ctx context.Context) ([]ServerStatus, error) {
+	statuses := make([]ServerStatus, len(s.members))
+	refs, err := s.loadRefs(ctx, Patterns{"*"})
+	var combined []Ref
+	if err == nil {
+		combined, err = s.orderRefs(ctx, refs)
+	}
+	isNew := func(m *member) bool { return remote.IsUninitialized(m.getError()) && m.Memory.Format.IsZero() }
+	if err != nil && (len(s.listUsable()) > 0 || ctx.Err() != nil || !slices.ContainsFunc(s.members, func(m *member) bool { return !isNew(m) })) {
+		return nil, err
+	}
+	s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
+		statuses[slices.Index(s.members, m)].Usage, err = m.ReadUsage(ctx)
+		return err
+	})
+	for index, m := range s.members {
+		status := &statuses[index]
+		status.URL, status.Epoch, status.RefCount = m.URL, m.GetSummary().Position.Epoch, len(refs[m])
+		for _, ref := range combined {
+			if !ref.SplitHead.IsZero() {
+				status.SplitRefs = append(status.SplitRefs, ref.Name)
+			} else if refs[m] != nil && refs[m][ref.Name].Head != ref.Head {
+				status.BehindRefs = append(status.BehindRefs, ref.Name)
+			}
+		}
+		status.setHealth(m.getError())
+	}
+	return statuses, context.Cause(ctx)
+}
+
+func (s *ServerStatus) setHealth(err error) {
+	var loss *remote.LossError
+	switch {
+	case errors.As(err, &loss):
+		s.Health, s.Reason = Lost, loss.Cause.Error()
+	case err != nil:
+		s.Health, s.Reason = Unreachable, errors.Unwrap(err).Error()
+	case s.MissingBytes > 0:
+		s.Health, s.Reason = Lost, "pack files are shorter than their committed lengths"
+	case len(s.SplitRefs) > 0:
+		s.Health = Split
+	case len(s.BehindRefs) > 0:
+		s.Health = Behind
+	default:
+		s.Health = Healthy
+	}
+}

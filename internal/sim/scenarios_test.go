@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+// These are faults that users of similar systems have met, each at every step where it can fall.
+
+func TestDeadClientsLockBlocksNobody(t *testing.T) {
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+		victim := w.startPush(lab, 3)
+		held := hold(victim)
+		if held == nil {
+			return
+		}
+		w.deliverRequest(held, delivery{})
+		w.killProcess(victim)
+		w.runUntilIdle()
+		for _, name := range held.server.disk.listPaths() {
+			if f := held.server.disk[name]; strings.HasSuffix(name, "/rollback") {
+				f.data = drawElement(w, f.data, nil, []byte("unreadable"))
+				f.durableLength = len(f.data)
+			}
+		}
+		start, pushers := w.getElapsed(), []*process{}
+		for range 20 {
+			c := w.addClient()
+			pushers = append(pushers, w.startCommand(c, "commit, push", switchTo(c.branch), w.commitKeys(1), pushBranch))
+		}
+		for _, p := range pushers {
+			w.requireStatus(p, bkv.PushSaved)
+		}
+		w.require(w.getElapsed()-start < w.lockTimeout, "the pushes waited for %s", w.getElapsed()-start)
+		w.clients = w.clients[:1] // the others have nothing left to sync
+	})
+}
+
+func TestWriteThatLandsAfterItsLockWasRemovedDamagesNothing(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		forEachRequest(t, serverCount, (*request).isWrite, func(w *world, sleeper *client, hold func(*process) *request) {
+			dead, other := w.addClone(false), w.addClone(false)
+			w.pushOwnBranch(dead)
+			w.abandonPush(dead) // so that the sleeper's writes include those of a rollback
+			w.expireLocks()
+			p := w.startPush(sleeper, 3)
+			held := hold(p)
+			if held == nil {
+				return
+			}
+			w.pauseProcess(p, 3*w.lockTimeout)
+			w.expireLocks()
+			for range 3 {
+				w.runCommand(other, "commit, sync", w.commitKeys(1), syncBranch)
+			}
+			w.runCommand(other, "maintain", runCompleteUpkeep)
+			w.deliverRequest(held, delivery{})
+			w.waitForExit(p)
+		})
+	}
+}
+
+func TestTwoAppendersOfOnePackRecordTheirOwnOffsets(t *testing.T) {
+	for _, extension := range []string{".data", ".index"} {
+		forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+			w.sizes.Part = 1000
+			duplicate := w.copyClient(lab)
+			stalled := w.startCommand(lab, "commit, push", switchTo("stalled"), w.commitKeys(3), pushBranch)
+			late := w.holdRequest(stalled, matchRequest(operationAppend, extension))
+			w.pauseProcess(stalled, time.Second)
+			p := w.startPush(duplicate, 12)
+			held := hold(p)
+			w.landUnsynced(late)
+			w.deliverRequest(late, delivery{})
+			if held != nil {
+				w.deliverRequest(held, delivery{})
+			}
+			w.requireStatus(p, bkv.PushSaved)
+			w.requireStatus(stalled, bkv.PushSaved)
+		})
+	}
+}
+
+func TestWriteThatIsAppliedTwiceDamagesNothing(t *testing.T) {
+	forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+		p := w.startPush(lab, 3)
+		if held := hold(p); held != nil {
+			repeated := *held
+			w.deliverRequest(held, delivery{isReplyLost: true})
+			w.deliverRequest(&repeated, delivery{delay: 30 * time.Millisecond})
+		}
+		w.requireStatus(p, bkv.PushSaved)
+	})
+}
+
+func TestLostReplyIsNotTakenForAConflict(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+			other, p := w.addClone(false), w.startPush(lab, 3)
+			if held := hold(p); held != nil {
+				w.deliverRequest(held, delivery{isReplyLost: true})
+				if isOvertaken && isCommitAppend(held) {
+					w.pauseProcess(p, time.Second)
+					w.runFor(50 * time.Millisecond)
+					w.runCommand(other, "commit, sync", w.commitKeys(1), syncBranch)
+				}
+			}
+			w.requireStatus(p, bkv.PushSaved)
+		})
+	}
+}
+
+func TestLostReplyOnALinkThatStaysDownIsUnknown(t *testing.T) {
+	forEachRequest(t, 1, matchRequest(operationAppend, ""), func(w *world, lab *client, hold func(*process) *request) {
+		p := w.startPush(lab, 3)
+		held := hold(p)
+		if held == nil {
+			return
+		}
+		w.deliverRequest(held, delivery{isReplyLost: true})
+		reconnect := w.refuseConnections(lab, held.server)
+		w.requireStatus(p, bkv.PushUnknown)
+		w.require(w.coverage["protocol: pack file rolled back"] == 0, "a push of unknown outcome was rolled back")
+		reconnect()
+		w.runCommand(lab, "push", pushBranch)
+	})
+}
+
+func TestPushAfterAnAbortedOneSendsWhatTheRemoteLacks(t *testing.T) {
+	const abortCount = 20
+	for point := range abortCount {
+		runDirected(t, 1, func(w *world, lab *client) {
+			w.sizes.Part = 10_000
+			p := w.startPush(lab, 1000)
+			w.deliverRequest(w.holdRequest(p, skipMatches(2*point, (*request).isWrite)), delivery{isTorn: true})
+			w.killProcess(p)
+			w.runUntilIdle()
+			if point%2 == 1 {
+				lab = w.copyClient(lab)
+			}
+			w.runCommand(lab, "push", pushBranch)
+			w.runCommand(w.addClient(), "clone, read", readValues(1), verifyClone)
+		})
+	}
+}
+
+func TestRewoundRemoteIsNotTrusted(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		backup := w.servers[0].disk.copyFiles()
+		w.requireStatus(w.startPush(lab, 3), bkv.PushSaved)
+		w.servers[0].replaceDisk(backup, 0)
+		w.requireCorruption(w.startCommand(lab, "push", pushBranch), "repair")
+		w.requireCorruption(w.startPush(lab, 1), "repair")
+	})
+}
+
+func TestZeroedReplyIsReadAgain(t *testing.T) {
+	commands := map[string]func(w *world, c *client) *process{
+		"fetch":        func(w *world, c *client) *process { return w.startCommand(c, "fetch", fetchEverything, readValues(1)) },
+		"refused push": func(w *world, c *client) *process { return w.startPush(c, 1) },
+		// The second download of one process starts with an outdated list of slices.
+		"sync": func(w *world, c *client) *process { return w.startCommand(c, "sync", w.commitKeys(1), syncBranch) },
+	}
+	for name, start := range commands {
+		for _, isLazy := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				forEachRequest(t, 1, matchRequest(operationRead, ""), func(w *world, lab *client, hold func(*process) *request) {
+					reader := w.addClone(isLazy)
+					w.runCommand(lab, "push, maintain", w.commitKeys(2), pushBranch)
+					w.runCommand(lab, "maintain", runCompleteUpkeep)
+					w.requireStatus(w.startPush(lab, 2), bkv.PushSaved)
+					p := start(w, reader)
+					if held := hold(p); held != nil {
+						result := held.server.applyRequest(held)
+						clear(result.data[len(result.data)*3/4:])
+						w.sendReply(held, delivery{}, result)
+					}
+					w.require(w.waitForExit(p).err == nil || p.status == bkv.PushRefused, "%s failed: %v", p.name, p.err)
+				})
+			})
+		}
+	}
+}
+
+func TestZeroedPackIsReportedWithFileAndObject(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
+		s.replaceDisk(s.disk, 0)
+		name := "packs/" + s.disk.listDirectory("packs")[0].Name
+		data := s.disk.getData(name)
+		w.require(!bytes.Equal(data[800:1300], make([]byte, 500)), "%s is zero already", name)
+		clear(data[800:1300])
+		w.requireCorruption(w.startCommand(w.addClient(), "clone"), name, "object ")
+		w.requireCorruption(w.startCommand(w.addClone(true), "read", readValues(1)), name, "object ")
+	})
+}
+
+func TestPowerLossDuringUpkeepLosesNothing(t *testing.T) {
+	forEachRequest(t, 1, (*request).isWrite, func(w *world, lab *client, hold func(*process) *request) {
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		w.requireStatus(w.startPush(lab, 3), bkv.PushSaved)
+		w.abandonPush(lab)
+		w.expireLocks()
+		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
+		if held := hold(p); held != nil {
+			w.deliverRequest(held, delivery{isUnsynced: true})
+			w.loseClientPower(lab)
+			w.runUntilIdle()
+			held.server.losePower(w.random, 0)
+			w.runCommand(w.addClone(true), "read", readValues(1))
+		}
+	})
+}
+
+func TestCloneThatWasKilledAtAnyWriteSurvivesALaterPowerLoss(t *testing.T) {
+	for operationNumber, isKilled := 1, true; isKilled; operationNumber++ {
+		runDirected(t, 1, func(w *world, _ *client) {
+			c := w.addClient()
+			p := w.startCommand(c, "clone")
+			killAtFileOperation(p, operationNumber)
+			isKilled = w.waitForExit(p).isKilled.Load()
+			w.runCommand(c, "clone, commit", w.commitKeys(1))
+			c.disk = c.disk.Crash(nil)
+		})
+	}
+}

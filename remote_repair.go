@@ -1,0 +1,138 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// RepairOptions configures Repair. The zero value repairs the default remote, and reads all of it.
+type RepairOptions struct {
+	Remote string
+	// Quick compares only heads and file sizes. It restores and catches up a server, but finds no bit rot.
+	Quick bool
+	// AcceptLoss puts a server back in service even if no copy of some saved head is left.
+	AcceptLoss bool
+}
+
+// ServerRepair says what Repair did on one server.
+type ServerRepair = mirror.ServerRepair
+
+// RepairResult describes a repair. Its ObjectCount and DataBytes do not include what was only read to
+// be checked or relayed.
+type RepairResult struct {
+	Servers []*ServerRepair `json:"servers,omitempty"`
+	// Splits are the refs, such as heads/main, on which the servers have diverged. Sync merges a branch.
+	Splits []string `json:"splits,omitempty"`
+	// LocalObjectCount is the number of damaged or missing objects that were replaced in this clone.
+	LocalObjectCount int64 `json:"local_object_count"`
+	// Problems lists the first MaxProblems of what could not be repaired, and is never nil.
+	Problems []Problem `json:"problems"`
+	TransferCounters
+}
+
+// Repair brings an empty, stale or damaged server up to date from the other server and from this
+// clone, replaces this clone's damaged objects, and rolls back abandoned pushes. Other commands and
+// clients carry on meanwhile, and an interrupted repair continues where it stopped.
+//
+// It returns ErrCorrupt if problems remain, and ErrPartial if one server of a pair is out of reach.
+// The result is filled in with an error too.
+func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result RepairResult, err error) {
+	result.Problems = []Problem{}
+	target, err := r.GetRemote(options.Remote)
+	if err != nil {
+		return result, err
+	}
+	session, err := r.openReadOnlySession(target.Name)
+	if err != nil {
+		return result, err
+	}
+	defer session.Close()
+	request := mirror.RepairRequest{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, TemporaryDirectory: r.getTemporaryDirectory()}
+	if request.Tracked, err = (&transfer{repository: r, remote: target}).listTracked(); err != nil {
+		return result, err
+	}
+	// The clone comes first, because the servers may need its objects.
+	var localErr error
+	if !options.Quick {
+		var remaining VerifyResult
+		remaining, localErr = r.repairLocalObjects(ctx, session, &result.LocalObjectCount)
+		result.Problems = append(result.Problems, remaining.Problems...)
+	}
+	repaired, err := session.Repair(ctx, request)
+	result.Servers, result.Splits, result.TransferCounters = repaired.Servers, repaired.Splits, session.GetCounters()
+	result.Problems = append(convertProblems(repaired.Problems), result.Problems...)
+	result.Problems = result.Problems[:min(len(result.Problems), MaxProblems)]
+	for _, name := range result.Splits {
+		if branch, isBranch := strings.CutPrefix(name, branchNamespace); isBranch {
+			r.options.Remote.warn("the two servers have diverged on branch " + branch + "; `bkv sync` on that branch merges them")
+		} else {
+			r.options.Remote.warn("the two servers have different commits for " + name + ", which is left as it is")
+		}
+	}
+	if err == nil && len(repaired.Superseded) > 0 {
+		_, err = r.runTransfer(ctx, target.Name, func(t *transfer) error {
+			t.ForgetRefs(repaired.Superseded)
+			return nil
+		})
+	}
+	if err != nil {
+		return result, err
+	}
+	return result, localErr
+}
+
+// getTemporaryDirectory returns the empty string, which selects memory, for a simulated file system.
+func (r *Repository) getTemporaryDirectory() string {
+	if r.options.fileSystem != nil {
+		return ""
+	}
+	return os.TempDir()
+}
+
+// replacingCache makes a download supersede the objects that the store has.
+type replacingCache struct {
+	*store.Store
+	replacedCount atomic.Int64
+}
+
+func (c *replacingCache) Has(Hash) (bool, error) { return false, nil }
+
+func (c *replacingCache) WriteRecord(hash Hash, record []byte) error {
+	c.replacedCount.Add(1)
+	return c.ReplaceRecord(hash, record)
+}
+
+// repairLocalObjects downloads the objects that Verify names, until it passes or none can be had, and
+// returns the last result of Verify.
+func (r *Repository) repairLocalObjects(ctx context.Context, session *mirror.Session, replacedCount *int64) (VerifyResult, error) {
+	if _, err := r.store.Maintain(ctx); err != nil { // rebuilds a damaged index
+		return VerifyResult{}, err
+	}
+	cache := &replacingCache{Store: r.store}
+	downloader := session.NewDownloader(cache)
+	for isTried := (map[Hash]bool{{}: true}); ; {
+		result, verifyErr := r.Verify(ctx)
+		var hashes []Hash
+		for _, problem := range result.Problems {
+			if !isTried[problem.Object] {
+				isTried[problem.Object], hashes = true, append(hashes, problem.Object)
+			}
+		}
+		if len(hashes) == 0 {
+			return result, verifyErr
+		}
+		if err := downloader.Prefetch(ctx, hashes); err != nil && !errors.Is(err, ErrCorrupt) {
+			r.options.Remote.warn("cannot replace damaged local objects: " + err.Error())
+		}
+		if err := r.store.Flush(); err != nil {
+			return result, err
+		}
+		*replacedCount = cache.replacedCount.Load()
+	}
+}

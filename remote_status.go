@@ -1,0 +1,85 @@
+package bkv
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/mirror"
+)
+
+// ServerStatus describes one server: its health, its lag behind the other, its locks and its bytes.
+type ServerStatus = mirror.ServerStatus
+
+// ServerHealth is the condition of a server.
+type ServerHealth = mirror.Health
+
+// The conditions of a server.
+const (
+	ServerHealthy = mirror.Healthy
+	// ServerBehind means that the other server has a newer head, which Repair copies.
+	ServerBehind = mirror.Behind
+	// ServerSplit means that a ref has diverged between the servers. Sync merges a branch.
+	ServerSplit = mirror.Split
+	// ServerLost means that the server has lost data, or that its repair has not finished.
+	ServerLost        = mirror.Lost
+	ServerUnreachable = mirror.Unreachable
+)
+
+// GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
+// lost or unreachable is a status, not an error.
+func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) ([]ServerStatus, error) {
+	session, err := openURLs(urls, options)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	return session.GetStatus(ctx)
+}
+
+// GetRemoteStatus describes the servers of the named remote, and changes nothing locally.
+func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]ServerStatus, error) {
+	session, err := r.openReadOnlySession(remoteName)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	return session.GetStatus(ctx)
+}
+
+// ReflogEntry is one move of a remote's branch, or the creation of a tag.
+type ReflogEntry struct {
+	Name   string `json:"name"`
+	IsTag  bool   `json:"tag,omitempty"`
+	Commit Hash   `json:"commit"`
+	// Previous is zero if the branch was created.
+	Previous Hash `json:"previous,omitzero"`
+	// Author and Time are as the pushing machine stated them. Servers authenticate neither.
+	Author string    `json:"author"`
+	Time   time.Time `json:"time"`
+	// URLs are the servers on which the branch has had Commit as its head.
+	URLs []string `json:"urls"`
+}
+
+// ReadReflog returns, newest first, the moves of the named remote's branches and tags. branches, if
+// not empty, are the names and globs to select.
+func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches ...string) ([]ReflogEntry, error) {
+	if err := validateBranchPatterns(branches); err != nil {
+		return nil, err
+	}
+	session, err := r.openReadOnlySession(remoteName)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	moves, err := session.ListRefMoves(ctx, (&transfer{}).getPatterns(branches))
+	entries := make([]ReflogEntry, len(moves))
+	for index, move := range moves {
+		_, name, _ := strings.Cut(move.Name, "/")
+		entries[index] = ReflogEntry{
+			Name: name, IsTag: strings.HasPrefix(move.Name, tagNamespace), Commit: move.Commit, Previous: move.Previous,
+			Author: move.Author, Time: time.Unix(move.Time, 0).UTC(), URLs: move.URLs,
+		}
+	}
+	return entries, err
+}

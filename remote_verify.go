@@ -1,0 +1,86 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/cuvela/bkv/internal/mirror"
+)
+
+// VerifyRemoteOptions configures VerifyRemote.
+type VerifyRemoteOptions struct {
+	// Quick only compares the object sets of two copies by their digests, and reads no object.
+	Quick bool
+}
+
+// Comparison counts the objects that only one of two copies holds. Such objects are not damage.
+type Comparison = mirror.Comparison
+
+// RemoteVerifyResult is the outcome of VerifyRemote. Its counts are totals of all servers.
+type RemoteVerifyResult struct {
+	VerifyResult
+	// Comparison is of the two servers of a pair, or of a single server and the clone. It may be nil.
+	Comparison *Comparison `json:"comparison,omitempty"`
+	// IndexBytes and RequestCount are as in TransferCounters.
+	IndexBytes   int64 `json:"index_bytes"`
+	RequestCount int64 `json:"request_count"`
+}
+
+// VerifyRemote checks one server, or the two of a pair, without a repository: the length record, every
+// object against its hash, and the closure of every head. It needs no write access. It returns the
+// problems along with ErrCorrupt, and ErrPartial if one of two servers is out of reach.
+func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOptions, remoteOptions RemoteOptions) (RemoteVerifyResult, error) {
+	session, err := openURLs(urls, remoteOptions)
+	if err != nil {
+		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
+	}
+	return verifyAndClose(ctx, session, mirror.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
+}
+
+var errWalkStopped = errors.New("the walk was stopped")
+
+// VerifyRemote is the function VerifyRemote for the named remote. It also checks that the servers still
+// have what this clone has seen on them.
+func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
+	session, err := r.openReadOnlySession(remoteName)
+	if err != nil {
+		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
+	}
+	request := mirror.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
+	request.LocalHashes = func(yield func(Hash, error) bool) {
+		err := r.store.WalkHashes(ctx, func(hash Hash) error {
+			if !yield(hash, nil) {
+				return errWalkStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errWalkStopped) {
+			yield(Hash{}, err)
+		}
+	}
+	return verifyAndClose(ctx, session, request)
+}
+
+func verifyAndClose(ctx context.Context, session *mirror.Session, request mirror.VerifyRequest) (RemoteVerifyResult, error) {
+	defer session.Close()
+	verified, err := session.Verify(ctx, request)
+	counters := session.GetCounters()
+	return RemoteVerifyResult{
+		VerifyResult: VerifyResult{
+			ObjectCount: verified.ObjectCount, CommitCount: verified.CommitCount,
+			ProblemCount: int64(len(verified.Problems)), Problems: convertProblems(verified.Problems),
+		},
+		Comparison: verified.Comparison, IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
+	}, err
+}
+
+// convertProblems returns the first MaxProblems of problems. The result is never nil.
+func convertProblems(problems []mirror.Problem) []Problem {
+	converted := make([]Problem, min(len(problems), MaxProblems))
+	for index := range converted {
+		problem := problems[index]
+		converted[index] = Problem{URL: problem.URL, Object: problem.Object, Path: problem.Path, Message: problem.URL + ": " + problem.Message}
+	}
+	return converted
+}
