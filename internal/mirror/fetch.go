@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // closureBatchSize is the number of objects whose presence is checked, and repaired, at once.
 const closureBatchSize = 4096
+
+// graphBatchSize is the number of commits that are added to the graph at once.
+const graphBatchSize = 1 << 17
 
 // FetchResult is the result of Fetch.
 type FetchResult struct {
@@ -57,8 +61,12 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, er
 			_, found := refs[m][name]
 			return !found && patterns.Matches(name)
 		})
-		for name, ref := range refs[m] {
-			m.RememberRef(name, ref)
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			// Without the history, nothing else shows that the server holds the previous head.
+			if previous := m.Memory.Refs[name]; s.local.IsLazy && previous.Epoch != 0 && previous.Head != refs[m][name].Head && !s.local.Graph.Contains(refs[m][name].Head) {
+				m.Memory.AddUnreferenced(previous)
+			}
+			m.RememberRef(name, refs[m][name])
 		}
 	}
 	combined, err := s.combineRefs(ctx, refs, s.local.Graph)
@@ -148,7 +156,7 @@ func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, do
 	if len(newRefs) == 0 {
 		return nil
 	}
-	damage := m.FetchSlices(ctx, s.local, getLinks(newRefs), remote.FetchOptions{})
+	damage := m.FetchSlices(ctx, s.local, getLinks(newRefs))
 	if damage != nil && !errors.Is(damage, failure.ErrCorrupt) {
 		return damage
 	}
@@ -157,7 +165,7 @@ func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, do
 		// A damaged header hides whole slices, which the other server supplies faster in bulk.
 		if peer := s.getPeer(m); peer != nil && peer.getError() == nil && errors.Is(damage, remote.ErrDamagedHeader) {
 			_ = s.runMonitored(ctx, peer, func(ctx context.Context, _ *member) error {
-				return peer.FetchSlices(ctx, s.local, getLinks(s.listNewRefs(refs[peer])), remote.FetchOptions{})
+				return peer.FetchSlices(ctx, s.local, getLinks(s.listNewRefs(refs[peer])))
 			})
 		}
 	}
@@ -171,32 +179,63 @@ func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, do
 // completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
 // and only then makes the commits durable and adds them to the graph (I6).
 func (s *Session) completeClosures(ctx context.Context, heads []object.Hash, downloader *Downloader) error {
-	var commits []object.Hash
-	for stack, seen := slices.Clone(heads), map[object.Hash]bool{}; len(stack) > 0; {
-		hash := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; seen[hash] || s.local.Graph.Contains(hash) {
-			continue
-		}
-		commit, err := object.ReadCommit(ctx, downloader, hash)
-		if err != nil {
-			return err
-		}
-		seen[hash], commits, stack = true, append(commits, hash), append(stack, commit.Parents...)
+	commits, err := s.listUnindexed(ctx, heads, downloader)
+	if err != nil {
+		return err
 	}
 	if !s.local.IsLazy {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for _, commit := range commits {
-			group.Go(func() error { return completeTree(ctx, commit, downloader) })
+			if ctx.Err() == nil {
+				group.Go(func() error { return completeTree(ctx, commit.hash, downloader) })
+			}
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
 	}
-	if err := s.local.Store.Flush(); err != nil {
+	if err := cmp.Or(context.Cause(ctx), s.local.Store.Flush()); err != nil {
 		return err
 	}
+	// Oldest first, so that each call adds about one batch, and needs memory for no more.
+	slices.SortFunc(commits, func(a, b datedCommit) int { return cmp.Compare(a.time, b.time) })
+	for len(commits) > graphBatchSize {
+		var batch []object.Hash
+		for _, commit := range commits[:graphBatchSize] {
+			if commit.time != 0 { // a merge has no time
+				batch = append(batch, commit.hash)
+			}
+		}
+		if err := s.local.Graph.Add(ctx, batch...); err != nil {
+			return err
+		}
+		commits = commits[graphBatchSize:]
+	}
 	return s.local.Graph.Add(ctx, heads...)
+}
+
+type datedCommit struct {
+	hash object.Hash
+	time int64
+}
+
+// listUnindexed returns the ancestors of heads that the graph lacks, and downloads those that are absent.
+func (s *Session) listUnindexed(ctx context.Context, heads []object.Hash, downloader *Downloader) (commits []datedCommit, err error) {
+	seen := map[object.Hash]struct{}{}
+	for stack := slices.Clone(heads); len(stack) > 0; {
+		hash := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if _, isSeen := seen[hash]; isSeen || s.local.Graph.Contains(hash) {
+			continue
+		}
+		commit, err := object.ReadCommit(ctx, downloader, hash)
+		if err != nil {
+			return nil, err
+		}
+		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)
+	}
+	return commits, nil
 }
 
 func completeTree(ctx context.Context, commit object.Hash, downloader *Downloader) error {

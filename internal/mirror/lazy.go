@@ -12,56 +12,68 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// The first lazy fetch of a branch takes only its head commit if its history exceeds these limits.
+// A lazy fetch takes only the head commits of new branches if their history needs more than
+// maxEagerBytes, plus maxEagerBytesPerRef for each.
 const (
-	maxEagerSliceCount  = 128
-	maxEagerCommitBytes = 128 << 10
+	maxEagerBytes       = 96 << 10
+	maxEagerBytesPerRef = 8 << 10
 )
 
 // storeCommits stores the head commits of refs, and their history unless that is deferred.
 func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]lengthlog.Ref, downloader *Downloader) error {
-	var continued, unfamiliar []lengthlog.Ref
+	// The history of the previous head is complete in continued, and deferred in resumed.
+	var continued, resumed, unfamiliar []lengthlog.Ref
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
 		ref := refs[name]
-		if s.local.Graph.Contains(ref.Head) {
-			continue
-		}
-		if previous, found := m.Memory.Refs[name]; found && s.local.Graph.Contains(previous.Head) {
+		previous, found := m.Memory.Refs[name]
+		hasHead, err := s.local.Store.Has(ref.Head)
+		switch peer := s.getPeer(m); {
+		case err != nil:
+			return err
+		case s.local.Graph.Contains(ref.Head) || (hasHead && previous.Head == ref.Head):
+		case found && s.local.Graph.Contains(previous.Head):
 			continued = append(continued, ref)
-		} else if peer := s.getPeer(m); peer != nil && peer.Memory.Deferred[ref.Head] != (lengthlog.Slice{}) {
+		case hasHead && peer != nil && peer.Memory.Deferred[ref.Head] != (lengthlog.Slice{}):
 			m.deferHistory(ref)
-		} else {
+		case found:
+			resumed = append(resumed, ref)
+		default:
 			unfamiliar = append(unfamiliar, ref)
 		}
 	}
 	// A walk that stops only at the graph leaves whole histories, which are indexed at once.
-	if err := m.fetchCommits(ctx, s.local, continued, remote.FetchOptions{}); err != nil {
+	if err := m.fetchCommits(ctx, s.local, continued, remote.CommitOptions{}); err != nil {
 		return err
 	}
 	if err := s.completeClosures(ctx, getHeads(continued), downloader); err != nil {
 		return err
 	}
-
-	options := remote.FetchOptions{MaxSliceCount: maxEagerSliceCount * len(unfamiliar), MaxBytes: maxEagerCommitBytes * int64(len(unfamiliar))}
-	hasDeferred := slices.ContainsFunc(s.members, func(other *member) bool { return len(other.Memory.Deferred) > 0 })
-	if hasDeferred {
-		options.Known = m.ListReadableHeads(s.local)
+	isComplete, err := m.fetchOrDefer(ctx, s.local, unfamiliar, nil)
+	if err == nil && isComplete {
+		err = s.completeClosures(ctx, getHeads(unfamiliar), downloader)
 	}
-	err := m.fetchCommits(ctx, s.local, unfamiliar, options)
-	if err == nil && !hasDeferred {
-		return s.completeClosures(ctx, getHeads(unfamiliar), downloader)
+	if err == nil && len(resumed) > 0 {
+		_, err = m.fetchOrDefer(ctx, s.local, resumed, m.ListReadableHeads(s.local))
 	}
-	if errors.Is(err, remote.ErrWalkLimit) {
-		for _, ref := range unfamiliar {
-			m.deferHistory(ref)
-		}
-	} else if err != nil {
-		return err
+	if err == nil {
+		err = downloader.downloadHeads(ctx, m, append(resumed, unfamiliar...))
 	}
-	if err := downloader.downloadHeads(ctx, m, unfamiliar); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.local.Store.Flush()
+}
+
+// fetchOrDefer stores the history of refs back to known and the graph, or else defers it.
+func (m *member) fetchOrDefer(ctx context.Context, local remote.Local, refs []lengthlog.Ref, known []object.Hash) (isStored bool, err error) {
+	err = m.fetchCommits(ctx, local, refs, remote.CommitOptions{Known: known, MaxBytes: maxEagerBytes + maxEagerBytesPerRef*int64(len(refs))})
+	if !errors.Is(err, remote.ErrWalkLimit) {
+		return err == nil, err
+	}
+	for _, ref := range refs {
+		m.deferHistory(ref)
+	}
+	return false, nil
 }
 
 func (m *member) deferHistory(ref lengthlog.Ref) {
@@ -72,9 +84,8 @@ func (m *member) deferHistory(ref lengthlog.Ref) {
 }
 
 // fetchCommits only warns of damage, as the commits behind it can still be downloaded by hash.
-func (m *member) fetchCommits(ctx context.Context, local remote.Local, refs []lengthlog.Ref, options remote.FetchOptions) error {
-	options.IsCommitsOnly = true
-	err := m.FetchSlices(ctx, local, getLinks(refs), options)
+func (m *member) fetchCommits(ctx context.Context, local remote.Local, refs []lengthlog.Ref, options remote.CommitOptions) error {
+	err := m.FetchCommits(ctx, local, getLinks(refs), options)
 	if errors.Is(err, failure.ErrCorrupt) {
 		m.Warnf("%v; run `bkv repair`", err)
 		return nil
@@ -85,20 +96,14 @@ func (m *member) fetchCommits(ctx context.Context, local remote.Local, refs []le
 // FetchHistory stores all ancestors of commits, which a lazy clone has, and adds them to the graph.
 func (s *Session) FetchHistory(ctx context.Context, commits []object.Hash) error {
 	s.clearErrors()
-	deferred, err := s.listDeferred(ctx, commits)
-	if err != nil {
-		return err
-	}
 	downloader := s.NewDownloader(s.local.Store)
 	for _, m := range s.members {
-		var refs []lengthlog.Ref
-		for _, head := range deferred {
-			if slice, found := m.Memory.Deferred[head]; found && !s.local.Graph.Contains(head) {
-				refs = append(refs, lengthlog.Ref{Head: head, Slice: slice})
-			}
+		refs, err := s.listHistorySources(ctx, m, commits)
+		if err != nil {
+			return err
 		}
 		s.runOn(ctx, []*member{m}, func(ctx context.Context, m *member) error {
-			if err := m.fetchCommits(ctx, s.local, refs, remote.FetchOptions{}); err != nil {
+			if err := m.fetchCommits(ctx, s.local, refs, remote.CommitOptions{}); err != nil {
 				return err
 			}
 			return s.completeClosures(ctx, getHeads(refs), downloader)
@@ -110,21 +115,46 @@ func (s *Session) FetchHistory(ctx context.Context, commits []object.Hash) error
 	return s.completeClosures(ctx, commits, downloader)
 }
 
-// listDeferred returns the heads with deferred history that the local ancestors of commits lead to.
-func (s *Session) listDeferred(ctx context.Context, commits []object.Hash) (deferred []object.Hash, err error) {
+// listHistorySources returns the heads on m whose history holds the absent ancestors of commits.
+func (s *Session) listHistorySources(ctx context.Context, m *member, commits []object.Hash) (sources []lengthlog.Ref, err error) {
+	slicesByHead := maps.Clone(m.Memory.Deferred)
+	if slicesByHead == nil {
+		slicesByHead = map[object.Hash]lengthlog.Slice{}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
+		if ref := m.Memory.Refs[name]; ref.Slice != (lengthlog.Slice{}) {
+			slicesByHead[ref.Head] = ref.Slice
+		}
+	}
+	var heads []object.Hash
 	for stack, seen := slices.Clone(commits), map[object.Hash]bool{}; len(stack) > 0; {
 		hash := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; seen[hash] || s.local.Graph.Contains(hash) {
 			continue
 		}
 		seen[hash] = true
-		if slices.ContainsFunc(s.members, func(m *member) bool { return m.Memory.Deferred[hash] != lengthlog.Slice{} }) {
-			deferred = append(deferred, hash)
+		if _, found := slicesByHead[hash]; found {
+			heads = append(heads, hash)
 		} else if commit, err := object.ReadCommit(ctx, s.local.Store, hash); err == nil {
 			stack = append(stack, commit.Parents...)
-		} else if !errors.Is(err, object.ErrMissing) {
+		} else if errors.Is(err, object.ErrMissing) {
+			// An older commit can be in the history of any head.
+			heads, stack = slices.SortedFunc(maps.Keys(slicesByHead), object.Hash.Compare), nil
+		} else {
 			return nil, err
 		}
 	}
-	return deferred, nil
+	for _, head := range slices.DeleteFunc(heads, s.local.Graph.Contains) {
+		sources = append(sources, lengthlog.Ref{Head: head, Slice: slicesByHead[head]})
+	}
+	return sources, nil
+}
+
+// ListKnownHeads returns the commits that a lazy clone has and that a server was seen to hold.
+func (s *Session) ListKnownHeads() (heads []object.Hash) {
+	for _, m := range s.members {
+		heads = append(heads, m.ListReadableHeads(s.local)...)
+	}
+	slices.SortFunc(heads, object.Hash.Compare)
+	return slices.Compact(heads)
 }

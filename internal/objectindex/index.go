@@ -28,8 +28,12 @@ import (
 const (
 	// Directory holds every file of the index.
 	Directory = "buckets/objects"
+	// ManifestPath is the only file whose content can change.
+	ManifestPath = Directory + "/" + manifestName
 
-	maxConcurrentRequests = 32
+	maxConcurrentRequests = 256
+	// maxConcurrentParts bounds the runs that a comparison reads at once.
+	maxConcurrentParts = 32
 	// maxAttempts bounds the retries of an operation that concurrent upkeep invalidates.
 	maxAttempts = 4
 )
@@ -82,7 +86,8 @@ type Index struct {
 	policy       mergePolicy
 	requestSlots chan struct{}
 
-	view atomic.Pointer[view]
+	view  atomic.Pointer[view]
+	cache runCache
 	// suspects holds the names of the runs that failed a checksum. Every scan verifies them again.
 	suspects sync.Map
 	// isManifestStale is set when the manifest was found to be missing or to name an unusable run.

@@ -16,7 +16,16 @@ import (
 //
 // With an *IncompleteError, the locations that could be read are returned too.
 func (x *Index) Lookup(ctx context.Context, cursor Cursor, hashes []object.Hash) ([][]Location, error) {
-	batch := lookupBatch{index: x, endOffset: cursor.Offset, hashes: hashes, matches: make([][]byte, len(hashes))}
+	return x.lookUp(ctx, cursor, hashes, false)
+}
+
+// LookupAny is Lookup, but makes no request for a hash once a run in memory has a location for it.
+func (x *Index) LookupAny(ctx context.Context, cursor Cursor, hashes []object.Hash) ([][]Location, error) {
+	return x.lookUp(ctx, cursor, hashes, true)
+}
+
+func (x *Index) lookUp(ctx context.Context, cursor Cursor, hashes []object.Hash, isAnyEnough bool) ([][]Location, error) {
+	batch := lookupBatch{index: x, isAnyEnough: isAnyEnough, endOffset: cursor.Offset, hashes: hashes, matches: make([][]byte, len(hashes))}
 	for i := range hashes {
 		batch.pending = append(batch.pending, i)
 	}
@@ -44,11 +53,12 @@ func (x *Index) Lookup(ctx context.Context, cursor Cursor, hashes []object.Hash)
 }
 
 type lookupBatch struct {
-	index     *Index
-	endOffset int64
-	hashes    []object.Hash
-	matches   [][]byte // the entries found so far for each hash
-	pending   []int    // indexes of the hashes whose matches may be incomplete
+	index       *Index
+	isAnyEnough bool
+	endOffset   int64
+	hashes      []object.Hash
+	matches     [][]byte // the entries found so far for each hash
+	pending     []int    // indexes of the hashes whose matches may be incomplete
 }
 
 func (b *lookupBatch) getPartition(current *view, hashIndex int) partition {
@@ -67,22 +77,61 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 			hashIndexes[r] = append(hashIndexes[r], i)
 		}
 	}
+	// The runs in memory come first. They are the small and recent ones, or else all of them.
+	isUnusable := map[*run]bool{}
+	for _, isFirstStage := range []bool{true, false} {
+		var stage []*run
+		readers := map[*run]*bucket.RangeReader{}
+		for _, r := range runs {
+			keyCount := len(hashIndexes[r])
+			if !isFirstStage {
+				keyCount = 0
+			}
+			if cached := b.index.cache.reserve(r, keyCount); cached != nil {
+				stage, readers[r] = append(stage, r), b.index.newCachedReader(r, cached)
+			} else if !isFirstStage {
+				stage, readers[r] = append(stage, r), b.index.newReader(r, lookupRequestCost)
+			}
+		}
+		if err := b.searchRuns(ctx, stage, readers, hashIndexes, isUnusable); err != nil {
+			return Gap{}, false, err
+		}
+		runs = slices.DeleteFunc(runs, func(r *run) bool {
+			hashIndexes[r] = slices.DeleteFunc(hashIndexes[r], b.isSatisfied)
+			return readers[r] != nil || len(hashIndexes[r]) == 0
+		})
+	}
+	b.pending = slices.DeleteFunc(b.pending, b.isSatisfied)
+	b.pending = slices.DeleteFunc(b.pending, func(i int) bool {
+		searched := slices.DeleteFunc(slices.Clone(b.getPartition(current, i).runs), func(r *run) bool { return isUnusable[r] })
+		missing := joinGaps(findGaps(searched, b.endOffset))
+		gap = gap.join(missing)
+		return missing.isEmpty()
+	})
+	return gap, len(isUnusable) > 0, nil
+}
+
+func (b *lookupBatch) isSatisfied(hashIndex int) bool {
+	return b.isAnyEnough && len(b.matches[hashIndex]) > 0
+}
+
+// searchRuns searches each of runs for its hashIndexes, and records it in isUnusable if that fails.
+func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*run]*bucket.RangeReader, hashIndexes map[*run][]int, isUnusable map[*run]bool) error {
 	results, err := mapConcurrently(ctx, maxConcurrentRequests, runs, func(ctx context.Context, r *run) ([][]byte, error) {
 		var keys [][]byte
 		for _, i := range hashIndexes[r] {
 			keys = append(keys, b.hashes[i][:keySize])
 		}
-		matches, err := b.index.newReader(r, bucket.DefaultRequestCost).Search(ctx, keys)
+		matches, err := readers[r].Search(ctx, keys)
 		if err = b.index.classifyError(r, err); errors.Is(err, errUnusableRun) {
+			b.index.cache.discard(r)
 			return nil, nil
 		}
 		return matches, err
 	})
 	if err != nil {
-		return Gap{}, false, err
+		return err
 	}
-
-	isUnusable := map[*run]bool{}
 	for position, r := range runs {
 		if results[position] == nil {
 			isUnusable[r] = true
@@ -93,11 +142,5 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 			}
 		}
 	}
-	b.pending = slices.DeleteFunc(b.pending, func(i int) bool {
-		searched := slices.DeleteFunc(slices.Clone(b.getPartition(current, i).runs), func(r *run) bool { return isUnusable[r] })
-		missing := joinGaps(findGaps(searched, b.endOffset))
-		gap = gap.join(missing)
-		return missing.isEmpty()
-	})
-	return gap, len(isUnusable) > 0, nil
+	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"iter"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -13,60 +13,63 @@ import (
 	"github.com/cuvela/bkv/internal/pack"
 )
 
-// FetchOptions select what FetchSlices reads.
-type FetchOptions struct {
-	// IsCommitsOnly leaves out tree nodes and values.
-	IsCommitsOnly bool
-	// Known are commits at which the walk stops, besides those in the graph.
-	Known []object.Hash
-	// MaxSliceCount and MaxBytes, if above 0, make a larger fetch fail with ErrWalkLimit.
-	MaxSliceCount int
-	MaxBytes      int64
-}
-
 // FetchSlices stores the objects of the slices that roots lead to, as far as local lacks their
 // commits. It does not check that they form a closure. It skips what is damaged, and then returns
 // failure.ErrCorrupt after storing the rest.
-func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link, options FetchOptions) error {
+func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) error {
 	fetched := map[lengthlog.ID]bool{}
 	for _, id := range s.Memory.Fetched {
 		fetched[id] = true
 	}
-	hasCommit := local.newCommitFilter(options.Known)
-	walked, err := s.WalkSlices(ctx, roots, func(link Link) bool {
-		if link.Commit.IsZero() {
-			return !fetched[getSliceID(link.Slice)] && (link.HasCommits || !options.IsCommitsOnly)
+	var (
+		mutex  sync.Mutex
+		needed []lengthlog.Slice
+	)
+	// The extent of a slice is of use even if its header is damaged.
+	addSlice := func(slice lengthlog.Slice) {
+		if !fetched[getSliceID(slice)] {
+			mutex.Lock()
+			defer mutex.Unlock()
+			needed = append(needed, slice)
 		}
-		return !hasCommit(link)
-	}, options.MaxSliceCount)
-	if err != nil {
+	}
+	hasCommit := local.newCommitFilter(nil)
+	walk := sliceWalk{
+		isNeeded: func(link Link) bool {
+			if link.Commit.IsZero() {
+				return !fetched[getSliceID(link.Slice)]
+			}
+			return !hasCommit(link)
+		},
+		visit: func(slice lengthlog.Slice, header *Header) ([]Link, error) {
+			addSlice(slice)
+			return append(header.Dependencies, header.Skips...), nil
+		},
+		onDamage: addSlice,
+	}
+	if err := s.runWalk(ctx, &walk, roots); err != nil {
 		return err
 	}
-	damage := findDamage(walked)
-	if options.IsCommitsOnly {
-		return cmp.Or(s.readCommits(ctx, walked, options.MaxBytes, local.Store.WriteRecord), damage)
-	}
 
-	walked = slices.DeleteFunc(walked, func(slice WalkedSlice) bool { return fetched[getSliceID(slice.Slice)] })
-	ranges := make([]fileRange, len(walked))
-	for index, slice := range walked {
-		ranges[index] = getDataRange(slice.Slice, slice.DataLength, index)
+	ranges := make([]fileRange, len(needed))
+	for index, slice := range needed {
+		ranges[index] = getDataRange(slice, slice.DataLength, index)
 	}
 	progress := fetchProgress{server: s, local: local, saveSlot: make(chan struct{}, 1)}
-	err = s.readExtents(ctx, ranges, local.Store.WriteRecord, func(extent fileRange) error {
-		return progress.noteStored(walked[extent.index].Slice)
+	err := s.readExtents(ctx, ranges, local.Store.WriteRecord, func(extent fileRange) error {
+		return progress.noteStored(needed[extent.index])
 	})
-	if damage != nil && errors.Is(err, failure.ErrCorrupt) {
-		return damage
+	if walk.damage != nil && errors.Is(err, failure.ErrCorrupt) {
+		return walk.damage
 	}
-	return cmp.Or(err, damage)
+	return cmp.Or(err, walk.damage)
 }
 
 // newCommitFilter returns a test of whether a link's commit is in the graph or among known.
 func (l Local) newCommitFilter(known []object.Hash) func(Link) bool {
 	isKnown := map[lengthlog.ID]bool{}
 	for _, commit := range known {
-		isKnown[NewLink(lengthlog.Slice{}, commit).Commit] = true
+		isKnown[getCommitID(commit)] = true
 	}
 	return func(link Link) bool { return isKnown[link.Commit] || l.Graph.ContainsPrefix(link.Commit[:]) }
 }
@@ -115,22 +118,7 @@ func (p *fetchProgress) noteStored(slice lengthlog.Slice) error {
 // A recordFunc receives a record that decodes to an object with the given hash.
 type recordFunc func(hash object.Hash, record []byte) error
 
-func (s *Server) readCommits(ctx context.Context, walked []WalkedSlice, maxBytes int64, store recordFunc) error {
-	var ranges []fileRange
-	var totalBytes int64
-	for _, slice := range walked {
-		if slice.Header != nil && slice.Header.CommitLength > 0 {
-			ranges = append(ranges, getDataRange(slice.Slice, slice.Header.CommitLength, 0))
-			totalBytes += slice.Header.CommitLength
-		}
-	}
-	if maxBytes > 0 && totalBytes > maxBytes {
-		return ErrWalkLimit
-	}
-	return s.readExtents(ctx, ranges, store, func(fileRange) error { return nil })
-}
-
-// readExtents passes the records of each range to store, and then calls onComplete, concurrently.
+// readExtents passes the records of each range to store, and then calls any onComplete, concurrently.
 // It reads a damaged range once more. If that does not help it carries on, and returns the damage.
 func (s *Server) readExtents(ctx context.Context, ranges []fileRange, store recordFunc, onComplete func(fileRange) error) error {
 	for _, extent := range ranges {
@@ -150,6 +138,9 @@ func (s *Server) readExtents(ctx context.Context, ranges []fileRange, store reco
 			}
 			if isIntact && int64(len(data)) == extent.length {
 				s.noteReceived(recordCount, extent.length)
+				if onComplete == nil {
+					return nil
+				}
 				return onComplete(extent)
 			}
 			mutex.Lock()
@@ -162,6 +153,9 @@ func (s *Server) readExtents(ctx context.Context, ranges []fileRange, store reco
 			return err
 		}
 		ranges, damaged = damaged, nil
+	}
+	if ranges, err := s.readReplacements(ctx, ranges, store); err != nil || len(ranges) == 0 {
+		return err
 	}
 	return damage
 }
@@ -176,20 +170,35 @@ func (s *Server) noteReceived(objectCount int, byteCount int64) {
 // storeRecords stores each decodable record of data under the hash of its content (I6). A record
 // whose content has changed thus becomes an object that nothing refers to.
 func storeRecords(data []byte, store recordFunc) (recordCount int, isIntact bool, err error) {
-	for isIntact = true; len(data) > 0; {
-		var record []byte
-		if record, data, err = pack.SplitRecord(data); err != nil {
-			return recordCount, false, nil
-		}
-		kind, body, err := pack.DecodeRecord(record)
-		if err != nil {
-			isIntact = false
+	var intactLength int
+	for entry := range scanRecords(data) {
+		if entry.Hash.IsZero() {
 			continue
 		}
-		if err := store(object.ComputeHash(kind, body), record); err != nil {
+		if err := store(entry.Hash, data[entry.Offset:][:entry.Length:entry.Length]); err != nil {
 			return recordCount, false, err
 		}
-		recordCount++
+		recordCount, intactLength = recordCount+1, intactLength+entry.Length
 	}
-	return recordCount, isIntact, nil
+	return recordCount, intactLength == len(data), nil
+}
+
+// scanRecords yields the records at the start of data, up to one that cannot be delimited. A record
+// that cannot be decoded has a zero hash.
+func scanRecords(data []byte) iter.Seq[pack.Entry] {
+	return func(yield func(pack.Entry) bool) {
+		for offset := 0; offset < len(data); {
+			record, _, err := pack.SplitRecord(data[offset:])
+			if err != nil {
+				return
+			}
+			entry := pack.Entry{Offset: int64(offset), Length: len(record)}
+			if kind, body, err := pack.DecodeRecord(record); err == nil {
+				entry.Hash = object.ComputeHash(kind, body)
+			}
+			if offset += len(record); !yield(entry) {
+				return
+			}
+		}
+	}
 }

@@ -19,78 +19,64 @@ import (
 const (
 	// sliceBatchSize is the number of slices outside the index that are searched at once.
 	sliceBatchSize = 256
-	// A table of at most maxWholeTableSize bytes is read whole, and cached within maxCachedEntryCount.
-	maxWholeTableSize   = 32 << 10
-	maxCachedEntryCount = 1 << 20
-	// bytesPerSearch is roughly what the range reads for one hash cost in a large table.
-	bytesPerSearch = 4 << 10
 	// A download of more than manyObjectsCount objects reads across gaps to save requests.
 	manyObjectsCount = 256
-	maxObjectGap     = 8 << 10
+	maxObjectGap     = 2 << 10
+
+	// A push stores a node before its children, and values in key order. So the readAheadSize bytes
+	// after an object often hold the next ones that are needed, which then need no lookup.
+	readAheadSize = 16 << 10
+	// A large download looks up every sampleStride-th object first, if it would otherwise read more
+	// than minSampledIndexSize bytes of the index, and goes on while each yields minSampleYield objects.
+	sampleStride        = 32
+	minSampledIndexSize = 1 << 20
+	minSampleYield      = 4
 )
 
-// Finder downloads objects by hash: through the object index, then the tables of the slices that the
+// Finder downloads objects by hash: through the object index, and the tables of the slices that the
 // index does not cover. Every object is verified, so a Finder needs no Load and can use a stale
 // server. It is safe for concurrent use.
 type Finder struct {
-	server *Server
-	// openSlot guards catalog, which is read at the first use.
-	openSlot chan struct{}
-	catalog  *catalog
+	server  *Server
+	catalog *sharedValue[catalog]
 
 	mutex       sync.Mutex
 	tables      map[lengthlog.Slice][]pack.Entry
 	cachedCount int
-}
-
-// catalog is the object index with the slices after its cursor, newest first.
-type catalog struct {
-	index     *objectindex.Index
-	cursor    objectindex.Cursor
-	uncovered []lengthlog.Slice
+	// following holds the records that followed the object of the last single download.
+	following map[object.Hash][]byte
 }
 
 // NewFinder returns a Finder. It performs no I/O.
 func (s *Server) NewFinder() *Finder {
-	return &Finder{server: s, openSlot: make(chan struct{}, 1), tables: map[lengthlog.Slice][]pack.Entry{}}
+	return &Finder{server: s, catalog: newSharedValue[catalog](), tables: map[lengthlog.Slice][]pack.Entry{}}
 }
 
-// getCatalog returns the catalog, which it reads again if it is still outdated.
-func (f *Finder) getCatalog(ctx context.Context, outdated *catalog) (current *catalog, err error) {
-	select {
-	case f.openSlot <- struct{}{}:
-		defer func() { <-f.openSlot }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	if f.catalog != nil && f.catalog != outdated {
-		return f.catalog, nil
-	}
-	current = &catalog{}
-	if current.index, err = f.server.OpenIndex(ctx); err != nil {
-		return nil, err
-	}
-	current.cursor = current.index.GetCursor()
-	if current.uncovered, err = f.server.listNamedSlices(ctx, current.cursor, -1); err != nil {
-		return nil, err
-	}
-	f.catalog = current
-	return current, nil
-}
-
-// Download passes the record of each of hashes to store, concurrently, and returns the hashes of
-// which the server has no intact copy. If it has a damaged one, damage names the file and the object.
-// hints are slices to search first.
+// Download passes the record of each of hashes, which are distinct, to store, concurrently. It returns
+// the hashes of which the server has no intact copy. If it has a damaged one, damage names the file
+// and the object. hints are slices to search first.
 func (f *Finder) Download(ctx context.Context, hashes []object.Hash, hints []lengthlog.Slice, store func(object.Hash, []byte) error) (missing []object.Hash, damage, err error) {
-	d := &download{finder: f, missing: hashes, store: store}
-	if err := d.searchSlices(ctx, hints); err != nil {
-		return d.missing, d.damage, err
+	d := &download{finder: f, store: store, missing: slices.Clone(hashes), pending: make(map[object.Hash]bool, len(hashes))}
+	for _, hash := range hashes {
+		d.pending[hash] = true
 	}
-	// A second pass finds what was pushed after the catalog was read, and repeats damaged replies.
+	f.mutex.Lock()
+	following := f.following
+	f.mutex.Unlock()
+	for index := 0; err == nil && len(following) > 0 && index < len(hashes); index++ {
+		if record := following[hashes[index]]; record != nil {
+			err = d.accept(hashes[index], record)
+		}
+	}
+	if d.updateMissing(); err == nil {
+		err = d.searchSlices(ctx, hints)
+	}
+	// A second pass finds what was pushed after the catalog was read, repeats damaged replies, and
+	// tries every copy of an object.
 	var current *catalog
 	for pass := 0; pass < 2 && len(d.missing) > 0 && err == nil; pass++ {
 		if current, err = f.getCatalog(ctx, current); err == nil {
-			err = d.searchCatalog(ctx, current)
+			err = d.searchCatalog(ctx, current, pass > 0)
 		}
 	}
 	if len(d.missing) == 0 {
@@ -101,53 +87,104 @@ func (f *Finder) Download(ctx context.Context, hashes []object.Hash, hints []len
 
 // download is one call of Download.
 type download struct {
-	finder  *Finder
-	store   recordFunc
+	finder *Finder
+	store  recordFunc
+	// missing lists, in the caller's order, the hashes that were pending after the last reads.
 	missing []object.Hash
+
+	mutex   sync.Mutex
+	pending map[object.Hash]bool
 	damage  error
 }
 
-func (d *download) searchCatalog(ctx context.Context, current *catalog) error {
-	recent := current.uncovered[:min(len(current.uncovered), sliceBatchSize)]
-	older := current.uncovered[len(recent):]
+func (d *download) updateMissing() {
+	d.missing = slices.DeleteFunc(d.missing, func(hash object.Hash) bool { return !d.pending[hash] })
+}
 
-	// The recent tables are cached after their first use, and may spare the index lookup.
-	if d.finder.hasCached(recent) {
-		if err := d.searchSlices(ctx, recent); err != nil || len(d.missing) == 0 {
+// accept stores the verified record of hash, if that is pending.
+func (d *download) accept(hash object.Hash, record []byte) error {
+	d.mutex.Lock()
+	isPending := d.pending[hash]
+	delete(d.pending, hash)
+	d.mutex.Unlock()
+	if !isPending {
+		return nil
+	}
+	d.finder.server.environment.OnProgress(0, int64(len(record)))
+	d.finder.server.noteReceived(1, int64(len(record)))
+	err := d.store(hash, record)
+	if err != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.pending[hash] = true
+	}
+	return err
+}
+
+func (d *download) searchCatalog(ctx context.Context, current *catalog, isExhaustive bool) error {
+	for !isExhaustive && len(d.missing) >= manyObjectsCount && current.index.GetUncachedBytes() > minSampledIndexSize {
+		var samples []object.Hash
+		for chunk := range slices.Chunk(d.missing, sampleStride) {
+			samples = append(samples, chunk[0])
+		}
+		countBefore := len(d.missing)
+		if _, err := d.searchIndex(ctx, current, samples, false); err != nil {
 			return err
 		}
-		recent = nil
+		if countBefore-len(d.missing) < minSampleYield*len(samples) {
+			break
+		}
 	}
-	var (
-		group            errgroup.Group
-		indexed, inTable [][]objectindex.Location
-	)
-	group.Go(func() (err error) {
-		inTable, err = d.finder.searchTables(ctx, recent, d.missing)
-		return err
-	})
-	indexed, err := current.index.Lookup(ctx, current.cursor, d.missing)
-	var incomplete *objectindex.IncompleteError
-	if errors.As(err, &incomplete) {
-		err = nil
-	}
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	gap, err := d.searchIndex(ctx, current, d.missing, isExhaustive)
+	if err != nil || len(d.missing) == 0 {
 		return err
 	}
-	for index := range indexed {
-		inTable[index] = append(inTable[index], indexed[index]...)
+	uncovered, err := current.listUncovered(ctx)
+	if err == nil {
+		err = d.searchSlices(ctx, uncovered[min(len(uncovered), sliceBatchSize):])
 	}
-	if err := d.readLocations(ctx, inTable); err != nil {
+	if err != nil || gap == nil || len(d.missing) == 0 {
 		return err
 	}
-	if err := d.searchSlices(ctx, older); err != nil || incomplete == nil || len(d.missing) == 0 {
-		return err
-	}
-	inGap, err := d.finder.server.listNamedSlices(ctx, incomplete.From, incomplete.EndOffset)
+	inGap, err := d.finder.server.listNamedSlices(ctx, gap.From, gap.EndOffset)
 	if err != nil {
 		return err
 	}
 	return d.searchSlices(ctx, inGap)
+}
+
+// searchIndex downloads those of hashes that the index or the newest uncovered slices hold. It returns
+// any part of the index that could not be read.
+func (d *download) searchIndex(ctx context.Context, current *catalog, hashes []object.Hash, isExhaustive bool) (gap *objectindex.IncompleteError, err error) {
+	if len(hashes) == 0 {
+		return nil, nil
+	}
+	var (
+		group   errgroup.Group
+		inTable [][]objectindex.Location
+	)
+	group.Go(func() error {
+		uncovered, err := current.listUncovered(ctx)
+		if err == nil {
+			inTable, err = d.finder.searchTables(ctx, uncovered[:min(len(uncovered), sliceBatchSize)], hashes)
+		}
+		return err
+	})
+	lookUp := current.index.LookupAny
+	if isExhaustive {
+		lookUp = current.index.Lookup
+	}
+	indexed, err := lookUp(ctx, current.cursor, hashes)
+	if errors.As(err, &gap) {
+		err = nil
+	}
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, err
+	}
+	for index := range indexed {
+		inTable[index] = append(inTable[index], indexed[index]...)
+	}
+	return gap, d.readLocations(ctx, hashes, inTable)
 }
 
 func (d *download) searchSlices(ctx context.Context, candidates []lengthlog.Slice) error {
@@ -157,7 +194,7 @@ func (d *download) searchSlices(ctx context.Context, candidates []lengthlog.Slic
 		}
 		locations, err := d.finder.searchTables(ctx, batch, d.missing)
 		if err == nil {
-			err = d.readLocations(ctx, locations)
+			err = d.readLocations(ctx, d.missing, locations)
 		}
 		if err != nil {
 			return err
@@ -166,122 +203,65 @@ func (d *download) searchSlices(ctx context.Context, candidates []lengthlog.Slic
 	return nil
 }
 
-// readLocations tries each missing object's locations in turn, and removes those found from missing.
-func (d *download) readLocations(ctx context.Context, locations [][]objectindex.Location) error {
-	server := d.finder.server
-	isFound := make([]bool, len(d.missing))
-	var mutex sync.Mutex
-	var err error
-	for attempt := 0; err == nil; attempt++ {
+// readLocations tries the locations of each of hashes in turn. It reads ahead if hashes are a sample
+// of the missing objects, or the only one.
+func (d *download) readLocations(ctx context.Context, hashes []object.Hash, locations [][]objectindex.Location) error {
+	defer d.updateMissing()
+	var readAhead, maxGap int64
+	isSingle := len(d.missing) == 1
+	if isSingle || len(hashes) < len(d.missing) {
+		readAhead = readAheadSize
+	}
+	for attempt := 0; ; attempt++ {
 		var ranges []fileRange
 		for index, candidates := range locations {
-			if !isFound[index] && attempt < len(candidates) {
+			if attempt < len(candidates) && d.pending[hashes[index]] {
 				location := candidates[attempt]
-				ranges = append(ranges, fileRange{getDataPath(location.Pack), location.Offset, int64(min(location.Length, pack.MaxRecordSize)), index})
+				ranges = append(ranges, fileRange{getDataPath(location.Pack), location.Offset, int64(min(location.Length, pack.MaxRecordSize)) + readAhead, index})
 			}
 		}
 		if len(ranges) == 0 {
-			break
-		}
-		var maxGap int64
-		if len(ranges) > manyObjectsCount {
+			return nil
+		} else if len(ranges) > manyObjectsCount {
 			maxGap = maxObjectGap
 		}
-		err = server.readRanges(ctx, ranges, maxGap, func(location fileRange, record []byte) error {
-			hash := d.missing[location.index]
-			if _, _, err := pack.VerifyRecord(record, hash); err != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
+		err := d.finder.server.readRanges(ctx, ranges, maxGap, func(location fileRange, data []byte) error {
+			hash, length := hashes[location.index], min(location.length-readAhead, int64(len(data)))
+			if _, _, err := pack.VerifyRecord(data[:length], hash); err != nil {
+				d.mutex.Lock()
+				defer d.mutex.Unlock()
 				d.damage = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is damaged", hash, location.offset, location.path)
 				return nil
 			}
-			server.environment.OnProgress(0, location.length)
-			server.noteReceived(1, location.length)
-			err := d.store(hash, record)
-			isFound[location.index] = err == nil
-			return err
-		})
-	}
-	var missing []object.Hash
-	for index, hash := range d.missing {
-		if !isFound[index] {
-			missing = append(missing, hash)
-		}
-	}
-	d.missing = missing
-	return err
-}
-
-func (f *Finder) hasCached(candidates []lengthlog.Slice) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return !slices.ContainsFunc(candidates, func(slice lengthlog.Slice) bool { return f.tables[slice] == nil })
-}
-
-// searchTables returns the locations of each of hashes in the tables of candidates. A damaged table
-// counts as empty.
-func (f *Finder) searchTables(ctx context.Context, candidates []lengthlog.Slice, hashes []object.Hash) ([][]objectindex.Location, error) {
-	tables := make([][]pack.Entry, len(candidates))
-	var ranges []fileRange
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxReadCount)
-	for index, slice := range candidates {
-		f.mutex.Lock()
-		tables[index] = f.tables[slice]
-		f.mutex.Unlock()
-		if tables[index] != nil {
-			continue
-		}
-		if slice.TableLength <= max(maxWholeTableSize, int64(len(hashes))*bytesPerSearch) {
-			ranges = append(ranges, getTableRange(slice, index))
-			continue
-		}
-		group.Go(func() (err error) {
-			tables[index], err = f.searchLargeTable(groupContext, slice, hashes)
-			return err
-		})
-	}
-	err := f.server.readRanges(ctx, ranges, maxBucketGap, func(table fileRange, data []byte) error {
-		entries, _ := pack.DecodeTable(data)
-		tables[table.index] = entries
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		if f.cachedCount < maxCachedEntryCount {
-			f.tables[candidates[table.index]], f.cachedCount = entries, f.cachedCount+len(entries)
-		}
-		return nil
-	})
-	if err := cmp.Or(group.Wait(), err); err != nil {
-		return nil, err
-	}
-
-	locations := make([][]objectindex.Location, len(hashes))
-	for tableIndex, entries := range tables {
-		for index, hash := range hashes {
-			if position, found := slices.BinarySearchFunc(entries, hash, compareEntry); found {
-				locations[index] = append(locations[index], getLocation(candidates[tableIndex], entries[position]))
+			if err := d.accept(hash, data[:length]); err != nil {
+				return err
 			}
+			return d.acceptFollowing(data[length:], isSingle)
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return locations, nil
 }
 
-func compareEntry(entry pack.Entry, hash object.Hash) int { return entry.Hash.Compare(hash) }
-
-func getLocation(slice lengthlog.Slice, entry pack.Entry) objectindex.Location {
-	return objectindex.Location{Pack: slice.Pack, Offset: slice.DataOffset + entry.Offset, Length: entry.Length}
-}
-
-// searchLargeTable returns the entries for hashes, in hash order, by range reads.
-func (f *Finder) searchLargeTable(ctx context.Context, slice lengthlog.Slice, hashes []object.Hash) ([]pack.Entry, error) {
-	entries, err := pack.SearchTable(ctx, slice.TableLength, func(ctx context.Context, offset, length int64) ([]byte, error) {
-		length = max(min(length, slice.TableLength-offset), 0)
-		data, err := f.server.Client.ReadImmutable(ctx, getIndexPath(slice.Pack), slice.GetTableOffset()+offset, length)
-		return data, ignoreAbsence(err)
-	}, hashes)
-	if errors.Is(err, failure.ErrCorrupt) {
-		return nil, nil
+// acceptFollowing stores the pending objects among the records at the start of data. With isKept, the
+// next download can use the others. They may be uncommitted, but only their hash ever selects them.
+func (d *download) acceptFollowing(data []byte, isKept bool) error {
+	following := map[object.Hash][]byte{}
+	for entry := range scanRecords(data) {
+		record := data[entry.Offset:][:entry.Length]
+		if entry.Hash.IsZero() {
+			break
+		} else if isKept {
+			following[entry.Hash] = record
+		} else if err := d.accept(entry.Hash, record); err != nil {
+			return err
+		}
 	}
-	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
-	return entries, err
+	if isKept {
+		d.finder.mutex.Lock()
+		defer d.finder.mutex.Unlock()
+		d.finder.following = following
+	}
+	return nil
 }

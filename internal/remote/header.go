@@ -27,8 +27,10 @@ type Link struct {
 
 // NewLink returns the link to a slice that holds the closure of commit.
 func NewLink(slice lengthlog.Slice, commit object.Hash) Link {
-	return Link{Slice: slice, Commit: lengthlog.ID(commit[:len(lengthlog.ID{})]), HasCommits: true}
+	return Link{Slice: slice, Commit: getCommitID(commit), HasCommits: true}
 }
+
+func getCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:len(lengthlog.ID{})]) }
 
 // Header describes a slice. The last CommitLength bytes of its data extent hold its commits.
 type Header struct {
@@ -39,6 +41,10 @@ type Header struct {
 	Dependencies []Link
 	// Skips are older slices of the chain. They are hints that shorten a walk of the dependencies.
 	Skips []Link
+	// Commits, if not empty, is a copy of the slice's commit records, for lazy clones. With a Span above
+	// 0 it holds every commit since that of the skip link to Depth - Span.
+	Commits []byte
+	Span    int64
 }
 
 func (h *Header) encode() []byte {
@@ -49,6 +55,9 @@ func (h *Header) encode() []byte {
 			buffer = append(link.Append(buffer), link.Commit[:]...)
 			buffer = codec.AppendInt(codec.AppendBool(buffer, link.HasCommits), link.Depth)
 		}
+	}
+	if len(h.Commits) > 0 {
+		buffer = append(codec.AppendInt(buffer, h.Span), h.Commits...)
 	}
 	return buffer
 }
@@ -65,6 +74,10 @@ func decodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
 			decoder.ReadInto(link.Commit[:])
 			link.HasCommits, link.Depth = decoder.ReadBool(), decoder.ReadInt()
 		}
+	}
+	if decoder.Len() > 0 {
+		header.Span = int64(decoder.ReadBounded(maxSpan))
+		header.Commits = decoder.ReadRaw(max(decoder.Len(), 1))
 	}
 	if decoder.Finish("slice header") != nil || lengthlog.ComputeDigest(data) != slice.HeaderDigest {
 		return nil, failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrDamagedHeader, slice.IndexOffset, getIndexPath(slice.Pack))

@@ -1,10 +1,11 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
@@ -64,17 +65,28 @@ func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref)
 	if err != nil {
 		return nil, ignoreDamage(err)
 	}
-	chain, hasCommit := []WalkedSlice{{Slice: ref.Slice, Header: header}}, local.newCommitFilter(s.ListReadableHeads(local))
+	var chain []lengthlog.Slice
+	hasCommit := local.newCommitFilter(s.ListReadableHeads(local))
 	for _, link := range header.Skips {
-		if link.Depth == header.Depth-int64(len(chain)) && !hasCommit(link) {
-			chain = append(chain, WalkedSlice{Slice: link.Slice})
+		if link.Depth == header.Depth-1-int64(len(chain)) && !hasCommit(link) {
+			chain = append(chain, link.Slice)
 		}
 	}
-	if err := s.readHeaders(ctx, chain[1:]); err != nil {
+	commits, extents := &object.Memory{}, make([][]fileRange, 1+len(chain))
+	store := newMemoryWriter(commits)
+	if extents[0], err = s.storeEmbedded(ref.Slice, header, store); err != nil {
 		return nil, err
 	}
-	commits := &object.Memory{}
-	if err := ignoreDamage(s.readCommits(ctx, chain, 0, newMemoryWriter(commits))); err != nil {
+	err = s.readHeaders(ctx, chain, func(index int, header *Header, damage error) (err error) {
+		if damage == nil {
+			extents[1+index], err = s.storeEmbedded(chain[index], header, store)
+		}
+		return err
+	})
+	if err == nil {
+		err = ignoreDamage(s.readExtents(ctx, slices.Concat(extents...), store, nil))
+	}
+	if err != nil {
 		return nil, err
 	}
 	merged := map[object.Hash]bool{}
@@ -107,16 +119,8 @@ func (s *Server) readHistory(ctx context.Context, local Local, ref lengthlog.Ref
 	if local.hasHistory(commit) {
 		known = append(known, commit)
 	}
-	hasCommit := local.newCommitFilter(known)
-	walked, err := s.WalkSlices(ctx, []Link{NewLink(ref.Slice, ref.Head)}, func(link Link) bool {
-		return link.HasCommits && !hasCommit(link)
-	}, 0)
-	if err != nil {
-		return nil, err
-	}
 	commits := &object.Memory{Base: local.Reader}
-	err = s.readCommits(ctx, walked, 0, newMemoryWriter(commits))
-	return commits, cmp.Or(err, findDamage(walked))
+	return commits, s.walkCommits(ctx, local, []Link{NewLink(ref.Slice, ref.Head)}, CommitOptions{Known: known}, newMemoryWriter(commits))
 }
 
 // ListReadableHeads returns the remembered heads that a lazy clone has, whether or not it has their
@@ -125,7 +129,7 @@ func (s *Server) ListReadableHeads(local Local) (heads []object.Hash) {
 	if !local.IsLazy {
 		return nil
 	}
-	for _, ref := range s.Memory.Refs {
+	for _, ref := range slices.AppendSeq(slices.Clone(s.Memory.Unreferenced), maps.Values(s.Memory.Refs)) {
 		if local.has(ref.Head) {
 			heads = append(heads, ref.Head)
 		}

@@ -5,11 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/objectindex"
-	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // maxIndexedTableBytes bounds the object tables that one step adds to the index: about 400,000 entries.
@@ -30,12 +29,24 @@ func getPosition(cursor objectindex.Cursor) lengthlog.Position {
 
 // OpenIndex opens the server's object index. It is safe for concurrent use.
 func (s *Server) OpenIndex(ctx context.Context) (*objectindex.Index, error) {
-	return objectindex.Open(ctx, s.Client, func(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
-		if cursor.Offset < lengthlog.AnchorSize {
-			return cursor.Offset == 0, nil
-		}
-		return s.readAnchor(ctx, getPosition(cursor))
-	})
+	return objectindex.Open(ctx, immutableReader{s.Client}, s.verifyCursor)
+}
+
+func (s *Server) verifyCursor(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
+	if cursor.Offset < lengthlog.AnchorSize {
+		return cursor.Offset == 0, nil
+	}
+	return s.readAnchor(ctx, getPosition(cursor))
+}
+
+// immutableReader continues an interrupted read of a run, whose name determines its content.
+type immutableReader struct{ *reliable.Client }
+
+func (r immutableReader) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	if path == objectindex.ManifestPath {
+		return r.Client.Read(ctx, path, offset, length)
+	}
+	return r.ReadImmutable(ctx, path, offset, length)
 }
 
 // ScanRecords calls visit for each record after from, and keeps no entry in memory. If from is not
@@ -129,36 +140,4 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 		return err
 	}
 	return addStep()
-}
-
-// ReadTables returns the entries of the object tables of slices, each once. It warns of a damaged
-// table and leaves it out. It is safe for concurrent use.
-func (s *Server) ReadTables(ctx context.Context, committed []lengthlog.Slice) ([]objectindex.Entry, error) {
-	var ranges []fileRange
-	seen := map[lengthlog.Slice]bool{}
-	for index, slice := range committed {
-		if !seen[slice] {
-			seen[slice], ranges = true, append(ranges, getTableRange(slice, index))
-		}
-	}
-	var mutex sync.Mutex
-	var result []objectindex.Entry
-	err := s.readRanges(ctx, ranges, maxHeaderGap, func(table fileRange, data []byte) error {
-		entries, err := pack.DecodeTable(data)
-		if err != nil {
-			if data, err = s.Client.ReadImmutable(ctx, table.path, table.offset, table.length); ignoreAbsence(err) != nil {
-				return err
-			}
-			if entries, err = pack.DecodeTable(data); err != nil {
-				s.Warnf("the object table at offset %d of %s is damaged; run `bkv repair`", table.offset, table.path)
-			}
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, entry := range entries {
-			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[table.index], entry)})
-		}
-		return nil
-	})
-	return result, err
 }

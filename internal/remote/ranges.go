@@ -13,7 +13,11 @@ const (
 	// maxReadSize bounds a coalesced read, and maxReadingBytes the reads in progress.
 	maxReadSize     = 2 << 20
 	maxReadingBytes = 12 << 20
-	maxReadCount    = 64
+	// maxReadCount bounds the requests in progress. A call with more than manyRangesCount ranges may
+	// have maxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB.
+	maxReadCount     = 64
+	maxBulkReadCount = 256
+	manyRangesCount  = 512
 )
 
 // fileRange is a range of committed or otherwise immutable bytes. index is the caller's.
@@ -34,6 +38,10 @@ func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int6
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxReadingBytes)
+	minWeight := int64(maxReadingBytes / maxReadCount)
+	if len(ranges) > manyRangesCount {
+		minWeight = maxReadingBytes / maxBulkReadCount
+	}
 	for len(ranges) > 0 {
 		span, count := ranges[0], 1
 		for _, next := range ranges[1:] {
@@ -44,7 +52,7 @@ func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int6
 		}
 		members := ranges[:count]
 		ranges = ranges[count:]
-		weight := min(max(span.length, maxReadingBytes/maxReadCount), maxReadingBytes)
+		weight := min(max(span.length, minWeight), maxReadingBytes)
 		if budget.Acquire(groupContext, weight) != nil {
 			break
 		}

@@ -90,6 +90,7 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 	}
 	slice, encodedHeader, err := s.upload.writeChain(ctx, source, func() Header {
 		chainLookup.Wait()
+		header.embedCommits(ctx, s.upload.local.Store, step.commits)
 		for _, dependency := range step.dependencies {
 			header.Dependencies = append(header.Dependencies, NewLink(dependency.holder.Slice, dependency.commit))
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -17,50 +16,81 @@ const (
 	maxHeaderGap     = 2 << 10
 )
 
-// ErrWalkLimit marks a walk that found more slices than its limit.
-var ErrWalkLimit = errors.New("too many slices")
+const (
+	// maxRoundSize bounds the headers whose links a walk holds at once.
+	maxRoundSize = 16384
+	// requestCost is the number of bytes that one request counts for in a walk's limit.
+	requestCost = 512
+)
 
-// WalkedSlice is a slice with its header.
-type WalkedSlice struct {
-	lengthlog.Slice
-	// Header is nil if it is damaged, and Damage then says so.
-	Header *Header
-	Damage error
+// ErrWalkLimit marks a walk that would read more than its limit.
+var ErrWalkLimit = errors.New("the history is too long")
+
+// sliceWalk is a breadth-first walk of slice headers.
+type sliceWalk struct {
+	isNeeded func(Link) bool
+	// visit is called concurrently, once for each intact header, and returns the links to consider.
+	visit func(lengthlog.Slice, *Header) ([]Link, error)
+	// onDamage, if not nil, is called concurrently for each damaged header.
+	onDamage func(lengthlog.Slice)
+	// maxBytes, if above 0, limits the reads. The roots are read even if they exceed it.
+	maxBytes int64
+
+	spentBytes int64
+	roundCount int
+	// damage is the first damaged header.
+	damage error
 }
 
-// WalkSlices returns the slices that roots lead to through links that isNeeded accepts. With a limit
-// above 0, it fails with ErrWalkLimit if there are more. It is safe for concurrent use.
-func (s *Server) WalkSlices(ctx context.Context, roots []Link, isNeeded func(Link) bool, limit int) ([]WalkedSlice, error) {
-	var walked []WalkedSlice
-	seen := map[lengthlog.Slice]bool{}
+// spend accounts for a read of length bytes.
+func (w *sliceWalk) spend(length int64) error {
+	if w.spentBytes += length + requestCost; w.maxBytes > 0 && w.spentBytes > w.maxBytes {
+		return ErrWalkLimit
+	}
+	return nil
+}
+
+func (s *Server) runWalk(ctx context.Context, walk *sliceWalk, roots []Link) error {
+	var (
+		queue    []lengthlog.Slice
+		limitErr error
+		seen     = map[lengthlog.ID]bool{}
+	)
 	enqueue := func(links []Link) {
 		for _, link := range links {
-			if !seen[link.Slice] && isNeeded(link) {
-				seen[link.Slice], walked = true, append(walked, WalkedSlice{Slice: link.Slice})
+			if id := getSliceID(link.Slice); !seen[id] && walk.isNeeded(link) {
+				seen[id], queue, limitErr = true, append(queue, link.Slice), walk.spend(link.HeaderLength)
 			}
 		}
 	}
-	enqueue(roots)
-	for start := 0; start < len(walked); {
-		if limit > 0 && len(walked) > limit {
-			return nil, ErrWalkLimit
+	for enqueue(roots); len(queue) > 0; {
+		if walk.roundCount++; walk.roundCount > 1 && limitErr != nil {
+			return limitErr
 		}
-		round := slices.Clone(walked[start:])
-		if err := s.readHeaders(ctx, round); err != nil {
-			return nil, err
-		}
-		start += copy(walked[start:], round)
-		for _, slice := range round {
-			if slice.Header != nil {
-				enqueue(slice.Header.Dependencies)
-				enqueue(slice.Header.Skips)
+		round := queue[:min(len(queue), maxRoundSize)]
+		queue = queue[len(round):]
+		links, damage := make([][]Link, len(round)), make([]error, len(round))
+		err := s.readHeaders(ctx, round, func(index int, header *Header, headerErr error) (err error) {
+			if damage[index] = headerErr; headerErr == nil {
+				links[index], err = walk.visit(round[index], header)
+			} else if walk.onDamage != nil {
+				walk.onDamage(round[index])
 			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for index := range round {
+			walk.damage = cmp.Or(walk.damage, damage[index])
+			enqueue(links[index])
 		}
 	}
-	return walked, nil
+	return nil
 }
 
-func (s *Server) readHeaders(ctx context.Context, round []WalkedSlice) error {
+// readHeaders calls visit, concurrently, with the header of each of round, or else with its damage.
+func (s *Server) readHeaders(ctx context.Context, round []lengthlog.Slice, visit func(index int, header *Header, damage error) error) error {
 	ranges := make([]fileRange, len(round))
 	for index, slice := range round {
 		ranges[index] = fileRange{path: getIndexPath(slice.Pack), offset: slice.IndexOffset, length: slice.HeaderLength, index: index}
@@ -69,24 +99,16 @@ func (s *Server) readHeaders(ctx context.Context, round []WalkedSlice) error {
 	if len(round) > manyHeadersCount {
 		maxGap = maxHeaderGap
 	}
-	return s.readRanges(ctx, ranges, maxGap, func(header fileRange, data []byte) (err error) {
-		slice := &round[header.index]
-		if slice.Header, err = decodeHeader(slice.Slice, data); err != nil {
-			slice.Header, err = s.readHeader(ctx, slice.Slice)
+	return s.readRanges(ctx, ranges, maxGap, func(part fileRange, data []byte) error {
+		header, err := decodeHeader(round[part.index], data)
+		if err != nil {
+			header, err = s.readHeader(ctx, round[part.index])
 		}
-		if errors.Is(err, failure.ErrCorrupt) {
-			slice.Damage, err = err, nil
+		if err != nil && !errors.Is(err, failure.ErrCorrupt) {
+			return err
 		}
-		return err
+		return visit(part.index, header, err)
 	})
-}
-
-// findDamage returns the first damage among slices, or nil.
-func findDamage(walked []WalkedSlice) (damage error) {
-	for _, slice := range walked {
-		damage = cmp.Or(damage, slice.Damage)
-	}
-	return damage
 }
 
 func getTableRange(slice lengthlog.Slice, index int) fileRange {

@@ -19,13 +19,16 @@ import (
 // startTime is the time of the first commit, in Unix seconds. Each lab then commits once an hour.
 const startTime = 1_700_000_000
 
-// recentObjects holds the objects of a lab's last two commits. Its keys ascend, so neither the next
-// commit nor its push reads any other.
-type recentObjects struct{ *object.Memory }
+// recentObjects holds a lab's commits, and the trees of the last two. Its keys ascend, so neither the
+// next commit nor its push reads any other.
+type recentObjects struct {
+	*object.Memory
+	commits object.Memory
+}
 
-// startCommit discards the objects of all commits but the last.
+// startCommit discards the trees of all commits but the last.
 func (o *recentObjects) startCommit() {
-	o.Base = nil
+	o.Base = &o.commits
 	o.Memory = &object.Memory{Base: o.Memory}
 }
 
@@ -59,7 +62,7 @@ type lab struct {
 
 // newLab returns a lab whose head is the root commit that all labs share.
 func newLab(ctx context.Context, description Description, servers []*fastDirectory, index int) (l *lab, err error) {
-	l = &lab{Description: description, index: index, objects: &recentObjects{&object.Memory{}}, head: object.Commit{Tree: tree.EmptyRoot}}
+	l = &lab{Description: description, index: index, objects: &recentObjects{Memory: &object.Memory{}}, head: object.Commit{Tree: tree.EmptyRoot}}
 	l.graph = graph.New(l.objects)
 	l.session, err = mirror.Open(mirror.Config{
 		URLs:  []string{servers[0].root, servers[1].root},
@@ -96,7 +99,7 @@ func (l *lab) commitKeys(ctx context.Context, author string, keys []string) erro
 	if !l.headHash.IsZero() {
 		next.Parents = []object.Hash{l.headHash}
 	}
-	if l.headHash, err = l.objects.Write(object.KindCommit, next.Encode()); err != nil {
+	if l.headHash, err = l.objects.commits.Write(object.KindCommit, next.Encode()); err != nil {
 		return err
 	}
 	l.head = next

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxIdleConnections = 64
+	maxIdleConnections = 256
 	// idleTimeout is below the server's, so that the server never closes a connection as a request starts.
 	idleTimeout = 50 * time.Second
 	// livenessCheckAge is the idle time after which a connection is tested before reuse.

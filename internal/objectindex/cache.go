@@ -1,0 +1,105 @@
+package objectindex
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/bucket"
+)
+
+const (
+	// maxCachedBytes bounds the runs that an Index holds in memory.
+	maxCachedBytes = 64 << 20
+	// lookupRequestCost is the number of bytes that take as long as one more request, with
+	// maxConcurrentRequests in flight at 100 Mbit/s and a round trip of 40 ms.
+	lookupRequestCost = 2 << 10
+	// searchCost is the cost in bytes of searching a run for one key: two requests and a bucket.
+	searchCost = 2*lookupRequestCost + 1<<10
+	// minCachedKeyCount is the number of keys below which a search does not count towards caching its
+	// run. Such a search is limited by round trips, not by requests.
+	minCachedKeyCount = 4
+)
+
+// runCache holds whole runs. A run is read whole once the searches in it have cost as much as that.
+type runCache struct {
+	mutex         sync.Mutex
+	runs          map[run]*cachedRun
+	reservedBytes int64
+}
+
+type cachedRun struct {
+	spentBytes int64
+	isReserved bool
+	// slot guards data, which is nil until it has been read.
+	slot chan struct{}
+	data []byte
+}
+
+func (r *run) getSize() int64 { return getEntryLayout().GetRunSize(r.entryCount) }
+
+// reserve records a search of r for keyCount keys. It returns nil unless r is to be held in memory.
+func (c *runCache) reserve(r *run, keyCount int) *cachedRun {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cached := c.runs[*r]
+	if cached == nil {
+		if c.runs == nil {
+			c.runs = map[run]*cachedRun{}
+		}
+		cached = &cachedRun{slot: make(chan struct{}, 1)}
+		c.runs[*r] = cached
+	}
+	if keyCount >= minCachedKeyCount {
+		cached.spentBytes += int64(keyCount) * searchCost
+	}
+	if size := r.getSize(); !cached.isReserved && cached.spentBytes >= size && c.reservedBytes+size <= maxCachedBytes {
+		cached.isReserved, c.reservedBytes = true, c.reservedBytes+size
+	}
+	if !cached.isReserved {
+		return nil
+	}
+	return cached
+}
+
+// discard makes later searches read r from the server.
+func (c *runCache) discard(r *run) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.runs[*r]; cached != nil && cached.isReserved {
+		c.reservedBytes -= r.getSize()
+	}
+	delete(c.runs, *r)
+}
+
+// GetUncachedBytes returns the size of the runs that a lookup would read from the server. It does no I/O.
+func (x *Index) GetUncachedBytes() (byteCount int64) {
+	x.cache.mutex.Lock()
+	defer x.cache.mutex.Unlock()
+	for _, r := range x.view.Load().runs {
+		if cached := x.cache.runs[*r]; cached == nil || !cached.isReserved {
+			byteCount += r.getSize()
+		}
+	}
+	return byteCount
+}
+
+// newCachedReader returns a reader of r that reads it into cached, unless it is there.
+func (x *Index) newCachedReader(r *run, cached *cachedRun) *bucket.RangeReader {
+	return bucket.NewRangeReader(r.getLayout(), r.entryCount, func(ctx context.Context, offset, length int64) ([]byte, error) {
+		select {
+		case cached.slot <- struct{}{}:
+			defer func() { <-cached.slot }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if cached.data == nil {
+			data, err := x.readFile(ctx, r.getName(), 0, r.getSize())
+			if err != nil {
+				return nil, err
+			}
+			cached.data = data
+		}
+		size := int64(len(cached.data))
+		return cached.data[min(offset, size):min(offset+length, size)], nil
+	}, r.getSize())
+}

@@ -1,0 +1,162 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+const (
+	// A table of at most maxWholeTableSize bytes is read whole, and cached within maxCachedEntryCount.
+	maxWholeTableSize   = 32 << 10
+	maxCachedEntryCount = 1 << 20
+	// bytesPerSearch is roughly what the range reads for one hash cost in a large table.
+	bytesPerSearch = 4 << 10
+)
+
+// ReadTables returns the entries of the object tables of slices, each once. It is safe for concurrent use.
+func (s *Server) ReadTables(ctx context.Context, committed []lengthlog.Slice) ([]objectindex.Entry, error) {
+	var ranges []fileRange
+	seen := map[lengthlog.Slice]bool{}
+	for index, slice := range committed {
+		if !seen[slice] {
+			seen[slice], ranges = true, append(ranges, getTableRange(slice, index))
+		}
+	}
+	var mutex sync.Mutex
+	var result []objectindex.Entry
+	err := s.readRanges(ctx, ranges, maxHeaderGap, func(table fileRange, data []byte) error {
+		entries, err := s.decodeTable(ctx, committed[table.index], data)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries {
+			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[table.index], entry)})
+		}
+		return err
+	})
+	return result, err
+}
+
+// decodeTable returns the entries of slice's table, which was read as data, in hash order.
+func (s *Server) decodeTable(ctx context.Context, slice lengthlog.Slice, data []byte) ([]pack.Entry, error) {
+	if entries, err := pack.DecodeTable(data); err == nil {
+		return entries, nil
+	}
+	return s.recoverTable(ctx, slice)
+}
+
+// readTable returns the entries of slice's table, or nil if that is damaged.
+func (s *Server) readTable(ctx context.Context, slice lengthlog.Slice) ([]pack.Entry, error) {
+	data, err := s.Client.ReadImmutable(ctx, getIndexPath(slice.Pack), slice.GetTableOffset(), slice.TableLength)
+	entries, _ := pack.DecodeTable(data)
+	return entries, ignoreAbsence(err)
+}
+
+// recoverTable reads a table once more. If it is damaged, its entries are computed from the records.
+func (s *Server) recoverTable(ctx context.Context, slice lengthlog.Slice) ([]pack.Entry, error) {
+	entries, err := s.readTable(ctx, slice)
+	if entries != nil || err != nil {
+		return entries, err
+	}
+	data, err := s.Client.ReadImmutable(ctx, getDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
+	if err := ignoreAbsence(err); err != nil {
+		return nil, err
+	}
+	for entry := range scanRecords(data) {
+		if !entry.Hash.IsZero() {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) > 0 && !s.isRepairing { // a slice that was rolled back has neither part
+		s.Warnf("the object table at offset %d of %s is damaged; run `bkv repair`", slice.GetTableOffset(), getIndexPath(slice.Pack))
+	}
+	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
+	return entries, nil
+}
+
+func (f *Finder) getCachedTable(slice lengthlog.Slice) (entries []pack.Entry, found bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	entries, found = f.tables[slice]
+	return entries, found
+}
+
+func (f *Finder) cacheTable(slice lengthlog.Slice, entries []pack.Entry) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.cachedCount < maxCachedEntryCount && len(entries) > 0 {
+		f.tables[slice], f.cachedCount = entries, f.cachedCount+len(entries)
+	}
+}
+
+// searchTables returns the locations of each of hashes in the tables of candidates.
+func (f *Finder) searchTables(ctx context.Context, candidates []lengthlog.Slice, hashes []object.Hash) ([][]objectindex.Location, error) {
+	tables := make([][]pack.Entry, len(candidates))
+	var ranges []fileRange
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxReadCount)
+	for index, slice := range candidates {
+		var isCached bool
+		if tables[index], isCached = f.getCachedTable(slice); isCached {
+			continue
+		}
+		if slice.TableLength <= max(maxWholeTableSize, int64(len(hashes))*bytesPerSearch) {
+			ranges = append(ranges, getTableRange(slice, index))
+			continue
+		}
+		group.Go(func() (err error) {
+			tables[index], err = f.searchLargeTable(groupContext, slice, hashes)
+			return err
+		})
+	}
+	err := f.server.readRanges(ctx, ranges, maxBucketGap, func(table fileRange, data []byte) (err error) {
+		tables[table.index], err = f.server.decodeTable(ctx, candidates[table.index], data)
+		f.cacheTable(candidates[table.index], tables[table.index])
+		return err
+	})
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, err
+	}
+
+	locations := make([][]objectindex.Location, len(hashes))
+	for tableIndex, entries := range tables {
+		for index, hash := range hashes {
+			if position, found := slices.BinarySearchFunc(entries, hash, compareEntry); found {
+				locations[index] = append(locations[index], getLocation(candidates[tableIndex], entries[position]))
+			}
+		}
+	}
+	return locations, nil
+}
+
+func compareEntry(entry pack.Entry, hash object.Hash) int { return entry.Hash.Compare(hash) }
+
+func getLocation(slice lengthlog.Slice, entry pack.Entry) objectindex.Location {
+	return objectindex.Location{Pack: slice.Pack, Offset: slice.DataOffset + entry.Offset, Length: entry.Length}
+}
+
+// searchLargeTable returns at least the entries for hashes, in hash order, by range reads.
+func (f *Finder) searchLargeTable(ctx context.Context, slice lengthlog.Slice, hashes []object.Hash) ([]pack.Entry, error) {
+	entries, err := pack.SearchTable(ctx, slice.TableLength, func(ctx context.Context, offset, length int64) ([]byte, error) {
+		length = max(min(length, slice.TableLength-offset), 0)
+		data, err := f.server.Client.ReadImmutable(ctx, getIndexPath(slice.Pack), slice.GetTableOffset()+offset, length)
+		return data, ignoreAbsence(err)
+	}, hashes)
+	if errors.Is(err, failure.ErrCorrupt) {
+		entries, err = f.server.recoverTable(ctx, slice)
+		f.cacheTable(slice, entries)
+		return entries, err
+	}
+	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
+	return entries, err
+}
