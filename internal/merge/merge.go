@@ -159,6 +159,10 @@ func ApplyChange(ctx context.Context, objects object.ReadWriter, ours, base obje
 
 // mergeTrees runs steps and, unless there is a conflict, stores the tree and returns the merge record.
 func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, error) {
+	if len(steps) == 2 && !m.options.DryRun {
+		// A single step has no intermediate tree, and is faster if it stores its nodes as it goes.
+		m.objects.limit /= 16
+	}
 	if err := m.prefetchSteps(ctx, steps); err != nil {
 		return Result{}, nil, err
 	}
@@ -182,16 +186,8 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 	if result.Tree, err = m.writeSettledKeys(ctx, folded); err != nil {
 		return Result{}, nil, err
 	}
-	switch {
-	case m.options.DryRun:
-	case len(steps) == 2 && len(folded.keys) == 0 && len(m.virtualBases) == 0:
-		err = m.objects.storeAll(ctx)
-	default:
-		var headTrees []object.Hash
-		for _, step := range steps {
-			headTrees = append(headTrees, m.getTree(step.head))
-		}
-		err = m.objects.storeReachable(ctx, result.Tree, headTrees)
+	if !m.options.DryRun {
+		err = m.objects.storeTree(ctx, result.Tree)
 	}
 	return result, encodeRecord(folded), err
 }

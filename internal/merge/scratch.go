@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,58 +18,75 @@ import (
 var scratchLimit int64 = 64 << 20
 
 // scratch keeps written objects in memory, so that intermediate trees, conflicted merges and dry runs
-// leave nothing in the store. Past scratchLimit it writes through, which leaves unreferenced objects
-// at worst. It is safe for concurrent use.
+// leave nothing in the store. Past limit it writes through, which leaves unreferenced objects at
+// worst. It is safe for concurrent use.
 type scratch struct {
 	object.Memory
 	store     object.Writer
+	limit     int64
 	byteCount atomic.Int64
 
 	mutex sync.Mutex
-	held  map[object.Hash]struct{}
+	// nodes has the held tree nodes, and the stored ones that may lead to a held one.
+	nodes map[object.Hash]scratchNode
+	// values lists the held blobs and chunk lists.
+	values []object.Hash
+}
+
+type scratchNode struct {
+	isHeld bool
+	// children is set only for a stored node.
+	children []object.Hash
 }
 
 func newScratch(store object.ReadWriter) *scratch {
-	return &scratch{Memory: object.Memory{Base: store}, store: store, held: map[object.Hash]struct{}{}}
+	return &scratch{Memory: object.Memory{Base: store}, store: store, limit: scratchLimit, nodes: map[object.Hash]scratchNode{}}
 }
 
 // Write implements object.Writer.
-func (s *scratch) Write(kind object.Kind, body []byte) (object.Hash, error) {
-	if s.byteCount.Add(int64(len(body))) > scratchLimit {
-		return s.store.Write(kind, body)
+func (s *scratch) Write(kind object.Kind, body []byte) (hash object.Hash, err error) {
+	node := scratchNode{isHeld: s.byteCount.Add(int64(len(body))) <= s.limit}
+	if node.isHeld {
+		hash, err = s.Memory.Write(kind, body)
+	} else if hash, err = s.store.Write(kind, body); err == nil && kind == object.KindNode {
+		node.children, err = tree.ListChildNodes(body)
 	}
-	hash, err := s.Memory.Write(kind, body)
+	if err != nil || !node.isHeld && node.children == nil {
+		return hash, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.held[hash] = struct{}{}
-	return hash, err
-}
-
-// storeAll writes every held object to the store.
-func (s *scratch) storeAll(ctx context.Context) error {
-	hashes := make([]object.Hash, 0, len(s.held))
-	for hash := range s.held {
-		hashes = append(hashes, hash)
+	if kind != object.KindNode {
+		s.values = append(s.values, hash)
+		return hash, nil
 	}
-	return s.storeObjects(ctx, hashes)
+	// Only a held child needs the link, or one that leads to a held node.
+	node.children = slices.DeleteFunc(node.children, func(child object.Hash) bool { _, found := s.nodes[child]; return !found })
+	if node.isHeld || len(node.children) > 0 {
+		node.children = slices.Clone(node.children)
+		s.nodes[hash] = node
+	}
+	return hash, nil
 }
 
-// storeReachable writes the held objects that are reachable from root. bases are stored trees.
-func (s *scratch) storeReachable(ctx context.Context, root object.Hash, bases []object.Hash) error {
-	var hashes []object.Hash
-	err := tree.WalkAdded(ctx, s, root, bases, func(hash object.Hash, _ object.Kind) error {
-		if _, isHeld := s.held[hash]; isHeld {
+// storeTree writes to the store the held nodes of the tree root, and every held value.
+func (s *scratch) storeTree(ctx context.Context, root object.Hash) error {
+	hashes := s.values
+	for pending := []object.Hash{root}; len(pending) > 0; {
+		hash := pending[len(pending)-1]
+		node := s.nodes[hash]
+		if node.isHeld {
+			body, err := object.ReadBody(ctx, s, hash, object.KindNode)
+			if err == nil {
+				node.children, err = tree.ListChildNodes(body)
+			}
+			if err != nil {
+				return err
+			}
 			hashes = append(hashes, hash)
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		pending = append(pending[:len(pending)-1], node.children...)
 	}
-	return s.storeObjects(ctx, hashes)
-}
-
-func (s *scratch) storeObjects(ctx context.Context, hashes []object.Hash) error {
 	return runConcurrently(ctx, len(hashes), func(ctx context.Context, index int) error {
 		kind, body, err := s.Read(ctx, hashes[index])
 		if err == nil {

@@ -240,3 +240,18 @@ func (i item) cloneKeys() item {
 	i.first, i.last = keys[:len(i.first)], keys[len(i.first):]
 	return i
 }
+
+// ListChildNodes returns the nodes that the node with body refers to: none for a leaf.
+func ListChildNodes(body []byte) ([]object.Hash, error) {
+	if codec.NewDecoder(body).ReadInt() == 0 {
+		return nil, nil
+	}
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
+	children, err := decodeNode(body, buffer)
+	hashes := make([]object.Hash, len(children))
+	for index := range children {
+		hashes[index] = children[index].hash
+	}
+	return hashes, err
+}
