@@ -133,6 +133,12 @@ func (c *checker) indexOperation(operation *Operation) {
 		if operation.hasExited(exitOK) || operation.hasExited(exitNotFound) && len(operation.Branches) == 1 {
 			c.reads = append(c.reads, operation)
 		}
+	case KindPull:
+		if operation.hasExited(exitNotFound) {
+			absence := *operation
+			absence.Branches = []string{operation.Branch}
+			c.reads = append(c.reads, &absence)
+		}
 	}
 	for _, head := range operation.Sent {
 		c.submissions[head.Branch] = append(c.submissions[head.Branch], headEvent{operation, head.Commit})

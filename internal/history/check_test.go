@@ -102,6 +102,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"fetch reports a saved branch as absent", PromiseSaved, func(r *record) {
 			r.get("fetch merge").Received, r.get("fetch merge").ExitCode = nil, exitNotFound
 		}},
+		{"pull reports a saved branch as absent", PromiseSaved, func(r *record) { r.get("pull a").ExitCode = exitNotFound }},
 		{"stale pull", PromiseSaved, func(r *record) { r.get("pull a").After = "b" }},
 		{"empty disk read as an empty remote", PromiseSaved, func(r *record) {
 			r.get("list a").Received = nil

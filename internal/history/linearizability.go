@@ -72,8 +72,16 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 				lossCount++
 			}
 		}
-		accesses[lossCount] = append(accesses[lossCount],
-			porcupine.Operation{Input: access, Call: operation.Start.UnixNano(), Return: operation.End.Add(c.ClockSkew).UnixNano()})
+		interval := porcupine.Operation{Input: access, Call: operation.Start.UnixNano(), Return: operation.End.Add(c.ClockSkew).UnixNano()}
+		// A write always succeeds and only adds requirements, so if any order is valid, then so is one
+		// with each write at its return. Likewise a read that changes no state can be at its call.
+		// Narrowing those intervals keeps the search from trying every subset of concurrent accesses.
+		if access.isWrite {
+			interval.Call = interval.Return
+		} else if c.PowerLoss {
+			interval.Return = interval.Call
+		}
+		accesses[lossCount] = append(accesses[lossCount], interval)
 	}
 	for _, save := range c.saves[branch] {
 		addAccess(save.Operation, headAccess{isWrite: true, commit: save.commit})

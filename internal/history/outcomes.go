@@ -19,7 +19,9 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 		codes = append(codes, exitRefused)
 	case KindSync:
 		codes = append(codes, exitRefused, exitConflict)
-	case KindPull, KindMerge:
+	case KindPull:
+		codes = append(codes, exitConflict, exitNotFound)
+	case KindMerge:
 		codes = append(codes, exitConflict)
 	case KindFetch, KindClone:
 		codes = append(codes, exitNotFound)
