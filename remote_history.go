@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -34,10 +35,13 @@ func (r *Repository) ensureHistory(ctx context.Context, commits ...Hash) error {
 		session.Close()
 		r.getLazyObjects().addCounters(session.GetCounters())
 		if err == nil {
-			break
+			return nil
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("cannot download the history that this lazy clone has deferred: %w", err)
+	}
+	return nil
 }
 
 // ensureHistoryIfAbsent is ensureHistory for heads, if one of their ancestors needed is absent.

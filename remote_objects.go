@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -97,6 +98,9 @@ func (o *lazyObjects) Prefetch(ctx context.Context, hashes []Hash) error {
 		if firstErr == nil || errors.Is(firstErr, object.ErrMissing) {
 			firstErr = err
 		}
+	}
+	if errors.Is(firstErr, ErrUnreachable) {
+		return fmt.Errorf("%w; for offline use of a lazy clone, run `bkv fetch --prefix PREFIX` beforehand", firstErr)
 	}
 	return firstErr
 }

@@ -152,7 +152,7 @@ func (d *Downloader) download(ctx context.Context, order []*source, missing []ob
 		return err
 	}
 	if requestErr != nil {
-		return fmt.Errorf("download %d objects that this clone does not hold: %w", len(missing), requestErr)
+		return fmt.Errorf("cannot download data that this clone does not hold: %w", requestErr)
 	}
 	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/aging"
@@ -18,6 +19,8 @@ type agedPair struct {
 	meter
 	aging.Description
 	labs []*lab
+	// addedBytes is the size of the objects that pushValues has stored on one server.
+	addedBytes atomic.Int64
 }
 
 // lab adds keys to one branch.
@@ -69,19 +72,25 @@ func (p *agedPair) getValue(key string) string {
 	return string(bench.GenerateCSV(bench.NewRandom(p.Seed, key), size))
 }
 
-// pushValues commits valueCount new random keys in l, pushes them, and returns the push's report.
-func (p *agedPair) pushValues(ctx context.Context, l *lab, valueCount, valueSize int) (bench.Report, error) {
+// commitValues commits valueCount new random keys in l.
+func (p *agedPair) commitValues(ctx context.Context, l *lab, valueCount, valueSize int) error {
 	records := make([]bench.Record, valueCount)
 	for index := range records {
 		key := bench.GenerateKey(l.random, fmt.Sprintf("%s%s%d/", l.branch, addedInfix, valueSize))
 		records[index], l.addedKeys = bench.Record{Key: key, Value: p.getValue(key)}, append(l.addedKeys, key)
 	}
-	if err := l.Commit(ctx, "add values", records...); err != nil {
+	return l.Commit(ctx, "add values", records...)
+}
+
+// pushValues is commitValues and a push, and returns the push's report.
+func (p *agedPair) pushValues(ctx context.Context, l *lab, valueCount, valueSize int) (bench.Report, error) {
+	if err := p.commitValues(ctx, l, valueCount, valueSize); err != nil {
 		return bench.Report{}, err
 	}
 	reports, err := l.List(ctx, "push")
 	if err != nil {
 		return bench.Report{}, err
 	}
+	p.addedBytes.Add(reports[0].DataBytes / 2)
 	return reports[0], nil
 }

@@ -2,6 +2,7 @@ package reading
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/aging"
+	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -51,8 +53,8 @@ func RunPull(ctx context.Context, environment *bench.Environment, options PullOp
 	if err != nil {
 		return err
 	}
-	if len(pair.labs) < 2 {
-		return errors.New("the aged pair needs at least 2 branches")
+	if len(pair.labs) < 3 {
+		return errors.New("the aged pair needs at least 3 branches")
 	}
 	w := &pullWorkload{
 		agedPair: pair, options: options, countingLink: bench.Link{Latency: options.CountingLatency},
@@ -69,7 +71,7 @@ func RunPull(ctx context.Context, environment *bench.Environment, options PullOp
 		prepare func(context.Context) error
 	}{{"just before upkeep", w.lengthenTail}, {"just after upkeep", w.maintain}} {
 		environment.Printf("\n%s\n", phase.name)
-		for _, step := range []func(context.Context, func(context.Context) error) error{w.measurePulls, w.measureFetches, w.measureIdleReads} {
+		for _, step := range []func(context.Context, func(context.Context) error) error{w.measurePulls, w.measureFetches, w.measureIdleReads, w.measureComparisons} {
 			if err := step(ctx, phase.prepare); err != nil {
 				return err
 			}
@@ -173,7 +175,7 @@ func (w *pullWorkload) measureFetches(ctx context.Context, prepare func(context.
 	return nil
 }
 
-// measureIdleReads measures what needs no further push: lazy reads, the comparison and the size.
+// measureIdleReads measures what needs no further push: lazy reads and the size.
 func (w *pullWorkload) measureIdleReads(ctx context.Context, _ func(context.Context) error) error {
 	random := w.labs[0].random
 	for repeat := range 1 + w.options.RepeatCount {
@@ -191,9 +193,54 @@ func (w *pullWorkload) measureIdleReads(ctx context.Context, _ func(context.Cont
 		}
 	}
 	size, err := bench.MeasureDirectory(w.servers[0].Root)
-	overhead := float64(size-w.ObjectBytes) / float64(w.GetPushCount())
-	w.environment.Printf("%-34s megabytes=%.1f object_megabytes=%.1f other_bytes_per_push=%.0f\n", "size of one server", float64(size)/1e6, float64(w.ObjectBytes)/1e6, overhead)
+	indexSize, indexErr := bench.MeasureDirectory(filepath.Join(w.servers[0].Root, objectindex.Directory))
+	objectBytes := w.ObjectBytes + w.addedBytes.Load()
+	overhead := float64(size-objectBytes) / float64(w.GetPushCount())
+	w.environment.Printf("%-34s megabytes=%.1f object_megabytes=%.1f index_megabytes=%.1f other_bytes_per_push=%.0f\n",
+		"size of one server", float64(size)/1e6, float64(objectBytes)/1e6, float64(indexSize)/1e6, overhead)
+	return errors.Join(err, indexErr)
+}
+
+// measureComparisons compares the two servers while they are equal, and then after a partial push.
+func (w *pullWorkload) measureComparisons(ctx context.Context, prepare func(context.Context) error) error {
+	writer := w.labs[len(w.labs)-1]
+	if err := w.measureComparison(ctx, "compare equal servers", 0); err != nil {
+		return err
+	}
+	if err := errors.Join(w.setLink(ctx, bench.Link{}), w.commitValues(ctx, writer, pulledObjectCount, pulledValueSize)); err != nil {
+		return err
+	}
+	w.servers[1].Stop()
+	var partial bench.Report
+	if result, err := writer.Run(ctx, "--json", "push"); result.ExitCode != bench.ExitPartial || json.Unmarshal(result.Stdout, &partial) != nil {
+		return errors.Join(errors.New("a push with one server stopped is not partial"), err)
+	}
+	if err := errors.Join(w.environment.WaitForMaintenance(ctx), w.servers[1].Restart(ctx), prepare(ctx)); err != nil {
+		return err
+	}
+	if err := w.measureComparison(ctx, fmt.Sprintf("compare servers %d objects apart", partial.ObjectCount), partial.ObjectCount); err != nil {
+		return err
+	}
+	w.addedBytes.Add(partial.DataBytes)
+	_, err := writer.Run(ctx, "push")
 	return err
+}
+
+func (w *pullWorkload) measureComparison(ctx context.Context, label string, expectedCount int64) error {
+	result, err := w.measure(ctx, w.countingLink, label, w.follower.NewCommand(ctx, "--json", "verify", "origin", "--quick"))
+	if err != nil {
+		return err
+	}
+	var report struct {
+		Comparison *struct {
+			OnlyFirstCount  int64 `json:"only_first_count"`
+			OnlySecondCount int64 `json:"only_second_count"`
+		} `json:"comparison"`
+	}
+	if json.Unmarshal(result.Stdout, &report) != nil || report.Comparison == nil || report.Comparison.OnlyFirstCount != expectedCount || report.Comparison.OnlySecondCount != 0 {
+		return fmt.Errorf("the comparison is %s, expected %d objects only on the first server", result.Stdout, expectedCount)
+	}
+	return nil
 }
 
 func (w *pullWorkload) measureFullClone(ctx context.Context) error {
