@@ -150,7 +150,15 @@ func getHeads(refs []lengthlog.Ref) (heads []object.Hash) {
 
 func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, downloader *Downloader) error {
 	if s.local.IsLazy {
-		return s.storeCommits(ctx, m, refs[m], downloader)
+		var unseen []lengthlog.Ref
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			if known := m.Memory.Refs[name]; known.Head != refs[m][name].Head || known.Token != refs[m][name].Token {
+				unseen = append(unseen, refs[m][name])
+			}
+		}
+		waitForConfirmation := m.StartConfirmation(ctx, unseen)
+		err := s.storeCommits(ctx, m, refs[m], downloader)
+		return cmp.Or(err, waitForConfirmation())
 	}
 	newRefs := s.listNewRefs(refs[m])
 	if len(newRefs) == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -111,12 +112,19 @@ func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *gra
 // List returns the selected refs. It stores no object, and warns if it did without a server.
 func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 	defer s.saveMemories()
-	refs, err := s.loadRefs(ctx, patterns)
-	if err != nil {
-		return nil, err
+	for previous := (serverRefs{}); ; {
+		refs, err := s.loadRefs(ctx, patterns)
+		if err != nil {
+			return nil, err
+		}
+		// A power loss can remove a provisional head while its history is being read (I4).
+		ordered, err := s.orderRefs(ctx, refs)
+		if !errors.Is(err, failure.ErrCorrupt) || maps.EqualFunc(refs, previous, maps.Equal) {
+			s.warnOfFailures()
+			return ordered, err
+		}
+		previous = refs
 	}
-	s.warnOfFailures()
-	return s.orderRefs(ctx, refs)
 }
 
 // orderRefs is combineRefs with a history that it reads into memory.

@@ -71,8 +71,7 @@ func (f *Finder) Download(ctx context.Context, hashes []object.Hash, hints []len
 	if d.updateMissing(); err == nil {
 		err = d.searchSlices(ctx, hints)
 	}
-	// A second pass finds what was pushed after the catalog was read, repeats damaged replies, and
-	// tries every copy of an object.
+	// A second pass finds what was pushed after the catalog was read, and tries every copy of an object.
 	var current *catalog
 	for pass := 0; pass < 2 && len(d.missing) > 0 && err == nil; pass++ {
 		if current, err = f.getCatalog(ctx, current); err == nil {
@@ -227,7 +226,15 @@ func (d *download) readLocations(ctx context.Context, hashes []object.Hash, loca
 		}
 		err := d.finder.server.readRanges(ctx, ranges, maxGap, func(location fileRange, data []byte) error {
 			hash, length := hashes[location.index], min(location.length-readAhead, int64(len(data)))
-			if _, _, err := pack.VerifyRecord(data[:length], hash); err != nil {
+			_, _, err := pack.VerifyRecord(data[:length], hash)
+			if err != nil { // only the reply may be damaged
+				if data, err = d.finder.server.Client.ReadImmutable(ctx, location.path, location.offset, length); ignoreAbsence(err) != nil {
+					return err
+				}
+				length = int64(len(data))
+				_, _, err = pack.VerifyRecord(data, hash)
+			}
+			if err != nil {
 				d.mutex.Lock()
 				defer d.mutex.Unlock()
 				d.damage = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is damaged", hash, location.offset, location.path)

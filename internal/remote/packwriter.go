@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -95,6 +96,9 @@ func (s *Server) appendProved(ctx context.Context, path string, durable int64, b
 			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
 				return start + markerSize, nil
 			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return 0, &LossError{Cause: fmt.Errorf("the directory %q is missing", packsDirectory), IsEvident: true}
 		}
 		if errors.Is(err, errDisplaced) {
 			if displacementCount++; displacementCount == maxDisplacementCount {

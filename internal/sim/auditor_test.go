@@ -106,8 +106,8 @@ func (a *auditor) checkNewRecords() {
 		}
 		a.checkSlices(record.Slices)
 		for index, update := range record.Updates {
-			// A refused head that is offered for merging is read too.
-			if outcome == lengthlog.Accepted || record.Mergeable {
+			// A refused head that is offered for merging is read too. A repair's labels name no head.
+			if outcome == lengthlog.Accepted || (record.Mergeable && update.Name != lengthlog.TagPrefix+"repair") {
 				a.checkClosure(update)
 			}
 			if outcome == lengthlog.Accepted {
@@ -122,13 +122,13 @@ func (a *auditor) checkNewRecords() {
 // that did not happen (I9).
 func (a *auditor) checkMarks(record *lengthlog.Record) {
 	s := a.server
-	if record.Kind == lengthlog.KindStale || record.After.DamageOffset != 0 {
+	if !record.After.Mark.IsZero() || record.After.DamageOffset != 0 {
 		a.failf("I9: the entry that ends at %d marks an intact server as stale or damaged", record.End)
 	}
 	if record.Durable.Offset > int64(len(s.disk.getDurableData(lengthsPath))) {
 		a.failf("I4: the entry that ends at %d calls the unsynced offset %d durable", record.End, record.Durable.Offset)
 	}
-	if peer := s.world.servers[len(s.world.servers)-1-s.index]; !peer.hasLostData {
+	if peer := s.world.servers[len(s.world.servers)-1-s.index]; peer.auditor != nil {
 		if record.Kind == lengthlog.KindPeerStale {
 			a.failf("I9: the entry that ends at %d marks the intact other server as stale", record.End)
 		}

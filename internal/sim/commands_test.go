@@ -288,3 +288,18 @@ func runCompleteUpkeep(p *process, r *bkv.Repository) error {
 	_, err := r.Maintain(p.ctx, "")
 	return err
 }
+
+func repairRemote(isQuick bool) step {
+	return func(p *process, r *bkv.Repository) error {
+		_, err := r.Repair(p.ctx, bkv.RepairOptions{Quick: isQuick})
+		return err
+	}
+}
+
+func verifyRemote(p *process, r *bkv.Repository) error {
+	result, err := r.VerifyRemote(p.ctx, "", bkv.VerifyRemoteOptions{})
+	if result.ProblemCount > 0 {
+		return fmt.Errorf("%w: %s", err, result.Problems[0].Message)
+	}
+	return err
+}

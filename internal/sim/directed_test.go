@@ -19,7 +19,7 @@ func runDirected(t *testing.T, serverCount int, script func(w *world, first *cli
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)
 		script(w, first)
-		if w.intercept = nil; !w.hasLostData() {
+		if len(w.servers) == 2 || !w.hasLostData() {
 			w.checkRecovery()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -55,6 +56,17 @@ func (h *history) getIndex(hash object.Hash) int {
 		h.indexes[hash] = index
 	}
 	return index
+}
+
+// addRecords adds the objects of an append to a data file, for a server without an auditor.
+func (h *history) addRecords(appended []byte) {
+	const markerSize = 8
+	for rest := appended[markerSize:]; len(rest) > 0; {
+		var record []byte
+		if record, rest, _ = pack.SplitRecord(rest); record != nil {
+			_ = pack.CopyRecord(&h.objects, record) // an undecodable record is no object
+		}
+	}
 }
 
 // getClosure returns every object that commit leads to. It fails if no server has had one of them.
@@ -106,7 +118,7 @@ func (w *world) checkMerge(commit object.Hash, parents []object.Hash) {
 // countHolders returns the number of servers that durably hold head, or that have lost data.
 func (w *world) countHolders(head savedHead) (holderCount int) {
 	for _, s := range w.servers {
-		if s.hasLostData || w.history.containsCommit(s.auditor.getDurableState().tables.Refs[head.name].Head, head.commit) {
+		if s.hasLostData || w.history.containsCommit(s.getDurableHead(head.name), head.commit) {
 			holderCount++
 		}
 	}

@@ -46,6 +46,9 @@ func runSchedule(w *world) {
 
 	w.rates, w.triggerBudget = w.drawRates(), 1+w.random.IntN(12)
 	load := &workload{world: w, remainingCount: 4 + w.random.IntN(8), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
+	if len(w.servers) == 2 && w.drawBool(0.35) {
+		load.planDiskLoss()
+	}
 	for _, c := range w.clients {
 		load.scheduleCommand(c)
 	}
@@ -74,11 +77,20 @@ type workload struct {
 	// sharedRate is the probability that a command works on the shared branch.
 	sharedRate float64
 	maxDelay   time.Duration
+	// actions holds, by remainingCount, what happens soon after that command is scheduled.
+	actions map[int]func()
 }
 
 func (l *workload) scheduleCommand(c *client) {
 	if l.remainingCount == 0 {
 		return
+	}
+	if action := l.actions[l.remainingCount]; action != nil {
+		l.activeCount++
+		l.scheduleEvent(l.drawDuration(time.Millisecond, time.Second), func() {
+			action()
+			l.activeCount--
+		})
 	}
 	l.remainingCount, l.activeCount = l.remainingCount-1, l.activeCount+1
 	l.scheduleEvent(l.drawDuration(time.Millisecond, l.maxDelay), func() {
@@ -109,7 +121,11 @@ func (l *workload) startRandomCommand(c *client) *process {
 		return l.startCommand(c, name+" on "+branch, append([]step{switchTo(branch)}, steps...)...)
 	}
 	commit := l.commitKeys(drawElement(l.world, 1, 1, 1, 2, 3, 6, 20))
-	switch choice := l.random.IntN(20); {
+	switch choice := l.random.IntN(22); {
+	case choice == 21 || (l.hasLostData() && l.drawBool(0.3)):
+		return l.startCommand(c, "repair", repairRemote(l.drawBool(0.3)))
+	case choice == 20:
+		return l.startCommand(c, "verify", verifyRemote)
 	case choice < 5:
 		return start("commit, push", commit, pushBranch)
 	case choice < 11:
@@ -144,6 +160,9 @@ func (w *world) checkRecovery() {
 		c.partitions = [2]partition{}
 	}
 	w.tracef("RECOVERY")
+	if w.hasLostData() {
+		w.checkRepair()
+	}
 	for _, c := range w.clients {
 		if c.isCloned {
 			w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
@@ -166,7 +185,9 @@ func (w *world) checkRecovery() {
 	w.checkSavedHeads()
 	for _, s := range w.servers {
 		s.auditor.restartAudit()
-		w.checkClean(s)
+		if w.checkClean(s); s.auditor == nil {
+			w.checkRepairedServer(s)
+		}
 	}
 }
 

@@ -152,6 +152,7 @@ var requiredCoverage = []string{
 	"protocol: pack file rolled back", "protocol: checkpoint written", "protocol: index file written", "protocol: split heads fetched",
 	"command: push (partial)", "command: push (unknown)", "command: clone (lazy: true)",
 	"fault: unsynced bytes lost", "fault: interleaved append", "fault: derived files damaged", "fault: copied repository",
+	"fault: old disk", "fault: empty disk", "fault: bit rot", "entry: repair finished",
 }
 
 // TestTrace replays the seed of -seed, and prints every event.

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -28,8 +30,10 @@ type server struct {
 	downUntil time.Duration
 	// bootCount increases with each power loss and each change of disk.
 	bootCount int
-	// hasLostData is set once the disk has been replaced or saved bytes have been damaged.
+	// hasLostData is set from a change of disk until the end of the repair. The auditor stays nil.
 	hasLostData bool
+	// unauditedAppends are the appends to data files whose objects the history may lack.
+	unauditedAppends [][]byte
 }
 
 func (w *world) addServer() *server {
@@ -119,10 +123,24 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	}
 	r.file.data, r.file.modTime = append(r.file.data, r.data[r.writtenCount:][:byteCount]...), s.getTime()
 	r.writtenCount, r.endOffset = r.writtenCount+byteCount, len(r.file.data)
+	if strings.HasSuffix(r.path, ".data") {
+		s.unauditedAppends = append(s.unauditedAppends, r.data)
+		s.recordObjects()
+	}
 	if r.path == lengthsPath {
 		s.auditor.checkNewRecords()
 	}
 	return err
+}
+
+// recordObjects keeps the history's objects complete once the server has no auditor.
+func (s *server) recordObjects() {
+	if s.auditor == nil {
+		for _, appended := range s.unauditedAppends {
+			s.world.history.addRecords(appended)
+		}
+		s.unauditedAppends = nil
+	}
 }
 
 // syncAppend makes a file durable up to the last byte of an append, and no further.
@@ -132,6 +150,14 @@ func (s *server) syncAppend(r *request) error {
 	}
 	r.file.durableLength = max(r.file.durableLength, min(r.endOffset, len(r.file.data)))
 	return nil
+}
+
+// getDurableHead returns the head that the ref name would have after a power loss.
+func (s *server) getDurableHead(name string) object.Hash {
+	if s.auditor == nil {
+		return newLogState().applyPrefix(s.disk.getDurableData(lengthsPath)).tables.Refs[name].Head
+	}
+	return s.auditor.getDurableState().tables.Refs[name].Head
 }
 
 // losePower restarts the server after downtime. random is the argument of disk.loseUnsynced.
@@ -149,5 +175,6 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
 	s.disk, s.hasLostData, s.auditor = replacement, true, nil
+	s.recordObjects()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }

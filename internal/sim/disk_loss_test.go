@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+// minRestoreTime is the least time for which a server is down while its disk is changed.
+const minRestoreTime = 2 * time.Second
+
+// planDiskLoss makes one server of the pair come back with an old, empty or rotted disk.
+func (l *workload) planDiskLoss() {
+	s := drawElement(l.world, l.servers...)
+	lossCount := 1 + l.random.IntN(l.remainingCount-1)
+	backup := s.disk.copyFiles()
+	l.actions = map[int]func(){
+		lossCount + 1 + l.random.IntN(l.remainingCount-lossCount): func() { backup = s.disk.copyFiles() },
+		lossCount: func() {
+			kind := drawElement(l.world, "old disk", "old disk", "empty disk", "bit rot")
+			if l.countEvent("fault: " + kind); kind == "empty disk" {
+				backup = newDisk()
+			} else if kind == "bit rot" {
+				backup = l.damageFiles(s.disk.copyFiles())
+			}
+			s.replaceDisk(backup.copyFiles(), l.drawDuration(minRestoreTime, 2*minRestoreTime))
+		},
+	}
+}
+
+// damageFiles changes a few ranges of the files that cannot be recomputed, and returns contents.
+func (w *world) damageFiles(contents disk) disk {
+	names := slices.DeleteFunc(contents.listPaths(), func(name string) bool {
+		return len(contents[name].data) == 0 || (name != lengthsPath && name != "format" && !strings.HasPrefix(name, "packs/"))
+	})
+	for range 1 + w.random.IntN(3) {
+		name := drawElement(w, names...)
+		data := contents[name].data
+		offset := w.random.IntN(len(data))
+		w.tracef("FAULT bit rot at %d of %s", offset, name)
+		if data[offset] ^= 1 << w.random.IntN(8); w.drawBool(0.5) {
+			clear(data[offset:min(offset+500, len(data))])
+		}
+	}
+	return contents
+}
+
+// checkRepair requires that work goes on against the intact server, and that repair puts the other
+// back in service (I8, I9).
+func (w *world) checkRepair() {
+	repairer := w.addClient()
+	p := w.waitForExit(w.startCommand(repairer, "clone, read, push", readValues(3), switchTo(repairer.branch), w.commitKeys(1), pushBranch))
+	w.require(p.status == bkv.PushSaved || p.status == bkv.PushPartial, "liveness: %s failed although one server is intact: %v", p.name, p.err)
+	clones := slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return !c.isCloned })
+	runRepair := func() {
+		if w.waitForExit(w.startCommand(repairer, "repair", repairRemote(false))).err != nil {
+			// The damaged server had the only copy of a partial push, apart from its author's.
+			w.countEvent("protocol: repair needed another clone")
+			for _, c := range clones {
+				w.waitForExit(w.startCommand(c, "repair", repairRemote(false)))
+			}
+			w.runCommand(repairer, "repair", repairRemote(false))
+		}
+	}
+	runRepair()
+
+	for round, isSynced := 0, false; !isSynced && round <= len(clones); round++ {
+		isSynced = true
+		for _, c := range clones {
+			wasNoticed := slices.ContainsFunc(w.servers, func(s *server) bool {
+				return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Position.Epoch > 1
+			})
+			if p := w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches)); p.err == nil {
+				continue
+			} else if isSynced = false; !wasNoticed {
+				// Neither server's record showed the loss, so the repair only caught up. This clone knows more.
+				w.countEvent("protocol: loss noticed after a repair")
+				runRepair()
+			} else {
+				// A lazy clone may build on a partial push that only its author has now, and waits for that.
+				w.require(c.isLazy, "liveness: %s cannot sync after the repair: %v", p.name, p.err)
+			}
+		}
+	}
+	w.runUntilIdle()
+	for _, s := range w.servers {
+		s.hasLostData = false
+	}
+}
+
+// checkRepairedServer checks that s alone serves everything that was ever saved.
+func (w *world) checkRepairedServer(s *server) {
+	reader := w.addClient()
+	reader.urls = []string{s.url}
+	w.runCommand(reader, "clone one server, read, verify", readValues(1), verifyClone, verifyRemote)
+}
+
+func TestLateWritesFromBeforeARestoreDamageNothingAfterTheRepair(t *testing.T) {
+	isSecondWrite := func(r *request) bool { return r.isWrite() && r.server.index == 1 }
+	forEachRequest(t, 2, isSecondWrite, func(w *world, lab *client, hold func(*process) *request) {
+		s, dead, repairer := w.servers[1], w.addClone(false), w.addClone(false)
+		w.pushOwnBranch(dead)
+		w.abandonPush(dead)
+		w.expireLocks()
+		backup := s.disk.copyFiles() // lacks the seal whose truncate may be held
+		w.pushOwnBranch(repairer)
+		w.abandonPush(dead)
+		w.expireLocks()
+		p := w.startPush(lab, 3)
+		held := hold(p)
+		w.killProcess(p)
+		w.runUntilIdle()
+		s.replaceDisk(backup, 0)
+		w.runCommand(repairer, "repair", repairRemote(false))
+		if held != nil {
+			w.deliverRequest(held, delivery{})
+			w.runUntilIdle()
+		}
+		s.hasLostData = false
+	})
+}
+
+func TestLateEndOfARepairDoesNotClearANewerMark(t *testing.T) {
+	isSecondEntry := func(r *request) bool { return r.server.index == 1 && matchRequest(operationAppend, lengthsPath)(r) }
+	forEachRequest(t, 2, isSecondEntry, func(w *world, lab *client, hold func(*process) *request) {
+		s := w.servers[1]
+		s.replaceDisk(newDisk(), 0)
+		p := w.startCommand(lab, "repair", repairRemote(false))
+		held := hold(p)
+		if held == nil {
+			return
+		}
+		backup := s.disk.copyFiles()
+		w.requireSuccess(p)
+		w.requireStatus(w.startPush(lab, 3), bkv.PushSaved)
+		s.replaceDisk(backup, 0)
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		w.deliverRequest(held, delivery{})
+		w.runUntilIdle()
+		w.requireStatus(w.startPush(w.addClone(false), 1), bkv.PushPartial)
+	})
+}
+
+func TestRepairReplacesADamagedSavedObject(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.requireStatus(w.startPush(lab, 20), bkv.PushSaved)
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData("packs/" + s.disk.listDirectory("packs")[0].Name)[800:1300])
+		w.requireCorruption(w.startCommand(lab, "verify", verifyRemote))
+		w.runCommand(lab, "repair", repairRemote(false))
+		s.hasLostData = false
+	})
+}
