@@ -15,14 +15,17 @@ import (
 const (
 	// refusedSilence applies while it refuses connections.
 	refusedSilence = 250 * time.Millisecond
-	// initialSilence applies until it has answered in this session, and laterSilence afterwards.
-	initialSilence = 600 * time.Millisecond
-	laterSilence   = 3 * time.Second
+	// unconnectedSilence applies until it has shown any sign in this session, connectedSilence until it
+	// has answered a request, and laterSilence afterwards.
+	unconnectedSilence = 500 * time.Millisecond
+	connectedSilence   = 800 * time.Millisecond
+	laterSilence       = 3 * time.Second
 	// unknownSilence applies if its latency has never been measured, or if it is all that is awaited.
 	unknownSilence = 5 * time.Second
 	// latencyFactor raises each of them on a slow link or a busy machine.
 	latencyFactor = 6
 
+	maxMonitorStep    = 250 * time.Millisecond
 	minRefusalCount   = 3
 	minPeerReplyCount = 3
 	pingPath          = "format"
@@ -55,16 +58,18 @@ func (s *Session) runMonitored(ctx context.Context, m *member, step func(context
 }
 
 func getSilenceLimit(ctx context.Context, own, peer reliable.Timing) time.Duration {
-	limit := laterSilence
+	limit, loadFactor := laterSilence, time.Duration(latencyFactor)
 	switch {
 	case own.RefusalCount >= minRefusalCount:
 		return refusedSilence
-	case ctx.Value(extendedSilenceKey{}) != nil || (own.LastSign.IsZero() && own.ExpectedLatency == 0):
+	case ctx.Value(extendedSilenceKey{}) != nil || (!own.HasReplied() && own.ExpectedLatency == 0):
 		limit = unknownSilence
 	case own.LastSign.IsZero():
-		limit = initialSilence
+		limit, loadFactor = unconnectedSilence, 1 // even a busy host accepts connections
+	case !own.HasReplied():
+		limit = connectedSilence
 	}
-	return max(limit, latencyFactor*max(own.ExpectedLatency, own.FirstLatency, peer.MaxLatency))
+	return max(limit, latencyFactor*max(own.ExpectedLatency, own.MinLatency), loadFactor*peer.MaxLatency)
 }
 
 // waitForSilence returns the reason to give m up, or ctx's cause. It pings both servers while m is silent.
@@ -72,7 +77,7 @@ func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup)
 	silenceStart, peerReplyCount := time.Now(), &atomic.Int64{}
 	for {
 		limit := getSilenceLimit(ctx, m.Client.GetTiming(), peer.Client.GetTiming())
-		if err := reliable.Sleep(ctx, min(limit, laterSilence)/8); err != nil {
+		if err := reliable.Sleep(ctx, min(limit/8, maxMonitorStep)); err != nil {
 			return err
 		}
 		timing := m.Client.GetTiming()
@@ -80,7 +85,7 @@ func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup)
 			silenceStart, peerReplyCount = timing.LastSign, &atomic.Int64{}
 		}
 		silence := time.Since(silenceStart)
-		if limit = getSilenceLimit(ctx, timing, peer.Client.GetTiming()); silence < limit/4 || peer.getError() != nil {
+		if limit = getSilenceLimit(ctx, timing, peer.Client.GetTiming()); silence < min(limit/2, laterSilence) || peer.getError() != nil {
 			continue
 		}
 		if silence >= limit && peerReplyCount.Load() >= minPeerReplyCount {

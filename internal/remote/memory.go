@@ -47,7 +47,7 @@ type Memory struct {
 	Format Format `json:",omitzero"`
 	// IsProbed is set once the storage has passed the probe.
 	IsProbed bool `json:",omitzero"`
-	// Latency is the time that the first reply of a session takes.
+	// Latency is the shortest time that a request took in a recent session.
 	Latency time.Duration `json:",omitzero"`
 	// Durable is the latest position that this client has proved durable (I4), and Witnessed the
 	// latest that another client has. Only Durable is acted on; both reveal a loss (I9).

@@ -118,7 +118,7 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 		s.view.durableCount = s.view.replay.CountRecordsBefore(s.Memory.Durable.Offset)
 	}
 	s.advanceDurable(barrier)
-	if latency := s.Client.GetTiming().FirstLatency; latency > s.Memory.Latency*3/2 || latency < s.Memory.Latency/2 {
+	if latency := s.Client.GetTiming().MinLatency; latency > s.Memory.Latency*3/2 || latency < s.Memory.Latency/2 {
 		s.Memory.Latency = latency
 	}
 	s.Memory.Format = format

@@ -53,6 +53,8 @@ type pool struct {
 	tlsConfig *tls.Config // nil for plain HTTP
 	onReceive func(byteCount int)
 
+	firstConnection sync.Once
+
 	mutex    sync.Mutex
 	idle     []*connection
 	open     map[*connection]struct{}
@@ -81,6 +83,8 @@ func (p *pool) openConnection(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Only the first connection is a sign: the kernel accepts them for a server that hangs, too.
+	p.firstConnection.Do(func() { p.onReceive(0) })
 	c := &connection{socket: socket, stream: socket}
 	p.mutex.Lock()
 	isClosed := p.isClosed

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"sync/atomic"
+	"time"
 )
 
 var errStalled = errors.New("the append has stalled")
 
-// syncWaitFactor extends the stall delay once all bytes have arrived and only the sync remains.
-const syncWaitFactor = 8
+// minSyncWait is how long an append whose bytes have all arrived may take to be acknowledged.
+const minSyncWait = 4 * time.Second
 
 // AppendMonitored sends one append, and abandons it if the file stops growing. The append may then
 // still be applied. startSize holds the file's probable size before the append. Each of the
@@ -34,10 +35,14 @@ func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, 
 // waitForStall polls the size of path, and returns the reason to abandon the append.
 func (c *Client) waitForStall(ctx context.Context, path string, startSize *atomic.Int64, length int64, attemptCount int) error {
 	idle := c.StartIdleTimer(0)
-	lastSize, unchangedCount := int64(-1), 0
+	lastSize, unchangedTime := int64(-1), time.Duration(0)
 	for pollCount := 0; ; pollCount++ {
-		// Polls of a long transfer become rarer, up to 8 times.
-		delay := min(c.GetHedgeDelay(true)<<min(attemptCount, 10)<<min(pollCount/4, 3), c.config.RetryTimeout)
+		// The second poll is the first that can show a stall. Later ones become rarer, up to 8 times.
+		delay := c.GetHedgeDelay(false) << min(attemptCount, 10) << min(pollCount/2, 3)
+		if pollCount == 1 {
+			delay /= 2
+		}
+		delay = min(delay, c.config.RetryTimeout)
 		if err := Sleep(ctx, delay); err != nil {
 			return err
 		}
@@ -45,13 +50,13 @@ func (c *Client) waitForStall(ctx context.Context, path string, startSize *atomi
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if unchangedCount++; info.Size != lastSize {
-			lastSize, unchangedCount = info.Size, 0
+		if unchangedTime += delay; info.Size != lastSize {
+			lastSize, unchangedTime = info.Size, 0
 		}
-		if unchangedCount >= syncWaitFactor || (unchangedCount > 0 && info.Size < startSize.Load()+length) {
+		if unchangedTime > 0 && (info.Size < startSize.Load()+length || unchangedTime > minSyncWait<<min(attemptCount, 10)) {
 			return errStalled
 		}
-		if err := idle.Add(delay, unchangedCount == 0); err != nil {
+		if err := idle.Add(delay, unchangedTime == 0); err != nil {
 			return err
 		}
 	}

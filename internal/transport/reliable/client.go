@@ -2,6 +2,7 @@
 package reliable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -50,14 +51,26 @@ type Timing struct {
 	ExpectedLatency time.Duration
 	// FirstLatency is the time of the first small request that was answered, and 0 before that.
 	FirstLatency time.Duration
-	// MaxLatency is the longest time that a small read has taken.
-	MaxLatency time.Duration
+	// MinLatency and MaxLatency are the shortest and longest times that a small read has taken.
+	MinLatency, MaxLatency time.Duration
 	// ReadLatency and WriteLatency are smoothed times of small requests.
 	ReadLatency, WriteLatency time.Duration
 	// LastSign is when the server last showed that it runs, and LastTransfer when it last sent bulk data.
 	LastSign, LastTransfer time.Time
 	// RefusalCount is the number of connections refused since LastSign.
 	RefusalCount int
+}
+
+// HasReplied reports whether the server has answered a small request.
+func (t Timing) HasReplied() bool { return t.FirstLatency > 0 || t.WriteLatency > 0 }
+
+// getLastProgress returns when the link was last seen to be busy with something that a small request
+// waits behind: bulk data or, before the first reply, the handshake.
+func (t Timing) getLastProgress() time.Time {
+	if t.HasReplied() {
+		return t.LastTransfer
+	}
+	return t.LastSign
 }
 
 const (
@@ -108,7 +121,7 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 		c.timing.FirstLatency, *estimate = elapsed, elapsed
 	}
 	if !isWrite {
-		c.timing.MaxLatency = max(c.timing.MaxLatency, elapsed)
+		c.timing.MinLatency, c.timing.MaxLatency = min(cmp.Or(c.timing.MinLatency, elapsed), elapsed), max(c.timing.MaxLatency, elapsed)
 	}
 	if *estimate == 0 {
 		*estimate = elapsed

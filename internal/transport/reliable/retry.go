@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -15,9 +16,9 @@ const (
 	minBackoff          = 20 * time.Millisecond
 	maxBackoff          = 2 * time.Second
 
-	minReadHedgeDelay  = 50 * time.Millisecond
-	minWriteHedgeDelay = 150 * time.Millisecond
-	maxIdleStep        = 500 * time.Millisecond
+	// hedgeMargin is added to twice the latency, for the scheduling delays of busy machines.
+	hedgeMargin = 120 * time.Millisecond
+	maxIdleStep = 500 * time.Millisecond
 	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
 	slowRate = 20 << 10
 )
@@ -53,6 +54,9 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 		return b.client.newTimeoutError(cause)
 	}
 	b.client.retries.Add(1)
+	if errors.Is(cause, transport.ErrNoConnection) {
+		b.failureCount = max(b.failureCount, immediateRetryCount+1)
+	}
 	if b.failureCount <= immediateRetryCount {
 		return nil
 	}
@@ -111,9 +115,9 @@ type Request struct {
 func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
 	timing := c.GetTiming()
 	if isWrite {
-		return max(3*timing.ReadLatency, 2*timing.WriteLatency, minWriteHedgeDelay)
+		return 2*max(timing.ReadLatency, timing.WriteLatency) + hedgeMargin
 	}
-	return max(3*timing.ReadLatency, minReadHedgeDelay)
+	return 2*timing.ReadLatency + hedgeMargin
 }
 
 // Run returns the first definite result of attempt. It starts another attempt when one fails, and
@@ -148,7 +152,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 		})
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
-			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.GetTiming().LastTransfer))
+			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.GetTiming().getLastProgress()))
 			if remaining <= 0 {
 				c.retries.Add(1)
 				hedgeCount++
