@@ -17,7 +17,8 @@ import (
 )
 
 // ruleMemoryLimit bounds the sum, over the keys that rules merge concurrently, of the largest version.
-const ruleMemoryLimit = rules.MaxValueSize / 2
+// A larger value is merged alone.
+const ruleMemoryLimit = 4 << 20
 
 // ReadRules returns the rules in the value ref, which may be zero. Malformed rules are failure.ErrInvalid.
 func ReadRules(ctx context.Context, reader object.Reader, ref value.Ref) (rules.Set, error) {

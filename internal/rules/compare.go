@@ -2,7 +2,9 @@ package rules
 
 import (
 	"cmp"
+	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -46,30 +48,30 @@ func (r *Rule) Compare(oldData, newData []byte) ([]Difference, error) {
 	}
 	switch oldText, newText := texts[leftIndex], texts[rightIndex]; r.Strategy {
 	case JSON:
-		return compareParsed(oldText, newText, parseJSON, func(oldValue, newValue *jsonValue) []Difference {
-			return appendFieldDifferences(nil, "", oldValue, newValue)
+		return compareParsed(oldText, newText, parseJSON, func(oldValue, newValue *jsonValue) ([]Difference, error) {
+			return appendFieldDifferences(nil, "", oldValue, newValue), nil
 		})
 	case CSV, TSV:
 		return compareParsed(oldText, newText, r.parseTable, compareTables)
 	default:
-		return compareLines(parseLines(oldText), parseLines(newText)), nil
+		return compareParsed(oldText, newText, parseLines, compareLines)
 	}
 }
 
-func compareParsed[T any](oldText, newText string, parse func(string) (T, error), compare func(T, T) []Difference) ([]Difference, error) {
+func compareParsed[T any](oldText, newText string, parse func(string) (T, error), compare func(T, T) ([]Difference, error)) ([]Difference, error) {
 	oldParsed, oldErr := parse(oldText)
 	newParsed, newErr := parse(newText)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, err
 	}
-	return compare(oldParsed, newParsed), nil
+	return compare(oldParsed, newParsed)
 }
 
 func listAllNames[T any](oldSequence, newSequence *sequence[T]) []string {
 	return mergeOrder(versions[*sequence[T]]{oldSequence, oldSequence, newSequence})
 }
 
-func compareLines(oldLines, newLines *sequence[textLine]) (differences []Difference) {
+func compareLines(oldLines, newLines *sequence[textLine]) (differences []Difference, _ error) {
 	for _, name := range listAllNames(oldLines, newLines) {
 		if oldLine, newLine := oldLines.elements[name], newLines.elements[name]; oldLine == nil {
 			differences = append(differences, Difference{New: &newLine.text})
@@ -77,7 +79,7 @@ func compareLines(oldLines, newLines *sequence[textLine]) (differences []Differe
 			differences = append(differences, Difference{Old: &oldLine.text})
 		}
 	}
-	return differences
+	return differences, nil
 }
 
 func appendFieldDifferences(differences []Difference, pointer jsontext.Pointer, oldValue, newValue *jsonValue) []Difference {
@@ -106,9 +108,16 @@ func (c cell) getPointer() *string {
 	return &c.value
 }
 
-func compareTables(oldTable, newTable *table) (differences []Difference) {
+func compareTables(oldTable, newTable *table) (differences []Difference, _ error) {
+	if err := checkCellCount(oldTable, newTable); err != nil {
+		return nil, err
+	}
 	columnNames := listAllNames(&oldTable.columns, &newTable.columns)
+	hasSameLayout := oldTable.delimiter == newTable.delimiter && slices.Equal(oldTable.columns.names, newTable.columns.names)
 	for _, key := range listAllNames(&oldTable.rows, &newTable.rows) {
+		if oldRow, newRow := oldTable.rows.elements[key], newTable.rows.elements[key]; hasSameLayout && oldRow != nil && newRow != nil && oldRow.text == newRow.text {
+			continue
+		}
 		oldCells, newCells := oldTable.decodeRow(key, columnNames), newTable.decodeRow(key, columnNames)
 		for index, name := range columnNames {
 			if oldCells[index] != newCells[index] {
@@ -117,8 +126,11 @@ func compareTables(oldTable, newTable *table) (differences []Difference) {
 				})
 			}
 		}
+		if len(differences) > maxElementCount {
+			return nil, fmt.Errorf("more than %d cells differ", maxElementCount)
+		}
 	}
-	return differences
+	return differences, nil
 }
 
 func (t *table) decodeRow(key string, columnNames []string) []cell {

@@ -29,7 +29,7 @@ type jsonValue struct {
 
 func parseJSON(text string) (*jsonValue, error) {
 	decoder := jsontext.NewDecoder(strings.NewReader(text))
-	document, err := parseJSONValue(decoder, text)
+	document, err := parseJSONValue(decoder, text, new(0))
 	if err == nil {
 		document.leadingSpace = text[:int(decoder.InputOffset())-len(document.text)]
 		document.trailingSpace = text[decoder.InputOffset():]
@@ -41,12 +41,13 @@ func parseJSON(text string) (*jsonValue, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {
-		return nil, fmt.Errorf("a version is not valid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
+		return nil, fmt.Errorf("cannot read a version as JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
 	}
 	return document, nil
 }
 
-func parseJSONValue(decoder *jsontext.Decoder, text string) (*jsonValue, error) {
+// parseJSONValue adds the members of all objects to *memberCount.
+func parseJSONValue(decoder *jsontext.Decoder, text string, memberCount *int) (*jsonValue, error) {
 	getOffset := func() int { return int(decoder.InputOffset()) }
 	if decoder.PeekKind() != '{' {
 		raw, err := decoder.ReadValue()
@@ -72,8 +73,11 @@ func parseJSONValue(decoder *jsontext.Decoder, text string) (*jsonValue, error) 
 			object.text, object.closingSpace = text[start:getOffset()], text[previousEnd:getOffset()-1]
 			return object, nil
 		}
+		if *memberCount++; *memberCount > maxElementCount {
+			return nil, newCountError("members")
+		}
 		name := token.String()
-		member, err := parseJSONValue(decoder, text)
+		member, err := parseJSONValue(decoder, text, memberCount)
 		if err != nil {
 			return nil, err
 		}

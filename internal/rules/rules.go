@@ -25,6 +25,9 @@ const (
 	MaxFileSize = 1 << 20
 	// MaxValueSize is the size limit, in bytes, of a value that a rule merges or compares.
 	MaxValueSize = 32 << 20
+	// maxElementCount is the limit on the rows, lines or JSON members of one version. Each
+	// takes about 100 bytes of memory.
+	maxElementCount = 500_000
 )
 
 // Strategy names the way in which a rule merges values.
@@ -186,7 +189,7 @@ func (r *Rule) mergeVersions(base, left, right []byte, conflicts *conflictList) 
 	case CSV, TSV:
 		merged, err = r.mergeTables(texts, conflicts)
 	case Union:
-		merged = mergeLines(texts)
+		merged, err = mergeLines(texts)
 	default:
 		err = fmt.Errorf("strategy %q merges nothing", r.Strategy)
 	}

@@ -17,6 +17,14 @@ import (
 
 func newTableRule(keyColumns ...string) *Rule { return &Rule{Strategy: CSV, KeyColumns: keyColumns} }
 
+func formatRange(format string, count int) string {
+	var text []byte
+	for index := range count {
+		text = fmt.Appendf(text, format, index)
+	}
+	return string(text)
+}
+
 func encodeUTF16(text string) string {
 	encoded, _ := markUTF16LE.encodeText(text)
 	return string(encoded)
@@ -78,6 +86,8 @@ func TestMergeTables(t *testing.T) {
 		{"missing key column", base, "name,a,b\n", changed, "conflict: no header has the key columns"},
 		{"ambiguous delimiter", base, "id,a;id\n", changed, "conflict: set delimiter"},
 		{"unterminated quote", base, base + "3,\"c,d\n", changed, "conflict: line 4: a quoted cell has no closing quote"},
+		{"too many cells", base, "id" + strings.Repeat(",", 90_000) + "\n", "id\n" + formatRange("%d\n", 1000), "conflict: the limit of a rule"},
+		{"too many rows", base, "id\n" + formatRange("%d\n", maxElementCount+1), changed, "conflict: more than 500000 rows"},
 		{"binary", base, "PK\x03\x04\x00", changed, "conflict: not text"},
 	})
 	runMergeCases(t, newTableRule("site", "id"), []mergeCase{
@@ -106,7 +116,8 @@ func TestMergeJSON(t *testing.T) {
 		{"byte order mark", `{"a":1}`, "\ufeff" + `{"a":2}`, `{"a":1,"b":2}`, "\ufeff" + `{"a":2,"b":2}`},
 		{"duplicate name", `{}`, `{"a":1,"a":2}`, `{"b":1}`, "conflict: duplicate"},
 		{"two documents", `{}`, "{}\n{}", `{"b":1}`, "conflict: text follows"},
-		{"empty side", `{}`, "", `{"b":1}`, "conflict: not valid JSON"},
+		{"empty side", `{}`, "", `{"b":1}`, "conflict: as JSON: unexpected EOF"},
+		{"too many members", `{}`, "{" + formatRange(`"%d":0,`, maxElementCount) + `"a":0}`, `{"b":1}`, "conflict: more than 500000 members"},
 		{"deep nesting", `{}`, strings.Repeat(`{"a":`, 1e5), `{"b":1}`, "conflict: nested more than"},
 	})
 }
@@ -123,6 +134,7 @@ func TestMergeLines(t *testing.T) {
 		{"appended", "a\n", "a\nc\nd\n", "a\nb\n", "a\nb\nc\nd\n"},
 		{"deleted", "a\nb\n", "b\n", "a\nb\nc\n", "b\nc\n"},
 		{"same line added", "a\n", "a\nb\n", "a\nb\nc\n", "a\nb\nc\n"},
+		{"too many lines", "", "a\n", strings.Repeat("\n", maxElementCount+1), "conflict: more than 500000 lines"},
 		{"repeated lines", "a\na\n", "a\na\na\n", "b\na\na\n", "b\na\na\na\n"},
 		{"no final newline", "a", "a\nb", "a\nc", "a\nb\nc"},
 		{"one side CRLF", "a\n", "a\r\nb\r\n", "a\nc\n", "a\r\nc\r\nb\r\n"},
@@ -172,7 +184,7 @@ func TestRandomTablesMatchModel(t *testing.T) {
 			leftRow, inLeft := left[key]
 			rightRow, inRight := right[key]
 			switch {
-			case inBase && !(inLeft && inRight):
+			case inBase && (!inLeft || !inRight):
 				isClean = isClean && (!inLeft || leftRow == baseRow) && (!inRight || rightRow == baseRow)
 			case !inBase && inLeft:
 				expected[key], isClean = leftRow, isClean && (!inRight || leftRow == rightRow)

@@ -40,6 +40,9 @@ func (r *Rule) mergeTables(texts versions[string], conflicts *conflictList) (str
 			return "", fmt.Errorf("%s is not a usable table: %w", []string{"the base", "one side", "one side"}[index], err)
 		}
 	}
+	if err := checkCellCount(m.tables[leftIndex], m.tables[rightIndex]); err != nil {
+		return "", err
+	}
 	m.mergeLayout()
 	m.writePreamble()
 	if !r.IsHeaderless {
@@ -52,6 +55,15 @@ func (r *Rule) mergeTables(texts versions[string], conflicts *conflictList) (str
 	source, _ := selectVersion(mapVersions(m.tables, func(t *table) string { return t.trailer }))
 	m.writeBlankLines(m.tables[source].trailer, source)
 	return m.writer.finishText(), m.conflicts.getError()
+}
+
+// checkCellCount bounds the work on the rows and columns of two tables.
+func checkCellCount(left, right *table) error {
+	rowCount, columnCount := max(len(left.rows.names), len(right.rows.names)), max(len(left.columns.names), len(right.columns.names))
+	if int64(rowCount)*int64(columnCount) > maxCellCount {
+		return fmt.Errorf("%d rows of %d columns are more than %d cells, the limit of a rule", rowCount, columnCount, maxCellCount)
+	}
+	return nil
 }
 
 func (m *tableMerger) mergeLayout() {

@@ -12,6 +12,13 @@ import (
 // maxPreambleLineCount bounds the title and comment lines above a header.
 const maxPreambleLineCount = 100
 
+// maxColumnCount bounds the cells of a record, and maxCellCount the product of rows and columns, which
+// short rows can make much larger than the text.
+const (
+	maxColumnCount = 100_000
+	maxCellCount   = MaxValueSize
+)
+
 // rowKeySeparator joins the cells of a row key. Text contains no NUL.
 const rowKeySeparator = "\x00"
 
@@ -59,7 +66,9 @@ func scanRecord(cells []string, text string, delimiter byte) (_ []string, scanne
 				return nil, scanned, "", errors.New("text follows the closing quote of a cell")
 			}
 		}
-		cells = append(cells, text[start:end])
+		if cells = append(cells, text[start:end]); len(cells) > maxColumnCount {
+			return nil, scanned, "", fmt.Errorf("the row has more than %d cells", maxColumnCount)
+		}
 		if end == len(text) || text[end] != delimiter {
 			scanned.text = text[:end]
 			_, scanned.terminator, rest = cutLine(text[end:])
@@ -185,6 +194,9 @@ func (r *Rule) parseTable(text string) (*table, error) {
 		}
 		if len(cells) > len(names) && hasContent(cells[len(names):]) {
 			return nil, newLineError(text[:start], fmt.Errorf("the row has %d cells, but the table has %d columns", len(cells), len(names)))
+		}
+		if len(t.rows.names) == maxElementCount {
+			return nil, newCountError("rows")
 		}
 		for index, keyIndex := range keyIndexes {
 			keyCells[index] = decodeName(getCell(cells, keyIndex))

@@ -55,6 +55,11 @@ func (s *sequence[T]) addElement(name string, element *T) bool {
 	return len(s.elements) == len(s.names)
 }
 
+// newCountError reports that a version exceeds maxElementCount.
+func newCountError(elements string) error {
+	return fmt.Errorf("a version has more than %d %s, the limit of a rule", maxElementCount, elements)
+}
+
 // findVersions returns the element of each sequence that has name, or nil.
 func findVersions[T any](sequences versions[*sequence[T]], name string) versions[*T] {
 	return mapVersions(sequences, func(s *sequence[T]) *T { return s.elements[name] })
@@ -72,6 +77,9 @@ func mergeOrder[T any](sequences versions[*sequence[T]]) []string {
 	base, primary, secondary := sequences[baseIndex], sequences[leftIndex], sequences[rightIndex]
 	if keepsOrder(base, primary) && !keepsOrder(base, secondary) {
 		primary, secondary = secondary, primary
+	}
+	if slices.Equal(primary.names, secondary.names) {
+		return primary.names
 	}
 	var leading []string
 	following := map[string][]string{}
@@ -101,7 +109,7 @@ func keepsOrder[T any](base, side *sequence[T]) bool {
 	listShared := func(from, other *sequence[T]) []string {
 		return slices.DeleteFunc(slices.Clone(from.names), func(name string) bool { return other.elements[name] == nil })
 	}
-	return slices.Equal(listShared(base, side), listShared(side, base))
+	return slices.Equal(base.names, side.names) || slices.Equal(listShared(base, side), listShared(side, base))
 }
 
 // maxReasonCount is the number of conflicting cells or fields that one error names.
