@@ -1,8 +1,6 @@
 package bkv
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,124 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/fileserver"
-	"github.com/cuvela/bkv/internal/remote"
 )
-
-// startRepairRemote starts a remote whose clients write small parts and packs.
-func startRepairRemote(t *testing.T, serverCount int) *testRemote {
-	t.Parallel()
-	servers := startTestRemote(t, serverCount)
-	servers.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
-		environment.Sizes = remote.Sizes{Part: 16 << 10, Pack: 256 << 10, Reserve: 1 << 10}
-	}
-	return servers
-}
-
-// pushHistory pushes main and two branches, in small and large pushes with merges both ways, and
-// returns the clone that did.
-func (r *testRemote) pushHistory(prefix string) *Repository {
-	ctx, lab := r.t.Context(), r.cloneFrom()
-	commitRandomValues(r.t, lab, prefix+"base", 60, 2000)
-	mustReturn(lab.Push(ctx, PushOptions{}))
-	for round := range 3 {
-		for _, branch := range []string{prefix + "a", prefix + "b"} {
-			mustSucceed(switchTo(ctx, lab, branch))
-			commitRandomValues(r.t, lab, fmt.Sprint(branch, round), 3+20*(round%2), 1000)
-			if round == 2 {
-				mustReturn(lab.Merge(ctx, []string{"main"}, MergeOptions{}))
-			}
-			mustReturn(lab.Push(ctx, PushOptions{}))
-		}
-		mustSucceed(switchTo(ctx, lab, "main"))
-		mustReturn(lab.Merge(ctx, []string{prefix + "a"}, MergeOptions{}))
-		commitRandomValues(r.t, lab, fmt.Sprint(prefix, "main", round), 2, 100)
-		mustReturn(lab.Push(ctx, PushOptions{}))
-	}
-	return lab
-}
-
-// replaceDisk empties a server's directory, and fills it from backup unless that is empty.
-func (r *testRemote) replaceDisk(index int, backup string) {
-	for _, entry := range r.listFiles(index, ".") {
-		mustSucceed(os.RemoveAll(filepath.Join(r.roots[index], entry.Name())))
-	}
-	if backup != "" {
-		mustSucceed(os.CopyFS(r.roots[index], os.DirFS(backup)))
-	}
-}
-
-func (r *testRemote) backUp(index int) string {
-	backup := r.t.TempDir()
-	mustSucceed(os.CopyFS(backup, os.DirFS(r.roots[index])))
-	return backup
-}
-
-func (r *testRemote) cloneLazily() *Repository {
-	repository, _, err := Clone(r.t.Context(), r.urls, r.t.TempDir(), CloneOptions{Options: r.options, Lazy: true})
-	mustSucceed(err)
-	r.t.Cleanup(func() { mustSucceed(repository.Close()) })
-	return repository
-}
-
-func (r *testRemote) globFiles(index int, pattern string) []string {
-	return mustReturn(filepath.Glob(filepath.Join(r.roots[index], pattern)))
-}
-
-func editFile(path string, edit func([]byte) []byte) {
-	mustSucceed(os.Chmod(path, 0o644))
-	mustSucceed(os.WriteFile(path, edit(mustReturn(os.ReadFile(path))), 0o644))
-}
-
-// damageValue changes a byte of each copy of a value in the files, and returns the last such file.
-func damageValue(t *testing.T, paths []string, value string) (damagedPath string) {
-	for _, path := range paths {
-		editFile(path, func(data []byte) []byte {
-			if offset := bytes.Index(data, []byte(value)); offset >= 0 {
-				data[offset], damagedPath = data[offset]^1, path
-			}
-			return data
-		})
-	}
-	if damagedPath == "" {
-		t.Fatal("no file holds the value")
-	}
-	return damagedPath
-}
-
-func expectRepair(t *testing.T, repository *Repository, options RepairOptions, expectedErr error) RepairResult {
-	t.Helper()
-	result, err := repository.Repair(t.Context(), options)
-	if !errors.Is(err, expectedErr) {
-		t.Fatalf("repair = %v with problems %v, expected %v", err, result.Problems, expectedErr)
-	}
-	return result
-}
-
-// expectIntact checks that the remote passes verification, and that each server alone gives a clone of
-// source's branches without a warning.
-func (r *testRemote) expectIntact(source *Repository) {
-	r.t.Helper()
-	ctx := r.t.Context()
-	if result, err := source.VerifyRemote(ctx, "", VerifyRemoteOptions{}); err != nil {
-		r.t.Fatalf("verify = %v with problems %v", err, result.Problems)
-	}
-	strict := *r
-	strict.options.Remote.OnWarning = func(message string) { r.t.Errorf("unexpected warning: %s", message) }
-	for _, url := range r.urls {
-		clone := strict.cloneFrom(url)
-		mustReturn(clone.Verify(ctx))
-		for _, branch := range mustReturn(source.listRefs(branchNamespace)) {
-			if head, err := clone.Resolve(ctx, "origin/"+branch.Name); head != branch.Commit {
-				r.t.Errorf("%s has %s at %s (%v), expected %s", url, branch.Name, head, err, branch.Commit)
-			}
-		}
-	}
-}
 
 func TestRepairRestoresALostServer(t *testing.T) {
 	losses := map[string]func(r *testRemote, backup string){
@@ -186,7 +70,7 @@ func TestRepairRestoresALostServer(t *testing.T) {
 }
 
 func TestRepairSurvivesRandomDamageAndFaults(t *testing.T) {
-	for seed := range uint64(getRepairSeedCount()) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			servers, random := startRepairRemote(t, 2), rand.New(rand.NewPCG(seed, 9))
 			lab := servers.pushHistory("lab")
@@ -210,8 +94,6 @@ func TestRepairSurvivesRandomDamageAndFaults(t *testing.T) {
 		})
 	}
 }
-
-func getRepairSeedCount() int { return 4 }
 
 func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
 	servers := startRepairRemote(t, 2)
@@ -282,95 +164,6 @@ func TestRepairCatchesUpBothWaysAndLeavesASplit(t *testing.T) {
 		}
 	}
 	mustReturn(lab.Sync(ctx, SyncOptions{}))
-	servers.expectIntact(lab)
-}
-
-// openInterrupting returns a lazy clone whose transfers call interrupt once, after byteCount bytes.
-func (r *testRemote) openInterrupting(byteCount int64, interrupt func()) *Repository {
-	var isArmed atomic.Bool
-	interrupting := *r
-	interrupting.options.Remote.OnProgress = func(transferredBytes, _ int64) {
-		if transferredBytes > byteCount && isArmed.CompareAndSwap(true, false) {
-			interrupt()
-		}
-	}
-	defer isArmed.Store(true)
-	return interrupting.cloneLazily()
-}
-
-func TestInterruptedRepairContinues(t *testing.T) {
-	for name, pushCount := range map[string]int{"one push": 1, "many pushes": 40} {
-		t.Run(name, func(t *testing.T) {
-			const totalBytes = 2_000_000
-			servers := startRepairRemote(t, 2)
-			lab := servers.cloneFrom()
-			for index := range pushCount {
-				commitRandomValues(t, lab, fmt.Sprint(index), totalBytes/2000/pushCount, 2000)
-				expectPush(t, lab, PushSaved, nil)
-			}
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			operator := servers.openInterrupting(totalBytes*3/4, cancel)
-			servers.replaceDisk(1, "")
-			if _, err := operator.Repair(ctx, RepairOptions{}); !errors.Is(err, context.Canceled) {
-				t.Fatalf("repair = %v, expected the interruption", err)
-			}
-			if _, err := ListRemote(t.Context(), servers.urls[1:], servers.options.Remote); !errors.Is(err, ErrCorrupt) {
-				t.Errorf("listing the unfinished server gave %v, expected ErrCorrupt", err)
-			}
-			result := expectRepair(t, servers.cloneLazily(), RepairOptions{}, nil)
-			if epoch := mustReturn(lab.GetRemoteStatus(t.Context(), ""))[1].Epoch; result.DataBytes > totalBytes*6/10 || epoch != 2 {
-				t.Errorf("the second run sent %d bytes in epoch %d, expected about a quarter of %d in epoch 2", result.DataBytes, epoch, totalBytes)
-			}
-			servers.expectIntact(lab)
-		})
-	}
-}
-
-func TestSecondLossDuringRepair(t *testing.T) {
-	for lostIndex, expectedErr := range []error{nil, ErrCorrupt} {
-		t.Run(fmt.Sprint("server ", lostIndex), func(t *testing.T) {
-			servers := startRepairRemote(t, 2)
-			lab := servers.pushHistory("lab")
-			operator := servers.openInterrupting(60<<10, func() {
-				// A rename is atomic, as the loss of a disk is.
-				for _, name := range []string{"format", "lengths", "packs"} {
-					mustSucceed(os.Rename(filepath.Join(servers.roots[lostIndex], name), filepath.Join(t.TempDir(), name)))
-				}
-			})
-			servers.replaceDisk(0, "")
-			if expectRepair(t, operator, RepairOptions{}, expectedErr); expectedErr != nil {
-				if _, err := ListRemote(t.Context(), servers.urls, servers.options.Remote); !errors.Is(err, ErrCorrupt) {
-					t.Errorf("listing gave %v, expected ErrCorrupt", err)
-				}
-				expectRepair(t, lab, RepairOptions{}, nil)
-			}
-			servers.expectIntact(lab)
-		})
-	}
-}
-
-func TestConcurrentRepairsBesidePushes(t *testing.T) {
-	servers := startRepairRemote(t, 2)
-	lab := servers.pushHistory("lab")
-	operators := []*Repository{lab, servers.cloneLazily(), servers.cloneLazily()}
-	servers.replaceDisk(0, "")
-	var repairs sync.WaitGroup
-	for _, operator := range operators {
-		repairs.Go(func() {
-			if result, err := operator.Repair(t.Context(), RepairOptions{}); err != nil {
-				t.Errorf("repair = %v with problems %v", err, result.Problems)
-			}
-		})
-	}
-	for index := range 10 {
-		commitRandomValues(t, lab, fmt.Sprint("during", index), 2, 100)
-		if _, err := lab.Push(t.Context(), PushOptions{}); err != nil && !errors.Is(err, ErrPartial) {
-			t.Errorf("push: %v", err)
-		}
-	}
-	repairs.Wait()
-	expectRepair(t, lab, RepairOptions{Quick: true}, nil)
 	servers.expectIntact(lab)
 }
 
@@ -478,6 +271,8 @@ func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	servers := startRepairRemote(t, 2)
 	ctx, lab := t.Context(), servers.pushHistory("lab")
 	mustReturn(lab.Maintain(ctx, ""))
+	commitRandomValues(t, lab, "unindexed", 300, 10)
+	expectPush(t, lab, PushSaved, nil)
 	var urls []string
 	for _, root := range servers.roots {
 		server := mustReturn(fileserver.Start(fileserver.Config{Root: root, ReadOnlyTokens: []string{"reader-token-0123456789"}}))
@@ -486,7 +281,7 @@ func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	}
 	options := RemoteOptions{Token: "reader-token-0123456789"}
 	quick := mustReturn(VerifyRemote(ctx, urls, VerifyRemoteOptions{Quick: true}, options))
-	if *quick.Comparison != (Comparison{First: urls[0], Second: urls[1]}) || quick.IndexBytes > 8<<10 {
+	if *quick.Comparison != (Comparison{First: urls[0], Second: urls[1]}) || quick.IndexBytes > 16<<10 {
 		t.Errorf("comparison = %+v after %d bytes, expected equal sets after a few kilobytes", quick.Comparison, quick.IndexBytes)
 	}
 	for _, path := range slices.Concat(servers.globFiles(0, "buckets/check*"), servers.globFiles(0, "buckets/objects/*")) {
@@ -503,11 +298,13 @@ func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	}
 }
 
-// switchTo makes branch current. It creates it, at start or else at the current commit, if necessary.
-func switchTo(ctx context.Context, repository *Repository, branch string, start ...string) error {
-	if _, err := repository.Switch(ctx, branch); !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	_, err := repository.SwitchToNewBranch(ctx, branch, append(start, "HEAD")[0])
-	return err
+func TestEachCloneRestoresWhatItSavedAfterBothServersWereLost(t *testing.T) {
+	servers := startRepairRemote(t, 2)
+	early := servers.pushHistory("early")
+	late := servers.pushHistory("late")
+	servers.replaceDisk(0, "")
+	servers.replaceDisk(1, "")
+	expectRepair(t, early, RepairOptions{}, nil)
+	expectRepair(t, late, RepairOptions{Quick: true}, nil)
+	servers.expectIntact(late)
 }

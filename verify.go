@@ -71,7 +71,7 @@ func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
 		}
 	}
 	if result.ProblemCount > 0 {
-		return result, failure.Errorf(ErrCorrupt, "found %d problems in %s; push any unsaved commits, then clone the repository again", result.ProblemCount, r.directory)
+		return result, failure.Errorf(ErrCorrupt, "found %d problems in %s; `bkv repair` replaces damaged objects from a remote", result.ProblemCount, r.directory)
 	}
 	return result, nil
 }

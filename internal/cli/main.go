@@ -50,6 +50,8 @@ type app struct {
 	progress       progressBar
 	// transferLabel names the progress bar for transfers. Without one, they show no bar.
 	transferLabel string
+	// logsProgress is set for a transfer that reports its progress even if stderr is no terminal.
+	logsProgress bool
 }
 
 // Main runs the command in os.Args and returns its exit code.

@@ -25,6 +25,9 @@ const (
 // A short push or sync mostly waits for the network, and hundreds may share a machine. It runs on one
 // thread and does not collect garbage, which halves its CPU time (journal/push-storm.md).
 func tuneRuntime(commandName string) {
+	if commandName == "repair" || commandName == "verify" {
+		return // the slices of a large remote need more than memoryLimit, under which the collector would never rest
+	}
 	setGCPercent := func(percent int) {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(percent)

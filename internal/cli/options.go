@@ -23,6 +23,8 @@ func (a *app) readOptions() (bkv.Options, error) {
 			a.progress.doneBytes.Store(transferredBytes)
 			a.progress.totalBytes.Store(totalBytes)
 		}
+	} else if a.logsProgress && !a.quiet {
+		remote.OnProgress = a.newProgressLogger(label)
 	}
 	var err error
 	if remote.LockTimeout, err = readDuration("BKV_LOCK_TIMEOUT"); err == nil {

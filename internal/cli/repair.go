@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
 )
+
+const maxProgressLogInterval = time.Minute
 
 func newRepairCommand(a *app) *cobra.Command {
 	var options bkv.RepairOptions
@@ -26,6 +29,7 @@ After an interruption, the same command continues. A split branch is reported, a
 	}
 	command.Flags().BoolVar(&options.Quick, "quick", false, "compare only heads and file sizes, which finds no bit rot")
 	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
+	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote = getArgument(args, 0, "")
 		result, err := repository.Repair(ctx, options)
@@ -41,6 +45,18 @@ After an interruption, the same command continues. A split branch is reported, a
 		})
 	}))
 	return command
+}
+
+// newProgressLogger returns a progress callback that prints a line to stderr now and then, for a log file.
+func (a *app) newProgressLogger(label string) func(transferredBytes, totalBytes int64) {
+	startTime, nextLineTime := time.Now(), &atomic.Int64{}
+	nextLineTime.Store(int64(time.Second))
+	return func(transferredBytes, totalBytes int64) {
+		elapsed := time.Since(startTime)
+		if due := nextLineTime.Load(); int64(elapsed) >= due && nextLineTime.CompareAndSwap(due, int64(elapsed+min(elapsed, maxProgressLogInterval))) {
+			a.progress.printAbove(a.stderr, formatProgress(label, transferredBytes, totalBytes, elapsed)+"\n")
+		}
+	}
 }
 
 func describeRepair(server *bkv.ServerRepair) string {

@@ -17,7 +17,7 @@ import (
 )
 
 // minSplitCount is the number of objects from which a download uses both servers.
-const minSplitCount = 1024
+const minSplitCount = 256
 
 // Cache holds downloaded objects.
 type Cache interface {
@@ -32,6 +32,8 @@ type Downloader struct {
 	session *Session
 	cache   Cache
 	sources []*source
+	// isQuiet suppresses the warnings of damage, for a caller that reports it in another way.
+	isQuiet bool
 }
 
 type source struct {
@@ -76,9 +78,14 @@ func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
 		return d.download(ctx, order, missing, nil)
 	}
+	// The split is by hash, so that only half of each server's index is read.
+	var halves [2][]object.Hash
+	for _, hash := range missing {
+		halves[hash[0]>>7] = append(halves[hash[0]>>7], hash)
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.download(ctx, order, missing[:len(missing)/2], nil) })
-	group.Go(func() error { return d.download(ctx, []*source{order[1], order[0]}, missing[len(missing)/2:], nil) })
+	group.Go(func() error { return d.download(ctx, order, halves[0], nil) })
+	group.Go(func() error { return d.download(ctx, []*source{order[1], order[0]}, halves[1], nil) })
 	return group.Wait()
 }
 
@@ -144,7 +151,9 @@ func (d *Downloader) download(ctx context.Context, order []*source, missing []ob
 			requestErr = fmt.Errorf("%s: %w", next.URL, err)
 		} else if serverDamage != nil {
 			damage = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverDamage)
-			next.Warnf("%v", serverDamage)
+			if !d.isQuiet {
+				next.Warnf("%v", serverDamage)
+			}
 		}
 		hints = nil
 	}

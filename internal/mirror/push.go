@@ -97,6 +97,7 @@ func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, er
 		return PushResult{Status: Unknown}, err
 	}
 	p.commitInOrder(ctx)
+	p.excludeStale()
 	p.finish(ctx)
 	return p.getResult(ctx)
 }
@@ -137,6 +138,17 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 		}
 		if peer := p.getPeer(m); peer != nil && current.hasHeads() {
 			p.attempts[peer].peer = m.Memory.Durable
+		}
+	}
+}
+
+// excludeStale excludes a server that lost data after it had the heads. A repair marks the other server's
+// record before it copies that one's heads, so it either copies this push or is seen here.
+func (p *pairPush) excludeStale() {
+	for _, m := range p.listUsable() {
+		peer := p.getPeer(m)
+		if peer != nil && p.attempts[m].hasHeads() && peer.GetSummary().PeerStaleEpoch >= m.GetSummary().Position.Epoch {
+			m.setError(failure.Errorf(failure.ErrCorrupt, "the server lost data during the push"))
 		}
 	}
 }

@@ -122,15 +122,16 @@ func (r *repair) openTargets(ctx context.Context) (targets []*repairTarget, err 
 		if a.member.setError(err); err != nil {
 			return nil, a.member.getError()
 		}
-		target := &repairTarget{repair: r, auditedMember: a, report: r.getReport(a.URL)}
+		target := &repairTarget{repair: r, auditedMember: a, report: r.getReport(a.URL), failures: map[object.Hash]error{}}
 		if target.report.IsInService = a.Loss == nil; a.Loss == nil {
 			r.hasTrusted, targets = true, append(targets, target)
 		} else {
 			target.report.Loss, targets = a.Loss.Cause.Error(), slices.Insert(targets, 0, target)
 		}
 	}
-	r.objects.Reader = r.NewDownloader(r.local.Store)
-	r.commits = &object.Memory{Base: r.objects.Reader}
+	downloader := r.NewDownloader(r.local.Store)
+	downloader.isQuiet = true
+	r.objects.Reader, r.commits = downloader, &object.Memory{Base: downloader}
 	return targets, nil
 }
 
@@ -161,18 +162,22 @@ func (a *auditedMember) chooseFormat() (remote.Format, error) {
 }
 
 func (r *repair) repairAll(ctx context.Context, targets []*repairTarget) error {
-	steps := []func(*repairTarget, context.Context) error{(*repairTarget).begin, (*repairTarget).restore, (*repairTarget).finish}
-	for index, step := range steps {
-		if index == 1 {
-			r.collectEarlierHeads(targets)
-		}
+	runStep := func(step func(*repairTarget, context.Context) error) error {
 		for _, target := range targets {
 			if err := step(target, ctx); err != nil {
 				return fmt.Errorf("repair %s: %w", target.URL, err)
 			}
 		}
+		return nil
 	}
-	return nil
+	if err := runStep((*repairTarget).begin); err != nil {
+		return err
+	}
+	r.collectEarlierHeads(targets)
+	if err := runStep((*repairTarget).restore); err != nil {
+		return err
+	}
+	return runStep((*repairTarget).finish)
 }
 
 func (r *repair) collectEarlierHeads(targets []*repairTarget) {
@@ -180,9 +185,7 @@ func (r *repair) collectEarlierHeads(targets []*repairTarget) {
 		if target.Loss != nil {
 			r.earlier = append(r.earlier, target.ListSalvaged()...)
 		}
-		if targets[0].Loss != nil || target.GetFormat().Count == 1 {
-			r.earlier = append(r.earlier, target.ListRemembered()...)
-		}
+		r.earlier = append(r.earlier, target.ListRemembered()...)
 	}
 	for _, head := range r.request.Tracked {
 		if targets[0].Loss != nil {

@@ -21,7 +21,7 @@ import (
 const maxCatchUpRoundCount = 8
 
 // recoveredPrefix begins the name of a branch that keeps a saved head from which its ref has diverged.
-const recoveredPrefix = lengthlog.BranchPrefix + "recovered/"
+const recoveredPrefix = "recovered/"
 
 // catchUp fast-forwards the server's refs to the newest heads that anything knows of, and moves refs
 // off incomplete slices.
@@ -51,8 +51,7 @@ func (t *repairTarget) prepareUpdates(ctx context.Context) ([]lengthlog.Update, 
 		return nil, err
 	}
 	history := graph.New(t.commits)
-	failures, err := t.copyClosures(ctx, history, candidates)
-	if err != nil {
+	if err := t.copyClosures(ctx, history, candidates); err != nil {
 		return nil, err
 	}
 	heads := map[string]object.Hash{}
@@ -78,7 +77,7 @@ func (t *repairTarget) prepareUpdates(ctx context.Context) ([]lengthlog.Update, 
 		}
 		if !isIncluded && !isReported[candidate.Head] {
 			isReported[candidate.Head] = true
-			t.reportPassedOver(candidate.Head, failures[candidate.Commit], heads)
+			t.reportPassedOver(candidate.Head, heads)
 		}
 	}
 	var updates []lengthlog.Update
@@ -118,11 +117,12 @@ func (t *repairTarget) listCandidates(ctx context.Context) ([]remote.Candidate, 
 }
 
 // copyClosures gives the server the closures of candidates: slice by slice from the server that had
-// them, or else object by object from wherever each is intact. It returns the causes of failures.
-func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, candidates []remote.Candidate) (map[object.Hash]error, error) {
+// them, or else object by object from wherever each is intact. It tries each head once.
+func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, candidates []remote.Candidate) error {
 	if err := t.LoadGraph(ctx); err != nil {
-		return nil, err
+		return err
 	}
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate remote.Candidate) bool { return t.failures[candidate.Commit] != nil })
 	for _, source := range []*remote.Audit{t.getPeerAudit(), t.Audit} {
 		var roots []remote.Link
 		for _, candidate := range candidates {
@@ -135,10 +135,10 @@ func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, c
 		}
 		// The source's own list of slices lets it read their headers in bulk.
 		if err := source.LoadGraph(ctx); err != nil {
-			return nil, fmt.Errorf("read %s: %w", source.URL, err)
+			return fmt.Errorf("read %s: %w", source.URL, err)
 		}
 		if err := t.Relay(ctx, t.objects, source, roots); err != nil {
-			return nil, fmt.Errorf("copy from %s: %w", source.URL, err)
+			return fmt.Errorf("copy from %s: %w", source.URL, err)
 		}
 	}
 	var missing []remote.Head
@@ -149,16 +149,16 @@ func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, c
 		current := t.Tables.Refs[candidate.Name].Head
 		isIncluded, err := includesHead(ctx, history, remote.Head{Name: candidate.Name, Commit: current}, candidate.Commit)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if !isIncluded || current == candidate.Commit {
 			missing = append(missing, candidate.Head)
 		}
 	}
 	if len(missing) == 0 {
-		return nil, nil
+		return nil
 	}
-	return t.SendCommits(ctx, t.objects, missing)
+	return t.SendCommits(ctx, t.objects, t.commits, missing, t.failures)
 }
 
 // includesHead reports whether a ref may move from commit to head. Either may be zero, for an absent
@@ -175,29 +175,35 @@ func includesHead(ctx context.Context, history *graph.Graph, head remote.Head, c
 }
 
 // reportPassedOver deals with a head that its ref will not include: because its closure is unavailable,
-// for the given cause, or else because the two have diverged. It may add a branch to heads.
-func (t *repairTarget) reportPassedOver(head remote.Head, cause error, heads map[string]object.Hash) {
+// or else because the two have diverged. It may add a branch to heads.
+func (t *repairTarget) reportPassedOver(head remote.Head, heads map[string]object.Hash) {
 	_, isHeld := t.FindHolder(head.Commit)
 	isOnPeer := t.peer != nil && t.peer.Tables.Refs[head.Name].Head == head.Commit
-	_, shortName, _ := strings.Cut(head.Name, "/")
+	wasSaved := t.peer != nil && t.Memory.HasDurableHead(head) && t.peer.Memory.HasDurableHead(head)
 	switch {
 	case isOnPeer && isHeld:
 		t.result.Splits = append(t.result.Splits, head.Name)
-	case !isOnPeer && t.hasTrusted && t.GetFormat().Count == 2:
+	case !isOnPeer && t.hasTrusted && t.GetFormat().Count == 2 && !wasSaved:
 		// The intact server has every saved head, so this one was of a partial push.
 	case isHeld:
-		if refname.Validate("recovered/"+shortName+"-00000000") != nil {
-			shortName = "branch"
-		}
-		name := fmt.Sprintf("%s%s-%.8s", recoveredPrefix, shortName, head.Commit)
+		name := getRecoveredName(head)
 		if t.result.Superseded = append(t.result.Superseded, head.Name); t.Tables.Refs[name].Head.IsZero() {
 			heads[name] = head.Commit
 			t.Warnf("%s has diverged from its earlier head %s, which is kept as %s; merge that", head.Name, head.Commit, name)
 		}
 	default:
-		message := fmt.Sprintf("%s cannot be restored to commit %s: %v", head.Name, head.Commit, cause)
+		message := fmt.Sprintf("%s cannot be restored to commit %s: %v", head.Name, head.Commit, t.failures[head.Commit])
 		if t.unrestored = append(t.unrestored, remote.Problem{Object: head.Commit, Message: message}); t.request.AcceptsLoss {
 			t.result.Superseded = append(t.result.Superseded, head.Name)
 		}
 	}
+}
+
+func getRecoveredName(head remote.Head) string {
+	_, shortName, _ := strings.Cut(head.Name, "/")
+	name := fmt.Sprintf("%s%s-%.8s", recoveredPrefix, shortName, head.Commit)
+	if refname.Validate(name) != nil { // it is too long
+		name = recoveredPrefix + head.Commit.String()
+	}
+	return lengthlog.BranchPrefix + name
 }

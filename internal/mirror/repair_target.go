@@ -23,6 +23,8 @@ type repairTarget struct {
 	// unrestored are the heads that the last catch-up could not give the server, and gaps the objects
 	// that its heads lack.
 	unrestored, gaps []remote.Problem
+	// failures holds the cause for each head whose closure could not be copied.
+	failures map[object.Hash]error
 }
 
 func (t *repairTarget) getPeerAudit() *remote.Audit {

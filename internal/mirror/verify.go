@@ -134,24 +134,24 @@ func (s *Session) compareObjects(ctx context.Context, localHashes iter.Seq2[obje
 	if len(usable) < len(s.members) || (len(usable) == 1 && localHashes == nil) {
 		return nil, nil
 	}
-	comparison := &Comparison{First: usable[0].URL}
-	var sets [2]objectindex.Set
-	if len(usable) == 2 {
-		comparison.Second = usable[1].URL
-	} else {
-		sets[1] = objectindex.NewSortedSet(localHashes)
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for index, m := range usable {
-		group.Go(func() (err error) {
-			sets[index], err = m.OpenObjectSet(groupContext)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	objects, err := mapServers(ctx, usable, (*member).OpenObjectSet)
+	if err != nil {
 		return nil, err
 	}
-	err := objectindex.Compare(ctx, sets[0], sets[1], func(difference objectindex.Difference) error {
+	comparison := &Comparison{First: usable[0].URL}
+	if len(usable) == 2 {
+		if comparison.Second = usable[1].URL; haveEqualParts(ctx, objects) {
+			return comparison, nil
+		}
+	}
+	sets, err := mapServers(ctx, objects, (*remote.ObjectSet).ReadAll)
+	if err != nil {
+		return nil, err
+	}
+	if len(sets) == 1 {
+		sets = append(sets, objectindex.NewSortedSet(localHashes))
+	}
+	err = objectindex.Compare(ctx, sets[0], sets[1], func(difference objectindex.Difference) error {
 		if difference.IsInLeft {
 			comparison.OnlyFirstCount++
 		} else {
@@ -163,4 +163,28 @@ func (s *Session) compareObjects(ctx context.Context, localHashes iter.Seq2[obje
 		return nil, err
 	}
 	return comparison, nil
+}
+
+var errSetsDiffer = errors.New("the object sets differ")
+
+// haveEqualParts reports whether two servers agree both in their indexes and in the tables outside them,
+// which shows that they are equal without a read of those tables. After an error it reports false, and
+// the full comparison meets the same error.
+func haveEqualParts(ctx context.Context, objects []*remote.ObjectSet) bool {
+	digests, err := mapServers(ctx, objects, (*remote.ObjectSet).ReadUnindexedDigests)
+	return err == nil && slices.Equal(digests[0], digests[1]) &&
+		objectindex.Compare(ctx, objects[0].GetIndexed(), objects[1].GetIndexed(), func(objectindex.Difference) error { return errSetsDiffer }) == nil
+}
+
+// mapServers calls a method on each server's receiver at once.
+func mapServers[In, Out any](ctx context.Context, receivers []In, method func(In, context.Context) (Out, error)) ([]Out, error) {
+	results := make([]Out, len(receivers))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, receiver := range receivers {
+		group.Go(func() (err error) {
+			results[index], err = method(receiver, ctx)
+			return err
+		})
+	}
+	return results, group.Wait()
 }

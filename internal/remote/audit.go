@@ -68,6 +68,10 @@ func (s *Server) StartAudit(ctx context.Context) (*Audit, error) {
 		if format.IsZero() || checkpoint.Server == format.Server {
 			a.checkPosition(checkpoint.Summary.Position)
 			a.checkCheckpointRefs(checkpoint)
+			// A checkpoint ends a durable prefix (I4), which Update then does not read again.
+			if position := checkpoint.Summary.Position; !a.needsEpoch && position.Epoch == a.epoch {
+				s.view.durableCount = max(s.view.durableCount, s.view.replay.CountRecordsBefore(position.Offset))
+			}
 		}
 	}
 	if a.Loss == nil && !summary.Mark.IsZero() {
@@ -146,7 +150,7 @@ func (a *Audit) checkCheckpointRefs(checkpoint checkpointBase) {
 
 // applyRecords sets Tables to the state after the first recordCount records.
 func (a *Audit) applyRecords(recordCount int) {
-	a.records, a.Tables, a.graph.isCurrent = slices.Clone(a.view.replay.Records[:recordCount]), lengthlog.NewTables(), false
+	a.records, a.Tables, a.graph.isCurrent = a.view.replay.Records[:recordCount], lengthlog.NewTables(), false
 	for index := range a.records {
 		record := &a.records[index]
 		if a.Tables.Apply(record); record.Kind == lengthlog.KindEpoch && !record.Void {

@@ -105,22 +105,26 @@ func (u *repairUpload) commitLabels(ctx context.Context) error {
 	return nil
 }
 
-// SendCommits uploads the closures of heads object by object, from local.Reader, and returns why for
-// each head that it could not complete. It needs LoadGraph.
-func (a *Audit) SendCommits(ctx context.Context, local Local, heads []Head) (map[object.Hash]error, error) {
-	failures, written := map[object.Hash]error{}, map[object.Hash]*holder{}
+// SendCommits uploads the closures of heads object by object, from local.Reader. It plans from history,
+// which may hold commits that local lacks. It adds to failures the cause for each head that it could not
+// complete. It needs LoadGraph.
+func (a *Audit) SendCommits(ctx context.Context, local Local, history object.Reader, heads []Head, failures map[object.Hash]error) error {
+	written := map[object.Hash]*holder{}
 	findHolder := func(commit object.Hash) *holder {
 		if slice, found := a.FindHolder(commit); found {
 			return &holder{KnownRef: KnownRef{Ref: lengthlog.Ref{Head: commit, Slice: slice}}}
 		}
 		return written[commit]
 	}
-	return failures, a.runUpload(ctx, local, func(u *repairUpload) error {
+	return a.runUpload(ctx, local, func(u *repairUpload) error {
 		if err := u.readParts(ctx); err != nil {
 			return err
 		}
 		for _, head := range heads {
-			step, err := planCommits(ctx, local.Reader, head, findHolder)
+			step, err := planCommits(ctx, history, head, findHolder)
+			if err == nil {
+				err = local.Reader.Prefetch(ctx, step.commits)
+			}
 			if err == nil && len(step.commits) > 0 {
 				err = u.sendStep(ctx, step)
 			}

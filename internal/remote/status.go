@@ -2,18 +2,9 @@ package remote
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/objectindex"
 )
-
-// maxUnindexedTableBytes bounds the object tables that OpenObjectSet holds in memory: about 3 million entries.
-const maxUnindexedTableBytes = 128 << 20
-
-// ErrIndexBehind means that too many objects are missing from the object index to compare digests.
-var ErrIndexBehind = errors.New("the object index is far behind the length record")
 
 // Usage describes a server's packs and locks.
 type Usage struct {
@@ -65,42 +56,4 @@ func (s *Server) ReadUsage(ctx context.Context) (usage Usage, err error) {
 // getExcess returns the number of bytes by which lengths exceed limits.
 func getExcess(lengths, limits lengthlog.Lengths) int64 {
 	return max(lengths.Data-limits.Data, 0) + max(lengths.Index-limits.Index, 0)
-}
-
-// OpenObjectSet returns the set of the committed objects, for a comparison by digests. The state must
-// have been loaded.
-func (s *Server) OpenObjectSet(ctx context.Context) (objectindex.Set, error) {
-	index, err := s.OpenIndex(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var (
-		cursor     = index.GetCursor()
-		records    []lengthlog.Record
-		selection  lengthlog.Selection
-		tableBytes int64
-	)
-	err = s.ScanRecords(ctx, getPosition(cursor), -1, func(record *lengthlog.Record) error {
-		records = append(records, *record)
-		for _, slice := range record.Slices {
-			selection.Packs, tableBytes = append(selection.Packs, slice.Pack), tableBytes+slice.TableLength
-		}
-		if tableBytes > maxUnindexedTableBytes {
-			return ErrIndexBehind
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	state, err := s.Resolve(ctx, selection)
-	if err != nil {
-		return nil, err
-	}
-	var committed []lengthlog.Slice
-	for _, record := range slices.DeleteFunc(records, func(record lengthlog.Record) bool { return !state.HasCommitted(&record) }) {
-		committed = append(committed, record.Slices...)
-	}
-	entries, err := s.ReadTables(ctx, committed)
-	return index.NewSet(cursor, entries), err
 }
