@@ -18,6 +18,9 @@ const (
 	// minCachedKeyCount is the number of keys below which a search does not count towards caching its
 	// run. Such a search is limited by round trips, not by requests.
 	minCachedKeyCount = 4
+	// A lookup of largeBatchSize hashes is usually one of many, so it counts largeBatchFactor times.
+	largeBatchSize   = 1024
+	largeBatchFactor = 4
 )
 
 // runCache holds whole runs. A run is read whole once the searches in it have cost as much as that.

@@ -86,6 +86,8 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 			keyCount := len(hashIndexes[r])
 			if !isFirstStage {
 				keyCount = 0
+			} else if len(b.hashes) >= largeBatchSize {
+				keyCount *= largeBatchFactor
 			}
 			if cached := b.index.cache.reserve(r, keyCount); cached != nil {
 				stage, readers[r] = append(stage, r), b.index.newCachedReader(r, cached)

@@ -11,8 +11,13 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// maxIndexedTableBytes bounds the object tables that one step adds to the index: about 400,000 entries.
-const maxIndexedTableBytes = 16 << 20
+const (
+	// maxIndexedTableBytes bounds the object tables that are added to the index at once: about 400,000 entries.
+	maxIndexedTableBytes = 16 << 20
+	// maxAdditionCount bounds the additions in one step of upkeep. With one, a large push would leave
+	// most of its objects to be searched table by table.
+	maxAdditionCount = 8
+)
 
 var errEndOfRange = errors.New("end of the requested range")
 
@@ -95,7 +100,7 @@ func (s *Server) listNamedSlices(ctx context.Context, from objectindex.Cursor, e
 }
 
 // extendIndex adds the slices committed between from and the durable position at endOffset to index.
-// With isBounded it stops after one step of maxIndexedTableBytes.
+// With isBounded it stops after maxAdditionCount additions.
 func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from objectindex.Cursor, endOffset int64, isBounded bool) error {
 	if from.Offset >= endOffset {
 		return nil
@@ -105,9 +110,10 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 		return err
 	}
 	var (
-		committed  []lengthlog.Slice
-		tableBytes int64
-		to         = from
+		committed     []lengthlog.Slice
+		tableBytes    int64
+		to            = from
+		additionCount int
 	)
 	addStep := func() error {
 		entries, err := s.ReadTables(ctx, committed)
@@ -119,7 +125,7 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 	}
 	err = s.ScanRecords(ctx, getPosition(from), endOffset, func(record *lengthlog.Record) error {
 		if tableBytes >= maxIndexedTableBytes {
-			if isBounded {
+			if additionCount++; isBounded && additionCount == maxAdditionCount {
 				return errEndOfRange
 			}
 			if err := addStep(); err != nil {
