@@ -40,14 +40,15 @@ func (m *meter) getURLs() []string { return bench.GetURLs(m.servers) }
 
 // setLink restarts the servers with link.
 func (m *meter) setLink(ctx context.Context, link bench.Link) error {
-	err := m.environment.WaitForMaintenance(ctx)
 	for _, server := range m.servers {
-		if err == nil && server.Link != link {
+		if server.Link != link {
 			server.Link = link
-			err = server.Restart(ctx)
+			if err := errors.Join(m.environment.WaitForMaintenance(ctx), server.Restart(ctx)); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // readRequests returns the requests that have ended since the last call.
@@ -67,7 +68,7 @@ func (m *meter) readRequests(ctx context.Context) (requests []bench.Request, err
 
 // measure runs commands in sequence over link, and prints their total cost.
 func (m *meter) measure(ctx context.Context, link bench.Link, label string, commands ...*exec.Cmd) (total measurement, err error) {
-	if err := m.setLink(ctx, link); err != nil {
+	if err := errors.Join(m.environment.WaitForMaintenance(ctx), m.setLink(ctx, link)); err != nil {
 		return total, err
 	}
 	if _, err := m.readRequests(ctx); err != nil {

@@ -106,7 +106,7 @@ func (w *pullWorkload) lengthenTail(ctx context.Context) error {
 }
 
 func (w *pullWorkload) maintain(ctx context.Context) error {
-	if err := w.setLink(ctx, bench.Link{}); err != nil {
+	if err := errors.Join(w.environment.WaitForMaintenance(ctx), w.setLink(ctx, bench.Link{})); err != nil {
 		return err
 	}
 	result, peakBytes := bench.RunWithPeakMemory(w.follower.NewCommand(ctx, "maintain"))
