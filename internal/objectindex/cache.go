@@ -19,7 +19,7 @@ const (
 	// run. Such a search is limited by round trips, not by requests.
 	minCachedKeyCount = 4
 	// A lookup of largeBatchSize hashes is usually one of many, so it counts largeBatchFactor times.
-	largeBatchSize   = 1024
+	largeBatchSize   = 32
 	largeBatchFactor = 4
 )
 

@@ -16,17 +16,18 @@ import (
 //
 // With an *IncompleteError, the locations that could be read are returned too.
 func (x *Index) Lookup(ctx context.Context, cursor Cursor, hashes []object.Hash) ([][]Location, error) {
-	return x.lookUp(ctx, cursor, hashes, false)
+	return x.lookUp(ctx, &lookupBatch{endOffset: cursor.Offset, hashes: hashes})
 }
 
 // LookupAny is Lookup, but makes no request for a hash once a run in memory has a location for it.
-func (x *Index) LookupAny(ctx context.Context, cursor Cursor, hashes []object.Hash) ([][]Location, error) {
-	return x.lookUp(ctx, cursor, hashes, true)
+// onFound, if not nil, is called concurrently with the results of each run as they arrive.
+func (x *Index) LookupAny(ctx context.Context, cursor Cursor, hashes []object.Hash, onFound func([]object.Hash, [][]Location)) ([][]Location, error) {
+	return x.lookUp(ctx, &lookupBatch{endOffset: cursor.Offset, hashes: hashes, isAnyEnough: true, onFound: onFound})
 }
 
-func (x *Index) lookUp(ctx context.Context, cursor Cursor, hashes []object.Hash, isAnyEnough bool) ([][]Location, error) {
-	batch := lookupBatch{index: x, isAnyEnough: isAnyEnough, endOffset: cursor.Offset, hashes: hashes, matches: make([][]byte, len(hashes))}
-	for i := range hashes {
+func (x *Index) lookUp(ctx context.Context, batch *lookupBatch) ([][]Location, error) {
+	batch.index, batch.matches = x, make([][]byte, len(batch.hashes))
+	for i := range batch.hashes {
 		batch.pending = append(batch.pending, i)
 	}
 	current := x.view.Load()
@@ -42,7 +43,7 @@ func (x *Index) lookUp(ctx context.Context, cursor Cursor, hashes []object.Hash,
 	if err != nil {
 		return nil, fmt.Errorf("search the object index: %w", err)
 	}
-	locations := make([][]Location, len(hashes))
+	locations := make([][]Location, len(batch.hashes))
 	for i, entries := range batch.matches {
 		locations[i] = decodeLocations(entries)
 	}
@@ -55,6 +56,7 @@ func (x *Index) lookUp(ctx context.Context, cursor Cursor, hashes []object.Hash,
 type lookupBatch struct {
 	index       *Index
 	isAnyEnough bool
+	onFound     func([]object.Hash, [][]Location)
 	endOffset   int64
 	hashes      []object.Hash
 	matches     [][]byte // the entries found so far for each hash
@@ -129,6 +131,9 @@ func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*
 			b.index.cache.discard(r)
 			return nil, nil
 		}
+		if err == nil && b.onFound != nil {
+			b.reportMatches(hashIndexes[r], matches)
+		}
 		return matches, err
 	})
 	if err != nil {
@@ -145,4 +150,17 @@ func (b *lookupBatch) searchRuns(ctx context.Context, runs []*run, readers map[*
 		}
 	}
 	return nil
+}
+
+func (b *lookupBatch) reportMatches(hashIndexes []int, matches [][]byte) {
+	var hashes []object.Hash
+	var locations [][]Location
+	for keyIndex, entries := range matches {
+		if len(entries) > 0 {
+			hashes, locations = append(hashes, b.hashes[hashIndexes[keyIndex]]), append(locations, decodeLocations(entries))
+		}
+	}
+	if len(hashes) > 0 {
+		b.onFound(hashes, locations)
+	}
 }

@@ -1,9 +1,15 @@
 package remote
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
 )
 
@@ -64,4 +70,39 @@ func (c *catalog) listUncovered(ctx context.Context) ([]lengthlog.Slice, error) 
 		return nil, err
 	}
 	return *uncovered, nil
+}
+
+// locate returns the locations of each of hashes in the index and in the newest uncovered slices, and any
+// part of the index that could not be read. Unless isExhaustive, it may leave out further copies, and it
+// passes partial results to onFound if that is not nil.
+func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Hash, isExhaustive bool,
+	onFound func([]object.Hash, [][]objectindex.Location),
+) (locations [][]objectindex.Location, gap *objectindex.IncompleteError, err error) {
+	var group errgroup.Group
+	group.Go(func() error {
+		uncovered, err := c.listUncovered(ctx)
+		if err == nil {
+			locations, err = finder.searchTables(ctx, uncovered[:min(len(uncovered), sliceBatchSize)], hashes)
+		}
+		if err == nil && onFound != nil {
+			onFound(hashes, locations)
+		}
+		return err
+	})
+	var indexed [][]objectindex.Location
+	if isExhaustive {
+		indexed, err = c.index.Lookup(ctx, c.cursor, hashes)
+	} else {
+		indexed, err = c.index.LookupAny(ctx, c.cursor, hashes, onFound)
+	}
+	if errors.As(err, &gap) {
+		err = nil
+	}
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, nil, err
+	}
+	for index := range indexed {
+		locations[index] = slices.Concat(locations[index], indexed[index])
+	}
+	return locations, gap, nil
 }

@@ -1,9 +1,7 @@
 package remote
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -69,6 +67,9 @@ func (f *Finder) Download(ctx context.Context, hashes []object.Hash, hints []len
 		}
 	}
 	if d.updateMissing(); err == nil {
+		if len(d.missing) == 1 {
+			hints = append(f.listCachedHolders(d.missing[0]), hints...)
+		}
 		err = d.searchSlices(ctx, hints)
 	}
 	// A second pass finds what was pushed after the catalog was read, and tries every copy of an object.
@@ -94,6 +95,12 @@ type download struct {
 	mutex   sync.Mutex
 	pending map[object.Hash]bool
 	damage  error
+}
+
+func (d *download) isPending(hash object.Hash) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pending[hash]
 }
 
 func (d *download) updateMissing() {
@@ -158,32 +165,43 @@ func (d *download) searchIndex(ctx context.Context, current *catalog, hashes []o
 	if len(hashes) == 0 {
 		return nil, nil
 	}
-	var (
-		group   errgroup.Group
-		inTable [][]objectindex.Location
-	)
-	group.Go(func() error {
-		uncovered, err := current.listUncovered(ctx)
-		if err == nil {
-			inTable, err = d.finder.searchTables(ctx, uncovered[:min(len(uncovered), sliceBatchSize)], hashes)
+	defer d.updateMissing()
+	isSample := len(hashes) < len(d.missing)
+	searchContext, cancelSearch := context.WithCancel(ctx)
+	defer cancelSearch()
+
+	// A few objects are read as each is located, and the search ends once all have arrived. So they do
+	// not wait for the retries of searches elsewhere. Many objects are read together, in fewer requests.
+	var earlyReads errgroup.Group
+	var onFound func([]object.Hash, [][]objectindex.Location)
+	if !isExhaustive && len(hashes) <= manyObjectsCount {
+		var requested sync.Map
+		onFound = func(found []object.Hash, locations [][]objectindex.Location) {
+			locations = slices.Clone(locations)
+			for index, hash := range found {
+				if len(locations[index]) > 0 {
+					if _, isRequested := requested.LoadOrStore(hash, true); isRequested {
+						locations[index] = nil
+					}
+				}
+			}
+			earlyReads.Go(func() error {
+				err := d.readLocations(ctx, found, locations, isSample)
+				if err != nil || !slices.ContainsFunc(hashes, d.isPending) {
+					cancelSearch()
+				}
+				return err
+			})
 		}
-		return err
-	})
-	lookUp := current.index.LookupAny
-	if isExhaustive {
-		lookUp = current.index.Lookup
 	}
-	indexed, err := lookUp(ctx, current.cursor, hashes)
-	if errors.As(err, &gap) {
-		err = nil
-	}
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	locations, gap, err := current.locate(searchContext, d.finder, hashes, isExhaustive, onFound)
+	if err := earlyReads.Wait(); err != nil || !slices.ContainsFunc(hashes, d.isPending) {
 		return nil, err
 	}
-	for index := range indexed {
-		inTable[index] = append(inTable[index], indexed[index]...)
+	if err != nil {
+		return nil, err
 	}
-	return gap, d.readLocations(ctx, hashes, inTable)
+	return gap, d.readLocations(ctx, hashes, locations, isSample)
 }
 
 func (d *download) searchSlices(ctx context.Context, candidates []lengthlog.Slice) error {
@@ -193,28 +211,27 @@ func (d *download) searchSlices(ctx context.Context, candidates []lengthlog.Slic
 		}
 		locations, err := d.finder.searchTables(ctx, batch, d.missing)
 		if err == nil {
-			err = d.readLocations(ctx, d.missing, locations)
+			err = d.readLocations(ctx, d.missing, locations, false)
 		}
-		if err != nil {
+		if d.updateMissing(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readLocations tries the locations of each of hashes in turn. It reads ahead if hashes are a sample
-// of the missing objects, or the only one.
-func (d *download) readLocations(ctx context.Context, hashes []object.Hash, locations [][]objectindex.Location) error {
-	defer d.updateMissing()
+// readLocations tries the locations of each of hashes in turn. It reads ahead for a sample, and for
+// the only missing object. It is safe for concurrent use.
+func (d *download) readLocations(ctx context.Context, hashes []object.Hash, locations [][]objectindex.Location, isSample bool) error {
 	var readAhead, maxGap int64
 	isSingle := len(d.missing) == 1
-	if isSingle || len(hashes) < len(d.missing) {
+	if isSingle || isSample {
 		readAhead = readAheadSize
 	}
 	for attempt := 0; ; attempt++ {
 		var ranges []fileRange
 		for index, candidates := range locations {
-			if attempt < len(candidates) && d.pending[hashes[index]] {
+			if attempt < len(candidates) && d.isPending(hashes[index]) {
 				location := candidates[attempt]
 				ranges = append(ranges, fileRange{getDataPath(location.Pack), location.Offset, int64(min(location.Length, pack.MaxRecordSize)) + readAhead, index})
 			}

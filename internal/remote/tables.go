@@ -94,9 +94,22 @@ func (f *Finder) getCachedTable(slice lengthlog.Slice) (entries []pack.Entry, fo
 func (f *Finder) cacheTable(slice lengthlog.Slice, entries []pack.Entry) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.cachedCount < maxCachedEntryCount && len(entries) > 0 {
+	if f.cachedCount < maxCachedEntryCount && len(entries) > 0 && f.tables[slice] == nil {
 		f.tables[slice], f.cachedCount = entries, f.cachedCount+len(entries)
 	}
+}
+
+// listCachedHolders returns the slices whose cached tables have hash, in a deterministic order.
+func (f *Finder) listCachedHolders(hash object.Hash) (holders []lengthlog.Slice) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for slice, entries := range f.tables {
+		if _, found := slices.BinarySearchFunc(entries, hash, compareEntry); found {
+			holders = append(holders, slice)
+		}
+	}
+	slices.SortFunc(holders, func(a, b lengthlog.Slice) int { return getSliceID(a).Compare(getSliceID(b)) })
+	return holders
 }
 
 // searchTables returns the locations of each of hashes in the tables of candidates.
