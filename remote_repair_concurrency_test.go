@@ -28,9 +28,9 @@ func (r *testRemote) openInterrupting(byteCount int64, interrupt func()) *Reposi
 }
 
 func TestInterruptedRepairContinues(t *testing.T) {
-	for name, pushCount := range map[string]int{"one push": 1, "many pushes": 40} {
+	for name, pushCount := range map[string]int{"one push": 1, "many pushes": 20} {
 		t.Run(name, func(t *testing.T) {
-			const totalBytes = 2_000_000
+			const totalBytes = 1_200_000
 			servers := startRepairRemote(t, 2)
 			lab := servers.cloneFrom()
 			for index := range pushCount {

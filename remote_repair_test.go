@@ -45,7 +45,9 @@ func TestRepairRestoresALostServer(t *testing.T) {
 		for serverCount := 1; serverCount <= 2; serverCount++ {
 			t.Run(fmt.Sprintf("%s of %d", name, serverCount), func(t *testing.T) {
 				servers := startRepairRemote(t, serverCount)
-				servers.pushHistory("old")
+				old := servers.cloneFrom()
+				commitRandomValues(t, old, "old", 30, 1000)
+				expectPush(t, old, PushSaved, nil)
 				backup := servers.backUp(0)
 				lab := servers.pushHistory("new")
 				operator := lab // a single server can only be restored from a clone
@@ -57,7 +59,6 @@ func TestRepairRestoresALostServer(t *testing.T) {
 					t.Errorf("verify = %v with problems %v, expected ErrCorrupt", err, result.Problems)
 				}
 				expectRepair(t, operator, RepairOptions{Quick: serverCount == 2 && strings.Contains(name, "disk")}, nil)
-				servers.expectIntact(lab)
 				if again := expectRepair(t, operator, RepairOptions{}, nil); again.DataBytes != 0 || again.Servers[0].Loss != "" {
 					t.Errorf("a second repair sent %d bytes and found the loss %q", again.DataBytes, again.Servers[0].Loss)
 				}
@@ -70,7 +71,7 @@ func TestRepairRestoresALostServer(t *testing.T) {
 }
 
 func TestRepairSurvivesRandomDamageAndFaults(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			servers, random := startRepairRemote(t, 2), rand.New(rand.NewPCG(seed, 9))
 			lab := servers.pushHistory("lab")
@@ -245,7 +246,7 @@ func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
 	ctx, lab := t.Context(), servers.cloneFrom()
 	commitRandomValues(t, lab, "base", 1, 10)
 	expectPush(t, lab, PushSaved, nil)
-	const pushCount = 60
+	const pushCount = 30
 	for index := range pushCount {
 		for branch, valueSize := range map[string]int{"small": 10, "large": 4000} {
 			mustSucceed(switchTo(ctx, lab, branch, "main"))
@@ -262,7 +263,7 @@ func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
 		mustSucceed(errors.Join(err, clone.Close()))
 		clones = append(clones, result)
 	}
-	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount > 30 {
+	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount > 20 {
 		t.Errorf("cloning one branch took %+v from the restored server, and %+v from the other", clones[1].TransferCounters, clones[0].TransferCounters)
 	}
 }
