@@ -61,6 +61,7 @@ func (o RemoteOptions) getEnvironment(author string) remote.Environment {
 			}
 			return nil
 		},
+		IsSerial:     dial.IsSerial,
 		Author:       strings.ToValidUTF8(author[:min(len(author), maxAuthorLength)], ""),
 		LockTimeout:  o.LockTimeout,
 		RetryTimeout: o.RetryTimeout,

@@ -20,7 +20,8 @@ const (
 	unconnectedSilence = 500 * time.Millisecond
 	connectedSilence   = 800 * time.Millisecond
 	laterSilence       = 3 * time.Second
-	// unknownSilence applies if its latency has never been measured, or if it is all that is awaited.
+	// unknownSilence applies if its latency has never been measured, if it is all that is awaited, or if
+	// every ping waits behind one connection, which a busy sshd can leave unanswered for seconds.
 	unknownSilence = 5 * time.Second
 	// latencyFactor raises each of them on a slow link or a busy machine.
 	latencyFactor = 6
@@ -57,12 +58,13 @@ func (s *Session) runMonitored(ctx context.Context, m *member, step func(context
 	return err
 }
 
-func getSilenceLimit(ctx context.Context, own, peer reliable.Timing) time.Duration {
+func getSilenceLimit(ctx context.Context, m, other *member) time.Duration {
+	own, peer := m.Client.GetTiming(), other.Client.GetTiming()
 	limit, loadFactor := laterSilence, time.Duration(latencyFactor)
 	switch {
 	case own.RefusalCount >= minRefusalCount:
 		return refusedSilence
-	case ctx.Value(extendedSilenceKey{}) != nil || (!own.HasReplied() && own.ExpectedLatency == 0):
+	case ctx.Value(extendedSilenceKey{}) != nil || m.Client.IsSerial() || (!own.HasReplied() && own.ExpectedLatency == 0):
 		limit = unknownSilence
 	case own.LastSign.IsZero():
 		limit, loadFactor = unconnectedSilence, 1 // even a busy host accepts connections
@@ -76,7 +78,7 @@ func getSilenceLimit(ctx context.Context, own, peer reliable.Timing) time.Durati
 func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup) error {
 	silenceStart, peerReplyCount := time.Now(), &atomic.Int64{}
 	for {
-		limit := getSilenceLimit(ctx, m.Client.GetTiming(), peer.Client.GetTiming())
+		limit := getSilenceLimit(ctx, m, peer)
 		if err := reliable.Sleep(ctx, min(limit/8, maxMonitorStep)); err != nil {
 			return err
 		}
@@ -85,7 +87,7 @@ func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup)
 			silenceStart, peerReplyCount = timing.LastSign, &atomic.Int64{}
 		}
 		silence := time.Since(silenceStart)
-		if limit = getSilenceLimit(ctx, timing, peer.Client.GetTiming()); silence < min(limit/2, laterSilence) || peer.getError() != nil {
+		if limit = getSilenceLimit(ctx, m, peer); silence < min(limit/2, laterSilence) || peer.getError() != nil {
 			continue
 		}
 		if silence >= limit && peerReplyCount.Load() >= minPeerReplyCount {

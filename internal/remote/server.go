@@ -46,6 +46,8 @@ type Environment struct {
 	Dial func(url string, onReceive func(byteCount int)) (transport.Transport, error)
 	// GetProbe returns the check that a URL's storage must pass before the first write, or nil.
 	GetProbe func(url string) Probe
+	// IsSerial, if not nil, reports whether all requests to a URL share one connection.
+	IsSerial func(url string) bool
 	// Random seeds every nonce, ID and delay. The default is crypto/rand.Reader.
 	Random io.Reader
 	// Now is the clock of the audit log. No decision depends on it.
@@ -131,6 +133,7 @@ func NewServer(url string, memory *Memory, environment Environment) (*Server, er
 		Dial:         func(onReceive func(int)) (transport.Transport, error) { return environment.Dial(url, onReceive) },
 		RetryTimeout: s.environment.RetryTimeout,
 		Latency:      memory.Latency,
+		IsSerial:     environment.IsSerial != nil && environment.IsSerial(url),
 		DrawDuration: s.DrawDuration,
 	})
 	return s, err

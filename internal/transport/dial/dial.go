@@ -77,3 +77,9 @@ func NeedsProbe(location string) bool {
 	parsed, err := parseLocation(location)
 	return err != nil || parsed.Scheme != "http" && parsed.Scheme != "https"
 }
+
+// IsSerial reports whether all requests to location share one connection, on which they run in order.
+func IsSerial(location string) bool {
+	parsed, err := parseLocation(location)
+	return err == nil && parsed.Scheme == "sftp"
+}

@@ -21,6 +21,8 @@ type Config struct {
 	RetryTimeout time.Duration
 	// Latency is the expected time of a small request, or 0 if it is unknown.
 	Latency time.Duration
+	// IsSerial is set if all requests share one connection, on which they run in order.
+	IsSerial bool
 	// DrawDuration returns a random duration in [0, limit).
 	DrawDuration func(limit time.Duration) time.Duration
 }
@@ -65,12 +67,13 @@ type Timing struct {
 func (t Timing) HasReplied() bool { return t.FirstLatency > 0 || t.WriteLatency > 0 }
 
 // getLastProgress returns when the link was last seen to be busy with something that a small request
-// waits behind: bulk data or, before the first reply, the handshake.
-func (t Timing) getLastProgress() time.Time {
-	if t.HasReplied() {
-		return t.LastTransfer
+// waits behind: bulk data or, on a serial transport, the handshake and any other request.
+func (c *Client) getLastProgress() time.Time {
+	timing := c.GetTiming()
+	if c.config.IsSerial {
+		return timing.LastSign
 	}
-	return t.LastSign
+	return timing.LastTransfer
 }
 
 const (
@@ -140,6 +143,9 @@ func (c *Client) GetTiming() Timing {
 func (c *Client) GetCounters() Counters {
 	return Counters{Requests: c.requests.Load(), Retries: c.retries.Load(), ReceivedBytes: c.receivedBytes.Load()}
 }
+
+// IsSerial returns Config.IsSerial.
+func (c *Client) IsSerial() bool { return c.config.IsSerial }
 
 // GetUnderlying returns the transport that c wraps.
 func (c *Client) GetUnderlying() transport.Transport { return c.transport }

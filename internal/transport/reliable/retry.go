@@ -18,7 +18,9 @@ const (
 
 	// hedgeMargin is added to twice the latency, for the scheduling delays of busy machines.
 	hedgeMargin = 120 * time.Millisecond
-	maxIdleStep = 500 * time.Millisecond
+	// serialHedgeMargin is longer, as a second attempt waits behind the first unless the connection is dead.
+	serialHedgeMargin = 3 * time.Second
+	maxIdleStep       = 500 * time.Millisecond
 	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
 	slowRate = 20 << 10
 )
@@ -113,11 +115,14 @@ type Request struct {
 
 // GetHedgeDelay returns the time after which a small request without a reply is probably stalled.
 func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
-	timing := c.GetTiming()
-	if isWrite {
-		return 2*max(timing.ReadLatency, timing.WriteLatency) + hedgeMargin
+	timing, margin := c.GetTiming(), hedgeMargin
+	if c.config.IsSerial {
+		margin = serialHedgeMargin
 	}
-	return 2*timing.ReadLatency + hedgeMargin
+	if isWrite {
+		return 2*max(timing.ReadLatency, timing.WriteLatency) + margin
+	}
+	return 2*timing.ReadLatency + margin
 }
 
 // Run returns the first definite result of attempt. It starts another attempt when one fails, and
@@ -152,7 +157,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 		})
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
-			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.GetTiming().getLastProgress()))
+			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress()))
 			if remaining <= 0 {
 				c.retries.Add(1)
 				hedgeCount++
@@ -164,7 +169,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 			case <-ctx.Done():
 				return zero, context.Cause(ctx)
 			case <-timer.C:
-				if err := idle.Add(step, time.Since(c.GetTiming().LastTransfer) < step); err != nil {
+				if err := idle.Add(step, time.Since(c.getLastProgress()) < step); err != nil {
 					return zero, err
 				}
 			case first := <-results:
