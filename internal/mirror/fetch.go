@@ -269,7 +269,7 @@ func (s *Session) checkDescent(ctx context.Context, m *member, patterns Patterns
 	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
 		previous := m.Memory.Refs[name]
 		current, isIntact := refs[name]
-		if !previous.IsDurable() || previous.Head == current.Head || !patterns.Matches(name) ||
+		if !previous.IsDurable() || previous.MayBeRefused || previous.Head == current.Head || !patterns.Matches(name) ||
 			(previous.Epoch != epoch && m.GetFormat().Count > 1) {
 			continue
 		}

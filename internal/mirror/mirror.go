@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -122,7 +123,13 @@ func (s *Session) runAll(ctx context.Context, step func(context.Context, *member
 func (s *Session) runOn(ctx context.Context, members []*member, step func(context.Context, *member) error) {
 	var group sync.WaitGroup
 	for _, m := range members {
-		group.Go(func() { m.setError(s.runMonitored(ctx, m, step)) })
+		group.Go(func() {
+			err := s.runMonitored(ctx, m, step)
+			if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, failure.ErrCorrupt) && !m.GetFormat().IsZero() {
+				err = &remote.LossError{Cause: err, IsEvident: true} // its disk was replaced during the step
+			}
+			m.setError(err)
+		})
 	}
 	group.Wait()
 }

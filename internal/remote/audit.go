@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -35,6 +36,7 @@ type Audit struct {
 	evidentEpoch int64
 	checkpoints  []checkpointBase
 	graph        sliceGraph
+	hasUnproved  atomic.Bool
 }
 
 // StartAudit reads the format, the checkpoints and the whole length record. It writes nothing.
@@ -193,7 +195,7 @@ func (a *Audit) newCandidates(refs map[string]lengthlog.Ref) (candidates []Candi
 func (a *Audit) ListRemembered() []Candidate {
 	refs := map[string]lengthlog.Ref{}
 	for name, known := range a.Memory.Refs {
-		if known.IsDurable() {
+		if known.IsDurable() && !known.MayBeRefused {
 			refs[name] = known.Ref
 		}
 	}

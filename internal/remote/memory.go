@@ -80,6 +80,9 @@ type Memory struct {
 type KnownRef struct {
 	lengthlog.Ref
 	Epoch int64
+	// MayBeRefused is set if the entry was found to be durable without a replay. The server then holds
+	// the closure, but a power loss may have removed an earlier entry that the update depended on.
+	MayBeRefused bool `json:",omitzero"`
 	// Header is the slice's header, if this client wrote it.
 	Header []byte `json:",omitempty"`
 }
@@ -140,7 +143,7 @@ func (s *Server) rememberRef(name string, ref lengthlog.Ref, header []byte) {
 // HasDurableHead reports whether head was durable on the server when it was last seen.
 func (m *Memory) HasDurableHead(head Head) bool {
 	known := m.Refs[head.Name]
-	return known.Head == head.Commit && known.IsDurable()
+	return known.Head == head.Commit && known.IsDurable() && !known.MayBeRefused
 }
 
 // NoteSaved records that a push has found its heads on every server.

@@ -147,7 +147,7 @@ func (s *Server) confirmPlan(ctx context.Context, local Local, p *plan) (bool, e
 		if !isConfirmed[index] {
 			unconfirmed = append(unconfirmed, relied)
 		} else if stored, found := s.Memory.Refs[relied.name]; found && stored.Token == relied.Token {
-			stored.Start, stored.End = 0, 0
+			stored.Start, stored.End, stored.MayBeRefused = 0, 0, stored.MayBeRefused || stored.End != 0
 			s.Memory.Refs[relied.name] = stored
 		}
 	}

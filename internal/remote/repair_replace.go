@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -103,6 +105,11 @@ func (a *Audit) ReplaceDamaged(ctx context.Context, local Local) (int, error) {
 }
 
 func (u *repairUpload) writeReplacement(ctx context.Context, checked *checkedSlice) error {
+	if !checked.hasTable {
+		if err := u.upload.server.confirmRecords(ctx, checked); err != nil {
+			return err
+		}
+	}
 	if err := checked.completeRecords(ctx, u.upload.local); err != nil {
 		return err
 	}
@@ -120,6 +127,26 @@ func (u *repairUpload) writeReplacement(ctx context.Context, checked *checkedSli
 	u.upload.announce(content)
 	_, err = u.upload.writeSlice(ctx, lane, content, header.encode())
 	return err
+}
+
+// confirmRecords fails unless the damaged table of checked still shows that its records are all intact:
+// by its entries, or by their checksums. A replacement that lacked one would pass for a closure (I5).
+func (s *Server) confirmRecords(ctx context.Context, checked *checkedSlice) error {
+	stored, err := s.Client.ReadImmutable(ctx, getIndexPath(checked.Pack), checked.GetTableOffset(), checked.TableLength)
+	if err := ignoreAbsence(err); err != nil {
+		return err
+	}
+	entries, offset := make([]pack.Entry, len(checked.records)), int64(0)
+	for index, next := range checked.records {
+		entries[index] = pack.Entry{Hash: next.hash, Offset: offset, Length: len(next.record)}
+		offset += int64(len(next.record))
+	}
+	table, split := pack.EncodeTable(entries), len(entries)*(object.HashSize+pack.RangeSize)
+	if offset == checked.DataLength && len(table) == len(stored) &&
+		(bytes.Equal(table[:split], stored[:split]) || bytes.Equal(table[split:], stored[split:])) {
+		return nil
+	}
+	return failure.Errorf(failure.ErrCorrupt, "%s", checked.listProblems()[0].Message)
 }
 
 // completeRecords adds intact copies of the damaged records.

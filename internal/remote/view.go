@@ -185,7 +185,7 @@ func (s *Server) readRecords(ctx context.Context, replay *lengthlog.Replay, afte
 			return err
 		}
 		if overlap > 0 && !start.MatchesAnchor(data) {
-			return errAnchorMismatch
+			return failure.Errorf(failure.ErrCorrupt, "%w", errAnchorMismatch)
 		}
 		replay.Feed(data[overlap:])
 		if overlap = 0; len(data) < readWindow {

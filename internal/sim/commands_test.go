@@ -142,6 +142,13 @@ func createTag(p *process, r *bkv.Repository) error {
 
 func pushBranch(p *process, r *bkv.Repository) error { return pushRefs(p, r, bkv.PushOptions{}) }
 
+func pushIfCommitted(p *process, r *bkv.Repository) error {
+	if current, err := r.GetCurrentBranch(); err != nil || current.Commit.IsZero() {
+		return err
+	}
+	return pushBranch(p, r)
+}
+
 func pushEverything(p *process, r *bkv.Repository) error {
 	return pushRefs(p, r, bkv.PushOptions{Branches: []string{"*"}, Tags: true})
 }

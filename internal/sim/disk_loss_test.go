@@ -155,3 +155,36 @@ func TestRepairReplacesADamagedSavedObject(t *testing.T) {
 		s.hasLostData = false
 	})
 }
+
+func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s, repairer := w.servers[0], w.addClone(false)
+		reconnect := w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
+		reconnect()
+		slice := s.auditor.getDurableState().tables.Refs[w.getLastCommit().name].Slice
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(getIndexPath(slice.Pack))[slice.GetTableOffset():])
+		clear(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+60:])
+		w.requireCorruption(w.startCommand(repairer, "repair", repairRemote(false)))
+	})
+}
+
+func TestDiskThatIsEmptiedDuringACommandIsReportedAsALoss(t *testing.T) {
+	for _, isPush := range []bool{false, true} {
+		forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+			w.runCommand(lab, "maintain", runCompleteUpkeep)
+			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+			steps := []step{runCompleteUpkeep}
+			if isPush {
+				steps = []step{w.commitKeys(1), pushBranch}
+			}
+			p := w.startCommand(lab, "command", steps...)
+			if held := hold(p); held != nil {
+				held.server.replaceDisk(newDisk(), minRestoreTime)
+				w.deliverRequest(held, delivery{})
+			}
+			w.waitForExit(p) // which checks the class of its error
+		})
+	}
+}

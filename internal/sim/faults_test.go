@@ -15,6 +15,8 @@ type faultRates struct {
 	late, dropped, split, torn, unsynced, slowSync, lostReply, errorReply, zeroedReply float64
 	kill, pause, clientPowerLoss, serverPowerLoss                                      float64
 	fullDisk, partition, clockStep, derivedDamage                                      float64
+	// unsyncedCommit is the probability that a commit entry stays unsynced, and its author is killed.
+	unsyncedCommit float64
 	// fileKill is the probability that a process is killed at one of its local file operations.
 	fileKill float64
 }
@@ -33,6 +35,7 @@ func (w *world) drawRates() (rates faultRates) {
 		lostReply: draw(0.1), errorReply: draw(0.15), zeroedReply: draw(0.1),
 		kill: draw(0.03), pause: draw(0.03), clientPowerLoss: draw(0.01), serverPowerLoss: draw(0.08),
 		fullDisk: draw(0.01), partition: draw(0.02), clockStep: draw(0.02), derivedDamage: draw(0.05), fileKill: draw(0.5),
+		unsyncedCommit: draw(1),
 	}
 }
 
@@ -64,6 +67,13 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 		return w.drawDuration(r.server.latency, drawElement(w, time.Second, 10*time.Second, 5*time.Minute))
 	}
 	rates := &w.rates
+	if isCommitAppend(r) && drawFault("commit entry left unsynced", rates.unsyncedCommit/2) {
+		w.scheduleEvent(r.server.latency, func() { w.killProcess(r.process) })
+		if w.drawBool(0.7) {
+			w.scheduleEvent(w.drawDuration(4*r.server.latency, 4*time.Second), func() { w.loseServerPower(r.server) })
+		}
+		return delivery{isUnsynced: true, isReplyLost: true}
+	}
 	if drawFault("late request", rates.late) {
 		plan.delay = drawLongDelay()
 	}
@@ -102,17 +112,10 @@ func (w *world) triggerFaults(r *request) {
 			w.scheduleEvent(w.drawDuration(s.latency/8, 4*s.latency), start)
 		}
 	}
-	trigger(rates.kill, func() {
-		if !p.isFinished {
-			w.killProcess(p)
-		}
-	})
+	trigger(rates.kill, func() { w.killProcess(p) })
 	trigger(rates.pause, func() { w.pauseProcess(p, w.drawDuration(w.lockTimeout/2, 3*w.lockTimeout)) })
 	trigger(rates.clientPowerLoss, func() { w.loseClientPower(p.client) })
-	trigger(rates.serverPowerLoss, func() {
-		s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
-		w.checkSavedHeads()
-	})
+	trigger(rates.serverPowerLoss, func() { w.loseServerPower(s) })
 	trigger(rates.fullDisk, func() { w.fillDisk(s, w.random.IntN(2000), w.drawDuration(100*time.Millisecond, 20*time.Second)) })
 	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, 15*time.Second)) })
 	trigger(rates.clockStep, func() {
@@ -123,6 +126,13 @@ func (w *world) triggerFaults(r *request) {
 }
 
 const maxClockOffset = 10 * time.Minute
+
+func (w *world) loseServerPower(s *server) {
+	if !w.isRecovering {
+		s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
+		w.checkSavedHeads()
+	}
+}
 
 // fillDisk leaves freeBytes on the disk of s, until space is added after duration.
 func (w *world) fillDisk(s *server, freeBytes int, duration time.Duration) {

@@ -118,7 +118,7 @@ func (w *world) checkMerge(commit object.Hash, parents []object.Hash) {
 // countHolders returns the number of servers that durably hold head, or that have lost data.
 func (w *world) countHolders(head savedHead) (holderCount int) {
 	for _, s := range w.servers {
-		if s.hasLostData || w.history.containsCommit(s.getDurableHead(head.name), head.commit) {
+		if s.hasLostData || s.holdsHead(head) {
 			holderCount++
 		}
 	}

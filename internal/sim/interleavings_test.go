@@ -236,6 +236,30 @@ func TestListingOfAnEntryThatVanishesIsNoLoss(t *testing.T) {
 	})
 }
 
+func TestHeadThatAPowerLossTurnsIntoARefusalIsNoLoss(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		reader := w.addClone(false)
+		w.pushOwnBranch(lab)
+		// The second entry expects the first, and relies only on the durable slice of lab's own branch.
+		var entries []*request
+		for _, steps := range [][]step{{switchTo(sharedBranch), pullBranches(lab.branch), pushBranch}, {w.commitKeys(1), pushBranch}} {
+			p := w.startCommand(lab, "push", steps...)
+			entries = append(entries, w.holdRequest(p, isCommitAppend))
+			w.killProcess(p)
+			w.landUnsynced(entries[len(entries)-1])
+			w.runUntilIdle()
+		}
+		w.runCommand(reader, "pull", pullBranches(sharedBranch))
+		first, lengths := entries[0], entries[0].file
+		w.require(lengths.durableLength <= first.endOffset-len(first.data), "the first entry has become durable")
+		clear(lengths.data[lengths.durableLength:first.endOffset])
+		lengths.durableLength = len(lengths.data)
+		first.server.losePower(nil, 0)
+		w.pushOwnBranch(reader)
+		w.runCommand(reader, "fetch", fetchEverything)
+	})
+}
+
 func TestUpToDateIsNotReportedFromAnUnsyncedEntry(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		p := w.startPush(lab, 3)

@@ -30,6 +30,8 @@ type client struct {
 	urls             []string
 	isLazy, isCloned bool
 	clockOffset      time.Duration
+	// hasFailed is set if the last command of the workload did.
+	hasFailed bool
 	// partitions holds, by server index, the fault of the link to that server.
 	partitions [2]partition
 }
@@ -182,8 +184,10 @@ func (p *process) terminate() {
 }
 
 func (w *world) killProcess(p *process) {
-	w.tracef("FAULT %s is killed", p.name)
-	p.terminate()
+	if !p.isFinished {
+		w.tracef("FAULT %s is killed", p.name)
+		p.terminate()
+	}
 }
 
 // pauseProcess withholds the requests and replies of p for duration.

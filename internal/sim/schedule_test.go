@@ -106,7 +106,7 @@ func (l *workload) scheduleCommand(c *client) {
 			if isFileKill && p.isKilled.Load() && l.drawBool(0.5) {
 				l.loseClientPower(c)
 			}
-			l.activeCount--
+			c.hasFailed, l.activeCount = p.err != nil, l.activeCount-1
 			l.scheduleCommand(c)
 		}
 	})
@@ -124,6 +124,8 @@ func (l *workload) startRandomCommand(c *client) *process {
 	switch choice := l.random.IntN(22); {
 	case choice == 21 || (l.hasLostData() && l.drawBool(0.3)):
 		return l.startCommand(c, "repair", repairRemote(l.drawBool(0.3)))
+	case c.hasFailed && l.drawBool(0.4):
+		return l.startCommand(c, "push again", drawElement(l.world, pushIfCommitted, syncBranch))
 	case choice == 20:
 		return l.startCommand(c, "verify", verifyRemote)
 	case choice < 5:
@@ -160,6 +162,7 @@ func (w *world) checkRecovery() {
 		c.partitions = [2]partition{}
 	}
 	w.tracef("RECOVERY")
+	w.isRecovering = true
 	if w.hasLostData() {
 		w.checkRepair()
 	}

@@ -21,6 +21,8 @@ type server struct {
 	disk  disk
 	// auditor, if not nil, checks each change of disk.
 	auditor *auditor
+	// holdsHead reports whether the durable bytes have a head. It depends on the layout.
+	holdsHead func(savedHead) bool
 
 	latency, syncLatency time.Duration
 	capacity             int
@@ -42,6 +44,7 @@ func (w *world) addServer() *server {
 		latency: 10 * time.Millisecond, syncLatency: 5 * time.Millisecond, capacity: math.MaxInt,
 	}
 	s.auditor = newAuditor(s)
+	s.holdsHead = func(head savedHead) bool { return w.history.containsCommit(s.getDurableHead(head.name), head.commit) }
 	w.servers = append(w.servers, s)
 	return s
 }

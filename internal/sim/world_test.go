@@ -44,6 +44,8 @@ type world struct {
 	rates faultRates
 	// triggerBudget is the number of faults that requests can still trigger.
 	triggerBudget int
+	// isRecovering is set once no further fault may start.
+	isRecovering bool
 
 	processCount int
 	coverage     map[string]int
