@@ -57,7 +57,7 @@ type app struct {
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
-	root := newRootCommand(a)
+	root := newRootCommand(a, os.Args[1:])
 	root.SetArgs(protectNegativeNumber(root, os.Args[1:]))
 	command, err := root.ExecuteContextC(context.Background())
 	if err != nil && !a.hasStarted {

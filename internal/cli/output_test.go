@@ -76,9 +76,20 @@ func TestGraphDrawsMerges(t *testing.T) {
 }
 
 func TestEveryCommandHasAnExample(t *testing.T) {
-	for commands := newRootCommand(&app{}).Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+	for commands := newRootCommand(&app{}, nil).Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
 		if !strings.Contains(commands[0].Example, commands[0].CommandPath()) {
 			t.Errorf("the help of %q has no example of it", commands[0].CommandPath())
+		}
+	}
+}
+
+func TestEveryCommandIsConstructedWhenNamed(t *testing.T) {
+	for _, command := range newRootCommand(&app{}, nil).Commands() {
+		for _, name := range append([]string{command.Name()}, command.Aliases...) {
+			args := []string{"-C", "status", name, "log"}
+			if found, _, err := newRootCommand(&app{}, args).Find(args); err != nil || found.Name() != command.Name() {
+				t.Errorf("%q selects %q (%v), expected %q", args, found.Name(), err, command.Name())
+			}
 		}
 	}
 }

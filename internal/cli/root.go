@@ -18,7 +18,8 @@ import (
 // version is set by `make dist` and `make install`. Otherwise it comes from the module's build information.
 var version string
 
-func newRootCommand(a *app) *cobra.Command {
+// newRootCommand returns the command tree for the command line args.
+func newRootCommand(a *app, args []string) *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "bkv",
@@ -34,7 +35,6 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
   bkv put calibration/gain 1.02
   bkv commit -m "Calibrate the gain"
   bkv get calibration/gain --at main`,
-		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -48,59 +48,7 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 	flags.StringVarP(&a.directory, "directory", "C", "", "run as if started in `DIR`")
 	flags.BoolVar(&a.json, "json", false, "print one JSON object, or one per line for a listing")
 	flags.BoolVarP(&a.quiet, "quiet", "q", false, "print no progress and no summary")
-
-	addGroup := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, command := range commands {
-			command.GroupID = title
-			root.AddCommand(command)
-		}
-	}
-	addGroup("Start a repository:",
-		newInitCommand(a),
-		newCloneCommand(a),
-	)
-	addGroup("Change data:",
-		newPutCommand(a),
-		newRemoveCommand(a),
-		newImportCommand(a),
-		newRestoreCommand(a),
-		newResetCommand(a),
-		newStatusCommand(a),
-		newCommitCommand(a),
-	)
-	addGroup("Read data and history:",
-		newGetCommand(a),
-		newListCommand(a),
-		newExportCommand(a),
-		newLogCommand(a),
-		newShowCommand(a),
-		newDiffCommand(a),
-		newRevParseCommand(a),
-		newMergeBaseCommand(a),
-	)
-	addGroup("Branch and merge:",
-		newBranchCommand(a),
-		newSwitchCommand(a),
-		newTagCommand(a),
-		newMergeCommand(a),
-		newRevertCommand(a),
-		newCherryPickCommand(a),
-	)
-	addGroup("Work with remotes:",
-		newRemoteCommand(a),
-		newListRemoteCommand(a),
-		newPushCommand(a),
-		newFetchCommand(a),
-		newPullCommand(a),
-		newSyncCommand(a),
-		newReflogCommand(a),
-	)
-	addGroup("Check and maintain:",
-		newVerifyCommand(a),
-		newRepairCommand(a),
-		newMaintainCommand(a),
-	)
+	addCommands(a, root, args)
 	return root
 }
 
