@@ -268,6 +268,52 @@ func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
 	}
 }
 
+func TestRelayGetsPastDamageOnItsSource(t *testing.T) {
+	// Each damages the second of the pushes in a pack, whose files had the given lengths before it.
+	damages := map[string]func(data, index []byte, dataStart, indexStart, indexEnd int){
+		"header": func(_, index []byte, _, indexStart, _ int) { index[indexStart+9] ^= 1 },
+		"table":  func(_, index []byte, _, _, indexEnd int) { index[indexEnd-20] ^= 1 },
+		"table and value": func(data, index []byte, dataStart, _, indexEnd int) {
+			index[indexEnd-20], data[dataStart+20] = index[indexEnd-20]^1, data[dataStart+20]^1
+		},
+	}
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			servers := startRepairRemote(t, 2)
+			lab := servers.cloneFrom()
+			var files [][2][]byte
+			for index := range 6 {
+				commitRandomValues(t, lab, fmt.Sprint(index), 10, 100)
+				expectPush(t, lab, PushSaved, nil)
+				paths := servers.globFiles(0, "packs/*")
+				files = append(files, [2][]byte{mustReturn(os.ReadFile(paths[0])), mustReturn(os.ReadFile(paths[1]))})
+			}
+			operator := servers.cloneLazily()
+			readAllValues(t, operator, "main~4") // the only other copy of the second push's values
+			countBefore := countLocalObjects(t, operator)
+			damage(files[5][0], files[5][1], len(files[0][0]), len(files[0][1]), len(files[1][1]))
+			for index, path := range servers.globFiles(0, "packs/*") {
+				editFile(path, func([]byte) []byte { return files[5][index] })
+			}
+			servers.replaceDisk(1, "")
+			expectRepair(t, operator, RepairOptions{Quick: true}, nil)
+			if result, err := VerifyRemote(t.Context(), servers.urls[1:], VerifyRemoteOptions{}, servers.options.Remote); err != nil {
+				t.Errorf("verify = %v with problems %v", err, result.Problems)
+			}
+			if count := countLocalObjects(t, operator) - countBefore; count > 10 {
+				t.Errorf("%d objects were downloaded by hash, expected the later pushes to be relayed", count)
+			}
+			expectRepair(t, operator, RepairOptions{}, nil)
+			servers.expectIntact(lab)
+		})
+	}
+}
+
+func countLocalObjects(t *testing.T, repository *Repository) int64 {
+	mustSucceed(repository.store.Flush())
+	return mustReturn(repository.Verify(t.Context())).ObjectCount
+}
+
 func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	servers := startRepairRemote(t, 2)
 	ctx, lab := t.Context(), servers.pushHistory("lab")

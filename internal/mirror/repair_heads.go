@@ -133,11 +133,7 @@ func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, c
 		if len(roots) == 0 {
 			continue
 		}
-		// The source's own list of slices lets it read their headers in bulk.
-		if err := source.LoadGraph(ctx); err != nil {
-			return fmt.Errorf("read %s: %w", source.URL, err)
-		}
-		if err := t.Relay(ctx, t.objects, source, roots); err != nil {
+		if err := t.relayFrom(ctx, source, roots); err != nil {
 			return fmt.Errorf("copy from %s: %w", source.URL, err)
 		}
 	}
@@ -159,6 +155,33 @@ func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, c
 		return nil
 	}
 	return t.SendCommits(ctx, t.objects, t.commits, missing, t.failures)
+}
+
+// relayFrom copies the closures that roots name on source. Only the pushes whose headers are damaged
+// there are sent object by object, which takes several round trips for each commit.
+func (t *repairTarget) relayFrom(ctx context.Context, source *remote.Audit, roots []remote.Link) error {
+	// The source's own list of slices lets it read their headers in bulk.
+	if err := source.LoadGraph(ctx); err != nil {
+		return err
+	}
+	if err := t.Relay(ctx, t.objects, source, roots); err != nil || !slices.ContainsFunc(roots, t.Lacks) {
+		return err
+	}
+	for _, bridge := range source.ListBridges() {
+		if _, isHeld := t.FindHolder(bridge.Commit); isHeld || t.failures[bridge.Commit] != nil {
+			continue
+		}
+		if err := t.Relay(ctx, t.objects, source, bridge.Previous); err != nil {
+			return err
+		}
+		if err := t.SendCommits(ctx, t.objects, t.commits, []remote.Head{bridge.Head}, t.failures); err != nil {
+			return err
+		}
+		if err := t.Relay(ctx, t.objects, source, roots); err != nil || !slices.ContainsFunc(roots, t.Lacks) {
+			return err
+		}
+	}
+	return nil
 }
 
 // includesHead reports whether a ref may move from commit to head. Either may be zero, for an absent

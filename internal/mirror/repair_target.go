@@ -14,7 +14,7 @@ type repairTarget struct {
 	*repair
 	*auditedMember
 	report *ServerRepair
-	// inventory is nil in a quick repair, and outside restore.
+	// inventory exists during restore, if the closures are checked.
 	inventory *inventory
 	// checksSlices is set unless only the heads have to be compared.
 	checksSlices bool
@@ -50,14 +50,15 @@ func (t *repairTarget) restore(ctx context.Context) error {
 		return err
 	}
 	t.checksSlices = !t.request.IsQuick || t.Loss != nil || len(shortFiles) > 0
+	defer func() {
+		if t.inventory != nil {
+			t.inventory.remove()
+		}
+	}()
 	if !t.request.IsQuick {
 		if t.inventory, err = openInventory(t.request.TemporaryDirectory); err != nil {
 			return err
 		}
-		defer func() {
-			t.inventory.remove()
-			t.inventory = nil
-		}()
 	}
 	t.OnRecord = t.addRecord
 	if t.checksSlices {
@@ -74,7 +75,7 @@ func (t *repairTarget) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	if t.inventory != nil {
+	if t.inventory != nil || t.HasUnprovedClosures() {
 		if err := t.fillClosures(ctx); err != nil {
 			return err
 		}
@@ -136,6 +137,12 @@ func (t *repairTarget) retireBrokenSlices(ctx context.Context) error {
 // fillClosures adds the objects that the heads need and that no intact slice has. An added node can
 // reveal further gaps.
 func (t *repairTarget) fillClosures(ctx context.Context) (err error) {
+	if t.inventory == nil {
+		if t.inventory, err = openInventory(t.request.TemporaryDirectory); err != nil {
+			return err
+		}
+		t.ForgetScans()
+	}
 	for isTried := map[object.Hash]bool{}; ; {
 		if err := t.scan(ctx); err != nil {
 			return err

@@ -101,7 +101,13 @@ func (a *Audit) CheckPeer(ctx context.Context, peer lengthlog.Summary) error {
 	isStale := func() bool { return peer.PeerStaleEpoch >= a.GetSummary().Position.Epoch }
 	if !a.needsEpoch && (isStale() || a.view.replay.CheckPosition(peer.Peer) != lengthlog.Matched) {
 		// The summary may be newer than the last read.
-		if err := a.readRecords(ctx, &a.view.replay, keepEntries); errors.Is(err, errAnchorMismatch) {
+		err := a.readRecords(ctx, &a.view.replay, keepEntries)
+		if errors.Is(err, errAnchorMismatch) { // a power loss may have removed provisional records
+			a.view.replay.Rewind(a.view.durableCount)
+			err = a.readRecords(ctx, &a.view.replay, keepEntries)
+			a.applyRecords(min(len(a.records), len(a.view.replay.Records)))
+		}
+		if errors.Is(err, errAnchorMismatch) {
 			a.noteLoss(&LossError{Cause: err})
 		} else if err != nil {
 			return err
@@ -112,6 +118,14 @@ func (a *Audit) CheckPeer(ctx context.Context, peer lengthlog.Summary) error {
 		a.noteLoss(&LossError{Cause: errors.New("the other server has it marked as stale"), Epoch: peer.PeerStaleEpoch})
 	}
 	return nil
+}
+
+// IsOutdated reports whether the length record no longer has the records that the audit has read. A
+// power loss can remove provisional ones, whose slices are then rolled back (I4).
+func (a *Audit) IsOutdated(ctx context.Context) (bool, error) {
+	var replay lengthlog.Replay
+	err := a.readRecords(ctx, &replay, dropEntries)
+	return err == nil && replay.CheckPosition(a.GetSummary().Position) == lengthlog.Mismatched, err
 }
 
 // readCheckpoints reads the roots and refs of the intact checkpoints, newest first.

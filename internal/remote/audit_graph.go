@@ -207,6 +207,9 @@ func (a *Audit) FindHolder(commit object.Hash) (lengthlog.Slice, bool) {
 	return slice, found
 }
 
+// Lacks reports whether no complete slice holds the closure of link's commit. It needs LoadGraph.
+func (a *Audit) Lacks(link Link) bool { return !a.graph.holds(link) }
+
 // IsComplete reports whether slice and all that it depends on are intact. It needs LoadGraph.
 func (a *Audit) IsComplete(slice lengthlog.Slice) bool {
 	node := a.graph.nodes[slice]

@@ -40,15 +40,18 @@ type checkedSlice struct {
 	// damaged are the table's entries whose records do not match their hashes.
 	damaged  []pack.Entry
 	hasTable bool
+	// isDecodable is set if there is no table, and the whole extent consists of records that decode.
+	isDecodable bool
 }
 
 func checkSlice(slice lengthlog.Slice, entries []pack.Entry, data []byte) *checkedSlice {
 	checked := &checkedSlice{Slice: slice, hasTable: entries != nil}
 	if !checked.hasTable {
-		_, _, _ = storeRecords(data, func(hash object.Hash, record []byte) error { // fails only if this function does
+		_, checked.isDecodable, _ = storeRecords(data, func(hash object.Hash, record []byte) error { // fails only if this function does
 			checked.records = append(checked.records, hashedRecord{hash, record})
 			return nil
 		})
+		checked.isDecodable = checked.isDecodable && int64(len(data)) == slice.DataLength
 	}
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, entry := range entries {
@@ -141,6 +144,14 @@ func (a *Audit) Scan(ctx context.Context) (objectCount, byteCount int64, err err
 	})
 	a.findHolders()
 	return intactCount.Load(), byteCount, err
+}
+
+// ForgetScans makes the next Scan read every slice.
+func (a *Audit) ForgetScans() {
+	clear(a.graph.relayPushes)
+	for _, node := range a.graph.nodes {
+		node.isScanned = false
+	}
 }
 
 func (a *Audit) reportRecords(records []hashedRecord) error {

@@ -64,6 +64,41 @@ func (a *Audit) Relay(ctx context.Context, local Local, source *Audit, roots []L
 	})
 }
 
+// HasUnprovedClosures reports whether Relay has copied records that it could not check against the table
+// that their author wrote. Only a walk of the closures then shows that no object is missing.
+func (a *Audit) HasUnprovedClosures() bool { return a.hasUnproved.Load() }
+
+// Bridge is a push whose slice header is damaged, so that no relay gets past it.
+type Bridge struct {
+	Head
+	// Previous leads to the ref's latest earlier slice with an intact header, if there is one.
+	Previous []Link
+}
+
+// ListBridges returns, oldest first, the last push of each run of damaged headers on a ref. Once a target
+// has the closure of such a head, the later slices can be relayed. It needs LoadGraph.
+func (a *Audit) ListBridges() (bridges []Bridge) {
+	previous, runIndexes := map[string][]Link{}, map[string]int{}
+	for index := range a.records {
+		for _, update := range a.records[index].Updates {
+			node := a.graph.nodes[update.Slice]
+			if node == nil || update.Name == labelName {
+				continue
+			}
+			if node.hasHeader {
+				previous[update.Name] = []Link{NewLink(update.Slice, update.Head)}
+				delete(runIndexes, update.Name)
+				continue
+			}
+			if runIndex, found := runIndexes[update.Name]; found {
+				bridges[runIndex] = Bridge{}
+			}
+			runIndexes[update.Name], bridges = len(bridges), append(bridges, Bridge{Head{update.Name, update.Head}, previous[update.Name]})
+		}
+	}
+	return slices.DeleteFunc(bridges, func(bridge Bridge) bool { return bridge.Name == "" })
+}
+
 func (r *relay) sendGroup(ctx context.Context, group *relayGroup) error {
 	header := &Header{}
 	source := func(ctx context.Context, chain *chainWriter) error {
@@ -107,8 +142,11 @@ func (r *relay) copyContent(ctx context.Context, group *relayGroup, chain *chain
 	}
 	chainSlot := make(chan struct{}, 1)
 	err := r.source.readSlices(ctx, group.content, isResumed, func(checked *checkedSlice) error {
-		if !checked.hasTable {
+		if !checked.hasTable && !checked.isDecodable {
 			return failure.Errorf(failure.ErrCorrupt, "%s", checked.listProblems()[0].Message)
+		}
+		if !checked.hasTable || r.source.graph.nodes[checked.Slice].original != nil {
+			r.target.hasUnproved.Store(true)
 		}
 		if err := cmp.Or(checked.completeRecords(ctx, r.upload.local), r.target.reportRecords(checked.records)); err != nil {
 			return err
