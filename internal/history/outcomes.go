@@ -2,7 +2,7 @@ package history
 
 import "slices"
 
-// getPermittedExitCodes returns the exit codes that a fault other than data loss can explain.
+// getPermittedExitCodes returns the exit codes that the faults during operation can explain.
 func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	codes := []int{exitOK}
 	if len(operation.Servers) > 0 || operation.Lazy {
@@ -28,6 +28,10 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	}
 	if c.overlapsDiskLoss(operation, []int{0, 1}, KindEmptyDisk, KindOldDisk) && (len(operation.Servers) > 0 || operation.Lazy) {
 		codes = append(codes, exitCorrupt)
+	}
+	// To a client that was given only that server, an empty disk can look like a wrong URL.
+	if len(operation.Servers) == 1 && c.overlapsDiskLoss(operation, operation.Servers, KindEmptyDisk) {
+		codes = append(codes, exitInvalid)
 	}
 	return codes
 }

@@ -114,11 +114,11 @@ func (s *storm) createFloorDirectory(ctx context.Context) error {
 	})
 }
 
-// deleteFloorFiles deletes the appends of rounds firstRound to lastRound, and their directory.
-func (s *storm) deleteFloorFiles(ctx context.Context, firstRound, lastRound int) error {
-	fileCount := (lastRound - firstRound + 1) * len(s.labs)
-	err := s.applyToServers(ctx, fileCount, fs.ErrNotExist, func(ctx context.Context, server transport.Transport, index int) error {
-		return server.Delete(ctx, s.getFloorPath(firstRound+index/len(s.labs), index%len(s.labs)))
+// deleteFloorFiles deletes the appends of all rounds, and their directory. It runs after the last
+// round, because on some file systems a recent deletion slows the creation of files.
+func (s *storm) deleteFloorFiles(ctx context.Context) error {
+	err := s.applyToServers(ctx, s.RoundCount*len(s.labs), fs.ErrNotExist, func(ctx context.Context, server transport.Transport, index int) error {
+		return server.Delete(ctx, s.getFloorPath(1+index/len(s.labs), index%len(s.labs)))
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 	"github.com/cuvela/bkv/internal/bench"
 )
 
+const completionTimeout = 3 * time.Minute
+
 type storm struct {
 	Options
 	environment *bench.Environment
@@ -62,8 +64,8 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if err := bench.Sleep(ctx, time.Until(s.getNextStartTime())); err != nil {
 		return err
 	}
-	if s.StartTime != 0 && !s.SkipFloor {
-		if err := s.deleteFloorFiles(ctx, 1, s.RoundCount); err != nil {
+	if !s.SkipFloor {
+		if err := s.deleteFloorFiles(ctx); err != nil {
 			return err
 		}
 	}
@@ -142,10 +144,8 @@ func (s *storm) runFloorPhase(ctx context.Context, round int) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.timePhase(ctx, round, phaseFloor, commands, nil); err != nil || s.StartTime != 0 {
-		return err
-	}
-	return s.deleteFloorFiles(ctx, round, round)
+	_, err = s.timePhase(ctx, round, phaseFloor, commands, nil)
+	return err
 }
 
 func (s *storm) newPushCommand(ctx context.Context, lab *lab) *exec.Cmd {
@@ -166,16 +166,12 @@ func (s *storm) runPushPhase(ctx context.Context, round int, phase string, fault
 	if err != nil {
 		return err
 	}
-	var unsaved []*lab
 	for serverIndex, url := range s.urls {
 		var saved []*lab
 		for index, lab := range s.labs {
 			isOnSurvivor := samples[index].ExitCode == bench.ExitPartial && s.failsOwnServer() && serverIndex != s.FaultyServer
 			if samples[index].ExitCode == bench.ExitOK || isOnSurvivor {
 				saved = append(saved, lab)
-			}
-			if serverIndex == 0 && samples[index].ExitCode != bench.ExitOK {
-				unsaved = append(unsaved, lab)
 			}
 		}
 		if len(saved) == 0 || s.ServerFault == faultExternal {
@@ -185,12 +181,17 @@ func (s *storm) runPushPhase(ctx context.Context, round int, phase string, fault
 			return err
 		}
 	}
-	return bench.RunParallel(ctx, len(unsaved), s.getConcurrency(), func(ctx context.Context, index int) error {
-		var timeout time.Duration
-		if s.ServerFault == faultExternal {
-			timeout = 5 * time.Minute
+	return bench.RunParallel(ctx, len(s.labs), s.getConcurrency(), func(ctx context.Context, index int) error {
+		if samples[index].ExitCode == bench.ExitOK {
+			return nil
 		}
-		return bench.WaitUntil(ctx, timeout, func() error { return bench.StartProcess(s.newPushCommand(ctx, unsaved[index])).Wait().Err() })
+		// After an injected fault, one more push must suffice. A push that already counts as a failure
+		// is repeated for longer, so that the run still reaches the check of the data.
+		var timeout time.Duration
+		if s.ServerFault == faultExternal || samples[index].Error != "" {
+			timeout = completionTimeout
+		}
+		return bench.WaitUntil(ctx, timeout, func() error { return bench.StartProcess(s.newPushCommand(ctx, s.labs[index])).Wait().Err() })
 	})
 }
 
