@@ -12,6 +12,8 @@ const (
 	memoryLimit = 400 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
+	// auditGCPercent suits a heap that is large, and mostly live.
+	auditGCPercent = 50
 	// tuningDelay spares a short command the tuning, which stops the world.
 	tuningDelay = 10 * time.Millisecond
 	// shortTransferTime is how long a push or sync counts as short.
@@ -25,13 +27,15 @@ const (
 // A short push or sync mostly waits for the network, and hundreds may share a machine. It runs on one
 // thread and does not collect garbage, which halves its CPU time (journal/push-storm.md).
 func tuneRuntime(commandName string) {
-	if commandName == "repair" || commandName == "verify" {
-		return // the slices of a large remote need more than memoryLimit, under which the collector would never rest
-	}
 	setGCPercent := func(percent int) {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(percent)
 		}
+	}
+	if commandName == "repair" || commandName == "verify" {
+		// The slices of a large remote need more than memoryLimit, under which collection would never stop.
+		setGCPercent(auditGCPercent)
+		return
 	}
 	delay, threadCount := tuningDelay, runtime.GOMAXPROCS(0)
 	if commandName == "push" || commandName == "sync" {
