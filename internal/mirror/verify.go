@@ -91,7 +91,7 @@ func (s *Session) verifyServers(ctx context.Context, request VerifyRequest, resu
 	if err != nil {
 		return err
 	}
-	results := make([]VerifyResult, len(audits))
+	results, isOutdated := make([]VerifyResult, len(audits)), make([]bool, len(audits))
 	s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
 		index := slices.IndexFunc(audits, func(a *auditedMember) bool { return a.member == m })
 		a := audits[index]
@@ -101,8 +101,17 @@ func (s *Session) verifyServers(ctx context.Context, request VerifyRequest, resu
 		if a.Loss != nil {
 			return a.Loss
 		}
+		if err == nil && len(results[index].Problems) > 0 {
+			isOutdated[index], err = a.IsOutdated(ctx)
+		}
+		if err != nil {
+			results[index].Problems = nil // they are unconfirmed
+		}
 		return err
 	})
+	if slices.Contains(isOutdated, true) {
+		return s.verifyServers(ctx, request, result)
+	}
 	for _, next := range results {
 		result.ObjectCount, result.CommitCount = result.ObjectCount+next.ObjectCount, result.CommitCount+next.CommitCount
 		result.Problems = append(result.Problems, next.Problems...)

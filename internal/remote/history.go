@@ -24,14 +24,14 @@ const (
 )
 
 // compareHead relates a server's head to commit. It reads the head's history, without storing it,
-// if local lacks that.
+// if local lacks that. After errVanishedEntry the caller resolves the ref again.
 func (s *Server) compareHead(ctx context.Context, local Local, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
 	order, err := s.compareHeadOnce(ctx, local, ref, commit)
 	if errors.Is(err, object.ErrMissing) {
 		// A commit that was damaged in a reply can still decode, and then has another hash.
-		return s.compareHeadOnce(ctx, local, ref, commit)
+		order, err = s.compareHeadOnce(ctx, local, ref, commit)
 	}
-	return order, err
+	return order, s.checkVanished(ctx, ref, err)
 }
 
 func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
@@ -136,6 +136,23 @@ func (s *Server) ListReadableHeads(local Local) (heads []object.Hash) {
 	}
 	return heads
 }
+
+// checkVanished returns errVanishedEntry if err, from a read of ref's objects, is explained by a power
+// loss that has removed the provisional entry behind ref (I4). It may refresh the view.
+func (s *Server) checkVanished(ctx context.Context, ref lengthlog.Ref, err error) error {
+	if !IsUnavailable(err) || s.IsDurable(ref) {
+		return err
+	}
+	if err := s.Refresh(ctx); err != nil {
+		return err
+	}
+	if s.HasVanished(ref) {
+		return errVanishedEntry
+	}
+	return err
+}
+
+var errVanishedEntry = errors.New("a provisional entry has vanished")
 
 // HasVanished reports whether the entry behind ref, which an earlier read showed, is now absent.
 func (s *Server) HasVanished(ref lengthlog.Ref) bool {

@@ -126,7 +126,7 @@ func (s *Server) RememberRef(name string, ref lengthlog.Ref) {
 
 func (s *Server) rememberRef(name string, ref lengthlog.Ref, header []byte) {
 	known := KnownRef{Ref: ref, Epoch: s.GetSummary().Position.Epoch, Header: header}
-	if s.IsDurable(ref) {
+	if s.IsDurable(ref) && !s.HasVanished(ref) {
 		known.Start, known.End = 0, 0
 	}
 	memory := s.Memory

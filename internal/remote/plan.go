@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -179,7 +180,9 @@ func (s *Server) replaceHolders(ctx context.Context, local Local, holders []*hol
 			continue
 		}
 		order, err := s.compareHead(ctx, local, current, previous.Head)
-		if err != nil {
+		if errors.Is(err, errVanishedEntry) {
+			return nil // the next plan comes here again
+		} else if err != nil {
 			return err
 		}
 		if order == serverHasCommit {

@@ -133,7 +133,12 @@ func (p *Push) classify(ctx context.Context, state State) (Status, error) {
 				order = headsDiverge
 			} else if found {
 				var err error
-				if order, err = s.compareHead(ctx, p.local, current, head.Commit); err != nil {
+				if order, err = s.compareHead(ctx, p.local, current, head.Commit); errors.Is(err, errVanishedEntry) {
+					if state, err = s.Resolve(ctx, lengthlog.Selection{Refs: p.getNames()}); err == nil {
+						return p.classify(ctx, state)
+					}
+				}
+				if err != nil {
 					return Pending, err
 				}
 			}

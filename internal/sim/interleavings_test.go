@@ -187,6 +187,9 @@ func TestUncommittedSliceBelowACommittedLengthIsNeverUsed(t *testing.T) {
 func forEachVanishingCommit(t *testing.T, isLazy bool, steps func(*world) []step) {
 	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		reader, recoverer := w.addClone(isLazy), w.addClone(false)
+		// After a push of its own, the reader needs no barrier for what it has cloned.
+		w.runCommand(reader, "commit, push", switchTo(reader.branch), w.commitKeys(1), pushBranch)
+		w.runCommand(reader, "switch", switchTo(sharedBranch))
 		writer := w.startPush(lab, 3)
 		entry := w.holdRequest(writer, isCommitAppend)
 		w.killProcess(writer)
@@ -215,6 +218,10 @@ func TestLazyCloneKeepsNoHeadWhoseValuesCanBeRolledBack(t *testing.T) {
 
 func TestPushAgainstAnEntryThatVanishesIsNoLoss(t *testing.T) {
 	forEachVanishingCommit(t, false, func(w *world) []step { return []step{w.commitKeys(1), pushBranch} })
+}
+
+func TestVerificationOfAnEntryThatVanishesFindsNoProblem(t *testing.T) {
+	forEachVanishingCommit(t, false, func(*world) []step { return []step{verifyRemote} })
 }
 
 func TestListingOfAnEntryThatVanishesIsNoLoss(t *testing.T) {
