@@ -25,7 +25,7 @@ func newMergeCommand() *cobra.Command {
 	flags.IntVar(&options.KeyCount, "keys", 1_000_000, "number of base keys")
 	flags.IntVar(&options.ValueSize, "value-size", 100, "bytes in each value")
 	flags.IntVar(&options.CommitCount, "commits", 50_000, "one-key commits on each of two branches")
-	flags.IntVar(&options.RoundCount, "rounds", 500, "criss-cross: times that the branches merge each other")
+	flags.IntVar(&options.RoundCount, "rounds", 200, "criss-cross: times that the branches merge each other")
 	flags.IntVar(&options.LabCount, "labs", 50, "labs: number of lab branches")
 	flags.IntVar(&options.DayCount, "days", 30, "labs: days of 24 commits in each lab, with a merge into main after each")
 	flags.IntVar(&options.RepeatCount, "repeats", 3, "timed runs; all but the last use a copy of the repository")

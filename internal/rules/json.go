@@ -161,7 +161,8 @@ func mergeJSONValues(values versions[*jsonValue], path jsontext.Pointer, conflic
 		if !isClean && isDeleted(values) {
 			conflicts.addDispute("field %.200q was deleted on one side and changed on the other", path)
 		} else if !isClean {
-			conflicts.addDispute("field %.200q was changed to both %.40s and %.40s", path, canonical[leftIndex], canonical[rightIndex])
+			left, right := canonical[leftIndex], canonical[rightIndex]
+			conflicts.addDispute("field %.200q was changed to both %.40s and %.40s", path, min(left, right), max(left, right))
 		}
 	}
 	merged.text = values[index].getText()

@@ -178,7 +178,8 @@ func (m *tableMerger) mergeCells(rowName string, rows versions[*record]) string 
 				m.conflicts.addConflict("row %.80q, column %.80q was deleted on one side (or its row key or column was renamed) and set to %.40q on the other", rowName, column.name, kept.value)
 			}
 		case !isClean:
-			m.conflicts.addDispute("row %.80q, column %.80q was changed to both %.40q and %.40q", rowName, column.name, cells[leftIndex].value, cells[rightIndex].value)
+			left, right := cells[leftIndex].value, cells[rightIndex].value
+			m.conflicts.addDispute("row %.80q, column %.80q was changed to both %.40q and %.40q", rowName, column.name, min(left, right), max(left, right))
 		case source == baseIndex:
 			// The value is unchanged, but one side may have changed its quoting.
 			if requoted, isClean := selectVersion(texts); isClean {
