@@ -23,8 +23,8 @@ type RepairOptions struct {
 // ServerRepair says what Repair did on one server.
 type ServerRepair = mirror.ServerRepair
 
-// RepairResult describes a repair. Its ObjectCount and DataBytes do not include what was only read to
-// be checked or relayed.
+// RepairResult describes a repair. Its ObjectCount and DataBytes count what was written to a server or
+// to this clone, and not what was only read.
 type RepairResult struct {
 	Servers []*ServerRepair `json:"servers,omitempty"`
 	// Splits are the refs, such as heads/main, on which the servers have diverged. Sync merges a branch.

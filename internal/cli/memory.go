@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 )
 
@@ -12,8 +13,6 @@ const (
 	memoryLimit = 400 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
-	// auditGCPercent suits a heap that is large, and mostly live.
-	auditGCPercent = 50
 	// tuningDelay spares a short command the tuning, which stops the world.
 	tuningDelay = 10 * time.Millisecond
 	// shortTransferTime is how long a push or sync counts as short.
@@ -32,11 +31,6 @@ func tuneRuntime(commandName string) {
 			debug.SetGCPercent(percent)
 		}
 	}
-	if commandName == "repair" || commandName == "verify" {
-		// The slices of a large remote need more than memoryLimit, under which collection would never stop.
-		setGCPercent(auditGCPercent)
-		return
-	}
 	delay, threadCount := tuningDelay, runtime.GOMAXPROCS(0)
 	if commandName == "push" || commandName == "sync" {
 		delay = shortTransferTime
@@ -50,6 +44,19 @@ func tuneRuntime(commandName string) {
 		setGCPercent(bulkGCPercent)
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(memoryLimit)
+			if commandName == "repair" || commandName == "verify" {
+				trackLiveHeap()
+			}
 		}
 	})
+}
+
+// trackLiveHeap keeps the memory limit above the live heap, and never returns. The slices of a large
+// remote need more than memoryLimit, and under that the collector would run without a pause.
+func trackLiveHeap() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for range time.Tick(100 * time.Millisecond) {
+		metrics.Read(samples)
+		debug.SetMemoryLimit(max(memoryLimit, int64(samples[0].Value.Uint64())*8/5))
+	}
 }
