@@ -79,21 +79,19 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 			hashIndexes[r] = append(hashIndexes[r], i)
 		}
 	}
-	// The runs in memory come first. They are the small and recent ones, or else all of them.
+	// The runs in memory come first, then those that are now worth reading whole, then the others.
+	keyWeight := 1
+	if len(b.hashes) >= largeBatchSize {
+		keyWeight = largeBatchFactor
+	}
 	isUnusable := map[*run]bool{}
-	for _, isFirstStage := range []bool{true, false} {
+	for stageIndex, weight := range []int{0, keyWeight, 0} {
 		var stage []*run
 		readers := map[*run]*bucket.RangeReader{}
 		for _, r := range runs {
-			keyCount := len(hashIndexes[r])
-			if !isFirstStage {
-				keyCount = 0
-			} else if len(b.hashes) >= largeBatchSize {
-				keyCount *= largeBatchFactor
-			}
-			if cached := b.index.cache.reserve(r, keyCount); cached != nil {
+			if cached := b.index.cache.reserve(r, weight*len(hashIndexes[r])); cached != nil {
 				stage, readers[r] = append(stage, r), b.index.newCachedReader(r, cached)
-			} else if !isFirstStage {
+			} else if stageIndex == 2 {
 				stage, readers[r] = append(stage, r), b.index.newReader(r, lookupRequestCost)
 			}
 		}

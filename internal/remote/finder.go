@@ -241,7 +241,7 @@ func (d *download) readLocations(ctx context.Context, hashes []object.Hash, loca
 		} else if len(ranges) > manyObjectsCount {
 			maxGap = maxObjectGap
 		}
-		err := d.finder.server.readRanges(ctx, ranges, maxGap, func(location fileRange, data []byte) error {
+		err := d.finder.server.readRangesAtOnce(ctx, maxBulkReadCount, ranges, maxGap, func(location fileRange, data []byte) error {
 			hash, length := hashes[location.index], min(location.length-readAhead, int64(len(data)))
 			_, _, err := pack.VerifyRecord(data[:length], hash)
 			if err != nil { // only the reply may be damaged

@@ -33,15 +33,20 @@ func (r fileRange) getEnd() int64 { return r.offset + r.length }
 // maxGap apart share a request. Content is short, or empty, if its file is short or missing. It is
 // safe for concurrent use.
 func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int64, visit func(fileRange, []byte) error) error {
+	readCount := int64(maxReadCount)
+	if len(ranges) > manyRangesCount {
+		readCount = maxBulkReadCount
+	}
+	return s.readRangesAtOnce(ctx, readCount, ranges, maxGap, visit)
+}
+
+// readRangesAtOnce is readRanges with up to readCount requests in progress.
+func (s *Server) readRangesAtOnce(ctx context.Context, readCount int64, ranges []fileRange, maxGap int64, visit func(fileRange, []byte) error) error {
 	slices.SortFunc(ranges, func(a, b fileRange) int {
 		return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.offset, b.offset), cmp.Compare(a.index, b.index))
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxReadingBytes)
-	minWeight := int64(maxReadingBytes / maxReadCount)
-	if len(ranges) > manyRangesCount {
-		minWeight = maxReadingBytes / maxBulkReadCount
-	}
 	for len(ranges) > 0 {
 		span, count := ranges[0], 1
 		for _, next := range ranges[1:] {
@@ -52,7 +57,7 @@ func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int6
 		}
 		members := ranges[:count]
 		ranges = ranges[count:]
-		weight := min(max(span.length, minWeight), maxReadingBytes)
+		weight := min(max(span.length, maxReadingBytes/readCount), maxReadingBytes)
 		if budget.Acquire(groupContext, weight) != nil {
 			break
 		}
