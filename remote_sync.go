@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -126,6 +127,10 @@ func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result Sync
 	return result, err
 }
 
+// maxRefusalCount ends a Sync whose pulls keep leaving its commit as it is. A pull changes a refused
+// commit unless it had to do without the server that refused it.
+const maxRefusalCount = 6
+
 // syncRun is one call of Sync.
 type syncRun struct {
 	*transfer
@@ -139,6 +144,7 @@ func (s *syncRun) run(ctx context.Context) error {
 	// Another machine would merge under the stored rules, which must be what this caller asked for.
 	isMergeable := s.options.Rules == nil && len(s.options.Resolutions) == 0 && !s.options.FastForwardOnly
 	var offered, offers []Hash
+	refusalCounts := map[Hash]int{}
 	for needsPull, wasMerged := true, false; ; {
 		if needsPull {
 			if err := s.pull(ctx, offers); err != nil {
@@ -156,6 +162,9 @@ func (s *syncRun) run(ctx context.Context) error {
 		}
 		if !pushed.WasRefused || ctx.Err() != nil {
 			return err
+		}
+		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
+			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
 		}
 		if needsPull, offers = true, nil; !isMergeable || (wasMerged && slices.Contains(offered, commit)) {
 			continue

@@ -229,6 +229,9 @@ func (a *auditor) checkTruncate(r *request, size int64) {
 	if r.path == lengthsPath || r.path == "format" {
 		a.failf("I1: %s", r)
 	}
+	if strings.HasPrefix(r.path, "buckets/") {
+		a.server.world.countEvent("protocol: derived file deleted")
+	}
 	id, isPack := parsePackPath(r.path)
 	if !isPack {
 		return

@@ -11,7 +11,10 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-const sharedBranch = bkv.DefaultBranch
+const (
+	sharedBranch = bkv.DefaultBranch
+	sharedRef    = lengthlog.BranchPrefix + sharedBranch
+)
 
 // mergeOptions accept unrelated histories, which clients of an empty remote start.
 var mergeOptions = bkv.MergeOptions{AllowUnrelated: true}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -187,4 +188,18 @@ func TestDiskThatIsEmptiedDuringACommandIsReportedAsALoss(t *testing.T) {
 			w.waitForExit(p) // which checks the class of its error
 		})
 	}
+}
+
+func TestSyncEndsIfTheRefusingHeadCannotBeFetched(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s, other := w.servers[0], w.addClone(false)
+		reconnect := w.refuseConnections(lab, w.servers[1])
+		w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
+		reconnect()
+		slice := s.auditor.getDurableState().tables.Refs[w.getLastCommit().name].Slice
+		s.replaceDisk(s.disk, 0)
+		s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+10] ^= 1
+		p := w.waitForExit(w.startCommand(other, "commit, sync", w.commitKeys(1), syncBranch))
+		w.require(errors.Is(p.err, bkv.ErrRefused), "the sync ended with %v, expected ErrRefused", p.err)
+	})
 }

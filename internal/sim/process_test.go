@@ -213,7 +213,7 @@ func (w *world) finishProcess(p *process) {
 	p.isFinished = true
 	p.cancel()
 	if p.isKilled.Load() {
-		p.err, p.warnings = errProcessKilled, nil
+		p.err = errProcessKilled
 		w.countEvent("fault: process killed")
 	}
 	w.tracef("EXIT %s %s failed=%t", p.name, p.status, p.err != nil)

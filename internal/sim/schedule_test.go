@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -40,12 +41,15 @@ func runSchedule(w *world) {
 	if len(w.servers) == 2 && w.drawBool(0.25) {
 		// The clients reach different servers, which splits the shared branch.
 		for index, c := range w.clients {
-			c.partitions[index%2] = partition{until: w.getElapsed() + 10*time.Second, plan: delivery{isRefused: true}}
+			c.partitions[index%2] = partition{until: w.getElapsed() + w.drawDuration(time.Second, 10*time.Second), plan: delivery{isRefused: true}}
 		}
 	}
 
 	w.rates, w.triggerBudget = w.drawRates(), 1+w.random.IntN(12)
 	load := &workload{world: w, remainingCount: 4 + w.random.IntN(8), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
+	if w.drawBool(0.02) {
+		load.remainingCount *= 4 // enough for merges of the object index, and for superseded checkpoints
+	}
 	if len(w.servers) == 2 && w.drawBool(0.35) {
 		load.planDiskLoss()
 	}
@@ -55,8 +59,15 @@ func runSchedule(w *world) {
 	w.runUntil("the workload to end", func() bool { return load.remainingCount == 0 && load.activeCount == 0 })
 
 	w.rates = faultRates{}
+	if first, last := w.servers[0], w.servers[len(w.servers)-1]; w.haveDiverged(first.getDurableHead(sharedRef), last.getDurableHead(sharedRef)) {
+		w.countEvent("protocol: split pair left for the recovery")
+	}
 	w.checkRecovery()
 	w.countRecords()
+}
+
+func (w *world) haveDiverged(first, second object.Hash) bool {
+	return !first.IsZero() && !second.IsZero() && !w.history.containsCommit(first, second) && !w.history.containsCommit(second, first)
 }
 
 // createRemote adds serverCount servers, and initializes them as one remote.
@@ -96,6 +107,9 @@ func (l *workload) scheduleCommand(c *client) {
 	l.scheduleEvent(l.drawDuration(time.Millisecond, l.maxDelay), func() {
 		if c.isCloned && len(l.clients) < 4 && l.drawBool(0.08) {
 			l.scheduleCommand(l.copyClient(c))
+		}
+		if c.isCloned && l.drawBool(0.05) {
+			l.startCommand(c, "concurrent fetch", fetchEverything)
 		}
 		p := l.startRandomCommand(c)
 		isFileKill := l.drawBool(l.rates.fileKill)

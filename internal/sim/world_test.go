@@ -21,7 +21,7 @@ import (
 )
 
 // maxWaitTime is the simulated time after which a condition that runUntil awaits counts as never met.
-const maxWaitTime = 3 * time.Hour
+const maxWaitTime = time.Hour
 
 // world is one run. Its fields belong to the goroutine that calls runUntil, which handles one event
 // at a time while every simulated process is blocked. Processes only add to the inbox.
