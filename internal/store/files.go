@@ -112,7 +112,12 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	return vfs.ReplaceFile(s.fsys, path, file, durable)
 }
 
-// overwriteFile adds a version in place. It returns fs.ErrNotExist if the file has no valid one.
+// maxUnusedFileSize is what a side file may hold beyond four copies of its contents. Every read and
+// write pays for the whole file.
+const maxUnusedFileSize = 64 << 10
+
+// overwriteFile adds a version in place. It returns fs.ErrNotExist if the file must be replaced
+// instead, because it has no valid version or is mostly unused.
 func (s *Store) overwriteFile(path string, data []byte) error {
 	file, err := s.fsys.OpenFile(path, os.O_RDWR)
 	if err != nil {
@@ -124,7 +129,7 @@ func (s *Store) overwriteFile(path string, data []byte) error {
 		return err
 	}
 	current, found, isLatest := findNewestVersion(contents)
-	if !found || !isLatest {
+	if !found || !isLatest || len(contents) > 4*len(data)+maxUnusedFileSize {
 		return fs.ErrNotExist
 	}
 	if bytes.Equal(contents[current.offset:current.getEnd()], data) {

@@ -376,3 +376,15 @@ func TestVerifyRacesWithRemovalOfMergedRuns(t *testing.T) {
 	requireIntact(t, reader)
 	requireObjects(t, reader, 0, 36)
 }
+
+func TestSideFileShrinksWithItsContents(t *testing.T) {
+	disk := newInitializedDisk(t)
+	s := mustOpen(t, disk)
+	for _, size := range []int{1 << 20, 2 << 20, 10} {
+		requireNoError(t, s.WriteFile("state", make([]byte, size), false))
+	}
+	data, err := s.ReadFile("state")
+	if fileSize := len(mustReadPath(t, disk, s.getFilePath("state"))); err != nil || len(data) != 10 || fileSize > 100 {
+		t.Errorf("read %d bytes from a file of %d: %v", len(data), fileSize, err)
+	}
+}
