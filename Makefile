@@ -5,7 +5,10 @@ LDFLAGS = -X github.com/cuvela/bkv/internal/cli.version=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build install dist test lint demo
+SEEDS ?= 0:10000
+WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)
+
+.PHONY: build install dist test simulate lint demo
 
 # Linux caches the linker's output in small pages, and a copy in large ones. The copy starts about
 # 1 ms sooner (journal/process-start.md).
@@ -33,6 +36,11 @@ test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
 	go test -timeout 30m ./...
+
+# Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).
+simulate:
+	go test -c -o bin/bkv-simulation$(EXE) ./internal/sim
+	bin/bkv-simulation$(EXE) -test.run '^TestSchedules$$' -test.v -test.timeout 0 -seeds $(SEEDS) -workers $(WORKERS)
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"

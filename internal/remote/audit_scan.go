@@ -40,18 +40,15 @@ type checkedSlice struct {
 	// damaged are the table's entries whose records do not match their hashes.
 	damaged  []pack.Entry
 	hasTable bool
-	// isDecodable is set if there is no table, and the whole extent consists of records that decode.
-	isDecodable bool
 }
 
 func checkSlice(slice lengthlog.Slice, entries []pack.Entry, data []byte) *checkedSlice {
 	checked := &checkedSlice{Slice: slice, hasTable: entries != nil}
 	if !checked.hasTable {
-		_, checked.isDecodable, _ = storeRecords(data, func(hash object.Hash, record []byte) error { // fails only if this function does
+		_, _, _ = storeRecords(data, func(hash object.Hash, record []byte) error { // fails only if this function does
 			checked.records = append(checked.records, hashedRecord{hash, record})
 			return nil
 		})
-		checked.isDecodable = checked.isDecodable && int64(len(data)) == slice.DataLength
 	}
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
 	for _, entry := range entries {

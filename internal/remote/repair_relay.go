@@ -142,8 +142,8 @@ func (r *relay) copyContent(ctx context.Context, group *relayGroup, chain *chain
 	}
 	chainSlot := make(chan struct{}, 1)
 	err := r.source.readSlices(ctx, group.content, isResumed, func(checked *checkedSlice) error {
-		if !checked.hasTable && !checked.isDecodable {
-			return failure.Errorf(failure.ErrCorrupt, "%s", checked.listProblems()[0].Message)
+		if err := r.source.confirmRecords(ctx, checked); err != nil {
+			return err
 		}
 		if !checked.hasTable || r.source.graph.nodes[checked.Slice].original != nil {
 			r.target.hasUnproved.Store(true)

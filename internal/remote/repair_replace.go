@@ -105,10 +105,8 @@ func (a *Audit) ReplaceDamaged(ctx context.Context, local Local) (int, error) {
 }
 
 func (u *repairUpload) writeReplacement(ctx context.Context, checked *checkedSlice) error {
-	if !checked.hasTable {
-		if err := u.upload.server.confirmRecords(ctx, checked); err != nil {
-			return err
-		}
+	if err := u.upload.server.confirmRecords(ctx, checked); err != nil {
+		return err
 	}
 	if err := checked.completeRecords(ctx, u.upload.local); err != nil {
 		return err
@@ -129,9 +127,12 @@ func (u *repairUpload) writeReplacement(ctx context.Context, checked *checkedSli
 	return err
 }
 
-// confirmRecords fails unless the damaged table of checked still shows that its records are all intact:
-// by its entries, or by their checksums. A replacement that lacked one would pass for a closure (I5).
+// confirmRecords fails if the table of checked is damaged, and no longer shows that the records are all
+// intact: by its entries, or by their checksums. A copy that lacked one would pass for a closure (I5).
 func (s *Server) confirmRecords(ctx context.Context, checked *checkedSlice) error {
+	if checked.hasTable {
+		return nil
+	}
 	stored, err := s.Client.ReadImmutable(ctx, getIndexPath(checked.Pack), checked.GetTableOffset(), checked.TableLength)
 	if err := ignoreAbsence(err); err != nil {
 		return err

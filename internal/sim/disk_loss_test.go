@@ -158,17 +158,22 @@ func TestRepairReplacesADamagedSavedObject(t *testing.T) {
 }
 
 func TestRepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged(t *testing.T) {
-	runDirected(t, 2, func(w *world, lab *client) {
-		s, repairer := w.servers[0], w.addClone(false)
-		reconnect := w.refuseConnections(lab, w.servers[1])
-		w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
-		reconnect()
-		slice := s.auditor.getDurableState().tables.Refs[w.getLastCommit().name].Slice
-		s.replaceDisk(s.disk, 0)
-		clear(s.disk.getData(getIndexPath(slice.Pack))[slice.GetTableOffset():])
-		clear(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+60:])
-		w.requireCorruption(w.startCommand(repairer, "repair", repairRemote(false)))
-	})
+	for _, damage := range []func(extent []byte){
+		func(extent []byte) { clear(extent[60:]) },
+		func(extent []byte) { extent[len(extent)-3] ^= 1 }, // every record still decodes
+	} {
+		runDirected(t, 2, func(w *world, lab *client) {
+			s, repairer := w.servers[0], w.addClone(false)
+			reconnect := w.refuseConnections(lab, w.servers[1])
+			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
+			reconnect()
+			slice := s.auditor.getDurableState().tables.Refs[w.getLastCommit().name].Slice
+			s.replaceDisk(s.disk, 0)
+			clear(s.disk.getData(getIndexPath(slice.Pack))[slice.GetTableOffset():])
+			damage(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset:])
+			w.requireCorruption(w.startCommand(repairer, "repair", repairRemote(false)))
+		})
+	}
 }
 
 func TestDiskThatIsEmptiedDuringACommandIsReportedAsALoss(t *testing.T) {

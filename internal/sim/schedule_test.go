@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -199,10 +200,18 @@ func (w *world) checkRecovery() {
 	}
 	w.runCommand(reader, "clone, read, push", readValues(stride), switchTo(reader.branch), w.commitKeys(1), pushBranch)
 	w.runUntilIdle()
+	for pushCount := 0; pushCount < maxSweepPushCount && slices.ContainsFunc(w.servers, awaitsSweep); pushCount++ {
+		w.countEvent("command: push while a sweep is awaited")
+		w.requireSuccess(w.startPush(reader, 1))
+		w.runUntilIdle()
+	}
 	w.checkSavedHeads()
 	for _, s := range w.servers {
 		s.auditor.restartAudit()
-		if w.checkClean(s); s.auditor == nil {
+		if leftover := findLeftover(s); leftover != "" {
+			w.failf("liveness: server%d still has %s", s.index, leftover)
+		}
+		if s.auditor == nil {
 			w.checkRepairedServer(s)
 		}
 	}
@@ -221,18 +230,30 @@ func syncAllBranches(p *process, r *bkv.Repository) error {
 	return err
 }
 
-// checkClean checks that s has no lock and no byte beyond a committed length.
-func (w *world) checkClean(s *server) {
+// Up to maxSweptPackCount packs, every lone push removes all uncommitted bytes. Beyond that, those
+// without a lock wait for a random step of upkeep, which comes within maxSweepPushCount pushes.
+const (
+	maxSweptPackCount = 64
+	maxSweepPushCount = 4000
+)
+
+func awaitsSweep(s *server) bool {
+	return strings.Contains(findLeftover(s), "packs/") && len(newLogState().applyPrefix(s.disk.getData(lengthsPath)).tables.Packs) > maxSweptPackCount
+}
+
+// findLeftover describes a lock of s or else bytes beyond a committed length. It is empty if there are none.
+func findLeftover(s *server) string {
 	state := newLogState().applyPrefix(s.disk.getData(lengthsPath))
 	for _, name := range s.disk.listPaths() {
 		if strings.HasPrefix(name, "locks/") {
-			w.failf("liveness: server%d still has %s", s.index, name)
+			return name
 		}
 		id, isPack := parsePackPath(name)
 		if committed := getCommittedLength(state.tables.Packs[id], name); isPack && int64(len(s.disk[name].data)) > committed {
-			w.failf("liveness: server%d still has %d bytes in %s, of which %d are committed", s.index, len(s.disk[name].data), name, committed)
+			return fmt.Sprintf("%d bytes in %s, of which %d are committed", len(s.disk[name].data), name, committed)
 		}
 	}
+	return ""
 }
 
 // countRecords adds the entries of the servers' length records to the coverage.

@@ -80,7 +80,7 @@ func TestWorker(t *testing.T) {
 // runWorker runs the seeds from first to end in executable. A crash is the violation of its seed.
 func runWorker(executable string, environment []string, first, end uint64) (outcomes []outcome) {
 	for first < end {
-		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout=5m", "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
+		command := exec.Command(executable, "-test.run=^TestWorker$", "-test.timeout=10m", "-worker", fmt.Sprintf("-seeds=%d:%d", first, end))
 		command.Env = append(os.Environ(), environment...)
 		output, err := command.CombinedOutput()
 		decoder := json.NewDecoder(bytes.NewReader(output))
