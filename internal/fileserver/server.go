@@ -43,6 +43,8 @@ type Config struct {
 	AllowUnauthenticated bool
 	// MaxRequestSize is the largest request body, in bytes.
 	MaxRequestSize int64
+	// MaxConnectionCount bounds the open connections. The default follows from the descriptor limit.
+	MaxConnectionCount int
 	// Timeout is how long a client may take for a request header, or for one piece of a body.
 	Timeout time.Duration
 	// AccessLog, if not nil, receives one JSON line per request, in one Write each.
@@ -88,6 +90,7 @@ func Start(config Config) (*Server, error) {
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          handler.errorLog,
 	}}
+	listener = limitConnections(listener, server.httpServer, cmp.Or(config.MaxConnectionCount, getDefaultConnectionCount()))
 	go func() {
 		defer close(server.done)
 		if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -28,7 +28,7 @@ const (
 
 	maxMonitorStep    = 250 * time.Millisecond
 	minRefusalCount   = 3
-	minPeerReplyCount = 3
+	minPeerReplyCount = 4
 	pingPath          = "format"
 )
 
@@ -67,7 +67,7 @@ func getSilenceLimit(ctx context.Context, m, other *member) time.Duration {
 	case ctx.Value(extendedSilenceKey{}) != nil || m.Client.IsSerial() || (!own.HasReplied() && own.ExpectedLatency == 0):
 		limit = unknownSilence
 	case own.LastSign.IsZero():
-		limit, loadFactor = unconnectedSilence, 1 // even a busy host accepts connections
+		limit, loadFactor = unconnectedSilence, latencyFactor/2 // a busy host still accepts most connections
 	case !own.HasReplied():
 		limit = connectedSilence
 	}
@@ -77,6 +77,7 @@ func getSilenceLimit(ctx context.Context, m, other *member) time.Duration {
 // waitForSilence returns the reason to give m up, or ctx's cause. It pings both servers while m is silent.
 func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup) error {
 	silenceStart, peerReplyCount := time.Now(), &atomic.Int64{}
+	var isPinging atomic.Bool
 	for {
 		limit := getSilenceLimit(ctx, m, peer)
 		if err := reliable.Sleep(ctx, min(limit/8, maxMonitorStep)); err != nil {
@@ -87,7 +88,7 @@ func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup)
 			silenceStart, peerReplyCount = timing.LastSign, &atomic.Int64{}
 		}
 		silence := time.Since(silenceStart)
-		if limit = getSilenceLimit(ctx, m, peer); silence < min(limit/2, laterSilence) || peer.getError() != nil {
+		if limit = getSilenceLimit(ctx, m, peer); silence < min(limit/3, laterSilence) || peer.getError() != nil {
 			continue
 		}
 		if silence >= limit && peerReplyCount.Load() >= minPeerReplyCount {
@@ -96,12 +97,18 @@ func waitForSilence(ctx context.Context, m, peer *member, pings *sync.WaitGroup)
 			}
 			return failure.Errorf(failure.ErrUnreachable, "no reply for %s, while the other server answers", silence.Round(time.Millisecond))
 		}
-		replyCount := peerReplyCount
-		pings.Go(func() { m.Client.Ping(ctx, pingPath) })
-		pings.Go(func() {
-			if peer.Client.Ping(ctx, pingPath) {
-				replyCount.Add(1)
-			}
-		})
+		// One ping of the peer at a time, and one of m for each of its replies: if both are overloaded,
+		// pings must not add to the load.
+		if replyCount := peerReplyCount; isPinging.CompareAndSwap(false, true) {
+			pings.Go(func() {
+				pingContext, cancel := context.WithTimeout(ctx, limit)
+				defer cancel()
+				hasReplied := peer.Client.Ping(pingContext, pingPath)
+				if isPinging.Store(false); hasReplied {
+					replyCount.Add(1)
+					m.Client.Ping(ctx, pingPath)
+				}
+			})
+		}
 	}
 }

@@ -41,8 +41,10 @@ type Client struct {
 
 	requests, retries, receivedBytes atomic.Int64
 
-	mutex  sync.Mutex
-	timing Timing
+	mutex                sync.Mutex
+	timing               Timing
+	lastHedge            time.Time
+	unansweredHedgeCount int
 }
 
 var _ transport.Transport = (*Client)(nil)

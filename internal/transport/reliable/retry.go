@@ -125,6 +125,22 @@ func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
 	return 2*timing.ReadLatency + margin
 }
 
+// reserveHedge returns 0 if a hedge may start now, and otherwise how long to wait before asking again.
+// While the server answers nothing, it is overloaded or gone, and more requests only add to its load.
+// All requests then share one hedge, at doubling intervals.
+func (c *Client) reserveHedge() time.Duration {
+	delay := c.GetHedgeDelay(false)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.timing.LastSign.Before(c.lastHedge) {
+		c.unansweredHedgeCount = 0
+	} else if remaining := delay<<min(c.unansweredHedgeCount-1, 5) - time.Since(c.lastHedge); remaining > 0 {
+		return min(remaining, delay/2)
+	}
+	c.lastHedge, c.unansweredHedgeCount = time.Now(), c.unansweredHedgeCount+1
+	return 0
+}
+
 // Run returns the first definite result of attempt. It starts another attempt when one fails, and
 // also when those in progress get no reply while the link is idle, so attempts can overlap. All of
 // them have returned when Run does.
@@ -158,6 +174,9 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
 			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress()))
+			if remaining <= 0 {
+				remaining = c.reserveHedge()
+			}
 			if remaining <= 0 {
 				c.retries.Add(1)
 				hedgeCount++
