@@ -32,6 +32,7 @@ func Apply(ctx context.Context, objects object.ReadWriter, root object.Hash, edi
 		joinEntries: func(s *span, entries *itemLists) error { return applyEdits(objects, s, entries[leftIndex]) },
 	}
 	spans := batch[*span]{traversal: expander.newTraversal(ctx, func(result *span) error { return output.queueItems(ctx, result.output) })}
+	defer spans.stopPrefetch()
 
 	var pending editBuffer
 	var lower []byte

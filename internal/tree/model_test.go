@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/value"
@@ -188,7 +189,7 @@ func runSeeds(t *testing.T, seedCount int, check func(*testing.T, generator)) {
 	pools := getKeyPools()
 	for seed := range seedCount * *seedFactor {
 		if limits = defaultLimits; seed/len(pools)%2 == 1 {
-			limits = batchLimits{taskCount: 3, weight: 40, minGroupSize: 1}
+			limits = batchLimits{taskCount: 3, weight: 40, minGroupSize: 1, slowPrefetchTime: time.Duration(seed%2) * time.Hour}
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			check(t, generator{rand.New(rand.NewPCG(uint64(seed), 1)), pools[seed%len(pools)]})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -17,10 +18,12 @@ type batchLimits struct {
 	weight int
 	// minGroupSize is the fewest tasks that one goroutine expands. A smaller batch starts no goroutine.
 	minGroupSize int64
+	// slowPrefetchTime is the duration of a prefetch from which the later ones overlap.
+	slowPrefetchTime time.Duration
 }
 
 // limits is a variable only so that tests can cross batch boundaries with small trees.
-var limits = batchLimits{taskCount: 4096, weight: 1 << 17, minGroupSize: 4}
+var limits = batchLimits{taskCount: 4096, weight: 1 << 17, minGroupSize: 4, slowPrefetchTime: 50 * time.Millisecond}
 
 // maxGroupSize is the most tasks that one goroutine expands.
 const maxGroupSize = 32
@@ -47,13 +50,25 @@ type traversal[T task] struct {
 }
 
 func (t traversal[T]) runTasks(ctx context.Context, tasks []T) error {
+	if err := t.prefetchTasks(ctx, tasks); err != nil {
+		return err
+	}
+	return t.expandTasks(ctx, tasks)
+}
+
+func (t traversal[T]) prefetchTasks(ctx context.Context, tasks []T) error {
 	var hashes []object.Hash
+	for _, current := range tasks {
+		hashes = current.appendReads(hashes)
+	}
+	return prefetchNodes(ctx, t.reader, hashes)
+}
+
+// expandTasks runs tasks whose nodes have been prefetched.
+func (t traversal[T]) expandTasks(ctx context.Context, tasks []T) error {
 	var incompleteCount int64
 	for _, current := range tasks {
-		hashes, incompleteCount = current.appendReads(hashes), incompleteCount+countIncomplete(current)
-	}
-	if err := prefetchNodes(ctx, t.reader, hashes); err != nil {
-		return err
+		incompleteCount += countIncomplete(current)
 	}
 	remaining := func(yield func(T, error) bool) {
 		for index, current := range tasks {
@@ -71,6 +86,7 @@ func (t traversal[T]) runTasks(ctx context.Context, tasks []T) error {
 		expansions = pipeline.Map(ctx, pipeline.Group(remaining, groupSize, countIncomplete), t.expandGroup)
 	}
 	next := batch[T]{traversal: t}
+	defer next.stopPrefetch()
 	for replacement, err := range pipeline.Flatten(expansions) {
 		if err == nil {
 			err = next.addTask(ctx, replacement)
@@ -111,12 +127,23 @@ type batch[T task] struct {
 	traversal               traversal[T]
 	tasks                   []T
 	incompleteCount, weight int
+
+	// Once a prefetch has been slow, a full batch is held while its nodes are prefetched beside the
+	// previous one's, so that the link is busy during retries and expansion.
+	isOverlapped bool
+	held         *heldBatch[T]
+}
+
+type heldBatch[T task] struct {
+	tasks  []T
+	cancel context.CancelFunc
+	result chan error
 }
 
 func (b *batch[T]) addTask(ctx context.Context, added T) error {
 	if !added.isComplete() {
 		b.incompleteCount++
-	} else if len(b.tasks) == 0 {
+	} else if len(b.tasks) == 0 && b.held == nil {
 		return b.traversal.emit(added)
 	}
 	b.tasks = append(b.tasks, added)
@@ -124,16 +151,56 @@ func (b *batch[T]) addTask(ctx context.Context, added T) error {
 	if b.incompleteCount < limits.taskCount && b.weight < limits.weight {
 		return nil
 	}
-	return b.flushTasks(ctx)
+	return b.submitTasks(ctx)
 }
 
+// flushTasks runs every task that has been added.
 func (b *batch[T]) flushTasks(ctx context.Context) error {
+	if len(b.tasks) > 0 {
+		if err := b.submitTasks(ctx); err != nil {
+			return err
+		}
+	}
+	return b.replaceHeld(ctx, nil)
+}
+
+// submitTasks runs the accumulated tasks, or else holds them and runs those that were held.
+func (b *batch[T]) submitTasks(ctx context.Context) error {
 	tasks := b.tasks
-	if len(tasks) == 0 {
+	b.tasks, b.incompleteCount, b.weight = nil, 0, 0
+	if b.isOverlapped {
+		prefetchContext, cancel := context.WithCancel(ctx)
+		next := &heldBatch[T]{tasks, cancel, make(chan error, 1)}
+		go func() { next.result <- b.traversal.prefetchTasks(prefetchContext, tasks) }()
+		return b.replaceHeld(ctx, next)
+	}
+	start := time.Now()
+	if err := b.traversal.prefetchTasks(ctx, tasks); err != nil {
+		return err
+	}
+	b.tasks, b.isOverlapped = tasks[:0], time.Since(start) >= limits.slowPrefetchTime
+	return b.traversal.expandTasks(ctx, tasks)
+}
+
+// replaceHeld holds next, which may be nil, and runs the batch that was held.
+func (b *batch[T]) replaceHeld(ctx context.Context, next *heldBatch[T]) error {
+	previous := b.held
+	if b.held = next; previous == nil {
 		return nil
 	}
-	b.tasks, b.incompleteCount, b.weight = tasks[:0], 0, 0
-	return b.traversal.runTasks(ctx, tasks)
+	defer previous.cancel()
+	if err := <-previous.result; err != nil {
+		return err
+	}
+	return b.traversal.expandTasks(ctx, previous.tasks)
+}
+
+// stopPrefetch ends the prefetch of a batch that an error has left held.
+func (b *batch[T]) stopPrefetch() {
+	if b.held != nil {
+		b.held.cancel()
+		<-b.held.result
+	}
 }
 
 // prefetchNodes announces the distinct members of hashes, in their order. It modifies hashes.
