@@ -224,3 +224,15 @@ func TestReadFilesKeepsLastVersion(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Without narrowed intervals, the search would try 2^60 subsets of these pushes, and time out.
+func TestCheckHandlesManyConcurrentPushes(t *testing.T) {
+	r := newValidRecord()
+	for index := range 60 {
+		push := r.add(fmt.Sprint("slow push ", index), Operation{Kind: KindPush, Servers: pair, Sent: onMain("merge"), Status: "saved"})
+		push.Start, push.End = r.get("push a").Start, r.get("sync merge").End
+	}
+	if violations := Check(r.operations, Options{}).Violations; len(violations) > 0 {
+		t.Errorf("unexpected violations: %v", violations)
+	}
+}
