@@ -15,7 +15,7 @@ took 3.8 ms of CPU and `bkv get` 7.6 to 9.8 ms. The gain is in median CPU time, 
 
 | change | gain | kept |
 |---|---|---|
-| copy the binary after linking. The cause is presumably the page cache, which holds the linker's memory-mapped output in small pages and a copy in large ones | 17% (0.8 ms on an idle machine) | yes, in `make build`; an installed or unpacked binary is a copy already |
+| copy the binary after linking. The cause is presumably the page cache, which holds the linker's memory-mapped output in small pages and a copy in large ones | 17% (0.8 ms on an idle machine) | yes, in `make build`; a binary from an archive is a copy already |
 | construct only the commands that the arguments name | 3% | yes |
 | read the build information only for `--version` | 0 to 3% | yes |
 | `updatemaxprocs=0` | 2 to 3% | yes |
