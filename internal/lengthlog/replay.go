@@ -2,6 +2,7 @@ package lengthlog
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 )
 
@@ -62,6 +63,14 @@ func (r *Replay) GetLength() int64 { return r.Base.Position.Offset + r.length }
 func (r *Replay) Rewind(recordCount int) {
 	r.Records, r.pending = r.Records[:recordCount], nil
 	r.length = r.GetSummary().Position.Offset - r.Base.Position.Offset
+}
+
+// Discard makes the state after the first recordCount records the base. Later entries that quote a
+// position before it are no longer checked against it.
+func (r *Replay) Discard(recordCount int) {
+	length := r.GetLength()
+	r.Base, r.Records = r.GetSummaryAfter(recordCount), slices.Delete(r.Records, 0, recordCount)
+	r.length = length - r.Base.Position.Offset
 }
 
 // Feed consumes the next bytes of the record. Torn frames are skipped.

@@ -22,6 +22,9 @@ import (
 // closureBatchSize is the number of objects whose presence is checked, and repaired, at once.
 const closureBatchSize = 4096
 
+// maxParallelBatchCount bounds the batches of one commit that are checked at once.
+const maxParallelBatchCount = 8
+
 // graphBatchSize is the number of commits that are added to the graph at once.
 const graphBatchSize = 1 << 17
 
@@ -248,18 +251,20 @@ func (s *Session) listUnindexed(ctx context.Context, heads []object.Hash, downlo
 
 func completeTree(ctx context.Context, commit object.Hash, downloader *Downloader) error {
 	var batch []object.Hash
-	err := remote.WalkCommit(ctx, downloader, commit, func(hash object.Hash, _ object.Kind) error {
-		if batch = append(batch, hash); len(batch) < closureBatchSize {
-			return nil
+	fullBatches, batchContext := errgroup.WithContext(ctx)
+	fullBatches.SetLimit(maxParallelBatchCount)
+	err := remote.WalkCommit(batchContext, downloader, commit, func(hash object.Hash, _ object.Kind) error {
+		if batch = append(batch, hash); len(batch) == closureBatchSize {
+			full := batch
+			batch = nil
+			fullBatches.Go(func() error { return downloader.Prefetch(batchContext, full) })
 		}
-		full := batch
-		batch = batch[:0]
-		return downloader.Prefetch(ctx, full)
+		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = downloader.Prefetch(batchContext, batch)
 	}
-	return downloader.Prefetch(ctx, batch)
+	return cmp.Or(fullBatches.Wait(), err)
 }
 
 // checkDescent checks that each head of m descends from the durable one last seen there (I6). In a

@@ -54,23 +54,22 @@ func (r immutableReader) Read(ctx context.Context, path string, offset, length i
 	return r.ReadImmutable(ctx, path, offset, length)
 }
 
-// ScanRecords calls visit for each record after from, and keeps no entry in memory. If from is not
-// the zero position, the records' running hashes and damage offsets are meaningless. It stops after
+// ScanRecords calls visit for each record after from, in constant memory. The records' damage offsets
+// are meaningless, and so are their running hashes unless from is the zero position. It stops after
 // endOffset, unless that is negative. It is safe for concurrent use.
 func (s *Server) ScanRecords(ctx context.Context, from lengthlog.Position, endOffset int64, visit func(*lengthlog.Record) error) error {
 	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: from}}
-	visitedCount := 0
 	visitRecords := func(count int) error {
-		for ; visitedCount < count; visitedCount++ {
-			record := &replay.Records[visitedCount]
+		for index := range count {
+			record := &replay.Records[index]
 			if endOffset >= 0 && record.End > endOffset {
 				return errEndOfRange
 			}
 			if err := visit(record); err != nil {
 				return err
 			}
-			record.Entry = nil
 		}
+		replay.Discard(max(count, 0))
 		return nil
 	}
 	// The last record of a window waits for the next, which may hold its second copy.

@@ -66,6 +66,12 @@ func (s *Server) Maintain(ctx context.Context, isComplete bool) error {
 	if checkpointErr != nil && !errors.Is(checkpointErr, transport.ErrNoSpace) {
 		return checkpointErr
 	}
+	// The entries of a long tail take much memory, and the new checkpoint makes them unnecessary.
+	if checkpointErr == nil && s.getTailLength() > readWindow {
+		if err := s.checkRecords(ctx, s.replaceCheckpoint(ctx, false)); err != nil {
+			return err
+		}
+	}
 	sweep := isComplete || checkpointErr != nil || s.drawUint64()%sweepPeriod == 0
 	if err := s.RollBackAbandoned(ctx, sweep); err != nil || checkpointErr != nil {
 		return errors.Join(err, checkpointErr)
