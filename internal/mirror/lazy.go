@@ -12,13 +12,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// A lazy fetch takes only the head commits of new branches if their history needs more than
-// maxEagerBytes, plus maxEagerBytesPerRef for each.
-const (
-	maxEagerBytes       = 96 << 10
-	maxEagerBytesPerRef = 8 << 10
-)
-
 // storeCommits stores the head commits of refs, and their history unless that is deferred.
 func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]lengthlog.Ref, downloader *Downloader) error {
 	// The history of the previous head is complete in continued, and deferred in resumed.
@@ -66,7 +59,7 @@ func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]l
 
 // fetchOrDefer stores the history of refs back to known and the graph, or else defers it.
 func (m *member) fetchOrDefer(ctx context.Context, local remote.Local, refs []lengthlog.Ref, known []object.Hash) (isStored bool, err error) {
-	err = m.fetchCommits(ctx, local, refs, remote.CommitOptions{Known: known, MaxBytes: maxEagerBytes + maxEagerBytesPerRef*int64(len(refs))})
+	err = m.fetchCommits(ctx, local, refs, remote.CommitOptions{Known: known, MaxBytes: m.GetEagerHistoryLimit(len(refs))})
 	if !errors.Is(err, remote.ErrWalkLimit) {
 		return err == nil, err
 	}

@@ -86,6 +86,13 @@ type CommitOptions struct {
 	MaxBytes int64
 }
 
+// GetEagerHistoryLimit returns the CommitOptions.MaxBytes above which a lazy fetch of refCount refs
+// defers their history.
+func (s *Server) GetEagerHistoryLimit(refCount int) int64 {
+	base := s.environment.Sizes.EagerHistory
+	return base + base/12*int64(refCount)
+}
+
 // FetchCommits stores the commits that roots lead to, as far as local lacks them, and no other
 // object. It skips what is damaged, and then returns failure.ErrCorrupt after storing the rest.
 func (s *Server) FetchCommits(ctx context.Context, local Local, roots []Link, options CommitOptions) error {

@@ -73,6 +73,8 @@ type Sizes struct {
 	Pack int64
 	// CheckpointInterval is the growth of the length record after which upkeep is due.
 	CheckpointInterval int64
+	// EagerHistory is the history that a lazy fetch reads before it defers the rest. Each branch adds a twelfth.
+	EagerHistory int64
 	// Reserve is the length of the reserve file.
 	Reserve int
 }
@@ -95,6 +97,7 @@ func (e Environment) applyDefaults() Environment {
 	e.Sizes.Part = cmp.Or(e.Sizes.Part, 2<<20)
 	e.Sizes.Pack = cmp.Or(e.Sizes.Pack, 1<<30)
 	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, DefaultCheckpointInterval)
+	e.Sizes.EagerHistory = cmp.Or(e.Sizes.EagerHistory, 96<<10)
 	e.Sizes.Reserve = cmp.Or(e.Sizes.Reserve, reserveSize)
 	return e
 }
