@@ -78,35 +78,15 @@ func (w *workload) measureCommands(label string, commands ...*exec.Cmd) (last be
 	var duration, cpuTime time.Duration
 	var peakBytes int64
 	for _, command := range commands {
-		process := bench.StartProcess(command)
-		if command.Process != nil {
-			peakBytes = max(peakBytes, samplePeakMemory(command.Process.Pid, process.Done()))
-		}
-		if last = process.Wait(); last.Err() != nil {
+		var commandPeakBytes int64
+		last, commandPeakBytes = bench.RunWithPeakMemory(command)
+		if peakBytes = max(peakBytes, commandPeakBytes); last.Err() != nil {
 			return last, last.Err()
 		}
 		duration, cpuTime = duration+last.GetDuration(), cpuTime+last.CPUTime
 	}
 	w.environment.Printf("  %-34s %8.3f s  cpu %7.2f s  memory %4d MiB\n", label, duration.Seconds(), cpuTime.Seconds(), peakBytes>>20)
 	return last, nil
-}
-
-// samplePeakMemory polls a process's anonymous resident memory until done. Unlike the maximum
-// resident set size, it leaves out mapped files. Without /proc it returns 0.
-func samplePeakMemory(processID int, done <-chan struct{}) (peakBytes int64) {
-	for {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID)) // the process may have exited
-		_, field, _ := strings.Cut(string(status), "RssAnon:")
-		var kibibytes int64
-		if _, err := fmt.Sscan(field, &kibibytes); err == nil {
-			peakBytes = max(peakBytes, kibibytes<<10)
-		}
-		select {
-		case <-done:
-			return peakBytes
-		case <-time.After(5 * time.Millisecond):
-		}
-	}
 }
 
 // measureImport times the import of path and its commit, and then deletes path.
