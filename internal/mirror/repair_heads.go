@@ -157,31 +157,36 @@ func (t *repairTarget) copyClosures(ctx context.Context, history *graph.Graph, c
 	return t.SendCommits(ctx, t.objects, t.commits, missing, t.failures)
 }
 
-// relayFrom copies the closures that roots name on source. Only the pushes whose headers are damaged
+// relayFrom copies the closures that roots name on source. Only the pushes that are too damaged
 // there are sent object by object, which takes several round trips for each commit.
 func (t *repairTarget) relayFrom(ctx context.Context, source *remote.Audit, roots []remote.Link) error {
 	// The source's own list of slices lets it read their headers in bulk.
 	if err := source.LoadGraph(ctx); err != nil {
 		return err
 	}
-	if err := t.Relay(ctx, t.objects, source, roots); err != nil || !slices.ContainsFunc(roots, t.Lacks) {
-		return err
+	isSettled := func(bridge remote.Bridge) bool {
+		_, isHeld := t.FindHolder(bridge.Commit)
+		return isHeld || t.failures[bridge.Commit] != nil
 	}
-	for _, bridge := range source.ListBridges() {
-		if _, isHeld := t.FindHolder(bridge.Commit); isHeld || t.failures[bridge.Commit] != nil {
-			continue
-		}
-		if err := t.Relay(ctx, t.objects, source, bridge.Previous); err != nil {
-			return err
-		}
-		if err := t.SendCommits(ctx, t.objects, t.commits, []remote.Head{bridge.Head}, t.failures); err != nil {
-			return err
-		}
+	// Each pass settles a bridge, and its relay may reveal the next.
+	for {
 		if err := t.Relay(ctx, t.objects, source, roots); err != nil || !slices.ContainsFunc(roots, t.Lacks) {
 			return err
 		}
+		bridges := slices.DeleteFunc(source.ListBridges(), isSettled)
+		if len(bridges) == 0 {
+			return nil
+		}
+		if err := t.Relay(ctx, t.objects, source, bridges[0].Previous); err != nil {
+			return err
+		}
+		if err := t.SendCommits(ctx, t.objects, t.commits, []remote.Head{bridges[0].Head}, t.failures); err != nil {
+			return err
+		}
+		if !isSettled(bridges[0]) {
+			return nil // the server has lost the new slice, which the next round notices
+		}
 	}
-	return nil
 }
 
 // includesHead reports whether a ref may move from commit to head. Either may be zero, for an absent

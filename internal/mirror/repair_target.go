@@ -14,7 +14,7 @@ type repairTarget struct {
 	*repair
 	*auditedMember
 	report *ServerRepair
-	// inventory exists during restore, if the closures are checked.
+	// inventory exists during restore, unless the repair is quick.
 	inventory *inventory
 	// checksSlices is set unless only the heads have to be compared.
 	checksSlices bool
@@ -50,15 +50,11 @@ func (t *repairTarget) restore(ctx context.Context) error {
 		return err
 	}
 	t.checksSlices = !t.request.IsQuick || t.Loss != nil || len(shortFiles) > 0
-	defer func() {
-		if t.inventory != nil {
-			t.inventory.remove()
-		}
-	}()
 	if !t.request.IsQuick {
 		if t.inventory, err = openInventory(t.request.TemporaryDirectory); err != nil {
 			return err
 		}
+		defer t.inventory.remove()
 	}
 	t.OnRecord = t.addRecord
 	if t.checksSlices {
@@ -75,7 +71,7 @@ func (t *repairTarget) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	if t.inventory != nil || t.HasUnprovedClosures() {
+	if t.inventory != nil {
 		if err := t.fillClosures(ctx); err != nil {
 			return err
 		}
@@ -137,12 +133,6 @@ func (t *repairTarget) retireBrokenSlices(ctx context.Context) error {
 // fillClosures adds the objects that the heads need and that no intact slice has. An added node can
 // reveal further gaps.
 func (t *repairTarget) fillClosures(ctx context.Context) (err error) {
-	if t.inventory == nil {
-		if t.inventory, err = openInventory(t.request.TemporaryDirectory); err != nil {
-			return err
-		}
-		t.ForgetScans()
-	}
 	for isTried := map[object.Hash]bool{}; ; {
 		if err := t.scan(ctx); err != nil {
 			return err
@@ -191,7 +181,10 @@ func (t *repairTarget) finish(ctx context.Context) error {
 		if err := t.Update(ctx); err != nil {
 			return err
 		}
-		return t.RollBackAbandoned(ctx, true)
+		if err := t.RollBackAbandoned(ctx, true); err != nil {
+			return err
+		}
+		return t.Audit.Maintain(ctx, false)
 	}
 	return t.Audit.Maintain(ctx, true)
 }

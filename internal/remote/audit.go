@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -36,7 +35,6 @@ type Audit struct {
 	evidentEpoch int64
 	checkpoints  []checkpointBase
 	graph        sliceGraph
-	hasUnproved  atomic.Bool
 }
 
 // StartAudit reads the format, the checkpoints and the whole length record. It writes nothing.

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -38,6 +39,8 @@ type sliceNode struct {
 	replacement *sliceNode
 
 	hasHeader, isScanned, isShort bool
+	// hasFailedCopy is set once a relay has found no intact copy of all of the records.
+	hasFailedCopy atomic.Bool
 	// isComplete is set if the slice and all that it depends on are committed, and intact or replaced.
 	isComplete bool
 }

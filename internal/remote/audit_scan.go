@@ -143,14 +143,6 @@ func (a *Audit) Scan(ctx context.Context) (objectCount, byteCount int64, err err
 	return intactCount.Load(), byteCount, err
 }
 
-// ForgetScans makes the next Scan read every slice.
-func (a *Audit) ForgetScans() {
-	clear(a.graph.relayPushes)
-	for _, node := range a.graph.nodes {
-		node.isScanned = false
-	}
-}
-
 func (a *Audit) reportRecords(records []hashedRecord) error {
 	for index := 0; index < len(records) && a.OnRecord != nil; index++ {
 		if err := a.OnRecord(records[index].hash, records[index].record); err != nil {

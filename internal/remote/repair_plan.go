@@ -98,7 +98,7 @@ func planRelay(source, target *sliceGraph, roots []Link, groupSize int64) relayP
 	isBlocked := func(link Link) bool { return isNeeded(link) && plan.groupOf[link.Slice] == nil }
 	var usedClasses []*relayClass
 	for _, node := range sorted {
-		if !node.hasHeader || slices.ContainsFunc(node.dependencies, isBlocked) {
+		if !source.isRelayable(node) || slices.ContainsFunc(node.dependencies, isBlocked) {
 			continue
 		}
 		class := classOf[node.Slice]
@@ -126,16 +126,29 @@ func planRelay(source, target *sliceGraph, roots []Link, groupSize int64) relayP
 	return plan
 }
 
+// isRelayable reports whether node has its header, and whether it and its parts can be copied, as far
+// as that has been tried.
+func (g *sliceGraph) isRelayable(node *sliceNode) bool {
+	return node.hasHeader && !slices.ContainsFunc(g.listContent(node), func(copied *sliceNode) bool { return copied.hasFailedCopy.Load() })
+}
+
+// listContent returns node and its parts, or their replacements.
+func (g *sliceGraph) listContent(node *sliceNode) []*sliceNode {
+	content := []*sliceNode{cmp.Or(node.replacement, node)}
+	for _, link := range node.dependencies {
+		if part := g.nodes[link.Slice]; link.Commit.IsZero() {
+			content = append(content, cmp.Or(part.replacement, part))
+		}
+	}
+	return content
+}
+
 // addMember adds node to the last group, or to a new one if that would exceed groupSize.
 func (c *relayClass) addMember(source *sliceGraph, node *sliceNode, groupSize int64) *relayGroup {
 	var content []lengthlog.Slice
 	var size int64
-	for _, link := range append([]Link{{Slice: node.Slice}}, node.dependencies...) {
-		if link.Commit.IsZero() {
-			copied := source.nodes[link.Slice]
-			copied = cmp.Or(copied.replacement, copied)
-			content, size = append(content, copied.Slice), size+copied.DataLength
-		}
+	for _, copied := range source.listContent(node) {
+		content, size = append(content, copied.Slice), size+copied.DataLength
 	}
 	var group *relayGroup
 	if len(c.groups) > 0 {

@@ -64,18 +64,14 @@ func (a *Audit) Relay(ctx context.Context, local Local, source *Audit, roots []L
 	})
 }
 
-// HasUnprovedClosures reports whether Relay has copied records that it could not check against the table
-// that their author wrote. Only a walk of the closures then shows that no object is missing.
-func (a *Audit) HasUnprovedClosures() bool { return a.hasUnproved.Load() }
-
-// Bridge is a push whose slice header is damaged, so that no relay gets past it.
+// Bridge is a push whose slices are too damaged for a relay to get past them.
 type Bridge struct {
 	Head
-	// Previous leads to the ref's latest earlier slice with an intact header, if there is one.
+	// Previous leads to the ref's latest earlier slice that can be relayed, if there is one.
 	Previous []Link
 }
 
-// ListBridges returns, oldest first, the last push of each run of damaged headers on a ref. Once a target
+// ListBridges returns, oldest first, the last push of each run of such pushes on a ref. Once a target
 // has the closure of such a head, the later slices can be relayed. It needs LoadGraph.
 func (a *Audit) ListBridges() (bridges []Bridge) {
 	previous, runIndexes := map[string][]Link{}, map[string]int{}
@@ -85,7 +81,7 @@ func (a *Audit) ListBridges() (bridges []Bridge) {
 			if node == nil || update.Name == labelName {
 				continue
 			}
-			if node.hasHeader {
+			if a.graph.isRelayable(node) {
 				previous[update.Name] = []Link{NewLink(update.Slice, update.Head)}
 				delete(runIndexes, update.Name)
 				continue
@@ -142,13 +138,14 @@ func (r *relay) copyContent(ctx context.Context, group *relayGroup, chain *chain
 	}
 	chainSlot := make(chan struct{}, 1)
 	err := r.source.readSlices(ctx, group.content, isResumed, func(checked *checkedSlice) error {
-		if err := r.source.confirmRecords(ctx, checked); err != nil {
-			return err
+		err := r.source.confirmRecords(ctx, checked)
+		if err == nil {
+			err = checked.completeRecords(ctx, r.upload.local)
 		}
-		if !checked.hasTable || r.source.graph.nodes[checked.Slice].original != nil {
-			r.target.hasUnproved.Store(true)
+		if IsUnavailable(err) {
+			r.source.graph.nodes[checked.Slice].hasFailedCopy.Store(true)
 		}
-		if err := cmp.Or(checked.completeRecords(ctx, r.upload.local), r.target.reportRecords(checked.records)); err != nil {
+		if err := cmp.Or(err, r.target.reportRecords(checked.records)); err != nil {
 			return err
 		}
 		chainSlot <- struct{}{}
