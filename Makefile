@@ -39,7 +39,7 @@ test:
 
 # Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).
 simulate:
-	go test -c -o bin/bkv-simulation$(EXE) ./internal/sim
+	go test -count 1 -run '^TestBuildSimulator$$' ./internal/sim -output '$(CURDIR)/bin/bkv-simulation$(EXE)'
 	bin/bkv-simulation$(EXE) -test.run '^TestSchedules$$' -test.v -test.timeout 0 -seeds $(SEEDS) -workers $(WORKERS)
 
 lint:

@@ -71,9 +71,7 @@ func (w *world) checkRepair() {
 	for round, isSynced := 0, false; !isSynced && round <= len(clones); round++ {
 		isSynced = true
 		for _, c := range clones {
-			wasNoticed := slices.ContainsFunc(w.servers, func(s *server) bool {
-				return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Position.Epoch > 1
-			})
+			wasNoticed := slices.ContainsFunc(w.servers, hasNewEpoch)
 			if p := w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches)); p.err == nil {
 				continue
 			} else if isSynced = false; !wasNoticed {
@@ -86,10 +84,18 @@ func (w *world) checkRepair() {
 			}
 		}
 	}
-	w.runUntilIdle()
+	if w.runUntilIdle(); !slices.ContainsFunc(w.servers, hasNewEpoch) {
+		// Only a new epoch voids the requests from before the restore. Those that have landed since the
+		// repair can show the loss for the first time.
+		runRepair()
+	}
 	for _, s := range w.servers {
 		s.hasLostData = false
 	}
+}
+
+func hasNewEpoch(s *server) bool {
+	return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Position.Epoch > 1
 }
 
 // checkRepairedServer checks that s alone serves everything that was ever saved.

@@ -1,13 +1,9 @@
 package sim
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
+	"fmt"
 	"path/filepath"
 	"regexp"
-	"strconv"
-	"strings"
 	"testing"
 )
 
@@ -22,7 +18,7 @@ type mutation struct {
 	name string
 	// expected matches the violation that the checks must report.
 	expected string
-	// The file runs statement, if the mutation is selected, before the line that contains anchor.
+	// The file runs statement, if the mutation is selected, before the statement that begins with anchor.
 	fileName, anchor, statement string
 }
 
@@ -52,42 +48,18 @@ func listMutations() []mutation {
 	}
 }
 
-// mustBuildMutant builds this package's tests with every mutation, each behind mutationVariable.
+// mustBuildMutant builds the simulator with every mutation, each behind mutationVariable.
 func mustBuildMutant(t *testing.T) (executable string) {
-	directory, err := filepath.Abs("../remote")
-	if err != nil {
-		t.Fatal(err)
-	}
-	sources := map[string]string{"mutation.go": "package remote\nimport \"os\"\nvar mutation = os.Getenv(\"" + mutationVariable + "\")\n"}
+	directory := mustGetAbsolutePath(t, "../remote")
+	sources := overlay{filepath.Join(directory, "mutation.go"): fmt.Sprintf("package remote\nimport \"os\"\nvar mutation = os.Getenv(%q)\n", mutationVariable)}
 	for _, m := range listMutations() {
-		if sources[m.fileName] == "" {
-			content, _ := os.ReadFile(filepath.Join(directory, m.fileName)) // a missing file has no anchor
-			sources[m.fileName] = string(content)
+		replacement := fmt.Sprintf("if mutation == %q { %s }\n%s", m.name, m.statement, m.anchor)
+		if err := sources.replaceText(filepath.Join(directory, m.fileName), m.anchor, replacement); err != nil {
+			t.Fatalf("mutation %q: %v", m.name, err)
 		}
-		source := sources[m.fileName]
-		offset := strings.Index(source, m.anchor)
-		if offset < 0 {
-			t.Fatalf("mutation %q: %s no longer contains %q; update the anchor", m.name, m.fileName, m.anchor)
-		}
-		offset = strings.LastIndexByte(source[:offset], '\n') + 1
-		sources[m.fileName] = source[:offset] + "if mutation == " + strconv.Quote(m.name) + " {" + m.statement + "}\n" + source[offset:]
 	}
-	output, replacements := t.TempDir(), map[string]string{}
-	writeFile := func(name string, content []byte) string {
-		path := filepath.Join(output, name)
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
-	for name, source := range sources {
-		replacements[filepath.Join(directory, name)] = writeFile(name, []byte(source))
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replacements}) // a map of strings is encodable
-	executable = filepath.Join(output, "mutant.exe")
-	if log, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", writeFile("overlay.json", overlay), "-o", executable).CombinedOutput(); err != nil {
-		t.Fatalf("build the mutant: %v\n%s", err, log)
-	}
+	executable = filepath.Join(t.TempDir(), "mutant.exe")
+	mustBuildSimulator(t, executable, sources)
 	return executable
 }
 

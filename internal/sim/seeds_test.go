@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -95,14 +94,6 @@ func runWorker(executable string, environment []string, first, end uint64) (outc
 	return outcomes
 }
 
-func mustGetExecutable(t *testing.T) string {
-	executable, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return executable
-}
-
 // TestSchedules runs the seeds of -seeds, and prints how often each fault and protocol event happened.
 func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t)
@@ -111,8 +102,8 @@ func TestSchedules(t *testing.T) {
 		mutex        sync.Mutex
 		coverage     = map[string]int{}
 		failureCount int
+		executable   = mustGetSimulator(t)
 		start        = time.Now()
-		executable   = mustGetExecutable(t)
 	)
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	workers.SetLimit(*workersFlag)
@@ -160,22 +151,33 @@ func TestTrace(t *testing.T) {
 	if *seedFlag < 0 {
 		t.Skip("needs -seed")
 	}
-	if result := runWorld(t, uint64(*seedFlag), os.Stdout, runSchedule); result.Violation != "" {
+	if seedRuntime == nil {
+		command := exec.Command(mustGetSimulator(t), "-test.run=^TestTrace$", fmt.Sprint("-seed=", *seedFlag))
+		if command.Stdout = os.Stdout; command.Run() != nil {
+			t.Fail()
+		}
+		return
+	}
+	var trace strings.Builder // a write to a file would let other goroutines run
+	result := runWorld(t, uint64(*seedFlag), &trace, runSchedule)
+	if fmt.Print(trace.String()); result.Violation != "" {
 		t.Fatal(result.Violation)
 	}
 }
 
-// TestReplay checks that a seed gives the same trace here and in another process.
+// TestReplay checks that a seed gives the same trace in two processes, whatever ran before it.
 func TestReplay(t *testing.T) {
 	first, end := parseSeedRange(t)
-	hashes := map[uint32]bool{}
-	for _, expected := range runWorker(mustGetExecutable(t), nil, first, first+max((end-first)/10, 1)) {
-		if result := runWorld(t, expected.Seed, io.Discard, runSchedule); result.TraceHash != expected.TraceHash {
-			t.Errorf("seed %d: trace hash %x, expected %x", expected.Seed, result.TraceHash, expected.TraceHash)
+	end = first + max((end-first)/8, 2)
+	executable, hashes := mustGetSimulator(t), map[uint32]bool{}
+	expected := runWorker(executable, nil, first, end)[1:]
+	for index, result := range runWorker(executable, nil, first+1, end) {
+		if result.TraceHash != expected[index].TraceHash {
+			t.Errorf("seed %d: trace hash %x, expected %x", result.Seed, result.TraceHash, expected[index].TraceHash)
 		}
-		if hashes[expected.TraceHash] {
-			t.Errorf("seed %d has the trace hash of another seed", expected.Seed)
+		if hashes[result.TraceHash] {
+			t.Errorf("seed %d has the trace hash of another seed", result.Seed)
 		}
-		hashes[expected.TraceHash] = true
+		hashes[result.TraceHash] = true
 	}
 }

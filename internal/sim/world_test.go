@@ -73,6 +73,9 @@ type violation string
 // runWorld runs script in a new world. traceOutput, if not nil, receives every event.
 func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*world)) (result outcome) {
 	synctest.Test(t, func(*testing.T) {
+		if seedRuntime != nil {
+			seedRuntime(seed)
+		}
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
 			history: newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// Go's runtime orders simultaneous timers and ready select cases at random, and preempts goroutines
+// by real time. The simulator is this package's test binary, built with an overlay of the runtime in
+// which the first two follow the run's seed, and the third does not happen. Map order stays random,
+// so TestReplay finds any request that depends on it.
+
+var outputFlag = flag.String("output", "", "the path to which TestBuildSimulator writes the simulator")
+
+// seedRuntime is set only in the simulator.
+var seedRuntime func(seed uint64)
+
+const (
+	seededRuntimeSource = `
+var simulationSeed uint64
+var timerCount uint32
+
+func SeedSimulation(seed uint64) { simulationSeed, timerCount = seed, 0 }
+
+// Simultaneous timers fire in the order in which they were set, or in reverse.
+func getTimerRank() uint32 {
+	timerCount++
+	return timerCount ^ -uint32(simulationSeed&1)
+}
+
+// The order of select cases depends on the seed and the time, but not on how many selects have run.
+func drawSelectIndex(count uint32) uint32 {
+	bubble := getg().bubble
+	if bubble == nil {
+		return cheaprandn(count)
+	}
+	return uint32((simulationSeed+uint64(bubble.now))*0x9e3779b97f4a7c15>>32) % count
+}
+`
+	seedHookSource = "package sim\nimport \"runtime\"\nfunc init() { seedRuntime = runtime.SeedSimulation }\n"
+)
+
+// overlay maps absolute paths to the contents that a build sees instead of the files'.
+type overlay map[string]string
+
+// replaceText replaces the first occurrence of anchor in the file at path.
+func (o overlay) replaceText(path, anchor, replacement string) error {
+	if o[path] == "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		o[path] = string(content)
+	}
+	if !strings.Contains(o[path], anchor) {
+		return fmt.Errorf("%s does not contain %q; update the anchor", path, anchor)
+	}
+	o[path] = strings.Replace(o[path], anchor, replacement, 1)
+	return nil
+}
+
+func mustGetAbsolutePath(t *testing.T, path string) string {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return absolute
+}
+
+func mustRunGo(t *testing.T, arguments ...string) string {
+	output, err := exec.Command("go", arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("go %v: %v\n%s", arguments, err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+// mustBuildSimulator writes the simulator to executable. sources are further changes for the build.
+func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
+	root := mustRunGo(t, "env", "GOROOT")
+	if strings.HasPrefix(root, mustRunGo(t, "env", "GOMODCACHE")) {
+		t.Skipf("the go command accepts no overlay for the downloaded toolchain %s; install that version of Go", root)
+	}
+	sources[mustGetAbsolutePath(t, "seed_hook_test.go")] = seedHookSource
+	for _, edit := range []struct{ fileName, anchor, replacement string }{
+		{"select.go", "cheaprandn(uint32(norder + 1))", "drawSelectIndex(uint32(norder + 1))"},
+		{"select.go", "const debugSelect", seededRuntimeSource + "const debugSelect"},
+		{"time.go", "t.rand = cheaprand()", "t.rand = getTimerRank()"},
+		{"proc.go", "const forcePreemptNS = 10 *", "const forcePreemptNS = 5000 *"},
+	} {
+		if err := sources.replaceText(filepath.Join(root, "src", "runtime", edit.fileName), edit.anchor, edit.replacement); err != nil {
+			t.Fatal(err)
+		}
+	}
+	directory, replacements := t.TempDir(), map[string]string{}
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for path, source := range sources {
+		replacements[path] = writeFile(fmt.Sprintf("%d.go", len(replacements)), []byte(source))
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": replacements}) // a map of strings is encodable
+	mustRunGo(t, "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", writeFile("overlay.json", encoded), "-o", executable)
+}
+
+// mustGetSimulator returns the path of the simulator, which it builds unless this is the simulator.
+func mustGetSimulator(t *testing.T) string {
+	if seedRuntime != nil {
+		executable, err := os.Executable()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return executable
+	}
+	executable := filepath.Join(t.TempDir(), "simulator.exe")
+	mustBuildSimulator(t, executable, overlay{})
+	return executable
+}
+
+// TestBuildSimulator writes the simulator to -output, for long runs.
+func TestBuildSimulator(t *testing.T) {
+	if *outputFlag == "" {
+		t.Skip("needs -output")
+	}
+	mustBuildSimulator(t, *outputFlag, overlay{})
+}
