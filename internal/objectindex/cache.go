@@ -19,8 +19,10 @@ const (
 	// run. Such a search is limited by round trips, not by requests.
 	minCachedKeyCount = 4
 	// A lookup of largeBatchSize hashes is usually one of many, so it counts largeBatchFactor times.
+	// That is a guess, so it applies only to a run that, with those beside it, has at most maxGuessedBytes.
 	largeBatchSize   = 32
 	largeBatchFactor = 4
+	maxGuessedBytes  = 48 << 20
 )
 
 // runCache holds whole runs. A run is read whole once the searches in it have cost as much as that.
@@ -40,8 +42,11 @@ type cachedRun struct {
 
 func (r *run) getSize() int64 { return getEntryLayout().GetRunSize(r.entryCount) }
 
-// reserve records a search of r for keyCount keys. It returns nil unless r is to be held in memory.
-func (c *runCache) reserve(r *run, keyCount int) *cachedRun {
+// reserve records a search of r for keyCount of batchSize keys. It returns nil unless r is to be held in memory.
+func (c *runCache) reserve(r *run, keyCount, batchSize int) *cachedRun {
+	if batchSize >= largeBatchSize && r.getDensity()*entrySize <= maxGuessedBytes {
+		keyCount *= largeBatchFactor
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.runs[*r]

@@ -80,16 +80,12 @@ func (b *lookupBatch) search(ctx context.Context, current *view) (gap Gap, hasUn
 		}
 	}
 	// The runs in memory come first, then those that are now worth reading whole, then the others.
-	keyWeight := 1
-	if len(b.hashes) >= largeBatchSize {
-		keyWeight = largeBatchFactor
-	}
 	isUnusable := map[*run]bool{}
-	for stageIndex, weight := range []int{0, keyWeight, 0} {
+	for stageIndex, weight := range []int{0, 1, 0} {
 		var stage []*run
 		readers := map[*run]*bucket.RangeReader{}
 		for _, r := range runs {
-			if cached := b.index.cache.reserve(r, weight*len(hashIndexes[r])); cached != nil {
+			if cached := b.index.cache.reserve(r, weight*len(hashIndexes[r]), len(b.hashes)); cached != nil {
 				stage, readers[r] = append(stage, r), b.index.newCachedReader(r, cached)
 			} else if stageIndex == 2 {
 				stage, readers[r] = append(stage, r), b.index.newReader(r, lookupRequestCost)

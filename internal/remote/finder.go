@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
@@ -272,13 +273,10 @@ func (d *download) readLocations(ctx context.Context, hashes []object.Hash, loca
 // next download can use the others. They may be uncommitted, but only their hash ever selects them.
 func (d *download) acceptFollowing(data []byte, isKept bool) error {
 	following := map[object.Hash][]byte{}
-	for entry := range scanRecords(data) {
-		record := data[entry.Offset:][:entry.Length]
-		if entry.Hash.IsZero() {
-			break
-		} else if isKept {
-			following[entry.Hash] = record
-		} else if err := d.accept(entry.Hash, record); err != nil {
+	for hash, record := range scanAcrossSlices(data) {
+		if isKept {
+			following[hash] = record
+		} else if err := d.accept(hash, record); err != nil {
 			return err
 		}
 	}
@@ -288,4 +286,25 @@ func (d *download) acceptFollowing(data []byte, isKept bool) error {
 		d.finder.following = following
 	}
 	return nil
+}
+
+// scanAcrossSlices yields the records at the start of data, which is any part of a data file. It guesses
+// that a marker, and then another slice, follows the last of a sequence of commits.
+func scanAcrossSlices(data []byte) iter.Seq2[object.Hash, []byte] {
+	return func(yield func(object.Hash, []byte) bool) {
+		for len(data) > 0 {
+			rest := data
+			data = nil
+			for entry := range scanRecords(rest) {
+				record, after := rest[entry.Offset:][:entry.Length], rest[entry.Offset+int64(entry.Length):]
+				if entry.Hash.IsZero() || !yield(entry.Hash, record) {
+					return
+				}
+				if pack.GetRecordKind(record) == object.KindCommit && len(after) > markerSize && pack.GetRecordKind(after) != object.KindCommit {
+					data = after[markerSize:]
+					break
+				}
+			}
+		}
+	}
 }
