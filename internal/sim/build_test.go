@@ -11,10 +11,10 @@ import (
 	"testing"
 )
 
-// Go's runtime orders simultaneous timers and ready select cases at random, and preempts goroutines
-// by real time. The simulator is this package's test binary, built with an overlay of the runtime in
-// which the first two follow the run's seed, and the third does not happen. Map order stays random,
-// so TestReplay finds any request that depends on it.
+// Go orders simultaneous timers, ready select cases and the cancellation of child contexts at random,
+// and preempts goroutines by real time. The simulator is this package's test binary, built with an
+// overlay of the standard library in which those orders follow from the run's seed, and preemption does
+// not happen. Map order stays random, so TestReplay finds any request that depends on it.
 
 var outputFlag = flag.String("output", "", "the path to which TestBuildSimulator writes the simulator")
 
@@ -43,6 +43,14 @@ func drawSelectIndex(count uint32) uint32 {
 	return uint32((simulationSeed+uint64(bubble.now))*0x9e3779b97f4a7c15>>32) % count
 }
 `
+	cancelOrderSource = `for len(c.children) > 0 {
+		var child canceler
+		for other, number := range c.children {
+			if child == nil || number < c.children[child] {
+				child = other
+			}
+		}
+		delete(c.children, child)`
 	seedHookSource = "package sim\nimport \"runtime\"\nfunc init() { seedRuntime = runtime.SeedSimulation }\n"
 )
 
@@ -89,12 +97,16 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 	}
 	sources[mustGetAbsolutePath(t, "seed_hook_test.go")] = seedHookSource
 	for _, edit := range []struct{ fileName, anchor, replacement string }{
-		{"select.go", "cheaprandn(uint32(norder + 1))", "drawSelectIndex(uint32(norder + 1))"},
-		{"select.go", "const debugSelect", seededRuntimeSource + "const debugSelect"},
-		{"time.go", "t.rand = cheaprand()", "t.rand = getTimerRank()"},
-		{"proc.go", "const forcePreemptNS = 10 *", "const forcePreemptNS = 5000 *"},
+		{"context/context.go", "children map[canceler]struct{}", "childCount int; children map[canceler]int"},
+		{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+		{"context/context.go", "p.children[child] = struct{}{}", "p.childCount++; p.children[child] = p.childCount"},
+		{"context/context.go", "for child := range c.children {", cancelOrderSource},
+		{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "drawSelectIndex(uint32(norder + 1))"},
+		{"runtime/select.go", "const debugSelect", seededRuntimeSource + "const debugSelect"},
+		{"runtime/time.go", "t.rand = cheaprand()", "t.rand = getTimerRank()"},
+		{"runtime/proc.go", "const forcePreemptNS = 10 *", "const forcePreemptNS = 5000 *"},
 	} {
-		if err := sources.replaceText(filepath.Join(root, "src", "runtime", edit.fileName), edit.anchor, edit.replacement); err != nil {
+		if err := sources.replaceText(filepath.Join(root, "src", edit.fileName), edit.anchor, edit.replacement); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -154,11 +153,9 @@ func TestRestoreIsNoticedAfterTheRecordHasGrownAgain(t *testing.T) {
 func TestLateRollbackCopyDoesNotDecideALength(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		p := w.startPush(lab, 3)
-		late := w.holdRequest(p, func(r *request) bool { return strings.HasSuffix(r.path, "/rollback") })
+		late := w.holdRequest(p, matchRequest(operationMkdir, "locks/")) // its name holds the rollback copy
 		w.requireStatus(p, bkv.PushSaved)
 		w.abandonPush(lab)
-		// The copy is redirected into the next push's lock, as it would be if lock names were reused.
-		late.path = "locks/" + late.server.disk.listDirectory("locks")[0].Name + "/rollback"
 		w.deliverRequest(late, delivery{})
 		w.expireLocks()
 		w.pushOwnBranch(w.addClone(false))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -21,11 +22,11 @@ func TestDeadClientsLockBlocksNobody(t *testing.T) {
 		w.deliverRequest(held, delivery{})
 		w.killProcess(victim)
 		w.runUntilIdle()
-		for _, name := range held.server.disk.listPaths() {
-			if f := held.server.disk[name]; strings.HasSuffix(name, "/rollback") {
-				f.data = drawElement(w, f.data, nil, []byte("unreadable"))
-				f.durableLength = len(f.data)
-			}
+		// The lock's name holds the rollback copy, which becomes unreadable.
+		for _, lock := range held.server.disk.listDirectory("locks") {
+			name := "locks/" + lock.Name
+			held.server.disk[name[:len(name)-1]+"x"] = held.server.disk[name]
+			delete(held.server.disk, name)
 		}
 		start, pushers := w.getElapsed(), []*process{}
 		for range 20 {
@@ -134,7 +135,7 @@ func TestPushAfterAnAbortedOneSendsWhatTheRemoteLacks(t *testing.T) {
 	const abortCount = 20
 	for point := range abortCount {
 		runDirected(t, 1, func(w *world, lab *client) {
-			w.sizes.Part = 10_000
+			w.sizes.Part = 7000
 			p := w.startPush(lab, 1000)
 			w.deliverRequest(w.holdRequest(p, skipMatches(2*point, (*request).isWrite)), delivery{isTorn: true})
 			w.killProcess(p)
@@ -159,31 +160,72 @@ func TestRewoundRemoteIsNotTrusted(t *testing.T) {
 }
 
 func TestZeroedReplyIsReadAgain(t *testing.T) {
-	commands := map[string]func(w *world, c *client) *process{
-		"fetch":        func(w *world, c *client) *process { return w.startCommand(c, "fetch", fetchEverything, readValues(1)) },
-		"refused push": func(w *world, c *client) *process { return w.startPush(c, 1) },
-		// The second download of one process starts with an outdated list of slices.
-		"sync": func(w *world, c *client) *process { return w.startCommand(c, "sync", w.commitKeys(1), syncBranch) },
+	commands := map[string]func(w *world) []step{
+		"fetch":        func(*world) []step { return []step{fetchEverything, readValues(1)} },
+		"refused push": func(w *world) []step { return []step{w.commitKeys(1), pushBranch} },
+		"sync":         func(w *world) []step { return []step{w.commitKeys(1), syncBranch} },
 	}
-	for name, start := range commands {
+	// A commit of this size is read from the data file, and still decodes with zeros in its message.
+	commitLongMessage := func(p *process, r *bkv.Repository) error {
+		return r.Update(p.ctx, func(batch *bkv.Batch) error {
+			_, err := batch.Commit(p.ctx, strings.Repeat("message ", 10_000))
+			return err
+		})
+	}
+	for name, listSteps := range commands {
 		for _, isLazy := range []bool{false, true} {
-			t.Run(name, func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s, lazy %t", name, isLazy), func(t *testing.T) {
 				forEachRequest(t, 1, matchRequest(operationRead, ""), func(w *world, lab *client, hold func(*process) *request) {
 					reader := w.addClone(isLazy)
 					w.runCommand(lab, "push, maintain", w.commitKeys(2), pushBranch)
 					w.runCommand(lab, "maintain", runCompleteUpkeep)
-					w.requireStatus(w.startPush(lab, 2), bkv.PushSaved)
-					p := start(w, reader)
+					w.runCommand(lab, "push", w.commitKeys(2), commitLongMessage, pushBranch)
+					p := w.startCommand(reader, name, listSteps(w)...)
 					if held := hold(p); held != nil {
-						result := held.server.applyRequest(held)
-						clear(result.data[len(result.data)*3/4:])
-						w.sendReply(held, delivery{}, result)
+						w.sendZeroedReply(held)
 					}
 					w.require(w.waitForExit(p).err == nil || p.status == bkv.PushRefused, "%s failed: %v", p.name, p.err)
 				})
 			})
 		}
 	}
+}
+
+// sendZeroedReply answers a read with zeros in the middle of the data.
+func (w *world) sendZeroedReply(held *request) {
+	result := held.server.applyRequest(held)
+	clear(result.data[len(result.data)/4 : len(result.data)*3/4])
+	w.sendReply(held, delivery{}, result)
+}
+
+func TestZeroedRecordIsReadAgainAfterAnOutdatedCatalog(t *testing.T) {
+	forEachRequest(t, 1, matchRequest(operationRead, ".data"), func(w *world, lab *client, hold func(*process) *request) {
+		hasRead, pushed := false, make(chan struct{})
+		waitForPush := func(p *process, _ *bkv.Repository) error {
+			hasRead = true
+			select {
+			case <-pushed:
+			case <-p.ctx.Done():
+			}
+			return nil
+		}
+		p := w.startCommand(w.addClone(true), "read, fetch, read", readValues(1), waitForPush, fetchEverything, readValues(1))
+		w.runUntil("the first read", func() bool { return hasRead })
+		w.requireStatus(w.startPush(lab, 2), bkv.PushSaved)
+		close(pushed)
+		if held := hold(p); held != nil {
+			w.sendZeroedReply(held)
+		}
+		w.requireSuccess(p)
+	})
+}
+
+func TestPushWithoutMemoryOfTheServerConfirmsItsBase(t *testing.T) {
+	runDirected(t, 1, func(w *world, _ *client) {
+		c := w.addClone(false)
+		c.disk = c.disk.Crash(nil) // what a client remembers of a server is not synced
+		w.requireStatus(w.startPush(c, 1), bkv.PushSaved)
+	})
 }
 
 func TestZeroedPackIsReportedWithFileAndObject(t *testing.T) {

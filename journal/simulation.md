@@ -1,0 +1,75 @@
+# Simulation
+
+## The problem
+
+The protocol's promises depend on interleavings that real servers produce once a year: a truncate that
+lands minutes late, a power loss between a read and the next sync. A model of the protocol had been
+checked, but not this code, and not the pair, restores, checkpoints, lazy clones or liveness.
+
+## Design
+
+The simulation calls the public API, with the in-memory file system and an in-memory transport, under
+`testing/synctest`. Driving `internal/remote` directly would have been cheaper, but three of the bugs
+below are in the layers above and below it. One goroutine owns the world: it waits until every process
+is blocked, sorts their new requests, and handles one event.
+
+**Cost.** The first version took 55 ms of CPU for each schedule, mostly for pings and retries during
+minute-long partitions. Shorter timeouts and partitions, a budget of faults for each run, fewer commands,
+a trace hash without formatting, a small reserve file and larger initial stacks brought it to about
+27 ms. They were changed together, and not timed separately. The profile is flat after that.
+
+**Replay.** Share of seeds whose trace differed between two processes:
+
+| Attempt | Differed |
+|---|---|
+| One thread, no garbage collection during a run, requests sorted | 0 of 100, which looked finished; about 1% of 1,500 later; 18 of 40 once requests shared their hedges |
+| Runtime overlay: timers and `select` draw from a seeded stream; no preemption | 8 of 1,200 |
+| Timers in creation order, and `select` by a hash of seed and time | 3 of 1,200 |
+| Child contexts cancelled in creation order, not in map order | 0 of 1,497 |
+
+Making the product independent of those orders was rejected: each is a legitimate race between a hedge,
+a ping and a cancellation, and every tuning change would have added more. Map order is left random, so
+the replay test still fails if a request depends on it. The price is one more build of the standard library.
+
+**A check that could not fail.** The mutation "report an unsynced head as saved" survived 1,000 seeds.
+The workload rarely repeated a push while its entry was still unsynced. With a fault that kills the
+author at that point, and with failed commands repeated, the first seed catches it. The same change
+exposed bug 11.
+
+## Bugs found
+
+Each has a directed test, named here without its `Test` prefix.
+
+| | Bug | Found by | Fix | Test |
+|---|---|---|---|---|
+| 1 | A push whose durable prefix was empty never appended the barrier that its plan needed, and timed out for ever. Losing the unsynced state file was enough. | 9% of the first 1,000 seeds | Compare with the current epoch, not that of the durable prefix | `PushWithoutMemoryOfTheServerConfirmsItsBase` |
+| 2 | A commit zeroed in one reply still decoded, under another hash, and the push reported corruption. | 6 of 1,000 seeds | Read the history once more | `ZeroedReplyIsReadAgain` |
+| 3 | **Data loss.** An `init` killed after its first mkdir was repeated without syncing that directory's entry. A later power loss removed the repository with its commits. | 15 of 54,000 seeds | `Init` syncs every ancestor | `CloneThatWasKilledAtAnyWriteSurvivesALaterPowerLoss` |
+| 4 | A lazy read spent its one retry on an outdated catalog, so a single zeroed reply was corruption. | 31 of 54,000 seeds | Read a damaged record again at once | `ZeroedRecordIsReadAgainAfterAnOutdatedCatalog` |
+| 5 | **Data loss.** A lazy clone took an unsynced head. A power loss removed the entry, rollback removed the values, and the clone could neither read them nor push what it had built on them. | Review, then a directed test | A lazy fetch appends a barrier beside its reads, and confirms the new entries. Its first version skipped that on a full disk, which 1 seed in 5,000 caught | `LazyCloneKeepsNoHeadWhoseValuesCanBeRolledBack` |
+| 6 | `ls-remote` on a pair reported corruption when a provisional head vanished. | Directed test | List again if the refs have changed | `ListingOfAnEntryThatVanishesIsNoLoss` |
+| 7 | A disk emptied during a command gave a bare "file does not exist". | 11 of 5,000 seeds | It is a loss of data | `DiskThatIsEmptiedDuringACommandIsReportedAsALoss` |
+| 8 | **Damage spread to the intact server.** For a slice whose table and records had both rotted, `repair` wrote a replacement of whatever decoded, relayed it as a whole closure, and moved the intact server's head to it. | 2 of 10,000 seeds | Without a table, the records count only if the surviving entries or checksums match them | `RepairCopiesNoSliceWhoseTableAndRecordsAreBothDamaged` |
+| 9 | The same through the relay, which accepted a slice whose records all decoded. | 1 of 10,000 seeds | The same check | The same |
+| 10 | **An intact server was marked stale.** A push confirmed that an entry was present and then remembered its head as durable. A power loss had zeroed the entry before it, so replay refused it, and the next fetch saw the head move back. | Review, then a directed test | Remember that such a head may have been refused | `HeadThatAPowerLossTurnsIntoARefusalIsNoLoss` |
+| 11 | A push that compared heads reported corruption when a provisional head vanished. | 1 of 12,000 seeds. The directed test had passed, because its client's own barrier made the entry durable | Refresh, and classify again | `PushAgainstAnEntryThatVanishesIsNoLoss` |
+| 12 | `verify` reported the rolled back slices of a vanished entry as damage. | 1 of 12,000 seeds | Verify again if the record has changed | `VerificationOfAnEntryThatVanishesFindsNoProblem` |
+| 13 | `sync` never ended, and appended offers for ever, if the refusing server's head had rotted: the fetch did without that server, and the push did not. | About 1 in 20,000 seeds | Stop after 6 refusals of one commit | `SyncEndsIfTheRefusingHeadCannotBeFetched` |
+
+## Expectations that were wrong
+
+These failed on correct code, and the recovery check was changed:
+
+- "One repair from a new clone always suffices." The damaged server may have held the only copy of a
+  partial push, so the repair must also run in its author's clone. And if no record shows that a disk is
+  old, repair starts no epoch, so a clone that knows more, or a request from before the restore, can
+  show the loss later. A second repair is allowed in exactly that case.
+- "One push removes every uncommitted byte." Above 64 packs, bytes without a lock wait for a random
+  step of upkeep. There the check pushes until that step has come.
+
+## Open
+
+- A restore that nobody notices stays unsafe until it is noticed. An option that makes `repair` start an
+  epoch on the operator's word would close it.
+- A lazy clone with read-only access cannot append the barrier, so bug 5 remains for it, until the
+  author pushes again.
