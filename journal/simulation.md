@@ -9,7 +9,7 @@ checked, but not this code, and not the pair, restores, checkpoints, lazy clones
 ## Design
 
 The simulation calls the public API, with the in-memory file system and an in-memory transport, under
-`testing/synctest`. Driving `internal/remote` directly would have been cheaper, but three of the bugs
+`testing/synctest`. Driving `internal/remote` directly would have been cheaper, but several of the bugs
 below are in the layers above and below it. One goroutine owns the world: it waits until every process
 is blocked, sorts their new requests, and handles one event.
 
@@ -22,7 +22,7 @@ a trace hash without formatting, a small reserve file and larger initial stacks 
 
 | Attempt | Differed |
 |---|---|
-| One thread, no garbage collection during a run, requests sorted | 0 of 100, which looked finished; about 1% of 1,500 later; 18 of 40 once requests shared their hedges |
+| One thread, no garbage collection during a run, requests sorted | 0 of 100, which looked finished; 1 to 2% of 1,500 later; 18 of 40 once requests shared their hedges |
 | Runtime overlay: timers and `select` draw from a seeded stream; no preemption | 8 of 1,200 |
 | Timers in creation order, and `select` by a hash of seed and time | 3 of 1,200 |
 | Child contexts cancelled in creation order, not in map order | 0 of 1,497 |
@@ -54,7 +54,7 @@ Each has a directed test, named here without its `Test` prefix.
 | 10 | **An intact server was marked stale.** A push confirmed that an entry was present and then remembered its head as durable. A power loss had zeroed the entry before it, so replay refused it, and the next fetch saw the head move back. | Review, then a directed test | Remember that such a head may have been refused | `HeadThatAPowerLossTurnsIntoARefusalIsNoLoss` |
 | 11 | A push that compared heads reported corruption when a provisional head vanished. | 1 of 12,000 seeds. The directed test had passed, because its client's own barrier made the entry durable | Refresh, and classify again | `PushAgainstAnEntryThatVanishesIsNoLoss` |
 | 12 | `verify` reported the rolled back slices of a vanished entry as damage. | 1 of 12,000 seeds | Verify again if the record has changed | `VerificationOfAnEntryThatVanishesFindsNoProblem` |
-| 13 | `sync` never ended, and appended offers for ever, if the refusing server's head had rotted: the fetch did without that server, and the push did not. | About 1 in 20,000 seeds | Stop after 6 refusals of one commit | `SyncEndsIfTheRefusingHeadCannotBeFetched` |
+| 13 | `sync` never ended, and appended offers for ever, if the refusing server's head had rotted: the fetch did without that server, and the push did not. | 1 of 68,000 seeds, and two workers that did not finish | Stop after 6 refusals of one commit | `SyncEndsIfTheRefusingHeadCannotBeFetched` |
 
 ## Expectations that were wrong
 

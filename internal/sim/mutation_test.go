@@ -32,7 +32,8 @@ func listMutations() []mutation {
 					return s.truncatePack(ctx, pack, state.Packs[pack.id].Lengths, 1)
 				})`},
 		{"I2: truncate to the rollback copy", "^I2: .* whose committed length is",
-			"rollback.go", "if stored.Server == s.view.format.Server", "if stored.Epoch != 0 { final = stored.Lengths }"},
+			"rollback.go", "if _, stored, _ := parseLockName(name",
+			"_, stored, _ := parseLockName(name, s.view.format.Server); final = stored.Lengths"},
 		{"I3: trust an acknowledged append", "^I3: ",
 			"packwriter.go", "hasMarker := func(", "return durable, nil"},
 		{"I3: trust a size without an acknowledgement", "^I3: ",
