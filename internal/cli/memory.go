@@ -41,22 +41,28 @@ func tuneRuntime(commandName string) {
 	}
 	time.AfterFunc(delay, func() {
 		runtime.GOMAXPROCS(threadCount)
-		setGCPercent(bulkGCPercent)
+		if commandName != "maintain" { // its large buffers would overshoot the limit on a busy machine
+			setGCPercent(bulkGCPercent)
+		}
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(memoryLimit)
 			if commandName == "repair" || commandName == "verify" {
-				trackLiveHeap()
+				trackLiveHeap(0)
 			}
+			trackLiveHeap(memoryLimit * 7 / 8)
 		}
 	})
 }
 
-// trackLiveHeap keeps the memory limit above the live heap, and never returns. The slices of a large
-// remote need more than memoryLimit, and under that the collector would run without a pause.
-func trackLiveHeap() {
+// trackLiveHeap keeps the memory limit above a live heap of more than minLiveBytes, and never returns.
+// The slices of a large remote, or its record without a checkpoint, need more than memoryLimit, and
+// under that the collector would run without a pause.
+func trackLiveHeap(minLiveBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {
 		metrics.Read(samples)
-		debug.SetMemoryLimit(max(memoryLimit, int64(samples[0].Value.Uint64())*8/5))
+		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > minLiveBytes {
+			debug.SetMemoryLimit(max(memoryLimit, liveBytes*8/5))
+		}
 	}
 }
