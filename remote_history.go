@@ -62,7 +62,7 @@ func (r *Repository) ensureHistoryIfAbsent(ctx context.Context, needed, heads []
 // ensureMergeHistory is ensureHistory, unless there are two heads whose only merge base follows from
 // the commits that are here.
 func (r *Repository) ensureMergeHistory(ctx context.Context, heads ...Hash) error {
-	if len(heads) == 2 && r.isLazy() && !(r.graph.Contains(heads[0]) && r.graph.Contains(heads[1])) {
+	if len(heads) == 2 && r.isLazy() && (!r.graph.Contains(heads[0]) || !r.graph.Contains(heads[1])) {
 		if bases, err := r.graph.FindMergeBases(withoutDownloads(ctx), heads[0], heads[1]); err == nil && len(bases) == 1 {
 			return nil
 		}

@@ -119,7 +119,7 @@ func TestLazyCloneCommitsMergesAndPushes(t *testing.T) {
 		for _, key := range []string{"analysis/00001", "later/00005", "lab/00099", "base/02999"} {
 			expectValue(t, full, "main", key, getTestValue(key))
 		}
-		for entry := range mustReturn(full.OpenSnapshot(ctx, "main")).List(ctx, "") {
+		for _, entry := range collectItems(mustReturn(full.OpenSnapshot(ctx, "main")).List(ctx, "")) {
 			if mustReturn(lazy.store.Has(entry.Hash)) && !strings.HasPrefix(entry.Key, "analysis/") {
 				t.Fatalf("the lazy clone has downloaded the value of %q", entry.Key)
 			}

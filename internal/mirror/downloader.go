@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +31,8 @@ type Downloader struct {
 	session *Session
 	cache   Cache
 	sources []*source
+	// walkedHeads are the heads whose recent history a lazy fetch has read from one server.
+	walkedHeads map[object.Hash]bool
 	// isQuiet suppresses the warnings of damage, for a caller that reports it in another way.
 	isQuiet bool
 }
@@ -47,7 +48,7 @@ var _ object.Reader = (*Downloader)(nil)
 
 // NewDownloader returns a Downloader. It performs no I/O.
 func (s *Session) NewDownloader(cache Cache) *Downloader {
-	d := &Downloader{session: s, cache: cache}
+	d := &Downloader{session: s, cache: cache, walkedHeads: map[object.Hash]bool{}}
 	for _, m := range s.members {
 		next := &source{member: m, finder: m.NewFinder()}
 		next.hasFailed.Store(m.getError() != nil)
@@ -157,11 +158,15 @@ func (d *Downloader) download(ctx context.Context, order []*source, missing []ob
 		}
 		hints = nil
 	}
-	if err := cmp.Or(context.Cause(ctx), damage); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return err
 	}
+	// The server that did not answer may have an intact copy.
 	if requestErr != nil {
 		return fmt.Errorf("cannot download data that this clone does not hold: %w", requestErr)
+	}
+	if damage != nil {
+		return damage
 	}
 	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
 }

@@ -279,8 +279,8 @@ func (s *Session) checkDescent(ctx context.Context, m *member, patterns Patterns
 			continue
 		}
 		if isIntact && !strings.HasPrefix(name, lengthlog.TagPrefix) {
-			if !s.local.Graph.Contains(current.Head) {
-				continue // its history is deferred
+			if _, isDeferred := m.Memory.Deferred[current.Head]; isDeferred && !s.local.Graph.Contains(current.Head) {
+				continue // the commits since the previous head were too many to fetch
 			}
 			var err error
 			if isIntact, err = s.local.Graph.IsAncestor(ctx, previous.Head, current.Head); err != nil {

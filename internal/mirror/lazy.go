@@ -28,6 +28,7 @@ func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]l
 			continued = append(continued, ref)
 		case hasHead && peer != nil && peer.Memory.Deferred[ref.Head] != (lengthlog.Slice{}):
 			m.deferHistory(ref)
+		case downloader.walkedHeads[ref.Head]:
 		case found:
 			resumed = append(resumed, ref)
 		default:
@@ -53,6 +54,9 @@ func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]l
 	}
 	if err != nil {
 		return err
+	}
+	for _, ref := range resumed {
+		downloader.walkedHeads[ref.Head] = true
 	}
 	return s.local.Store.Flush()
 }

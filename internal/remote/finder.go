@@ -252,7 +252,9 @@ func (d *download) readLocations(ctx context.Context, hashes []object.Hash, loca
 				length = int64(len(data))
 				_, _, err = pack.VerifyRecord(data, hash)
 			}
-			if err != nil {
+			if err != nil && length == 0 {
+				return nil // a slice that an entry names may have been rolled back
+			} else if err != nil {
 				d.mutex.Lock()
 				defer d.mutex.Unlock()
 				d.damage = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is damaged", hash, location.offset, location.path)

@@ -199,7 +199,7 @@ func (b *batch[T]) replaceHeld(ctx context.Context, next *heldBatch[T]) error {
 func (b *batch[T]) stopPrefetch() {
 	if b.held != nil {
 		b.held.cancel()
-		<-b.held.result
+		<-b.held.result //nolint:errcheck // the caller has an earlier error
 	}
 }
 

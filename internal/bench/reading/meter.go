@@ -95,7 +95,7 @@ func (m *meter) measure(ctx context.Context, link bench.Link, label string, comm
 	}
 	line := fmt.Sprintf("%-34s seconds=%.2f round_trips=%d requests=%d read_kib=%.1f written_kib=%.1f memory_mib=%d", label,
 		total.duration.Seconds(), total.roundTripCount, total.requestCount, float64(total.readBytes)/1024, float64(total.writtenBytes)/1024, total.peakBytes>>20)
-	if json.Unmarshal(total.Stdout, &total.Report) == nil && total.Report.RequestCount > 0 && len(commands) == 1 {
+	if json.Unmarshal(total.Stdout, &total.Report) == nil && total.RequestCount > 0 && len(commands) == 1 {
 		line += fmt.Sprintf(" index_kib=%.1f objects=%d", float64(total.IndexBytes)/1024, total.ObjectCount)
 	}
 	m.environment.Printf("%s\n", line)
