@@ -118,7 +118,7 @@ func runTextbookSchedule(w *world, rates faultRates) {
 
 func TestChecksCatchTheTextbookLayout(t *testing.T) {
 	const seedCount = 300
-	for name, rates := range map[string]faultRates{"no fault": {}, "late requests": {late: 0.1}, "pauses": {pause: 0.1}, "kills": {kill: 0.1}} {
+	for name, rates := range map[string]faultRates{"no fault": {}, "late requests": {late: 0.1}, "pauses": {pause: 0.1}, "kills and dropped requests": {kill: 0.05, dropped: 0.05}} {
 		caughtCount := 0
 		for seed := range uint64(seedCount) {
 			result := runWorld(t, seed, nil, func(w *world) { runTextbookSchedule(w, rates) })
