@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -48,23 +49,30 @@ func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error
 	return s.compareServers(ctx)
 }
 
-// checkPair fails unless the formats that two servers have shown are those of one pair.
+// checkPair fails if the formats that two servers have shown, in this session or earlier, are not those
+// of one pair.
 func checkPair(first, second *member) error {
-	if one, other := first.GetFormat(), second.GetFormat(); one.Repository == other.Repository && one.Index != other.Index {
+	one, other := cmp.Or(first.GetFormat(), first.Memory.Format), cmp.Or(second.GetFormat(), second.Memory.Format)
+	if one.IsZero() || other.IsZero() || (one.Repository == other.Repository && one.Index != other.Index) {
 		return nil
 	}
-	first.Memory.Format, second.Memory.Format = remote.Format{}, remote.Format{}
+	// A corrected URL takes over this Memory, and positions in another record would make its server look stale.
+	for _, m := range []*member{first, second} {
+		if m.isNew || (!first.isNew && !second.isNew) {
+			*m.Memory = remote.Memory{}
+		}
+	}
 	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
 		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
 }
 
 // checkPeers checks freshly loaded servers against each other. It writes nothing.
 func (s *Session) checkPeers(ctx context.Context) error {
-	usable := s.listUsable()
-	if len(usable) < 2 {
+	if len(s.members) < 2 {
 		return nil
 	}
-	if err := checkPair(usable[0], usable[1]); err != nil {
+	usable := s.listUsable()
+	if err := checkPair(s.members[0], s.members[1]); err != nil || len(usable) < 2 {
 		return err
 	}
 	summaries := map[*member]lengthlog.Summary{usable[0]: usable[1].GetSummary(), usable[1]: usable[0].GetSummary()}

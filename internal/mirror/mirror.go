@@ -40,6 +40,8 @@ type member struct {
 	*remote.Server
 	fileName    string
 	savedMemory []byte
+	// isNew is set if no earlier session has seen the server.
+	isNew bool
 	// failure, once set, excludes the server from the rest of the operation.
 	failure atomic.Pointer[error]
 }
@@ -71,7 +73,7 @@ func Open(config Config) (*Session, error) {
 		m := &member{fileName: getMemoryFileName(config.Name, index)}
 		memory, encoded, err := readMemory(config.Files, m.fileName)
 		if err == nil {
-			m.savedMemory = encoded
+			m.savedMemory, m.isNew = encoded, memory.Format.IsZero()
 			m.Server, err = remote.NewServer(url, memory, config.Environment)
 		}
 		if err != nil {
