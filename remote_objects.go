@@ -164,7 +164,10 @@ func (o *lazyObjects) addCounters(counters TransferCounters) {
 // indexCommits adds durable commits to the commit graph, unless some of their history is deferred.
 // The graph is derived data, so a failure only slows later queries.
 func (r *Repository) indexCommits(ctx context.Context, heads ...Hash) {
-	_ = r.graph.Add(withoutDownloads(ctx), heads...)
+	// A killed process can leave a commit visible but unsynced, and a fetch skips what the graph has.
+	if r.store.Flush() == nil {
+		_ = r.graph.Add(withoutDownloads(ctx), heads...)
+	}
 }
 
 // closeRemotes waits for upkeep, closes the connections to servers, and keeps what was downloaded.

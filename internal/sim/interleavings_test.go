@@ -156,7 +156,12 @@ func TestLateRollbackCopyDoesNotDecideALength(t *testing.T) {
 		late := w.holdRequest(p, matchRequest(operationMkdir, "locks/")) // its name holds the rollback copy
 		w.requireStatus(p, bkv.PushSaved)
 		w.abandonPush(lab)
+		// The late copy is the only one, as if it had replaced that of the abandoned push.
+		for _, lock := range late.server.disk.listDirectory("locks") {
+			delete(late.server.disk, "locks/"+lock.Name)
+		}
 		w.deliverRequest(late, delivery{})
+		w.require(len(late.server.disk.listDirectory("locks")) == 1, "the late request made no lock")
 		w.expireLocks()
 		w.pushOwnBranch(w.addClone(false))
 		w.require(w.coverage["protocol: pack file rolled back"] > 0, "no pack was truncated")

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -22,11 +23,12 @@ func TestDeadClientsLockBlocksNobody(t *testing.T) {
 		w.deliverRequest(held, delivery{})
 		w.killProcess(victim)
 		w.runUntilIdle()
-		// The lock's name holds the rollback copy, which becomes unreadable.
+		// The lock's name holds the rollback copy, which stays intact, or becomes empty or unreadable.
 		for _, lock := range held.server.disk.listDirectory("locks") {
 			name := "locks/" + lock.Name
-			held.server.disk[name[:len(name)-1]+"x"] = held.server.disk[name]
+			directory, withoutCopy := held.server.disk[name], strings.Join(strings.Split(name, "-")[:2], "-")
 			delete(held.server.disk, name)
+			held.server.disk[drawElement(w, name, withoutCopy, name[:len(name)-1]+"x")] = directory
 		}
 		start, pushers := w.getElapsed(), []*process{}
 		for range 20 {
@@ -269,5 +271,25 @@ func TestCloneThatWasKilledAtAnyWriteSurvivesALaterPowerLoss(t *testing.T) {
 			w.runCommand(c, "clone, commit", w.commitKeys(1))
 			c.disk = c.disk.Crash(nil)
 		})
+	}
+}
+
+func TestCommitGraphNeverOutlivesAnUnsyncedCommit(t *testing.T) {
+	const crashCount = 60
+	for operationNumber, isKilled := 1, true; isKilled; operationNumber++ {
+		for crashSeed := range uint64(crashCount) {
+			runDirected(t, 1, func(w *world, lab *client) {
+				committer := w.startCommand(lab, "commit", w.commitKeys(1))
+				killAtFileOperation(committer, operationNumber)
+				isKilled = w.waitForExit(committer).isKilled.Load()
+				p := w.startCommand(lab, "sync", syncBranch)
+				if entry := w.tryHoldRequest(p, isCommitAppend); entry != nil {
+					w.deliverRequest(entry, delivery{})
+					w.killProcess(p)
+					lab.disk = lab.disk.Crash(rand.New(rand.NewPCG(crashSeed, 0)))
+					w.runUntilIdle()
+				}
+			})
+		}
 	}
 }

@@ -22,6 +22,7 @@ func runSchedule(w *world) {
 		Pack:               drawElement[int64](w, 2000, 1<<20, 1<<20),
 		CheckpointInterval: drawElement[int64](w, 600, 1500, 5000),
 		Reserve:            1000,
+		EagerHistory:       drawElement[int64](w, 1, 2000, 0),
 	}
 	w.createRemote(1 + w.random.IntN(2))
 	for _, s := range w.servers {
