@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
@@ -20,6 +21,9 @@ const (
 	MergeConflict    = merge.StatusConflict
 )
 
+// MaxListedConflicts is the length limit of MergeResult.Conflicts.
+const MaxListedConflicts = merge.MaxListedConflicts
+
 // MaxPlannedChanges is the length limit of MergeResult.Changes.
 const MaxPlannedChanges = 200_000
 
@@ -34,7 +38,7 @@ type MergeOptions struct {
 
 	// Exclude lists names, or patterns such as "origin/lab/1*", that Merge leaves out of its revisions.
 	Exclude []string
-	// AllowUnrelated lets Merge join histories that have no common ancestor.
+	// AllowUnrelated lets Merge join histories that have no common ancestor. See also Remote.IsCloned.
 	AllowUnrelated bool
 	// FastForwardOnly makes Merge return ErrInvalid instead of creating a commit.
 	FastForwardOnly bool
@@ -46,8 +50,10 @@ type MergeResult struct {
 	// Commit is the branch's head afterwards, so with MergeConflict it is the unchanged head. After a
 	// dry run of Merge, it is the head that the merge would give.
 	Commit Hash `json:"commit,omitzero"`
-	// Conflicts is sorted by key.
-	Conflicts []Conflict `json:"conflicts"`
+	// Conflicts lists the first of the ConflictCount conflicts by key: at most MaxListedConflicts, and
+	// fewer if the keys are long or many heads changed each.
+	Conflicts     []Conflict `json:"conflicts,omitzero"`
+	ConflictCount int64      `json:"conflict_count,omitzero"`
 	// ConflictingBranches lists the merged revisions that take part in a conflict, in byte order.
 	ConflictingBranches []string `json:"conflicting_branches,omitempty"`
 	// UnusedResolutions lists the resolved keys that were not changed differently, and so were ignored.
@@ -79,7 +85,14 @@ func (r *Repository) Merge(ctx context.Context, revisions []string, options Merg
 		}
 		kept = slices.DeleteFunc(kept, isExcluded)
 	}
+	options.AllowUnrelated = options.AllowUnrelated || r.areClonedBranches(kept)
 	return r.mergeIntoHead(ctx, kept, options)
+}
+
+// areClonedBranches reports whether all heads are branches of the remote that was cloned.
+func (r *Repository) areClonedBranches(heads []Ref) bool {
+	origin, err := r.GetRemote(DefaultRemote)
+	return err == nil && origin.IsCloned && !slices.ContainsFunc(heads, func(head Ref) bool { return !strings.HasPrefix(head.Name, DefaultRemote+"/") })
 }
 
 // mergeIntoHead is Merge for heads that are already resolved. Their names appear in reports.

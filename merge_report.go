@@ -87,10 +87,10 @@ func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Re
 	slices.Sort(result.ConflictingBranches)
 	result.ConflictingBranches = slices.Compact(result.ConflictingBranches)
 	first := result.Conflicts[0]
-	if len(result.Conflicts) == 1 {
+	if result.ConflictCount = computed.ConflictCount; result.ConflictCount == 1 {
 		return failure.Errorf(ErrConflict, "nothing was changed, because of a conflict in key %q: %s", first.Key, first.Reason)
 	}
-	return failure.Errorf(ErrConflict, "nothing was changed, because of conflicts in %d keys, the first in %q: %s", len(result.Conflicts), first.Key, first.Reason)
+	return failure.Errorf(ErrConflict, "nothing was changed, because of conflicts in %d keys, the first in %q: %s", result.ConflictCount, first.Key, first.Reason)
 }
 
 // readPreviews sets Text where it can. The report is complete without it, so it ignores errors.

@@ -87,7 +87,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		return result, err
 	}
 	return result, r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
-		config.IsCloning, config.Remotes[0].WasEmpty = false, len(listing.Branches) == 0
+		config.IsCloning, config.Remotes[0].IsCloned = false, true
 		return nil, nil
 	})
 }

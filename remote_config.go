@@ -27,9 +27,9 @@ type Remote struct {
 	URLs []string `json:"urls"`
 	// Branches, if not empty, are the names and globs that a plain fetch is limited to.
 	Branches []string `json:"branches,omitempty"`
-	// WasEmpty is set if the remote had no branch when it was cloned. Its clones then start unrelated
-	// histories, which Pull and Sync merge.
-	WasEmpty bool `json:"was_empty,omitempty"`
+	// IsCloned is set if the repository is a clone of this remote. Its branches then belong to the same
+	// data set, and are merged even without a common ancestor, as clones of an empty remote have none.
+	IsCloned bool `json:"cloned,omitempty"`
 }
 
 type remoteConfig struct {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxShownConflicts bounds the conflicts that are shown with their values. --json lists all.
+	// maxShownConflicts bounds the conflicts that are shown with their values.
 	maxShownConflicts = 100
 	// maxShownSides bounds the branches that are shown for one conflict.
 	maxShownSides = 20
@@ -23,6 +23,9 @@ func (a *app) reportMerge(flags *mergeFlags, result bkv.MergeResult) {
 	}
 	if result.Status != bkv.MergeConflict {
 		return
+	}
+	if int64(len(result.Conflicts)) < result.ConflictCount {
+		a.printWarning(fmt.Sprintf("only the first %d of %d conflicts are listed; a run with their resolutions lists the next ones", len(result.Conflicts), result.ConflictCount))
 	}
 	advice := "To choose the values, add --write-resolve FILE, fill in FILE, and run again with --resolve FILE."
 	if flags.templatePath != "" {

@@ -45,10 +45,13 @@ func (m *merger) mergeBases(ctx context.Context, bases []object.Hash, getTree fu
 	if err != nil {
 		return object.Hash{}, err
 	}
-	if err := m.applyRules(ctx, folded); err != nil {
-		return object.Hash{}, err
-	}
-	root, err := m.writeSettledKeys(ctx, folded)
+	root := folded.root
+	err = m.visitBatches(ctx, folded, func() (err error) {
+		if err = m.applyRules(ctx, folded); err == nil {
+			root, err = m.writeSettledKeys(ctx, folded, root)
+		}
+		return err
+	})
 	m.virtualBases[string(name)] = root
 	return root, err
 }

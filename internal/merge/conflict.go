@@ -34,6 +34,32 @@ type Side struct {
 	IsConflicting bool
 }
 
+const (
+	// MaxListedConflicts is the length limit of Result.Conflicts.
+	MaxListedConflicts = 100_000
+	// maxListedBytes shortens the list further if the keys are long, or many heads changed each.
+	maxListedBytes = 80 << 20
+)
+
+// addConflicts counts conflicts, which follow the earlier ones in key order, and lists those that fit.
+func (r *Result) addConflicts(conflicts []Conflict) {
+	if r.conflictingCommits == nil {
+		r.conflictingCommits = map[object.Hash]bool{}
+	}
+	for _, conflict := range conflicts {
+		r.ConflictCount++
+		r.conflictBytes += int64(estimateSize(len(conflict.Key), len(conflict.Theirs)))
+		if r.ConflictCount <= MaxListedConflicts && r.conflictBytes <= maxListedBytes {
+			r.Conflicts = append(r.Conflicts, conflict)
+		}
+		for _, side := range conflict.Theirs {
+			if side.IsConflicting {
+				r.conflictingCommits[side.Commit] = true
+			}
+		}
+	}
+}
+
 func (m *merger) describeConflicts(ctx context.Context, folded *fold) ([]Conflict, error) {
 	open := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool { return entry.isSettled })
 	conflicts, err := m.findSides(ctx, folded, open)

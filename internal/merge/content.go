@@ -42,7 +42,7 @@ func (m *merger) getRules(ctx context.Context, folded *fold) (_ rules.Set, reaso
 		return nil, "", err
 	}
 	if isSentinel(ref) {
-		entry := folded.keys[slices.IndexFunc(folded.keys, func(entry *contendedKey) bool { return entry.key == RulesKey })]
+		entry := folded.rulesEntry
 		if !entry.isSettled {
 			return nil, "no rule applies until the conflict in " + RulesKey + " is resolved", nil
 		}

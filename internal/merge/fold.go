@@ -56,9 +56,18 @@ type contendedKey struct {
 // fold is the structural merge of some heads.
 type fold struct {
 	steps []step
-	// root holds a sentinel for each of keys, which are sorted.
-	root object.Hash
-	keys []*contendedKey
+	// root holds sentinel for each contended key.
+	root     object.Hash
+	sentinel value.Ref
+	// firstTree is the tree of the first step, and trees has the base and the tree of each later one.
+	firstTree object.Hash
+	trees     []tree.RootPair
+	// keys is the sorted batch of contended keys that is being settled. It has them all, unless
+	// isStreamed is set.
+	keys       []*contendedKey
+	isStreamed bool
+	// rulesEntry is nil unless RulesKey is contended.
+	rulesEntry *contendedKey
 	// rules is nil unless a rule was applied.
 	rules rules.Set
 }
@@ -69,39 +78,46 @@ type baseFinder func(ctx context.Context, bases []object.Hash, left, right objec
 // foldTrees merges the trees that getTree returns for the heads of steps.
 func (m *merger) foldTrees(ctx context.Context, steps []step, getTree func(commit object.Hash) object.Hash, findBase baseFinder) (*fold, error) {
 	var mutex sync.Mutex
-	contended, sentinel := map[string]*contendedKey{}, m.newSentinel()
-	root := getTree(steps[0].head)
+	contended, byteCount := map[string]*contendedKey{}, 0
+	folded := &fold{steps: steps, sentinel: m.newSentinel(), root: getTree(steps[0].head), firstTree: getTree(steps[0].head)}
 	for _, step := range steps[1:] {
-		base, err := findBase(ctx, step.bases, root, getTree(step.head))
+		base, err := findBase(ctx, step.bases, folded.root, getTree(step.head))
 		if err != nil {
 			return nil, err
 		}
-		root, err = tree.Merge(ctx, m.objects, base, root, getTree(step.head), func(key []byte, base, left, right value.Ref) (value.Ref, error) {
+		folded.trees = append(folded.trees, tree.RootPair{Base: base, Side: getTree(step.head)})
+		folded.root, err = tree.Merge(ctx, m.objects, base, folded.root, getTree(step.head), func(key []byte, base, left, right value.Ref) (value.Ref, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
+			if byteCount += estimateSize(len(key), 1); byteCount > batchSizeLimit && string(key) != RulesKey {
+				folded.isStreamed = true
+				return folded.sentinel, nil
+			}
 			entry := contended[string(key)]
 			if entry == nil {
 				entry = &contendedKey{key: string(key), initial: left}
 				contended[entry.key] = entry
 			}
 			entry.changes = append(entry.changes, change{head: step.head, base: base, value: right})
-			return sentinel, nil
+			return folded.sentinel, nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	keys := slices.SortedFunc(maps.Values(contended), func(a, b *contendedKey) int { return strings.Compare(a.key, b.key) })
-	return &fold{steps: steps, root: root, keys: keys}, nil
+	if folded.rulesEntry = contended[RulesKey]; !folded.isStreamed {
+		folded.keys = slices.SortedFunc(maps.Values(contended), func(a, b *contendedKey) int { return strings.Compare(a.key, b.key) })
+	}
+	return folded, nil
 }
 
-// writeSettledKeys replaces the sentinels of the settled keys.
-func (m *merger) writeSettledKeys(ctx context.Context, folded *fold) (object.Hash, error) {
+// writeSettledKeys replaces the sentinels of the settled keys of the batch, in the tree root.
+func (m *merger) writeSettledKeys(ctx context.Context, folded *fold, root object.Hash) (object.Hash, error) {
 	var entries []tree.Entry
 	for _, entry := range folded.keys {
 		if entry.isSettled {
 			entries = append(entries, tree.Entry{Key: []byte(entry.key), Value: entry.result})
 		}
 	}
-	return applyEntries(ctx, m.objects, folded.root, entries)
+	return applyEntries(ctx, m.objects, root, entries)
 }

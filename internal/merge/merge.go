@@ -9,6 +9,7 @@ package merge
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/graph"
@@ -57,25 +58,22 @@ type Result struct {
 	Status Status
 	Commit object.Hash
 	Tree   object.Hash
-	// Conflicts is sorted by key.
-	Conflicts []Conflict
+	// Conflicts lists the first of the ConflictCount conflicts by key; see MaxListedConflicts.
+	Conflicts     []Conflict
+	ConflictCount int64
 	// UnusedResolutions lists the keys of Options.Resolutions that were not contended, in order.
 	UnusedResolutions []string
 	// Objects reads Tree, also after a dry run.
 	Objects object.Reader
+
+	conflictingCommits map[object.Hash]bool
+	// conflictBytes is the estimated size of all conflicts, listed or not.
+	conflictBytes int64
 }
 
 // ListConflictingCommits returns the heads, other than ours, that take part in a conflict, in hash order.
-func (r Result) ListConflictingCommits() (commits []object.Hash) {
-	for _, conflict := range r.Conflicts {
-		for _, side := range conflict.Theirs {
-			if side.IsConflicting {
-				commits = append(commits, side.Commit)
-			}
-		}
-	}
-	slices.SortFunc(commits, object.Hash.Compare)
-	return slices.Compact(commits)
+func (r *Result) ListConflictingCommits() []object.Hash {
+	return slices.SortedFunc(maps.Keys(r.conflictingCommits), object.Hash.Compare)
 }
 
 // merger holds the state of one call of Merge or ApplyChange.
@@ -114,7 +112,7 @@ func Merge(ctx context.Context, objects object.ReadWriter, commitGraph *graph.Gr
 		return Result{}, err
 	}
 	if len(steps) < 2 {
-		result := Result{Status: StatusUpToDate, Commit: ours, Objects: objects, UnusedResolutions: m.listUnusedResolutions(nil)}
+		result := Result{Status: StatusUpToDate, Commit: ours, Objects: objects, UnusedResolutions: m.listResolvedKeys()}
 		if len(steps) == 1 && steps[0].head != ours {
 			result.Status, result.Commit = StatusFastForward, steps[0].head
 		}
@@ -172,24 +170,38 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 	if err != nil {
 		return Result{}, nil, err
 	}
-	if err := m.applyResolutions(ctx, folded); err != nil {
-		return Result{}, nil, err
+	if folded.isStreamed && folded.rulesEntry != nil {
+		// The first batch needs the rules, whichever batch has their key.
+		if err := m.applyResolutions(ctx, &fold{steps: steps, keys: []*contendedKey{folded.rulesEntry}}); err != nil {
+			return Result{}, nil, err
+		}
 	}
-	if err := m.applyRules(ctx, folded); err != nil {
-		return Result{}, nil, err
-	}
-	result := Result{Status: StatusConflict, Objects: m.objects, UnusedResolutions: m.listUnusedResolutions(folded.keys)}
-	if result.Conflicts, err = m.describeConflicts(ctx, folded); err != nil || len(result.Conflicts) > 0 {
+	result := Result{Status: StatusConflict, Objects: m.objects}
+	root, unusedKeys := folded.root, m.listResolvedKeys()
+	var resolved resolutionList
+	err = m.visitBatches(ctx, folded, func() error {
+		if err := m.applyResolutions(ctx, folded); err != nil {
+			return err
+		}
+		if err := m.applyRules(ctx, folded); err != nil {
+			return err
+		}
+		unusedKeys = deleteKeys(unusedKeys, folded.keys)
+		conflicts, err := m.describeConflicts(ctx, folded)
+		if result.addConflicts(conflicts); err == nil && result.ConflictCount == 0 {
+			resolved.addKeys(folded.keys)
+			root, err = m.writeSettledKeys(ctx, folded, root)
+		}
+		return err
+	})
+	if result.UnusedResolutions = unusedKeys; err != nil || result.ConflictCount > 0 {
 		return result, nil, err
 	}
-	result.Status = StatusMerged
-	if result.Tree, err = m.writeSettledKeys(ctx, folded); err != nil {
-		return Result{}, nil, err
-	}
+	result.Status, result.Tree = StatusMerged, root
 	if !m.options.DryRun {
 		err = m.objects.storeTree(ctx, result.Tree)
 	}
-	return result, encodeRecord(folded), err
+	return result, encodeRecord(folded.rules, resolved), err
 }
 
 // readCommits loads hashes into m.commits, in one batch.

@@ -240,7 +240,8 @@ func (f *fixture) generateCrissCross(random *rand.Rand, set rules.Set, roundCoun
 
 func TestMergeMatchesBruteForce(t *testing.T) {
 	defer func(count int) { maxProjectedKeyCount = count }(maxProjectedKeyCount)
-	counts := map[Status]int{}
+	defer func(limit int) { batchSizeLimit = limit }(batchSizeLimit)
+	counts, batchSizeLimits := map[Status]int{}, []int{batchSizeLimit, 0, 1000, batchSizeLimit}
 	for seed := range uint64(5000) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
 		options := Options{AllowUnrelated: true}
@@ -260,6 +261,7 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 		if seed%7 == 0 {
 			heads = append([]object.Hash{{}}, heads...) // a branch without commits
 		}
+		batchSizeLimit = batchSizeLimits[seed/2%4]
 		result, err := f.runMerge(options, heads[0], heads[1:]...)
 		f.check(err)
 		counts[result.Status]++
@@ -273,7 +275,8 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 			t.Fatalf("seed %d: merged to %v, expected %v", seed, actual, expected)
 		}
 
-		// Neither the order, nor the direction, nor an additional ancestor may change the outcome.
+		// Neither the order, nor the direction, nor an additional ancestor, nor the batch size may change the outcome.
+		batchSizeLimit = batchSizeLimits[(seed/2+1)%4]
 		heads = append(heads, slices.MinFunc(slices.Collect(maps.Keys(f.ancestors[heads[1]])), object.Hash.Compare))
 		random.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
 		options.DryRun, f.graph = true, graph.New(f.objects)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -124,9 +126,13 @@ func (m *merger) takeHead(ctx context.Context, entry *contendedKey, name string)
 	return err
 }
 
-func (m *merger) listUnusedResolutions(contended []*contendedKey) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.options.Resolutions)), func(key string) bool {
-		return findKey(contended, key) >= 0
+// listResolvedKeys returns the keys of Options.Resolutions, in order.
+func (m *merger) listResolvedKeys() []string { return slices.Sorted(maps.Keys(m.options.Resolutions)) }
+
+// deleteKeys removes the keys of the sorted entries from keys.
+func deleteKeys(keys []string, entries []*contendedKey) []string {
+	return slices.DeleteFunc(keys, func(key string) bool {
+		return len(entries) > 0 && key <= entries[len(entries)-1].key && findKey(entries, key) >= 0
 	})
 }
 
@@ -146,24 +152,41 @@ const (
 	maxResolutionListSize = 64 << 10
 )
 
-// encodeRecord returns object.Commit.MergeRecord.
-func encodeRecord(folded *fold) []byte {
-	var rulesDigest, list, listDigest []byte
-	if folded.rules != nil {
-		digest := folded.rules.ComputeDigest()
-		rulesDigest = digest[:]
-	}
-	count := 0
-	for _, entry := range folded.keys {
-		if entry.isResolved {
-			list = append(append(codec.AppendBytes(list, entry.key), entry.source[:]...), entry.result.Hash[:]...)
-			count++
+// resolutionList is the encoded list of the resolutions that a merge used.
+type resolutionList struct {
+	count int
+	// encoded stops growing once it exceeds maxResolutionListSize. digest covers the whole list.
+	encoded []byte
+	digest  hash.Hash
+}
+
+// addKeys appends the resolved ones of entries, which follow the earlier ones in key order.
+func (l *resolutionList) addKeys(entries []*contendedKey) {
+	for _, entry := range entries {
+		if !entry.isResolved {
+			continue
+		}
+		if l.count++; l.digest == nil {
+			l.digest = sha256.New()
+		}
+		element := append(append(codec.AppendBytes(nil, entry.key), entry.source[:]...), entry.result.Hash[:]...)
+		if l.digest.Write(element); len(l.encoded) <= maxResolutionListSize {
+			l.encoded = append(l.encoded, element...)
 		}
 	}
+}
+
+// encodeRecord returns object.Commit.MergeRecord. appliedRules is nil if no rule was applied.
+func encodeRecord(appliedRules rules.Set, resolved resolutionList) []byte {
+	var rulesDigest, listDigest []byte
+	if appliedRules != nil {
+		digest := appliedRules.ComputeDigest()
+		rulesDigest = digest[:]
+	}
+	list := resolved.encoded
 	if len(list) > maxResolutionListSize {
-		digest := sha256.Sum256(list)
-		list, listDigest = nil, digest[:]
+		list, listDigest = nil, resolved.digest.Sum(nil)
 	}
 	record := codec.AppendBytes(codec.AppendInt(nil, algorithmVersion), rulesDigest)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendInt(record, count), list), listDigest)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendInt(record, resolved.count), list), listDigest)
 }
