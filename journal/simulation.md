@@ -56,6 +56,7 @@ Each has a directed test, named here without its `Test` prefix.
 | 12 | `verify` reported the rolled back slices of a vanished entry as damage. | 1 of 12,000 seeds | Verify again if the record has changed | `VerificationOfAnEntryThatVanishesFindsNoProblem` |
 | 13 | `sync` never ended, and appended offers for ever, if the refusing server's head had rotted: the fetch did without that server, and the push did not. | 1 of 68,000 seeds, and two workers that did not finish | Stop after 6 refusals of one commit | `SyncEndsIfTheRefusingHeadCannotBeFetched` |
 | 14 | **A clone could not sync any more.** A commit was killed before its sync, and the next command added it to the commit graph. A power loss kept the graph and lost the commit, which every fetch then skipped. | 1 of 120,000 seeds | Flush the store before indexing | `CommitGraphNeverOutlivesAnUnsyncedCommit` |
+| 15 | Caused by the fix for bug 8. Repair moved the refs off a slice that it could not replace, but started no epoch, so a client that remembered the slice linked to it again. | 1 of 120,000 seeds | Such a slice starts an epoch | `NoClientLinksToASliceThatRepairCouldNotReplace` |
 
 ## Expectations that were wrong
 

@@ -239,7 +239,8 @@ func (a *Audit) listLive() (referenced, unreferenced []*sliceNode) {
 // and link to them, which only a new epoch prevents. It needs LoadGraph.
 func (a *Audit) HasBrokenSlices() bool {
 	referenced, unreferenced := a.listLive()
-	return slices.ContainsFunc(referenced, func(node *sliceNode) bool { return !node.isReadable() }) ||
+	hasLostTable := func(node *sliceNode) bool { return !node.isIntact() && node.damage[0].Object.IsZero() }
+	return slices.ContainsFunc(referenced, func(node *sliceNode) bool { return !node.isReadable() || hasLostTable(node) }) ||
 		slices.ContainsFunc(unreferenced, func(node *sliceNode) bool { return !node.isIntact() })
 }
 

@@ -214,3 +214,18 @@ func TestSyncEndsIfTheRefusingHeadCannotBeFetched(t *testing.T) {
 		w.require(errors.Is(p.err, bkv.ErrRefused), "the sync ended with %v, expected ErrRefused", p.err)
 	})
 }
+
+func TestNoClientLinksToASliceThatRepairCouldNotReplace(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[1]
+		slice := s.auditor.getDurableState().tables.Refs[sharedRef].Slice
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(getIndexPath(slice.Pack))[slice.GetTableOffset():])
+		delete(s.disk, "format")
+		w.runCommand(lab, "quick repair", repairRemote(true)) // starts an epoch, and finds no bit rot
+		w.runCommand(lab, "fetch", fetchEverything)
+		w.runCommand(w.addClone(false), "repair", repairRemote(false))
+		w.pushOwnBranch(lab)
+		s.hasLostData = false
+	})
+}

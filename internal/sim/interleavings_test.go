@@ -161,6 +161,7 @@ func TestLateRollbackCopyDoesNotDecideALength(t *testing.T) {
 			delete(late.server.disk, "locks/"+lock.Name)
 		}
 		w.deliverRequest(late, delivery{})
+		w.runUntilIdle()
 		w.require(len(late.server.disk.listDirectory("locks")) == 1, "the late request made no lock")
 		w.expireLocks()
 		w.pushOwnBranch(w.addClone(false))
