@@ -33,7 +33,7 @@ const (
 // PushOptions configures Push. The zero value pushes the current branch to the default remote.
 type PushOptions struct {
 	Remote string
-	// Branches are names or globs of local branches.
+	// Branches are names or globs of local branches, "HEAD", or names of tags.
 	Branches []string
 	// Tags also pushes every tag.
 	Tags bool
@@ -60,7 +60,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.push(ctx, heads, false)
+		pushed, err := t.push(ctx, heads, remote.PlainPush)
 		result.Status = pushed.Status
 		return err
 	})
@@ -72,14 +72,14 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 	if err != nil {
 		return nil, err
 	}
-	patterns := options.Branches
-	if len(patterns) == 0 {
+	patterns := slices.DeleteFunc(slices.Clone(options.Branches), func(pattern string) bool { return pattern == "HEAD" })
+	if len(patterns) == 0 || len(patterns) < len(options.Branches) {
 		current, err := r.GetCurrentBranch()
 		if err != nil {
 			return nil, err
 		}
 		if !current.Commit.IsZero() {
-			patterns = []string{current.Name}
+			patterns = append(patterns, current.Name)
 		} else if !options.Tags {
 			return nil, failure.Errorf(ErrNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
 		}
@@ -92,8 +92,11 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 				refs = append(refs, ref)
 			}
 		}
+		if commit, isTag := state.GetRef(tagNamespace + pattern); isTag && len(refs) == countBefore {
+			refs = append(refs, store.Ref{Name: tagNamespace + pattern, Hash: commit})
+		}
 		if len(refs) == countBefore {
-			return nil, failure.Errorf(ErrNotFound, "no local branch matches %q; `bkv branch` lists the branches, and `bkv push --tags` pushes tags", pattern)
+			return nil, failure.Errorf(ErrNotFound, "no local branch or tag matches %q; `bkv branch` and `bkv tag` list them", pattern)
 		}
 	}
 	if options.Tags {
@@ -106,7 +109,7 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 	return slices.Compact(heads), nil
 }
 
-func (t *transfer) push(ctx context.Context, heads []remote.Head, isMergeable bool) (mirror.PushResult, error) {
+func (t *transfer) push(ctx context.Context, heads []remote.Head, mode remote.PushMode) (mirror.PushResult, error) {
 	tracked, err := t.listTracked()
 	if err == nil {
 		err = t.ensurePushHistory(ctx, heads)
@@ -114,7 +117,7 @@ func (t *transfer) push(ctx context.Context, heads []remote.Head, isMergeable bo
 	if err != nil {
 		return mirror.PushResult{}, err
 	}
-	result, err := t.Push(ctx, mirror.PushRequest{Heads: heads, Tracked: tracked, IsMergeable: isMergeable})
+	result, err := t.Push(ctx, mirror.PushRequest{Heads: heads, Tracked: tracked, Mode: mode})
 	if result.Status == PushRefused || result.Status == PushUnknown {
 		return result, err
 	}

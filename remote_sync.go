@@ -110,8 +110,8 @@ type SyncResult struct {
 }
 
 // Sync pulls the remote branch with the current branch's name and pushes, until the push is not
-// refused. While it is refused, another machine's Sync may merge its commits, and it may merge those of
-// other waiting Syncs. The result is filled in with an error too.
+// refused. Syncs that race are merged on the remote by one of them, so the remote branch may then be
+// ahead of the local one. The result is filled in with an error too.
 func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result SyncResult, err error) {
 	if options.Merge.DryRun {
 		return result, failure.Errorf(ErrInvalid, "a sync cannot be a dry run; use `bkv pull --dry-run`")
@@ -137,89 +137,101 @@ type syncRun struct {
 	branch  string
 	options MergeOptions
 	result  *SyncResult
+	queue   *mirror.OfferQueue
+	offered []Hash
+	// lastPush has IsUpkeepDue set if a refused push has made upkeep due.
+	lastPush mirror.PushResult
 }
 
 func (s *syncRun) run(ctx context.Context) error {
 	name := branchNamespace + s.branch
-	// Another machine would merge under the stored rules, which must be what this caller asked for.
-	isMergeable := s.options.Rules == nil && len(s.options.Resolutions) == 0 && !s.options.FastForwardOnly
-	var offered, offers []Hash
-	refusalCounts := map[Hash]int{}
-	for needsPull, wasMerged := true, false; ; {
-		if needsPull {
-			if err := s.pull(ctx, offers); err != nil {
-				return err
-			}
+	s.queue = s.NewOfferQueue(name)
+	defer func() {
+		if s.lastPush.IsUpkeepDue && s.result.Status == PushSaved {
+			s.startUpkeep(ctx, s.lastPush)
+		}
+	}()
+	for refusalCounts := map[Hash]int{}; ; {
+		mode, err := s.pull(ctx)
+		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
+			s.queue.Retract(ctx, s.offered)
+		}
+		if err != nil {
+			return err
 		}
 		commit, found, err := s.repository.store.GetRef(name)
 		if err != nil || !found {
 			s.result.Status = PushUpToDate
 			return err
 		}
-		pushed, err := s.push(ctx, []remote.Head{{Name: name, Commit: commit}}, isMergeable)
-		if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(offered) > 0 {
-			s.result.Status = PushSaved
+		head := remote.Head{Name: name, Commit: commit}
+		wasRefused, err := s.pushHead(ctx, head, mode)
+		if wasRefused && mode != remote.PlainPush {
+			s.offered = append(s.offered, commit)
+			if isMerged, mergeErr := s.completeOffer(ctx, commit); mergeErr != nil {
+				s.result.Status = PushUnknown // the offer may still be merged
+				return mergeErr
+			} else if isMerged {
+				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
+				wasRefused, err = s.pushHead(ctx, head, remote.PlainPush)
+			}
 		}
-		if !pushed.WasRefused || ctx.Err() != nil {
+		if !wasRefused {
 			return err
 		}
 		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
 			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
 		}
-		if needsPull, offers = true, nil; !isMergeable || (wasMerged && slices.Contains(offered, commit)) {
-			continue
-		}
-		offered = append(offered, commit)
-		if wasMerged, err = s.WaitForMerge(ctx, name, commit, offered); err != nil {
-			s.result.Status = PushUnknown // the offer may still be merged
-			return err
-		}
-		if needsPull = !wasMerged; needsPull {
-			offers = s.FetchOffers(ctx, name)
-		}
 	}
 }
 
-// pull merges the remote branch, and then those of offers that cause no conflict.
-func (s *syncRun) pull(ctx context.Context, offers []Hash) error {
-	r := s.repository
+func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode remote.PushMode) (wasRefused bool, err error) {
+	pushed, err := s.push(ctx, []remote.Head{head}, mode)
+	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
+		s.result.Status = PushSaved
+	}
+	pushed.IsUpkeepDue = s.lastPush.IsUpkeepDue || (pushed.IsUpkeepDue && pushed.Status == PushRefused)
+	pushed.IsCrowded = true
+	s.lastPush = pushed
+	return pushed.WasRefused && ctx.Err() == nil, err
+}
+
+// completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
+// After false, only a pull can make progress.
+func (s *syncRun) completeOffer(ctx context.Context, commit Hash) (isMerged bool, err error) {
+	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
+		return isMerged, err
+	}
+	if err := s.repository.ensureHistory(ctx, commit); err != nil {
+		return false, err
+	}
+	return s.queue.Combine(ctx, commit)
+}
+
+// pull merges the remote branch, and returns the mode of the push that follows.
+func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 	s.result.RoundCount++
 	listing, _, err := s.fetch(ctx, mirror.Patterns{branchNamespace + s.branch})
 	if err != nil {
-		return err
+		return remote.PlainPush, err
 	}
-	if current, err := r.GetCurrentBranch(); err != nil {
-		return err
+	if current, err := s.repository.GetCurrentBranch(); err != nil {
+		return remote.PlainPush, err
 	} else if current.Name != s.branch {
-		return failure.Errorf(ErrInvalid, "the current branch changed from %s to %s during the sync; sync again", s.branch, current.Name)
+		return remote.PlainPush, failure.Errorf(ErrInvalid, "the current branch changed from %s to %s during the sync; sync again", s.branch, current.Name)
 	}
 	merged, err := s.mergeFetched(ctx, listing, s.branch, s.options)
-	if s.noteMerge(merged); err != nil {
-		return err
-	}
-	for len(offers) > 0 {
-		heads := make([]Ref, len(offers))
-		for index, offer := range offers {
-			heads[index] = Ref{Name: offer.String(), Commit: offer}
-		}
-		combined, err := r.mergeIntoHead(ctx, heads, s.options)
-		if !errors.Is(err, ErrConflict) {
-			if err == nil {
-				s.noteMerge(combined)
-			}
-			break // after any other error, each offer's author merges for itself
-		}
-		count := len(offers)
-		offers = slices.DeleteFunc(offers, func(offer Hash) bool { return slices.Contains(combined.ConflictingBranches, offer.String()) })
-		if len(offers) == count {
-			break
-		}
-	}
-	return context.Cause(ctx)
-}
-
-func (s *syncRun) noteMerge(merged MergeResult) {
 	if merged.Status != MergeUpToDate || s.result.Merge.Status == "" {
 		s.result.Merge = merged
 	}
+	// A leader merges under the stored rules, and also unrelated histories. The caller must permit both.
+	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || len(s.options.Exclude) > 0 || s.options.FastForwardOnly
+	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !s.options.AllowUnrelated) {
+		return remote.PlainPush, err
+	}
+	// A push that overtook the waiting syncs would make their leader start again.
+	if s.queue.HasPendingOffers(ctx) && len(s.offered) == 0 {
+		return remote.OfferOnlyPush, nil
+	}
+	return remote.MergeablePush, nil
 }

@@ -43,6 +43,14 @@ func Open(fsys vfs.FS, directory string, reader object.Reader) *Graph {
 	return g
 }
 
+// Fork returns a Graph that starts with the index of g, reads from reader, and adds commits in memory
+// only. It must not be used after g is closed.
+func (g *Graph) Fork(reader object.Reader) *Graph {
+	fork := New(reader)
+	fork.current.Store(g.getSnapshot())
+	return fork
+}
+
 // Close releases the mapped files. No other method may be running.
 func (g *Graph) Close() error {
 	g.mutex.Lock()

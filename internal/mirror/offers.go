@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,128 +12,215 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// When many clients sync one branch, all but one are refused and leave offers. The author of the
-// oldest offer merges them all. The others wait for that, and take over one by one if it is late.
 const (
-	// takeoverDelay is how long the second author waits. The author at rank r waits log2(1+r) times that.
-	takeoverDelay = 1500 * time.Millisecond
-	// maxOfferWait ends a wait that other pushes keep extending.
-	maxOfferWait = 20 * time.Second
-	// maxOfferAge, in seconds, is the age beyond which an offer's author is not expected to act.
-	maxOfferAge     = 30
-	minPollInterval = 20 * time.Millisecond
+	// The author of the second offer takes over after minTakeoverDelay and takeoverRequestCount request
+	// times without progress. The author at rank r waits log2(1+r) times that.
+	minTakeoverDelay     = time.Second
+	takeoverRequestCount = 20
+	// maxOfferAge is the age beyond which an offer that precedes a sync is ignored.
+	maxOfferAge = 30 * time.Second
+	// A poll reads every newer offer again, so each rank adds pollIntervalPerRank.
+	minPollInterval     = 20 * time.Millisecond
+	pollIntervalPerRank = 2 * time.Millisecond
 )
 
-// offerWatch follows one branch on one server.
-type offerWatch struct {
-	head     object.Hash
-	movedAt  time.Time
-	merged   map[object.Hash]bool
-	rank     int
-	isMerged bool
+// OfferQueue follows the offers for one branch during one sync. The author of the oldest offer, the
+// leader, merges them all. The others wait for that, and take over one by one if it is late. Any
+// number of leaders is safe, as each publishes its merge with an ordinary push.
+type OfferQueue struct {
+	session *Session
+	name    string
+	watches map[*member]*offerWatch
 }
 
-// WaitForMerge follows a refused mergeable Push. It returns true once another client has merged
-// commit into the ref name on every server, and false once this client should merge. offered are
-// all heads that the caller has offered.
-func (s *Session) WaitForMerge(ctx context.Context, name string, commit object.Hash, offered []object.Hash) (bool, error) {
-	start, watches := time.Now(), map[*member]*offerWatch{}
+// offerWatch is the state of the branch on one server. It keeps offers that a checkpoint has since hidden.
+type offerWatch struct {
+	hasObserved bool
+	ref         lengthlog.Ref
+	// order lists the keys of offers, oldest first, and offers holds the latest statement of each.
+	order  []object.Hash
+	offers map[object.Hash]remote.Offer
+	// durable holds statements that were in the durable prefix when they were read.
+	durable map[object.Hash]remote.Offer
+	// merged holds some ancestors of scannedHead and of the heads before it.
+	scannedHead object.Hash
+	merged      map[object.Hash]bool
+}
+
+// NewOfferQueue returns the queue of the ref name. It performs no I/O.
+func (s *Session) NewOfferQueue(name string) *OfferQueue {
+	q := &OfferQueue{session: s, name: name, watches: map[*member]*offerWatch{}}
 	for _, m := range s.members {
-		watches[m] = &offerWatch{merged: map[object.Hash]bool{}}
+		q.watches[m] = &offerWatch{offers: map[object.Hash]remote.Offer{}, durable: map[object.Hash]remote.Offer{}, merged: map[object.Hash]bool{}}
+	}
+	return q
+}
+
+// observeServer updates the watch of m from the records that the session has read.
+func (q *OfferQueue) observeServer(ctx context.Context, m *member) error {
+	watch := q.watches[m]
+	state, err := m.Resolve(ctx, lengthlog.Selection{Refs: []string{q.name}})
+	if err != nil {
+		return err
+	}
+	offers, err := m.ListOffers(ctx, q.name)
+	if err != nil {
+		return err
+	}
+	for _, offer := range offers {
+		previous, isListed := watch.offers[offer.Head]
+		if previous.Token == offer.Token {
+			offer.IsRetracted = previous.IsRetracted
+		} else if isListed && previous.Epoch == offer.Epoch && previous.End > offer.End && !m.HasVanished(previous.Ref) {
+			continue
+		}
+		// An offer that arrives during the sync is recent, whatever its author's clock says.
+		offer.IsRetracted = offer.IsRetracted || (!watch.hasObserved && m.GetOfferAge(offer) > maxOfferAge)
+		if watch.offers[offer.Head] = offer; !isListed {
+			watch.order = append(watch.order, offer.Head)
+		}
+		if m.IsDurable(offer.Ref) {
+			watch.durable[offer.Head] = offer
+		}
+	}
+	watch.ref, watch.hasObserved = state.Refs[q.name], true
+	return nil
+}
+
+// isOffered reports whether every one of servers has an offer of head.
+func (q *OfferQueue) isOffered(servers []*member, head object.Hash) bool {
+	return !slices.ContainsFunc(servers, func(m *member) bool {
+		offer, found := q.watches[m].offers[head]
+		return !found || offer.IsRetracted || offer.Epoch != m.GetSummary().Position.Epoch || m.HasVanished(offer.Ref)
+	})
+}
+
+// listPending returns those of heads that all of servers offer, and that the local repository lacks.
+func (q *OfferQueue) listPending(servers []*member, heads []object.Hash) []object.Hash {
+	return slices.DeleteFunc(slices.Clone(heads), func(head object.Hash) bool {
+		return !q.isOffered(servers, head) || q.session.local.HasHistory(head)
+	})
+}
+
+// HasPendingOffers follows a Fetch of the branch, and reports whether other syncs are waiting.
+func (q *OfferQueue) HasPendingOffers(ctx context.Context) bool {
+	q.session.runAll(ctx, q.observeServer)
+	usable := q.session.listUsable()
+	return len(usable) > 0 && len(q.listPending(usable, q.watches[usable[0]].order)) > 0
+}
+
+// scanHead notes which commits the head of m has merged.
+func (q *OfferQueue) scanHead(ctx context.Context, m *member) error {
+	watch := q.watches[m]
+	if watch.ref.Head == watch.scannedHead {
+		return nil
+	}
+	merged, err := m.ListMerged(ctx, q.session.local, watch.ref)
+	for head := range merged {
+		watch.merged[head] = true
+	}
+	watch.scannedHead = watch.ref.Head
+	return err
+}
+
+// countLacking returns the number of servers on which head is not known to be merged.
+func (q *OfferQueue) countLacking(servers []*member, head object.Hash) (count int) {
+	for _, m := range servers {
+		if !q.watches[m].merged[head] {
+			count++
+		}
+	}
+	return count
+}
+
+// getRank returns the number of unmerged offers before commit's, and a backlog that decreases whenever
+// one of them, or commit, is merged on a server.
+func (q *OfferQueue) getRank(servers []*member, commit object.Hash) (rank, backlog int) {
+	backlog = q.countLacking(servers, commit)
+	for _, m := range servers {
+		order := q.watches[m].order
+		if index := slices.Index(order, commit); index >= 0 {
+			for _, head := range q.listPending(servers, order[:index]) {
+				count := q.countLacking(servers, head)
+				rank, backlog = rank+min(count, 1), backlog+count
+			}
+			break
+		}
+	}
+	return rank, backlog
+}
+
+// WaitForMerge follows a Push that has offered commit. It returns true once another client has merged
+// commit on every usable server, and false once this client is a leader.
+func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool, error) {
+	s := q.session
+	progressTime, leastBacklog := time.Now(), math.MaxInt
+	for _, watch := range q.watches {
+		clear(watch.merged) // a power loss may have removed the heads that an earlier call saw
+		watch.scannedHead = object.Hash{}
 	}
 	for isFirst := true; ; isFirst = false {
-		s.runAll(ctx, func(ctx context.Context, m *member) error {
+		s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
 			if !isFirst {
-				if err := m.Refresh(ctx); err != nil {
-					return err
-				}
+				err = m.Refresh(ctx)
 			}
-			return s.updateWatch(ctx, m, watches[m], name, commit, offered)
+			if err == nil {
+				err = q.observeServer(ctx, m)
+			}
+			if err == nil {
+				err = q.scanHead(ctx, m)
+			}
+			return err
 		})
 		usable := s.listUsable()
 		if len(usable) == 0 {
 			return false, s.getFailure(ctx)
 		}
-		if !slices.ContainsFunc(usable, func(m *member) bool { return !watches[m].isMerged }) {
+		lackingCount := q.countLacking(usable, commit)
+		if lackingCount == 0 {
 			return true, nil
 		}
-		first := watches[usable[0]]
-		if first.isMerged {
-			first.rank = 1 // the second server's commit is on its way
+		rank, backlog := q.getRank(usable, commit)
+		if backlog < leastBacklog {
+			progressTime, leastBacklog = time.Now(), backlog
 		}
-		delay := time.Duration(math.Log2(float64(1+first.rank)) * float64(takeoverDelay))
-		if time.Since(first.movedAt) >= delay || time.Since(start) > maxOfferWait {
+		factor := math.Log2(float64(1 + rank))
+		if lackingCount < len(usable) {
+			factor = max(factor, 0.25) // the commit on the second server is probably in flight
+		}
+		takeoverDelay := minTakeoverDelay + takeoverRequestCount*usable[0].Client.GetTiming().MinLatency
+		if time.Since(progressTime) >= time.Duration(factor*float64(takeoverDelay)) {
 			return false, nil
 		}
-		// A poll reads every offer again, so the larger the crowd, the rarer the polls.
-		interval := minPollInterval + time.Duration(first.rank)*2*time.Millisecond
+		interval := minPollInterval + time.Duration(rank)*pollIntervalPerRank
 		if err := reliable.Sleep(ctx, interval+usable[0].DrawDuration(interval)); err != nil {
 			return false, err
 		}
 	}
 }
 
-func (s *Session) updateWatch(ctx context.Context, m *member, watch *offerWatch, name string, commit object.Hash, offered []object.Hash) error {
-	state, err := m.Resolve(ctx, lengthlog.Selection{Refs: []string{name}})
-	if err != nil {
-		return err
-	}
-	offers, err := m.ListOffers(ctx, name)
-	if err != nil {
-		return err
-	}
-	ownIndex := slices.IndexFunc(offers, func(offer remote.Offer) bool { return slices.Contains(offered, offer.Head) })
-	if ref := state.Refs[name]; ownIndex >= 0 && ref.Head != watch.head {
-		merged, err := m.ListMerged(ctx, s.local, ref)
-		if err != nil {
-			return err
-		}
-		for head := range merged {
-			watch.merged[head] = true
-		}
-		watch.head, watch.movedAt = ref.Head, time.Now()
-	}
-	watch.rank, watch.isMerged = 0, watch.merged[commit]
-	for _, offer := range offers[:max(ownIndex, 0)] {
-		if !watch.merged[offer.Head] && !s.local.Graph.Contains(offer.Head) && offers[ownIndex].Time-offer.Time < maxOfferAge {
-			watch.rank++
-		}
+// renewOffer offers commit again if a checkpoint hides it, so that newer syncs wait behind it and merge it.
+func (q *OfferQueue) renewOffer(ctx context.Context, m *member, commit object.Hash) error {
+	watch := q.watches[m]
+	if offer, found := watch.durable[commit]; found && m.IsCheckpointed(watch.offers[commit]) {
+		offer.IsRetracted = false
+		return m.RestateOffer(ctx, q.name, offer)
 	}
 	return nil
 }
 
-// FetchOffers follows WaitForMerge. It stores the heads that are offered for the ref name, as Fetch
-// would, and returns them. Offers are an optimization, so one that cannot be fetched gives none.
-func (s *Session) FetchOffers(ctx context.Context, name string) []object.Hash {
-	usable, refs := s.listUsable(), serverRefs{}
-	if len(usable) == 0 {
-		return nil
-	}
-	for _, m := range usable {
-		refs[m] = map[string]lengthlog.Ref{}
-	}
-	s.runAll(ctx, func(ctx context.Context, m *member) error {
-		offers, err := m.ListOffers(ctx, name)
-		for _, offer := range offers {
-			refs[m][offer.Head.String()] = offer.Ref
-		}
-		return err
-	})
-	source := usable[0]
-	s.runOn(ctx, usable[:1], func(ctx context.Context, m *member) error {
-		return s.storeHeads(ctx, m, refs, s.NewDownloader(s.local.Store))
-	})
-	if source.getError() != nil {
-		return nil
-	}
-	var heads []object.Hash
-	for _, key := range slices.Sorted(maps.Keys(refs[source])) {
-		heads = append(heads, refs[source][key].Head)
-		for _, m := range s.listUsable() {
-			if ref, found := refs[m][key]; found {
-				m.RememberRef("", ref)
+// Retract tells the other syncs neither to wait for commits nor to merge them. A leader that has
+// already read an offer can still merge it, so a failure is not reported.
+func (q *OfferQueue) Retract(ctx context.Context, commits []object.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	q.session.runAll(ctx, func(ctx context.Context, m *member) error {
+		for _, commit := range commits {
+			if offer, found := q.watches[m].durable[commit]; found {
+				offer.IsRetracted = true
+				_ = m.RestateOffer(ctx, q.name, offer)
 			}
 		}
-	}
-	return heads
+		return nil
+	})
 }

@@ -35,8 +35,7 @@ type PushRequest struct {
 	Heads []remote.Head
 	// Tracked are the heads last fetched or pushed, which the servers probably have.
 	Tracked []remote.Head
-	// IsMergeable lets any client merge the heads if they are refused.
-	IsMergeable bool
+	Mode    remote.PushMode
 }
 
 // PushResult is the result of Push, which is also meaningful with an error.
@@ -72,6 +71,11 @@ func (a *attempt) hasHeads() bool { return a.status == remote.Saved || a.status 
 func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, error) {
 	s.clearErrors()
 	defer s.saveMemories()
+	return s.pushToUsable(ctx, request)
+}
+
+// pushToUsable is Push without the servers that have failed.
+func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushResult, error) {
 	p := &pairPush{Session: s, attempts: map[*member]*attempt{}}
 	for _, m := range s.members {
 		// A repeated push that only the other server still needs waits longer for it.
@@ -84,7 +88,7 @@ func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, er
 		for _, head := range request.Tracked {
 			m.Memory.SuggestRef(head.Name, head.Commit)
 		}
-		p.attempts[m] = &attempt{Push: m.NewPush(ctx, s.local, request.Heads, request.IsMergeable)}
+		p.attempts[m] = &attempt{Push: m.NewPush(ctx, s.local, request.Heads, request.Mode)}
 		defer p.attempts[m].Abort()
 	}
 
@@ -163,6 +167,8 @@ func (p *pairPush) finish(ctx context.Context) {
 		var err error
 		if current.status != remote.Saved {
 			err = current.Withdraw(ctx, current.peer)
+		} else {
+			defer m.StartWitness(ctx)()
 		}
 		if err == nil {
 			err = current.Finish(ctx)

@@ -84,6 +84,8 @@ type CommitOptions struct {
 	// MaxBytes, if above 0, makes a longer history fail with ErrWalkLimit. The commits of the roots
 	// themselves are then stored if they are few.
 	MaxBytes int64
+	// WholeSliceSize is the length up to which a visited slice's other objects are stored too.
+	WholeSliceSize int64
 }
 
 // GetEagerHistoryLimit returns the CommitOptions.MaxBytes above which a lazy fetch of refCount refs
@@ -118,6 +120,9 @@ func (s *Server) walkCommits(ctx context.Context, local Local, roots []Link, opt
 			hasKnown = hasKnown || isKnown[hash]
 			return store(hash, record)
 		})
+		if slice.DataLength <= options.WholeSliceSize {
+			extents = []fileRange{getDataRange(slice, slice.DataLength, 0)}
+		}
 		if len(extents) > 0 {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -39,7 +39,7 @@ func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog
 		return serverHasCommit, nil
 	}
 	history := local.Graph
-	if !local.hasHistory(ref.Head) {
+	if !local.HasHistory(ref.Head) {
 		if merged, err := s.ListMerged(ctx, local, ref); err != nil || merged[commit] {
 			return serverHasCommit, err
 		}
@@ -116,7 +116,7 @@ func newMemoryWriter(objects *object.Memory) recordFunc {
 // readHistory returns a reader of the local objects and the commits from ref back to local ones.
 func (s *Server) readHistory(ctx context.Context, local Local, ref lengthlog.Ref, commit object.Hash) (object.Reader, error) {
 	known := s.ListReadableHeads(local)
-	if local.hasHistory(commit) {
+	if local.HasHistory(commit) {
 		known = append(known, commit)
 	}
 	commits := &object.Memory{Base: local.Reader}

@@ -29,8 +29,8 @@ type Local struct {
 	SaveMemory func(server *Server) error
 }
 
-// hasHistory reports whether ancestry queries on commit can be answered without a walk of slices.
-func (l Local) hasHistory(commit object.Hash) bool {
+// HasHistory reports whether ancestry queries on commit can be answered without a walk of slices.
+func (l Local) HasHistory(commit object.Hash) bool {
 	return l.Graph.Contains(commit) || (l.IsLazy && l.has(commit))
 }
 

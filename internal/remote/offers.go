@@ -2,36 +2,90 @@ package remote
 
 import (
 	"context"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// Offer is a head that its author permits any client to merge.
-type Offer struct {
-	lengthlog.Ref
-	// Time is on the author's clock, in Unix seconds.
-	Time int64
+// PushMode says what a push does if a ref has moved.
+type PushMode int
+
+// The modes of a push. All but PlainPush may be refused although an old ancestor of the server's head
+// is the pushed commit, because they do not read the history of that head.
+const (
+	// PlainPush is refused, and nobody may merge its heads.
+	PlainPush PushMode = iota
+	// MergeablePush is refused, and leaves its heads as offers.
+	MergeablePush
+	// OfferOnlyPush leaves its heads as offers even if it could move the refs.
+	OfferOnlyPush
+	// CombinedPush is a PlainPush of a merge that its caller will compute again after a refusal.
+	CombinedPush
+)
+
+func (m PushMode) isMergeable() bool { return m == MergeablePush || m == OfferOnlyPush }
+
+// compareRecent is compareHead for a head that is absent locally, from its most recent slices alone.
+func (p *Push) compareRecent(ctx context.Context, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
+	if p.mode == CombinedPush {
+		return headsDiverge, nil
+	}
+	merged, err := p.server.ListMerged(ctx, p.local, ref)
+	if merged[commit] {
+		return serverHasCommit, nil
+	}
+	return headsDiverge, err
 }
 
-// ListOffers returns the heads for the ref name that mergeable pushes had refused since the
-// checkpoint, oldest first. The server holds the closure of each.
-func (s *Server) ListOffers(ctx context.Context, name string) ([]Offer, error) {
+// Offer is a head that its author permits any client to merge. The server holds its closure if the
+// entry behind it is durable, which a plan confirms.
+type Offer struct {
+	KnownRef
+	// Time is on the author's clock, in Unix seconds.
+	Time int64
+	// IsRetracted is set if the entry instead ends an earlier offer of the same head.
+	IsRetracted bool
+}
+
+// ListOffers returns, oldest first, the offers and retractions for the ref name since the checkpoint.
+func (s *Server) ListOffers(ctx context.Context, name string) (offers []Offer, err error) {
 	state, err := s.Resolve(ctx, lengthlog.Selection{Refs: []string{name}})
 	if err != nil {
 		return nil, err
 	}
-	var offers []Offer
-	isListed := map[object.Hash]bool{}
 	for index := range s.view.replay.Records {
 		record := &s.view.replay.Records[index]
-		if !record.Mergeable || len(record.Updates) != 1 || record.Updates[0].Name != name ||
-			state.outcomes[index] != lengthlog.Refused || record.Epoch != s.GetSummary().Position.Epoch {
-			continue
-		}
-		if ref := record.GetRef(record.Updates[0]); !isListed[ref.Head] {
-			isListed[ref.Head], offers = true, append(offers, Offer{Ref: ref, Time: record.Time})
+		if len(record.Updates) == 1 && record.Updates[0].Name == name &&
+			state.outcomes[index] == lengthlog.Refused && record.Epoch == s.GetSummary().Position.Epoch {
+			known := KnownRef{Ref: record.GetRef(record.Updates[0]), Epoch: record.Epoch}
+			offers = append(offers, Offer{KnownRef: known, Time: record.Time, IsRetracted: !record.Mergeable})
 		}
 	}
 	return offers, nil
+}
+
+// IsCheckpointed reports whether offer precedes the loaded checkpoint, so that other clients miss it.
+func (s *Server) IsCheckpointed(offer Offer) bool {
+	return offer.End <= s.view.replay.Base.Position.Offset
+}
+
+// RestateOffer appends offer again, or its retraction if offer.IsRetracted. It must be an offer that
+// this client has seen in the durable prefix (I5).
+func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer) error {
+	entry := s.newEntry(lengthlog.Entry{
+		Kind: lengthlog.KindCommit, Push: s.drawID(), Time: s.environment.Now().Unix(), Author: s.environment.Author, Mergeable: !offer.IsRetracted,
+		// No ref has this token, so the entry is refused.
+		Updates: []lengthlog.Update{{Name: name, Expected: s.drawID(), Head: offer.Head, Slice: offer.Slice}},
+	})
+	if entry.Epoch != offer.Epoch {
+		return nil
+	}
+	_, err := s.appendAttempts(ctx, entry)
+	return err
+}
+
+// GetOfferAge returns the age of offer. It is wrong by the difference between two machines' clocks.
+func (s *Server) GetOfferAge(offer Offer) time.Duration {
+	return s.environment.Now().Sub(time.Unix(offer.Time, 0))
 }

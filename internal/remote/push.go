@@ -32,11 +32,11 @@ type Push struct {
 	// ForeignCommitCount is the number of other clients' commit entries that arrived during the push.
 	ForeignCommitCount int
 
-	server    *Server
-	local     Local
-	heads     []Head
-	id        lengthlog.ID
-	mergeable bool
+	server *Server
+	local  Local
+	heads  []Head
+	id     lengthlog.ID
+	mode   PushMode
 	// background is the context of uploads and locks, which run between the calls.
 	background context.Context
 
@@ -51,9 +51,9 @@ type Push struct {
 	discarded []*transfer
 }
 
-// NewPush returns a push of heads. With mergeable, any client may merge them if they are refused.
-func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mergeable bool) *Push {
-	return &Push{server: s, local: local, heads: heads, id: s.drawID(), mergeable: mergeable, background: ctx}
+// NewPush returns a push of heads.
+func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mode PushMode) *Push {
+	return &Push{server: s, local: local, heads: heads, id: s.drawID(), mode: mode, background: ctx}
 }
 
 // Check reads the server's state and compares it with the heads. If Memory suggests that the push
@@ -131,6 +131,11 @@ func (p *Push) classify(ctx context.Context, state State) (Status, error) {
 			order := commitIsNewer
 			if found && strings.HasPrefix(head.Name, lengthlog.TagPrefix) && current.Head != head.Commit {
 				order = headsDiverge
+			} else if found && p.mode != PlainPush && current.Head != head.Commit && !p.local.HasHistory(current.Head) {
+				var err error
+				if order, err = p.compareRecent(ctx, current, head.Commit); err != nil {
+					return Pending, err
+				}
 			} else if found {
 				var err error
 				if order, err = s.compareHead(ctx, p.local, current, head.Commit); errors.Is(err, errVanishedEntry) {
@@ -141,6 +146,9 @@ func (p *Push) classify(ctx context.Context, state State) (Status, error) {
 				if err != nil {
 					return Pending, err
 				}
+			}
+			if order == commitIsNewer && p.mode == OfferOnlyPush {
+				order = headsDiverge
 			}
 			switch order {
 			case serverHasCommit:
@@ -183,7 +191,7 @@ func (p *Push) classify(ctx context.Context, state State) (Status, error) {
 
 // rememberContained records that current, which equals or descends from head, holds head's closure.
 func (p *Push) rememberContained(head Head, current lengthlog.Ref) {
-	if !p.local.hasHistory(current.Head) {
+	if !p.local.HasHistory(current.Head) {
 		current.Head = head.Commit
 	}
 	p.server.RememberRef(head.Name, current)
@@ -227,7 +235,7 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 	if err := t.wait(ctx); err != nil {
 		return commitResult{}, err
 	}
-	entry := lengthlog.Entry{Peer: peer, Mergeable: p.mergeable}
+	entry := lengthlog.Entry{Peer: peer, Mergeable: p.mode.isMergeable()}
 	for _, update := range p.updates {
 		step := t.plan.getStep(update.Name)
 		if step == nil {

@@ -22,7 +22,7 @@ func (p *Push) Withdraw(ctx context.Context, peer lengthlog.Position) error {
 }
 
 func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
-	if p.mergeable && len(p.updates) > 0 && !p.hasCommitted {
+	if p.mode.isMergeable() && len(p.updates) > 0 && !p.hasCommitted {
 		if err := p.Proceed(ctx); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
 	}
 	for _, head := range p.heads {
 		if known, found := memory.Refs[head.Name]; found && known.Head != head.Commit {
-			if !p.local.hasHistory(known.Head) {
+			if !p.local.HasHistory(known.Head) {
 				return false, nil
 			}
 			if isAncestor, err := p.local.Graph.IsAncestor(ctx, known.Head, head.Commit); err != nil || !isAncestor {

@@ -1,0 +1,245 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+const (
+	// maxBatchSize bounds the offers in one merge commit.
+	maxBatchSize = 512
+	// A merge of more than minReusedBatchSize offers that loses a race is extended, not computed again.
+	minReusedBatchSize = 8
+	// A slice of up to maxWholeSliceSize bytes is read whole, as long as that takes about wholeSliceBudget
+	// bytes in all. Its nodes then need no lookup.
+	maxWholeSliceSize = 64 << 10
+	wholeSliceBudget  = 4 << 20
+)
+
+var errNotCombined = errors.New("the commit cannot be merged with the heads of the branch")
+
+// combiner is a leader. It works on an overlay, as a lazy clone would: it reads no value that a rule
+// does not need, and no other author's commit reaches the local branch before it is saved.
+type combiner struct {
+	*Session
+	queue      *OfferQueue
+	commit     object.Hash
+	overlay    *overlay
+	downloader *Downloader
+	// previous is the last merge, and batch holds the offers in it.
+	previous object.Hash
+	batch    []object.Hash
+	// skipped are the offers that are left to their authors.
+	skipped map[object.Hash]bool
+}
+
+// Combine follows WaitForMerge. It pushes merges of commit, the servers' heads and the other offers,
+// under the stored rules, until every usable server's head contains commit. It changes nothing
+// locally, and needs the whole history of commit. If it returns false without an error, as it does
+// after a conflict of commit, the caller merges for itself.
+func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, error) {
+	c := &combiner{
+		Session: &Session{members: q.session.members}, queue: q, commit: commit,
+		overlay: newOverlay(q.session.local.Store), skipped: map[object.Hash]bool{},
+	}
+	c.downloader = c.NewDownloader(c.overlay)
+	c.downloader.isQuiet = true
+	c.local = remote.Local{
+		Store: c.overlay, Graph: q.session.local.Graph.Fork(c.downloader), Reader: c.downloader, IsLazy: true,
+		SaveMemory: func(*remote.Server) error { return nil },
+	}
+	defer q.session.saveMemories()
+	for _, m := range c.members {
+		refs, unreferenced := maps.Clone(m.Memory.Refs), slices.Clone(m.Memory.Unreferenced)
+		defer func() { m.Memory.Refs, m.Memory.Unreferenced = refs, unreferenced }()
+	}
+	err := c.pushUntilMerged(ctx)
+	if err == nil || errors.Is(err, failure.ErrUnreachable) {
+		return err == nil, err
+	}
+	return false, context.Cause(ctx)
+}
+
+func (c *combiner) pushUntilMerged(ctx context.Context) error {
+	for previousRefs := []lengthlog.Ref(nil); ; {
+		c.runAll(ctx, func(ctx context.Context, m *member) error {
+			err := c.queue.renewOffer(ctx, m, c.commit)
+			if err == nil {
+				err = m.Refresh(ctx)
+			}
+			if err == nil {
+				err = c.queue.observeServer(ctx, m)
+			}
+			return err
+		})
+		usable := c.listUsable()
+		if len(usable) == 0 {
+			return c.getFailure(ctx)
+		}
+		var refs []lengthlog.Ref
+		for _, m := range usable {
+			refs = append(refs, c.queue.watches[m].ref)
+		}
+		if slices.Equal(refs, previousRefs) {
+			return errNotCombined // no race explains the last push's failure
+		}
+		previousRefs = refs
+
+		offers, err := c.loadCommits(ctx, usable)
+		if err != nil {
+			return err
+		}
+		heads := slices.DeleteFunc(slices.Compact(getHeads(refs)), object.Hash.IsZero)
+		if isMerged, err := c.isInAll(ctx, c.commit, getHeads(refs)); isMerged || err != nil {
+			return err
+		}
+		merged, err := c.mergeOffers(ctx, heads, offers)
+		if err == nil {
+			err = c.local.Graph.Add(ctx, merged)
+		}
+		if err != nil {
+			return err
+		}
+		c.rememberHolders(usable)
+		// A server that has failed is left out, as what it holds is unknown.
+		_, err = c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
+		if err == nil {
+			return nil
+		}
+	}
+}
+
+// isInAll reports whether commit is an ancestor of each of heads, where zero is an absent branch.
+func (c *combiner) isInAll(ctx context.Context, commit object.Hash, heads []object.Hash) (bool, error) {
+	for _, head := range heads {
+		if head.IsZero() {
+			return false, nil
+		}
+		if isAncestor, err := c.local.Graph.IsAncestor(ctx, commit, head); err != nil || !isAncestor {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// loadCommits adds the heads of servers to the graph, and also the offers that it returns.
+func (c *combiner) loadCommits(ctx context.Context, servers []*member) (offers []object.Hash, err error) {
+	first := c.queue.watches[servers[0]]
+	offers = slices.DeleteFunc(c.queue.listPending(servers, first.order), func(head object.Hash) bool {
+		return c.skipped[head] || c.queue.countLacking(servers, head) == 0
+	})
+	for _, m := range servers {
+		refs := []lengthlog.Ref{c.queue.watches[m].ref}
+		if m == servers[0] {
+			for _, head := range offers {
+				refs = append(refs, first.offers[head].Ref)
+			}
+		}
+		refs = slices.DeleteFunc(refs, func(ref lengthlog.Ref) bool { return ref.Head.IsZero() || c.local.Graph.Contains(ref.Head) })
+		if len(refs) == 0 {
+			continue
+		}
+		options := remote.CommitOptions{WholeSliceSize: min(maxWholeSliceSize, wholeSliceBudget/int64(len(refs)))}
+		err := c.runMonitored(ctx, m, func(ctx context.Context, m *member) error {
+			return m.FetchCommits(ctx, c.local, getLinks(refs), options)
+		})
+		if errors.Is(err, failure.ErrUnreachable) {
+			return nil, errNotCombined // a fetch can do without one server
+		} else if err != nil && !errors.Is(err, failure.ErrCorrupt) {
+			return nil, err
+		}
+		// An offer that cannot be read is left out.
+		if c.local.Graph.Add(ctx, getHeads(refs)...) != nil {
+			for _, ref := range refs {
+				c.skipped[ref.Head] = c.local.Graph.Add(ctx, ref.Head) != nil
+			}
+		}
+		if c.skipped[c.queue.watches[m].ref.Head] {
+			return nil, errNotCombined
+		}
+	}
+	return slices.DeleteFunc(offers, func(head object.Hash) bool { return c.skipped[head] }), nil
+}
+
+// mergeOffers merges heads, the leader's commit, and as many of offers as cause no conflict.
+func (c *combiner) mergeOffers(ctx context.Context, heads, offers []object.Hash) (object.Hash, error) {
+	var err error
+	offers = slices.DeleteFunc(offers, func(offer object.Hash) (isMerged bool) {
+		if err == nil {
+			isMerged, err = c.isInAll(ctx, offer, heads[:min(len(heads), 1)])
+		}
+		return isMerged && len(heads) > 0
+	})
+	if err != nil {
+		return object.Hash{}, err
+	}
+	offers = offers[:min(len(offers), maxBatchSize)]
+	required := append(slices.Clone(heads), c.commit)
+	if len(c.batch) > minReusedBatchSize && len(offers) >= len(c.batch) && slices.Equal(offers[:len(c.batch)], c.batch) {
+		if result, err := c.mergeCommits(ctx, append(slices.Clone(heads), c.previous)); err == nil && result.Status != merge.StatusConflict {
+			c.previous = result.Commit
+			return c.previous, nil
+		}
+	}
+	for {
+		result, err := c.mergeCommits(ctx, slices.Concat(required, offers))
+		if err == nil && result.Status != merge.StatusConflict {
+			c.previous, c.batch = result.Commit, offers
+			return c.previous, nil
+		}
+		if len(offers) == 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) {
+			return object.Hash{}, errors.Join(errNotCombined, err)
+		}
+		// If no offer is named as the cause, the newer half is left out.
+		conflicting := result.ListConflictingCommits()
+		if !slices.ContainsFunc(offers, func(offer object.Hash) bool { return slices.Contains(conflicting, offer) }) {
+			if err == nil {
+				return object.Hash{}, errNotCombined
+			}
+			conflicting = offers[len(offers)/2:]
+		}
+		for _, offer := range conflicting {
+			c.skipped[offer] = !slices.Contains(required, offer)
+		}
+		offers = slices.DeleteFunc(offers, func(offer object.Hash) bool { return c.skipped[offer] })
+	}
+}
+
+// mergeCommits permits unrelated histories, as only an author who does can offer an unrelated commit.
+func (c *combiner) mergeCommits(ctx context.Context, commits []object.Hash) (merge.Result, error) {
+	others := make([]merge.Head, len(commits)-1)
+	for index, commit := range commits[1:] {
+		others[index].Commit = commit
+	}
+	objects := struct {
+		object.Reader
+		object.Writer
+	}{c.downloader, c.overlay}
+	return merge.Merge(ctx, objects, c.local.Graph, commits[0], others, merge.Options{AllowUnrelated: true, IsLazy: true})
+}
+
+// rememberHolders notes what each of servers holds, so that the push sends only the merge.
+func (c *combiner) rememberHolders(servers []*member) {
+	for _, m := range servers {
+		watch, isKnown := c.queue.watches[m], map[object.Hash]bool{}
+		for _, known := range m.Memory.Unreferenced {
+			isKnown[known.Head] = true
+		}
+		for _, head := range watch.order {
+			if !isKnown[head] && c.local.Graph.Contains(head) && c.queue.isOffered([]*member{m}, head) {
+				m.Memory.Unreferenced = append(m.Memory.Unreferenced, watch.offers[head].KnownRef)
+			}
+		}
+		if !watch.ref.Head.IsZero() {
+			m.RememberRef(c.queue.name, watch.ref)
+		}
+	}
+}
