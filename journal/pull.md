@@ -86,6 +86,8 @@ cache 125 MB of runs. The first row has that guess too. A full clone of that bra
 
 - A side file never shrank. After a clone of a million pushes, every command read 54 MB of old resume state.
 - A rebuild of the index kept every entry of the length record in memory, and the collector ran without pause: 231 s, then 65 s.
+- Equal servers sometimes took 0.5 to 8 MB to compare. I blamed unfinished merges, but two clients had indexed overlapping intervals,
+  whose entries count twice in the digests. Such runs are now merged at once: 1 of 10 runs above 64 KiB before, none of 30 after.
 - A slice that an entry named, but that was rolled back, was reported as damage. The simulation found it once in 20,000 seeds.
 
 ## Not done

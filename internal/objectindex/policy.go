@@ -86,6 +86,13 @@ func (m mergePolicy) listDueSteps(v *view, p partition) (steps []mergeStep) {
 		if inputs := m.selectInputs(runs); inputs != nil {
 			steps = append(steps, m.newStep(p, inputs, 0))
 		}
+		// Concurrent upkeep leaves small runs that overlap. Their shared entries count twice in the
+		// digests, so a comparison of equal servers would descend for each.
+		for i := 1; i < len(runs); i++ {
+			if pair := runs[i-1 : i+1]; pair[1].fromOffset < pair[0].to.Offset && pair[0].region.Depth+pair[1].region.Depth == 0 {
+				steps = append(steps, m.newStep(p, pair, 0))
+			}
+		}
 	}
 	return steps
 }
