@@ -32,7 +32,7 @@ var Promises = []struct {
 }{
 	{PromiseSaved, "every read that starts after a saved push sees it, from the pair or from either server"},
 	{PromiseReadable, "every head that is served is complete, and holds exactly the committed values"},
-	{PromiseFastForward, "each server's branch heads are linearizable, and only ever gain commits"},
+	{PromiseFastForward, "each server's branch heads are linearizable, and only ever gain commits; a tag never moves"},
 	{PromiseLateWrites, "after all paused writers and stalled requests have resumed, each server verifies"},
 	{PromiseMerge, "equal parents give an equal merge commit; a conflict is real and changes nothing"},
 	{PromiseRefusal, "a push is refused only if it would drop a commit, and a refused commit is not published"},
@@ -102,6 +102,7 @@ type headEvent struct {
 // Check tests operations against every promise. Its memory is quadratic in the number of commits:
 // about 160 MB for 50,000.
 func Check(operations []*Operation, options Options) Verdict {
+	operations = isolateTags(operations)
 	c := &checker{
 		Options: options, Verdict: Verdict{CheckCounts: map[Promise]int{}},
 		operations: slices.SortedStableFunc(slices.Values(operations), compareStarts), graph: newCommitGraph(operations),
@@ -127,7 +128,7 @@ func (c *checker) indexOperation(operation *Operation) {
 		c.serverCount = max(c.serverCount, server+1)
 	}
 	switch operation.Kind {
-	case KindEmptyDisk, KindOldDisk:
+	case KindEmptyDisk, KindOldDisk, KindBitRot:
 		c.diskLosses = append(c.diskLosses, operation)
 	case KindFetch, KindList, KindClone:
 		// Exit code 7 reports that the one requested branch is absent.
@@ -182,14 +183,16 @@ func (c *checker) overlapsDiskLoss(operation *Operation, servers []int, kinds ..
 }
 
 // mayLoseUnsavedHeads reports whether a head that was served, but never saved, may have disappeared.
-func (c *checker) mayLoseUnsavedHeads() bool { return c.PowerLoss || len(c.diskLosses) > 0 }
+func (c *checker) mayLoseUnsavedHeads() bool {
+	return c.PowerLoss || slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool { return loss.Kind != KindBitRot })
+}
 
 func (o *Operation) hasExited(exitCode int) bool { return !o.End.IsZero() && o.ExitCode == exitCode }
 
 func (o *Operation) isOnlyOn(server int) bool { return len(o.Servers) == 1 && o.Servers[0] == server }
 
 func (o *Operation) coversBranch(branch string) bool {
-	return len(o.Branches) == 0 || slices.Contains(o.Branches, branch)
+	return o.ListsTags == isTag(branch) && (len(o.Branches) == 0 || slices.Contains(o.Branches, branch))
 }
 
 // getReceived returns the heads that a read reported for branch: two for a split pair, and one

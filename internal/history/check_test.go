@@ -42,6 +42,14 @@ func (r *record) addDiskLoss(kind Kind, id string) {
 	loss.Start, loss.End = r.get(id).Start, r.get(id).End
 }
 
+// addTag saves tag v1 at commit a, and lists it on server 0.
+func (r *record) addTag() {
+	tagged := []Head{{TagPrefix + "v1", "a"}}
+	r.add("push tag", Operation{Kind: KindPush, Servers: pair, Sent: tagged, Status: "saved"})
+	r.add("push moved tag", Operation{Kind: KindPush, Servers: pair, Sent: []Head{{TagPrefix + "v1", "c"}}, ExitCode: exitRefused, Status: "refused"})
+	r.add("list tags", Operation{Kind: KindList, Servers: server0, ListsTags: true, Received: tagged})
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -68,6 +76,7 @@ func newValidRecord() *record {
 	r.add("list c", Operation{Kind: KindList, Servers: server0, Received: onMain("c")})
 	r.add("list c again", Operation{Kind: KindList, Servers: server0, Received: onMain("c")})
 	r.add("pull c", Operation{Kind: KindPull, Servers: pair, Client: "B", Branch: "main", Before: "x", After: "x", ExitCode: exitConflict, ConflictKeys: []string{"key-c"}})
+	r.addTag()
 	r.addCommit("A", "d", "c", "key-d")
 	r.add("push d", Operation{Kind: KindPush, Servers: server1, Sent: []Head{{"twin", "d"}, {"main", "d"}}, ExitCode: exitPartial, Status: "partial"})
 	heads := [][]Head{onMain("c"), {{"twin", "d"}, {"main", "d"}}}
@@ -111,6 +120,21 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"old disk trusted in a pair", PromiseSaved, func(r *record) {
 			r.get("fetch merge").Received = onMain("a")
 			r.addDiskLoss(KindOldDisk, "fetch merge")
+		}},
+		{"old head after bit rot", PromiseSaved, func(r *record) {
+			r.get("list a").Received = onMain("root")
+			r.addDiskLoss(KindBitRot, "list a")
+		}},
+		{"saved tag is absent", PromiseSaved, func(r *record) { r.get("list tags").Received = nil }},
+		{"tag advances", PromiseFastForward, func(r *record) {
+			r.get("push moved tag").ExitCode, r.get("push moved tag").Status = exitOK, "saved"
+			r.get("list tags").Received = r.get("push moved tag").Sent
+		}},
+		{"new tag refused", PromiseRefusal, func(r *record) { r.get("push tag").ExitCode = exitRefused }},
+		{"known server taken for a wrong URL", PromiseExitCode, func(r *record) {
+			r.get("fetch merge").Servers = server0
+			r.add("fetch empty", Operation{Kind: KindFetch, Servers: server0, ExitCode: exitInvalid})
+			r.addDiskLoss(KindEmptyDisk, "fetch empty")
 		}},
 		{"wrong value", PromiseReadable, func(r *record) {
 			r.get("export merge").Digest = DigestContent(map[string]string{"README": "root", "key-a": "a", "key-b": "other"})
@@ -176,6 +200,14 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 		{"only an old disk is read", Options{}, func(r *record) {
 			r.get("list a").Received = onMain("root")
 			r.addDiskLoss(KindOldDisk, "list a")
+		}},
+		{"new client of an empty disk", Options{}, func(r *record) {
+			r.get("list a").Received, r.get("list a").ExitCode = nil, exitInvalid
+			r.addDiskLoss(KindEmptyDisk, "list a")
+		}},
+		{"corruption reported after bit rot", Options{}, func(r *record) {
+			r.get("list a").Received, r.get("list a").ExitCode = nil, exitCorrupt
+			r.addDiskLoss(KindBitRot, "list a")
 		}},
 		{"recorder killed during a push", Options{}, func(r *record) { r.get("push c").End, r.get("push c").ExitCode = time.Time{}, exitOK }},
 	}

@@ -18,7 +18,7 @@ func (c *checker) collectWrites() map[string][]keyWrite {
 	}
 	writes := map[string][]keyWrite{}
 	for _, commit := range c.graph.commits {
-		if len(commit.Parents) > 1 {
+		if len(commit.Parents) > 1 || isTag(commit.Hash) {
 			continue
 		}
 		commitEdits, found := edits[commit.Message]
@@ -76,7 +76,7 @@ func (c *checker) computeDigest(export *Operation, writes map[string][]keyWrite)
 	return DigestContent(content)
 }
 
-// checkMerges covers merges without rules, which depend on their parents alone.
+// checkMerges covers merges under the stored rules or none, which depend on their parents alone.
 func (c *checker) checkMerges() {
 	merges := map[string]string{}
 	for _, commit := range c.graph.commits {

@@ -157,6 +157,9 @@ func (c *checker) checkAtomicPush(push *Operation) {
 			continue
 		}
 		for _, head := range push.Sent {
+			if !read.coversBranch(head.Branch) {
+				continue
+			}
 			received := read.getReceived(head.Branch)[0]
 			c.require(PromiseAtomic, c.graph.isAncestor(head.Commit, received) || received != "" && !c.graph.contains(received),
 				read, "has %s of push %s, but not %s of %s", push.Sent[index].Branch, push.ID, head.Commit, head.Branch)

@@ -68,7 +68,7 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 		}
 		lossCount := 0
 		for _, loss := range c.diskLosses {
-			if loss.isOnlyOn(server) && c.precedes(loss, operation) {
+			if loss.Kind != KindBitRot && loss.isOnlyOn(server) && c.precedes(loss, operation) {
 				lossCount++
 			}
 		}

@@ -41,9 +41,11 @@ const (
 	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair.
 	KindEmptyDisk Kind = "empty-disk"
 	KindOldDisk   Kind = "old-disk"
+	// KindBitRot runs from damage to a server's files to the end of its repair. It excuses no old head.
+	KindBitRot Kind = "bit-rot"
 )
 
-// Head is the commit of a branch.
+// Head is the commit of a branch, or of a tag (see TagPrefix).
 type Head struct {
 	Branch string `json:"branch"`
 	Commit string `json:"commit"`
@@ -81,6 +83,8 @@ type Operation struct {
 	// Branches limits a fetch or clone. Received holds the heads that it, or ls-remote, reported.
 	Branches []string `json:"branches,omitempty"`
 	Received []Head   `json:"received,omitempty"`
+	// ListsTags marks an ls-remote of the tags, which reports no branch.
+	ListsTags bool `json:"lists_tags,omitempty"`
 	// Branch is the current local branch, and Before and After are its heads around the command.
 	Branch string `json:"branch,omitempty"`
 	Before string `json:"before,omitempty"`

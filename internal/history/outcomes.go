@@ -26,14 +26,22 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	case KindFetch, KindClone:
 		codes = append(codes, exitNotFound)
 	}
-	if c.overlapsDiskLoss(operation, []int{0, 1}, KindEmptyDisk, KindOldDisk) && (len(operation.Servers) > 0 || operation.Lazy) {
+	if c.overlapsDiskLoss(operation, []int{0, 1}, KindEmptyDisk, KindOldDisk, KindBitRot) && (len(operation.Servers) > 0 || operation.Lazy) {
 		codes = append(codes, exitCorrupt)
 	}
-	// To a client that was given only that server, an empty disk can look like a wrong URL.
-	if len(operation.Servers) == 1 && c.overlapsDiskLoss(operation, operation.Servers, KindEmptyDisk) {
+	// To a client that was given only that server and has never used it, an empty disk can look like a wrong URL.
+	if len(operation.Servers) == 1 && c.overlapsDiskLoss(operation, operation.Servers, KindEmptyDisk) && !c.hasFetchedBefore(operation) {
 		codes = append(codes, exitInvalid)
 	}
 	return codes
+}
+
+// hasFetchedBefore reports whether operation uses a remote from which its client has already fetched.
+// A listing of one server is given a URL, and no remote.
+func (c *checker) hasFetchedBefore(operation *Operation) bool {
+	return operation.Kind != KindList && slices.ContainsFunc(c.reads, func(read *Operation) bool {
+		return read.Kind == KindFetch && read.Client == operation.Client && slices.Equal(read.Servers, operation.Servers) && c.precedes(read, operation)
+	})
 }
 
 func (c *checker) checkExitCodes() {

@@ -18,15 +18,19 @@ func (c *client) runRandomAction(ctx context.Context) error {
 		return c.commitAndPush(ctx, c.getOwnBranch())
 	case choice < 40:
 		return c.commitAndPush(ctx, sharedBranch)
-	case choice < 55:
+	case choice < 49:
 		return c.commitAndSync(ctx)
+	case choice < 57:
+		return c.commitRowAndSync(ctx)
 	case choice < 62:
 		return errors.Join(c.switchBranch(ctx, sharedBranch), c.pull(ctx))
 	case choice < 72:
 		return c.fetchAndExport(ctx)
-	case choice < 87:
-		_, err := c.listRemote(ctx, c.chooseServers(0.8))
+	case choice < 84:
+		_, err := c.listRemote(ctx, c.chooseServers(0.8), c.random.IntN(4) == 0)
 		return err
+	case choice < 87:
+		return c.tagAndPush(ctx)
 	case choice < 91:
 		return c.cloneAndExport(ctx)
 	case choice < 97:
@@ -115,10 +119,35 @@ func (c *client) fetchAndExport(ctx context.Context) error {
 	return c.export(ctx, fetch.Received[0].Commit, "--at", fetch.Received[0].Commit)
 }
 
+// newVisitor returns a client whose repository does not exist yet, and which the caller deletes.
+func (c *client) newVisitor() *client {
+	visitor := c.newClient(c.environment.Root, c.generateName())
+	visitor.receivesSignals, visitor.durations = true, c.durations
+	return visitor
+}
+
+// tagAndPush gives the shared branch's head the same tag as every other client that runs it in the same
+// interval. A clone whose tag was refused can push no other tag, so each attempt has its own.
+func (c *client) tagAndPush(ctx context.Context) error {
+	visitor := c.newVisitor()
+	defer os.RemoveAll(visitor.Directory)
+	clone, err := visitor.clone(ctx, c.allServers, nil)
+	if err != nil || len(clone.Received) == 0 {
+		return err
+	}
+	name := fmt.Sprint("v", time.Now().Unix()/5)
+	if err := visitor.runLocal(ctx, "tag", name); err != nil {
+		return err
+	}
+	sent := []history.Head{{Branch: history.TagPrefix + name, Commit: clone.Received[0].Commit}}
+	_, err = visitor.runOnBranch(ctx, &history.Operation{Kind: history.KindPush, Servers: c.allServers, Sent: sent}, "push", "origin", "--tags")
+	return err
+}
+
 // cloneAndExport reads the shared branch as a client with no memory of the servers.
 func (c *client) cloneAndExport(ctx context.Context) error {
-	visitor := c.newClient(c.environment.Root, c.generateName())
-	visitor.isLazy, visitor.receivesSignals, visitor.durations = c.random.IntN(3) == 0, true, c.durations
+	visitor := c.newVisitor()
+	visitor.isLazy = c.random.IntN(3) == 0
 	defer os.RemoveAll(visitor.Directory)
 	clone, err := visitor.clone(ctx, c.chooseServers(0.6), nil)
 	if err != nil && visitor.isLazy && len(clone.Servers) < len(c.urls) && c.DiskLoss {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -64,7 +66,7 @@ func (c *client) listLocks(ctx context.Context, server int) error {
 
 func (c *client) auditServer(ctx context.Context, server int) error {
 	servers := []int{server}
-	list, err := c.listRemote(ctx, servers)
+	list, err := c.listRemote(ctx, servers, false)
 	if err != nil {
 		return err
 	}
@@ -78,8 +80,16 @@ func (c *client) auditServer(ctx context.Context, server int) error {
 	}
 	c.verify(ctx, nil)
 	c.verify(ctx, servers)
-	return bench.RunParallel(ctx, len(clone.Received), runtime.NumCPU(), func(ctx context.Context, index int) error {
-		reader, commit := c.newClient(c.environment.Root, c.name), clone.Received[index].Commit
-		return reader.export(ctx, commit, "--at", commit)
+	tags, err := c.listRemote(ctx, servers, true)
+	if err != nil {
+		return err
+	}
+	heads := slices.Concat(clone.Received, tags.Received)
+	return bench.RunParallel(ctx, len(heads), runtime.NumCPU(), func(ctx context.Context, index int) error {
+		revision := heads[index].Commit
+		if name, isTag := strings.CutPrefix(heads[index].Branch, history.TagPrefix); isTag {
+			revision = name
+		}
+		return c.newClient(c.environment.Root, c.name).export(ctx, heads[index].Commit, "--at", revision)
 	})
 }

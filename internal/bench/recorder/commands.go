@@ -64,12 +64,18 @@ func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 	if len(records) > 2 && records[0].Key != records[len(records)-1].Key {
 		records[0] = bench.Record{Key: records[0].Key, Delete: true}
 	}
-	operation := &history.Operation{Kind: history.KindCommit, Message: c.generateName(), Edits: map[string]string{}}
+	edits := map[string]string{}
 	for _, record := range records {
-		if operation.Edits[record.Key] = history.DigestValue(record.Value); record.Delete {
-			operation.Edits[record.Key] = ""
+		if addDigests(edits, record); record.Delete {
+			edits[record.Key] = ""
 		}
 	}
+	return c.commitRecords(ctx, records, edits)
+}
+
+// commitRecords commits records, whose effect edits describes.
+func (c *client) commitRecords(ctx context.Context, records []bench.Record, edits map[string]string) error {
+	operation := &history.Operation{Kind: history.KindCommit, Message: c.generateName(), Edits: edits}
 	var input bytes.Buffer
 	if err := bench.WriteRecords(&input, slices.Values(append(records, bench.Record{Commit: operation.Message}))); err != nil {
 		return err
@@ -93,18 +99,22 @@ func (c *client) export(ctx context.Context, commit string, flags ...string) err
 	records, err := bench.DecodeJSONLines[bench.Record](result.Stdout)
 	content := map[string]string{}
 	for _, record := range records {
-		content[record.Key] = history.DigestValue(record.Value)
+		addDigests(content, record)
 	}
 	operation.Digest = history.DigestContent(content)
 	return err
 }
 
-func (c *client) listRemote(ctx context.Context, servers []int) (*history.Operation, error) {
-	operation := &history.Operation{Kind: history.KindList, Servers: servers}
+func (c *client) listRemote(ctx context.Context, servers []int, listsTags bool) (*history.Operation, error) {
+	operation := &history.Operation{Kind: history.KindList, Servers: servers, ListsTags: listsTags}
 	defer c.writer.Write(operation)
 	command := c.newJSONCommand(ctx, "ls-remote", "origin")
 	if len(servers) == 1 {
 		command = c.environment.NewCommand(ctx, c.environment.BKVPath, "--json", "ls-remote", c.urls[servers[0]])
+	}
+	var prefix string
+	if listsTags {
+		prefix, command.Args = history.TagPrefix, append(command.Args, "--tags")
 	}
 	result := c.execute(operation, command)
 	if result.ExitCode != bench.ExitOK {
@@ -112,7 +122,7 @@ func (c *client) listRemote(ctx context.Context, servers []int) (*history.Operat
 	}
 	refs, err := bench.DecodeJSONLines[bench.Report](result.Stdout)
 	for _, ref := range refs {
-		operation.Received = append(operation.Received, history.Head{Branch: ref.Name, Commit: ref.Commit})
+		operation.Received = append(operation.Received, history.Head{Branch: prefix + ref.Name, Commit: ref.Commit})
 	}
 	return operation, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -26,6 +27,8 @@ func (r *recorder) injectServerFaults(ctx context.Context, deadline time.Time) e
 		fault := &history.Operation{Kind: history.KindOutage, Servers: []int{index}}
 		if r.DiskLoss && faultCount%3 == 1 {
 			fault.Kind = []history.Kind{history.KindEmptyDisk, history.KindOldDisk}[faultCount/3%2]
+		} else if r.BitRot && faultCount%3 == 0 {
+			fault.Kind = history.KindBitRot
 		}
 		backup := r.environment.GetPath("backup")
 		if fault.Kind == history.KindOldDisk {
@@ -37,6 +40,11 @@ func (r *recorder) injectServerFaults(ctx context.Context, deadline time.Time) e
 		operator.begin(fault)
 		var err error
 		switch {
+		case fault.Kind == history.KindBitRot:
+			server.Stop()
+			flipped, flipErr := operator.flipBits(server.Root)
+			fault.Diagnostics = strings.Join(flipped, " ")
+			err = errors.Join(flipErr, server.Restart(ctx), sleepRandomly(r.LockTimeout), operator.repairFromClones(ctx))
 		case fault.Kind != history.KindOutage:
 			server.Stop()
 			err = errors.Join(os.MkdirAll(backup, 0o777), os.RemoveAll(server.Root), os.Rename(backup, server.Root), server.Restart(ctx),

@@ -26,7 +26,7 @@ type Options struct {
 	Duration                  time.Duration
 	LockTimeout, RetryTimeout time.Duration
 	KillRate, PauseRate       float64
-	DiskLoss                  bool
+	DiskLoss, BitRot          bool
 	Link                      bench.Link
 	Seed                      uint64
 	OutputPath                string
@@ -47,6 +47,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.KillRate, "kill-rate", 0.1, "fraction of remote commands that get SIGKILL")
 	flags.Float64Var(&o.PauseRate, "pause-rate", 0.05, "fraction of remote commands that get SIGSTOP for longer than the lock timeout")
 	flags.BoolVar(&o.DiskLoss, "disk-loss", false, "also restart a server with an empty or an old disk, and repair it under load")
+	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	o.Link = bench.GetStandardLink()
 	o.Link.Latency, o.Link.StallRate, o.Link.Stall = 10*time.Millisecond, 0.003, 3*time.Second
 	o.Link.AddFlags(flags)
@@ -69,8 +70,8 @@ func (o *Options) validate() error {
 		return errors.New("--clients must be at least 1, and there must be 1 or 2 servers")
 	case o.LockTimeout <= 0 || o.RetryTimeout <= 0:
 		return errors.New("--lock-timeout and --retry-timeout must be positive")
-	case o.DiskLoss && (o.ServerCount < 2 || len(o.URLs) > 0):
-		return errors.New("--disk-loss requires --servers 2, and cannot be applied with --urls")
+	case (o.DiskLoss || o.BitRot) && (o.ServerCount < 2 || len(o.URLs) > 0):
+		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
 	case len(o.URLs) > 0 && o.OutputPath == "":
 		return errors.New("--urls requires --output, whose file \"bkv-bench check\" reads")
 	case len(o.URLs) == 0 && o.RepositoryDirectory != "":

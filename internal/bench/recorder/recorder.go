@@ -175,6 +175,9 @@ func (r *recorder) openClients(ctx context.Context) error {
 // createSharedBranch saves the root commit, unless another machine already has.
 func (r *recorder) createSharedBranch(ctx context.Context) error {
 	c, err := r.initClient(ctx, sharedBranch)
+	if err == nil {
+		err = c.commitRules(ctx)
+	}
 	if err != nil {
 		return err
 	}
