@@ -105,6 +105,9 @@ func (s *Session) markLosses(ctx context.Context) {
 			continue
 		}
 		loss.IsEvident = true
+		if loss.Epoch != 0 && loss.Epoch < m.GetSummary().Position.Epoch {
+			continue // a repair has dealt with it since
+		}
 		// A client without write access cannot mark, and still does not trust the server.
 		markContext, cancel := context.WithTimeout(ctx, markTimeout)
 		_ = m.MarkStale(markContext)

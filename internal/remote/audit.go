@@ -47,7 +47,11 @@ func (s *Server) StartAudit(ctx context.Context) (*Audit, error) {
 		return nil, err
 	}
 	s.view, s.toleratedMark = view{format: format}, lengthlog.ID{}
-	// The checkpoints are read first, so that an intact record includes all of their positions.
+	// The witness and the checkpoints are read first, so that an intact record includes their positions.
+	witness, err := s.readWitness(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := a.readCheckpoints(ctx); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func (s *Server) StartAudit(ctx context.Context) (*Audit, error) {
 		s.toleratedMark = summary.Mark
 	}
 	a.noteLoss(s.checkSummary())
-	for _, position := range []lengthlog.Position{s.Memory.Durable, s.Memory.Witnessed} {
+	for _, position := range []lengthlog.Position{s.Memory.Durable, s.Memory.Witnessed, decodeWitness(witness, format.Server)} {
 		a.checkPosition(position)
 	}
 	for _, checkpoint := range a.checkpoints {

@@ -30,6 +30,9 @@ type packWriter struct {
 	server *Server
 	id     lengthlog.ID
 	lock   *packLock
+	// committed are the lengths before this upload, below which no rollback in epoch truncates (I2).
+	epoch     int64
+	committed lengthlog.Lengths
 	// proved are offsets known to be durable (I3): the committed lengths, or the end of a proved slice.
 	proved lengthlog.Lengths
 	// hasUnproved is set if an append was sent after the last proved slice.
@@ -49,14 +52,17 @@ func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerL
 	w.hasUnproved = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		slice.IndexOffset, err = w.server.appendProved(ctx, getIndexPath(w.id), w.proved.Index, index)
+		slice.IndexOffset, err = w.server.appendProved(ctx, getIndexPath(w.id), w.committed.Index, w.proved.Index, index)
 		return err
 	})
 	group.Go(func() (err error) {
-		slice.DataOffset, err = w.server.appendProved(ctx, getDataPath(w.id), w.proved.Data, data)
+		slice.DataOffset, err = w.server.appendProved(ctx, getDataPath(w.id), w.committed.Data, w.proved.Data, data)
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		if loss := (*LossError)(nil); errors.As(err, &loss) {
+			loss.Epoch = w.epoch
+		}
 		return slice, err
 	}
 	w.proved, w.hasUnproved = slice.GetLengths(), false
@@ -69,7 +75,7 @@ func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerL
 // Once an append of n bytes is acknowledged, a size of durable + n proves it. So does any size S
 // together with its fresh marker at S - n: the marker is durable, and all that follows it is the
 // append. The remains of earlier attempts stay in the file, where nothing refers to them.
-func (s *Server) appendProved(ctx context.Context, path string, durable int64, buffer []byte) (int64, error) {
+func (s *Server) appendProved(ctx context.Context, path string, committed, durable int64, buffer []byte) (int64, error) {
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
 	expected.Store(durable)
@@ -94,7 +100,12 @@ func (s *Server) appendProved(ctx context.Context, path string, durable int64, b
 		if err == nil {
 			var start int64
 			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
-				return start + markerSize, nil
+				if start < committed {
+					return 0, newLossError("%s had %d bytes, and %d are committed", path, start, committed)
+				} else if start >= durable {
+					return start + markerSize, nil
+				}
+				err = errDisplaced // the pack was rolled back during the upload
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {
@@ -111,7 +122,8 @@ func (s *Server) appendProved(ctx context.Context, path string, durable int64, b
 	}
 }
 
-// locateAppend returns the offset of an acknowledged append, which probably began at expected.
+// locateAppend returns the offset of an acknowledged append, which probably began at expected. The offset
+// is below durable if the file had been truncated.
 func (s *Server) locateAppend(ctx context.Context, path string, durable, expected int64, marker lengthlog.ID, length int64) (int64, error) {
 	hasMarker := func(offset int64) (bool, error) {
 		data, err := s.Client.Read(ctx, path, offset, markerSize)
@@ -135,7 +147,7 @@ func (s *Server) locateAppend(ctx context.Context, path string, durable, expecte
 	if start == durable || (start == expected && isAtExpected) {
 		return start, nil
 	}
-	if start > durable {
+	if start >= 0 {
 		if found, err := hasMarker(start); found || err != nil {
 			return start, err
 		}

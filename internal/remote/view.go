@@ -57,6 +57,7 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 		checkpoint        checkpointBase
 		barrier           lengthlog.ID
 		format            Format
+		witness           []byte
 	)
 	background.Go(func() (err error) {
 		format, err = s.ReadFormat(ctx)
@@ -71,6 +72,10 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 	}
 	first.Go(func() (err error) {
 		checkpoint, err = s.readLatestCheckpoint(ctx)
+		return err
+	})
+	first.Go(func() (err error) {
+		witness, err = s.readWitness(ctx)
 		return err
 	})
 	err := first.Wait()
@@ -111,6 +116,11 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 	}
 	if !hasAnchor {
 		if err := s.CheckPosition(ctx, remembered); err != nil {
+			return err
+		}
+	}
+	if position := decodeWitness(witness, format.Server); s.view.replay.CheckPosition(position) == lengthlog.Mismatched {
+		if err := s.CheckPosition(ctx, position); err != nil {
 			return err
 		}
 	}
