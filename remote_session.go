@@ -2,10 +2,15 @@ package bkv
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -26,7 +31,7 @@ type RemoteOptions struct {
 	RetryTimeout time.Duration
 
 	// OnProgress, if not nil, is called concurrently with the bytes that an operation has transferred,
-	// and with its total as far as that is known. The total of a large push grows as it goes.
+	// and with its total as far as that is known.
 	OnProgress func(transferredBytes, totalBytes int64)
 	// OnWarning, if not nil, is called concurrently for problems that do not make an operation fail.
 	OnWarning func(message string)
@@ -69,6 +74,7 @@ func (o RemoteOptions) getEnvironment(author string) remote.Environment {
 	}
 	if o.OnProgress != nil {
 		var transferred, total atomic.Int64
+		environment.NeedsEarlyTotal = true
 		environment.OnProgress = func(transferredBytes, plannedBytes int64) {
 			o.OnProgress(transferred.Add(transferredBytes), total.Add(plannedBytes))
 		}
@@ -154,5 +160,13 @@ func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error
 		return err
 	}
 	defer session.Close()
-	return session.Create(ctx)
+	for _, url := range urls {
+		if !strings.Contains(url, "://") {
+			_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
+		}
+	}
+	if err = session.Create(ctx); errors.Is(err, fs.ErrNotExist) {
+		return failure.Errorf(ErrInvalid, "%w; create the parent directory on the server", err)
+	}
+	return err
 }

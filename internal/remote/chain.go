@@ -86,7 +86,7 @@ func (u *upload) writeChain(ctx context.Context, source recordSource, getHeader 
 // announce adds content to the planned bytes.
 func (u *upload) announce(content *sliceContent) {
 	if !u.isAnnounced {
-		u.server.environment.OnProgress(0, int64(content.getSize()-markerSize))
+		u.server.environment.OnProgress(0, u.planned.add(int64(content.getSize()-markerSize), 0))
 	}
 }
 

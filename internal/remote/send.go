@@ -34,13 +34,17 @@ type sender struct {
 // sendPlan writes a slice for each step that has commits. parts are committed parts to reuse.
 func (u *upload) sendPlan(ctx context.Context, p *plan, parts []Link) error {
 	s := &sender{upload: u, parts: parts}
-	for _, step := range p.steps {
-		if len(step.commits) == 0 {
-			continue
-		}
-		if err := s.readParts(ctx); err != nil {
-			return err
-		}
+	steps := slices.DeleteFunc(slices.Clone(p.steps), func(step *planStep) bool { return len(step.commits) == 0 })
+	if len(steps) == 0 {
+		return nil
+	}
+	if err := s.readParts(ctx); err != nil {
+		return err
+	}
+	if u.server.environment.NeedsEarlyTotal {
+		defer s.startCount(ctx, steps)()
+	}
+	for _, step := range steps {
 		if err := s.sendStep(ctx, step); err != nil {
 			return err
 		}
@@ -49,9 +53,6 @@ func (u *upload) sendPlan(ctx context.Context, p *plan, parts []Link) error {
 }
 
 func (s *sender) readParts(ctx context.Context) error {
-	if s.resumed != nil {
-		return nil
-	}
 	s.resumed = map[shortHash]int32{}
 	var mutex sync.Mutex
 	ranges := make([]fileRange, len(s.parts))
@@ -120,7 +121,6 @@ func (s *sender) extendChain(ctx context.Context, header *Header, parent *holder
 func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []object.Hash, usedParts map[int32]bool) error {
 	local := s.upload.local
 	var (
-		sent   = map[shortHash]struct{}{}
 		hashes []object.Hash
 		kinds  []object.Kind
 	)
@@ -137,6 +137,21 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		hashes, kinds = hashes[:0], kinds[:0]
 		return context.Cause(ctx)
 	}
+	err := s.walkUnsent(ctx, commits, usedParts, func(hash object.Hash, kind object.Kind) error {
+		if hashes, kinds = append(hashes, hash), append(kinds, kind); len(hashes) < relayBatchSize {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// walkUnsent visits the objects of addObjects, except those in resumed parts, which it notes in usedParts.
+func (s *sender) walkUnsent(ctx context.Context, commits []object.Hash, usedParts map[int32]bool, visitUnsent func(object.Hash, object.Kind) error) error {
+	sent := map[shortHash]struct{}{}
 	visit := func(hash object.Hash, kind object.Kind) error {
 		key := shortHash(hash[:])
 		if _, found := sent[key]; found {
@@ -149,14 +164,11 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		if len(sent) == maxSentCount {
 			clear(sent)
 		}
-		sent[key], hashes, kinds = struct{}{}, append(hashes, hash), append(kinds, kind)
-		if len(hashes) < relayBatchSize {
-			return nil
-		}
-		return flush()
+		sent[key] = struct{}{}
+		return visitUnsent(hash, kind)
 	}
 	for _, commit := range commits {
-		if err := WalkCommit(ctx, local.Reader, commit, visit); err != nil {
+		if err := WalkCommit(ctx, s.upload.local.Reader, commit, visit); err != nil {
 			return err
 		}
 	}
@@ -165,7 +177,7 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 			return err
 		}
 	}
-	return flush()
+	return nil
 }
 
 // WalkCommit visits the objects of a commit's tree that its parents' trees may lack.

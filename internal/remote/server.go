@@ -61,6 +61,8 @@ type Environment struct {
 
 	// OnProgress, if not nil, is called concurrently as bytes are planned and transferred.
 	OnProgress func(transferredBytes, plannedBytes int64)
+	// NeedsEarlyTotal makes a push count its bytes ahead of the upload, at the cost of a second walk.
+	NeedsEarlyTotal bool
 	// OnWarning, if not nil, receives problems that did not make an operation fail.
 	OnWarning func(message string)
 }

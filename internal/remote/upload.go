@@ -42,6 +42,7 @@ type upload struct {
 	lockContext context.Context
 	// isAnnounced is set if the caller has reported the planned bytes of the whole upload.
 	isAnnounced bool
+	planned     plannedBytes
 
 	decided    chan struct{}
 	isStopped  bool
