@@ -13,6 +13,7 @@
 // "REMOTE/BRANCH", a commit hash, or a unique prefix of one with at least 4 digits, in this order of
 // precedence. The prefixes "heads/", "tags/" and "remotes/" select one kind of name. Any revision
 // can be followed by "~N" (N first parents back) or "^N" (the Nth parent).
+// "BRANCH@{DATE}" is the head that the branch had on its remote at that date; see [ParseDate].
 //
 // # Concurrency and durability
 //

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -13,7 +14,8 @@ import (
 
 // Log yields the commits of revisions and all their ancestors, newest first: by descending
 // generation, so that every commit precedes its parents, and then by descending time. A revision may
-// be a pattern such as "origin/*". An error ends the sequence.
+// be a pattern such as "origin/*". "^A" leaves out A and its ancestors, and "A..B" is "^A" with "B".
+// An error ends the sequence.
 func (r *Repository) Log(ctx context.Context, revisions ...string) iter.Seq2[Commit, error] {
 	return func(yield func(Commit, error) bool) {
 		if err := r.walkHistory(ctx, revisions, func(commit Commit) bool { return yield(commit, nil) }); err != nil {
@@ -24,13 +26,18 @@ func (r *Repository) Log(ctx context.Context, revisions ...string) iter.Seq2[Com
 
 // walkHistory calls visit in the order of Log until it returns false. It holds only the frontier of the walk.
 func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit func(Commit) bool) error {
-	refs, err := r.expandRevisions(ctx, revisions)
+	included, excluded := splitRanges(revisions)
+	refs, err := r.expandRevisions(ctx, included)
 	if err != nil {
 		return err
 	}
-	var hashes []Hash
-	for _, ref := range refs {
-		hashes = append(hashes, ref.Commit)
+	excludedRefs, err := r.expandRevisions(ctx, excluded)
+	if err != nil {
+		return err
+	}
+	hashes, isExcluded := collectCommits(append(refs, excludedRefs...)), map[Hash]bool{}
+	for _, ref := range excludedRefs {
+		isExcluded[ref.Commit] = true
 	}
 	var frontier []Commit // oldest first
 	for heads := slices.Clone(hashes); ; {
@@ -47,15 +54,35 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 				frontier = slices.Insert(frontier, index, commit)
 			}
 		}
-		if len(frontier) == 0 || ctx.Err() != nil {
+		if len(frontier) == len(isExcluded) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		newest := frontier[len(frontier)-1]
 		frontier, hashes = frontier[:len(frontier)-1], slices.Clone(newest.Parents)
-		if !visit(newest) {
+		if isExcluded[newest.Hash] {
+			delete(isExcluded, newest.Hash)
+			for _, parent := range hashes {
+				isExcluded[parent] = true
+			}
+		} else if !visit(newest) {
 			return nil
 		}
 	}
+}
+
+// splitRanges separates the revisions that a log includes from those that it excludes. An empty
+// end of "A..B" is HEAD.
+func splitRanges(revisions []string) (included, excluded []string) {
+	for _, revision := range revisions {
+		if from, to, isRange := strings.Cut(revision, ".."); isRange {
+			included, excluded = append(included, cmp.Or(to, "HEAD")), append(excluded, cmp.Or(from, "HEAD"))
+		} else if name, isNegated := strings.CutPrefix(revision, "^"); isNegated {
+			excluded = append(excluded, name)
+		} else {
+			included = append(included, revision)
+		}
+	}
+	return included, excluded
 }
 
 func compareAge(left, right Commit) int {

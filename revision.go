@@ -82,6 +82,9 @@ func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error)
 	if name == "" {
 		return Hash{}, failure.Errorf(ErrInvalid, "the revision is empty; name a branch, a tag or a commit")
 	}
+	if branch, date, found := strings.Cut(name, "@{"); found && strings.HasSuffix(date, "}") {
+		return r.resolveDate(ctx, branch, strings.TrimSuffix(date, "}"))
+	}
 	if name == "HEAD" || name == "@" {
 		head, err := r.readHeadRef()
 		if err == nil && head.Commit.IsZero() {
@@ -97,6 +100,11 @@ func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error)
 	}
 	for _, namespace := range getNamespaces() {
 		if commit, found, err := r.store.GetRef(namespace + name); found || err != nil {
+			return commit, err
+		}
+	}
+	if fullName, found := strings.CutPrefix(name, "refs/"); found {
+		if commit, found, err := r.store.GetRef(fullName); found || err != nil {
 			return commit, err
 		}
 	}

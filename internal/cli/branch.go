@@ -16,7 +16,7 @@ type listedBranch struct {
 }
 
 func newBranchCommand(a *app) *cobra.Command {
-	var listRemote, listAll, deleteMerged, deleteAny bool
+	var listRemote, listAll, deleteMerged, deleteAny, showCurrent bool
 	command := &cobra.Command{
 		Use:   "branch [NAME [REV]]",
 		Short: "List, create or delete branches",
@@ -31,10 +31,14 @@ func newBranchCommand(a *app) *cobra.Command {
 	flags.BoolVarP(&listAll, "all", "a", false, "list the local and the remote branches")
 	flags.BoolVarP(&deleteMerged, "delete", "d", false, "delete NAME, if another branch or tag contains its commits")
 	flags.BoolVarP(&deleteAny, "force-delete", "D", false, "delete NAME in any case")
+	flags.BoolVar(&showCurrent, "show-current", false, "print the current branch's name")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		switch {
-		case (listRemote || listAll) && len(args) > 0:
-			return newUsageError("--remotes and --all only list branches, and take no NAME")
+		case (listRemote || listAll || showCurrent) && len(args) > 0:
+			return newUsageError("--remotes, --all and --show-current only list branches, and take no NAME")
+		case showCurrent:
+			current, err := repository.GetCurrentBranch()
+			return a.printResult(current, err, func() { a.printf("%s\n", current.Name) })
 		case deleteMerged || deleteAny:
 			if len(args) != 1 {
 				return newUsageError("name one branch to delete")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -14,7 +15,7 @@ import (
 )
 
 type logFlags struct {
-	key                 string
+	key, since, until   string
 	maxCount            int
 	graph, oneLine, all bool
 }
@@ -26,6 +27,7 @@ func newLogCommand(a *app) *cobra.Command {
 		Short: "List the ancestors of a revision, newest first",
 		Example: `  bkv log -n 5
   bkv log --key calibration/gain
+  bkv log main..origin/lab/17 --since '1 week ago'
   bkv log --graph --oneline main 'origin/lab/*'`,
 		Args:              acceptArguments(0, math.MaxInt),
 		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
@@ -35,7 +37,11 @@ func newLogCommand(a *app) *cobra.Command {
 	command.Flags().BoolVar(&flags.graph, "graph", false, "draw the branches and merges")
 	command.Flags().BoolVar(&flags.oneLine, "oneline", false, "print a short hash and the message's first line")
 	command.Flags().BoolVar(&flags.all, "all", false, "start from every branch, remote branch and tag")
-	command.MarkFlagsMutuallyExclusive("key", "graph")
+	command.Flags().StringVar(&flags.since, "since", "", "list only the commits made at or after `DATE`, and no merges")
+	command.Flags().StringVar(&flags.until, "until", "", "list only the commits made at or before `DATE`, and no merges")
+	for _, filter := range []string{"key", "since", "until"} {
+		command.MarkFlagsMutuallyExclusive(filter, "graph")
+	}
 	_ = command.RegisterFlagCompletionFunc("key", a.completeArguments(completeKeys, completeKeys)) // the flag exists
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
 		refNames, err := mapRefNames(repository)
@@ -56,6 +62,11 @@ func newLogCommand(a *app) *cobra.Command {
 		if command.Flags().Changed("key") {
 			commits = repository.LogKey(ctx, flags.key, revisions...)
 		}
+		if command.Flags().Changed("since") || command.Flags().Changed("until") {
+			if commits, err = filterByDate(commits, flags.since, flags.until); err != nil {
+				return err
+			}
+		}
 		var drawer graphDrawer
 		return printList(a, limitCount(commits, flags.maxCount), func(commit bkv.Commit) {
 			text := formatCommit(commit, refNames[commit.Hash], flags.oneLine)
@@ -66,6 +77,20 @@ func newLogCommand(a *app) *cobra.Command {
 		})
 	})
 	return command
+}
+
+// filterByDate yields the commits made between two dates, of which either may be empty. A merge has no time.
+func filterByDate(commits iter.Seq2[bkv.Commit, error], sinceText, untilText string) (iter.Seq2[bkv.Commit, error], error) {
+	since, sinceErr := bkv.ParseDate(cmp.Or(sinceText, "0001-01-02"), time.Now())
+	until, untilErr := bkv.ParseDate(cmp.Or(untilText, "9999-01-01"), time.Now())
+	return func(yield func(bkv.Commit, error) bool) {
+		for commit, err := range commits {
+			isSelected := !commit.Time.IsZero() && !commit.Time.Before(since) && !commit.Time.After(until)
+			if (isSelected || err != nil) && !yield(commit, err) {
+				return
+			}
+		}
+	}, cmp.Or(sinceErr, untilErr)
 }
 
 // limitCount yields the first maxCount items, or all of them if maxCount is negative.
@@ -183,7 +208,8 @@ func newDiffCommand(a *app) *cobra.Command {
 		Use:   "diff [REV [REV]] [--prefix P]",
 		Short: "List the keys that differ between two revisions",
 		Long: `List the keys that differ between two revisions. With one REV, compare it with the staged state.
-With none, list the staged changes. Under a modified table or JSON value, list the changed cells or fields.`,
+With none, list the staged changes. A..B is A B, and A...B is what B changed since their merge base.
+Under a modified table or JSON value, list the changed cells or fields.`,
 		Example: `  bkv diff
   bkv diff v12 main --prefix calibration/`,
 		Args:              acceptArguments(0, 2),
@@ -194,9 +220,15 @@ With none, list the staged changes. Under a modified table or JSON value, list t
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		if len(args) == 0 {
 			if current, err := repository.GetCurrentBranch(); err != nil || current.Commit.IsZero() {
-				return printList(a, repository.DiffStaged(ctx, prefix), a.printChange)
+				return printList(a, repository.DiffStaged(ctx, prefix), contents.getKeyPrinter(a))
 			}
 			args = []string{"HEAD"}
+		}
+		if len(args) == 1 && strings.Contains(args[0], "..") {
+			var err error
+			if args, err = splitDiffRange(ctx, repository, args[0]); err != nil {
+				return err
+			}
 		}
 		if args[0] == "" || args[len(args)-1] == "" {
 			return newUsageError("the revision is empty; name a branch, a tag or a commit")
@@ -206,47 +238,20 @@ With none, list the staged changes. Under a modified table or JSON value, list t
 	return command
 }
 
-func newRevParseCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:               "rev-parse REV",
-		Short:             "Print a revision's full commit hash",
-		Example:           "  bkv rev-parse main~1",
-		Args:              acceptArguments(1, 1),
-		ValidArgsFunction: a.completeArguments(completeRevisions),
-		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-			commit, err := repository.Resolve(ctx, args[0])
-			if err != nil {
-				return err
-			}
-			return a.printHashes(commit)
-		}),
+// splitDiffRange returns the two revisions that "A..B" or "A...B" compares. An empty end is HEAD.
+func splitDiffRange(ctx context.Context, repository *bkv.Repository, argument string) ([]string, error) {
+	from, to, _ := strings.Cut(argument, "..")
+	to, usesMergeBase := strings.CutPrefix(to, ".")
+	from, to = cmp.Or(from, "HEAD"), cmp.Or(to, "HEAD")
+	if !usesMergeBase {
+		return []string{from, to}, nil
 	}
-}
-
-func (a *app) printHashes(commits ...bkv.Hash) error {
-	results := make([]commitResult, len(commits))
-	for index, commit := range commits {
-		results[index].Commit = commit
+	bases, err := repository.FindMergeBases(ctx, from, to)
+	if err != nil {
+		return nil, err
 	}
-	return printList(a, iterateSlice(results, nil), func(result commitResult) { a.printf("%s\n", result.Commit) })
-}
-
-func newMergeBaseCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:               "merge-base REV REV",
-		Short:             "Print the best common ancestors of two revisions",
-		Example:           "  bkv merge-base main origin/lab/17",
-		Args:              acceptArguments(2, 2),
-		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
-		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-			bases, err := repository.FindMergeBases(ctx, args[0], args[1])
-			if err != nil {
-				return err
-			}
-			if len(bases) == 0 {
-				return fmt.Errorf("%s and %s have no common ancestor", args[0], args[1])
-			}
-			return a.printHashes(bases...)
-		}),
+	if len(bases) != 1 {
+		return nil, newUsageError("%s and %s have %d merge bases; expected one, so name the two revisions to compare", from, to, len(bases))
 	}
+	return []string{bases[0].String(), to}, nil
 }

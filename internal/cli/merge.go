@@ -40,6 +40,7 @@ func addRulesFlag(command *cobra.Command, path *string) {
 func (f *mergeFlags) addHistoryFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.options.AllowUnrelated, "allow-unrelated-histories", false, "merge heads that have no common ancestor")
 	command.Flags().BoolVar(&f.options.FastForwardOnly, "ff-only", false, "refuse to create a merge commit")
+	acceptGitFlag(command, "no-edit", "")
 }
 
 func (f *mergeFlags) addDryRunFlag(command *cobra.Command) {

@@ -17,17 +17,26 @@ const maxShownDifferences = 20
 
 // contentFlags holds the flags that make `diff` compare the contents of values.
 type contentFlags struct {
-	showsAll, showsKeysOnly bool
-	rulesPath               string
+	showsAll, showsKeysOnly, omitsStatus bool
+	rulesPath                            string
 }
 
 func addContentFlags(command *cobra.Command) *contentFlags {
 	flags := &contentFlags{}
 	command.Flags().BoolVar(&flags.showsAll, "cells", false, "list every changed cell, field and line, also with --json or in a lazy clone")
 	command.Flags().BoolVar(&flags.showsKeysOnly, "name-status", false, "list only the keys, and read no value")
+	command.Flags().BoolVar(&flags.omitsStatus, "name-only", false, "as --name-status, without the kind of change")
 	addRulesFlag(command, &flags.rulesPath)
-	command.MarkFlagsMutuallyExclusive("cells", "name-status")
+	command.MarkFlagsMutuallyExclusive("cells", "name-status", "name-only")
 	return flags
+}
+
+// getKeyPrinter returns the function that prints a change without its contents.
+func (f *contentFlags) getKeyPrinter(a *app) func(bkv.Change) {
+	if !f.omitsStatus {
+		return a.printChange
+	}
+	return func(change bkv.Change) { a.printText(a.formatKey(change.Key) + "\n") }
 }
 
 // printDiff lists the changes between two revisions. Unless asked to, it reads values only for a
@@ -38,8 +47,8 @@ func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *
 		return err
 	}
 	isRequested := flags.showsAll || rules != nil
-	if flags.showsKeysOnly || a.json && !isRequested {
-		return printList(a, repository.Diff(ctx, oldRevision, newRevision, prefix), a.printChange)
+	if flags.showsKeysOnly || flags.omitsStatus || a.json && !isRequested {
+		return printList(a, repository.Diff(ctx, oldRevision, newRevision, prefix), flags.getKeyPrinter(a))
 	}
 	return printList(a, repository.DiffContents(ctx, oldRevision, newRevision, prefix, bkv.ContentOptions{Rules: rules, AvoidDownloads: !isRequested}), func(change bkv.ContentChange) {
 		a.printChange(change.Change)

@@ -114,6 +114,7 @@ func newRemoteCommand(a *app) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    listRemotes,
 	}
+	acceptGitFlag(command, "verbose", "v")
 	command.AddCommand(
 		newRemoteInitCommand(a),
 		newRemoteStatusCommand(a),
@@ -206,6 +207,8 @@ func newListRemoteCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 	}
 	command.Flags().BoolVarP(&listTags, "tags", "t", false, "list the tags instead")
+	acceptGitFlag(command, "heads", "")
+	command.MarkFlagsMutuallyExclusive("heads", "tags")
 	printListing := func(listing bkv.RemoteListing, err error) error {
 		refs := listing.Branches
 		if listTags {

@@ -27,6 +27,7 @@ func newRootCommand(a *app, args []string) *cobra.Command {
 		Long: `bkv is a versioned key-value store with branches, merges and plain file servers as remotes.
 
 A REV is a branch, a tag, REMOTE/BRANCH, HEAD, a commit hash or a unique prefix of one, or REV~N.
+BRANCH@{DATE}, such as 'main@{1 week ago}', is the head that the branch had on the remote then.
 
 Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4 merge conflict;
 5 done on only some servers; 6 remote unreachable or outcome unknown; 7 key or revision not found;
@@ -74,6 +75,28 @@ func protectNegativeNumber(root *cobra.Command, args []string) []string {
 		return args
 	}
 	return slices.Concat(args[:index], args[index+1:], []string{"--", args[index]})
+}
+
+// expandCountShorthand rewrites git's `log -5` as `log --max-count=5`.
+func expandCountShorthand(root *cobra.Command, args []string) []string {
+	index := slices.IndexFunc(args, func(argument string) bool {
+		return len(argument) > 1 && argument[0] == '-' && strings.Trim(argument[1:], "0123456789") == ""
+	})
+	if index < 0 {
+		return args
+	}
+	// The flags before it fail to parse if it is the value of the last one.
+	command, before, err := root.Find(args[:index])
+	if err != nil || command.Flags().Lookup("max-count") == nil || command.ParseFlags(before) != nil {
+		return args
+	}
+	return slices.Concat(args[:index], []string{"--max-count=" + args[index][1:]}, args[index+1:])
+}
+
+// acceptGitFlag adds a hidden flag of git that asks for what command does in any case.
+func acceptGitFlag(command *cobra.Command, name, shorthand string) {
+	command.Flags().BoolP(name, shorthand, false, "")
+	command.Flags().Lookup(name).Hidden = true
 }
 
 // runFunction is the type of cobra.Command.RunE.

@@ -35,7 +35,7 @@ func splitRemoteArgument(repository *bkv.Repository, args []string) (remoteName 
 			_, remoteBranch, _ := strings.Cut(ref.Name, "/")
 			return ref.Name == first || remoteBranch == first
 		})
-		if isKnown || strings.ContainsAny(first, "/*?") {
+		if isKnown || first == "HEAD" || strings.ContainsAny(first, "/*?") {
 			return "", args
 		}
 	}
@@ -65,8 +65,13 @@ so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the out
 		ValidArgsFunction: a.completeArguments(completeRemotes, completeRevisions),
 	}
 	command.Flags().BoolVar(&options.Tags, "tags", false, "also save every tag")
+	pushesAll := command.Flags().Bool("all", false, "save every branch")
+	acceptGitFlag(command, "set-upstream", "u")
+	acceptGitFlag(command, "atomic", "")
 	command.RunE = a.withTransfer("Pushing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		options.Remote, options.Branches = splitRemoteArgument(repository, args)
+		if options.Remote, options.Branches = splitRemoteArgument(repository, args); *pushesAll {
+			options.Branches = append(options.Branches, "*")
+		}
 		result, err := repository.Push(ctx, options)
 		err = classifyInterruption(result.Status, err)
 		return a.printResult(result, err, func() {
@@ -96,6 +101,7 @@ func newFetchCommand(a *app) *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.Lazy, "lazy", false, "fetch commits only; the repository is a lazy clone from then on")
 	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "in a lazy clone, also download the keys that start with `P`; '' selects all")
+	acceptGitFlag(command, "tags", "t")
 	command.RunE = a.withTransfer("Fetching", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote, options.Branches = splitRemoteArgument(repository, args)
 		result, err := repository.Fetch(ctx, options)

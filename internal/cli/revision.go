@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv"
+)
+
+func newRevParseCommand(a *app) *cobra.Command {
+	var isShort bool
+	command := &cobra.Command{
+		Use:   "rev-parse REV...",
+		Short: "Print each revision's full commit hash",
+		Example: `  bkv rev-parse main~1
+  bkv rev-parse 'main@{1 week ago}'`,
+		Args:              acceptArguments(1, math.MaxInt),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+	}
+	command.Flags().BoolVar(&isShort, "short", false, "print the first 12 digits")
+	acceptGitFlag(command, "verify", "")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) (err error) {
+		commits := make([]bkv.Hash, len(revisions))
+		for index, revision := range revisions {
+			if commits[index], err = repository.Resolve(ctx, revision); err != nil {
+				return err
+			}
+		}
+		if isShort {
+			return a.printHashes("%.12s\n", commits)
+		}
+		return a.printHashes("%s\n", commits)
+	})
+	return command
+}
+
+func (a *app) printHashes(format string, commits []bkv.Hash) error {
+	results := make([]commitResult, len(commits))
+	for index, commit := range commits {
+		results[index].Commit = commit
+	}
+	return printList(a, iterateSlice(results, nil), func(result commitResult) { a.printf(format, result.Commit) })
+}
+
+func newMergeBaseCommand(a *app) *cobra.Command {
+	var checksAncestor bool
+	command := &cobra.Command{
+		Use:               "merge-base REV REV",
+		Short:             "Print the best common ancestors of two revisions",
+		Example:           "  bkv merge-base main origin/lab/17",
+		Args:              acceptArguments(2, 2),
+		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
+	}
+	command.Flags().BoolVar(&checksAncestor, "is-ancestor", false, "print nothing, and exit 1 unless the first REV is an ancestor of the second")
+	acceptGitFlag(command, "all", "a")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		bases, err := repository.FindMergeBases(ctx, args[0], args[1])
+		switch {
+		case err != nil:
+			return err
+		case checksAncestor:
+			first, err := repository.Resolve(ctx, args[0])
+			if err == nil && !slices.Contains(bases, first) {
+				err = fmt.Errorf("%s is not an ancestor of %s", args[0], args[1])
+			}
+			return a.printResult(struct{}{}, err, nil)
+		case len(bases) == 0:
+			return fmt.Errorf("%s and %s have no common ancestor", args[0], args[1])
+		}
+		return a.printHashes("%s\n", bases)
+	})
+	return command
+}
