@@ -26,7 +26,7 @@ dist:
 		name=bkv-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ \
 			-ldflags '-s -w $(LDFLAGS)' ./cmd/bkv ./cmd/bkv-fileserver; \
-		cp -R $(wildcard README.md LICENSE) docs deploy examples dist/$$name/; \
+		cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs deploy examples dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

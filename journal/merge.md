@@ -81,3 +81,29 @@ and 48 s, so a version is limited to 500,000 rows; at that limit a merge takes 4
 Taking a whole side of a table discards the other side's clean cells, so a resolution can instead prefer
 a side in the conflicting cells only. That is limited to two heads: in a longer fold, the same choice would
 also decide conflicts between two other heads without anyone seeing them.
+
+## Many contended keys
+
+Every key that two heads changed differently was held until the end, with its report. Capping only the
+report would have left about 450 bytes a key, and repeating the fold for each range of keys is quadratic;
+neither was built. Past 32 MiB the fold now forgets the keys. Its tree still marks them, so they are
+streamed from there, joined with each head's difference from its base, and settled in batches. A smaller
+merge takes the old path, and the model test requires the same hash from both.
+
+Peak anonymous memory and time, one run each on a loaded machine. Most of the old time was presumably the
+collector, running without pause above its 400 MiB limit.
+
+| case | before | after |
+|---|---|---|
+| report of 600,000 conflicts, as JSON | 1,926 MiB, 22 s | 391 MiB, 3.7 s, the first 100,000 listed |
+| report of 5 million conflicts | not run | 397 MiB, 19 s |
+| 600,000 resolutions, to the same commit | 700 MiB, 25 s (a dry run) | 395 MiB, 6.1 s |
+
+The resolutions themselves are still held in memory.
+
+## Unrelated histories
+
+Labs that clone an empty remote, or only their own new branch, have no common ancestor, and `merge
+'origin/lab/*'` refused them as git does. The refusal guards against joining another data set, which a
+remote could never shed. A clone cannot make that mistake with its own origin, so it now applies only to
+other remotes and to local branches.
