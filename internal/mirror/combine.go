@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
@@ -69,7 +70,8 @@ func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, err
 }
 
 func (c *combiner) pushUntilMerged(ctx context.Context) error {
-	for previousRefs := []lengthlog.Ref(nil); ; {
+	var pushedRefs []lengthlog.Ref
+	for mayWait := false; ; {
 		c.runAll(ctx, func(ctx context.Context, m *member) error {
 			err := c.queue.renewOffer(ctx, m, c.commit)
 			if err == nil {
@@ -88,10 +90,9 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		for _, m := range usable {
 			refs = append(refs, c.queue.watches[m].ref)
 		}
-		if slices.Equal(refs, previousRefs) {
+		if slices.Equal(refs, pushedRefs) {
 			return errNotCombined // no race explains the last push's failure
 		}
-		previousRefs = refs
 
 		offers, err := c.loadCommits(ctx, usable)
 		if err != nil {
@@ -100,6 +101,14 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		heads := slices.DeleteFunc(slices.Compact(getHeads(refs)), object.Hash.IsZero)
 		if isMerged, err := c.isInAll(ctx, c.commit, getHeads(refs)); isMerged || err != nil {
 			return err
+		}
+		if mayWait && len(heads) > 1 {
+			// Another leader that has merged the commit on the first server is about to do so on the second.
+			if isMerged, _ := c.isInAll(ctx, c.commit, heads[:1]); isMerged {
+				if mayWait = false; reliable.Sleep(ctx, usable[0].getTakeoverDelay(inFlightFactor)) == nil {
+					continue
+				}
+			}
 		}
 		merged, err := c.mergeOffers(ctx, heads, offers)
 		if err == nil {
@@ -110,10 +119,11 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		}
 		c.rememberHolders(usable)
 		// A server that has failed is left out, as what it holds is unknown.
-		_, err = c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
+		result, err := c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
 		if err == nil {
 			return nil
 		}
+		pushedRefs, mayWait = refs, result.Status == Refused
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// times without progress. The author at rank r waits log2(1+r) times that.
 	minTakeoverDelay     = time.Second
 	takeoverRequestCount = 20
+	// inFlightFactor is the part of that delay which a push has to reach the second server.
+	inFlightFactor = 0.25
 	// maxOfferAge is the age beyond which an offer that precedes a sync is ignored.
 	maxOfferAge = 30 * time.Second
 	// A poll reads every newer offer again, so each rank adds pollIntervalPerRank.
@@ -42,16 +44,16 @@ type offerWatch struct {
 	offers map[object.Hash]remote.Offer
 	// durable holds statements that were in the durable prefix when they were read.
 	durable map[object.Hash]remote.Offer
-	// merged holds some ancestors of scannedHead and of the heads before it.
-	scannedHead object.Hash
-	merged      map[object.Hash]bool
+	// merged holds some ancestors of the heads whose slices are in scanned.
+	scanned map[lengthlog.Slice]bool
+	merged  map[object.Hash]bool
 }
 
 // NewOfferQueue returns the queue of the ref name. It performs no I/O.
 func (s *Session) NewOfferQueue(name string) *OfferQueue {
 	q := &OfferQueue{session: s, name: name, watches: map[*member]*offerWatch{}}
 	for _, m := range s.members {
-		q.watches[m] = &offerWatch{offers: map[object.Hash]remote.Offer{}, durable: map[object.Hash]remote.Offer{}, merged: map[object.Hash]bool{}}
+		q.watches[m] = &offerWatch{offers: map[object.Hash]remote.Offer{}, durable: map[object.Hash]remote.Offer{}}
 	}
 	return q
 }
@@ -112,14 +114,13 @@ func (q *OfferQueue) HasPendingOffers(ctx context.Context) bool {
 // scanHead notes which commits the head of m has merged.
 func (q *OfferQueue) scanHead(ctx context.Context, m *member) error {
 	watch := q.watches[m]
-	if watch.ref.Head == watch.scannedHead {
+	if watch.ref.Head.IsZero() || watch.scanned[watch.ref.Slice] {
 		return nil
 	}
-	merged, err := m.ListMerged(ctx, q.session.local, watch.ref)
+	merged, err := m.ListMerged(ctx, q.session.local, watch.ref, watch.scanned)
 	for head := range merged {
 		watch.merged[head] = true
 	}
-	watch.scannedHead = watch.ref.Head
 	return err
 }
 
@@ -150,14 +151,18 @@ func (q *OfferQueue) getRank(servers []*member, commit object.Hash) (rank, backl
 	return rank, backlog
 }
 
+func (m *member) getTakeoverDelay(factor float64) time.Duration {
+	return time.Duration(factor * float64(minTakeoverDelay+takeoverRequestCount*m.Client.GetTiming().MinLatency))
+}
+
 // WaitForMerge follows a Push that has offered commit. It returns true once another client has merged
 // commit on every usable server, and false once this client is a leader.
 func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool, error) {
 	s := q.session
 	progressTime, leastBacklog := time.Now(), math.MaxInt
 	for _, watch := range q.watches {
-		clear(watch.merged) // a power loss may have removed the heads that an earlier call saw
-		watch.scannedHead = object.Hash{}
+		// A power loss may have removed the heads that an earlier call saw.
+		watch.merged, watch.scanned = map[object.Hash]bool{}, map[lengthlog.Slice]bool{}
 	}
 	for isFirst := true; ; isFirst = false {
 		s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
@@ -186,10 +191,9 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 		}
 		factor := math.Log2(float64(1 + rank))
 		if lackingCount < len(usable) {
-			factor = max(factor, 0.25) // the commit on the second server is probably in flight
+			factor = max(factor, inFlightFactor)
 		}
-		takeoverDelay := minTakeoverDelay + takeoverRequestCount*usable[0].Client.GetTiming().MinLatency
-		if time.Since(progressTime) >= time.Duration(factor*float64(takeoverDelay)) {
+		if time.Since(progressTime) >= usable[0].getTakeoverDelay(factor) {
 			return false, nil
 		}
 		interval := minPollInterval + time.Duration(rank)*pollIntervalPerRank

@@ -40,7 +40,7 @@ func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog
 	}
 	history := local.Graph
 	if !local.HasHistory(ref.Head) {
-		if merged, err := s.ListMerged(ctx, local, ref); err != nil || merged[commit] {
+		if merged, err := s.ListMerged(ctx, local, ref, map[lengthlog.Slice]bool{}); err != nil || merged[commit] {
 			return serverHasCommit, err
 		}
 		commits, err := s.readHistory(ctx, local, ref, commit)
@@ -56,50 +56,6 @@ func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog
 		return serverHasCommit, err
 	}
 	return headsDiverge, nil
-}
-
-// ListMerged returns some ancestors of ref's head: the commits in the recent slices of its own chain,
-// and their parents. It reads none of the slices that those merge, of which there may be hundreds.
-func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref) (map[object.Hash]bool, error) {
-	header, err := s.readHeader(ctx, ref.Slice)
-	if err != nil {
-		return nil, ignoreDamage(err)
-	}
-	var chain []lengthlog.Slice
-	hasCommit := local.newCommitFilter(s.ListReadableHeads(local))
-	for _, link := range header.Skips {
-		if link.Depth == header.Depth-1-int64(len(chain)) && !hasCommit(link) {
-			chain = append(chain, link.Slice)
-		}
-	}
-	commits, extents := &object.Memory{}, make([][]fileRange, 1+len(chain))
-	store := newMemoryWriter(commits)
-	if extents[0], err = s.storeEmbedded(ref.Slice, header, store); err != nil {
-		return nil, err
-	}
-	err = s.readHeaders(ctx, chain, func(index int, header *Header, damage error) (err error) {
-		if damage == nil {
-			extents[1+index], err = s.storeEmbedded(chain[index], header, store)
-		}
-		return err
-	})
-	if err == nil {
-		err = ignoreDamage(s.readExtents(ctx, slices.Concat(extents...), store, nil))
-	}
-	if err != nil {
-		return nil, err
-	}
-	merged := map[object.Hash]bool{}
-	for stack := []object.Hash{ref.Head}; len(stack) > 0; {
-		hash := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; !merged[hash] {
-			merged[hash] = true
-			if commit, err := object.ReadCommit(ctx, commits, hash); err == nil {
-				stack = append(stack, commit.Parents...)
-			}
-		}
-	}
-	return merged, nil
 }
 
 func ignoreDamage(err error) error {

@@ -31,7 +31,7 @@ func (p *Push) compareRecent(ctx context.Context, ref lengthlog.Ref, commit obje
 	if p.mode == CombinedPush {
 		return headsDiverge, nil
 	}
-	merged, err := p.server.ListMerged(ctx, p.local, ref)
+	merged, err := p.server.ListMerged(ctx, p.local, ref, map[lengthlog.Slice]bool{})
 	if merged[commit] {
 		return serverHasCommit, nil
 	}

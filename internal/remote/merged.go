@@ -1,0 +1,122 @@
+package remote
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+const (
+	// maxPreviousRefCount bounds the earlier heads of a ref that ListMerged reads.
+	maxPreviousRefCount = 16
+	// ListMerged follows the dependencies of merges with up to maxFollowedCount of them, for up to
+	// maxMergedRoundCount round trips. A leader that has lost races wraps its large merge in such merges.
+	maxFollowedCount    = 3
+	maxMergedRoundCount = 5
+)
+
+// ListMerged returns some ancestors of ref's head: the commits of its recent pushes, and their parents.
+// It reads none of the offers that those merge, of which there may be hundreds. It skips the slices in
+// scanned, and adds those that it reads.
+func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref, scanned map[lengthlog.Slice]bool) (map[object.Hash]bool, error) {
+	var (
+		queue     []lengthlog.Slice
+		stack     []object.Hash
+		extents   []fileRange
+		commits   = &object.Memory{}
+		store     = newMemoryWriter(commits)
+		hasCommit = local.newCommitFilter(s.ListReadableHeads(local))
+		isOffered = s.getOfferedSlices()
+	)
+	enqueue := func(link Link) {
+		if link.HasCommits && !scanned[link.Slice] && !hasCommit(link) {
+			scanned[link.Slice], queue = true, append(queue, link.Slice)
+		}
+	}
+	for _, recent := range s.listRecentRefs(ref) {
+		stack = append(stack, recent.Head)
+		enqueue(NewLink(recent.Slice, recent.Head))
+	}
+	for roundCount := 0; len(queue) > 0 && roundCount < maxMergedRoundCount; roundCount++ {
+		round, headers := queue, make([]*Header, len(queue))
+		queue = nil
+		err := s.readHeaders(ctx, round, func(index int, header *Header, _ error) error {
+			headers[index] = header
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		for index, header := range headers {
+			if header == nil {
+				continue // it is damaged
+			}
+			ranges, err := s.storeEmbedded(round[index], header, store)
+			if extents = append(extents, ranges...); err != nil {
+				return nil, err
+			}
+			for position, link := range header.Skips {
+				if round[index] == ref.Slice && link.Depth == header.Depth-1-int64(position) {
+					enqueue(link)
+				}
+			}
+			for _, link := range header.Dependencies {
+				if count := len(header.Dependencies); count > 1 && count <= maxFollowedCount && !isOffered[link.Slice] {
+					enqueue(link)
+				}
+			}
+		}
+	}
+	if err := ignoreDamage(s.readExtents(ctx, extents, store, nil)); err != nil {
+		return nil, err
+	}
+	merged := map[object.Hash]bool{}
+	for len(stack) > 0 {
+		hash := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; !merged[hash] {
+			merged[hash] = true
+			if commit, err := object.ReadCommit(ctx, commits, hash); err == nil {
+				stack = append(stack, commit.Parents...)
+			}
+		}
+	}
+	return merged, nil
+}
+
+// listRecentRefs returns ref, and the states that it replaced since the checkpoint, newest first. Each
+// head descends from the next, as only a repair, which marks the record, can move a ref otherwise.
+func (s *Server) listRecentRefs(ref lengthlog.Ref) []lengthlog.Ref {
+	refs, token, name := []lengthlog.Ref{ref}, ref.Token, ""
+	records := s.view.replay.Records
+	for index := len(records) - 1; index >= 0 && len(refs) <= maxPreviousRefCount; index-- {
+		record := &records[index]
+		if record.Nonce != token {
+			continue
+		}
+		position := slices.IndexFunc(record.Updates, func(update lengthlog.Update) bool {
+			return update.Name == name || (name == "" && update.Head == ref.Head)
+		})
+		if position < 0 || !record.After.Mark.IsZero() {
+			break
+		}
+		update := record.Updates[position]
+		if name != "" {
+			refs = append(refs, record.GetRef(update))
+		}
+		token, name = update.Expected, update.Name
+	}
+	return refs
+}
+
+// getOfferedSlices returns the slices of the mergeable pushes since the checkpoint.
+func (s *Server) getOfferedSlices() map[lengthlog.Slice]bool {
+	offered := map[lengthlog.Slice]bool{}
+	for _, record := range s.view.replay.Records {
+		if record.Mergeable && len(record.Updates) == 1 {
+			offered[record.Updates[0].Slice] = true
+		}
+	}
+	return offered
+}
