@@ -226,17 +226,19 @@ func (a *Audit) ListSalvaged() []Candidate {
 		name string
 		id   lengthlog.ID
 	}
-	isSeen, isReplaced := map[lengthlog.ID]bool{}, map[token]bool{}
+	isSeen, isReplaced, isOffered := map[lengthlog.ID]bool{}, map[token]bool{}, map[Head]bool{}
 	for index := range a.records {
 		record := &a.records[index]
 		isSeen[record.Nonce] = true
-		// An author expects only a token that it has seen on the ref, except in a merge offer or a
-		// label. So the first entry that expects a token was accepted.
+		// An author expects only a token that it has seen on the ref, except in a merge offer, its
+		// retraction or a label. So the first entry that expects a token was accepted.
 		isRefused := func(update lengthlog.Update) bool {
 			if update.Expected.IsZero() {
 				return !refs[update.Name].Token.IsZero()
 			}
-			return isReplaced[token{update.Name, update.Expected}] || (record.Mergeable && !isSeen[update.Expected])
+			head := Head{update.Name, update.Head}
+			isOffered[head] = isOffered[head] || record.Mergeable
+			return isReplaced[token{update.Name, update.Expected}] || (isOffered[head] && !isSeen[update.Expected])
 		}
 		isOfLostEpoch := record.Void && record.Epoch > record.After.Position.Epoch
 		if (a.Tables.HasCommitted(record) || isOfLostEpoch) && !slices.ContainsFunc(record.Updates, isRefused) {
