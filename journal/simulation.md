@@ -75,3 +75,6 @@ These failed on correct code, and the recovery check was changed:
   epoch on the operator's word would close it.
 - A lazy clone with read-only access cannot append the barrier, so bug 5 remains for it, until the
   author pushes again.
+- Bit rot that raises the version in `format` and also damages its checksum reads as a newer format, so
+  `repair` refuses that server (2 of 100,000 seeds). Nothing is lost, and deleting the file lets the
+  repair run. Reading it as damage instead would let an old client overwrite a newer remote.
