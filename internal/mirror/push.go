@@ -167,6 +167,8 @@ func (p *pairPush) finish(ctx context.Context) {
 		var err error
 		if current.status != remote.Saved {
 			err = current.Withdraw(ctx, current.peer)
+		} else {
+			defer m.StartWitness(ctx)()
 		}
 		if err == nil {
 			err = current.Finish(ctx)

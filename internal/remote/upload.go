@@ -147,7 +147,7 @@ func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
 		stored := u.rollback
 		stored.Lengths = l.pack.Lengths
 		lock := u.server.startLock(u.lockContext, l.pack.ID, stored)
-		l.writer = &packWriter{server: u.server, id: l.pack.ID, lock: lock, proved: l.pack.Lengths}
+		l.writer = &packWriter{server: u.server, id: l.pack.ID, lock: lock, epoch: u.epoch, committed: l.pack.Lengths, proved: l.pack.Lengths}
 		u.writers = append(u.writers, l.writer)
 	}
 	return l.writer
