@@ -1,7 +1,7 @@
 export CGO_ENABLED = 0
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-LDFLAGS = -X github.com/cuvela/bkv/internal/cli.version=$(VERSION)
+LDFLAGS = -X github.com/cuvela/bkv/internal/version.release=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 

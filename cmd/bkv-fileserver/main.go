@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/version"
 )
 
 // shutdownTimeout is how long running requests may take after SIGINT or SIGTERM.
@@ -108,9 +109,14 @@ func parseArguments(arguments []string, helpOutput io.Writer) (config fileserver
 	flags.DurationVar(&faults.Latency, "latency", 0, "add the round-trip time `DURATION` to each request")
 	bandwidth := flags.Float64("bandwidth", 0, "limit each client to `BYTES` per second in each direction")
 	flags.Int64Var(&faults.Seed, "seed", 0, "seed the faults with `N` (default random)")
+	printsVersion := flags.Bool("version", false, "print the version")
 
 	if err := flags.Parse(arguments); err != nil {
 		return config, "", failure.Errorf(failure.ErrInvalid, "%w; see bkv-fileserver --help", err)
+	}
+	if *printsVersion {
+		fmt.Fprintln(helpOutput, "bkv-fileserver version", version.Describe())
+		return config, "", pflag.ErrHelp
 	}
 	if flags.NArg() > 0 {
 		return config, "", failure.Errorf(failure.ErrInvalid, "expected only flags, got %d other arguments; see bkv-fileserver --help", flags.NArg())

@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fileserver"
 	"github.com/cuvela/bkv/internal/transport"
@@ -103,5 +105,12 @@ func TestInvalidArguments(t *testing.T) {
 		if !errors.Is(err, failure.ErrInvalid) || strings.Contains(fmt.Sprint(err), "secret") {
 			t.Errorf("%q: error %v, expected invalid input without a token", arguments, err)
 		}
+	}
+}
+
+func TestPrintVersion(t *testing.T) {
+	var stdout strings.Builder
+	if err := runServer(t.Context(), []string{"--version"}, &stdout, io.Discard); !errors.Is(err, pflag.ErrHelp) || !strings.Contains(stdout.String(), runtime.Version()) {
+		t.Errorf("--version printed %q and returned %v", stdout.String(), err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cuvela/bkv/internal/version"
 )
 
 type commandEntry struct {
@@ -77,7 +79,7 @@ func addCommands(a *app, root *cobra.Command, args []string) {
 			return slices.Contains([]string{"help", "--help", "-h", cobra.ShellCompRequestCmd, cobra.ShellCompNoDescRequestCmd}, argument)
 		})
 	if needsAll || slices.Contains(args, "--version") || slices.Contains(args, "-v") {
-		root.Version = getVersion()
+		root.Version = version.Describe()
 	}
 	for _, group := range groups {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

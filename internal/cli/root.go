@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,9 +12,6 @@ import (
 
 	"github.com/cuvela/bkv"
 )
-
-// version is set by `make dist` and `make install`. Otherwise it comes from the module's build information.
-var version string
 
 // newRootCommand returns the command tree for the command line args.
 func newRootCommand(a *app, args []string) *cobra.Command {
@@ -51,14 +46,6 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 	flags.BoolVarP(&a.quiet, "quiet", "q", false, "print no progress and no summary")
 	addCommands(a, root, args)
 	return root
-}
-
-func getVersion() string {
-	name := version
-	if info, found := debug.ReadBuildInfo(); found && name == "" {
-		name = info.Main.Version
-	}
-	return name + " (" + runtime.Version() + " " + runtime.GOOS + "/" + runtime.GOARCH + ")"
 }
 
 // protectNegativeNumber rewrites `put KEY -1.5` so that the value is not parsed as flags.
