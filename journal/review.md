@@ -11,7 +11,7 @@ each suspicion with the real programs or a failing test before any change.
 | bug | how it was found | fix |
 |---|---|---|
 | A remote was given one URL of another pair, refused, and corrected with `set-url`. The client kept the foreign server's positions, and **marked the healthy server as stale** for everyone. | Reading `checkPair`, which cleared only the format; then the command line. | The mismatch clears everything that was learned from a newly seen server. Remembered formats are compared too, so a foreign server is also refused while its supposed peer is down. |
-| On a single server, damage to the last entries of `lengths` looked like an unfinished append. A new client **was given an old head**, `verify` passed, and nothing kept a sweep from truncating the saved push. | 480 trials that each flip, zero, overwrite, truncate or delete part of one file of a server or a clone: 16 showed it, none on a pair. | `buckets/witness`, below. The same 240 single-server trials then showed none. |
+| On a single server, damage to the last entries of `lengths` looked like an unfinished append. A new client **was given an old head**, `verify` passed, and nothing kept a sweep from truncating the saved push. | 480 trials that each flip, zero, overwrite, truncate or delete part of one file of a server or a clone: 15 showed it, none on a pair. | `buckets/witness`, below. 240 further single-server trials then showed none. |
 | A push whose own pack had lost committed bytes moved to a new pack and **reported `saved`** on top of the missing data. | Reading `locateAppend`, which took a short file for a shared one. | Finding the append's marker below the committed length is a loss. A loss from a superseded epoch marks nothing. |
 | `repair` took the retraction of a merge offer for an accepted entry whose predecessor was lost, and **salvaged that head instead of the saved one**. | Reading `ListSalvaged` against the newer entries of `sync`. | An entry for an offered head that expects an unknown token counts as refused. |
 
