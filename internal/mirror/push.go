@@ -90,6 +90,11 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 		}
 		p.attempts[m] = &attempt{Push: m.NewPush(ctx, s.local, request.Heads, request.Mode)}
 		defer p.attempts[m].Abort()
+		// The second server's commit comes two round trips after the first's. Its upload leaves that
+		// time to the first's, with which it may share a link (journal/push-storm.md).
+		if peer := s.getPeer(m); peer != nil && m.Memory.Format.Index == 1 {
+			p.attempts[m].UploadDelay = 2 * min(peer.Memory.Latency, m.Memory.Latency)
+		}
 	}
 
 	s.runAll(ctx, func(ctx context.Context, m *member) (err error) {

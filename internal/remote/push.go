@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
@@ -27,6 +28,8 @@ const (
 // Push saves heads on one server. The calls are Check, then Proceed and Commit or else Withdraw,
 // and always Finish. The steps are separate so that a caller can order them across two servers.
 type Push struct {
+	// UploadDelay, if set before Check, postpones an upload that starts early.
+	UploadDelay time.Duration
 	// RefusedNames are the refs that made the status Refused.
 	RefusedNames []string
 	// ForeignCommitCount is the number of other clients' commit entries that arrived during the push.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // transfer is a plan with its running upload.
@@ -41,18 +44,20 @@ func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
 	if slices.ContainsFunc(early.relied, func(h *holder) bool { return h.Epoch != durable.Epoch }) {
 		return false, nil
 	}
-	p.startTransfer(early, durable.Epoch)
+	p.startTransfer(early, durable.Epoch, p.UploadDelay)
 	return early.needsBarrier(durable), nil
 }
 
-func (p *Push) startTransfer(plan *plan, epoch int64) {
+func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(p.background)
 	parts := slices.Clone(p.server.Memory.Parts)
 	go func() {
 		defer close(t.done)
-		t.err = t.sendPlan(ctx, plan, parts)
+		if t.err = reliable.Sleep(ctx, delay); t.err == nil {
+			t.err = t.sendPlan(ctx, plan, parts)
+		}
 	}()
 	p.current = t
 }
@@ -109,7 +114,7 @@ func (p *Push) Proceed(ctx context.Context) error {
 		epoch := s.GetSummary().Position.Epoch
 		isConfirmed, err := s.confirmPlan(ctx, p.local, next)
 		if err == nil && isConfirmed {
-			p.startTransfer(next, epoch)
+			p.startTransfer(next, epoch, 0)
 			p.current.isConfirmed = true
 			p.current.permit(true)
 		} else if err == nil {
