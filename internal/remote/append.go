@@ -93,16 +93,26 @@ type commitResult struct {
 // has absorbed the attempts; sending the entry again is always harmless.
 func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
 	entry.Kind, entry.Time, entry.Author = lengthlog.KindCommit, s.environment.Now().Unix(), s.environment.Author
-	nonces, err := s.appendEntryThen(ctx, entry, onAcknowledged)
-	if err != nil {
-		return commitResult{}, err
-	}
 	var selection lengthlog.Selection
 	for _, update := range entry.Updates {
 		selection.Refs = append(selection.Refs, update.Name)
 	}
 	for _, slice := range entry.Slices {
 		selection.Packs = append(selection.Packs, slice.Pack)
+	}
+	// The author of an offer keeps its records, as they hold the other offers.
+	skipRecords := func() {}
+	if !entry.Mergeable {
+		var stop func()
+		skipRecords, stop = s.startCheckpointAdvance(ctx, selection)
+		defer stop()
+	}
+	nonces, err := s.appendEntryThen(ctx, entry, func() {
+		onAcknowledged()
+		skipRecords()
+	})
+	if err != nil {
+		return commitResult{}, err
 	}
 	var result commitResult
 	if result.state, err = s.resolve(ctx, selection, true); err != nil {

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -21,6 +23,9 @@ const (
 	keptCheckpointCount = 8
 	// maxRejectedCount is the number of unusable checkpoints after which a session replays from offset 0.
 	maxRejectedCount = 4
+	// A view moves to a newer checkpoint only after minAdvanceAge, and by minAdvanceIntervalCount intervals.
+	minAdvanceAge           = time.Second
+	minAdvanceIntervalCount = 8
 	// maxBucketGap is the number of unneeded bytes that is cheaper to read than another request.
 	maxBucketGap = 512
 )
@@ -129,6 +134,42 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 		return err
 	}
 	return s.restoreDurable(durable)
+}
+
+// startCheckpointAdvance looks, beside the caller's append, for a checkpoint far beyond that of an old
+// view. apply moves the view to it, so that the read-back of a slow push in a crowd skips what the
+// others have appended meanwhile. The caller must not use the view before apply or stop.
+func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog.Selection) (apply, stop func()) {
+	if s.view.loadedAt.IsZero() || time.Since(s.view.loadedAt) < minAdvanceAge {
+		return func() {}, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	durable, epoch := s.view.getDurableSummary().Position, s.GetSummary().Position.Epoch
+	minOffset := s.GetSummary().Position.Offset + minAdvanceIntervalCount*s.environment.Sizes.CheckpointInterval
+	var next checkpointBase
+	var search sync.WaitGroup
+	search.Go(func() {
+		// After any error the view stays where it is, and its read-back meets that error itself.
+		latest, _ := s.readLatestCheckpoint(ctx)
+		summary := latest.getSummary()
+		if summary.Position.Offset < minOffset || summary.Position.Epoch != epoch || latest.Server != s.view.format.Server {
+			return
+		}
+		if durable.Offset > 0 {
+			if hasAnchor, _ := s.readAnchor(ctx, durable); !hasAnchor {
+				return
+			}
+		}
+		if s.loadBuckets(ctx, &latest, selection) == nil {
+			next = latest
+		}
+	})
+	apply = sync.OnceFunc(func() {
+		if search.Wait(); next.Checkpoint != nil {
+			s.view = view{format: s.view.format, base: next, replay: lengthlog.Replay{Base: next.Summary}, loadedAt: time.Now()}
+		}
+	})
+	return apply, func() { cancel(); search.Wait() }
 }
 
 // loadBuckets adds the buckets for selection to base, from Memory's cache where a digest matches.

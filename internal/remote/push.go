@@ -265,7 +265,9 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 	if err != nil {
 		return result, err
 	}
-	p.ForeignCommitCount = 0
+	if p.ForeignCommitCount = 0; s.view.replay.Base.Position.Offset > p.startOffset {
+		p.ForeignCommitCount++ // a newer checkpoint has absorbed some
+	}
 	for _, record := range s.view.replay.Records[s.view.replay.CountRecordsBefore(p.startOffset):] {
 		if record.Kind == lengthlog.KindCommit && record.Push != p.id {
 			p.ForeignCommitCount++

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,8 @@ type view struct {
 	// durableCount is the number of records in the durable prefix (I4). Later ones are provisional,
 	// and every refresh reads them again.
 	durableCount int
+	// loadedAt is when Load chose the checkpoint, and zero if something else did.
+	loadedAt time.Time
 }
 
 // GetFormat returns the format that Load read.
@@ -81,7 +84,7 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 	err := first.Wait()
 	var hasAnchor bool
 	if err == nil {
-		s.view = view{base: checkpoint}
+		s.view = view{base: checkpoint, loadedAt: time.Now()}
 		s.view.replay.Base = checkpoint.getSummary()
 		var second errgroup.Group
 		second.Go(func() error {
