@@ -71,9 +71,9 @@ func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, err
 
 func (c *combiner) pushUntilMerged(ctx context.Context) error {
 	var pushedRefs []lengthlog.Ref
-	for mayWait := false; ; {
+	for mayWait, lossCount := false, 0; ; {
 		c.runAll(ctx, func(ctx context.Context, m *member) error {
-			err := c.queue.renewOffer(ctx, m, c.commit)
+			err := c.queue.renewOffer(ctx, m, c.commit, lossCount >= maxLossCount)
 			if err == nil {
 				err = m.Refresh(ctx)
 			}
@@ -123,7 +123,7 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		pushedRefs, mayWait = refs, result.Status == Refused
+		pushedRefs, mayWait, lossCount = refs, result.Status == Refused, lossCount+1
 	}
 }
 

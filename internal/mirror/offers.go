@@ -19,6 +19,9 @@ const (
 	takeoverRequestCount = 20
 	// inFlightFactor is the part of that delay which a push has to reach the second server.
 	inFlightFactor = 0.25
+	// yieldFactor is the part of it for which a plain push yields to a leader that has lost maxLossCount races.
+	yieldFactor  = 0.5
+	maxLossCount = 2
 	// maxOfferAge is the age beyond which an offer that precedes a sync is ignored.
 	maxOfferAge = 30 * time.Second
 	// A poll reads every newer offer again, so each rank adds pollIntervalPerRank.
@@ -203,14 +206,22 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 	}
 }
 
-// renewOffer offers commit again if a checkpoint hides it, so that newer syncs wait behind it and merge it.
-func (q *OfferQueue) renewOffer(ctx context.Context, m *member, commit object.Hash) error {
+// renewOffer offers commit again if a checkpoint hides it, so that newer syncs wait behind it and merge
+// it, or with isStarving, so that plain pushes yield.
+func (q *OfferQueue) renewOffer(ctx context.Context, m *member, commit object.Hash, isStarving bool) error {
 	watch := q.watches[m]
-	if offer, found := watch.durable[commit]; found && m.IsCheckpointed(watch.offers[commit]) {
+	if offer, found := watch.durable[commit]; found && (isStarving || m.IsCheckpointed(watch.offers[commit])) {
 		offer.IsRetracted = false
 		return m.RestateOffer(ctx, q.name, offer)
 	}
 	return nil
+}
+
+// yieldToLeader delays a plain push once, for a leader that cannot finish a merge between two pushes.
+func (p *pairPush) yieldToLeader(ctx context.Context) {
+	if first := p.listUsable()[0]; !p.isRefused() && p.attempts[first].IsLeaderWaiting() {
+		_ = reliable.Sleep(ctx, first.getTakeoverDelay(yieldFactor)) // the commit reports a cancellation
+	}
 }
 
 // Retract tells the other syncs neither to wait for commits nor to merge them. A leader that has

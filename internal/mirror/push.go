@@ -105,6 +105,7 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 		p.reclaimSpace(ctx)
 		return PushResult{Status: Unknown}, err
 	}
+	p.yieldToLeader(ctx)
 	p.commitInOrder(ctx)
 	p.excludeStale()
 	p.finish(ctx)

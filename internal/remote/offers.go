@@ -85,6 +85,31 @@ func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer) err
 	return err
 }
 
+// IsLeaderWaiting follows Check. It reports whether a sync has renewed an unmerged offer for a ref of
+// this PlainPush since the ref's last move but one. A leader does so when it keeps losing races.
+func (p *Push) IsLeaderWaiting() bool {
+	s := p.server
+	if p.mode != PlainPush || p.status != Pending {
+		return false
+	}
+	records := s.view.replay.Records
+	for _, update := range p.updates[:min(len(p.updates), maxPreviousRefCount)] {
+		token, moveCount := update.Expected, 0
+		for index := len(records) - 1; index >= 0 && moveCount < 2 && !token.IsZero(); index-- {
+			record := &records[index]
+			if len(record.Updates) != 1 || record.Updates[0].Name != update.Name {
+				continue
+			}
+			if record.Nonce == token {
+				token, moveCount = record.Updates[0].Expected, moveCount+1
+			} else if record.Mergeable && len(record.Slices) == 0 && !p.local.HasHistory(record.Updates[0].Head) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // GetOfferAge returns the age of offer. It is wrong by the difference between two machines' clocks.
 func (s *Server) GetOfferAge(offer Offer) time.Duration {
 	return s.environment.Now().Sub(time.Unix(offer.Time, 0))

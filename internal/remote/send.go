@@ -167,6 +167,9 @@ func (s *sender) walkUnsent(ctx context.Context, commits []object.Hash, usedPart
 		sent[key] = struct{}{}
 		return visitUnsent(hash, kind)
 	}
+	if err := prefetchRelayed(ctx, s.upload.local, commits); err != nil {
+		return err
+	}
 	for _, commit := range commits {
 		if err := WalkCommit(ctx, s.upload.local.Reader, commit, visit); err != nil {
 			return err
