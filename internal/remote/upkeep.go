@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
 	// sweepPeriod is the mean number of upkeep steps between two listings of all packs.
-	sweepPeriod = 16
+	sweepPeriod    = 16
+	busySampleTime = 250 * time.Millisecond
 	// maxMergeStepCount bounds the index merges of one upkeep step.
 	maxMergeStepCount = 4
 )
@@ -41,6 +44,20 @@ func (p *Push) IsUpkeepDue() bool {
 		previousEnd = record.End
 	}
 	return false
+}
+
+// IsBusy reports whether the length record grows by a checkpoint interval within busySampleTime. Another
+// push has then been chosen for a later step of upkeep.
+func (s *Server) IsBusy(ctx context.Context) (bool, error) {
+	before, err := s.Client.Stat(ctx, lengthsPath)
+	if err == nil {
+		err = reliable.Sleep(ctx, busySampleTime)
+	}
+	if err != nil {
+		return false, err
+	}
+	after, err := s.Client.Stat(ctx, lengthsPath)
+	return after.Size-before.Size >= s.environment.Sizes.CheckpointInterval, err
 }
 
 // getTailLength returns the number of bytes of the length record after the loaded checkpoint.
