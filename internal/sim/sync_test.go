@@ -30,7 +30,7 @@ func commitValue(key, value string) step {
 func expectSyncError(options bkv.MergeOptions, expected error) step {
 	return func(p *process, r *bkv.Repository) error {
 		if _, err := r.Sync(p.ctx, bkv.SyncOptions{Merge: options}); !errors.Is(err, expected) {
-			return fmt.Errorf("the sync ended with %v, expected %v", err, expected)
+			return fmt.Errorf("the sync ended with %q, expected %q", fmt.Sprint(err), expected.Error())
 		}
 		return nil
 	}
@@ -78,7 +78,7 @@ func (w *world) requireSavedWithin(limit time.Duration, syncs []*process) {
 func (w *world) requireAbsent(key string) {
 	w.runCommand(w.addClient(), "clone, get", func(p *process, r *bkv.Repository) error {
 		if _, err := r.Get(p.ctx, sharedBranch, key); !errors.Is(err, bkv.ErrNotFound) {
-			return fmt.Errorf("get %q: %v, expected ErrNotFound", key, err)
+			return fmt.Errorf("get %q: %q, expected ErrNotFound", key, fmt.Sprint(err))
 		}
 		return nil
 	})
@@ -147,7 +147,7 @@ func TestOnlyPermittedCommitsAreMerged(t *testing.T) {
 	for name, attempt := range map[string]step{
 		"refused push": func(p *process, r *bkv.Repository) error {
 			if _, err := r.Push(p.ctx, bkv.PushOptions{}); !errors.Is(err, bkv.ErrRefused) {
-				return fmt.Errorf("the push ended with %v, expected ErrRefused", err)
+				return fmt.Errorf("the push ended with %q, expected ErrRefused", fmt.Sprint(err))
 			}
 			return nil
 		},
