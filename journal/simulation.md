@@ -57,6 +57,7 @@ Each has a directed test, named here without its `Test` prefix.
 | 13 | `sync` never ended, and appended offers for ever, if the refusing server's head had rotted: the fetch did without that server, and the push did not. | 1 of 68,000 seeds, and two workers that did not finish | Stop after 6 refusals of one commit | `SyncEndsIfTheRefusingHeadCannotBeFetched` |
 | 14 | **A clone could not sync any more.** A commit was killed before its sync, and the next command added it to the commit graph. A power loss kept the graph and lost the commit, which every fetch then skipped. | 1 of 120,000 seeds | Flush the store before indexing | `CommitGraphNeverOutlivesAnUnsyncedCommit` |
 | 15 | Caused by the fix for bug 8. Repair moved the refs off a slice that it could not replace, but started no epoch, so a client that remembered the slice linked to it again. | 1 of 120,000 seeds | Such a slice starts an epoch | `NoClientLinksToASliceThatRepairCouldNotReplace` |
+| 16 | Bit rot that raised the version in `format` and also damaged another field read as a newer format, so `repair` refused that server. | 2 of 100,000 seeds | A file of the current length is newer only if its digest matches its version | `BitRotInTheVersionAndAnotherFieldIsDamage` |
 
 ## Expectations that were wrong
 
@@ -75,6 +76,3 @@ These failed on correct code, and the recovery check was changed:
   epoch on the operator's word would close it.
 - A lazy clone with read-only access cannot append the barrier, so bug 5 remains for it, until the
   author pushes again.
-- Bit rot that raises the version in `format` and also damages its checksum reads as a newer format, so
-  `repair` refuses that server (2 of 100,000 seeds). Nothing is lost, and deleting the file lets the
-  repair run. Reading it as damage instead would let an old client overwrite a newer remote.

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,8 +38,13 @@ type Format struct {
 
 // NewFormat returns the format of one server of a remote.
 func NewFormat(repository lengthlog.ID, index, count int) Format {
-	digest := lengthlog.ComputeDigest(fmt.Appendf(nil, "%d %s %d %d", formatVersion, repository, index, count))
-	return Format{Version: formatVersion, Repository: repository, Index: index, Count: count, Server: digest}
+	format := Format{Version: formatVersion, Repository: repository, Index: index, Count: count}
+	format.Server = format.computeDigest()
+	return format
+}
+
+func (f Format) computeDigest() lengthlog.ID {
+	return lengthlog.ComputeDigest(fmt.Appendf(nil, "%d %s %d %d", f.Version, f.Repository, f.Index, f.Count))
 }
 
 // IsZero reports whether f is the zero value.
@@ -66,8 +72,9 @@ func decodeFormat(data []byte) (format Format, err error) {
 		format.Index >= 0 && format.Index < format.Count && format.Count <= 2 {
 		return format, nil
 	}
-	// If the checksum holds for this version, then only the version field is damaged.
-	if format.Version > formatVersion && format.Server != NewFormat(format.Repository, format.Index, format.Count).Server {
+	// Bit rot can raise the version, but it keeps the file's length and gives no matching digest.
+	current, _ := json.Marshal(NewFormat(lengthlog.ID{}, 0, 1))
+	if format.Version > formatVersion && (format.Server == format.computeDigest() || len(bytes.TrimSpace(data)) != len(current)) {
 		return Format{}, failure.Errorf(transport.ErrRejected,
 			"the remote has format version %d, and this program reads version %d; upgrade bkv", format.Version, formatVersion)
 	}
