@@ -92,23 +92,32 @@ func (u *upload) announce(content *sliceContent) {
 
 func (w *chainWriter) startContent() {
 	// Pages that are never written cost nothing, so the buffer has room for a last large record.
-	partSize := w.upload.server.environment.Sizes.Part
-	w.content = &sliceContent{data: make([]byte, markerSize, markerSize+partSize+partSize/4)}
+	size := w.getSizeLimit()
+	w.content = &sliceContent{data: make([]byte, markerSize, markerSize+size+size/4)}
 }
 
 // add adds an object, whose record appendRecord appends to a buffer.
 func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
-	// The second and third parts are smaller, so that the lanes do not all wait at the same time.
-	limit := w.upload.server.environment.Sizes.Part
-	if count := len(w.parts); count == 1 || count == 2 {
-		limit = limit * count / laneCount
-	}
-	if len(w.content.entries) > 0 && w.content.getSize() >= limit {
+	if len(w.content.entries) > 0 && w.content.getSize() >= w.getSizeLimit() {
 		if err := w.startPart(); err != nil {
 			return err
 		}
 	}
 	return w.content.add(hash, kind, appendRecord)
+}
+
+// getSizeLimit returns the size at which the current slice becomes a part. The first is larger, as a
+// push that fits in it takes a third of the requests. The next two are smaller, so that the lanes do
+// not all wait at the same time.
+func (w *chainWriter) getSizeLimit() int {
+	size := w.upload.server.environment.Sizes.Part
+	switch count := len(w.parts); count {
+	case 0:
+		return 2 * size
+	case 1, 2:
+		return size * count / laneCount
+	}
+	return size
 }
 
 func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
