@@ -26,8 +26,7 @@ const (
 	// latencyFactor raises each of them on a slow link or a busy machine.
 	latencyFactor = 6
 
-	maxMonitorStep    = 250 * time.Millisecond
-	minRefusalCount   = 3
+	maxMonitorStep    = 125 * time.Millisecond
 	minPeerReplyCount = 4
 	pingPath          = "format"
 )
@@ -62,7 +61,7 @@ func getSilenceLimit(ctx context.Context, m, other *member) time.Duration {
 	own, peer := m.Client.GetTiming(), other.Client.GetTiming()
 	limit, loadFactor := laterSilence, time.Duration(latencyFactor)
 	switch {
-	case own.RefusalCount >= minRefusalCount:
+	case own.RefusalCount > 0:
 		return refusedSilence
 	case ctx.Value(extendedSilenceKey{}) != nil || m.Client.IsSerial() || (!own.HasReplied() && own.ExpectedLatency == 0):
 		limit = unknownSilence
