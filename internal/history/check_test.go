@@ -163,6 +163,9 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
 		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
 		{"local commit lost", PromiseLocal, func(r *record) { r.get("pull c").Before = "merge" }},
+		{"push moves the local branch", PromiseLocal, func(r *record) {
+			r.add("push", Operation{Kind: KindPush, Client: "other", Branch: "main", Before: "root", After: "a", Status: "up-to-date"})
+		}},
 		{"crash", PromiseExitCode, func(r *record) { r.get("push c").Fault = "" }},
 		{"false corruption", PromiseExitCode, func(r *record) { r.get("fetch merge").ExitCode = exitCorrupt }},
 		{"status contradicts exit code", PromiseExitCode, func(r *record) { r.get("push a").Status = "partial" }},

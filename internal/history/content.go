@@ -97,7 +97,7 @@ func (c *checker) checkMerges() {
 	}
 }
 
-// checkLocalBranches requires that the successive heads of each local branch form a chain.
+// checkLocalBranches requires that the successive heads of each local branch form a chain, which no push extends.
 func (c *checker) checkLocalBranches() {
 	heads := map[[2]string]string{}
 	for _, operation := range c.operations {
@@ -114,6 +114,9 @@ func (c *checker) checkLocalBranches() {
 		}
 		if operation.Kind == KindCommit && operation.hasExited(exitOK) {
 			c.require(PromiseLocal, operation.After != operation.Before, operation, "exit code 0, but %s did not move", operation.Branch)
+		}
+		if operation.Kind == KindPush && !operation.End.IsZero() {
+			c.require(PromiseLocal, operation.After == operation.Before, operation, "moved %s from %s to %s", operation.Branch, operation.Before, operation.After)
 		}
 	}
 }
