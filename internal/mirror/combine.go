@@ -86,6 +86,9 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		if len(usable) == 0 {
 			return c.getFailure(ctx)
 		}
+		if !c.isEveryServerUsable() {
+			return errNotCombined // the merge would have one copy, so the caller's clone must hold it
+		}
 		var refs []lengthlog.Ref
 		for _, m := range usable {
 			refs = append(refs, c.queue.watches[m].ref)
@@ -118,7 +121,6 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 			return err
 		}
 		c.rememberHolders(usable)
-		// A server that has failed is left out, as what it holds is unknown.
 		result, err := c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
 		if err == nil {
 			return nil

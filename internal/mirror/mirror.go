@@ -164,8 +164,9 @@ func (s *Session) getFailure(ctx context.Context) error {
 		}
 	}
 	if isNew {
+		failed := s.members[max(0, slices.IndexFunc(s.members, func(m *member) bool { return m.getError() != nil }))]
 		return failure.Errorf(failure.ErrInvalid, "%s holds no remote; check the URL, create one with `bkv remote init`, "+
-			"or run `bkv repair` in an existing clone if the server's disk was replaced", s.members[0].URL)
+			"or run `bkv repair` in an existing clone if the server's disk was replaced", failed.URL)
 	}
 	return failure.Errorf(decisive, "%s", message)
 }

@@ -55,6 +55,7 @@ type PushResult struct {
 type pairPush struct {
 	*Session
 	attempts map[*member]*attempt
+	mode     remote.PushMode
 }
 
 type attempt struct {
@@ -76,7 +77,7 @@ func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, er
 
 // pushToUsable is Push without the servers that have failed.
 func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushResult, error) {
-	p := &pairPush{Session: s, attempts: map[*member]*attempt{}}
+	p := &pairPush{Session: s, attempts: map[*member]*attempt{}, mode: request.Mode}
 	for _, m := range s.members {
 		// A repeated push that only the other server still needs waits longer for it.
 		if !slices.ContainsFunc(request.Heads, func(head remote.Head) bool { return !m.Memory.HasDurableHead(head) }) &&
@@ -131,6 +132,9 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 	}
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
 	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
+	if p.mode == remote.CombinedPush && !p.storeSecondCopy(ctx, order) {
+		return
+	}
 	for _, m := range order {
 		if m.getError() != nil {
 			continue
@@ -147,6 +151,21 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 			p.attempts[peer].peer = m.Memory.Durable
 		}
 	}
+}
+
+// storeSecondCopy reports whether a leader's merge may become a head on the first of order. No clone has
+// that merge, so the other server must have its objects first, or one disk's loss would destroy a head.
+func (p *pairPush) storeSecondCopy(ctx context.Context, order []*member) bool {
+	if len(order) == 2 && p.isEveryServerUsable() {
+		p.runOn(ctx, order[1:], func(ctx context.Context, m *member) error { return p.attempts[m].CommitUpload(ctx, p.attempts[m].peer) })
+	}
+	return p.isEveryServerUsable()
+}
+
+// isEveryServerUsable reports whether the session has every server of the remote, and none has failed.
+func (s *Session) isEveryServerUsable() bool {
+	usable := s.listUsable()
+	return len(usable) > 0 && len(usable) == usable[0].GetFormat().Count
 }
 
 // excludeStale excludes a server that lost data after it had the heads. A repair marks the other server's

@@ -177,7 +177,13 @@ func (r *repair) repairAll(ctx context.Context, targets []*repairTarget) error {
 	if err := runStep((*repairTarget).restore); err != nil {
 		return err
 	}
-	return runStep((*repairTarget).finish)
+	return runStep(func(target *repairTarget, ctx context.Context) error {
+		// A lock's rollback copy can show a loss that no audit does. The mark makes the next attempt start an epoch.
+		err := target.finish(ctx)
+		target.member.setError(err)
+		r.markLosses(ctx)
+		return err
+	})
 }
 
 func (r *repair) collectEarlierHeads(targets []*repairTarget) {

@@ -50,15 +50,16 @@ func (w *world) damageFiles(contents disk) disk {
 }
 
 // checkRepair requires that work goes on against the intact server, and that repair puts the other
-// back in service (I8, I9).
-func (w *world) checkRepair() {
+// back in service (I8, I9). mayHaveLateRequests is set if requests from before the restore may still land.
+func (w *world) checkRepair(mayHaveLateRequests bool) {
 	repairer := w.addClient()
 	p := w.waitForExit(w.startCommand(repairer, "clone, read, push", readValues(3), switchTo(repairer.branch), w.commitKeys(1), pushBranch))
 	w.require(p.status == bkv.PushSaved || p.status == bkv.PushPartial, "liveness: %s failed although one server is intact: %v", p.name, p.err)
 	clones := slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return !c.isCloned })
 	runRepair := func() {
-		if w.waitForExit(w.startCommand(repairer, "repair", repairRemote(false))).err != nil {
+		if p := w.waitForExit(w.startCommand(repairer, "repair", repairRemote(false))); p.err != nil {
 			// The damaged server had the only copy of a partial push, apart from its author's.
+			w.requireCorruption(p)
 			w.countEvent("protocol: repair needed another clone")
 			for _, c := range clones {
 				w.waitForExit(w.startCommand(c, "repair", repairRemote(false)))
@@ -84,7 +85,7 @@ func (w *world) checkRepair() {
 			}
 		}
 	}
-	if w.runUntilIdle(); !slices.ContainsFunc(w.servers, hasNewEpoch) {
+	if w.runUntilIdle(); mayHaveLateRequests && !slices.ContainsFunc(w.servers, hasNewEpoch) {
 		// Only a new epoch voids the requests from before the restore. Those that have landed since the
 		// repair can show the loss for the first time.
 		runRepair()
@@ -227,5 +228,46 @@ func TestNoClientLinksToASliceThatRepairCouldNotReplace(t *testing.T) {
 		w.runCommand(w.addClone(false), "repair", repairRemote(false))
 		w.pushOwnBranch(lab)
 		s.hasLostData = false
+	})
+}
+
+// A leader's merge is in no clone. A lazy clone that has pulled it needs its nodes from the other server.
+func TestLeadersMergeSurvivesTheLossOfOneDisk(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		forEachRequest(t, 2, isCommitAppend, func(w *world, lab *client, hold func(*process) *request) {
+			s, winner, reader := w.servers[0], w.addClone(false), w.addClone(true)
+			if isPartitioned {
+				w.refuseConnections(lab, w.servers[1])
+			}
+			p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+			w.loseRace(p, winner, w.commitKeys(1))
+			held := hold(p)
+			if held == nil {
+				return
+			}
+			w.killProcess(p)
+			w.deliverRequest(held, delivery{})
+			w.runUntilIdle()
+			w.runCommand(reader, "pull", pullBranches(""))
+			s.replaceDisk(newDisk(), 0)
+			// The branch moves on, so that no sync computes the same merge again.
+			w.requireStatus(w.startSyncs([]*client{winner})[0], bkv.PushPartial)
+		})
+	}
+}
+
+func TestRepairActsOnALossThatOnlyALockShows(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s, backup := w.servers[1], w.servers[1].disk.copyFiles()
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		p := w.startPush(lab, 1)
+		lock := w.holdRequest(p, func(r *request) bool { return r.server == s && matchRequest(operationMkdir, "locks/")(r) })
+		w.killProcess(p)
+		w.runUntilIdle()
+		s.replaceDisk(backup, 0)
+		w.deliverRequest(lock, delivery{})
+		w.expireLocks()
+		w.runCommand(w.addClient(), "repair", repairRemote(false))
+		w.require(hasNewEpoch(s), "the repair started no epoch")
 	})
 }

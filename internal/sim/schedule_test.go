@@ -167,7 +167,8 @@ func (l *workload) startRandomCommand(c *client) *process {
 // saved and the servers become clean.
 func (w *world) checkRecovery() {
 	w.intercept = nil
-	if w.drawBool(0.5) {
+	isIdle := w.drawBool(0.5)
+	if isIdle {
 		w.runUntilIdle() // otherwise late requests land during the recovery
 	}
 	w.runFor(time.Second)
@@ -180,7 +181,7 @@ func (w *world) checkRecovery() {
 	w.tracef("RECOVERY")
 	w.isRecovering = true
 	if w.hasLostData() {
-		w.checkRepair()
+		w.checkRepair(!isIdle)
 	}
 	for _, c := range w.clients {
 		if c.isCloned {
