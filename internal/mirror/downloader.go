@@ -18,6 +18,9 @@ import (
 // minSplitCount is the number of objects from which a download uses both servers.
 const minSplitCount = 256
 
+// minRefusalCount is the number of refused connections after which a download does not try a server again.
+const minRefusalCount = 3
+
 // Cache holds downloaded objects.
 type Cache interface {
 	object.Reader
