@@ -102,13 +102,11 @@ func (a *Audit) checkPosition(position lengthlog.Position) {
 func (a *Audit) CheckPeer(ctx context.Context, peer lengthlog.Summary) error {
 	isStale := func() bool { return peer.PeerStaleEpoch >= a.GetSummary().Position.Epoch }
 	if !a.needsEpoch && (isStale() || a.view.replay.CheckPosition(peer.Peer) != lengthlog.Matched) {
-		// The summary may be newer than the last read.
+		// The summary may be newer than the last read, and a power loss may have removed provisional
+		// records even if the last bytes of that read still match.
+		a.view.replay.Rewind(a.view.durableCount)
 		err := a.readRecords(ctx, &a.view.replay, keepEntries)
-		if errors.Is(err, errAnchorMismatch) { // a power loss may have removed provisional records
-			a.view.replay.Rewind(a.view.durableCount)
-			err = a.readRecords(ctx, &a.view.replay, keepEntries)
-			a.applyRecords(min(len(a.records), len(a.view.replay.Records)))
-		}
+		a.applyRecords(min(len(a.records), len(a.view.replay.Records)))
 		if errors.Is(err, errAnchorMismatch) {
 			a.noteLoss(&LossError{Cause: err})
 		} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 // minRestoreTime is the least time for which a server is down while its disk is changed.
@@ -269,5 +270,29 @@ func TestRepairActsOnALossThatOnlyALockShows(t *testing.T) {
 		w.expireLocks()
 		w.runCommand(w.addClient(), "repair", repairRemote(false))
 		w.require(hasNewEpoch(s), "the repair started no epoch")
+	})
+}
+
+// The power loss keeps the last bytes of the unsynced entry, so the audit's next read seems to continue it.
+func TestAuditReadsProvisionalRecordsAgainBeforeItReportsALoss(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		verifier, other := w.addClone(false), w.addClone(false)
+		writer := w.startPush(lab, 3)
+		entry := w.holdRequest(writer, isCommitAppend)
+		w.killProcess(writer)
+		w.runUntilIdle()
+		w.landUnsynced(entry)
+		p := w.startCommand(verifier, "verify", verifyRemote)
+		held := w.holdRequest(p, func(r *request) bool { return r.server.index == 1 && r.path == "format" })
+		w.intercept = func(r *request) bool { return r.process == p && r.server.index == 1 }
+		w.runFor(200 * time.Millisecond)
+		w.intercept = nil
+		w.pauseProcess(p, 2*time.Second)
+		clear(entry.file.data[entry.file.durableLength : entry.endOffset-2*lengthlog.AnchorSize])
+		entry.file.durableLength = len(entry.file.data)
+		entry.server.losePower(nil, 0)
+		w.pushOwnBranch(other)
+		w.deliverRequest(held, delivery{})
+		w.requireSuccess(p)
 	})
 }
