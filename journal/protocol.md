@@ -54,8 +54,8 @@ evidence, since one damaged copy of an entry explains it; a full replay decides.
 
 ## The lock is off the critical path
 
-Safety never rests on the lock, so nothing waits for it: mkdir and the rollback copy travel beside the
-upload, and their deletion beside the commit. Waiting would add four round trips to six.
+Safety never rests on the lock, so nothing waits for it: its mkdir travels beside the upload, and its
+deletion beside the read-back. Waiting would add four round trips to six.
 
 ## A push that is behind
 
