@@ -144,7 +144,8 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 			current.status, err = current.Commit(ctx, current.peer)
 			return err
 		})
-		if current.status == remote.Refused {
+		// A server that has failed may lack a leader's merge, which would then have one copy.
+		if current.status == remote.Refused || (p.mode == remote.CombinedPush && m.getError() != nil) {
 			return
 		}
 		if peer := p.getPeer(m); peer != nil && current.hasHeads() {
