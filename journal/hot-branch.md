@@ -45,6 +45,8 @@ before, and 3 to 4 s in three after (7.7 s with 72 clients). The 116 s case itse
 
 ## Limits
 
+- While one server of a pair is down, each leader merges only its own commit, in its own clone. The table's
+  sustained figures predate that rule; [final-check.md](final-check.md) has its reason and its cost.
 - A sync with `--rules` or resolutions cannot be merged by others. It retries, and can starve.
 - A leader that has read an offer can merge it after its retraction, under the stored rules and without a conflict.
 - A leader holds up to 192 MiB of objects, and merges up to 512 offers at once. Beyond the memory limit it

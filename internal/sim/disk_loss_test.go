@@ -257,6 +257,32 @@ func TestLeadersMergeSurvivesTheLossOfOneDisk(t *testing.T) {
 	}
 }
 
+func TestLeadersMergeIsNoHeadOnTheSecondServerAlone(t *testing.T) {
+	forEachRequest(t, 2, isCommitAppend, func(w *world, lab *client, hold func(*process) *request) {
+		winner := w.addClone(false)
+		p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+		w.loseRace(p, winner, w.commitKeys(1))
+		held := hold(p)
+		if held == nil {
+			return
+		}
+		w.refuseConnections(lab, w.servers[0])
+		w.deliverRequest(held, delivery{isRefused: true})
+		base := w.servers[1].getDurableHead(sharedRef)
+		w.runUntil("the head of server1 to move", func() bool { return w.servers[1].getDurableHead(sharedRef) != base })
+		w.killProcess(p)
+		if head := w.servers[1].getDurableHead(sharedRef); head != w.servers[0].getDurableHead(sharedRef) {
+			w.runCommand(lab, "branch", func(_ *process, r *bkv.Repository) error {
+				current, err := r.GetCurrentBranch()
+				if err == nil && current.Commit != head {
+					return errors.New("the head of server1 is neither on server0 nor in the leader's clone")
+				}
+				return err
+			})
+		}
+	})
+}
+
 func TestRepairActsOnALossThatOnlyALockShows(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s, backup := w.servers[1], w.servers[1].disk.copyFiles()
