@@ -121,9 +121,6 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 	}
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
 	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
-	if len(order) == 2 && order[1].getError() == nil {
-		p.attempts[order[1]].ReleaseEarly()
-	}
 	for _, m := range order {
 		if m.getError() != nil {
 			continue

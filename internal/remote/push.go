@@ -243,10 +243,11 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 // commitSlices commits the proved slices of the current transfer with entry, and releases its locks.
 func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitResult, error) {
 	s, t := p.server, p.current
-	locks := t.listProvedLocks()
-	for _, lock := range locks {
-		if lock.beginRelease(); t.isReleasedEarly {
-			lock.finishRelease()
+	var locks []*packLock
+	for _, writer := range t.writers {
+		if !writer.hasUnproved {
+			locks = append(locks, writer.lock)
+			writer.lock.beginRelease()
 		}
 	}
 	isFirstCommit := len(t.uncommitted) > 0

@@ -9,31 +9,6 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// ReleaseEarly is for a server whose Commit comes after another's. Its rollback copy is deleted as
-// soon as the upload is proved, and its lock beside the commit entry instead of after it, so that the
-// push does not end waiting for them. Call it after Proceed.
-func (p *Push) ReleaseEarly() {
-	t := p.current
-	t.isReleasedEarly = true
-	t.releases.Go(func() {
-		if <-t.done; t.err == nil {
-			for _, lock := range t.listProvedLocks() {
-				lock.beginRelease()
-			}
-		}
-	})
-}
-
-// listProvedLocks returns the locks of the packs that end with a proved slice. The upload must have ended.
-func (u *upload) listProvedLocks() (locks []*packLock) {
-	for _, writer := range u.writers {
-		if !writer.hasUnproved {
-			locks = append(locks, writer.lock)
-		}
-	}
-	return locks
-}
-
 // Withdraw ends a push without moving a ref. What a short upload has sent is committed, so that the
 // next push does not send it again. A mergeable push uploads everything and offers its heads.
 func (p *Push) Withdraw(ctx context.Context, peer lengthlog.Position) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 )
 
 // transfer is a plan with its running upload.
@@ -12,12 +11,9 @@ type transfer struct {
 	*upload
 	plan        *plan
 	isConfirmed bool
-	// isReleasedEarly and releases belong to Push.ReleaseEarly.
-	isReleasedEarly bool
-	releases        sync.WaitGroup
-	cancel          context.CancelFunc
-	done            chan struct{}
-	err             error
+	cancel      context.CancelFunc
+	done        chan struct{}
+	err         error
 }
 
 // startEarly starts the upload from Memory alone, and reports whether it will need a barrier.
@@ -74,7 +70,6 @@ func (t *transfer) wait(ctx context.Context) error {
 func (t *transfer) stop() {
 	t.cancel()
 	<-t.done
-	t.releases.Wait()
 }
 
 // discardTransfer stops the current transfer. Finish rolls its packs back.
