@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,80 +11,65 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-const (
-	rollbackCopyName    = "rollback"
-	maxRollbackCopySize = 4 << 10
-)
-
 // rollbackCopy holds a pack's committed lengths before a push. It is a lower bound that reveals a
 // damaged length record. A truncation length never comes from it (I2).
+//
+// It is stored in the name of the push's lock. So the two appear and disappear together, and the copy
+// costs no request and no sync of its own (journal/push-storm.md).
 type rollbackCopy struct {
-	Server lengthlog.ID `json:"server"`
-	Epoch  int64        `json:"epoch"`
+	server lengthlog.ID
+	epoch  int64
 	lengthlog.Lengths
-	Author   string       `json:"author"`
-	Checksum lengthlog.ID `json:"checksum"`
 }
 
-func (c rollbackCopy) computeChecksum() lengthlog.ID {
-	return lengthlog.ComputeDigest(fmt.Appendf(nil, "%s %d %d %d", c.Server, c.Epoch, c.Data, c.Index))
+// getLockName returns the name of a lock on pack. unique is new for each lock.
+func (c rollbackCopy) getLockName(pack, unique lengthlog.ID) string {
+	name := fmt.Sprintf("%s-%s-%d-%d-%d", pack, unique, c.epoch, c.Data, c.Index)
+	checksum := lengthlog.ComputeDigest(append(c.server[:], name...))
+	return fmt.Sprintf("%s-%x", name, checksum[:4])
 }
 
-// readRollbackCopy returns the zero value if the lock has no intact copy.
-func (s *Server) readRollbackCopy(ctx context.Context, lockName string) (rollbackCopy, error) {
-	data, err := s.Client.Read(ctx, getLockPath(lockName)+"/"+rollbackCopyName, 0, maxRollbackCopySize)
-	var stored rollbackCopy
-	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Checksum != stored.computeChecksum() {
-		return rollbackCopy{}, ignoreAbsence(err)
+// parseLockName returns the pack of a lock on the given server, and its rollback copy, which is zero
+// if the name does not hold an intact one.
+func parseLockName(name string, server lengthlog.ID) (pack lengthlog.ID, stored rollbackCopy, isLock bool) {
+	var unique lengthlog.ID
+	fields := strings.SplitN(name, "-", 3)
+	if len(fields) < 2 || pack.UnmarshalText([]byte(fields[0])) != nil || unique.UnmarshalText([]byte(fields[1])) != nil {
+		return pack, stored, false
 	}
-	return stored, nil
+	stored.server = server
+	_, err := fmt.Sscanf(fields[len(fields)-1], "%d-%d-%d-", &stored.epoch, &stored.Data, &stored.Index)
+	if err != nil || stored.getLockName(pack, unique) != name {
+		stored = rollbackCopy{}
+	}
+	return pack, stored, true
 }
 
 func getLockPath(name string) string { return locksDirectory + "/" + name }
-
-// parseLockName returns the pack of a lock, whose name is the pack ID and a unique ID.
-func parseLockName(name string) (pack lengthlog.ID, isValid bool) {
-	var unique lengthlog.ID
-	packText, uniqueText, _ := strings.Cut(name, "-")
-	return pack, pack.UnmarshalText([]byte(packText)) == nil && unique.UnmarshalText([]byte(uniqueText)) == nil
-}
 
 // packLock tells other clients that a pack has an unfinished push. Nothing waits for it, and safety
 // does not rest on it (I1), so it is taken and released beside the push's other requests.
 type packLock struct {
 	name string
-	// beginRelease deletes the rollback copy, and finishRelease then deletes the lock.
-	beginRelease, finishRelease func()
-	cancel                      context.CancelFunc
-	done                        chan struct{}
+	// release starts the deletion of the lock, and done is closed when that has ended.
+	release func()
+	cancel  context.CancelFunc
+	done    chan struct{}
 }
 
 func (s *Server) startLock(ctx context.Context, pack lengthlog.ID, stored rollbackCopy) *packLock {
-	lock := &packLock{name: pack.String() + "-" + s.drawID().String(), done: make(chan struct{})}
-	begun, finished := make(chan struct{}), make(chan struct{})
-	lock.beginRelease = sync.OnceFunc(func() { close(begun) })
-	lock.finishRelease = sync.OnceFunc(func() { lock.beginRelease(); close(finished) })
+	released := make(chan struct{})
+	lock := &packLock{name: stored.getLockName(pack, s.drawID()), release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
 	ctx, lock.cancel = context.WithCancel(ctx)
-	waitFor := func(signal chan struct{}) bool {
-		select {
-		case <-signal:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-	stored.Checksum = stored.computeChecksum()
-	encoded, _ := json.Marshal(stored) // every field is encodable
 
 	// Errors are dropped: whatever is left behind is found by the next writer.
 	go func() {
 		defer close(lock.done)
-		path := getLockPath(lock.name)
-		if s.makeDirectory(ctx, path) == nil {
-			_ = s.Client.Replace(ctx, path+"/"+rollbackCopyName, append(encoded, '\n'))
-		}
-		if waitFor(begun) && s.Client.Delete(ctx, path+"/"+rollbackCopyName) == nil && waitFor(finished) {
+		_ = s.makeDirectory(ctx, getLockPath(lock.name))
+		select {
+		case <-released:
 			_ = s.deleteLock(ctx, lock.name)
+		case <-ctx.Done():
 		}
 	}()
 	return lock
@@ -97,7 +81,7 @@ func (l *packLock) stop() {
 	<-l.done
 }
 
-// deleteLock deletes a lock with whatever is in it. A write that lands meanwhile can leave it in place.
+// deleteLock deletes a lock, with any file that another program has put in it.
 func (s *Server) deleteLock(ctx context.Context, name string) error {
 	path := getLockPath(name)
 	if err := s.Client.Delete(ctx, path); !errors.Is(err, fs.ErrExist) {

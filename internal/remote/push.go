@@ -243,17 +243,12 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 // commitSlices commits the proved slices of the current transfer with entry, and releases its locks.
 func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitResult, error) {
 	s, t := p.server, p.current
-	var locks []*packLock
-	for _, writer := range t.writers {
-		if !writer.hasUnproved {
-			locks = append(locks, writer.lock)
-			writer.lock.beginRelease()
-		}
-	}
 	isFirstCommit := len(t.uncommitted) > 0
 	result, err := t.commit(ctx, entry, func() {
-		for _, lock := range locks {
-			lock.finishRelease()
+		for _, writer := range t.writers {
+			if !writer.hasUnproved {
+				writer.lock.release()
+			}
 		}
 	})
 	if err != nil {

@@ -83,7 +83,7 @@ func (p *Push) Finish(ctx context.Context) error {
 				abandoned = append(abandoned, abandonedPack{id: writer.id, lockNames: []string{writer.lock.name}})
 				continue
 			}
-			writer.lock.finishRelease()
+			writer.lock.release()
 			select {
 			case <-writer.lock.done:
 			case <-ctx.Done():

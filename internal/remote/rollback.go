@@ -84,7 +84,7 @@ func (s *Server) ListActivity(ctx context.Context, includesPacks bool) ([]*Activ
 		activities[id].addFile(info)
 	}
 	for _, info := range locks {
-		if id, isValid := parseLockName(info.Name); isValid && info.IsDir {
+		if id, _, isLock := parseLockName(info.Name, s.view.format.Server); isLock && info.IsDir {
 			add(id, info)
 		}
 	}
@@ -212,11 +212,7 @@ func (s *Server) rollBack(ctx context.Context, packs []abandonedPack) error {
 
 func (s *Server) truncatePack(ctx context.Context, pack abandonedPack, final lengthlog.Lengths, epoch int64) error {
 	for _, name := range pack.lockNames {
-		stored, err := s.readRollbackCopy(ctx, name)
-		if err != nil {
-			return err
-		}
-		if stored.Server == s.view.format.Server && stored.Epoch == epoch && !final.Covers(stored.Lengths) {
+		if _, stored, _ := parseLockName(name, s.view.format.Server); stored.epoch == epoch && !final.Covers(stored.Lengths) {
 			return newLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
 				lengthsPath, final.Data, getDataPath(pack.id), getLockPath(name), stored.Data)
 		}

@@ -52,7 +52,7 @@ type Environment struct {
 	Random io.Reader
 	// Now is the clock of the audit log. No decision depends on it.
 	Now func() time.Time
-	// Author names this client in the audit log and in rollback copies.
+	// Author names this client in the audit log.
 	Author string
 
 	LockTimeout  time.Duration

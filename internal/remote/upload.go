@@ -75,7 +75,7 @@ func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID
 	}
 	u := &upload{
 		server: s, local: local, pushID: pushID, epoch: epoch, lockContext: ctx,
-		rollback:   rollbackCopy{Server: s.Memory.Format.Server, Epoch: epoch, Author: s.environment.Author},
+		rollback:   rollbackCopy{server: s.Memory.Format.Server, epoch: epoch},
 		decided:    make(chan struct{}),
 		freeLanes:  make(chan struct{}, laneCount),
 		commitSlot: make(chan struct{}, 1),
