@@ -10,10 +10,10 @@ import (
 	"github.com/cuvela/bkv/internal/transport/httpwire"
 )
 
-// writerToFunc adapts a function to io.WriterTo. It reports no byte count.
-type writerToFunc func(io.Writer) error
+// writerToFunc adapts a function to io.WriterTo.
+type writerToFunc func(io.Writer) (int64, error)
 
-func (f writerToFunc) WriteTo(destination io.Writer) (int64, error) { return 0, f(destination) }
+func (f writerToFunc) WriteTo(destination io.Writer) (int64, error) { return f(destination) }
 
 func (e *exchange) newTransfer(size int64, isUpload bool) *transfer {
 	return &transfer{key: linkKey{e.record.Client, isUpload}, bandwidth: e.plan.bandwidth, size: size}
@@ -61,7 +61,7 @@ func (e *exchange) storeBody(ctx context.Context) error {
 			return err
 		}
 	}
-	content := writerToFunc(func(file io.Writer) error {
+	writeBody := func(file io.Writer) error {
 		if e.plan.stalls {
 			if err := e.receiveBody(file, upload, stallOffset); err != nil {
 				return err
@@ -78,6 +78,10 @@ func (e *exchange) storeBody(ctx context.Context) error {
 		}
 		e.receiveErr = errInjectedFault
 		return e.receiveErr
+	}
+	content := writerToFunc(func(file io.Writer) (int64, error) {
+		err := writeBody(file)
+		return e.record.Bytes, err
 	})
 	if e.operation == httpwire.Append {
 		return e.handler.storage.AppendFrom(ctx, e.record.Path, content)

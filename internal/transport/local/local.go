@@ -44,6 +44,7 @@ var _ transport.Transport = (*Transport)(nil)
 func New(directory string, options transport.Options) *Transport {
 	t := &Transport{directory: filepath.Clean(directory), onReceive: options.OnReceive}
 	t.syncer.fsync, t.syncer.semaphore, t.syncer.queues = (*os.File).Sync, make(chan struct{}, maxConcurrentSyncs), map[string][]*syncQueue{}
+	t.syncer.bulkSemaphore = make(chan struct{}, maxBulkSyncs)
 	if t.onReceive == nil {
 		t.onReceive = func(int) {}
 	}

@@ -15,14 +15,20 @@ import (
 // the dirty pages, so a later successful fsync proves nothing about the bytes before it.
 var ErrSyncFailed = errors.New("fsync failed, so no more writes are acknowledged; check the disk, then restart")
 
-// maxConcurrentSyncs bounds the threads that are blocked in fsync. It is the usual queue depth of a disk.
-const maxConcurrentSyncs = 256
+const (
+	// maxConcurrentSyncs bounds the threads that are blocked in fsync. It is the usual queue depth of a disk.
+	maxConcurrentSyncs = 256
+	// At most maxBulkSyncs of them write minBulkSize bytes or more. That keeps the disk busy, and its
+	// queue short for the small syncs that other clients are waiting for (journal/push-storm.md).
+	maxBulkSyncs = 8
+	minBulkSize  = 64 << 10
+)
 
 // syncer shares one fsync among the concurrent writers of a file or directory. Different files are
 // synced in parallel.
 type syncer struct {
-	fsync     func(*os.File) error
-	semaphore chan struct{}
+	fsync                    func(*os.File) error
+	semaphore, bulkSemaphore chan struct{}
 
 	mutex   sync.Mutex
 	queues  map[string][]*syncQueue // by path; more than one only after a replace or a delete
@@ -49,7 +55,12 @@ func (s *syncer) getFailure() error {
 }
 
 // syncFile returns once an fsync of file that started after the call has ended.
-func (s *syncer) syncFile(name string, file *os.File, info fs.FileInfo) error {
+// writtenSize is the number of bytes that the caller has written.
+func (s *syncer) syncFile(name string, file *os.File, info fs.FileInfo, writtenSize int64) error {
+	if writtenSize >= minBulkSize {
+		s.bulkSemaphore <- struct{}{}
+		defer func() { <-s.bulkSemaphore }()
+	}
 	return s.joinRound(name, info, func() error { return s.runFsync(file) })
 }
 

@@ -44,16 +44,17 @@ func (t *Transport) AppendFrom(ctx context.Context, name string, content io.Writ
 		}
 		defer file.Close()
 		entry := t.entries.getFileEntry(name, info)
-		if _, err := content.WriteTo(file); err != nil {
+		size, err := content.WriteTo(file)
+		if err != nil {
 			return err
 		}
 		if entry.isDurable.Load() {
-			return t.syncer.syncFile(name, file, info)
+			return t.syncer.syncFile(name, file, info, size)
 		}
 		// The two syncs are independent, and a journaling file system commits them together.
 		entryResult := make(chan error, 1)
 		go func() { entryResult <- t.syncEntry(root, name, entry) }()
-		return errors.Join(t.syncer.syncFile(name, file, info), <-entryResult)
+		return errors.Join(t.syncer.syncFile(name, file, info, size), <-entryResult)
 	})
 }
 
@@ -70,8 +71,9 @@ func (t *Transport) ReplaceFrom(ctx context.Context, name string, content io.Wri
 		if err != nil {
 			return err
 		}
-		if _, err = content.WriteTo(file); err == nil {
-			err = t.syncer.syncFile(temporaryName, file, info)
+		size, err := content.WriteTo(file)
+		if err == nil {
+			err = t.syncer.syncFile(temporaryName, file, info, size)
 		}
 		if err = errors.Join(err, file.Close()); err == nil {
 			err = root.Rename(temporaryName, name)
@@ -131,7 +133,7 @@ func (t *Transport) Truncate(ctx context.Context, name string, size int64) error
 		if err := file.Truncate(size); err != nil {
 			return err
 		}
-		return t.syncer.syncFile(name, file, info)
+		return t.syncer.syncFile(name, file, info, 0)
 	})
 }
 
