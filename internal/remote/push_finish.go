@@ -9,6 +9,9 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
+// minReleaseWait is the least time that a push in a crowd waits for the deletion of its locks.
+const minReleaseWait = 5 * time.Millisecond
+
 // Withdraw ends a push without moving a ref. What a short upload has sent is committed, so that the
 // next push does not send it again. A mergeable push uploads everything and offers its heads.
 func (p *Push) Withdraw(ctx context.Context, peer lengthlog.Position) error {
@@ -74,6 +77,14 @@ func (p *Push) listTransfers() []*transfer {
 // Finish waits until the push's locks are released, and rolls back whatever it left uncommitted.
 func (p *Push) Finish(ctx context.Context) error {
 	defer p.Abort()
+	// In a crowd the deletion of a lock is the server's slowest operation. One that is aborted has
+	// failed by now, as it was sent beside the read-back, so the push waits only until a retry is sent.
+	releaseDeadline := context.Background()
+	if p.status == Saved && p.ForeignCommitCount > 0 {
+		var cancel context.CancelFunc
+		releaseDeadline, cancel = context.WithTimeout(releaseDeadline, p.server.Client.GetTiming().MinLatency/4+minReleaseWait)
+		defer cancel()
+	}
 	var abandoned []abandonedPack
 	for _, t := range p.listTransfers() {
 		t.stop()
@@ -86,6 +97,7 @@ func (p *Push) Finish(ctx context.Context) error {
 			writer.lock.release()
 			select {
 			case <-writer.lock.done:
+			case <-releaseDeadline.Done():
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
