@@ -10,6 +10,9 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
+// maxDuplicatedTailLength is the known tail length up to which a push sends its read-back twice.
+const maxDuplicatedTailLength = 64 << 10
+
 var errTornEntry = errors.New("the entry was torn by other appends")
 
 // attempts are the nonces under which one entry was sent.
@@ -62,7 +65,11 @@ func (s *Server) appendEntryThen(ctx context.Context, entry lengthlog.Entry, onA
 			return nonces, err
 		}
 		onAcknowledged()
-		if err := s.Refresh(ctx); err != nil {
+		readContext := ctx
+		if len(entry.Updates) > 0 && s.getTailLength() < maxDuplicatedTailLength {
+			readContext = reliable.WithDuplicates(ctx)
+		}
+		if err := s.Refresh(readContext); err != nil {
 			return nonces, err
 		}
 		if s.advanceDurable(sent.acknowledged) {

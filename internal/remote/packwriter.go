@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // markerSize is the length of the nonce with which every append to a pack begins.
@@ -93,7 +94,7 @@ func (s *Server) appendProved(ctx context.Context, path string, durable int64, b
 
 		if err == nil {
 			var start int64
-			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
+			if start, err = s.locateAppend(reliable.WithDuplicates(ctx), path, durable, expected.Load(), marker, length); err == nil {
 				return start + markerSize, nil
 			}
 		}

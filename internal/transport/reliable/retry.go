@@ -20,7 +20,9 @@ const (
 	hedgeMargin = 120 * time.Millisecond
 	// serialHedgeMargin is longer, as a second attempt waits behind the first unless the connection is dead.
 	serialHedgeMargin = 3 * time.Second
-	maxIdleStep       = 500 * time.Millisecond
+	// minDuplicatedLatency is the latency below which a retry costs less than a duplicate.
+	minDuplicatedLatency = 10 * time.Millisecond
+	maxIdleStep          = 500 * time.Millisecond
 	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
 	slowRate = 20 << 10
 )
@@ -141,6 +143,14 @@ func (c *Client) reserveHedge() time.Duration {
 	return 0
 }
 
+type duplicateKey struct{}
+
+// WithDuplicates returns a context under which each request is sent twice at once, so that one abort
+// or stall costs no round trip. It is for the few small requests that a push must wait for in turn.
+func WithDuplicates(ctx context.Context) context.Context {
+	return context.WithValue(ctx, duplicateKey{}, true)
+}
+
 // Run returns the first definite result of attempt. It starts another attempt when one fails, and
 // also when those in progress get no reply while the link is idle, so attempts can overlap. All of
 // them have returned when Run does.
@@ -162,15 +172,19 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 	backoff, idle := c.StartBackoff(), c.StartIdleTimer(transferTime)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	runAttempt := func() {
+		value, err := attempt(ctx)
+		select {
+		case results <- result{value, err}:
+		case <-ctx.Done():
+		}
+	}
+	if ctx.Value(duplicateKey{}) != nil && !c.config.IsSerial && c.GetTiming().MinLatency >= minDuplicatedLatency {
+		attempts.Go(runAttempt)
+	}
 	for hedgeCount := 0; ; {
 		lastStart := time.Now()
-		attempts.Go(func() {
-			value, err := attempt(ctx)
-			select {
-			case results <- result{value, err}:
-			case <-ctx.Done():
-			}
-		})
+		attempts.Go(runAttempt)
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
 			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress()))
