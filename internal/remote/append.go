@@ -60,7 +60,11 @@ func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry) ([]leng
 func (s *Server) appendEntryThen(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) ([]lengthlog.ID, error) {
 	var nonces []lengthlog.ID
 	for backoff := s.Client.StartBackoff(); ; {
-		sent, err := s.appendAttempts(ctx, entry)
+		writeContext := ctx
+		if len(entry.Updates) == 1 {
+			writeContext = reliable.WithDuplicates(ctx)
+		}
+		sent, err := s.appendAttempts(writeContext, entry)
 		if nonces = append(nonces, sent.nonces...); err != nil {
 			return nonces, err
 		}
