@@ -3,14 +3,15 @@ package bkv
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // PullOptions configures Pull.
@@ -127,9 +128,11 @@ func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result Sync
 	return result, err
 }
 
-// maxRefusalCount ends a Sync whose pulls keep leaving its commit as it is. A pull changes a refused
-// commit unless it had to do without the server that refused it.
-const maxRefusalCount = 6
+// The delay after a refusal is uniform below a limit that doubles from minBackoff to maxBackoff.
+const (
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 16 * time.Second
+)
 
 // syncRun is one call of Sync.
 type syncRun struct {
@@ -137,25 +140,12 @@ type syncRun struct {
 	branch  string
 	options MergeOptions
 	result  *SyncResult
-	queue   *mirror.OfferQueue
-	offered []Hash
-	// lastPush has IsUpkeepDue set if a refused push has made upkeep due.
-	lastPush mirror.PushResult
 }
 
 func (s *syncRun) run(ctx context.Context) error {
 	name := branchNamespace + s.branch
-	s.queue = s.NewOfferQueue(name)
-	defer func() {
-		if s.lastPush.IsUpkeepDue && s.result.Status == PushSaved {
-			s.startUpkeep(ctx, s.lastPush)
-		}
-	}()
-	for refusalCounts := map[Hash]int{}; ; {
+	for limit := minBackoff; ; limit = min(2*limit, maxBackoff) {
 		mode, err := s.pull(ctx)
-		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
-			s.queue.Retract(ctx, s.offered)
-		}
 		if err != nil {
 			return err
 		}
@@ -164,48 +154,14 @@ func (s *syncRun) run(ctx context.Context) error {
 			s.result.Status = PushUpToDate
 			return err
 		}
-		head := remote.Head{Name: name, Commit: commit}
-		wasRefused, err := s.pushHead(ctx, head, mode)
-		if wasRefused && mode != remote.PlainPush {
-			s.offered = append(s.offered, commit)
-			if isMerged, mergeErr := s.completeOffer(ctx, commit); mergeErr != nil {
-				s.result.Status = PushUnknown // the offer may still be merged
-				return mergeErr
-			} else if isMerged {
-				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
-				wasRefused, err = s.pushHead(ctx, head, remote.PlainPush)
-			}
-		}
-		if !wasRefused {
+		pushed, err := s.push(ctx, []remote.Head{{Name: name, Commit: commit}}, mode)
+		if s.result.Status = pushed.Status; !pushed.WasRefused {
 			return err
 		}
-		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
-			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
+		if err := reliable.Sleep(ctx, rand.N(limit)); err != nil {
+			return err
 		}
 	}
-}
-
-func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode remote.PushMode) (wasRefused bool, err error) {
-	pushed, err := s.push(ctx, []remote.Head{head}, mode)
-	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
-		s.result.Status = PushSaved
-	}
-	pushed.IsUpkeepDue = s.lastPush.IsUpkeepDue || (pushed.IsUpkeepDue && pushed.Status == PushRefused)
-	pushed.IsCrowded = true
-	s.lastPush = pushed
-	return pushed.WasRefused && ctx.Err() == nil, err
-}
-
-// completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
-// After false, only a pull can make progress.
-func (s *syncRun) completeOffer(ctx context.Context, commit Hash) (isMerged bool, err error) {
-	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
-		return isMerged, err
-	}
-	if err := s.repository.ensureHistory(ctx, commit); err != nil {
-		return false, err
-	}
-	return s.queue.Combine(ctx, commit)
 }
 
 // pull merges the remote branch, and returns the mode of the push that follows.
@@ -224,14 +180,5 @@ func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 	if merged.Status != MergeUpToDate || s.result.Merge.Status == "" {
 		s.result.Merge = merged
 	}
-	// A leader merges under the stored rules, and also unrelated histories. The caller must permit both.
-	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || len(s.options.Exclude) > 0 || s.options.FastForwardOnly
-	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !s.options.AllowUnrelated) {
-		return remote.PlainPush, err
-	}
-	// A push that overtook the waiting syncs would make their leader start again.
-	if s.queue.HasPendingOffers(ctx) && len(s.offered) == 0 {
-		return remote.OfferOnlyPush, nil
-	}
-	return remote.MergeablePush, nil
+	return remote.PlainPush, err
 }
