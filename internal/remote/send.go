@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -45,7 +47,9 @@ func (u *upload) sendPlan(ctx context.Context, p *plan, parts []Link) error {
 		defer s.startCount(ctx, steps)()
 	}
 	for _, step := range steps {
-		if err := s.sendStep(ctx, step); err != nil {
+		if err := s.sendStep(ctx, step); u.local.IsLazy && errors.Is(err, object.ErrMissing) {
+			return cmp.Or(u.commitLocalObjects(ctx, steps), err)
+		} else if err != nil {
 			return err
 		}
 	}
