@@ -51,7 +51,7 @@ A leader that merged all offers into its own branch during an outage should reco
 | seeds | cause | a possible fix |
 |---|---|---|
 | 607065, 652320 | Lazy clones merged each other's partial pushes, and that disk was lost. Each head needs objects that only the other clone has, so neither can sync. Both seeds pass if each author pushes its own commit to a new branch. | A push that lacks an object still uploads the commits that it has whole. |
-| 641674 | A rollback's delete was delayed for 170 s, across a restore and the repair. The restored record lacked the seal, a push in flight committed a slice in that pack, and the repair kept it. The delete then removed that server's copy of saved data; the other server had its own. | Repair copies the slices of every pack that was unsealed when the epoch started. |
+| 641674 | A rollback's delete was delayed for 170 s, across a restore and the repair. The restored record lacked the seal, a push in flight committed a slice in that pack, and the repair kept it. The delete then removed that server's copy of saved data; the other server had its own. | Fixed by `DistrustLateSlices` where the other server's record quotes a lost position first. The general case needs repair to copy every pack that was unsealed when the epoch started. |
 
 ## Changed fault tests
 

@@ -45,6 +45,7 @@ func (t *repairTarget) begin(ctx context.Context) error {
 
 // restore gives the server every head with its closure, and then clears its mark.
 func (t *repairTarget) restore(ctx context.Context) error {
+	t.DistrustLateSlices(t.getPeerAudit())
 	shortFiles, err := t.ListShortFiles(ctx)
 	if err != nil {
 		return err

@@ -23,7 +23,9 @@ type sliceGraph struct {
 	sizes map[lengthlog.ID]lengthlog.Lengths
 	// relayPushes identifies the uploads of this session whose records OnRecord has received.
 	relayPushes map[lengthlog.ID]bool
-	isCurrent   bool
+	// trustedOffsets maps each epoch in which a restore is evident to the offset after which entries are suspect.
+	trustedOffsets map[int64]int64
+	isCurrent      bool
 }
 
 type sliceNode struct {
@@ -39,9 +41,11 @@ type sliceNode struct {
 	replacement *sliceNode
 
 	hasHeader, isScanned, isShort bool
+	// isSuspect is set if a late truncate or delete may still remove the slice; see DistrustLateSlices.
+	isSuspect bool
 	// hasFailedCopy is set once a relay has found no intact copy of all of the records.
 	hasFailedCopy atomic.Bool
-	// isComplete is set if the slice and all that it depends on are committed, and intact or replaced.
+	// isComplete is set if the slice and all that it depends on are committed, intact or replaced, and not suspect.
 	isComplete bool
 }
 
@@ -149,6 +153,7 @@ func (a *Audit) LoadGraph(ctx context.Context) error {
 			for _, slice := range record.Slices {
 				node := g.nodes[slice]
 				node.epoch, node.isScanned = record.Epoch, node.isScanned || g.relayPushes[record.Push]
+				node.isSuspect = g.isSuspect(record)
 			}
 		}
 	}
@@ -178,7 +183,7 @@ func (a *Audit) findHolders() {
 	}
 	isIncomplete := func(link Link) bool { return !g.nodes[link.Slice].isComplete }
 	for _, node := range g.committed {
-		node.isComplete = node.isIntact() && !slices.ContainsFunc(node.dependencies, isIncomplete)
+		node.isComplete = node.isIntact() && !node.isSuspect && !slices.ContainsFunc(node.dependencies, isIncomplete)
 	}
 	g.holders = map[lengthlog.ID]lengthlog.Slice{}
 	addHolder := func(link Link) {

@@ -132,6 +132,33 @@ func TestLateWritesFromBeforeARestoreDamageNothingAfterTheRepair(t *testing.T) {
 	})
 }
 
+func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s, author, repairer := w.servers[1], w.addClone(false), w.addClone(false)
+		p := w.startPush(author, 3)
+		commit := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) })
+		w.killProcess(p)
+		w.runUntilIdle()
+		backup := s.disk.copyFiles() // has the slice, and neither its entry nor the seal
+		w.expireLocks()
+		p = w.startCommand(lab, "commit, push", switchTo(lab.branch), w.commitKeys(1), pushBranch)
+		lateDelete := w.holdRequest(p, func(r *request) bool { return r.server == s && matchRequest(operationDelete, ".data")(r) })
+		w.killProcess(p)
+		w.runUntilIdle()
+		w.pushOwnBranch(repairer)
+		w.pushOwnBranch(repairer) // quotes a position that the restore loses
+		s.replaceDisk(backup, 0)
+		w.deliverRequest(commit, delivery{})
+		w.runUntilIdle()
+		w.runCommand(repairer, "repair", repairRemote(false))
+		w.deliverRequest(lateDelete, delivery{})
+		w.runUntilIdle()
+		s.hasLostData = false
+		w.checkRepairedServer(s)
+		w.clients = w.clients[:len(w.clients)-1] // the reader has only one URL, so it cannot sync
+	})
+}
+
 func TestLateEndOfARepairDoesNotClearANewerMark(t *testing.T) {
 	isSecondEntry := func(r *request) bool { return r.server.index == 1 && matchRequest(operationAppend, lengthsPath)(r) }
 	forEachRequest(t, 2, isSecondEntry, func(w *world, lab *client, hold func(*process) *request) {
