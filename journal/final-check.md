@@ -1,7 +1,13 @@
 # Independent check after the last fixes
 
-The checker wrote none of the code under test, except the fixes below. The last checked commit is
-**9776d0a**. No run lost a saved push or returned a wrong value. **3 of 1,000,000 schedules still fail.**
+The checkers wrote none of the code under test, except the fixes in the table of bugs. The last checked
+commit is **e966d23**, on which all three checks pass, in one run each:
+
+- Simulation: 0 of 1,000,000 schedules fail.
+- History on 8 machines, with 72 clients for 150 s, 13 power losses and 12 partitions: 12,681 operations, no violation.
+- History on one machine, with 6 rounds of bit rot, 3 empty and 3 old disks: 14,607 operations, no violation.
+
+The rest describes the three checks before it.
 
 ## Results
 
@@ -46,11 +52,11 @@ Fix 2 costs time during an outage. On a shared 32-core machine, with the workloa
 
 A leader that merged all offers into its own branch during an outage should recover most of that. It was not built.
 
-## Open
+## The three seeds that failed on 9776d0a
 
-| seeds | cause | a possible fix |
+| seeds | cause | fix in e966d23 |
 |---|---|---|
-| 607065, 652320 | Lazy clones merged each other's partial pushes, and that disk was lost. Each head needs objects that only the other clone has, so neither can sync. Both seeds pass if each author pushes its own commit to a new branch. | A push that lacks an object still uploads the commits that it has whole. |
+| 607065, 652320 | Lazy clones merged each other's partial pushes, and that disk was lost. Each head needs objects that only the other clone has, so neither can sync. Both seeds pass if each author pushes its own commit to a new branch. | A push that lacks an object still commits, as parts, the objects that it has. |
 | 641674 | A rollback's delete was delayed for 170 s, across a restore and the repair. The restored record lacked the seal, a push in flight committed a slice in that pack, and the repair kept it. The delete then removed that server's copy of saved data; the other server had its own. | Fixed by `DistrustLateSlices` where the other server's record quotes a lost position first. The general case needs repair to copy every pack that was unsealed when the epoch started. |
 
 ## Changed fault tests
@@ -62,7 +68,7 @@ A leader that merged all offers into its own branch during an outage should reco
 | Exit 2 on an emptied disk | Weaker than the original, which was wrong, as a new client cannot tell that disk from a wrong URL. It excuses no exit 0. |
 | The two tests of the rollback copy | As strict as the originals, after the review's corrections. |
 | More than one push may be needed to sweep over 64 packs | The same final assertion, and as strict for locks and up to 64 packs. Only the time is weaker. |
-| More than one repair may be needed | **Weaker.** Any error of the first repair was accepted, and a second repair ran whenever no epoch had started, which could hide an incomplete first one. Now the error must be corruption, and that repair runs only if a late request was possible. |
+| More than one repair may be needed | **Weaker.** Any error of the first repair was accepted, and a second repair ran whenever no epoch had started, which could hide an incomplete first one. Now the error must be corruption, and that repair runs only if a late request was possible. A second reader confirmed that this only adds conditions. |
 
 `startCheckpointAdvance`, the offers and `yieldToLeader` showed no other fault on reading. The first had no
 test of its own, and now has two. Both still pass without its check of the anchor, which is not the only guard.
