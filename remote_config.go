@@ -3,7 +3,6 @@ package bkv
 import (
 	"context"
 	"encoding/json"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
 // DefaultRemote is the name that Clone gives its remote.
@@ -106,10 +106,8 @@ func newUnknownRemoteError(name string) error {
 // normalizeURLs validates the one or two URLs of a remote, and makes local paths absolute.
 func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, err error) {
 	for _, url := range urls {
-		if url != "" && !strings.Contains(url, "://") {
-			if url, err = filepath.Abs(url); err != nil {
-				return nil, err
-			}
+		if url, err = dial.NormalizeLocation(url); err != nil {
+			return nil, err
 		}
 		normalized = append(normalized, url)
 	}

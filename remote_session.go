@@ -161,7 +161,7 @@ func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error
 	}
 	defer session.Close()
 	for _, url := range urls {
-		if !strings.Contains(url, "://") {
+		if dial.IsPath(url) {
 			_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
 		}
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -13,9 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
-const urlHelp = `A URL is http://HOST:PORT or https://HOST:PORT (bkv-fileserver), sftp://USER@HOST:PORT/PATH, or a local path.`
+const urlHelp = `A URL is http://HOST:PORT or https://HOST:PORT (bkv-fileserver), sftp://USER@HOST:PORT/PATH,
+USER@HOST:PATH (also SFTP), or a local path.`
 
 // withTransfer returns a RunE for a command that contacts servers, whose progress bar shows label.
 func (a *app) withTransfer(label string, run runFunction) runFunction {
@@ -61,7 +62,7 @@ the directory of -C, or else to the last name in URL. After an interruption, the
 			directory = deriveDirectory(args[0])
 		}
 		for index, location := range urls {
-			if location != "" && !strings.Contains(location, "://") {
+			if dial.IsPath(location) {
 				urls[index] = a.resolvePath(location)
 			}
 		}
@@ -84,11 +85,11 @@ the directory of -C, or else to the last name in URL. After an interruption, the
 
 // deriveDirectory returns the last name in the path of location, or else its host.
 func deriveDirectory(location string) string {
-	parsed, err := url.Parse(location)
+	parsed, err := dial.ParseLocation(location)
 	if err != nil || parsed.Host == "" {
 		return filepath.Base(location)
 	}
-	if name := path.Base(parsed.Path); filepath.IsLocal(name) && name != "." {
+	if name := path.Base(parsed.Path); filepath.IsLocal(name) && name != "." && name != "~" {
 		return name
 	}
 	return parsed.Hostname()
@@ -179,7 +180,7 @@ func (a *app) withRemoteOrURLs(runURLs func(context.Context, []string, bkv.Remot
 			return err
 		}
 		name := getArgument(args, 0, "")
-		if len(args) > 1 || strings.ContainsAny(name, `/\`) {
+		if len(args) > 1 || strings.ContainsAny(name, `/\:`) {
 			return runURLs(command.Context(), args, options)
 		}
 		info, err := os.Stat(name)

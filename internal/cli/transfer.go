@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
 // formatTransfer returns a parenthesis for the end of a summary, or "" if no object moved.
@@ -29,7 +30,7 @@ func splitRemoteArgument(repository *bkv.Repository, args []string) (remoteName 
 		return "", nil
 	}
 	first := args[0]
-	if _, err := repository.GetRemote(first); err != nil && !strings.Contains(first, "://") && !strings.HasPrefix(first, "/") {
+	if _, err := repository.GetRemote(first); err != nil && dial.IsPath(first) && !strings.HasPrefix(first, "/") {
 		refs, _ := listAllRefs(repository) // the command reports an error of the store
 		isKnown := slices.ContainsFunc(refs, func(ref bkv.Ref) bool {
 			_, remoteBranch, _ := strings.Cut(ref.Name, "/")

@@ -59,7 +59,7 @@ func TestMain(m *testing.M) {
 
 func TestInvalidLocations(t *testing.T) {
 	for _, location := range []string{"", "ftp://host/path", "http://", "http://host:99999", "http://user:secret@host/", "http://host/?token=secret",
-		"http://user:secret@host/%zz", "sftp://user:secret@host/path", "sftp://host", "sftp://-oOption/path", "sftp://a;b@host/path", "user@host:path", "file://host/path"} {
+		"http://user:secret@host/%zz", "sftp://user:secret@host/path", "sftp://host", "sftp://-oOption/path", "sftp://a;b@host/path", "-oOption:path", "file://host/path"} {
 		_, err := Open(location, transport.Options{})
 		if ExpectError(t, err, failure.ErrInvalid); strings.Contains(fmt.Sprint(err), "secret") {
 			t.Errorf("error %q contains the password", err)
