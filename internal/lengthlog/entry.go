@@ -177,3 +177,7 @@ func readRefName(decoder *codec.Decoder) string {
 	}
 	return name
 }
+
+// CopyAuthor is the Author of an entry that gives refs the heads that the other server or a clone has.
+// Such an entry may stand for many pushes, and its Time is that of the copy.
+const CopyAuthor = "bkv repair"

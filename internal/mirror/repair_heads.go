@@ -12,16 +12,12 @@ import (
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
 // maxCatchUpRoundCount bounds the rounds that other clients interfere with, by moving a ref first or by
 // sealing an idle pack.
 const maxCatchUpRoundCount = 8
-
-// recoveredPrefix begins the name of a branch that keeps a saved head from which its ref has diverged.
-const recoveredPrefix = "recovered/"
 
 // catchUp fast-forwards the server's refs to the newest heads that anything knows of, and moves refs
 // off incomplete slices.
@@ -214,7 +210,7 @@ func (t *repairTarget) reportPassedOver(head remote.Head, heads map[string]objec
 	case !isOnPeer && t.hasTrusted && t.GetFormat().Count == 2 && !wasSaved:
 		// The intact server has every saved head, so this one was of a partial push.
 	case isHeld:
-		name := getRecoveredName(head)
+		name := remote.GetRecoveredName(head)
 		if t.result.Superseded = append(t.result.Superseded, head.Name); t.Tables.Refs[name].Head.IsZero() {
 			heads[name] = head.Commit
 			t.Warnf("%s has diverged from its earlier head %s, which is kept as %s; merge that", head.Name, head.Commit, name)
@@ -225,13 +221,4 @@ func (t *repairTarget) reportPassedOver(head remote.Head, heads map[string]objec
 			t.result.Superseded = append(t.result.Superseded, head.Name)
 		}
 	}
-}
-
-func getRecoveredName(head remote.Head) string {
-	_, shortName, _ := strings.Cut(head.Name, "/")
-	name := fmt.Sprintf("%s%s-%.8s", recoveredPrefix, shortName, head.Commit)
-	if refname.Validate(name) != nil { // it is too long
-		name = recoveredPrefix + head.Commit.String()
-	}
-	return lengthlog.BranchPrefix + name
 }
