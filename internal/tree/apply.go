@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 const (
@@ -20,6 +22,17 @@ const (
 // Apply returns the root of the tree that results from edits, whose keys must be valid and strictly
 // ascending. It consumes edits as a stream, and copies their keys. Deleting an absent key has no effect.
 func Apply(ctx context.Context, objects object.ReadWriter, root object.Hash, edits iter.Seq2[Entry, error]) (object.Hash, error) {
+	return ApplyAndCount(ctx, objects, root, edits, &ChangeCounts{})
+}
+
+// ChangeCounts counts the edits that changed a tree.
+type ChangeCounts struct {
+	Added, Modified, Deleted atomic.Int64
+}
+
+// ApplyAndCount is Apply, which also adds the effective edits to counts.
+func ApplyAndCount(ctx context.Context, objects object.ReadWriter, root object.Hash, edits iter.Seq2[Entry, error],
+	counts *ChangeCounts) (object.Hash, error) {
 	roots, err := readRoots(ctx, objects, root)
 	if err != nil {
 		return object.Hash{}, err
@@ -29,7 +42,7 @@ func Apply(ctx context.Context, objects object.ReadWriter, root object.Hash, edi
 		reader:      objects,
 		isApply:     true,
 		classify:    func(s *span) bool { return len(s.edits) > 0 || s.takeItem(s.items[leftIndex]) },
-		joinEntries: func(s *span, entries *itemLists) error { return applyEdits(objects, s, entries[leftIndex]) },
+		joinEntries: func(s *span, entries *itemLists) error { return applyEdits(objects, s, entries[leftIndex], counts) },
 	}
 	spans := batch[*span]{traversal: expander.newTraversal(ctx, func(result *span) error { return output.queueItems(ctx, result.output) })}
 	defer spans.stopPrefetch()
@@ -119,11 +132,13 @@ func countUnedited(items []item, keys keyRange, edits []Entry) int {
 }
 
 // applyEdits computes the output of s from the existing entries in its range.
-func applyEdits(writer object.Writer, s *span, entries []item) error {
+func applyEdits(writer object.Writer, s *span, entries []item, counts *ChangeCounts) error {
 	buffer := acquireBuffer()
 	defer bufferPool.Put(buffer)
 	edited := buffer.items[:0]
+	var addedCount, modifiedCount, deletedCount int64
 	for _, edit := range s.edits {
+		var oldValue value.Ref
 		for len(entries) > 0 {
 			order := bytes.Compare(entries[0].last, edit.Key)
 			if order > 0 {
@@ -131,13 +146,27 @@ func applyEdits(writer object.Writer, s *span, entries []item) error {
 			}
 			if order < 0 {
 				edited = append(edited, entries[0])
+			} else {
+				oldValue = entries[0].getValue()
 			}
 			entries = entries[1:]
 		}
 		if !edit.Value.IsZero() {
 			edited = append(edited, newEntryItem(edit.Key, edit.Value))
 		}
+		switch {
+		case edit.Value == oldValue:
+		case oldValue.IsZero():
+			addedCount++
+		case edit.Value.IsZero():
+			deletedCount++
+		default:
+			modifiedCount++
+		}
 	}
+	counts.Added.Add(addedCount)
+	counts.Modified.Add(modifiedCount)
+	counts.Deleted.Add(deletedCount)
 	edited = append(edited, entries...)
 	buffer.items = edited
 	return s.writeLeaves(writer, edited)
