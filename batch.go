@@ -22,7 +22,9 @@ type Batch struct {
 	// unlock, before and after are set once the batch holds the write lock.
 	unlock        func()
 	before, after headState
-	// err is the first failure that left the batch incomplete.
+	// changeCounts counts the applied edits that changed a key.
+	changeCounts tree.ChangeCounts
+	// err is the first failure of a step. Every later step, and Update, returns it.
 	err error
 }
 
@@ -57,34 +59,31 @@ func (r *Repository) Update(ctx context.Context, fill func(*Batch) error) error 
 
 // Put stages content as the value of key. It reads content to its end.
 func (b *Batch) Put(ctx context.Context, key string, content io.Reader) error {
-	if err := tree.ValidateKey([]byte(key)); err != nil {
-		return err
-	}
-	ref, err := value.Write(b.repository.objects, pipeline.NewContextReader(ctx, content))
-	if err != nil {
-		return err
-	}
-	return b.addEdit(tree.Entry{Key: []byte(key), Value: ref})
+	return b.setValue(key, func() (value.Ref, error) {
+		return value.Write(b.repository.objects, pipeline.NewContextReader(ctx, content))
+	})
 }
 
 // PutBytes stages content as the value of key.
 func (b *Batch) PutBytes(key string, content []byte) error {
-	if err := tree.ValidateKey([]byte(key)); err != nil {
-		return err
-	}
-	ref, err := value.WriteBytes(b.repository.objects, content)
-	if err != nil {
-		return err
-	}
-	return b.addEdit(tree.Entry{Key: []byte(key), Value: ref})
+	return b.setValue(key, func() (value.Ref, error) { return value.WriteBytes(b.repository.objects, content) })
 }
 
 // Delete stages the deletion of key. A key that does not exist is ignored.
 func (b *Batch) Delete(key string) error {
-	if err := tree.ValidateKey([]byte(key)); err != nil {
-		return err
+	return b.setValue(key, func() (value.Ref, error) { return value.Ref{}, nil })
+}
+
+// setValue validates key, and stages the result of storeValue as its value. An error fails the batch.
+func (b *Batch) setValue(key string, storeValue func() (value.Ref, error)) error {
+	edit := tree.Entry{Key: []byte(key)}
+	if b.err == nil {
+		b.err = tree.ValidateKey(edit.Key)
 	}
-	return b.addEdit(tree.Entry{Key: []byte(key)})
+	if b.err == nil {
+		edit.Value, b.err = storeValue()
+	}
+	return b.addEdit(edit)
 }
 
 func (b *Batch) addEdit(edit tree.Entry) error {
@@ -102,6 +101,7 @@ func (b *Batch) Commit(ctx context.Context, message string) (Hash, error) {
 	}
 	commit, err := b.repository.writeCommit(ctx, b.after.stagedTree, b.after.Commit, message)
 	if err != nil {
+		b.err = err
 		return Hash{}, err
 	}
 	b.after.Commit, b.after.tree = commit, b.after.stagedTree
@@ -120,7 +120,8 @@ func (b *Batch) lockHead(ctx context.Context) error {
 
 func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
 	if b.lockHead(ctx) == nil {
-		b.after.stagedTree, b.err = tree.Apply(ctx, b.repository.objects, b.after.stagedTree, edits)
+		objects := b.repository.objects
+		b.after.stagedTree, b.err = tree.ApplyAndCount(ctx, objects, b.after.stagedTree, edits, &b.changeCounts)
 	}
 	return b.err
 }
