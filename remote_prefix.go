@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -12,17 +13,27 @@ import (
 // prefixBatchSize is the number of values that a lazy clone downloads at once for offline use.
 const prefixBatchSize = 8192
 
-// downloadPrefixes makes a lazy clone hold the keys with prefixes at refs.
+// downloadPrefixes makes a lazy clone hold the keys with prefixes at refs, at the current branch's
+// head and in the staged state.
 func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, prefixes []string) error {
 	if len(prefixes) == 0 || !r.isLazy() {
 		return nil
 	}
+	head, err := r.readHead(ctx)
+	if err != nil {
+		return err
+	}
+	roots := []Hash{head.tree, head.stagedTree}
 	for _, ref := range refs {
 		root, err := r.readTree(ctx, ref.Commit)
 		if err != nil {
 			return err
 		}
-		for _, prefix := range prefixes {
+		roots = append(roots, root)
+	}
+	slices.SortFunc(roots, Hash.Compare)
+	for _, root := range slices.Compact(roots) {
+		for _, prefix := range tree.ReducePrefixes(prefixes) {
 			if err := r.downloadPrefix(ctx, root, prefix); err != nil {
 				return err
 			}
@@ -31,6 +42,7 @@ func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, pre
 	return r.store.Flush()
 }
 
+// downloadPrefix downloads the objects that reading or changing the keys with prefix needs.
 func (r *Repository) downloadPrefix(ctx context.Context, root Hash, prefix string) error {
 	entries := tree.Scan(ctx, r.objects, root, []byte(prefix))
 	for batch, err := range pipeline.Group(entries, prefixBatchSize, func(tree.Entry) int64 { return 1 }) {
@@ -52,5 +64,5 @@ func (r *Repository) downloadPrefix(ctx context.Context, root Hash, prefix strin
 			}
 		}
 	}
-	return nil
+	return tree.ReadNeighbors(ctx, r.objects, root, prefix)
 }
