@@ -32,6 +32,15 @@ type headState struct {
 
 func (h headState) hasStagedChanges() bool { return h.stagedTree != h.tree }
 
+// checkBranch returns ErrInvalid unless expected, which a command read earlier, is still the current branch.
+func (h headState) checkBranch(expected string) error {
+	if h.Branch == expected {
+		return nil
+	}
+	return failure.Errorf(ErrInvalid,
+		"the current branch changed from %s to %s before the merge; run the command again", expected, h.Branch)
+}
+
 // readHeadRef is readHead without the commit object: tree is zero, and so is stagedTree if nothing is staged.
 func (r *Repository) readHeadRef() (headState, error) {
 	state, err := r.store.GetState()
@@ -87,10 +96,10 @@ func (r *Repository) moveHead(ctx context.Context, head headState, branch string
 	}
 	next := headState{Branch: branch, Commit: commit, tree: root, stagedTree: root}
 	if head.hasStagedChanges() {
-		next.stagedTree, err = tree.Merge(ctx, r.objects, head.tree, head.stagedTree, root, func(key []byte, _, _, _ value.Ref) (value.Ref, error) {
-			return value.Ref{}, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", key)
-		})
-		if err != nil {
+		refuseKey := func(key []byte, _, _, _ value.Ref) (value.Ref, error) {
+			return value.Ref{}, newStagedKeyError(key)
+		}
+		if next.stagedTree, err = tree.Merge(ctx, r.objects, head.tree, head.stagedTree, root, refuseKey); err != nil {
 			return err
 		}
 	}
@@ -98,6 +107,11 @@ func (r *Repository) moveHead(ctx context.Context, head headState, branch string
 		return nil
 	}
 	return r.writeHead(head, next)
+}
+
+func newStagedKeyError(key []byte) error {
+	return failure.Errorf(ErrInvalid,
+		"the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", key)
 }
 
 // writeHead replaces the state before, which comes from lockHead, with after.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
-	"github.com/cuvela/bkv/internal/refname"
 )
 
 // MergeStatus is the outcome of a merge.
@@ -36,7 +35,8 @@ type MergeOptions struct {
 	// DryRun changes nothing, and fills MergeResult.Changes.
 	DryRun bool
 
-	// Exclude lists names, or patterns such as "origin/lab/1*", that Merge leaves out of its revisions.
+	// Exclude lists names, or patterns such as "origin/lab/1*", that Merge and Pull leave out. They return
+	// ErrInvalid if one matches nothing, or if another revision would bring in an excluded one's commits.
 	Exclude []string
 	// AllowUnrelated lets Merge join histories that have no common ancestor. See also Remote.IsCloned.
 	AllowUnrelated bool
@@ -62,6 +62,8 @@ type MergeResult struct {
 	// MaxPlannedChanges of them.
 	Changes     []Change `json:"changes,omitzero"`
 	ChangeCount int64    `json:"change_count,omitzero"`
+	// Previous is the branch's head before the merge. As PickOptions.Mainline, it lets Revert undo the merge.
+	Previous Hash `json:"previous,omitzero"`
 }
 
 // Merge merges revisions, which may be patterns such as "origin/lab/*", into the current branch in
@@ -73,20 +75,23 @@ func (r *Repository) Merge(ctx context.Context, revisions []string, options Merg
 	if len(revisions) == 0 {
 		return MergeResult{}, failure.Errorf(ErrInvalid, "revisions is empty; name at least one branch, tag or commit to merge")
 	}
+	current, err := r.GetCurrentBranch()
+	if err != nil {
+		return MergeResult{}, err
+	}
 	heads, err := r.expandRevisions(ctx, revisions)
 	if err != nil {
 		return MergeResult{}, err
 	}
-	kept := slices.Clone(heads)
-	for _, pattern := range options.Exclude {
-		isExcluded := func(head Ref) bool { return refname.Match(pattern, head.Name) }
-		if !slices.ContainsFunc(heads, isExcluded) {
-			return MergeResult{}, failure.Errorf(ErrInvalid, "cannot exclude %q: it matches none of the revisions to merge, such as %q", pattern, heads[0].Name)
-		}
-		kept = slices.DeleteFunc(kept, isExcluded)
+	kept, excluded, err := partitionHeads(heads, options.Exclude, "")
+	if err != nil {
+		return MergeResult{}, err
+	}
+	if err := r.checkExclusion(ctx, current.Commit, kept, excluded); err != nil {
+		return MergeResult{}, err
 	}
 	options.AllowUnrelated = options.AllowUnrelated || r.areClonedBranches(kept)
-	return r.mergeIntoHead(ctx, kept, options)
+	return r.mergeIntoBranch(ctx, current.Name, kept, options)
 }
 
 // areClonedBranches reports whether all heads are branches of the remote that was cloned.
@@ -95,9 +100,15 @@ func (r *Repository) areClonedBranches(heads []Ref) bool {
 	return err == nil && origin.IsCloned && !slices.ContainsFunc(heads, func(head Ref) bool { return !strings.HasPrefix(head.Name, DefaultRemote+"/") })
 }
 
-// mergeIntoHead is Merge for heads that are already resolved. Their names appear in reports.
-func (r *Repository) mergeIntoHead(ctx context.Context, heads []Ref, options MergeOptions) (MergeResult, error) {
+// mergeIntoBranch is Merge for heads that are already resolved. Their names appear in reports. It
+// returns ErrInvalid if branch is no longer the current branch.
+func (r *Repository) mergeIntoBranch(
+	ctx context.Context, branch string, heads []Ref, options MergeOptions,
+) (MergeResult, error) {
 	return r.updateHead(ctx, heads, options.DryRun, func(head headState) (merge.Result, error) {
+		if err := head.checkBranch(branch); err != nil {
+			return merge.Result{}, err
+		}
 		return r.computeMerge(ctx, head.Commit, heads, options)
 	})
 }
@@ -146,11 +157,10 @@ func (r *Repository) updateHead(ctx context.Context, heads []Ref, isDryRun bool,
 	if err != nil {
 		return MergeResult{}, err
 	}
-	result := MergeResult{Status: computed.Status, Commit: computed.Commit, Conflicts: []Conflict{}, UnusedResolutions: computed.UnusedResolutions}
+	result, err := describeMerge(ctx, computed, head.Commit, heads)
 	switch {
-	case computed.Status == MergeConflict:
-		result.Commit = head.Commit
-		return result, reportConflicts(ctx, &result, computed, heads)
+	case err != nil:
+		return result, err
 	case isDryRun:
 		result.Changes, result.ChangeCount, err = listPlannedChanges(ctx, computed, head)
 	case computed.Status != MergeUpToDate:

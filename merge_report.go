@@ -53,6 +53,23 @@ type ValueSummary struct {
 	Text *string `json:"text,omitempty"`
 }
 
+// describeMerge converts the result of merging heads into ours. It returns ErrConflict for a conflict.
+func describeMerge(ctx context.Context, computed merge.Result, ours Hash, heads []Ref) (MergeResult, error) {
+	result := MergeResult{
+		Status:            computed.Status,
+		Commit:            computed.Commit,
+		Previous:          ours,
+		Conflicts:         []Conflict{},
+		UnusedResolutions: computed.UnusedResolutions,
+	}
+	if computed.Status != MergeConflict {
+		return result, nil
+	}
+	result.Commit = ours
+	err := reportConflicts(ctx, &result, computed, heads)
+	return result, err
+}
+
 // reportConflicts fills in the conflicts of result, and returns ErrConflict.
 func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Result, heads []Ref) error {
 	var previews []*ValueSummary
@@ -124,7 +141,7 @@ func listPlannedChanges(ctx context.Context, computed merge.Result, head headSta
 				return nil, 0, err
 			}
 			if staged != change.Old && staged != change.New {
-				return nil, 0, failure.Errorf(ErrInvalid, "the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", change.Key)
+				return nil, 0, newStagedKeyError(change.Key)
 			}
 		}
 		if count++; count <= MaxPlannedChanges {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -19,7 +18,8 @@ type PullOptions struct {
 	// Branch is the name or glob of the remote branches to fetch and merge. If it is empty, Pull does a
 	// plain fetch, and merges the branch with the current branch's name.
 	Branch string
-	Merge  MergeOptions
+	// The patterns of Merge.Exclude may name a branch as BRANCH or as REMOTE/BRANCH.
+	Merge MergeOptions
 }
 
 // PullResult describes a pull.
@@ -48,54 +48,65 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 		if result.Updated = updated; err != nil {
 			return err
 		}
-		if options.Branch != "" {
-			if err := t.requireMatches([]string{branch}, listing.Branches); err != nil {
-				return err
-			}
+		heads, mergeOptions, err := t.selectHeads(ctx, listing, branch, options.Merge)
+		if err != nil {
+			return err
 		}
-		options.Merge.AllowUnrelated = options.Merge.AllowUnrelated || t.remote.IsCloned
-		result.MergeResult, err = t.mergeFetched(ctx, listing, branch, options.Merge)
+		if options.Branch != "" && len(heads) == 0 {
+			return failure.Errorf(ErrNotFound,
+				"remote %s has no branch %q; `bkv ls-remote` lists its branches", t.remote.Name, branch)
+		}
+		kept, excluded, err := partitionHeads(heads, mergeOptions.Exclude, t.remote.Name+"/")
+		if err != nil {
+			return err
+		}
+		if err := r.checkExclusion(ctx, current.Commit, kept, excluded); err != nil {
+			return err
+		}
+		result.MergeResult, err = r.mergeIntoBranch(ctx, current.Name, kept, mergeOptions)
 		return err
 	})
 	return result, err
 }
 
-// mergeFetched merges the branches of listing that match pattern into the current branch.
-func (t *transfer) mergeFetched(ctx context.Context, listing RemoteListing, pattern string, options MergeOptions) (MergeResult, error) {
-	r := t.repository
+// selectHeads returns the heads of the branches of listing that match pattern, and the options for
+// merging them.
+func (t *transfer) selectHeads(
+	ctx context.Context, listing RemoteListing, pattern string, options MergeOptions,
+) ([]Ref, MergeOptions, error) {
+	options.AllowUnrelated = options.AllowUnrelated || t.remote.IsCloned
 	var heads []Ref
 	for _, branch := range listing.Branches {
-		head := Ref{Name: t.remote.Name + "/" + branch.Name, Commit: branch.Commit}
-		if !refname.Match(pattern, branch.Name) || slices.ContainsFunc(options.Exclude, func(excluded string) bool { return refname.Match(excluded, head.Name) }) {
+		if !refname.Match(pattern, branch.Name) {
 			continue
 		}
+		head := Ref{Name: t.remote.Name + "/" + branch.Name, Commit: branch.Commit}
 		if branch.SplitCommit.IsZero() {
 			heads = append(heads, head)
 			continue
 		}
 		// Both servers have accepted their heads as this branch, so they are merged even if unrelated.
+		options.AllowUnrelated = true
 		split := []Ref{head, {Name: head.Name + splitSuffix, Commit: branch.SplitCommit}}
-		healed, err := r.computeMerge(ctx, Hash{}, split, MergeOptions{Rules: options.Rules, AllowUnrelated: true})
+		splitOptions := MergeOptions{Rules: options.Rules, AllowUnrelated: true}
+		merged, err := t.repository.computeMerge(ctx, Hash{}, split, splitOptions)
 		if err != nil {
-			return MergeResult{}, err
+			return nil, options, err
 		}
-		if options.AllowUnrelated = true; healed.Status == MergeConflict {
+		if merged.Status == MergeConflict {
 			heads = append(heads, split...) // the local branch or the resolutions may settle it
 		} else {
-			heads = append(heads, Ref{Name: head.Name, Commit: healed.Commit})
+			heads = append(heads, Ref{Name: head.Name, Commit: merged.Commit})
 		}
 	}
-	if len(heads) == 0 {
-		current, err := r.GetCurrentBranch()
-		return MergeResult{Status: MergeUpToDate, Commit: current.Commit, Conflicts: []Conflict{}}, err
-	}
-	return r.mergeIntoHead(ctx, heads, options)
+	return heads, options, nil
 }
 
 // SyncOptions configures Sync.
 type SyncOptions struct {
 	Remote string
-	Merge  MergeOptions
+	// Merge must not have DryRun or Exclude set.
+	Merge MergeOptions
 }
 
 // SyncResult describes a sync.
@@ -111,17 +122,20 @@ type SyncResult struct {
 
 // Sync pulls the remote branch with the current branch's name and pushes, until the push is not
 // refused. Syncs that race are merged on the remote by one of them, so the remote branch may then be
-// ahead of the local one. The result is filled in with an error too.
+// ahead of the local one. After ErrConflict the local branch is as it was, unless another writer has
+// meanwhile built on the merge of an earlier round. The result is filled in with an error too.
 func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result SyncResult, err error) {
 	if options.Merge.DryRun {
 		return result, failure.Errorf(ErrInvalid, "a sync cannot be a dry run; use `bkv pull --dry-run`")
+	}
+	if len(options.Merge.Exclude) > 0 {
+		return result, failure.Errorf(ErrInvalid, "a sync merges one branch, so Merge.Exclude must be empty")
 	}
 	current, err := r.GetCurrentBranch()
 	if err != nil {
 		return result, err
 	}
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
-		options.Merge.AllowUnrelated = options.Merge.AllowUnrelated || t.remote.IsCloned
 		return (&syncRun{transfer: t, branch: current.Name, options: options.Merge, result: &result}).run(ctx)
 	})
 	return result, err
@@ -139,6 +153,9 @@ type syncRun struct {
 	result  *SyncResult
 	queue   *mirror.OfferQueue
 	offered []Hash
+	// The merges since the last commit of another writer have moved the local branch from unmergedHead
+	// to mergedHead.
+	unmergedHead, mergedHead Hash
 	// lastPush has IsUpkeepDue set if a refused push has made upkeep due.
 	lastPush mirror.PushResult
 }
@@ -215,18 +232,11 @@ func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 	if err != nil {
 		return remote.PlainPush, err
 	}
-	if current, err := s.repository.GetCurrentBranch(); err != nil {
-		return remote.PlainPush, err
-	} else if current.Name != s.branch {
-		return remote.PlainPush, failure.Errorf(ErrInvalid, "the current branch changed from %s to %s during the sync; sync again", s.branch, current.Name)
-	}
-	merged, err := s.mergeFetched(ctx, listing, s.branch, s.options)
-	if merged.Status != MergeUpToDate || s.result.Merge.Status == "" {
-		s.result.Merge = merged
-	}
+	err = s.mergeOrRestore(ctx, listing)
 	// A leader merges under the stored rules, and also unrelated histories. The caller must permit both.
-	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || len(s.options.Exclude) > 0 || s.options.FastForwardOnly
-	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !s.options.AllowUnrelated) {
+	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
+	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
+	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !allowsUnrelated) {
 		return remote.PlainPush, err
 	}
 	// A push that overtook the waiting syncs would make their leader start again.
@@ -234,4 +244,55 @@ func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 		return remote.OfferOnlyPush, nil
 	}
 	return remote.MergeablePush, nil
+}
+
+// mergeOrRestore merges the fetched branch. If that is refused, it undoes the merges of the earlier
+// rounds and merges again, so that the error describes the branch as the sync leaves it.
+//
+// The branch cannot instead move after the last round: a merge that reaches only one server must be
+// in a local branch even if this process is killed.
+func (s *syncRun) mergeOrRestore(ctx context.Context, listing RemoteListing) error {
+	err := s.mergeListing(ctx, listing)
+	isRefused := errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid)
+	if !isRefused || s.unmergedHead == s.mergedHead {
+		return err
+	}
+	if restoreErr := s.restoreBranch(ctx); restoreErr != nil {
+		return fmt.Errorf("branch %s keeps commit %.12s of an earlier round (%s); in the last round %w",
+			s.branch, s.mergedHead, restoreErr.Error(), err)
+	}
+	s.mergedHead, s.result.Merge = s.unmergedHead, MergeResult{}
+	return s.mergeListing(ctx, listing)
+}
+
+func (s *syncRun) mergeListing(ctx context.Context, listing RemoteListing) error {
+	heads, options, err := s.selectHeads(ctx, listing, s.branch, s.options)
+	if err != nil {
+		return err
+	}
+	merged, err := s.repository.mergeIntoBranch(ctx, s.branch, heads, options)
+	if merged.Status != MergeUpToDate || s.result.Merge.Status == "" {
+		s.result.Merge = merged
+	}
+	if err != nil {
+		return err
+	}
+	if merged.Previous != s.mergedHead {
+		s.unmergedHead = merged.Previous
+	}
+	s.mergedHead, s.result.Merge.Previous = merged.Commit, s.unmergedHead
+	return nil
+}
+
+// restoreBranch moves the local branch from mergedHead back to unmergedHead.
+func (s *syncRun) restoreBranch(ctx context.Context) error {
+	head, unlock, err := s.repository.lockHead(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if head.Branch != s.branch || head.Commit != s.mergedHead {
+		return errors.New("another command has since committed or switched branches")
+	}
+	return s.repository.moveHead(ctx, head, s.branch, s.unmergedHead)
 }

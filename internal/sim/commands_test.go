@@ -215,6 +215,9 @@ func fetchEverything(p *process, r *bkv.Repository) error {
 func pullBranches(prefix string) step {
 	return func(p *process, r *bkv.Repository) error {
 		result, err := r.Pull(p.ctx, bkv.PullOptions{Branch: prefix + "*", Merge: mergeOptions})
+		if errors.Is(err, bkv.ErrNotFound) { // no branch matches, which is wrong if one is saved
+			return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
+		}
 		if err != nil || result.Commit.IsZero() {
 			return err
 		}

@@ -1,0 +1,203 @@
+package bkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// partitionHeads separates the heads that match one of patterns from the others. A pattern may omit
+// optionalPrefix, and also selects the second head of a split branch. A pattern that matches no head
+// is ErrInvalid.
+func partitionHeads(heads []Ref, patterns []string, optionalPrefix string) (kept, excluded []Ref, err error) {
+	isExcluded := make([]bool, len(heads))
+	for _, pattern := range patterns {
+		hasMatch := false
+		for index, head := range heads {
+			if matchesHead(pattern, head) || matchesHead(optionalPrefix+pattern, head) {
+				isExcluded[index], hasMatch = true, true
+			}
+		}
+		if !hasMatch {
+			return nil, nil, newUnmatchedExclusionError(pattern, heads)
+		}
+	}
+	for index, head := range heads {
+		if isExcluded[index] {
+			excluded = append(excluded, head)
+		} else {
+			kept = append(kept, head)
+		}
+	}
+	return kept, excluded, nil
+}
+
+func matchesHead(pattern string, head Ref) bool {
+	return refname.Match(pattern, head.Name) || refname.Match(pattern+splitSuffix, head.Name)
+}
+
+func newUnmatchedExclusionError(pattern string, heads []Ref) error {
+	example := ""
+	if len(heads) > 0 {
+		example = fmt.Sprintf(", such as %q", heads[0].Name)
+	}
+	return failure.Errorf(ErrInvalid, "cannot exclude %q: it matches none of the revisions to merge%s", pattern, example)
+}
+
+// indirectMerge describes commits of an excluded head that other heads would bring into a merge.
+type indirectMerge struct {
+	excluded Ref
+	// commit is one of those commits.
+	commit Hash
+	// containingHeads are the names of the merged heads that contain one of them.
+	containingHeads []string
+}
+
+// exclusionChecker finds the commits of excluded heads that a merge of the other heads would add.
+//
+// If two branches share a commit, the commit graph does not say which one merged the other. A commit
+// therefore belongs to the remote branch to which it was first pushed. The reflog that tells this is
+// read only if there is a shared commit.
+type exclusionChecker struct {
+	repository *Repository
+	// acceptedHeads are the commits whose ancestors are not checked.
+	acceptedHeads []Hash
+	// firstBranches caches readFirstBranches, by the remote's name.
+	firstBranches map[string]map[Hash]string
+}
+
+// newExclusionChecker ignores the zero hashes in acceptedHeads.
+func (r *Repository) newExclusionChecker(acceptedHeads ...Hash) *exclusionChecker {
+	return &exclusionChecker{
+		repository:    r,
+		acceptedHeads: slices.DeleteFunc(acceptedHeads, Hash.IsZero),
+		firstBranches: map[string]map[Hash]string{},
+	}
+}
+
+// checkExclusion returns ErrInvalid if merging kept into ours would add a commit of an excluded head.
+func (r *Repository) checkExclusion(ctx context.Context, ours Hash, kept, excluded []Ref) error {
+	indirectMerges, err := r.newExclusionChecker(ours).findIndirectMerges(ctx, kept, excluded)
+	if err != nil || len(indirectMerges) == 0 {
+		return err
+	}
+	first := indirectMerges[0]
+	return failure.Errorf(ErrInvalid,
+		"nothing was merged, because commit %.12s of the excluded %s would arrive through %s; "+
+			"exclude those too, or accept the commit first with `bkv merge %.12[1]s`",
+		first.commit, first.excluded.Name, strings.Join(first.containingHeads, ", "))
+}
+
+// findIndirectMerges returns an entry for each excluded head that has commits in a kept head.
+func (c *exclusionChecker) findIndirectMerges(ctx context.Context, kept, excluded []Ref) ([]indirectMerge, error) {
+	if len(kept) == 0 || len(excluded) == 0 {
+		return nil, nil
+	}
+	commits := slices.Concat(collectCommits(kept), collectCommits(excluded), c.acceptedHeads)
+	if err := c.repository.ensureHistory(ctx, commits...); err != nil {
+		return nil, err
+	}
+	c.repository.indexCommits(ctx, c.acceptedHeads...)
+	isAdded, err := c.findNewCommits(ctx, kept...)
+	if err != nil {
+		return nil, err
+	}
+	var indirectMerges []indirectMerge
+	for _, head := range excluded {
+		owned, err := c.listOwnedCommits(ctx, head, isAdded, kept)
+		if err != nil {
+			return nil, err
+		}
+		if len(owned) == 0 {
+			continue
+		}
+		containingHeads, err := c.listContainingHeads(ctx, kept, owned)
+		if err != nil {
+			return nil, err
+		}
+		indirectMerges = append(indirectMerges, indirectMerge{head, owned[len(owned)-1], containingHeads})
+	}
+	return indirectMerges, nil
+}
+
+// findNewCommits returns the set of the commits that heads contain and the accepted heads lack.
+func (c *exclusionChecker) findNewCommits(ctx context.Context, heads ...Ref) (map[Hash]bool, error) {
+	commits, _, err := c.repository.graph.ListNew(ctx, collectCommits(heads), c.acceptedHeads)
+	isNew := make(map[Hash]bool, len(commits))
+	for _, commit := range commits {
+		isNew[commit] = true
+	}
+	return isNew, err
+}
+
+// listOwnedCommits returns, parents first, the commits in isAdded that belong to the excluded head, or
+// that it shares with a kept head and that are not known to belong to another branch.
+func (c *exclusionChecker) listOwnedCommits(
+	ctx context.Context, head Ref, isAdded map[Hash]bool, kept []Ref,
+) ([]Hash, error) {
+	commits, _, err := c.repository.graph.ListNew(ctx, []Hash{head.Commit}, c.acceptedHeads)
+	shared := slices.DeleteFunc(commits, func(commit Hash) bool { return !isAdded[commit] })
+	if err != nil || len(shared) == 0 {
+		return nil, err
+	}
+	bases, err := c.repository.graph.FindMergeBasesOfSets(ctx, []Hash{head.Commit}, collectCommits(kept))
+	if err != nil {
+		return nil, err
+	}
+	// Without a reflog entry, a merge base belongs to another branch only if it is that branch's head.
+	bases = slices.DeleteFunc(bases, func(base Hash) bool {
+		return base != head.Commit && slices.Contains(collectCommits(kept), base)
+	})
+	remoteName, branch, _ := strings.Cut(head.Name, "/")
+	firstBranches := c.readFirstBranches(ctx, remoteName)
+	owned := slices.DeleteFunc(shared, func(commit Hash) bool {
+		if firstBranch, found := firstBranches[commit]; found {
+			return firstBranch != branch
+		}
+		return !slices.Contains(bases, commit)
+	})
+	return owned, ctx.Err()
+}
+
+// readFirstBranches returns the branch to which each commit was first pushed. It is empty if there
+// is no remote of that name, or if the remote cannot be read.
+func (c *exclusionChecker) readFirstBranches(ctx context.Context, remoteName string) map[Hash]string {
+	if cached, found := c.firstBranches[remoteName]; found {
+		return cached
+	}
+	if _, err := c.repository.GetRemote(remoteName); err != nil {
+		return nil
+	}
+	entries, err := c.repository.ReadReflog(ctx, remoteName)
+	if err != nil && !errors.Is(err, ErrPartial) {
+		c.repository.options.Remote.warn("cannot tell to which branch the shared commits belong: " + err.Error())
+	}
+	firstBranches := map[Hash]string{}
+	for _, entry := range entries { // newest first, so the oldest entry remains
+		if !entry.IsTag {
+			firstBranches[entry.Commit] = entry.Name
+		}
+	}
+	c.firstBranches[remoteName] = firstBranches
+	return firstBranches
+}
+
+// listContainingHeads returns the names of the heads that contain one of commits.
+func (c *exclusionChecker) listContainingHeads(ctx context.Context, heads []Ref, commits []Hash) ([]string, error) {
+	var names []string
+	for _, head := range heads {
+		isNew, err := c.findNewCommits(ctx, head)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(commits, func(commit Hash) bool { return isNew[commit] }) {
+			names = append(names, head.Name)
+		}
+	}
+	return names, nil
+}
