@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -14,44 +14,67 @@ import (
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
-
-	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // agentTimeout leaves time to confirm a signature on a hardware token.
 const agentTimeout = time.Minute
+
+// agentConnection is a socket or a named pipe.
+type agentConnection interface {
+	io.ReadWriteCloser
+	SetDeadline(time.Time) error
+}
 
 // loadSigners returns the keys to offer, the most specific first, because each refused key costs a
 // round trip and counts toward the server's MaxAuthTries. The agent is used until ctx is done.
 func loadSigners(ctx context.Context, config *hostConfig) ([]ssh.Signer, error) {
 	agentSigners := loadAgentSigners(ctx, config.agentSocketPath)
 	var signers []ssh.Signer
-	var problems []string
+	var problems, missingPaths []string
 	for _, keyPath := range config.keyPaths {
 		signer, err := loadKeyFile(keyPath, agentSigners)
-		if err != nil {
-			if !config.hasDefaultKeyPaths || !errors.Is(err, fs.ErrNotExist) {
-				problems = append(problems, err.Error())
-			}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			missingPaths = append(missingPaths, keyPath)
+		case err != nil:
+			problems = append(problems, err.Error())
+		default:
+			signers = append(signers, loadCertificates([]string{keyPath + "-cert.pub"}, []ssh.Signer{signer})...)
+			signers = append(signers, signer)
+		}
+	}
+	signers = append(loadCertificates(config.certificatePaths, slices.Concat(signers, agentSigners)), signers...)
+	for _, signer := range agentSigners {
+		if !config.identitiesOnly && findSigner(signers, signer.PublicKey()) == nil {
+			signers = append(signers, signer)
+		}
+	}
+	if len(signers) > 0 {
+		return signers, nil
+	}
+	if len(missingPaths) > 0 {
+		problems = append(problems, "no such file: "+strings.Join(missingPaths, ", "))
+	}
+	problems = append(problems, "set BKV_SSH_KEY to a private key file, or add a key to ssh-agent with ssh-add")
+	return nil, newRejection("no usable SSH key: %s", strings.Join(problems, "; "))
+}
+
+// loadCertificates returns a signer for each certificate file whose key is among signers.
+func loadCertificates(certificatePaths []string, signers []ssh.Signer) (certificateSigners []ssh.Signer) {
+	for _, certificatePath := range certificatePaths {
+		certificate, isCertificate := loadPublicKey(certificatePath).(*ssh.Certificate)
+		if !isCertificate {
 			continue
 		}
-		if certificate, isCertificate := loadPublicKey(keyPath + "-cert.pub").(*ssh.Certificate); isCertificate {
-			if certificateSigner, err := ssh.NewCertSigner(certificate, signer); err == nil {
-				signers = append(signers, certificateSigner)
-			}
+		signer := findSigner(signers, certificate.Key)
+		if signer == nil {
+			continue
 		}
-		signers = append(signers, signer)
+		if certificateSigner, err := ssh.NewCertSigner(certificate, signer); err == nil {
+			certificateSigners = append(certificateSigners, certificateSigner)
+		}
 	}
-	if !config.identitiesOnly {
-		agentSigners = slices.DeleteFunc(agentSigners, func(signer ssh.Signer) bool { return findSigner(signers, signer.PublicKey()) != nil })
-		signers = append(signers, agentSigners...)
-	}
-	if len(signers) == 0 {
-		problems = append(problems, "set BKV_SSH_KEY to a private key file, or add a key to ssh-agent with ssh-add")
-		return nil, failure.Errorf(transport.ErrRejected, "no usable SSH key: %s", strings.Join(problems, "; "))
-	}
-	return signers, nil
+	return certificateSigners
 }
 
 // loadAgentSigners returns nothing if no agent answers, as OpenSSH does.
@@ -59,7 +82,7 @@ func loadAgentSigners(ctx context.Context, socketPath string) []ssh.Signer {
 	if socketPath == "" {
 		return nil
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	connection, err := dialAgent(ctx, socketPath)
 	if err != nil {
 		return nil
 	}
@@ -104,9 +127,11 @@ func loadPublicKey(keyPath string) ssh.PublicKey {
 	return publicKey
 }
 
+func isSameKey(left, right ssh.PublicKey) bool { return bytes.Equal(left.Marshal(), right.Marshal()) }
+
 func findSigner(signers []ssh.Signer, publicKey ssh.PublicKey) ssh.Signer {
 	for _, signer := range signers {
-		if publicKey != nil && bytes.Equal(signer.PublicKey().Marshal(), publicKey.Marshal()) {
+		if publicKey != nil && isSameKey(signer.PublicKey(), publicKey) {
 			return signer
 		}
 	}

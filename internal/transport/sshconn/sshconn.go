@@ -3,12 +3,14 @@
 package sshconn
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/crypto/ssh"
 
@@ -31,8 +33,9 @@ func NewTarget(location *url.URL) Target {
 }
 
 // Dial connects and authenticates. The connection stays open until ctx is done, and the caller must
-// cancel ctx even after an error. onReceive is called whenever bytes or a reset arrive.
-// A wrong key, host key or configuration is transport.ErrRejected.
+// cancel ctx even after an error. onReceive is called whenever bytes or a reset arrive from a server
+// that has started the handshake. A wrong key, host key or configuration is transport.ErrRejected.
+// A rejected login fails again without a connection until a delay has passed; see loginBackoff.
 func Dial(ctx context.Context, target Target, options transport.Options, onReceive func()) (ssh.Conn, error) {
 	d := dialer{options: options, onReceive: onReceive}
 	return d.dialHost(ctx, target, "")
@@ -60,29 +63,34 @@ func (d *dialer) dialHost(ctx context.Context, target Target, jumpHosts string) 
 		return nil, err
 	}
 	clientConfig := &ssh.ClientConfig{User: config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(signers...)}}
-	if err := configureHostKeys(clientConfig, config); err != nil {
+	if err := configureHostKeys(ctx, clientConfig, config); err != nil {
 		return nil, err
 	}
 	address := net.JoinHostPort(config.hostName, config.port)
+	attempt := newLogin(config, address, signers)
+	if err := rejectedLogins.checkLogin(attempt); err != nil {
+		return nil, err
+	}
 	socket, err := d.openSocket(ctx, address, config.jumpHosts)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	connection, channels, requests, err := ssh.NewClientConn(socket, address, clientConfig)
+	observed := &observedSocket{Conn: socket, onReceive: d.onReceive}
+	connection, channels, requests, err := ssh.NewClientConn(observed, address, clientConfig)
 	if err != nil {
-		return nil, classifyHandshakeError(err, config, len(signers))
+		err = classifyHandshakeError(err, config, len(signers), observed.hasVersion.Load())
+	}
+	rejectedLogins.recordResult(attempt, err)
+	if err != nil {
+		return nil, err
 	}
 	return ssh.NewClient(connection, channels, requests), nil
 }
 
 func (d *dialer) openSocket(ctx context.Context, address, jumpHosts string) (net.Conn, error) {
 	if jumpHosts == "" {
-		socket, err := tcp.Dial(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		return &observedSocket{Conn: socket, onReceive: d.onReceive}, nil
+		return tcp.Dial(ctx, address)
 	}
 	separatorIndex := strings.LastIndex(jumpHosts, ",")
 	location, err := url.Parse("ssh://" + strings.TrimPrefix(jumpHosts[separatorIndex+1:], "ssh://"))
@@ -101,13 +109,16 @@ func (d *dialer) openSocket(ctx context.Context, address, jumpHosts string) (net
 }
 
 // classifyHandshakeError leaves a closed connection transient: sshd sheds load that way (MaxStartups).
-func classifyHandshakeError(err error, config *hostConfig, keyCount int) error {
+func classifyHandshakeError(err error, config *hostConfig, keyCount int, hasVersion bool) error {
 	var negotiationError *ssh.AlgorithmNegotiationError
 	// Package ssh has no error values for these two cases.
 	message := err.Error()
 	switch {
 	case errors.Is(err, transport.ErrRejected):
 		return err
+	case !hasVersion && tcp.IsReset(err):
+		return fmt.Errorf("the server closed the connection before the SSH handshake (%w); sshd probably blocks this "+
+			"address after rejected logins from it (PerSourcePenalties), or has too many logins (MaxStartups)", err)
 	case errors.As(err, &negotiationError):
 		return failure.Errorf(transport.ErrRejected, "%w", err)
 	case strings.Contains(message, "unable to authenticate"), strings.Contains(message, "Too many authentication failures"):
@@ -117,15 +128,22 @@ func classifyHandshakeError(err error, config *hostConfig, keyCount int) error {
 	return err
 }
 
-// observedSocket reports each sign that the server is running.
+// observedSocket reports each sign that the server is serving this client. A server that closes the
+// connection before it sends its version is not: it may block the client's address for minutes.
 type observedSocket struct {
 	net.Conn
-	onReceive func()
+	onReceive  func()
+	preamble   []byte // the bytes before the version, whose length package ssh limits
+	hasVersion atomic.Bool
 }
 
 func (s *observedSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
-	if byteCount > 0 || tcp.IsReset(err) {
+	if !s.hasVersion.Load() {
+		s.preamble = append(s.preamble, buffer[:byteCount]...)
+		s.hasVersion.Store(bytes.Contains(s.preamble, []byte("SSH-")))
+	}
+	if s.hasVersion.Load() && (byteCount > 0 || tcp.IsReset(err)) {
 		s.onReceive()
 	}
 	return byteCount, err

@@ -143,7 +143,6 @@ Host *
   IdentityFile "~/.ssh/key for %%r"
   UserKnownHostsFile %s
 `, f.target.Host, f.target.Port, f.User, f.KnownHostsPath)
-	// The second file needs `ssh -G`.
 	for _, text := range []string{config, config + "Match exec false\n  Port 1\n"} {
 		f.writeFile("config", text)
 		MustSucceed(t, f.connectTo(Target{Host: "lab"}, transport.Options{}))
