@@ -22,6 +22,9 @@ import (
 type RemoteOptions struct {
 	// Token is the bearer token for HTTP servers.
 	Token string
+	// TokenServers, if not empty, are the URLs of the only servers that receive Token, even in clear
+	// text. By default, it is sent to https and loopback URLs.
+	TokenServers []string
 	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
 	SSHKeyPath, KnownHostsPath string
 	// LockTimeout is how long another client's push may make no progress before this client rolls it
@@ -58,7 +61,10 @@ const maxAuthorLength = 64
 func (o RemoteOptions) getEnvironment(author string) remote.Environment {
 	environment := remote.Environment{
 		Dial: func(url string, onReceive func(int)) (transport.Transport, error) {
-			return dial.Open(url, transport.Options{Token: o.Token, SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive})
+			return dial.Open(url, transport.Options{
+				Token: o.Token, TokenServers: o.TokenServers,
+				SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive,
+			})
 		},
 		GetProbe: func(url string) remote.Probe {
 			if dial.NeedsProbe(url) {

@@ -44,6 +44,7 @@ func main() {
 	}
 	// A slow disk blocks one thread for each upload.
 	debug.SetMaxThreads(100_000)
+	debug.SetTraceback("crash") // Go's default exit code for a crash is 2, which means wrong usage here.
 	growDescriptorTable()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runServer(ctx, os.Args[1:], os.Stdout, os.Stderr)
@@ -98,6 +99,7 @@ func parseArguments(arguments []string, helpOutput io.Writer) (config fileserver
 	tokenPath := flags.String("token-file", "", "read read-write bearer tokens from `FILE`, one per line")
 	readTokenPath := flags.String("read-token-file", "", "read read-only bearer tokens from `FILE`, one per line")
 	flags.BoolVar(&config.AllowUnauthenticated, "allow-unauthenticated", false, "serve a non-loopback address without tokens")
+	flags.StringSliceVar(&config.AllowedHosts, "allow-host", nil, "without tokens, also answer under the host `NAME`")
 	flags.Int64Var(&config.MaxRequestSize, "max-request-size", fileserver.DefaultMaxRequestSize, "refuse a request body larger than `BYTES`")
 	flags.DurationVar(&config.Timeout, "timeout", fileserver.DefaultTimeout, "disconnect a client that makes no progress for `DURATION`")
 	flags.StringVar(&accessLogPath, "access-log", "", "append one JSON line per request to `FILE`")

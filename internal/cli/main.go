@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -56,6 +57,7 @@ type app struct {
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
+	debug.SetTraceback("crash") // Go's default exit code for a crash is exitInvalid; this raises SIGABRT instead.
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
 	root := newRootCommand(a, os.Args[1:])
 	root.SetArgs(expandCountShorthand(root, protectNegativeNumber(root, os.Args[1:])))

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -12,6 +13,7 @@ import (
 func (a *app) readOptions() (bkv.Options, error) {
 	remote := bkv.RemoteOptions{
 		Token:          os.Getenv("BKV_TOKEN"),
+		TokenServers:   strings.Fields(strings.ReplaceAll(os.Getenv("BKV_TOKEN_SERVERS"), ",", " ")),
 		SSHKeyPath:     os.Getenv("BKV_SSH_KEY"),
 		KnownHostsPath: os.Getenv("BKV_KNOWN_HOSTS"),
 		OnWarning:      a.printWarning,

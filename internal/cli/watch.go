@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -41,6 +43,8 @@ type watcher struct {
 	failureCount int  // consecutive
 	hasSynced    bool // at least once
 	isUpkeepDue  bool
+	// isRejected is set while no server accepts the credentials. A new commit does not start a sync then.
+	isRejected bool
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -104,6 +108,8 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "retry_count", report.RetryCount,
 		"duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
 	delay := w.interval
+	hasRejection := errors.Is(err, transport.ErrRejected)
+	w.isRejected = hasRejection && !errors.Is(err, bkv.ErrPartial)
 	if err == nil {
 		level := slog.LevelInfo
 		if w.hasSynced && w.failureCount == 0 && result.Status == bkv.PushUpToDate && result.Merge.Status == bkv.MergeUpToDate {
@@ -114,7 +120,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	} else {
 		// An outage ends by itself. Any other failure needs a person, so it is retried less often.
 		level, exitCode := slog.LevelError, getExitCode(err)
-		if exitCode == exitPartial || exitCode == exitUnreachable {
+		if (exitCode == exitPartial || exitCode == exitUnreachable) && !hasRejection {
 			level, delay = slog.LevelWarn, min(firstRetryDelay<<min(w.failureCount, 20), w.interval)
 		}
 		w.failureCount++
@@ -134,7 +140,9 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 				w.logger.Warn("upkeep failed", "error", err.Error())
 			}
 		}
-		if current, err := w.repository.GetCurrentBranch(); (err == nil && current != head) || !time.Now().Before(deadline) {
+		current, err := w.repository.GetCurrentBranch()
+		hasNewCommit := err == nil && current != head
+		if (hasNewCommit && !w.isRejected) || !time.Now().Before(deadline) {
 			return
 		}
 	}

@@ -25,6 +25,7 @@ const maxClientNameLength = 128
 type Handler struct {
 	storage        *local.Transport
 	tokens         tokenTable
+	hosts          hostPolicy
 	maxRequestSize int64
 	timeout        time.Duration
 	errorLog       *log.Logger
@@ -73,7 +74,12 @@ func NewHandler(config Config) (*Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	hosts, err := newHostPolicy(config)
+	if err != nil {
+		return nil, err
+	}
 	h := &Handler{
+		hosts:          hosts,
 		storage:        local.New(config.Root, transport.Options{}),
 		tokens:         tokens,
 		maxRequestSize: cmp.Or(config.MaxRequestSize, DefaultMaxRequestSize),
@@ -98,7 +104,8 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set(httpwire.ProtocolHeader, httpwire.ProtocolVersion)
 	header.Set("Cache-Control", "no-store")
 	header["Date"] = nil
-	if refused := cmp.Or(h.tokens.authorizeRequest(request), e.parseRequest()); refused != nil {
+	refused := cmp.Or(h.hosts.checkRequest(request), h.tokens.authorizeRequest(request), e.parseRequest())
+	if refused != nil {
 		e.sendRefusal(refused)
 		h.logAccess(e.record)
 		return

@@ -41,6 +41,8 @@ type Config struct {
 	ReadWriteTokens, ReadOnlyTokens []string
 	// AllowUnauthenticated permits a non-loopback ListenAddress without tokens.
 	AllowUnauthenticated bool
+	// AllowedHosts are the names, besides localhost and addresses, under which a server without tokens answers.
+	AllowedHosts []string
 	// MaxRequestSize is the largest request body, in bytes.
 	MaxRequestSize int64
 	// MaxConnectionCount bounds the open connections. The default follows from the descriptor limit.
@@ -54,6 +56,8 @@ type Config struct {
 	// Faults are injected until SetFaults changes them.
 	Faults Faults
 }
+
+func (c Config) hasTokens() bool { return len(c.ReadWriteTokens)+len(c.ReadOnlyTokens) > 0 }
 
 // Server is a running file server.
 type Server struct {
@@ -109,7 +113,7 @@ func openListener(config Config) (listener net.Listener, baseURL string, err err
 	if address.IP == nil {
 		address.IP = net.IPv4(127, 0, 0, 1)
 	}
-	if !address.IP.IsLoopback() && len(config.ReadWriteTokens)+len(config.ReadOnlyTokens) == 0 && !config.AllowUnauthenticated {
+	if !address.IP.IsLoopback() && !config.hasTokens() && !config.AllowUnauthenticated {
 		return nil, "", failure.Errorf(failure.ErrInvalid, "refusing to serve the non-loopback address %s without authentication; "+
 			"pass --token-file, or --allow-unauthenticated on a trusted network", address)
 	}

@@ -67,7 +67,7 @@ func (s *testServer) startAppend(name string, size int) net.Conn {
 	connection, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
 	MustSucceed(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })
-	_, err = fmt.Fprintf(connection, "POST /%s?op=append HTTP/1.1\r\nHost: test\r\nBkv-Client: test\r\nContent-Length: %d\r\n\r\n", name, size)
+	_, err = fmt.Fprintf(connection, "POST /%s?op=append HTTP/1.1\r\nHost: localhost\r\nBkv-Client: test\r\nContent-Length: %d\r\n\r\n", name, size)
 	MustSucceed(s.t, err)
 	return connection
 }

@@ -261,7 +261,11 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 		if len(refusers) > 0 {
 			reason = fmt.Sprintf("%s %s", refusers[0].URL, describeRefusal(refusedNames))
 		} else if len(p.members) > 1 {
-			reason = p.getFailure(ctx).Error() + "; push again to complete it"
+			cause := p.getFailure(ctx)
+			if errors.Is(cause, transport.ErrRejected) {
+				return result, failure.Errorf(failure.ErrPartial, "saved on %s only: %w; then push again", holders[0].URL, cause)
+			}
+			reason = cause.Error() + "; push again to complete it"
 		}
 		return result, failure.Errorf(failure.ErrPartial, "saved on %s only: %s", holders[0].URL, reason)
 	case len(refusers) > 0 && !isUncertain:

@@ -31,6 +31,8 @@ type Config struct {
 	Subsystem string
 	// Directives are lines of sshd_config(5) that take precedence, such as "MaxStartups 1000".
 	Directives []string
+	// Peer, if not nil, is a server whose client key and known_hosts file this server shares.
+	Peer *Server
 }
 
 // Endpoint is an address of the server, with the files that a client needs.
@@ -62,6 +64,7 @@ type Server struct {
 	// HostKey is the server's public key.
 	HostKey ssh.PublicKey
 
+	clientKey ssh.PublicKey
 	directory string
 	command   *exec.Cmd
 	exited    chan struct{}
@@ -127,9 +130,14 @@ func Start(config Config) (*Server, error) {
 
 func (s *Server) getPath(name string) string { return filepath.Join(s.directory, name) }
 
-func (s *Server) writeFiles(config Config) error {
-	clientKey, err := WriteKey(s.KeyPath)
-	if err != nil {
+// GetAuthorizedKeysPath returns the file that authorizes the client key.
+func (s *Server) GetAuthorizedKeysPath() string { return s.getPath("authorized_keys") }
+
+func (s *Server) writeFiles(config Config) (err error) {
+	if config.Peer != nil {
+		s.Endpoint = config.Peer.Endpoint // startProcess replaces the address.
+		s.clientKey = config.Peer.clientKey
+	} else if s.clientKey, err = WriteKey(s.KeyPath); err != nil {
 		return err
 	}
 	if s.HostKey, err = WriteKey(s.getPath("host_key")); err != nil {
@@ -137,7 +145,7 @@ func (s *Server) writeFiles(config Config) error {
 	}
 	directives := append([]string{}, config.Directives...)
 	directives = append(directives,
-		fmt.Sprintf("HostKey %q", s.getPath("host_key")), fmt.Sprintf("AuthorizedKeysFile %q", s.getPath("authorized_keys")),
+		fmt.Sprintf("HostKey %q", s.getPath("host_key")), fmt.Sprintf("AuthorizedKeysFile %q", s.GetAuthorizedKeysPath()),
 		"PidFile none", "StrictModes no", "UsePAM no", "PasswordAuthentication no", "KbdInteractiveAuthentication no")
 	switch config.Subsystem {
 	case "":
@@ -146,7 +154,7 @@ func (s *Server) writeFiles(config Config) error {
 	default:
 		directives = append(directives, "Subsystem sftp "+config.Subsystem)
 	}
-	return errors.Join(os.WriteFile(s.getPath("authorized_keys"), ssh.MarshalAuthorizedKey(clientKey), 0o600),
+	return errors.Join(os.WriteFile(s.GetAuthorizedKeysPath(), ssh.MarshalAuthorizedKey(s.clientKey), 0o600),
 		os.WriteFile(s.getPath("sshd_config"), []byte(strings.Join(directives, "\n")+"\n"), 0o600))
 }
 

@@ -64,6 +64,9 @@ type Transport interface {
 type Options struct {
 	// Token is the bearer token for HTTP servers.
 	Token string
+	// TokenServers, if not empty, are the URLs of the only servers that receive Token, even in clear
+	// text. By default, it is sent to https and loopback URLs.
+	TokenServers []string
 	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
 	SSHKeyPath     string
 	KnownHostsPath string

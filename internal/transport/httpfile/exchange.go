@@ -75,7 +75,7 @@ func (t *Transport) exchangeMessages(c *connection, r request) (body []byte, isR
 	c.limiter.N = math.MaxInt64
 	t.pool.onReceive(0)
 	isReusable = writeErr == nil && !response.Close
-	if err := checkResponse(response); err != nil {
+	if err := t.checkResponse(response); err != nil {
 		return nil, isReusable && response.ContentLength == 0, err
 	}
 	if writeErr != nil {
@@ -104,12 +104,16 @@ func (t *Transport) writeRequest(c *connection, r request) error {
 
 // checkResponse returns the error that the status line and headers report. Only a response from
 // bkv-fileserver can mean success, fs.ErrNotExist or fs.ErrExist.
-func checkResponse(response *http.Response) error {
+func (t *Transport) checkResponse(response *http.Response) error {
 	status := response.StatusCode
 	class := httpwire.GetErrorClass(status)
 	if response.Header.Get(httpwire.ProtocolHeader) != httpwire.ProtocolVersion {
 		if class == nil {
 			return fmt.Errorf("HTTP status %d", status)
+		}
+		if status == http.StatusRequestEntityTooLarge {
+			return failure.Errorf(transport.ErrRejected, "a reverse proxy limits the request size (HTTP status %d); "+
+				"for nginx, set client_max_body_size 0 and proxy_request_buffering off", status)
 		}
 		return failure.Errorf(transport.ErrRejected, "the response (HTTP status %d) is not from bkv-fileserver protocol version %s; "+
 			"check the URL's scheme, host and port", status, httpwire.ProtocolVersion)
@@ -120,7 +124,7 @@ func checkResponse(response *http.Response) error {
 	reason := strconv.QuoteToASCII(response.Header.Get(httpwire.ErrorHeader))
 	err := fmt.Errorf("%.300s (HTTP status %d)", reason[1:len(reason)-1], status)
 	if status == http.StatusUnauthorized {
-		err = fmt.Errorf("%w; set BKV_TOKEN to a token of this server", err)
+		err = fmt.Errorf("%w; %s", err, t.tokenAdvice)
 	}
 	if class == nil {
 		return err

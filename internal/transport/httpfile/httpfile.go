@@ -6,15 +6,12 @@
 package httpfile
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/url"
 	"path"
-	"strings"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -36,6 +33,7 @@ var processID struct {
 type Transport struct {
 	basePath      string
 	commonHeaders string
+	tokenAdvice   string // for a refusal with status 401
 	pool          pool
 }
 
@@ -47,14 +45,15 @@ func New(location *url.URL, options transport.Options) (*Transport, error) {
 	if location.User != nil {
 		return nil, failure.Errorf(failure.ErrInvalid, "an HTTP URL must not contain credentials; set BKV_TOKEN instead")
 	}
-	token := strings.TrimSpace(options.Token)
-	if !httpwire.IsValidToken(token) {
-		return nil, failure.Errorf(failure.ErrInvalid, "the bearer token (BKV_TOKEN) must be printable ASCII without spaces")
+	token, tokenAdvice, err := selectToken(location, options)
+	if err != nil {
+		return nil, err
 	}
 	processID.once.Do(func() { processID.value = rand.Text()[:16] })
 	t := &Transport{
 		basePath:      path.Join("/", location.Path),
 		commonHeaders: "Host: " + location.Host + "\r\n" + httpwire.ClientHeader + ": " + processID.value + "\r\n",
+		tokenAdvice:   tokenAdvice,
 		pool:          pool{onReceive: options.OnReceive, open: map[*connection]struct{}{}},
 	}
 	if token != "" {
@@ -63,12 +62,10 @@ func New(location *url.URL, options transport.Options) (*Transport, error) {
 	if t.pool.onReceive == nil {
 		t.pool.onReceive = func(int) {}
 	}
-	defaultPort := "80"
 	if location.Scheme == "https" {
-		defaultPort = "443"
 		t.pool.tlsConfig = &tls.Config{ServerName: location.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(1)}
 	}
-	t.pool.address = net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
+	t.pool.address = getAddress(location)
 	return t, nil
 }
 

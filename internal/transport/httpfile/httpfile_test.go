@@ -133,3 +133,10 @@ func TestCancellationInterruptsBlockedUpload(t *testing.T) {
 	})
 	ExpectError(t, client.Append(ctx, "file", make([]byte, 32<<20)), context.Canceled)
 }
+
+func TestBodyLimitOfReverseProxyIsNamed(t *testing.T) {
+	client, _ := mustServe(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+	})
+	ExpectError(t, client.Append(t.Context(), "file", []byte("x")), transport.ErrRejected, "client_max_body_size 0")
+}

@@ -5,6 +5,7 @@ package httpwire
 import (
 	"errors"
 	"io/fs"
+	"net"
 	"net/http"
 	"strings"
 
@@ -80,4 +81,9 @@ func GetErrorClass(status int) error {
 // IsValidToken reports whether token consists of printable ASCII without spaces.
 func IsValidToken(token string) bool {
 	return !strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' })
+}
+
+// IsLoopbackHost reports whether host, which has no port, is "localhost" or a loopback address.
+func IsLoopbackHost(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
