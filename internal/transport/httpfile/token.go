@@ -12,6 +12,11 @@ import (
 	"github.com/cuvela/bkv/internal/transport/httpwire"
 )
 
+// SplitTokenServers splits the value of BKV_TOKEN_SERVERS at commas and white space.
+func SplitTokenServers(list string) []string {
+	return strings.Fields(strings.ReplaceAll(list, ",", " "))
+}
+
 // selectToken returns the token to send to location, which may be none, and the advice for a user
 // whom the server then refuses.
 func selectToken(location *url.URL, options transport.Options) (token, advice string, err error) {
