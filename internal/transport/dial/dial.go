@@ -22,9 +22,11 @@ func Open(location string, options transport.Options) (transport.Transport, erro
 		return convertResult(httpfile.New(parsed, options))
 	case "sftp":
 		return convertResult(sftpfile.New(parsed, options))
+	case "file":
+		directory, err := filepath.Abs(parsed.Path)
+		return convertResult(local.New(directory, options), err)
 	}
-	directory, err := filepath.Abs(parsed.Path)
-	return convertResult(local.New(directory, options), err)
+	return nil, newLocationError("unsupported URL scheme %q; expected %s", parsed.Scheme, supportedForms)
 }
 
 // convertResult returns a nil interface with an error, instead of one that holds a nil pointer.

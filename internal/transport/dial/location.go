@@ -85,9 +85,6 @@ func parseURL(location string) (*url.URL, error) {
 	if err != nil || strings.ContainsAny(location, "?#") {
 		return nil, newLocationError("malformed URL; expected %s, with %%, ? and # percent-encoded", supportedForms)
 	}
-	if !isScheme(parsed.Scheme) {
-		return nil, newLocationError("unsupported URL scheme %q; expected %s", parsed.Scheme, supportedForms)
-	}
 	switch parsed.Scheme {
 	case "file":
 		if parsed.Host != "" || parsed.Path == "" {
