@@ -82,7 +82,7 @@ func Open(directory string, options Options) (*Repository, error) {
 	}
 	r := &Repository{directory: directory, store: localStore, options: options}
 	r.objects = r.newObjectAccess()
-	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects)
+	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
 	return r, nil
 }
 

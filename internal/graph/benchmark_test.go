@@ -24,7 +24,7 @@ func BenchmarkGraph(b *testing.B) {
 	run := func(name string, operation func(*Graph) error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				g := Open(vfs.OS, directory, objects)
+				g := Open(vfs.OS, directory, objects, isNeverLost)
 				if err := operation(g); err != nil {
 					b.Fatal(err)
 				}
@@ -32,7 +32,7 @@ func BenchmarkGraph(b *testing.B) {
 			}
 		})
 	}
-	mustAdd(b, Open(vfs.OS, directory, objects), left, right)
+	mustAdd(b, Open(vfs.OS, directory, objects, isNeverLost), left, right)
 	run("FindMergeBases", func(g *Graph) error {
 		_, err := g.FindMergeBases(b.Context(), left, right)
 		return err

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -29,6 +30,7 @@ const (
 type files struct {
 	fsys      vfs.FS
 	directory string
+	isLost    func(commit object.Hash) bool
 }
 
 // logEnd is where the next record of the log goes. Its zero value means that the log must be
@@ -58,6 +60,22 @@ func (f *files) acquireLock(ctx context.Context) (func(), error) {
 // readSnapshot returns the valid part of the index, which may be empty. openSegment returns nil for
 // a segment that is missing or damaged.
 func (f *files) readSnapshot(openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
+	index, end := f.readLog(openSegment)
+	if index.getCommitCount() == 0 {
+		return index, end
+	}
+	// A store that has returned to an earlier state lacks the commit that was indexed last. A fetch skips
+	// whatever is indexed, so the index must be deleted before that commit is downloaded again.
+	newest := index.getHash(index.getCommitCount() - 1)
+	if index.dropDamaged() == index && f.isLost(newest) {
+		_ = f.fsys.Remove(f.getPath(logName)) // If this fails, the next process repeats the check.
+		return newSnapshot(nil, nil), logEnd{}
+	}
+	return index, end
+}
+
+// readLog is readSnapshot without the comparison with the store.
+func (f *files) readLog(openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
 	data, _ := vfs.ReadFile(f.fsys, f.getPath(logName)) // an unreadable log is an empty index
 	log, checksum := codec.NewDecoder(data), uint32(logSeed)
 	readRecord := func() *codec.Decoder {

@@ -37,9 +37,10 @@ func New(reader object.Reader) *Graph {
 }
 
 // Open returns a Graph whose index is in the files named "commit-graph*" in directory. It does no I/O.
-func Open(fsys vfs.FS, directory string, reader object.Reader) *Graph {
+// isLost reports whether a commit is certainly absent from the store that the index describes.
+func Open(fsys vfs.FS, directory string, reader object.Reader, isLost func(object.Hash) bool) *Graph {
 	g := New(reader)
-	g.files = &files{fsys, directory}
+	g.files = &files{fsys, directory, isLost}
 	return g
 }
 

@@ -145,7 +145,7 @@ func TestQueriesMatchModel(t *testing.T) {
 		m := generateModel(random, 2+random.IntN(30))
 		g := New(&m.objects)
 		if seed%2 == 0 {
-			g = Open(vfs.NewMemory(), "graph", &m.objects)
+			g = Open(vfs.NewMemory(), "graph", &m.objects, isNeverLost)
 		}
 		for _, heads := range [][]object.Hash{nil, m.pickCommits(random, 2), m.hashes} {
 			mustAdd(t, g, heads...)
@@ -162,7 +162,7 @@ func TestConcurrentProcessesShareIndex(t *testing.T) {
 	m, disk := generateModel(rand.New(rand.NewPCG(1, 0)), 900), vfs.NewMemory()
 	var group sync.WaitGroup
 	for process := range 2 {
-		g := Open(disk.NewProcess(), "graph", &m.objects)
+		g := Open(disk.NewProcess(), "graph", &m.objects, isNeverLost)
 		for thread := range 2 {
 			group.Go(func() {
 				random := rand.New(rand.NewPCG(uint64(process), uint64(thread)))
@@ -177,7 +177,7 @@ func TestConcurrentProcessesShareIndex(t *testing.T) {
 	}
 	group.Wait()
 	// A reader without objects proves that the files alone answer.
-	g := Open(disk, "graph", &object.Memory{})
+	g := Open(disk, "graph", &object.Memory{}, isNeverLost)
 	if count := g.getSnapshot().getCommitCount(); int(count) != len(m.hashes) {
 		t.Fatalf("%d commits are indexed, expected %d", count, len(m.hashes))
 	}
@@ -195,7 +195,7 @@ func TestConcurrentProcessesShareIndex(t *testing.T) {
 
 func TestDamageNeverChangesAnswers(t *testing.T) {
 	m, intact := generateModel(rand.New(rand.NewPCG(3, 0)), 700), vfs.NewMemory()
-	g := Open(intact, "graph", &m.objects)
+	g := Open(intact, "graph", &m.objects, isNeverLost)
 	for _, hash := range m.hashes[:690] {
 		mustAdd(t, g, hash)
 	}
@@ -218,12 +218,12 @@ func TestDamageNeverChangesAnswers(t *testing.T) {
 		if err := vfs.ReplaceFile(disk, path, data, false); err != nil {
 			t.Fatal(err)
 		}
-		g := Open(disk, "graph", &m.objects)
+		g := Open(disk, "graph", &m.objects, isNeverLost)
 		for range 5 {
 			m.checkAncestry(t, g, random)
 		}
 		mustAdd(t, g, m.hashes...)
-		m.checkAncestry(t, Open(disk, "graph", &m.objects), random)
+		m.checkAncestry(t, Open(disk, "graph", &m.objects, isNeverLost), random)
 		if t.Failed() {
 			t.Fatalf("seed %d", seed)
 		}
@@ -241,7 +241,7 @@ func TestFileSystemFaultsOnlyCostTime(t *testing.T) {
 			}
 			return nil
 		})
-		g := Open(disk, "graph", &m.objects)
+		g := Open(disk, "graph", &m.objects, isNeverLost)
 		for index := 0; index < len(m.hashes); index += 1 + random.IntN(9) {
 			mustAdd(t, g, m.hashes[index])
 			if !g.Contains(m.hashes[index]) {
@@ -249,7 +249,7 @@ func TestFileSystemFaultsOnlyCostTime(t *testing.T) {
 			}
 			m.checkAncestry(t, g, random)
 		}
-		m.checkAncestry(t, Open(disk.Crash(random), "graph", &m.objects), random)
+		m.checkAncestry(t, Open(disk.Crash(random), "graph", &m.objects, isNeverLost), random)
 	}
 }
 
@@ -295,3 +295,5 @@ func TestQueriesDoNotReadOldHistory(t *testing.T) {
 		}
 	}
 }
+
+func isNeverLost(object.Hash) bool { return false }

@@ -3,8 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
-	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cuvela/bkv/internal/bucket"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -54,7 +55,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		}
 		t.entries, t.skipSync = bucket.Sort(getRunLayout(), t.entries), false
 	}
-	if t.isEmpty() && current.confirmed {
+	if t.isEmpty() && current.isDurable() {
 		return false, nil
 	}
 
@@ -63,13 +64,13 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		return false, err
 	}
 	defer unlock()
-	if current, err = s.refreshManifest(); err != nil {
+	if current, err = s.revalidateManifest(); err != nil {
 		return false, err
 	}
 	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {
 		return false, err
 	}
-	if t.isEmpty() && current.confirmed {
+	if t.isEmpty() && current.isDurable() {
 		return false, nil
 	}
 	if frame := s.encodeAppendableFrame(current, t); frame != nil {
@@ -83,7 +84,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 
 	// The frozen entries are dropped only once the manifest serves them.
 	if len(t.entries) > 0 || rewritten {
-		if _, err := s.refreshManifest(); err != nil {
+		if _, err := s.revalidateManifest(); err != nil {
 			return false, err
 		}
 		s.pending.dropFrozenEntries()
@@ -112,35 +113,21 @@ func (s *Store) encodeAppendableFrame(current *manifest, t *transaction) []byte 
 	return nil
 }
 
-func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
-	file, err := s.fsys.OpenFile(s.getPath(manifestName), os.O_RDWR)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if _, err := file.WriteAt(frame, current.end); err != nil || !sync {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	writeConfirmation(file, current.seed, current.end+int64(len(frame)))
-	return nil
-}
-
-// writeConfirmation ignores errors: the update is already durable, and without the confirmation the
-// next writer only has to rewrite the manifest.
-func writeConfirmation(file vfs.File, seed uint32, offset int64) {
-	_, _ = file.WriteAt(encodeConfirmation(seed, offset), offset)
-}
-
 // rewriteManifest replaces the manifest with a snapshot of current and t. The index entries of both
 // move to a new run. This is also the only recovery that a store ever needs.
 func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
+	packLengths, err := s.getRetainedPackLengths(current)
+	if err != nil {
+		return err
+	}
+	// A user may have deleted the directory, since the index can be rebuilt.
+	if err := vfs.MkdirAll(s.fsys, s.getPath(indexDirectory), false); err != nil {
+		return err
+	}
 	next := snapshot{
 		nextRunNumber: current.nextRunNumber,
 		runs:          describeRuns(current.runs),
-		packLengths:   t.applyPackLengths(current.packLengths),
+		packLengths:   t.applyPackLengths(packLengths),
 		table:         current.state.applyPairs(t.pairs).buildTable(),
 	}
 	if t.replacement != nil {
@@ -157,10 +144,10 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 		}
 		next.insertRun(0, entryCount)
 	}
-	if next.nextRunNumber != current.nextRunNumber {
-		if err := s.fsys.SyncDirectory(s.getPath(indexDirectory)); err != nil {
-			return err
-		}
+	if next.nextRunNumber == current.nextRunNumber {
+		next.nextRunNumber++ // The number also orders the snapshots of the two files.
+	} else if err := s.fsys.SyncDirectory(s.getPath(indexDirectory)); err != nil {
+		return err
 	}
 	if err := s.writeSnapshot(next); err != nil {
 		return err
@@ -169,21 +156,37 @@ func (s *Store) rewriteManifest(current *manifest, t *transaction) error {
 	return nil
 }
 
+// getRetainedPackLengths returns the pack lengths for the snapshot that follows current. Unless current
+// is mirrored, it may lack edits, so the lengths include every byte that those could refer to.
+func (s *Store) getRetainedPackLengths(current *manifest) ([]int64, error) {
+	if current.isMirrored {
+		return current.packLengths, nil
+	}
+	names, err := s.fsys.ListDirectory(s.getPath(packDirectory))
+	if err != nil {
+		return nil, err
+	}
+	var retained edit
+	for _, name := range names {
+		number, err := strconv.ParseUint(name, 10, 32)
+		if err != nil || number >= maxPackCount {
+			continue
+		}
+		file, info, err := vfs.OpenCurrent(s.fsys, filepath.Join(s.directory, packDirectory, name))
+		if err != nil {
+			return nil, err
+		}
+		_ = file.Close() // Read-only.
+		if info.Size > current.getPackLength(uint32(number)) {
+			retained.packs = append(retained.packs, packLength{uint32(number), info.Size})
+		}
+	}
+	// The next owner of a pack with a committed length relies on its directory entry being durable.
+	return retained.applyPackLengths(current.packLengths), s.fsys.SyncDirectory(s.getPath(packDirectory))
+}
+
 // insertRun adds the run numbered nextRunNumber at index.
 func (s *snapshot) insertRun(index int, entryCount int64) {
 	s.runs = slices.Insert(s.runs, index, runDescriptor{s.nextRunNumber, entryCount})
 	s.nextRunNumber++
-}
-
-func (s *Store) writeSnapshot(next snapshot) error {
-	path, body := s.getPath(manifestName), next.encode()
-	data := appendFrame([]byte(formatLine), 0, body)
-	if err := vfs.ReplaceFile(s.fsys, path, data, true); err != nil {
-		return err
-	}
-	if file, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {
-		defer file.Close()
-		writeConfirmation(file, updateChecksum(0, body), int64(len(data)))
-	}
-	return nil
 }

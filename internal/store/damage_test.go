@@ -14,7 +14,10 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-const testManifestPath = testDirectory + "/" + manifestName
+const (
+	testManifestPath     = testDirectory + "/" + manifestName
+	testManifestCopyPath = testDirectory + "/" + indexDirectory + "/" + manifestCopyName
+)
 
 func TestLostManifestIsNotAnEmptyStore(t *testing.T) {
 	_, err := Open(vfs.NewMemory(), testDirectory)
@@ -24,6 +27,7 @@ func TestLostManifestIsNotAnEmptyStore(t *testing.T) {
 	openAndRunWorkload(disk, 0, 2)
 	requireErrorIs(t, Init(disk, testDirectory), fs.ErrExist)
 	original := mustReadPath(t, disk, testManifestPath)
+	requireNoError(t, disk.Remove(testManifestCopyPath))
 	for _, contents := range [][]byte{nil, make([]byte, len(original)), original[:len(formatLine)], original[:len(formatLine)+10]} {
 		requireNoError(t, vfs.ReplaceFile(disk, testManifestPath, contents, true))
 		_, err = Open(disk, testDirectory)
@@ -44,12 +48,13 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestManifestDamageNeverUndoesACommit(t *testing.T) {
+func TestDamageToAManifestWithoutCopyNeverUndoesACommit(t *testing.T) {
 	original := newInitializedDisk(t)
 	s := mustOpen(t, original)
 	for commit := 1; commit <= 3; commit++ {
 		requireNoError(t, writeCommit(s, commit))
 	}
+	requireNoError(t, original.Remove(testManifestCopyPath))
 	for offset := range mustReadPath(t, original, testManifestPath) {
 		disk := original.Clone()
 		mustFlipBit(t, disk, testManifestPath, offset)
@@ -197,6 +202,7 @@ func FuzzManifest(f *testing.F) {
 	f.Add(first.encode(), change.encode(frameSyncedEdit))
 	f.Fuzz(func(t *testing.T, snapshotBody, editBody []byte) {
 		disk := newInitializedDisk(t)
+		requireNoError(t, disk.Remove(testManifestCopyPath))
 		data := appendFrame(appendFrame([]byte(formatLine), 0, snapshotBody), updateChecksum(0, snapshotBody), editBody)
 		requireNoError(t, vfs.ReplaceFile(disk, testManifestPath, data, false))
 		s, err := Open(disk, testDirectory)

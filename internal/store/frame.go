@@ -22,11 +22,12 @@ const (
 	frameSnapshot     = 1
 	frameSyncedEdit   = 2 // its writer syncs the file, then appends a confirmation
 	frameUnsyncedEdit = 3 // holds no index entry or pack length
-	frameConfirmation = 4 // every earlier byte, and the file's directory entry, is durable
+	frameConfirmation = 4 // every earlier byte is durable in both files, and so are their directory entries
 
 	frameHeaderSize = 8
 	// confirmationPrefix is the length field of a confirmation, whose body is its type and offset.
 	confirmationPrefix = "\x09\x00\x00\x00"
+	confirmationSize   = frameHeaderSize + 9
 )
 
 // updateChecksum uses the IEEE polynomial, whose tables are the fastest to initialize.
@@ -70,6 +71,16 @@ func containsConfirmation(data []byte, seed uint32, offset int64) bool {
 			return true
 		}
 	}
+}
+
+// startsWithCompletedEdit reports whether data starts with the header of a synced edit, and is long
+// enough to have held the confirmation after it, which is written only once the edit is durable.
+func startsWithCompletedEdit(data []byte) bool {
+	// A power loss can zero the first bytes of the length, if they lie in another sector than the type.
+	if len(data) <= frameHeaderSize || data[0] == 0 || data[frameHeaderSize] != frameSyncedEdit {
+		return false
+	}
+	return int64(len(data)) >= frameHeaderSize+int64(binary.LittleEndian.Uint32(data))+confirmationSize
 }
 
 // maxPackCount bounds pack numbers, which limits a store to 1 PiB.

@@ -16,14 +16,27 @@ const (
 )
 
 // Lock waits for the named lock, which excludes every other caller in any process until unlock is
-// called or the process exits. It is not reentrant.
+// called or the process exits. It is not reentrant. The caller then sees every commit of the lock's
+// earlier holders, on any host.
 func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error) {
-	return s.lockInternal(ctx, escapeName(name)+".lock")
+	return s.revalidateUnderLock(s.lockInternal(ctx, escapeName(name)+".lock"))
 }
 
 // TryLock is like Lock, but returns an error that matches vfs.ErrLocked instead of waiting.
 func (s *Store) TryLock(name string) (unlock func(), err error) {
-	return s.fsys.TryLock(s.getLockPath(escapeName(name) + ".lock"))
+	return s.revalidateUnderLock(s.fsys.TryLock(s.getLockPath(escapeName(name) + ".lock")))
+}
+
+// revalidateUnderLock takes the result of acquiring a lock, and releases the lock after an error.
+func (s *Store) revalidateUnderLock(unlock func(), lockError error) (func(), error) {
+	if lockError != nil {
+		return nil, lockError
+	}
+	if _, err := s.revalidateManifest(); err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
 }
 
 func (s *Store) lockInternal(ctx context.Context, fileName string) (unlock func(), err error) {

@@ -12,14 +12,20 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// Maintain rebuilds the index from the packs if an index file is damaged or missing, and merges the
-// index into one run. Other processes can read and write meanwhile.
+// Maintain restores a corrupt manifest file, rebuilds the index from the packs if an index file is
+// damaged or missing, and merges the index into one run. Other processes can read and write meanwhile.
 func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 	unlock, err := s.lockInternal(ctx, mergeLock)
 	if err != nil {
 		return false, err
 	}
 	defer unlock()
+	if _, err := s.reloadManifest(); err != nil {
+		return false, err
+	}
+	if err := s.Flush(); err != nil {
+		return false, err
+	}
 	initial, err := s.loadManifest(nil)
 	if err != nil {
 		return false, err
@@ -37,7 +43,7 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 			return false, err
 		}
 	}
-	current, err := s.refreshManifest()
+	current, err := s.revalidateManifest()
 	if err != nil {
 		return rebuilt, err
 	}
@@ -56,12 +62,13 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 // pack. After a damaged record, it searches for the next one byte by byte.
 func (s *Store) reindexPack(ctx context.Context, number uint32, committedLength int64) error {
 	const windowSize = 4 * pack.MaxRecordSize
-	file, err := s.getPackReader(number)
+	file, err := s.openPack(number)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	defer file.Close()
 	for offset := int64(0); offset < committedLength; {
 		window, err := vfs.ReadRange(file, offset, min(windowSize, committedLength-offset))
 		if err != nil {

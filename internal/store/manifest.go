@@ -2,9 +2,9 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -15,7 +15,7 @@ import (
 // manifest is the result of replaying a prefix of the manifest file. It is immutable, except for
 // recentEntries.
 type manifest struct {
-	file vfs.File // stays open so that info identifies it
+	file vfs.File // the primary file, or nil if it is lost; stays open so that info identifies it
 	info vfs.Info // Size is the number of bytes examined
 
 	seed        uint32 // the snapshot's checksum
@@ -23,6 +23,11 @@ type manifest struct {
 	end         int64 // the end of the last valid frame
 	// confirmed says that the snapshot and every synced edit, and so every index entry, are durable.
 	confirmed bool
+	// isMirrored says that both files have the same bytes, and no invalid frame. Only then is it certain
+	// that no commit refers to the bytes of a pack beyond its committed length.
+	isMirrored bool
+	// corruption, if not nil, describes the file that has lost committed data which the other one has.
+	corruption *Problem
 
 	state         State
 	packLengths   []int64
@@ -59,75 +64,122 @@ func (m *manifest) addRecentEntries(entries []byte) {
 	}
 }
 
-// refreshManifest returns a manifest that includes every edit completed before the call. It makes
-// one system call if nothing has changed.
-func (s *Store) refreshManifest() (*manifest, error) {
+// describesFile reports whether m was read from the primary file that info describes, at that size.
+func (m *manifest) describesFile(info vfs.Info) bool {
+	return m.info.IsSameFile(info) && m.info.Size == info.Size
+}
+
+// statManifest describes the primary file. The result is zero if the file is missing.
+func (s *Store) statManifest() (vfs.Info, error) {
 	info, err := s.fsys.Stat(s.getPath(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, newManifestError(s.getPath(manifestName), "is missing")
-	} else if err != nil {
+		return vfs.Info{}, nil
+	}
+	return info, err
+}
+
+// refreshManifest returns a manifest that includes every edit that this host completed before the
+// call. It makes one system call if nothing has changed. A network file system may answer that call
+// from a cache, so a writer uses revalidateManifest instead.
+func (s *Store) refreshManifest() (*manifest, error) {
+	info, err := s.statManifest()
+	if err != nil {
 		return nil, err
 	}
-	if current := s.getManifest(); current != nil && current.info.IsSameFile(info) && current.info.Size == info.Size {
+	if current := s.getManifest(); current != nil && current.describesFile(info) {
 		return current, nil
 	}
+	return s.revalidateManifest()
+}
 
+// revalidateManifest returns a manifest that includes every edit that any host completed before the
+// call. It opens the files again, since that is when a network file system revalidates its caches.
+func (s *Store) revalidateManifest() (*manifest, error) {
+	if next := s.replayNewEdits(); next != nil {
+		return next, nil
+	}
+	return s.reloadManifest()
+}
+
+// replayNewEdits publishes and returns the current manifest plus the edits appended since. It returns
+// nil if anything else has happened to the files, or if they cannot be read.
+func (s *Store) replayNewEdits() *manifest {
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	current := s.getManifest()
+	if current == nil || !current.isMirrored {
+		return nil
+	}
+	tail, info := s.readTail(s.getPath(manifestName), current)
+	copiedTail, _ := s.readTail(s.getManifestCopyPath(), current)
+	if !current.info.IsSameFile(info) || !bytes.Equal(tail, copiedTail) {
+		return nil
+	}
+	next := *current
+	next.info = info
+	newEntries, err := next.replayEdits(tail)
+	if err != nil || string(tail[next.end-current.end:]) != endMarker {
+		return nil
+	}
+	s.replaceManifest(&next, newEntries)
+	return &next
+}
+
+// readTail returns the bytes of the file at path from current.end. It returns none if the file does
+// not start with current's snapshot, or cannot be read.
+func (s *Store) readTail(path string, current *manifest) ([]byte, vfs.Info) {
+	file, info, err := vfs.OpenCurrent(s.fsys, path)
+	if err != nil {
+		return nil, info
+	}
+	defer file.Close()
+	if info.Size < current.end {
+		return nil, info
+	}
+	// The file's identity is not enough: a file server reuses it while this host has the old file open.
+	header, _ := vfs.ReadRange(file, int64(len(formatLine)), frameHeaderSize)
+	if len(header) < frameHeaderSize || binary.LittleEndian.Uint32(header[4:]) != current.seed {
+		return nil, info
+	}
+	tail, _ := vfs.ReadRange(file, current.end, info.Size-current.end)
+	return tail, info
+}
+
+// reloadManifest reads both files whole, and publishes the result.
+func (s *Store) reloadManifest() (*manifest, error) {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
 	current := s.getManifest()
 	if current == nil {
 		return nil, errClosed
 	}
-	if !current.info.IsSameFile(info) {
-		next, err := s.loadManifest(current)
-		if err != nil {
-			return nil, err
-		}
-		s.replaceManifest(next, nil).close(next)
-		return next, nil
-	}
-	// info may predate current, and then describe a deleted file whose identity current has reused.
-	next := *current
-	if next.info, err = current.file.Stat(); err != nil {
+	next, err := s.loadManifest(current)
+	if err != nil {
 		return nil, err
 	}
-	if next.info.Size < current.end {
+	if next.info.IsSameFile(current.info) && next.seed == current.seed && next.end < current.end {
+		next.close(current)
 		return nil, newManifestError(s.getPath(manifestName), "was truncated")
 	}
-	data, err := vfs.ReadRange(current.file, current.end, next.info.Size-current.end)
-	if err != nil {
-		return nil, err
-	}
-	newEntries, err := next.replayEdits(data)
-	if err != nil {
-		return nil, newManifestError(s.getPath(manifestName), "is damaged: "+err.Error())
-	}
-	s.replaceManifest(&next, newEntries)
-	return &next, nil
+	s.replaceManifest(next, nil).close(next)
+	return next, nil
 }
 
 // loadManifest reads the whole manifest, and opens the runs that previous does not have open.
 func (s *Store) loadManifest(previous *manifest) (*manifest, error) {
-	path := s.getPath(manifestName)
 	for {
-		file, err := s.fsys.OpenFile(path, os.O_RDONLY)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, s.explainMissingManifest()
-		} else if err != nil {
+		loaded, descriptors, err := s.readManifest()
+		if err != nil {
 			return nil, err
 		}
-		loaded := &manifest{file: file}
-		descriptors, err := loaded.replayFile(path)
-		if err == nil {
-			loaded.runs, err = s.openRuns(descriptors, previous)
-		}
-		if err == nil && !slices.ContainsFunc(loaded.runs, (*indexRun).isDamaged) {
+		loaded.runs, err = s.openRuns(descriptors, previous)
+		if err == nil && loaded.corruption == nil && !slices.ContainsFunc(loaded.runs, (*indexRun).isDamaged) {
 			return loaded, nil
 		}
 		if err == nil {
-			// A missing run is damage only if no newer manifest has made it obsolete.
+			// A missing run or a shorter file is corruption only if no writer has intervened.
 			var info vfs.Info
-			if info, err = s.fsys.Stat(path); err == nil && info.IsSameFile(loaded.info) {
+			if info, err = s.statManifest(); err == nil && (loaded.file == nil || loaded.describesFile(info)) {
 				return loaded, nil
 			}
 		}
@@ -136,40 +188,6 @@ func (s *Store) loadManifest(previous *manifest) (*manifest, error) {
 			return nil, err
 		}
 	}
-}
-
-// replayFile fills m from m.file, except for the runs, whose descriptors it returns.
-func (m *manifest) replayFile(path string) (_ []runDescriptor, err error) {
-	if m.info, err = m.file.Stat(); err != nil {
-		return nil, err
-	}
-	data, err := vfs.ReadRange(m.file, 0, m.info.Size)
-	if err != nil {
-		return nil, err
-	}
-	versioned, hasPrefix := bytes.CutPrefix(data, []byte(formatPrefix))
-	version, frames, hasNewline := bytes.Cut(versioned, []byte("\n"))
-	if !hasPrefix || !hasNewline || len(version) == 0 || len(bytes.Trim(version, "0123456789")) > 0 {
-		return nil, newManifestError(path, "has no format line")
-	}
-	if string(version) != formatVersion {
-		return nil, failure.Errorf(failure.ErrInvalid, "%s has format version %.20s, and this program reads version %s; upgrade bkv", path, version, formatVersion)
-	}
-	body, seed := readFrame(frames, 0)
-	first, err := decodeSnapshot(body)
-	if err != nil {
-		return nil, newManifestError(path, "is damaged: "+err.Error())
-	}
-	m.seed, m.snapshotEnd = seed, int64(len(formatLine)+frameHeaderSize+len(body))
-	m.end, m.state = m.snapshotEnd, State{table: first.table}
-	m.packLengths, m.nextRunNumber = first.packLengths, first.nextRunNumber
-	entries, err := m.replayEdits(data[m.end:])
-	if err != nil {
-		return nil, newManifestError(path, "is damaged: "+err.Error())
-	}
-	m.recentEntries = make(map[object.Hash]location, len(entries)/entrySize)
-	m.addRecentEntries(entries)
-	return first.runs, nil
 }
 
 // replayEdits applies the valid frames of data, which starts at m.end, and returns their index
@@ -191,16 +209,16 @@ func (m *manifest) replayEdits(data []byte) (entries []byte, err error) {
 		data = data[frameHeaderSize+len(body):]
 		m.end += int64(frameHeaderSize + len(body))
 	}
-	if containsConfirmation(data, m.seed, m.end) {
-		return nil, failure.Errorf(failure.ErrCorrupt, "checksum mismatch at offset %d", m.end)
-	}
 	m.state, m.packLengths = m.state.applyPairs(combined.pairs), combined.applyPackLengths(m.packLengths)
 	return combined.entries, nil
 }
 
-// isAppendable reports whether the last writer finished. Otherwise the file ends in a torn frame,
-// or holds bytes whose sync may have failed, and an edit after them could be lost with them.
-func (m *manifest) isAppendable() bool { return m.confirmed && m.end == m.info.Size }
+// isDurable reports whether every index entry is durable, and neither file is known to be corrupt.
+func (m *manifest) isDurable() bool { return m.confirmed && m.corruption == nil }
+
+// isAppendable reports whether the last writer finished. Otherwise a file ends in a torn frame, or
+// holds bytes whose sync may have failed, and an edit after them could be lost with them.
+func (m *manifest) isAppendable() bool { return m.confirmed && m.isMirrored }
 
 func (m *manifest) getPackLength(number uint32) int64 {
 	if int64(number) < int64(len(m.packLengths)) {
@@ -211,6 +229,8 @@ func (m *manifest) getPackLength(number uint32) int64 {
 
 // close releases the file, and the runs that retained does not share. retained may be nil.
 func (m *manifest) close(retained *manifest) {
-	_ = m.file.Close() // Read-only.
+	if m.file != nil {
+		_ = m.file.Close() // Read-only.
+	}
 	closeRuns(m.runs, retained)
 }

@@ -55,7 +55,7 @@ func (s *Store) mergeDueRuns(addedCount int64) error {
 		return err
 	}
 	defer unlock()
-	current, err := s.refreshManifest()
+	current, err := s.revalidateManifest()
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (s *Store) removeObsoleteRuns(live []runDescriptor) {
 	names, _ := s.fsys.ListDirectory(s.getPath(indexDirectory))
 	for _, name := range names {
 		isLive := slices.ContainsFunc(live, func(run runDescriptor) bool { return formatNumber(run.number) == name })
-		if !isLive && name != mergeOutputName {
+		if !isLive && name != mergeOutputName && name != manifestCopyName {
 			_ = s.fsys.Remove(filepath.Join(s.directory, indexDirectory, name))
 		}
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
 
@@ -34,7 +34,7 @@ func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
 		return object.Hash{}, failure.Errorf(failure.ErrInvalid, "cannot store a %s of %d bytes; the limit is %d", kind, len(body), object.MaxSize)
 	}
 	hash := object.ComputeHash(kind, body)
-	if s.isKnown(hash) {
+	if s.hasValidRecord(hash) {
 		return hash, nil
 	}
 	buffer := recordBuffers.Get().(*[]byte)
@@ -43,22 +43,31 @@ func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, s.ReplaceRecord(hash, *buffer)
 }
 
-// WriteRecord stores a record that the caller has verified against hash, unless the object is
-// already stored. It does not retain record.
+// WriteRecord stores a record that the caller has verified against hash, unless the store has
+// a valid one. It does not retain record.
 func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
-	if s.isKnown(hash) {
+	if s.hasValidRecord(hash) {
 		return nil
 	}
 	return s.ReplaceRecord(hash, record)
 }
 
-// isKnown is Has without a system call. A false negative only stores an object twice.
-func (s *Store) isKnown(hash object.Hash) bool {
-	_, found := s.pending.findEntry(hash)
-	if !found {
-		_, found, _ = s.findCommitted(hash)
+// hasValidRecord reports whether the object has a record that passes its checksum, so that a write of
+// it can be skipped. It does not look for other processes' commits: a false negative only stores an
+// object twice.
+func (s *Store) hasValidRecord(hash object.Hash) bool {
+	if _, isPending := s.pending.findEntry(hash); isPending {
+		return !s.isClosed.Load()
 	}
-	return found && !s.isClosed.Load()
+	stored, found, _ := s.findCommitted(hash)
+	if !found {
+		return false
+	}
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	var err error
+	*buffer, err = s.appendRecordAt((*buffer)[:0], hash, stored, false)
+	return err == nil
 }
 
 // ReplaceRecord is like WriteRecord, but always stores record, which supersedes earlier copies of
@@ -86,6 +95,18 @@ func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
 func (s *Store) Has(hash object.Hash) (bool, error) {
 	_, found, _, err := s.findLocation(hash)
 	return found, err
+}
+
+// IsAbsent reports whether it is certain that no host has stored the object.
+func (s *Store) IsAbsent(hash object.Hash) bool {
+	if found, _ := s.Has(hash); found {
+		return false
+	}
+	if _, err := s.revalidateManifest(); err != nil {
+		return false
+	}
+	found, err := s.Has(hash)
+	return !found && err == nil
 }
 
 // Prefetch implements object.Reader, and does nothing.
@@ -138,20 +159,46 @@ func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location,
 			return s.AppendRecord(buffer, hash) // The batch has moved to a pack.
 		}
 	} else if !isPending || !s.writer.readBuffered(extended[start:], stored) {
-		file, err := s.getPackReader(stored.pack)
-		if err == nil {
-			_, err = file.ReadAt(extended[start:], int64(stored.offset))
-		}
-		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-			return buffer, s.newDamageError(hash, stored, "is in a missing or truncated pack")
-		} else if err != nil {
+		if err := s.readFromPack(extended[start:], hash, stored); err != nil {
 			return buffer, err
 		}
 	}
-	if binary.LittleEndian.Uint32(extended[end:]) != computeRecordChecksum(hash, extended[start:end]) {
-		return buffer, s.newDamageError(hash, stored, "fails its checksum")
-	}
 	return extended[:end], nil
+}
+
+// readFromPack fills destination with the record at stored and its checksum, and compares the two.
+func (s *Store) readFromPack(destination []byte, hash object.Hash, stored location) error {
+	file, err := s.getPackReader(stored.pack)
+	if err == nil && readValidRecord(file, destination, hash, stored) == nil {
+		return nil
+	}
+	// A network file system shows another host's appends only to a file that was opened after them.
+	if file, err = s.openPack(stored.pack); err == nil {
+		defer file.Close()
+		err = readValidRecord(file, destination, hash, stored)
+	}
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist):
+		return s.newDamageError(hash, stored, "is in a missing or truncated pack")
+	case errors.Is(err, errChecksumMismatch):
+		return s.newDamageError(hash, stored, "fails its checksum")
+	case vfs.IsMediaError(err):
+		return s.newDamageError(hash, stored, fmt.Sprintf("is unreadable (%v)", err))
+	}
+	return err
+}
+
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+func readValidRecord(file vfs.File, destination []byte, hash object.Hash, stored location) error {
+	if _, err := file.ReadAt(destination, int64(stored.offset)); err != nil {
+		return err
+	}
+	record, checksum := destination[:stored.length], destination[stored.length:]
+	if binary.LittleEndian.Uint32(checksum) != computeRecordChecksum(hash, record) {
+		return errChecksumMismatch
+	}
+	return nil
 }
 
 func (s *Store) newDamageError(hash object.Hash, stored location, problem string) error {
@@ -163,7 +210,7 @@ func (s *Store) getPackReader(number uint32) (vfs.File, error) {
 	if file, found := s.packReaders.Load(number); found {
 		return file.(vfs.File), nil
 	}
-	opened, err := s.fsys.OpenFile(s.getNumberedPath(packDirectory, number), os.O_RDONLY)
+	opened, err := s.openPack(number)
 	if err != nil {
 		return nil, err
 	}
@@ -172,4 +219,10 @@ func (s *Store) getPackReader(number uint32) (vfs.File, error) {
 		_ = opened.Close() // Read-only.
 	}
 	return file.(vfs.File), nil
+}
+
+// openPack opens a pack for reading, with its current size.
+func (s *Store) openPack(number uint32) (vfs.File, error) {
+	file, _, err := vfs.OpenCurrent(s.fsys, s.getNumberedPath(packDirectory, number))
+	return file, err
 }

@@ -177,10 +177,10 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 }
 
 // openLockedPack opens a pack for appending at its committed length. It returns nil if the pack is
-// full, or has lost committed bytes.
+// full, has lost committed bytes, or has further bytes that a lost edit may have committed.
 func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 	// The previous owner may have committed just before it released the lock.
-	current, err := s.refreshManifest()
+	current, err := s.revalidateManifest()
 	if err != nil {
 		return nil, err
 	}
@@ -197,10 +197,11 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err == nil && info.Size > committed {
+	isUsable := info.Size == committed || (info.Size > committed && current.isMirrored)
+	if err == nil && isUsable && info.Size > committed {
 		err = file.Truncate(committed)
 	}
-	if err != nil || info.Size < committed {
+	if err != nil || !isUsable {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &ownedPack{number: number, file: &writebackFile{file, committed}, length: committed, syncedLength: committed}, nil

@@ -3,7 +3,7 @@
 //
 // The manifest is the only source of truth. It holds each pack's committed length, the list of
 // index runs, the most recent index entries, the refs and the metadata. A writer appends objects to
-// a pack that it has locked, syncs the pack, and then appends one edit to the manifest.
+// a pack that it has locked, syncs the pack, and then appends one edit to both files of the manifest.
 //
 // Any number of processes may open one store. Readers take no file lock, and a Store starts no
 // background goroutine.
@@ -101,11 +101,13 @@ func Init(fsys vfs.FS, directory string) error {
 		return err
 	}
 	defer unlock()
-	switch _, err := fsys.Stat(s.getPath(manifestName)); {
-	case err == nil:
-		return failure.Errorf(failure.ErrInvalid, "%s already holds a repository: %w", directory, fs.ErrExist)
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
+	for _, path := range s.listManifestPaths() {
+		switch _, err := fsys.Stat(path); {
+		case err == nil:
+			return failure.Errorf(failure.ErrInvalid, "%s already holds a repository: %w", directory, fs.ErrExist)
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		}
 	}
 	if err := s.explainMissingManifest(); !errors.Is(err, fs.ErrNotExist) {
 		return err

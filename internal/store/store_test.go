@@ -266,7 +266,7 @@ func TestHotPathsMakeFewOperations(t *testing.T) {
 	requireNoError(t, s.WriteFile("state", []byte("new"), false))
 	requireMetadataOperations(0)
 	requireNoError(t, writeCommit(s, 2))
-	requireMetadataOperations(2)
+	requireMetadataOperations(3) // the pack, the manifest and its copy
 }
 
 func TestReadersDoNotWaitForWriters(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 // Problem is one damaged object or file.
 type Problem struct {
-	Hash object.Hash // zero if the damage is in an index file
+	Hash object.Hash // zero if the damage is in the manifest or an index file
 	Path string
 	Err  error
 }
@@ -27,15 +27,15 @@ const MaxProblemCount = 100_000
 // Report is the result of Verify.
 type Report struct {
 	ObjectCount int64
-	// Problems lists the damaged index files, then the damaged objects in hash order.
+	// Problems lists the damaged manifest and index files, then the damaged objects in hash order.
 	Problems []Problem
 	// OmittedCount is the number of problems beyond MaxProblemCount.
 	OmittedCount int64
 }
 
-// Verify checks every index file, and the newest copy of every flushed object against its hash. It
-// does not check that the objects which refs, commits or trees refer to exist. The error is nil if
-// the check ran to its end, whatever it found.
+// Verify checks the manifest, every index file, and the newest copy of every flushed object against
+// its hash. It does not check that the objects which refs, commits or trees refer to exist. The error
+// is nil if the check ran to its end, whatever it found.
 func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 	const batchSize = 1024 * entrySize
 	current, err := s.loadManifest(nil)
@@ -43,6 +43,9 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	defer current.close(nil)
+	if current.corruption != nil {
+		report.Problems = append(report.Problems, *current.corruption)
+	}
 	sources, damagedRuns := s.listIntactSources(current)
 	for _, run := range damagedRuns {
 		report.Problems = append(report.Problems, Problem{Path: run.path, Err: run.openError})

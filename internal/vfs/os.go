@@ -106,7 +106,10 @@ func convertInfo(info fs.FileInfo, err error) (Info, error) {
 
 type osFile struct{ *os.File }
 
-func (f osFile) Stat() (Info, error) { return convertInfo(f.File.Stat()) }
+func (f osFile) Stat() (Info, error) {
+	f.revalidateAttributes()
+	return convertInfo(f.File.Stat())
+}
 
 func (f osFile) Map(length int64) ([]byte, func(), error) {
 	if length == 0 {

@@ -9,3 +9,6 @@ func openFile(path string, flag int) (*os.File, error) {
 }
 
 func (osFile) StartWriteback(_, _ int64) {}
+
+// revalidateAttributes does nothing: only opening a file revalidates them on this system.
+func (osFile) revalidateAttributes() {}

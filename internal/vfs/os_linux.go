@@ -34,3 +34,11 @@ func (f osFile) StartWriteback(offset, length int64) {
 	// A write error is reported by the next Sync.
 	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// revalidateAttributes makes a network file system ask its server. FUSE, and NFS with the nocto option,
+// do not do that when a file is opened.
+func (f osFile) revalidateAttributes() {
+	const flags = unix.AT_EMPTY_PATH | unix.AT_STATX_FORCE_SYNC
+	// A kernel before 4.11 lacks the call. The caller's fstat reports any other error.
+	_ = unix.Statx(int(f.Fd()), "", flags, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+}

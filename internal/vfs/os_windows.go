@@ -42,3 +42,6 @@ func statPath(path string) (fs.FileInfo, error) {
 func syncDirectory(string) error { return nil }
 
 func (osFile) StartWriteback(_, _ int64) {}
+
+// revalidateAttributes does nothing: only opening a file revalidates them on this system.
+func (osFile) revalidateAttributes() {}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // FS is a file system. Implementations are safe for concurrent use.
@@ -20,7 +21,7 @@ type FS interface {
 	// OpenFile opens a file. flag combines os.O_RDONLY or os.O_RDWR with os.O_CREATE, os.O_EXCL and
 	// os.O_TRUNC.
 	OpenFile(path string, flag int) (File, error)
-	// Stat describes a file or directory.
+	// Stat describes a file or directory. A network file system may answer from a cache.
 	Stat(path string) (Info, error)
 	// Mkdir creates one directory.
 	Mkdir(path string) error
@@ -47,6 +48,7 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// Stat describes the file, and makes a network file system revalidate its cached attributes.
 	Stat() (Info, error)
 	Truncate(size int64) error
 	// Sync makes the contents and size durable. After a failed Sync, the bytes written before it may
@@ -74,6 +76,25 @@ func (i Info) IsSameFile(other Info) bool {
 		return os.SameFile(first, second)
 	}
 	return i.identity == other.identity
+}
+
+// IsMediaError reports whether err means that the device or the file system cannot return stored bytes.
+func IsMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// OpenCurrent opens path for reading. The file and its Info reflect every write that another host has
+// synced, or has followed by a close.
+func OpenCurrent(fsys FS, path string) (File, Info, error) {
+	file, err := fsys.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, Info{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, Info{}, errors.Join(err, file.Close())
+	}
+	return file, info, nil
 }
 
 // ReadFile returns the contents of the file at path.
@@ -107,15 +128,11 @@ func ReadRange(file io.ReaderAt, offset, length int64) ([]byte, error) {
 
 // MapFile maps the whole file at path, under the conditions of File.Map.
 func MapFile(fsys FS, path string) (data []byte, unmap func(), err error) {
-	file, err := fsys.OpenFile(path, os.O_RDONLY)
+	file, info, err := OpenCurrent(fsys, path)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, err
-	}
 	return file.Map(info.Size)
 }
 
