@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -152,20 +153,51 @@ func (r *Repository) Delete(ctx context.Context, key string) error {
 // DeletePrefix stages the deletion of every key that starts with prefix, and returns their number. If
 // there is none, it returns ErrNotFound.
 func (r *Repository) DeletePrefix(ctx context.Context, prefix string) (keyCount int64, err error) {
+	return r.DeletePrefixes(ctx, []string{prefix})
+}
+
+// DeletePrefixes is DeletePrefix for several prefixes in one step. If one of them selects no key, it
+// stages nothing.
+func (r *Repository) DeletePrefixes(ctx context.Context, prefixes []string) (keyCount int64, err error) {
+	convertToDeletion := func(entry tree.Entry) tree.Entry {
+		keyCount++
+		return tree.Entry{Key: entry.Key}
+	}
 	err = r.Update(ctx, func(batch *Batch) error {
 		if err := batch.lockHead(ctx); err != nil {
 			return err
 		}
-		deletions := pipeline.Convert(r.newStagedSnapshot(batch.after).scanEntries(ctx, prefix), func(entry tree.Entry) tree.Entry {
-			keyCount++
-			return tree.Entry{Key: entry.Key}
-		})
-		if err := batch.applyEdits(ctx, deletions); err != nil || keyCount > 0 {
+		if err := r.checkPrefixes(ctx, prefixes, "on branch "+batch.after.Branch, batch.after.stagedTree); err != nil {
 			return err
 		}
-		return failure.Errorf(ErrNotFound, "no key starts with %q on branch %s", prefix, batch.after.Branch)
+		for _, prefix := range tree.ReducePrefixes(prefixes) {
+			entries := r.newStagedSnapshot(batch.after).scanEntries(ctx, prefix)
+			if err := batch.applyEdits(ctx, pipeline.Convert(entries, convertToDeletion)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return keyCount, err
+}
+
+// checkPrefixes returns ErrNotFound if one of prefixes selects no key in any of the trees roots, which
+// location describes.
+func (r *Repository) checkPrefixes(ctx context.Context, prefixes []string, location string, roots ...Hash) error {
+	checkPrefix := func(prefix string) error {
+		for _, root := range roots {
+			for _, err := range tree.Scan(ctx, r.objects, root, []byte(prefix)) {
+				return err
+			}
+		}
+		return failure.Errorf(ErrNotFound, "no key starts with %q %s", prefix, location)
+	}
+	for _, prefix := range prefixes {
+		if err := checkPrefix(prefix); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Reset discards all staged changes.
@@ -179,7 +211,7 @@ func (r *Repository) Reset(ctx context.Context) error {
 
 // Restore stages the changes that give the selected keys the state that they have at revision, and
 // returns the number of changes. It selects each of keys, and every key that starts with one of
-// prefixes. A key that exists neither at revision nor in the staged state is ErrNotFound.
+// prefixes. A key or prefix that exists neither at revision nor in the staged state is ErrNotFound.
 func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixes []string) (changeCount int64, err error) {
 	err = r.Update(ctx, func(batch *Batch) error {
 		if err := batch.lockHead(ctx); err != nil {
@@ -207,7 +239,12 @@ func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixe
 				_ = batch.addEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error
 			}
 		}
-		for _, prefix := range prefixes {
+		nonemptyPrefixes := slices.DeleteFunc(slices.Clone(prefixes), func(prefix string) bool { return prefix == "" })
+		location := "at " + revision + " or in the staged state"
+		if err := r.checkPrefixes(ctx, nonemptyPrefixes, location, batch.after.stagedTree, source.root); err != nil {
+			return err
+		}
+		for _, prefix := range tree.ReducePrefixes(prefixes) {
 			for change, err := range tree.Diff(ctx, r.objects, batch.after.stagedTree, source.root, []byte(prefix)) {
 				if err == nil {
 					err = batch.addEdit(tree.Entry{Key: change.Key, Value: change.New})

@@ -1,19 +1,22 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
 )
 
-// PickOptions configures CherryPick and Revert. Of MergeOptions, they use Rules, Resolutions and DryRun.
+// PickOptions configures CherryPick and Revert. Of MergeOptions, they use Rules, Resolutions and DryRun,
+// and refuse Exclude and FastForwardOnly.
 type PickOptions struct {
 	MergeOptions
-	// Mainline is the parent that a merge commit is compared with: a revision, such as "main~1" or
-	// "COMMIT^2". It is required for a merge commit, whose parents are in hash order.
+	// Mainline is the ancestor that the commit is compared with. The default is its only parent. A merge
+	// commit requires it, since its parents are in hash order; see MergeResult.Previous.
 	Mainline string
 	// Message, if not empty, replaces the generated commit message.
 	Message string
@@ -21,53 +24,133 @@ type PickOptions struct {
 
 // CherryPick commits the changes that revision made onto the current branch. If the branch already
 // has them, the status is MergeUpToDate. Conflicts and staged changes are treated as in Merge.
+// The revision "A..B" stands for all that B changed since its merge base with A.
 func (r *Repository) CherryPick(ctx context.Context, revision string, options PickOptions) (MergeResult, error) {
-	commit, parent, err := r.readPickedCommit(ctx, revision, options.Mainline)
+	picked, err := r.readPickedChange(ctx, revision, options.Mainline)
 	if err != nil {
 		return MergeResult{}, err
 	}
-	message := fmt.Sprintf("%s\n\nCherry-picked from commit %s.", strings.TrimRight(commit.Message, "\n"), commit.Hash)
-	return r.commitChange(ctx, parent, Ref{Name: revision, Commit: commit.Hash}, message, options)
+	message := fmt.Sprintf("%s\n\nCherry-picked from %s.", strings.TrimRight(picked.commit.Message, "\n"), picked)
+	return r.commitChange(ctx, picked.ancestor, Ref{Name: revision, Commit: picked.commit.Hash}, message, options)
 }
 
 // Revert commits the inverse of the changes that revision made onto the current branch. If they are
-// already undone, the status is MergeUpToDate. Conflicts and staged changes are treated as in Merge.
+// already undone, the status is MergeUpToDate. In all else it is like CherryPick.
 func (r *Repository) Revert(ctx context.Context, revision string, options PickOptions) (MergeResult, error) {
-	commit, parent, err := r.readPickedCommit(ctx, revision, options.Mainline)
+	picked, err := r.readPickedChange(ctx, revision, options.Mainline)
 	if err != nil {
 		return MergeResult{}, err
 	}
-	subject, _, _ := strings.Cut(commit.Message, "\n")
-	message := fmt.Sprintf("Revert \"%.200s\"\n\nThis reverts commit %s.", subject, commit.Hash)
-	return r.commitChange(ctx, commit.Hash, Ref{Name: "parent of " + revision, Commit: parent}, message, options)
+	subject, _, _ := strings.Cut(picked.commit.Message, "\n")
+	message := fmt.Sprintf("Revert \"%.200s\"\n\nThis reverts %s.", subject, picked)
+	target := Ref{Name: "parent of " + revision, Commit: picked.ancestor}
+	return r.commitChange(ctx, picked.commit.Hash, target, message, options)
 }
 
-// readPickedCommit returns a commit and the parent to compare it with, which is zero for a first commit.
-func (r *Repository) readPickedCommit(ctx context.Context, revision, mainline string) (commit Commit, parent Hash, err error) {
-	if commit, err = r.ReadCommit(ctx, revision); err != nil {
-		return commit, parent, err
+// pickedChange is the difference from ancestor to commit. ancestor is zero for a first commit.
+type pickedChange struct {
+	ancestor Hash
+	commit   Commit
+}
+
+// String describes the change for a commit message.
+func (c pickedChange) String() string {
+	if c.ancestor.IsZero() || slices.Equal(c.commit.Parents, []Hash{c.ancestor}) {
+		return "commit " + c.commit.Hash.String()
 	}
-	if mainline != "" {
-		if parent, err = r.Resolve(ctx, mainline); err != nil {
-			return commit, parent, err
+	return fmt.Sprintf("commits %s..%s", c.ancestor, c.commit.Hash)
+}
+
+func (r *Repository) readPickedChange(ctx context.Context, revision, mainline string) (pickedChange, error) {
+	if strings.Contains(revision, "..") {
+		if mainline != "" {
+			return pickedChange{}, failure.Errorf(ErrInvalid, "give either the range %s or --mainline", revision)
 		}
+		return r.readPickedRange(ctx, revision)
 	}
-	for _, candidate := range commit.Parents {
-		if candidate == parent || mainline == "" && len(commit.Parents) == 1 {
-			return commit, candidate, nil
-		}
+	commit, err := r.ReadCommit(ctx, revision)
+	if err != nil {
+		return pickedChange{}, err
 	}
+	if mainline == "" && len(commit.Parents) > 1 {
+		return pickedChange{}, failure.Errorf(ErrInvalid, "%s is a merge; give --mainline the head that the "+
+			"branch had before it, which `bkv reflog` lists if it was pushed", revision)
+	}
+	ancestor, err := r.ResolveMainline(ctx, commit, mainline)
+	return pickedChange{ancestor, commit}, err
+}
+
+func (r *Repository) readPickedRange(ctx context.Context, revisionRange string) (pickedChange, error) {
+	included, excluded := splitRanges([]string{revisionRange})
+	commit, err := r.ReadCommit(ctx, included[0])
+	if err != nil {
+		return pickedChange{}, err
+	}
+	bases, err := r.FindMergeBases(ctx, excluded[0], commit.Hash.String())
 	switch {
-	case mainline != "":
-		err = failure.Errorf(ErrInvalid, "mainline %q is not a parent of %s; `bkv show %[2]s` lists the parents", mainline, revision)
-	case len(commit.Parents) > 1:
-		err = failure.Errorf(ErrInvalid, "%s is a merge; name the parent to compare it with by --mainline (`bkv show %[1]s` lists the parents)", revision)
+	case err != nil:
+		return pickedChange{}, err
+	case len(bases) != 1:
+		return pickedChange{}, failure.Errorf(ErrInvalid, "the ends of %s have %d merge bases; "+
+			"name one commit, and its ancestor by --mainline", revisionRange, len(bases))
+	case bases[0] == commit.Hash:
+		return pickedChange{}, failure.Errorf(ErrInvalid,
+			"the range %s is empty, because %s contains %s", revisionRange, excluded[0], included[0])
 	}
-	return commit, Hash{}, err
+	return pickedChange{bases[0], commit}, nil
+}
+
+// ResolveMainline returns the commit that the revision mainline names, or ErrInvalid if that is not a
+// proper ancestor of commit. If mainline is empty, it returns the only parent, or for a merge the
+// ancestor from which all its parents diverged. That is zero if there is none.
+func (r *Repository) ResolveMainline(ctx context.Context, commit Commit, mainline string) (Hash, error) {
+	if mainline == "" {
+		return r.findCommonAncestor(ctx, commit.Parents)
+	}
+	ancestor, err := r.Resolve(ctx, mainline)
+	if err != nil || slices.Contains(commit.Parents, ancestor) {
+		return ancestor, err
+	}
+	bases, err := r.FindMergeBases(ctx, ancestor.String(), commit.Hash.String())
+	if err != nil {
+		return Hash{}, err
+	}
+	if ancestor == commit.Hash {
+		return Hash{}, failure.Errorf(ErrInvalid, "mainline %q is commit %.12s itself; "+
+			"expected an earlier commit, such as one that `bkv reflog` lists", mainline, commit.Hash)
+	}
+	if !slices.Contains(bases, ancestor) {
+		return Hash{}, failure.Errorf(ErrInvalid,
+			"mainline %q is not an ancestor of commit %.12s", mainline, commit.Hash)
+	}
+	return ancestor, nil
+}
+
+// findCommonAncestor replaces commits with their merge bases until at most one remains.
+func (r *Repository) findCommonAncestor(ctx context.Context, commits []Hash) (Hash, error) {
+	for len(commits) > 1 {
+		if err := r.ensureMergeHistory(ctx, commits...); err != nil {
+			return Hash{}, err
+		}
+		bases := commits[:1]
+		for _, commit := range commits[1:] {
+			var err error
+			if bases, err = r.graph.FindMergeBasesOfSets(ctx, bases, []Hash{commit}); err != nil || len(bases) == 0 {
+				return Hash{}, err
+			}
+		}
+		commits = bases
+	}
+	return cmp.Or(commits...), nil
 }
 
 // commitChange applies the change from base to target to the current branch, as an ordinary commit.
-func (r *Repository) commitChange(ctx context.Context, base Hash, target Ref, message string, options PickOptions) (MergeResult, error) {
+func (r *Repository) commitChange(
+	ctx context.Context, base Hash, target Ref, message string, options PickOptions,
+) (MergeResult, error) {
+	if len(options.Exclude) > 0 || options.FastForwardOnly {
+		return MergeResult{}, failure.Errorf(ErrInvalid, "Exclude and FastForwardOnly apply only to a merge")
+	}
 	converted, err := r.convertMergeOptions(ctx, options.MergeOptions)
 	if err != nil {
 		return MergeResult{}, err

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/flagcheck"
 	"github.com/cuvela/bkv/internal/version"
 )
 
@@ -113,7 +114,11 @@ func parseArguments(arguments []string, helpOutput io.Writer) (config fileserver
 	flags.Int64Var(&faults.Seed, "seed", 0, "seed the faults with `N` (default random)")
 	printsVersion := flags.Bool("version", false, "print the version")
 
-	if err := flags.Parse(arguments); err != nil {
+	err = flags.Parse(arguments)
+	if err == nil {
+		err = flagcheck.CheckArguments(flags, arguments)
+	}
+	if err != nil {
 		return config, "", failure.Errorf(failure.ErrInvalid, "%w; see bkv-fileserver --help", err)
 	}
 	if *printsVersion {

@@ -32,6 +32,9 @@ func newBranchCommand(a *app) *cobra.Command {
 	flags.BoolVarP(&deleteMerged, "delete", "d", false, "delete NAME, if another branch or tag contains its commits")
 	flags.BoolVarP(&deleteAny, "force-delete", "D", false, "delete NAME in any case")
 	flags.BoolVar(&showCurrent, "show-current", false, "print the current branch's name")
+	for _, name := range []string{"remotes", "all", "delete", "force-delete"} {
+		command.MarkFlagsMutuallyExclusive("show-current", name)
+	}
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		switch {
 		case (listRemote || listAll || showCurrent) && len(args) > 0:

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 type logFlags struct {
@@ -42,6 +43,7 @@ func newLogCommand(a *app) *cobra.Command {
 	for _, filter := range []string{"key", "since", "until"} {
 		command.MarkFlagsMutuallyExclusive(filter, "graph")
 	}
+	markTextOnly(command, "graph", "oneline")
 	_ = command.RegisterFlagCompletionFunc("key", a.completeArguments(completeKeys, completeKeys)) // the flag exists
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
 		refNames, err := mapRefNames(repository)
@@ -149,53 +151,31 @@ func formatCommit(commit bkv.Commit, refNames []string, oneLine bool) string {
 	return string(text) + "\n    " + strings.ReplaceAll(strings.TrimRight(commit.Message, "\n"), "\n", "\n    ") + "\n\n"
 }
 
-// maxShownChanges is the number of changes that the one object of `show --json` lists at most.
-const maxShownChanges = 10000
-
-func newShowCommand(a *app) *cobra.Command {
-	var prefix string
-	command := &cobra.Command{
-		Use:               "show [REV]",
-		Short:             "Describe a commit, and list the keys that differ from its first parent",
-		Example:           "  bkv show main~2",
-		Args:              acceptArguments(0, 1),
-		ValidArgsFunction: a.completeArguments(completeRevisions),
+// addPrefixFlag adds a repeatable --prefix to command. The function that it returns gives prefixes in key
+// order that select each key once. Without the flag, they select all keys.
+func addPrefixFlag(command *cobra.Command) (getPrefixes func() []string) {
+	prefixes := command.Flags().StringArray("prefix", nil, "list only the keys that start with `P`; may be repeated")
+	return func() []string {
+		if len(*prefixes) == 0 {
+			return []string{""}
+		}
+		return tree.ReducePrefixes(*prefixes)
 	}
-	addPrefixFlag(command, &prefix)
-	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		commit, err := repository.ReadCommit(ctx, getArgument(args, 0, "HEAD"))
-		if err != nil {
-			return err
-		}
-		changes := repository.DiffCommit(ctx, commit, prefix)
-		if !a.json {
-			refNames, err := mapRefNames(repository)
-			if err != nil {
-				return err
-			}
-			a.printText(formatCommit(commit, refNames[commit.Hash], false))
-			return printList(a, changes, a.printChange)
-		}
-		result := struct {
-			bkv.Commit
-			ChangeCount int64        `json:"change_count"`
-			Changes     []bkv.Change `json:"changes"`
-		}{Commit: commit, Changes: []bkv.Change{}}
-		for change, err := range changes {
-			if err != nil {
-				return err
-			}
-			if result.ChangeCount++; len(result.Changes) < maxShownChanges {
-				result.Changes = append(result.Changes, change)
-			}
-		}
-		return a.printResult(result, nil, nil)
-	})
-	return command
 }
 
-func addPrefixFlag(command *cobra.Command, prefix *string) {
-	command.Flags().StringVar(prefix, "prefix", "", "list only the keys that start with `P`")
+// concatenateChanges yields the changes that listChanges gives for each of prefixes in turn.
+func concatenateChanges(
+	prefixes []string, listChanges func(prefix string) iter.Seq2[bkv.Change, error],
+) iter.Seq2[bkv.Change, error] {
+	return func(yield func(bkv.Change, error) bool) {
+		for _, prefix := range prefixes {
+			for change, err := range listChanges(prefix) {
+				if !yield(change, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (a *app) printChange(change bkv.Change) {
@@ -203,9 +183,8 @@ func (a *app) printChange(change bkv.Change) {
 }
 
 func newDiffCommand(a *app) *cobra.Command {
-	var prefix string
 	command := &cobra.Command{
-		Use:   "diff [REV [REV]] [--prefix P]",
+		Use:   "diff [REV [REV]] [--prefix P]...",
 		Short: "List the keys that differ between two revisions",
 		Long: `List the keys that differ between two revisions. With one REV, compare it with the staged state.
 With none, list the staged changes. A..B is A B, and A...B is what B changed since their merge base.
@@ -215,12 +194,17 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
 	}
-	addPrefixFlag(command, &prefix)
+	getPrefixes := addPrefixFlag(command)
 	contents := addContentFlags(command)
+	command.MarkFlagsMutuallyExclusive("rules", "name-status", "name-only")
+	markTextOnly(command, "name-only")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		if len(args) == 0 {
 			if current, err := repository.GetCurrentBranch(); err != nil || current.Commit.IsZero() {
-				return printList(a, repository.DiffStaged(ctx, prefix), contents.getKeyPrinter(a))
+				changes := concatenateChanges(getPrefixes(), func(prefix string) iter.Seq2[bkv.Change, error] {
+					return repository.DiffStaged(ctx, prefix)
+				})
+				return printList(a, changes, contents.getKeyPrinter(a))
 			}
 			args = []string{"HEAD"}
 		}
@@ -230,10 +214,13 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 				return err
 			}
 		}
-		if args[0] == "" || args[len(args)-1] == "" {
-			return newUsageError("the revision is empty; name a branch, a tag or a commit")
+		for _, prefix := range getPrefixes() {
+			err := a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
+			if err != nil {
+				return err
+			}
 		}
-		return a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
+		return nil
 	})
 	return command
 }

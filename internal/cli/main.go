@@ -60,7 +60,6 @@ func Main() int {
 	debug.SetTraceback("crash") // Go's default exit code for a crash is exitInvalid; this raises SIGABRT instead.
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
 	root := newRootCommand(a, os.Args[1:])
-	root.SetArgs(expandCountShorthand(root, protectNegativeNumber(root, os.Args[1:])))
 	command, err := root.ExecuteContextC(context.Background())
 	if err != nil && !a.hasStarted {
 		a.json = a.json || slices.Contains(os.Args[1:], "--json") // parsing may have stopped before it

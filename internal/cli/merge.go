@@ -150,21 +150,23 @@ func newCherryPickCommand(a *app) *cobra.Command {
 func newPickCommand(a *app, name, summary string, pick func(*bkv.Repository, context.Context, string, bkv.PickOptions) (bkv.MergeResult, error)) *cobra.Command {
 	var pickOptions bkv.PickOptions
 	command := &cobra.Command{
-		Use:               name + " REV [--rules FILE] [--resolve FILE]",
-		Short:             summary,
-		Long:              summary + ". Rules, conflicts and resolutions work as in `bkv merge`.",
-		Example:           fmt.Sprintf("  bkv %s 3f9a1c2e\n  bkv %[1]s 7be04d11 --mainline v12", name),
+		Use:   name + " (REV | A..B) [--mainline REV] [--rules FILE] [--resolve FILE]",
+		Short: summary,
+		Long: summary + ".\nA..B stands for all that B changed since its merge base with A.\n" +
+			"Rules, conflicts and resolutions work as in `bkv merge`.",
+		Example:           fmt.Sprintf("  bkv %s 3f9a1c2e\n  bkv %[1]s 7be04d11 --mainline v12\n  bkv %[1]s v12..lab/17", name),
 		Args:              acceptArguments(1, 1),
 		ValidArgsFunction: a.completeArguments(completeRevisions),
 	}
 	flags := addMergeFlags(command)
 	flags.addDryRunFlag(command)
-	command.Flags().StringVar(&pickOptions.Mainline, "mainline", "", "compare a merge commit with its parent `REV`, or with parent number N")
+	command.Flags().StringVar(&pickOptions.Mainline, "mainline", "", "compare the commit with its ancestor `REV`")
 	command.Flags().StringVar(&pickOptions.Message, "message", "", "use `MESSAGE` for the new commit")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		// A hash prefix has at least 4 digits, so a shorter number is git's parent number.
 		if number := pickOptions.Mainline; number != "" && len(number) < 4 && strings.Trim(number, "0123456789") == "" {
-			pickOptions.Mainline = args[0] + "^" + number
+			return newUsageError("--mainline %s: a number does not identify a side, because a merge's parents are "+
+				"in hash order; name the head that the branch had before the merge", number)
 		}
 		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
 			pickOptions.MergeOptions = options

@@ -80,6 +80,7 @@ func newListCommand(a *app) *cobra.Command {
 	}
 	command.Flags().BoolVarP(&showSizes, "long", "l", false, "print each value's size in bytes, and a tab, before its key")
 	command.Flags().BoolVarP(&endWithNull, "null", "z", false, "end each key with NUL instead of a newline")
+	markTextOnly(command, "null")
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
 		terminator := "\n"
 		if endWithNull {

@@ -22,6 +22,7 @@ func newRevParseCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.completeArguments(completeRevisions, completeRevisions),
 	}
 	command.Flags().BoolVar(&isShort, "short", false, "print the first 12 digits")
+	markTextOnly(command, "short")
 	acceptGitFlag(command, "verify", "")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) (err error) {
 		commits := make([]bkv.Hash, len(revisions))
@@ -57,6 +58,7 @@ func newMergeBaseCommand(a *app) *cobra.Command {
 	}
 	command.Flags().BoolVar(&checksAncestor, "is-ancestor", false, "print nothing, and exit 1 unless the first REV is an ancestor of the second")
 	acceptGitFlag(command, "all", "a")
+	command.MarkFlagsMutuallyExclusive("all", "is-ancestor")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		bases, err := repository.FindMergeBases(ctx, args[0], args[1])
 		switch {

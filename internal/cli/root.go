@@ -33,9 +33,9 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
   bkv get calibration/gain --at main`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+		PersistentPreRunE: func(command *cobra.Command, positionalArguments []string) error {
 			tuneRuntime(command.Name())
-			err := command.ValidateFlagGroups()
+			err := a.checkCommandLine(command, args, positionalArguments)
 			a.hasStarted = err == nil
 			return err
 		},
@@ -45,6 +45,8 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 	flags.BoolVar(&a.json, "json", false, "print one JSON object, or one per line for a listing")
 	flags.BoolVarP(&a.quiet, "quiet", "q", false, "print no progress and no summary")
 	addCommands(a, root, args)
+	args = expandCountShorthand(root, protectNegativeNumber(root, args))
+	root.SetArgs(args)
 	return root
 }
 
@@ -82,7 +84,12 @@ func expandCountShorthand(root *cobra.Command, args []string) []string {
 
 // acceptGitFlag adds a hidden flag of git that asks for what command does in any case.
 func acceptGitFlag(command *cobra.Command, name, shorthand string) {
-	command.Flags().BoolP(name, shorthand, false, "")
+	command.Flags().BoolFuncP(name, shorthand, "", func(value string) error {
+		if value != "true" {
+			return errors.New("the flag cannot be turned off")
+		}
+		return nil
+	})
 	command.Flags().Lookup(name).Hidden = true
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -125,24 +126,24 @@ func newPutCommand(a *app) *cobra.Command {
 }
 
 func newRemoveCommand(a *app) *cobra.Command {
-	var prefix string
+	var prefixes []string
 	command := &cobra.Command{
-		Use:   "rm (KEY | --prefix P)",
+		Use:   "rm (KEY | --prefix P...)",
 		Short: "Stage the deletion of a key",
 		Example: `  bkv rm runs/17.csv
   bkv rm --prefix runs/2025/`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeKeys),
 	}
-	command.Flags().StringVar(&prefix, "prefix", "", "delete every key that starts with `P`")
+	command.Flags().StringArrayVar(&prefixes, "prefix", nil, "delete every key that starts with `P`; may be repeated")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		if (len(args) == 1) == (prefix != "") {
+		if (len(args) == 1) == (len(prefixes) > 0) || slices.Contains(prefixes, "") {
 			return newUsageError("name either a KEY or a --prefix that is not empty")
 		}
 		if len(args) == 1 {
 			return a.printResult(map[string]string{"key": args[0]}, repository.Delete(ctx, args[0]), nil)
 		}
-		keyCount, err := repository.DeletePrefix(ctx, prefix)
+		keyCount, err := repository.DeletePrefixes(ctx, prefixes)
 		if err != nil {
 			return err
 		}
