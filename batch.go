@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -167,7 +166,7 @@ func (r *Repository) DeletePrefixes(ctx context.Context, prefixes []string) (key
 		if err := batch.lockHead(ctx); err != nil {
 			return err
 		}
-		if err := r.checkPrefixes(ctx, prefixes, "on branch "+batch.after.Branch, batch.after.stagedTree); err != nil {
+		if err := r.checkPrefixesExist(ctx, batch.after, prefixes); err != nil {
 			return err
 		}
 		for _, prefix := range tree.ReducePrefixes(prefixes) {
@@ -181,19 +180,15 @@ func (r *Repository) DeletePrefixes(ctx context.Context, prefixes []string) (key
 	return keyCount, err
 }
 
-// checkPrefixes returns ErrNotFound if one of prefixes selects no key in any of the trees roots, which
-// location describes.
-func (r *Repository) checkPrefixes(ctx context.Context, prefixes []string, location string, roots ...Hash) error {
-	checkPrefix := func(prefix string) error {
-		for _, root := range roots {
-			for _, err := range tree.Scan(ctx, r.objects, root, []byte(prefix)) {
-				return err
-			}
-		}
-		return failure.Errorf(ErrNotFound, "no key starts with %q %s", prefix, location)
-	}
+// checkPrefixesExist returns ErrNotFound if one of prefixes selects no key in the staged state of head.
+func (r *Repository) checkPrefixesExist(ctx context.Context, head headState, prefixes []string) error {
 	for _, prefix := range prefixes {
-		if err := checkPrefix(prefix); err != nil {
+		err := failure.Errorf(ErrNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
+		for _, scanErr := range r.newStagedSnapshot(head).scanEntries(ctx, prefix) {
+			err = scanErr
+			break
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -211,7 +206,7 @@ func (r *Repository) Reset(ctx context.Context) error {
 
 // Restore stages the changes that give the selected keys the state that they have at revision, and
 // returns the number of changes. It selects each of keys, and every key that starts with one of
-// prefixes. A key or prefix that exists neither at revision nor in the staged state is ErrNotFound.
+// prefixes. A key that exists neither at revision nor in the staged state is ErrNotFound.
 func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixes []string) (changeCount int64, err error) {
 	err = r.Update(ctx, func(batch *Batch) error {
 		if err := batch.lockHead(ctx); err != nil {
@@ -238,11 +233,6 @@ func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixe
 				changeCount++
 				_ = batch.addEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error
 			}
-		}
-		nonemptyPrefixes := slices.DeleteFunc(slices.Clone(prefixes), func(prefix string) bool { return prefix == "" })
-		location := "at " + revision + " or in the staged state"
-		if err := r.checkPrefixes(ctx, nonemptyPrefixes, location, batch.after.stagedTree, source.root); err != nil {
-			return err
 		}
 		for _, prefix := range tree.ReducePrefixes(prefixes) {
 			for change, err := range tree.Diff(ctx, r.objects, batch.after.stagedTree, source.root, []byte(prefix)) {

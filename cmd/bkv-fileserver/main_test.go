@@ -95,6 +95,7 @@ func TestFaultFlags(t *testing.T) {
 func TestInvalidArguments(t *testing.T) {
 	tokenPath := mustWriteFile(t, "one-secret")
 	for _, arguments := range [][]string{
+		{"--seed", "1", "--seed", "2"}, {"--token-file", ""},
 		{"--root", ""}, {"--unknown"}, {"extra"}, {"--abort-rate", "2"}, {"--stall-rate", "NaN"}, {"--latency", "-1s"}, {"--bandwidth", "-1"},
 		{"--listen", "127.0.0.1"}, {"--tls-key", tokenPath}, {"--token-file", mustWriteFile(t, "# none\n")},
 		{"--token-file", mustWriteFile(t, "spaced secret")}, {"--token-file", tokenPath, "--read-token-file", tokenPath},

@@ -29,6 +29,10 @@ func (a *app) checkCommandLine(command *cobra.Command, commandLine, positionalAr
 	if err := flagcheck.CheckArguments(command.Flags(), commandLine, "prefix"); err != nil {
 		return err
 	}
+	if command.Name() == "help" {
+		_, _, err := command.Root().Find(positionalArguments)
+		return err
+	}
 	// An empty REMOTE or DIR would select the default. Only a value and a key prefix may be empty.
 	acceptsEmpty := command.Name() == "put" || command.Name() == "ls"
 	if index := slices.Index(positionalArguments, ""); index >= 0 && !acceptsEmpty {

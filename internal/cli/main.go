@@ -61,6 +61,9 @@ func Main() int {
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
 	root := newRootCommand(a, os.Args[1:])
 	command, err := root.ExecuteContextC(context.Background())
+	if err == nil && !command.Runnable() && command.Flags().NArg() > 0 { // cobra has printed only the help text
+		err = fmt.Errorf("unknown command %q for %q", command.Flags().Arg(0), command.CommandPath())
+	}
 	if err != nil && !a.hasStarted {
 		a.json = a.json || slices.Contains(os.Args[1:], "--json") // parsing may have stopped before it
 		err = newUsageError("%w\nRun `%s --help` for usage.", err, command.CommandPath())

@@ -194,6 +194,7 @@ Events are logged to stderr, or with --json to stdout. SIGTERM or Ctrl-C ends it
 	flags := addMergeFlags(command)
 	flags.addHistoryFlags(command)
 	watch := addWatchFlags(command)
+	command.MarkFlagsMutuallyExclusive("watch", "write-resolve")
 	syncOnce := a.withTransfer("Syncing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		mergeOptions, err := flags.readOptions()
 		if err != nil {
