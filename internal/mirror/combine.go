@@ -193,8 +193,10 @@ func (c *combiner) mergeOffers(ctx context.Context, heads, offers []object.Hash)
 	if err != nil {
 		return object.Hash{}, err
 	}
-	offers = offers[:min(len(offers), maxBatchSize)]
+	// A partial push can make an offered commit a server's head, which the merge cannot omit.
 	required := append(slices.Clone(heads), c.commit)
+	offers = slices.DeleteFunc(offers, func(offer object.Hash) bool { return slices.Contains(required, offer) })
+	offers = offers[:min(len(offers), maxBatchSize)]
 	if len(c.batch) > minReusedBatchSize && len(offers) >= len(c.batch) && slices.Equal(offers[:len(c.batch)], c.batch) {
 		if result, err := c.mergeCommits(ctx, append(slices.Clone(heads), c.previous)); err == nil && result.Status != merge.StatusConflict {
 			c.previous = result.Commit
@@ -210,16 +212,17 @@ func (c *combiner) mergeOffers(ctx context.Context, heads, offers []object.Hash)
 		if len(offers) == 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) {
 			return object.Hash{}, errors.Join(errNotCombined, err)
 		}
-		// If no offer is named as the cause, the newer half is left out.
-		conflicting := result.ListConflictingCommits()
-		if !slices.ContainsFunc(offers, func(offer object.Hash) bool { return slices.Contains(conflicting, offer) }) {
-			if err == nil {
-				return object.Hash{}, errNotCombined
-			}
-			conflicting = offers[len(offers)/2:]
+		omitted := slices.DeleteFunc(result.ListConflictingCommits(), func(commit object.Hash) bool {
+			return !slices.Contains(offers, commit)
+		})
+		if len(omitted) == 0 && err == nil {
+			return object.Hash{}, errNotCombined // the required commits conflict with each other
+		} else if len(omitted) == 0 {
+			omitted = offers[len(offers)/2:] // err names no offer, so the newer half is omitted
 		}
-		for _, offer := range conflicting {
-			c.skipped[offer] = !slices.Contains(required, offer)
+		// omitted is a non-empty subset of offers, so the loop terminates.
+		for _, offer := range omitted {
+			c.skipped[offer] = true
 		}
 		offers = slices.DeleteFunc(offers, func(offer object.Hash) bool { return c.skipped[offer] })
 	}
