@@ -104,7 +104,6 @@ func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
 // remote's lock, or else a read-only view of it.
 func (r *Repository) openSession(target Remote, files mirror.Files) (*mirror.Session, error) {
 	environment := r.options.Remote.getEnvironment(r.getAuthor())
-	environment.Now = r.options.GetTime
 	return mirror.Open(mirror.Config{
 		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
 		Local: remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.isLazy()},

@@ -52,7 +52,7 @@ type Entry struct {
 	Peer    Position
 
 	Push    ID
-	Time    int64 // Unix seconds on the author's clock; for the audit log only
+	Time    int64 // Unix seconds on the author's clock, which may be wrong
 	Author  string
 	Slices  []Slice
 	Updates []Update

@@ -55,7 +55,10 @@ type PushResult struct {
 type pairPush struct {
 	*Session
 	attempts map[*member]*attempt
+	heads    []remote.Head
 	mode     remote.PushMode
+	// withheldTag, if not empty, is a tag because of which the second server was not committed to.
+	withheldTag string
 }
 
 type attempt struct {
@@ -77,7 +80,7 @@ func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, er
 
 // pushToUsable is Push without the servers that have failed.
 func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushResult, error) {
-	p := &pairPush{Session: s, attempts: map[*member]*attempt{}, mode: request.Mode}
+	p := &pairPush{Session: s, attempts: map[*member]*attempt{}, heads: request.Heads, mode: request.Mode}
 	for _, m := range s.members {
 		// A repeated push that only the other server still needs waits longer for it.
 		if !slices.ContainsFunc(request.Heads, func(head remote.Head) bool { return !m.Memory.HasDurableHead(head) }) &&
@@ -130,16 +133,18 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 	if p.isRefused() {
 		return
 	}
+	p.flagCatchUps(ctx)
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
 	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
 	if p.mode == remote.CombinedPush && !p.storeSecondCopy(ctx, order) {
 		return
 	}
 	for _, m := range order {
-		if m.getError() != nil {
+		if m.getError() != nil || p.withholdTag(m) {
 			continue
 		}
 		current := p.attempts[m]
+		p.flagSingleCopy(m)
 		p.runOn(ctx, []*member{m}, func(ctx context.Context, _ *member) (err error) {
 			current.status, err = current.Commit(ctx, current.peer)
 			return err
@@ -190,6 +195,7 @@ func (p *pairPush) finish(ctx context.Context) {
 	}
 	p.runAll(ctx, func(ctx context.Context, m *member) error {
 		current := p.attempts[m]
+		p.flagSingleCopy(m)
 		var err error
 		if current.status != remote.Saved {
 			err = current.Withdraw(ctx, current.peer)
@@ -210,6 +216,7 @@ func (p *pairPush) finish(ctx context.Context) {
 		}
 		return err
 	})
+	p.reportSingleCopy(ctx)
 	p.markLosses(ctx)
 	p.reclaimSpace(ctx)
 }
@@ -274,6 +281,9 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 	}
 	result.Status = Unknown
 	err := p.getFailure(ctx)
+	if p.withheldTag != "" {
+		err = p.newWithheldTagError(ctx)
+	}
 	if isUncertain {
 		err = fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", err)
 	}

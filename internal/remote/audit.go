@@ -39,7 +39,7 @@ type Audit struct {
 
 // StartAudit reads the format, the checkpoints and the whole length record. It writes nothing.
 func (s *Server) StartAudit(ctx context.Context) (*Audit, error) {
-	a := &Audit{Server: s, graph: sliceGraph{nodes: map[lengthlog.Slice]*sliceNode{}, relayPushes: map[lengthlog.ID]bool{}}}
+	a := &Audit{Server: s, graph: sliceGraph{nodes: map[lengthlog.Slice]*sliceNode{}, relayPushes: map[uint64]bool{}}}
 	format, err := s.ReadFormat(ctx)
 	if errors.As(err, &a.Loss) {
 		a.needsEpoch = true

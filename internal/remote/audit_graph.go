@@ -22,7 +22,7 @@ type sliceGraph struct {
 	// sizes are the listed sizes of the pack files.
 	sizes map[lengthlog.ID]lengthlog.Lengths
 	// relayPushes identifies the uploads of this session whose records OnRecord has received.
-	relayPushes map[lengthlog.ID]bool
+	relayPushes map[uint64]bool
 	// trustedOffsets maps each epoch in which a restore is evident to the offset after which entries are suspect.
 	trustedOffsets map[int64]int64
 	isCurrent      bool
@@ -152,7 +152,7 @@ func (a *Audit) LoadGraph(ctx context.Context) error {
 		if record := &a.records[index]; a.Tables.HasCommitted(record) {
 			for _, slice := range record.Slices {
 				node := g.nodes[slice]
-				node.epoch, node.isScanned = record.Epoch, node.isScanned || g.relayPushes[record.Push]
+				node.epoch, node.isScanned = record.Epoch, node.isScanned || g.relayPushes[getPushNumber(record.Push)]
 				node.isSuspect = g.isSuspect(record)
 			}
 		}

@@ -74,14 +74,14 @@ func (s *Server) IsCheckpointed(offer Offer) bool {
 // this client has seen in the durable prefix (I5).
 func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer) error {
 	entry := s.newEntry(lengthlog.Entry{
-		Kind: lengthlog.KindCommit, Push: s.drawID(), Time: s.environment.Now().Unix(), Author: s.environment.Author, Mergeable: !offer.IsRetracted,
+		Push: s.drawID(), Mergeable: !offer.IsRetracted,
 		// No ref has this token, so the entry is refused.
 		Updates: []lengthlog.Update{{Name: name, Expected: s.drawID(), Head: offer.Head, Slice: offer.Slice}},
 	})
 	if entry.Epoch != offer.Epoch {
 		return nil
 	}
-	_, err := s.appendAttempts(ctx, entry)
+	_, err := s.appendAttempts(ctx, s.stampEntry(entry))
 	return err
 }
 

@@ -143,6 +143,9 @@ func (s *Server) locateAppend(ctx context.Context, path string, durable, expecte
 	if err := errors.Join(group.Wait(), ignoreAbsence(err)); err != nil {
 		return 0, err
 	}
+	if err == nil {
+		s.observeClock(info.ModTime)
+	}
 	start := info.Size - length
 	if start == durable || (start == expected && isAtExpected) {
 		return start, nil

@@ -30,6 +30,8 @@ const (
 type Push struct {
 	// UploadDelay, if set before Check, postpones an upload that starts early.
 	UploadDelay time.Duration
+	// Flags are stored in the entries of later calls of Commit, CommitUpload and Withdraw.
+	Flags PushFlags
 	// RefusedNames are the refs that made the status Refused.
 	RefusedNames []string
 	// ForeignCommitCount is the number of other clients' commit entries that arrived during the push.
@@ -49,6 +51,8 @@ type Push struct {
 	hasCommitted bool
 	isWithdrawn  bool
 	updates      []lengthlog.Update
+	// impliesSecondCopy is set while the last entry of the push lacks FlagSingleCopy.
+	impliesSecondCopy bool
 
 	current   *transfer
 	discarded []*transfer
@@ -74,6 +78,7 @@ func (p *Push) Check(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Pending, err
 	}
+	defer p.startClockMeasurement(ctx)()
 	if err := s.load(ctx, selection, hasBarrier); err != nil {
 		return Pending, err
 	}
@@ -276,6 +281,8 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitResult, error) {
 	s, t := p.server, p.current
 	isFirstCommit := len(t.uncommitted) > 0
+	t.pushID = annotation{flags: p.Flags}.annotateID(p.id)
+	p.impliesSecondCopy = p.Flags&FlagSingleCopy == 0
 	result, err := t.commit(ctx, entry, func() {
 		for _, writer := range t.writers {
 			if !writer.hasUnproved {
@@ -290,7 +297,7 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 		p.ForeignCommitCount++ // a newer checkpoint has absorbed some
 	}
 	for _, record := range s.view.replay.Records[s.view.replay.CountRecordsBefore(p.startOffset):] {
-		if record.Kind == lengthlog.KindCommit && record.Push != p.id {
+		if record.Kind == lengthlog.KindCommit && !isSamePush(record.Push, p.id) {
 			p.ForeignCommitCount++
 		}
 	}
@@ -307,6 +314,28 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 		}
 	}
 	return result, nil
+}
+
+// ReportSingleCopy appends an empty entry with FlagSingleCopy if that flag was set only after the push's
+// last entry. A lazy clone that reaches only this server then knows that it must download the push.
+func (p *Push) ReportSingleCopy(ctx context.Context) error {
+	if !p.impliesSecondCopy || p.Flags&FlagSingleCopy == 0 {
+		return nil
+	}
+	s := p.server
+	entry := s.newEntry(lengthlog.Entry{Push: annotation{flags: FlagSingleCopy}.annotateID(p.id)})
+	_, err := s.appendAttempts(ctx, s.stampEntry(entry))
+	return err
+}
+
+// FindNewTag returns the short name of a tag that Commit would create, or "" if there is none.
+func (p *Push) FindNewTag() string {
+	for _, update := range p.updates {
+		if name, isTag := strings.CutPrefix(update.Name, lengthlog.TagPrefix); isTag {
+			return name
+		}
+	}
+	return ""
 }
 
 // HasWritten reports whether the push has sent an entry that could move a ref.

@@ -45,7 +45,7 @@ func (a *Audit) Relay(ctx context.Context, local Local, source *Audit, roots []L
 		return nil
 	}
 	return a.runUpload(ctx, local, func(u *repairUpload) error {
-		a.graph.relayPushes[u.upload.pushID] = true
+		a.graph.relayPushes[getPushNumber(u.upload.pushID)] = true
 		if err := u.readParts(ctx); err != nil {
 			return err
 		}

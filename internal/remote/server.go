@@ -50,7 +50,7 @@ type Environment struct {
 	IsSerial func(url string) bool
 	// Random seeds every nonce, ID and delay. The default is crypto/rand.Reader.
 	Random io.Reader
-	// Now is the clock of the audit log. No decision depends on it.
+	// Now is the client's clock. It dates entries, and gives the age of offers. No invariant depends on it.
 	Now func() time.Time
 	// Author names this client in the audit log.
 	Author string
@@ -120,6 +120,8 @@ type Server struct {
 	isRepairing   bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
+	// clockOffset, once observed, is the server's clock minus the client's.
+	clockOffset atomic.Pointer[time.Duration]
 
 	randomMutex sync.Mutex
 	random      *mathrand.ChaCha8

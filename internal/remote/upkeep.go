@@ -38,7 +38,7 @@ func (p *Push) IsUpkeepDue() bool {
 		if record.Kind != lengthlog.KindCommit {
 			continue
 		}
-		if record.Push == p.id && record.End/interval != previousEnd/interval {
+		if isSamePush(record.Push, p.id) && record.End/interval != previousEnd/interval {
 			return true
 		}
 		previousEnd = record.End

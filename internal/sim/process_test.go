@@ -136,6 +136,7 @@ func (p *process) newOptions() bkv.Options {
 	setUnexportedField(&options, "fileSystem", p.fileSystem)
 	setUnexportedField(&options.Remote, "adjustEnvironment", func(environment *remote.Environment) {
 		environment.Dial, environment.GetProbe, environment.Random, environment.Sizes = p.dialServer, nil, p, sizes
+		environment.Now = options.GetTime
 	})
 	return options
 }

@@ -1,0 +1,30 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+// withholdTag reports whether the push must not commit on m, and records the cause in p.withheldTag. The
+// first server decides which commit a tag names, so the second gets a tag only after the first has
+// durably accepted it. Otherwise two pushes during alternating outages could split the tag for good.
+func (p *pairPush) withholdTag(m *member) bool {
+	first := p.getPeer(m)
+	if m.GetFormat().Index == 0 || (first != nil && first.getError() == nil && p.attempts[first].hasHeads()) {
+		return false
+	}
+	p.withheldTag = p.attempts[m].FindNewTag()
+	return p.withheldTag != ""
+}
+
+// newWithheldTagError returns the error of a push that withholdTag has stopped.
+func (p *pairPush) newWithheldTagError(ctx context.Context) error {
+	cause := failure.Errorf(failure.ErrInvalid, "this clone lacks its URL; add it with `bkv remote set-url`")
+	if len(p.members) > 1 {
+		cause = p.getFailure(ctx)
+	}
+	return fmt.Errorf("tag %q can be created only through the first server of the pair, "+
+		"so push the branches without it for now: %w", p.withheldTag, cause)
+}

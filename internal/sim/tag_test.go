@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+const disputedTag = "release"
+
+// startTagPush starts to commit on the branch of c, and to push only a tag of that commit.
+func (w *world) startTagPush(c *client) *process {
+	pushTag := func(p *process, r *bkv.Repository) error {
+		if _, err := r.CreateTag(p.ctx, disputedTag, "HEAD"); err != nil {
+			return err
+		}
+		result, err := r.Push(p.ctx, bkv.PushOptions{Branches: []string{disputedTag}})
+		p.status = result.Status
+		return err
+	}
+	return w.startCommand(c, "commit, tag, push", w.commitKeys(1), pushTag)
+}
+
+func (w *world) requireUnsplitTag() {
+	first := w.servers[0].getDurableHead(lengthlog.TagPrefix + disputedTag)
+	second := w.servers[1].getDurableHead(lengthlog.TagPrefix + disputedTag)
+	w.require(second.IsZero() || second == first, "the tag is at %.8s on server0 and at %.8s on server1", first, second)
+}
+
+func TestAlternatingOutagesDoNotSplitATag(t *testing.T) {
+	runDirected(t, 2, func(w *world, first *client) {
+		second := w.addClone(false)
+		w.refuseConnections(first, w.servers[1])
+		w.refuseConnections(second, w.servers[0])
+		w.requireStatus(w.startTagPush(first), bkv.PushPartial)
+		p := w.waitForExit(w.startTagPush(second))
+		w.require(errors.Is(p.err, bkv.ErrUnreachable), "the push ended with %v, expected ErrUnreachable", p.err)
+		w.requireUnsplitTag()
+	})
+}
+
+func TestFailureOfTheFirstServerAtAnyRequestDoesNotSplitATag(t *testing.T) {
+	isForFirstServer := func(r *request) bool { return r.server.index == 0 }
+	forEachRequest(t, 2, isForFirstServer, func(w *world, first *client, hold func(*process) *request) {
+		rival := w.addClone(false)
+		p := w.startTagPush(first)
+		held := hold(p)
+		if held == nil {
+			return
+		}
+		w.refuseConnections(first, held.server)
+		if held.operation == operationAppend {
+			w.landUnsynced(held)
+		}
+		w.waitForExit(p)
+		held.server.losePower(nil, 0)
+		w.refuseConnections(rival, w.servers[1])
+		w.waitForExit(w.startTagPush(rival))
+		w.requireUnsplitTag()
+	})
+}
