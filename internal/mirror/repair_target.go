@@ -77,8 +77,11 @@ func (t *repairTarget) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	if !t.hasNewEpoch || (t.Loss != nil && len(t.unrestored) > 0 && !t.request.AcceptsLoss) {
+	if t.Loss != nil && len(t.unrestored) > 0 && !t.request.AcceptsLoss {
 		return nil
+	}
+	if err := t.AcceptShortPacks(ctx); err != nil || !t.hasNewEpoch {
+		return err
 	}
 	if err := t.ClearMark(ctx, t.getPeerAudit()); err != nil {
 		return err

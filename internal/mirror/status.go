@@ -54,6 +54,7 @@ func (s *Session) GetStatus(ctx context.Context) ([]ServerStatus, error) {
 		statuses[slices.Index(s.members, m)].Usage, err = m.ReadUsage(ctx)
 		return err
 	})
+	s.markLosses(ctx)
 	for index, m := range s.members {
 		status := &statuses[index]
 		status.URL, status.Epoch, status.RefCount = m.URL, m.GetSummary().Position.Epoch, len(refs[m])
@@ -76,8 +77,6 @@ func (s *ServerStatus) setHealth(err error) {
 		s.Health, s.Reason = Lost, loss.Cause.Error()
 	case err != nil:
 		s.Health, s.Reason = Unreachable, errors.Unwrap(err).Error()
-	case s.MissingBytes > 0:
-		s.Health, s.Reason = Lost, "pack files are shorter than their committed lengths"
 	case len(s.SplitRefs) > 0:
 		s.Health = Split
 	case len(s.BehindRefs) > 0:

@@ -21,6 +21,8 @@ type sliceContent struct {
 	// commitIndexes are the entries whose offsets are relative to commits.
 	commitIndexes []int
 	isPart        bool
+	// dependencies are those of the slice's header.
+	dependencies []Link
 }
 
 func (c *sliceContent) getSize() int { return len(c.data) + len(c.commits) }
@@ -69,6 +71,7 @@ func (u *upload) writeChain(ctx context.Context, source recordSource, getHeader 
 	for _, part := range chain.parts {
 		header.Dependencies = append(header.Dependencies, *part)
 	}
+	chain.content.dependencies = header.Dependencies
 	encoded := header.encode()
 	if len(encoded) > lengthlog.MaxHeaderLength {
 		return lengthlog.Slice{}, nil, failure.Errorf(failure.ErrInvalid,

@@ -56,6 +56,8 @@ type Push struct {
 
 	current   *transfer
 	discarded []*transfer
+	// earlySizeCheck covers the heads that the server had when it was last seen.
+	earlySizeCheck *sizeCheck
 }
 
 // NewPush returns a push of heads.
@@ -74,6 +76,8 @@ func (p *Push) Check(ctx context.Context) (Status, error) {
 	for _, pack := range s.Memory.Packs {
 		selection.Packs = append(selection.Packs, pack.ID)
 	}
+	p.earlySizeCheck.stopRequests()
+	p.earlySizeCheck = s.startSizeCheck(p.background, p.getUnmovedLengths())
 	hasBarrier, err := p.startEarly(ctx)
 	if err != nil {
 		return Pending, err

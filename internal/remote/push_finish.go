@@ -56,6 +56,7 @@ func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
 
 // Abort stops all requests of the push, and leaves its locks for the next writer.
 func (p *Push) Abort() {
+	p.earlySizeCheck.stopRequests()
 	for _, t := range p.listTransfers() {
 		t.stop()
 		for _, writer := range t.writers {
@@ -71,7 +72,8 @@ func (p *Push) listTransfers() []*transfer {
 	return append(slices.Clone(p.discarded), p.current)
 }
 
-// Finish waits until the push's locks are released, and rolls back whatever it left uncommitted.
+// Finish waits until the push's locks are released, and rolls back whatever it left uncommitted. It
+// returns a *LossError if the pack of a head that the push did not have to move is short.
 func (p *Push) Finish(ctx context.Context) error {
 	defer p.Abort()
 	var abandoned []abandonedPack
@@ -89,6 +91,11 @@ func (p *Push) Finish(ctx context.Context) error {
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
+		}
+	}
+	if p.status == Saved || p.status == UpToDate {
+		if err := p.checkUnmovedHeads(ctx); err != nil {
+			return err
 		}
 	}
 	return p.server.rollBack(ctx, abandoned)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -113,6 +114,12 @@ func (s *Server) RollBackAbandoned(ctx context.Context, sweep bool) error {
 	activities, now, err := s.ListActivity(ctx, sweep)
 	if err != nil {
 		return err
+	}
+	if sweep {
+		shortPacks, err := s.findShortPacks(ctx, activities)
+		if err := cmp.Or(err, newShortPackError(shortPacks)); err != nil {
+			return err
+		}
 	}
 	hasExpiredLock := func(activity *Activity) bool {
 		return slices.ContainsFunc(activity.Locks, func(lock transport.FileInfo) bool { return s.IsExpired(lock.ModTime, now) })

@@ -12,7 +12,7 @@ type Usage struct {
 	CommittedBytes int64 `json:"committed_bytes"`
 	// UncommittedBytes belong to pushes that are in progress, or have not been rolled back yet.
 	UncommittedBytes int64 `json:"uncommitted_bytes"`
-	// MissingBytes are committed, but beyond the ends of their files, in packs of the current epoch.
+	// MissingBytes are committed, but beyond the ends of their files, and no repair has replaced them.
 	MissingBytes int64 `json:"missing_bytes"`
 	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
 	LockCount      int `json:"lock_count"`
@@ -21,6 +21,7 @@ type Usage struct {
 
 // ReadUsage lists the packs and locks. It writes nothing, so it judges the age of a lock by this
 // machine's clock, unless the server's is known to be later. The state must have been loaded.
+// If a pack is short, it returns the usage with a *LossError.
 func (s *Server) ReadUsage(ctx context.Context) (usage Usage, err error) {
 	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
 	if err != nil {
@@ -33,24 +34,26 @@ func (s *Server) ReadUsage(ctx context.Context) (usage Usage, err error) {
 	if ownTime := s.environment.Now(); ownTime.After(now) {
 		now = ownTime
 	}
-	sizes := map[lengthlog.ID]lengthlog.Lengths{}
 	for _, activity := range activities {
 		committed := state.Packs[activity.Pack].Lengths
-		sizes[activity.Pack] = activity.Sizes
 		usage.UncommittedBytes += getExcess(activity.Sizes, committed)
 		if usage.LockCount += len(activity.Locks); now.Sub(activity.LastProgress) > s.environment.LockTimeout {
 			usage.StaleLockCount += len(activity.Locks)
 		}
 	}
-	for id, pack := range state.Packs {
+	for _, pack := range state.Packs {
 		if pack.Index > 0 {
 			usage.PackCount, usage.CommittedBytes = usage.PackCount+1, usage.CommittedBytes+pack.Data+pack.Index
 		}
-		if pack.Epoch == s.GetSummary().Position.Epoch {
-			usage.MissingBytes += getExcess(pack.Lengths, sizes[id])
-		}
 	}
-	return usage, nil
+	shortPacks, err := s.findShortPacks(ctx, activities)
+	if err != nil {
+		return usage, err
+	}
+	for _, pack := range shortPacks {
+		usage.MissingBytes += getExcess(pack.committed, pack.sizes)
+	}
+	return usage, newShortPackError(shortPacks)
 }
 
 // getExcess returns the number of bytes by which lengths exceed limits.

@@ -1,14 +1,11 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
@@ -19,9 +16,6 @@ const (
 	laneCount = 3
 	// partsPerCommit is the least number of parts between two commits of lengths.
 	partsPerCommit = 4
-	// minRestoreTime is less than it takes to put an old disk in place. A commit that is sent later
-	// than this after its upload began checks that the uploaded bytes are still there.
-	minRestoreTime = time.Second
 )
 
 var (
@@ -60,6 +54,8 @@ type upload struct {
 	newParts       []Link
 	committedCount int
 	lastCommit     time.Time
+	// dependencies holds the links in the header of each uncommitted slice.
+	dependencies map[lengthlog.Slice][]Link
 }
 
 type lane struct {
@@ -81,6 +77,8 @@ func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID
 		freeLanes:  make(chan struct{}, laneCount),
 		commitSlot: make(chan struct{}, 1),
 		lastCommit: time.Now(),
+
+		dependencies: map[lengthlog.Slice][]Link{},
 	}
 	for index, pack := range s.Memory.Packs[:min(len(s.Memory.Packs), laneCount)] {
 		u.lanes[index].pack = pack
@@ -163,6 +161,7 @@ func (u *upload) writeSlice(ctx context.Context, l *lane, content *sliceContent,
 	u.mutex.Lock()
 	if l.isBusy = false; err == nil {
 		u.uncommitted = append(u.uncommitted, slice)
+		u.dependencies[slice] = content.dependencies
 		if content.isPart {
 			u.newParts = append(u.newParts, content.getPartLink(slice))
 		}
@@ -206,38 +205,38 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
 	u.mutex.Lock()
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
-	parts, oldestStart := slices.Clone(u.newParts), u.lastCommit
+	parts := slices.Clone(u.newParts)
+	required := u.getRequiredLengths(entry)
 	u.mutex.Unlock()
 
 	s := u.server
 	if entry = s.newEntry(entry); entry.Epoch != u.epoch {
 		return commitResult{}, errPackSealed
 	}
-	var sizeCheck *errgroup.Group
+	// The sizes are checked after the entry has landed, since a restore may have removed proved bytes.
+	var check *sizeCheck
+	defer func() { check.stopRequests() }()
 	result, err := s.commitEntry(ctx, entry, func() {
 		onAcknowledged()
-		if time.Since(oldestStart) > minRestoreTime {
-			if sizeCheck != nil {
-				_ = sizeCheck.Wait() // the check after the last attempt decides
-			}
-			sizeCheck = &errgroup.Group{}
-			sizeCheck.Go(func() error { return s.checkSizes(ctx, entry.Slices) })
-		}
+		check.stopRequests() // the check after the last attempt decides
+		check = s.startSizeCheck(ctx, required)
 	})
-	var sizeErr error
-	if sizeCheck != nil {
-		sizeErr = sizeCheck.Wait()
+	if err != nil {
+		return result, err
 	}
-	if err == nil && result.outcome == lengthlog.Voided {
+	if result.outcome == lengthlog.Voided {
 		return result, errPackSealed
 	}
-	if err := cmp.Or(err, sizeErr); err != nil {
+	if err := check.waitForResult(); err != nil {
 		return result, err
 	}
 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.uncommitted, u.newParts = u.uncommitted[len(entry.Slices):], u.newParts[len(parts):]
+	for _, slice := range entry.Slices {
+		delete(u.dependencies, slice)
+	}
 	u.committedCount, u.lastCommit = u.committedCount+len(entry.Slices), time.Now()
 	s.Memory.Parts, s.Memory.Packs = append(s.Memory.Parts, parts...), nil
 	for index := range u.lanes {
@@ -254,23 +253,25 @@ func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledg
 	return result, nil
 }
 
-// checkSizes returns a *LossError if a pack's files are too short for its slices.
-func (s *Server) checkSizes(ctx context.Context, committed []lengthlog.Slice) error {
-	var packs []OwnPack
-	for _, slice := range committed {
-		if index := slices.IndexFunc(packs, func(pack OwnPack) bool { return pack.ID == slice.Pack }); index >= 0 {
-			packs[index].Lengths = packs[index].Extend(slice.GetLengths())
-		} else {
-			packs = append(packs, OwnPack{ID: slice.Pack, Lengths: slice.GetLengths()})
+// getRequiredLengths returns the ends of the slices that entry commits, names or depends on. The caller
+// must hold u.mutex.
+func (u *upload) getRequiredLengths(entry lengthlog.Entry) packLengths {
+	required := packLengths{}
+	for _, slice := range entry.Slices {
+		required.addSlice(slice)
+	}
+	if u.server.isRepairing {
+		return required // a repair links to the short packs whose content it replaces
+	}
+	for _, slice := range entry.Slices {
+		for _, link := range u.dependencies[slice] {
+			required.addSlice(link.Slice)
 		}
 	}
-	return forEach(ctx, packs, func(ctx context.Context, pack OwnPack) error {
-		activity := Activity{Pack: pack.ID}
-		if err := s.statPack(ctx, &activity); err != nil || activity.Sizes.Covers(pack.Lengths) {
-			return err
-		}
-		return newLossError("the files of pack %s are shorter than when they were proved durable", pack.ID)
-	})
+	for _, update := range entry.Updates {
+		required.addSlice(update.Slice)
+	}
+	return required
 }
 
 // isDirty reports whether writer's pack may end with uncommitted bytes of this upload.

@@ -1,0 +1,269 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// A pack is short if one of its files is missing, or ends before its committed length. That is a loss
+// of data (I9), whatever the pack's epoch. A repair copies the lost content to new packs and leaves the
+// short files as they are. It then accepts their sizes with a marker, the directory
+// packs/ID.short-DATA-INDEX, and the pack counts as a loss again only if it becomes shorter still.
+
+const (
+	shortMarkerInfix = ".short-"
+	// maxParallelPackCount is the number of packs whose sizes are requested at once.
+	maxParallelPackCount = 64
+)
+
+// packLengths holds lengths by pack ID.
+type packLengths map[lengthlog.ID]lengthlog.Lengths
+
+// addSlice extends the lengths of slice's pack to the end of slice.
+func (l packLengths) addSlice(slice lengthlog.Slice) {
+	l[slice.Pack] = l[slice.Pack].Extend(slice.GetLengths())
+}
+
+// shortPack is a pack whose files do not reach its committed lengths.
+type shortPack struct {
+	id        lengthlog.ID
+	committed lengthlog.Lengths
+	// sizes are the file sizes without any bytes beyond committed, which a rollback may remove.
+	sizes lengthlog.Lengths
+}
+
+// limitLengths returns the smaller of each length.
+func limitLengths(lengths, limits lengthlog.Lengths) lengthlog.Lengths {
+	return lengthlog.Lengths{Data: min(lengths.Data, limits.Data), Index: min(lengths.Index, limits.Index)}
+}
+
+func (p shortPack) getMarkerPath() string {
+	return fmt.Sprintf("%s/%s%s%d-%d", packsDirectory, p.id, shortMarkerInfix, p.sizes.Data, p.sizes.Index)
+}
+
+// isAcceptedBy reports whether entry is a marker of p whose sizes the files still reach.
+func (p shortPack) isAcceptedBy(entry transport.FileInfo) bool {
+	suffix, isMarker := strings.CutPrefix(entry.Name, p.id.String()+shortMarkerInfix)
+	if !isMarker {
+		return false
+	}
+	var accepted lengthlog.Lengths
+	_, err := fmt.Sscanf(suffix, "%d-%d", &accepted.Data, &accepted.Index)
+	return err == nil && p.sizes.Covers(accepted)
+}
+
+// newShortPackError returns a *LossError that describes packs, or nil if there are none.
+func newShortPackError(packs []shortPack) error {
+	if len(packs) == 0 {
+		return nil
+	}
+	first := packs[0]
+	path, size, committed := getDataPath(first.id), first.sizes.Data, first.committed.Data
+	if size == committed {
+		path, size, committed = getIndexPath(first.id), first.sizes.Index, first.committed.Index
+	}
+	description := fmt.Sprintf("%s has %d of its %d committed bytes", path, size, committed)
+	if len(packs) > 1 {
+		description += fmt.Sprintf(", and %d packs are short in all", len(packs))
+	}
+	return newLossError("%s", description)
+}
+
+// CheckPackSizes returns a *LossError if any pack is short and has not been accepted. It writes nothing.
+// The state must have been loaded, and is refreshed before a loss is reported.
+func (s *Server) CheckPackSizes(ctx context.Context) error {
+	packs, err := s.listShortPacks(ctx)
+	if err != nil {
+		return err
+	}
+	return newShortPackError(packs)
+}
+
+// AcceptShortPacks writes a marker for each pack that CheckPackSizes reports. The caller must have
+// restored their content elsewhere, or must keep the server flagged as stale until it has.
+func (s *Server) AcceptShortPacks(ctx context.Context) error {
+	packs, err := s.listShortPacks(ctx)
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
+		return s.makeDirectory(ctx, pack.getMarkerPath())
+	})
+}
+
+func (s *Server) listShortPacks(ctx context.Context) ([]shortPack, error) {
+	activities, _, err := s.ListActivity(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	return s.findShortPacks(ctx, activities)
+}
+
+// findShortPacks returns the short packs that have not been accepted. activities is a listing of all
+// packs. It only selects the packs to examine, as it may be older than the state or omit a file.
+func (s *Server) findShortPacks(ctx context.Context, activities []*Activity) ([]shortPack, error) {
+	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+	if err != nil {
+		return nil, err
+	}
+	listed := packLengths{}
+	for _, activity := range activities {
+		listed[activity.Pack] = activity.Sizes
+	}
+	candidates := packLengths{}
+	for id, pack := range state.Packs {
+		if !listed[id].Covers(pack.Lengths) {
+			candidates[id] = pack.Lengths
+		}
+	}
+	packs, err := s.examinePacks(ctx, candidates)
+	if err != nil || len(packs) == 0 {
+		return nil, err
+	}
+	return s.dropRolledBackPacks(ctx, packs)
+}
+
+// dropRolledBackPacks removes the packs that only seemed short, because a power loss has removed a
+// provisional entry (I4) and a rollback its slices. A truncate follows a durable seal (I2), so a read of
+// the length record after the size check gives such a pack's final lengths.
+func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]shortPack, error) {
+	if err := s.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(packs, func(pack shortPack) bool {
+		return pack.sizes.Covers(limitLengths(pack.committed, state.Packs[pack.id].Lengths))
+	}), nil
+}
+
+// checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
+// accepted. The error counts only if those lengths are durably committed. It is safe for concurrent use.
+func (s *Server) checkCommittedLengths(ctx context.Context, committed packLengths) error {
+	packs, err := s.examinePacks(ctx, committed)
+	if err != nil {
+		return err
+	}
+	return newShortPackError(packs)
+}
+
+// examinePacks returns, in ID order, the packs that do not reach the given lengths and have not been accepted.
+func (s *Server) examinePacks(ctx context.Context, committed packLengths) ([]shortPack, error) {
+	ids := slices.SortedFunc(maps.Keys(committed), lengthlog.ID.Compare)
+	sizes, err := s.readPackSizes(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	var packs []shortPack
+	for _, id := range ids {
+		if !sizes[id].Covers(committed[id]) {
+			packs = append(packs, shortPack{id: id, committed: committed[id], sizes: limitLengths(sizes[id], committed[id])})
+		}
+	}
+	return s.dropAcceptedPacks(ctx, packs)
+}
+
+// readPackSizes returns the sizes of the packs' files. That of a missing file is 0.
+func (s *Server) readPackSizes(ctx context.Context, ids []lengthlog.ID) (packLengths, error) {
+	activities := make([]Activity, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelPackCount)
+	for index, id := range ids {
+		activities[index].Pack = id
+		group.Go(func() error { return s.statPack(ctx, &activities[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	sizes := packLengths{}
+	for _, activity := range activities {
+		sizes[activity.Pack] = activity.Sizes
+	}
+	return sizes, nil
+}
+
+// dropAcceptedPacks removes the packs that have a marker. The marker of the present sizes is found by its
+// name. The directory is listed only for the others, as a late append may have extended an accepted pack.
+func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]shortPack, error) {
+	var hasExactMarker sync.Map
+	err := forEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
+		_, err := s.Client.Stat(ctx, pack.getMarkerPath())
+		if err == nil {
+			hasExactMarker.Store(pack.id, true)
+		}
+		return ignoreAbsence(err)
+	})
+	packs = slices.DeleteFunc(packs, func(pack shortPack) bool {
+		_, found := hasExactMarker.Load(pack.id)
+		return found
+	})
+	if err != nil || len(packs) == 0 {
+		return nil, err
+	}
+	entries, err := s.Client.List(ctx, packsDirectory)
+	isAccepted := func(pack shortPack) bool { return slices.ContainsFunc(entries, pack.isAcceptedBy) }
+	return slices.DeleteFunc(packs, isAccepted), ignoreAbsence(err)
+}
+
+// sizeCheck is a call of checkCommittedLengths that runs concurrently with the caller's requests.
+type sizeCheck struct {
+	lengths packLengths
+	cancel  context.CancelFunc
+	group   errgroup.Group
+}
+
+func (s *Server) startSizeCheck(ctx context.Context, lengths packLengths) *sizeCheck {
+	check := &sizeCheck{lengths: lengths}
+	ctx, check.cancel = context.WithCancel(ctx)
+	check.group.Go(func() error { return s.checkCommittedLengths(ctx, lengths) })
+	return check
+}
+
+func (c *sizeCheck) waitForResult() error { return c.group.Wait() }
+
+// stopRequests cancels c, which may be nil, and waits until it has ended.
+func (c *sizeCheck) stopRequests() {
+	if c != nil {
+		c.cancel()
+		_ = c.waitForResult()
+	}
+}
+
+// getUnmovedLengths returns the ends of the slices that, by Memory, hold the heads which p does not move.
+func (p *Push) getUnmovedLengths() packLengths {
+	isMoved := map[string]bool{}
+	for _, update := range p.updates {
+		isMoved[update.Name] = true
+	}
+	lengths := packLengths{}
+	for _, head := range p.heads {
+		known := p.server.Memory.Refs[head.Name]
+		// Until the state has been read, only an equal head is expected to stay.
+		isUnmoved := !isMoved[head.Name] && (p.status != Pending || known.Head == head.Commit)
+		if isUnmoved && !known.Slice.Pack.IsZero() {
+			lengths.addSlice(known.Slice)
+		}
+	}
+	return lengths
+}
+
+// checkUnmovedHeads checks the packs of the heads that the server had already. The check that began
+// with the push usually covers them.
+func (p *Push) checkUnmovedHeads(ctx context.Context) error {
+	lengths := p.getUnmovedLengths()
+	if early := p.earlySizeCheck; early != nil && maps.Equal(early.lengths, lengths) && early.waitForResult() == nil {
+		return nil
+	}
+	return p.server.checkCommittedLengths(ctx, lengths)
+}
