@@ -93,8 +93,9 @@ func checkFixture(t *testing.T, path string) {
 		}
 	}
 	checkServers := func() {
+		options := Options{Remote: RemoteOptions{AllowPartial: true}}
 		for index, url := range urls {
-			fresh, _, err := Clone(ctx, []string{url}, t.TempDir(), CloneOptions{Lazy: index == 1})
+			fresh, _, err := Clone(ctx, []string{url}, t.TempDir(), CloneOptions{Options: options, Lazy: index == 1})
 			mustSucceed(err)
 			checkValues(url, fresh)
 			mustSucceed(fresh.Close())

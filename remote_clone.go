@@ -23,6 +23,9 @@ type CloneOptions struct {
 
 // Clone creates a repository in directory from one server, or the two of a pair, and opens it.
 // If a clone fails or is killed after it has received objects, the same call continues it.
+//
+// If it reads only one server of a pair, it completes the clone and returns the open repository with
+// ErrPartial, and the caller must close it. With any other error the repository is nil.
 func Clone(ctx context.Context, urls []string, directory string, options CloneOptions) (*Repository, FetchResult, error) {
 	urls, err := normalizeURLs(urls, options.Remote)
 	if err = errors.Join(err, validateBranchPatterns(options.Branches)); err != nil {
@@ -35,14 +38,15 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 		return nil, FetchResult{}, err
 	}
 	result, err := r.clone(ctx, Remote{Name: DefaultRemote, URLs: urls, Branches: options.Branches}, options.Lazy)
-	if err == nil {
-		return r, result, nil
+	if err == nil || errors.Is(err, ErrPartial) {
+		return r, result, err
 	}
 	err = errors.Join(err, r.Close())
 	if isResumed || result.ObjectCount > 0 {
 		return nil, result, fmt.Errorf("%w; the same command continues the clone", err)
 	}
-	if err = errors.Join(err, vfs.RemoveAll(fileSystem, getStoreDirectory(directory))); statErr != nil {
+	err = errors.Join(err, vfs.RemoveAll(fileSystem, getStoreDirectory(directory)))
+	if statErr != nil {
 		_ = fileSystem.Remove(directory) // fails only if someone has put files there meanwhile
 	}
 	return nil, result, err
@@ -75,21 +79,21 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 	if err != nil {
 		return result, err
 	}
-	var listing RemoteListing
-	result.TransferCounters, err = r.runTransfer(ctx, origin.Name, func(t *transfer) error {
-		listing, result.Updated, err = t.fetch(ctx, t.getPatterns(nil))
-		return err
+	result.TransferCounters, err = r.runRead(ctx, origin.Name, func(t *transfer) error {
+		listing, updated, err := t.fetch(ctx, t.getPatterns(nil))
+		if err != nil {
+			return err
+		}
+		result.Updated = updated
+		if err := r.checkOutClone(ctx, origin, listing.Branches); err != nil {
+			return err
+		}
+		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+			config.IsCloning, config.Remotes[0].IsCloned = false, true
+			return nil, nil
+		})
 	})
-	if err != nil {
-		return result, err
-	}
-	if err := r.checkOutClone(ctx, origin, listing.Branches); err != nil {
-		return result, err
-	}
-	return result, r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
-		config.IsCloning, config.Remotes[0].IsCloned = false, true
-		return nil, nil
-	})
+	return result, err
 }
 
 // checkOutClone switches to the first branch that was asked for by name, or else to DefaultBranch.

@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,7 +39,8 @@ func newRemoteListing(refs []mirror.Ref) (listing RemoteListing) {
 	return listing
 }
 
-// ListRemote lists one server, or the two of a pair, without a repository.
+// ListRemote lists one server, or the two of a pair, without a repository. If it reads only one server of
+// a pair, it returns the listing with ErrPartial.
 func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (RemoteListing, error) {
 	session, err := openURLs(urls, options)
 	if err != nil {
@@ -47,7 +49,8 @@ func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (Remo
 	return listAndClose(ctx, session)
 }
 
-// ListRemote lists the named remote, and changes nothing locally.
+// ListRemote lists the named remote, and changes nothing locally. If it reads only one server of a pair,
+// it returns the listing with ErrPartial.
 func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteListing, error) {
 	session, err := r.openReadOnlySession(remoteName)
 	if err != nil {
@@ -59,7 +62,10 @@ func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteL
 func listAndClose(ctx context.Context, session *mirror.Session) (RemoteListing, error) {
 	defer session.Close()
 	refs, err := session.List(ctx, mirror.Patterns{"*"})
-	return newRemoteListing(refs), err
+	if err != nil {
+		return RemoteListing{}, err
+	}
+	return newRemoteListing(refs), session.CheckReadComplete()
 }
 
 // FetchOptions configures Fetch. The zero value fetches from the default remote every branch and
@@ -82,8 +88,8 @@ type FetchResult struct {
 	TransferCounters
 }
 
-// Fetch updates the remote branches, REMOTE/BRANCH. It succeeds, with a warning, if one server of a
-// pair can be read. An interrupted fetch continues where it stopped.
+// Fetch updates the remote branches, REMOTE/BRANCH. If it reads only one server of a pair, it does all
+// its work and returns ErrPartial. An interrupted fetch continues where it stopped.
 func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result FetchResult, err error) {
 	if err := validateBranchPatterns(options.Branches); err != nil {
 		return result, err
@@ -100,7 +106,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 			return result, err
 		}
 	}
-	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(t *transfer) error {
 		var listing RemoteListing
 		if listing, result.Updated, err = t.fetch(ctx, t.getPatterns(options.Branches)); err != nil {
 			return err
@@ -112,6 +118,18 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		return r.downloadPrefixes(ctx, fetched, options.Prefixes)
 	})
 	return result, err
+}
+
+// runRead is runTransfer for an operation that fetches once. It returns ErrPartial if run succeeded, or
+// did not find a branch, with only one server of a pair.
+func (r *Repository) runRead(ctx context.Context, name string, run func(*transfer) error) (TransferCounters, error) {
+	return r.runTransfer(ctx, name, func(t *transfer) error {
+		err := run(t)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		return errors.Join(err, t.CheckReadComplete())
+	})
 }
 
 func validateBranchPatterns(patterns []string) error {

@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -50,14 +51,14 @@ func (r *testRemote) restartServer(index int) {
 	r.servers[index] = mustReturn(fileserver.Start(fileserver.Config{Root: r.roots[index], ListenAddress: r.urls[index][len("http://"):]}))
 }
 
-// cloneFrom clones the given URLs, or the whole remote if there are none.
+// cloneFrom clones the given URLs, or the whole remote if there are none. One server of a pair suffices.
 func (r *testRemote) cloneFrom(urls ...string) *Repository {
 	r.t.Helper()
 	if len(urls) == 0 {
 		urls = r.urls
 	}
 	repository, _, err := Clone(r.t.Context(), urls, r.t.TempDir(), CloneOptions{Options: r.options})
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrPartial) {
 		r.t.Fatalf("clone %v: %v", urls, err)
 	}
 	r.t.Cleanup(func() { mustSucceed(repository.Close()) })

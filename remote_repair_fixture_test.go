@@ -63,7 +63,9 @@ func (r *testRemote) backUp(index int) string {
 
 func (r *testRemote) cloneLazily() *Repository {
 	repository, _, err := Clone(r.t.Context(), r.urls, r.t.TempDir(), CloneOptions{Options: r.options, Lazy: true})
-	mustSucceed(err)
+	if !errors.Is(err, ErrPartial) {
+		mustSucceed(err)
+	}
 	r.t.Cleanup(func() { mustSucceed(repository.Close()) })
 	return repository
 }

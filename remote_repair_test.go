@@ -258,6 +258,7 @@ func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
 	servers.replaceDisk(1, "")
 	expectRepair(t, operator, RepairOptions{Quick: true}, nil)
 	var clones []FetchResult
+	servers.options.Remote.AllowPartial = true
 	for _, url := range servers.urls {
 		clone, result, err := Clone(ctx, []string{url}, t.TempDir(), CloneOptions{Options: servers.options, Branches: []string{"small"}})
 		mustSucceed(errors.Join(err, clone.Close()))

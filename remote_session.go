@@ -32,6 +32,10 @@ type RemoteOptions struct {
 	LockTimeout time.Duration
 	// RetryTimeout is how long a request is retried without progress. The default is 30 seconds.
 	RetryTimeout time.Duration
+	// AllowPartial makes a read of heads succeed if it reached only one server of a pair, although that
+	// server may lack saved commits. By default such a read does all its work and returns ErrPartial.
+	// It has no effect on a push.
+	AllowPartial bool
 
 	// OnProgress, if not nil, is called concurrently with the bytes that an operation has transferred,
 	// and with its total as far as that is known.
@@ -97,7 +101,9 @@ func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mirror.Open(mirror.Config{URLs: urls, Environment: options.getEnvironment("")})
+	return mirror.Open(mirror.Config{
+		URLs: urls, Environment: options.getEnvironment(""), AllowPartial: options.AllowPartial,
+	})
 }
 
 // openSession returns a session with a remote. files is the store, for a caller that holds the
@@ -106,7 +112,8 @@ func (r *Repository) openSession(target Remote, files mirror.Files) (*mirror.Ses
 	environment := r.options.Remote.getEnvironment(r.getAuthor())
 	return mirror.Open(mirror.Config{
 		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
-		Local: remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.isLazy()},
+		AllowPartial: r.options.Remote.AllowPartial,
+		Local:        remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.isLazy()},
 	})
 }
 

@@ -29,13 +29,14 @@ type PullResult struct {
 }
 
 // Pull is Fetch and then Merge. If the two servers have diverged, it first merges their heads, which
-// gives the same commit on every machine. The result is filled in with an error too.
+// gives the same commit on every machine. The result is filled in with an error too. If it reads only
+// one server of a pair, it does all its work and returns ErrPartial.
 func (r *Repository) Pull(ctx context.Context, options PullOptions) (result PullResult, err error) {
 	current, err := r.GetCurrentBranch()
 	if err != nil {
 		return result, err
 	}
-	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(t *transfer) error {
 		branch := cmp.Or(options.Branch, current.Name)
 		if err := validateBranchPatterns([]string{branch}); err != nil {
 			return err
@@ -176,10 +177,11 @@ func (s *syncRun) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		readErr := s.CheckReadComplete()
 		commit, found, err := s.repository.store.GetRef(name)
 		if err != nil || !found {
 			s.result.Status = PushUpToDate
-			return err
+			return cmp.Or(err, readErr)
 		}
 		head := remote.Head{Name: name, Commit: commit}
 		wasRefused, err := s.pushHead(ctx, head, mode)
@@ -192,6 +194,9 @@ func (s *syncRun) run(ctx context.Context) error {
 				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
 				wasRefused, err = s.pushHead(ctx, head, remote.PlainPush)
 			}
+		}
+		if err == nil && s.result.Status == PushUpToDate {
+			return readErr // a server that the pull did not read may be ahead
 		}
 		if !wasRefused {
 			return err

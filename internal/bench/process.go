@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -145,7 +146,8 @@ func (p *Process) sendSignal(signal os.Signal) error {
 func (e *Environment) NewCommand(ctx context.Context, program string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, args...)
 	command.Dir = e.Root
-	command.Env = append(os.Environ(), e.Variables...)
+	// The checks of a workload read each server of a pair alone.
+	command.Env = slices.Concat(os.Environ(), []string{"BKV_ALLOW_PARTIAL=1"}, e.Variables)
 	return command
 }
 

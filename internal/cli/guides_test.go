@@ -125,7 +125,7 @@ bkv push`)
 	shell.environment = append(shell.environment, "OLD=main@{"+old.Format(time.RFC3339)+"}")
 	shell.runScript(`bkv -C admin remote set-url origin "$STORE1" "$STORE2"`)
 	shell.runPage("docs/going-back.md", "admin")
-	actual := shell.runScript(`bkv clone -q "$STORE2" check && bkv -C check get calibration/gains.csv && bkv -C check get lab/17/run-1.csv`)
+	actual := shell.runScript(`bkv clone -q --allow-partial "$STORE2" check && bkv -C check get calibration/gains.csv && bkv -C check get lab/17/run-1.csv`)
 	if expected := "channel,gain\n1,1.00\n2,1.00\ntime,count\n"; actual != expected {
 		t.Errorf("the replacement holds %q, expected %q", actual, expected)
 	}

@@ -43,6 +43,8 @@ type app struct {
 	directory string // -C
 	json      bool   // --json
 	quiet     bool   // --quiet
+	// allowsPartial is --allow-partial.
+	allowsPartial bool
 
 	// hasStarted is set once the arguments are accepted. An earlier error is a usage error.
 	hasStarted bool

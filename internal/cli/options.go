@@ -29,6 +29,9 @@ func (a *app) readOptions() (bkv.Options, error) {
 		remote.OnProgress = a.newProgressLogger(label)
 	}
 	var err error
+	if remote.AllowPartial, err = a.readAllowPartial(); err != nil {
+		return bkv.Options{}, err
+	}
 	if remote.LockTimeout, err = readDuration("BKV_LOCK_TIMEOUT"); err == nil {
 		remote.RetryTimeout, err = readDuration("BKV_RETRY_TIMEOUT")
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path"
@@ -73,10 +74,10 @@ the directory of -C, or else to the last name in URL. After an interruption, the
 			return newUsageError("%s is the remote itself; name another DIR for the clone", directory)
 		}
 		repository, result, err := bkv.Clone(command.Context(), urls, directory, options)
-		if err == nil {
-			err = repository.Close()
+		if repository != nil {
+			err = cmp.Or(repository.Close(), err)
 		}
-		return a.printResult(result, err, func() {
+		return a.printReadResult(result, err, func() {
 			a.printSummary("Cloned into %s%s", directory, formatTransfer(result.TransferCounters))
 		})
 	})

@@ -44,6 +44,7 @@ Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4
 	flags.StringVarP(&a.directory, "directory", "C", "", "run as if started in `DIR`")
 	flags.BoolVar(&a.json, "json", false, "print one JSON object, or one per line for a listing")
 	flags.BoolVarP(&a.quiet, "quiet", "q", false, "print no progress and no summary")
+	flags.BoolVar(&a.allowsPartial, "allow-partial", false, "exit 0, not 5, if a read reaches only one server of a pair")
 	addCommands(a, root, args)
 	args = expandCountShorthand(root, protectNegativeNumber(root, args))
 	root.SetArgs(args)

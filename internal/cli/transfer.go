@@ -106,7 +106,7 @@ func newFetchCommand(a *app) *cobra.Command {
 	command.RunE = a.withTransfer("Fetching", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote, options.Branches = splitRemoteArgument(repository, args)
 		result, err := repository.Fetch(ctx, options)
-		return a.printResult(result, err, func() {
+		return a.printReadResult(result, err, func() {
 			if a.printFetchSummary(result); len(result.Updated) == 0 {
 				a.printSummary("No branch has moved%s", formatTransfer(result.TransferCounters))
 			}
@@ -150,7 +150,7 @@ func newPullCommand(a *app) *cobra.Command {
 		flags.revisions = branches
 		result, err := repository.Pull(ctx, bkv.PullOptions{Remote: remoteName, Branch: getArgument(branches, 0, ""), Merge: mergeOptions})
 		a.reportMerge(flags, result.MergeResult)
-		return a.printResult(result, err, func() {
+		return a.printReadResult(result, err, func() {
 			a.printFetchSummary(result.FetchResult)
 			a.printMergeSummary(result.MergeResult, "Merged as %.12s")
 		})

@@ -36,7 +36,7 @@ type FetchResult struct {
 }
 
 // Fetch makes the heads of the selected refs durable in the local store, with their closures unless
-// that is lazy. It warns if it did without a server.
+// that is lazy. It succeeds if one server can be read; see CheckReadComplete.
 func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, error) {
 	defer s.saveMemories()
 	refs, err := s.loadRefs(ctx, patterns)
@@ -54,7 +54,6 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, er
 	if len(usable) == 0 {
 		return FetchResult{}, s.getFailure(ctx)
 	}
-	s.warnOfFailures()
 	for _, m := range s.members {
 		m.Memory.Fetched = nil
 		maps.DeleteFunc(m.Memory.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return s.local.Graph.Contains(head) })

@@ -109,7 +109,8 @@ func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *gra
 	return combined, group.Wait()
 }
 
-// List returns the selected refs. It stores no object, and warns if it did without a server.
+// List returns the selected refs. It stores no object. It succeeds if one server can be read; see
+// CheckReadComplete.
 func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 	defer s.saveMemories()
 	for previous := (serverRefs{}); ; {
@@ -120,7 +121,6 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 		// A power loss can remove a provisional head while its history is being read (I4).
 		ordered, err := s.orderRefs(ctx, refs)
 		if !errors.Is(err, failure.ErrCorrupt) || maps.EqualFunc(refs, previous, maps.Equal) {
-			s.warnOfFailures()
 			return ordered, err
 		}
 		previous = refs

@@ -26,6 +26,8 @@ type Config struct {
 	// Files, if not nil, keeps Memory between sessions, in files whose names begin with Name.
 	Files Files
 	Name  string
+	// AllowPartial makes CheckReadComplete accept a read of one server of a pair.
+	AllowPartial bool
 }
 
 // Session is one operation, or a few in sequence, on a remote. Sessions that write the same Files

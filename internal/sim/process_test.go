@@ -122,6 +122,7 @@ func (p *process) newOptions() bkv.Options {
 	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
 	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
 	options.Remote.LockTimeout, options.Remote.RetryTimeout = w.lockTimeout, w.retryTimeout
+	options.Remote.AllowPartial = true
 	options.Remote.OnWarning = func(message string) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
