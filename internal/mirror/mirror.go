@@ -84,6 +84,7 @@ func Open(config Config) (*Session, error) {
 		}
 		s.members = append(s.members, m)
 	}
+	s.connectPeers()
 	return s, nil
 }
 

@@ -67,6 +67,8 @@ type Memory struct {
 	PackEpoch int64     `json:",omitzero"`
 	Packs     []OwnPack `json:",omitempty"`
 	Parts     []Link    `json:",omitempty"`
+	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
+	HasUnfinishedPush bool `json:",omitzero"`
 
 	// Fetched identifies the slices that an unfinished fetch has stored.
 	Fetched []lengthlog.ID `json:",omitempty"`

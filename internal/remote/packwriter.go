@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +38,10 @@ type packWriter struct {
 	proved lengthlog.Lengths
 	// hasUnproved is set if an append was sent after the last proved slice.
 	hasUnproved bool
+	// lastProgress is when the writer started, or last proved a slice. hasPaused is set if that once
+	// took longer than the lock timeout.
+	lastProgress time.Time
+	hasPaused    bool
 }
 
 // writeSlice appends and proves a slice. data and index begin with markerSize spare bytes, and the
@@ -66,6 +71,7 @@ func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerL
 		return slice, err
 	}
 	w.proved, w.hasUnproved = slice.GetLengths(), false
+	w.recordProgress()
 	return slice, nil
 }
 

@@ -58,6 +58,8 @@ type Push struct {
 	discarded []*transfer
 	// earlySizeCheck covers the heads that the server had when it was last seen.
 	earlySizeCheck *sizeCheck
+	// hasClaimedPacks is set by claimPacks.
+	hasClaimedPacks bool
 }
 
 // NewPush returns a push of heads.

@@ -82,6 +82,7 @@ func (p *Push) Finish(ctx context.Context) error {
 		for _, writer := range t.writers {
 			if t.isDirty(writer) {
 				writer.lock.stop()
+				p.server.deleteOwnPacks(writer.id)
 				abandoned = append(abandoned, abandonedPack{id: writer.id, lockNames: []string{writer.lock.name}})
 				continue
 			}
@@ -93,6 +94,7 @@ func (p *Push) Finish(ctx context.Context) error {
 			}
 		}
 	}
+	p.releasePacks()
 	if p.status == Saved || p.status == UpToDate {
 		if err := p.checkUnmovedHeads(ctx); err != nil {
 			return err
@@ -106,6 +108,7 @@ func (p *Push) ReclaimSpace(ctx context.Context) error {
 	p.discardTransfer()
 	p.Abort()
 	s := p.server
+	s.isDiskFull.Store(true)
 	if err := s.Load(ctx, lengthlog.Selection{}); err != nil {
 		return err
 	}

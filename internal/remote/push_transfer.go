@@ -49,6 +49,7 @@ func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
 }
 
 func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
+	p.claimPacks(plan)
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(p.background)

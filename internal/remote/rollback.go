@@ -1,14 +1,9 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +12,6 @@ import (
 )
 
 const (
-	// maxCheapSweepCount is the number of packs up to which listing them all costs about one request.
-	maxCheapSweepCount = 64
 	// maxSealCount bounds one seal entry.
 	maxSealCount     = 256
 	maxParallelCount = 16
@@ -30,150 +23,15 @@ type abandonedPack struct {
 	lockNames []string
 }
 
-// Activity is what the listings of a server show of one pack.
-type Activity struct {
-	Pack  lengthlog.ID
-	Sizes lengthlog.Lengths
-	Locks []transport.FileInfo
-	// LastProgress is the newest modification time of the pack's files and locks.
-	LastProgress time.Time
+// sealedPack is an abandoned pack whose seal is durable, so that its committed lengths are final.
+type sealedPack struct {
+	abandonedPack
+	final lengthlog.Lengths
+	// truncations are the files with uncommitted bytes, each with its final length.
+	truncations []fileRange
 }
 
-func (a *Activity) addFile(info transport.FileInfo) {
-	if info.IsDir {
-		a.Locks = append(a.Locks, info)
-	} else if strings.HasSuffix(info.Name, ".data") {
-		a.Sizes.Data = info.Size
-	} else {
-		a.Sizes.Index = info.Size
-	}
-	if info.ModTime.After(a.LastProgress) {
-		a.LastProgress = info.ModTime
-	}
-}
-
-// ListActivity lists the locks and, with includesPacks, the pack files. It also returns the time of
-// the last append to the length record, on the server's clock.
-func (s *Server) ListActivity(ctx context.Context, includesPacks bool) ([]*Activity, time.Time, error) {
-	var (
-		group        errgroup.Group
-		locks, files []transport.FileInfo
-		lengths      transport.FileInfo
-	)
-	group.Go(func() (err error) {
-		locks, err = s.Client.List(ctx, locksDirectory)
-		return ignoreAbsence(err)
-	})
-	group.Go(func() (err error) {
-		lengths, err = s.Client.Stat(ctx, lengthsPath)
-		return err
-	})
-	if includesPacks {
-		group.Go(func() (err error) {
-			files, err = s.Client.List(ctx, packsDirectory)
-			return ignoreAbsence(err)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, time.Time{}, err
-	}
-	activities := map[lengthlog.ID]*Activity{}
-	add := func(id lengthlog.ID, info transport.FileInfo) {
-		if activities[id] == nil {
-			activities[id] = &Activity{Pack: id}
-		}
-		activities[id].addFile(info)
-	}
-	for _, info := range locks {
-		if id, _, isLock := parseLockName(info.Name, s.view.format.Server); isLock && info.IsDir {
-			add(id, info)
-		}
-	}
-	for _, info := range files {
-		var id lengthlog.ID
-		if stem, extension, _ := strings.Cut(info.Name, "."); id.UnmarshalText([]byte(stem)) == nil &&
-			!info.IsDir && (extension == "data" || extension == "index") {
-			add(id, info)
-		}
-	}
-	return slices.SortedFunc(maps.Values(activities), func(a, b *Activity) int { return a.Pack.Compare(b.Pack) }), lengths.ModTime, nil
-}
-
-// IsExpired reports whether progress is more than the lock timeout away from now. A time in the
-// future counts too, because the server's clock may have been set back.
-func (s *Server) IsExpired(progress, now time.Time) bool {
-	return now.Sub(progress).Abs() > s.environment.LockTimeout
-}
-
-// RollBackAbandoned rolls back the pushes that have made no progress for the lock timeout. With
-// sweep, or if the packs are few, it also removes uncommitted bytes that no lock announces. It takes
-// the server's time from the length record, to which the caller has just appended.
-func (s *Server) RollBackAbandoned(ctx context.Context, sweep bool) error {
-	base := s.view.base
-	sweep = sweep || base.Checkpoint == nil || base.PackCount <= maxCheapSweepCount
-	activities, now, err := s.ListActivity(ctx, sweep)
-	if err != nil {
-		return err
-	}
-	if sweep {
-		shortPacks, err := s.findShortPacks(ctx, activities)
-		if err := cmp.Or(err, newShortPackError(shortPacks)); err != nil {
-			return err
-		}
-	}
-	hasExpiredLock := func(activity *Activity) bool {
-		return slices.ContainsFunc(activity.Locks, func(lock transport.FileInfo) bool { return s.IsExpired(lock.ModTime, now) })
-	}
-	activities = slices.DeleteFunc(activities, func(activity *Activity) bool {
-		return !s.IsExpired(activity.LastProgress, now) && !hasExpiredLock(activity)
-	})
-	var selection lengthlog.Selection
-	for _, activity := range activities {
-		selection.Packs = append(selection.Packs, activity.Pack)
-	}
-	if !sweep {
-		if err := forEach(ctx, activities, s.statPack); err != nil {
-			return err
-		}
-	}
-	state, err := s.Resolve(ctx, selection)
-	if err != nil {
-		return err
-	}
-	var abandoned []abandonedPack
-	for _, activity := range activities {
-		committed, pack := state.Packs[activity.Pack].Lengths, abandonedPack{id: activity.Pack}
-		for _, lock := range activity.Locks {
-			if s.IsExpired(lock.ModTime, now) {
-				pack.lockNames = append(pack.lockNames, lock.Name)
-			}
-		}
-		hasTail := !committed.Covers(activity.Sizes) || committed == lengthlog.Lengths{}
-		if s.IsExpired(activity.LastProgress, now) && (hasTail || len(pack.lockNames) > 0) {
-			abandoned = append(abandoned, pack)
-		} else if !hasTail {
-			// A later push has continued in the pack, so a killed one has left only its lock.
-			if err := forEach(ctx, pack.lockNames, s.deleteLock); err != nil {
-				return err
-			}
-		}
-	}
-	return s.rollBack(ctx, abandoned)
-}
-
-// statPack adds a pack's two files to its activity.
-func (s *Server) statPack(ctx context.Context, activity *Activity) error {
-	var mutex sync.Mutex
-	return forEach(ctx, []string{getDataPath(activity.Pack), getIndexPath(activity.Pack)}, func(ctx context.Context, path string) error {
-		info, err := s.Client.Stat(ctx, path)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if info.Name = path; err == nil {
-			activity.addFile(info)
-		}
-		return ignoreAbsence(err)
-	})
-}
+func (p *sealedPack) needsTruncation() bool { return len(p.truncations) > 0 }
 
 func forEach[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -187,62 +45,144 @@ func forEach[T any](ctx context.Context, items []T, process func(context.Context
 // rollBack seals packs, truncates them to their final committed lengths (I2), and deletes their locks.
 func (s *Server) rollBack(ctx context.Context, packs []abandonedPack) error {
 	for batch := range slices.Chunk(packs, maxSealCount) {
-		var ids []lengthlog.ID
-		for _, pack := range batch {
-			ids = append(ids, pack.id)
-		}
-		s.Memory.Packs = slices.DeleteFunc(s.Memory.Packs, func(pack OwnPack) bool { return slices.Contains(ids, pack.ID) })
-		err := s.useReserve(ctx, func() error {
-			_, err := s.appendEntry(ctx, s.newEntry(lengthlog.Entry{Kind: lengthlog.KindSeal, Packs: ids}))
-			return err
-		})
+		sealed, err := s.sealPacks(ctx, batch)
 		if err != nil {
 			return err
 		}
-		state, err := s.resolve(ctx, lengthlog.Selection{Packs: ids}, true)
-		if err != nil {
+		if err := forEach(ctx, sealed, s.planTruncations); err != nil {
 			return err
 		}
-		durable := s.view.getDurableSummary().Position
-		err = forEach(ctx, batch, func(ctx context.Context, pack abandonedPack) error {
-			if !state.Packs[pack.id].IsSealed(durable) {
-				return nil // a new epoch has voided the seal; the next writer tries again
+		if slices.ContainsFunc(sealed, (*sealedPack).needsTruncation) {
+			isConfirmed, err := s.confirmSeals(ctx)
+			if err != nil {
+				return err
 			}
-			return s.truncatePack(ctx, pack, state.Packs[pack.id].Lengths, durable.Epoch)
-		})
-		if err != nil {
+			if !isConfirmed {
+				// These packs keep their locks, so a later writer tries again.
+				sealed = slices.DeleteFunc(sealed, (*sealedPack).needsTruncation)
+			}
+		}
+		if err := forEach(ctx, sealed, s.truncatePack); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Server) truncatePack(ctx context.Context, pack abandonedPack, final lengthlog.Lengths, epoch int64) error {
-	for _, name := range pack.lockNames {
-		if _, stored, _ := parseLockName(name, s.view.format.Server); stored.epoch == epoch && !final.Covers(stored.Lengths) {
-			return newLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
-				lengthsPath, final.Data, getDataPath(pack.id), getLockPath(name), stored.Data)
+// sealPacks appends a seal for those of packs that have none, and returns the durably sealed ones.
+func (s *Server) sealPacks(ctx context.Context, packs []abandonedPack) (sealed []*sealedPack, err error) {
+	var selection lengthlog.Selection
+	for _, pack := range packs {
+		selection.Packs = append(selection.Packs, pack.id)
+	}
+	s.deleteOwnPacks(selection.Packs...)
+	state, err := s.resolve(ctx, selection, true)
+	if err != nil {
+		return nil, err
+	}
+	isSealed := func(id lengthlog.ID) bool {
+		return state.Packs[id].IsSealed(s.view.getDurableSummary().Position)
+	}
+	if unsealed := slices.DeleteFunc(slices.Clone(selection.Packs), isSealed); len(unsealed) > 0 {
+		if err := s.appendSeal(ctx, unsealed, lengthlog.Position{}); err != nil {
+			return nil, err
+		}
+		if state, err = s.resolve(ctx, selection, true); err != nil {
+			return nil, err
 		}
 	}
-	for _, file := range []fileRange{{path: getDataPath(pack.id), length: final.Data}, {path: getIndexPath(pack.id), length: final.Index}} {
+	for _, pack := range packs {
+		if isSealed(pack.id) { // otherwise a new epoch has voided the seal, and the next writer tries again
+			sealed = append(sealed, &sealedPack{abandonedPack: pack, final: state.Packs[pack.id].Lengths})
+		}
+	}
+	return sealed, nil
+}
+
+// appendSeal appends a seal entry, also on a full disk. peer is a durable position of the other server, or zero.
+func (s *Server) appendSeal(ctx context.Context, packs []lengthlog.ID, peer lengthlog.Position) error {
+	return s.useReserve(ctx, func() error {
+		_, err := s.appendEntry(ctx, s.newEntry(lengthlog.Entry{Kind: lengthlog.KindSeal, Packs: packs, Peer: peer}))
+		return err
+	})
+}
+
+// planTruncations sets pack.truncations. It returns a *LossError if a rollback copy exceeds the final lengths.
+func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
+	epoch := s.view.getDurableSummary().Position.Epoch
+	for _, name := range pack.lockNames {
+		_, stored, _ := parseLockName(name, s.view.format.Server)
+		if stored.epoch == epoch && !pack.final.Covers(stored.Lengths) {
+			return newLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
+				lengthsPath, pack.final.Data, getDataPath(pack.id), getLockPath(name), stored.Data)
+		}
+	}
+	files := []fileRange{
+		{path: getDataPath(pack.id), length: pack.final.Data},
+		{path: getIndexPath(pack.id), length: pack.final.Index},
+	}
+	for _, file := range files {
 		info, err := s.Client.Stat(ctx, file.path)
-		switch {
-		case err != nil:
-		case file.length == 0:
+		if err == nil && (file.length == 0 || info.Size > file.length) {
+			pack.truncations = append(pack.truncations, file)
+		}
+		if err := ignoreAbsence(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmSeals reports whether the packs that are sealed in the durable prefix may be truncated.
+//
+// A truncate may land after a restore has removed its seal. So the seal's position is first noted on
+// the other server, and the seal is then read again: any later restore contradicts that note (I9).
+// While the other server cannot take the note, the bytes stay, unless this server needs their space.
+func (s *Server) confirmSeals(ctx context.Context) (bool, error) {
+	position := s.view.getDurableSummary().Position
+	if s.view.format.Count > 1 {
+		isNoted := s.NoteOnPeer != nil && s.NoteOnPeer(ctx, position) == nil
+		if !isNoted && !s.isDiskFull.Load() {
+			return false, context.Cause(ctx)
+		}
+	}
+	// Refresh fails if the record has lost position, unless a repair has since started another epoch.
+	if err := s.Refresh(ctx); err != nil {
+		return false, err
+	}
+	return s.GetSummary().Position.Epoch == position.Epoch, nil
+}
+
+// NotePeerPosition appends an entry that quotes position, a durable position of the other server, whose
+// format is peerFormat. It reads the server's state into a view of its own, so it is safe for concurrent use.
+func (s *Server) NotePeerPosition(ctx context.Context, peerFormat Format, position lengthlog.Position) error {
+	session := s.forkSession(&Memory{Format: NewFormat(peerFormat.Repository, 1-peerFormat.Index, peerFormat.Count)})
+	if err := session.Load(ctx, lengthlog.Selection{}); err != nil {
+		return err
+	}
+	if err := session.appendSeal(ctx, nil, position); err != nil {
+		return err
+	}
+	if session.GetSummary().Peer.Compare(position) < 0 {
+		return errors.New("a new epoch has voided the entry")
+	}
+	return nil
+}
+
+// truncatePack removes the uncommitted bytes of pack, and then its locks.
+func (s *Server) truncatePack(ctx context.Context, pack *sealedPack) error {
+	for _, file := range pack.truncations {
+		var err error
+		if file.length == 0 {
 			err = s.Client.Delete(ctx, file.path)
-		case info.Size > file.length:
+		} else {
 			err = s.Client.Truncate(ctx, file.path, file.length)
 		}
 		if err := ignoreAbsence(err); err != nil {
 			return err
 		}
 	}
-	for _, name := range pack.lockNames {
-		if err := s.deleteLock(ctx, name); err != nil {
-			return err
-		}
-	}
-	return nil
+	return forEach(ctx, pack.lockNames, s.deleteLock)
 }
 
 // useReserve runs write, and again after deleting the reserve file if the disk is full.
@@ -250,6 +190,7 @@ func (s *Server) useReserve(ctx context.Context, write func() error) error {
 	if err := write(); !errors.Is(err, transport.ErrNoSpace) {
 		return err
 	}
+	s.isDiskFull.Store(true)
 	if err := s.Client.Delete(ctx, reservePath); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -112,6 +113,8 @@ type Server struct {
 	Memory *Memory
 	// Client is safe for concurrent use.
 	Client *reliable.Client
+	// NoteOnPeer, if not nil, calls NotePeerPosition on the other server of the pair.
+	NoteOnPeer func(ctx context.Context, position lengthlog.Position) error
 
 	environment Environment
 	view        view
@@ -122,6 +125,10 @@ type Server struct {
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.
 	clockOffset atomic.Pointer[time.Duration]
+	// isDiskFull is set once a write of this session has failed for lack of space.
+	isDiskFull atomic.Bool
+	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
+	undecided activityListing
 
 	randomMutex sync.Mutex
 	random      *mathrand.ChaCha8
@@ -144,6 +151,17 @@ func NewServer(url string, memory *Memory, environment Environment) (*Server, er
 		DrawDuration: s.DrawDuration,
 	})
 	return s, err
+}
+
+// forkSession returns a session with its own view and memory, on the connections of s. It must not be
+// closed. forkSession is safe for concurrent use.
+func (s *Server) forkSession(memory *Memory) *Server {
+	var seed [32]byte
+	s.randomMutex.Lock()
+	defer s.randomMutex.Unlock()
+	_, _ = s.random.Read(seed[:]) // ChaCha8 never fails
+	random := mathrand.NewChaCha8(seed)
+	return &Server{URL: s.URL, Memory: memory, Client: s.Client, environment: s.environment, random: random}
 }
 
 // Close ends the session.

@@ -89,9 +89,17 @@ func (s *Server) Maintain(ctx context.Context, isComplete bool) error {
 			return err
 		}
 	}
+	if checkpointErr != nil {
+		s.isDiskFull.Store(true)
+	}
 	sweep := isComplete || checkpointErr != nil || s.drawUint64()%sweepPeriod == 0
 	if err := s.RollBackAbandoned(ctx, sweep); err != nil || checkpointErr != nil {
 		return errors.Join(err, checkpointErr)
+	}
+	if isComplete {
+		if err := s.RollBackUndecided(ctx); err != nil {
+			return err
+		}
 	}
 	if _, err := s.Client.Stat(ctx, reservePath); errors.Is(err, fs.ErrNotExist) {
 		if err := s.writeReserve(ctx); err != nil {

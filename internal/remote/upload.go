@@ -130,13 +130,15 @@ func (u *upload) acquireLane(ctx context.Context) (*lane, error) {
 	return free, nil
 }
 
-// getWriter returns the writer of a lane's pack. It starts a new pack if that is full, or if isReplaced.
+// getWriter returns the writer of a lane's pack. It starts a new pack if that is full or has been
+// idle for the lock timeout, or if isReplaced.
 func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	length := l.pack.Data
 	if l.writer != nil {
 		length = l.writer.proved.Data
+		isReplaced = isReplaced || l.writer.isIdle()
 	}
 	if isReplaced || l.pack.ID.IsZero() || length >= u.server.environment.Sizes.Pack {
 		l.pack, l.writer = OwnPack{ID: u.server.drawID()}, nil
@@ -146,6 +148,7 @@ func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
 		stored.Lengths = l.pack.Lengths
 		lock := u.server.startLock(u.lockContext, l.pack.ID, stored)
 		l.writer = &packWriter{server: u.server, id: l.pack.ID, lock: lock, epoch: u.epoch, committed: l.pack.Lengths, proved: l.pack.Lengths}
+		l.writer.lastProgress = time.Now()
 		u.writers = append(u.writers, l.writer)
 	}
 	return l.writer

@@ -25,15 +25,9 @@ type mutation struct {
 func listMutations() []mutation {
 	return []mutation{
 		{"I2: truncate without a seal", "^I2: .* not durably sealed",
-			"rollback.go", "var ids []lengthlog.ID", `
-				state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
-				if err != nil { return err }
-				return forEach(ctx, batch, func(ctx context.Context, pack abandonedPack) error {
-					return s.truncatePack(ctx, pack, state.Packs[pack.id].Lengths, 1)
-				})`},
+			"rollback.go", "return state.Packs[id].IsSealed(", "return true"},
 		{"I2: truncate to the rollback copy", "^I2: .* whose committed length is",
-			"rollback.go", "if _, stored, _ := parseLockName(name",
-			"_, stored, _ := parseLockName(name, s.view.format.Server); final = stored.Lengths"},
+			"rollback.go", "if stored.epoch == epoch &&", "pack.final = stored.Lengths"},
 		{"I3: trust an acknowledged append", "^I3: ",
 			"packwriter.go", "hasMarker := func(", "return durable, nil"},
 		{"I3: trust a size without an acknowledgement", "^I3: ",
