@@ -213,10 +213,14 @@ func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixe
 			return err
 		}
 		source := &Snapshot{repository: r, root: batch.after.tree}
-		if revision != "HEAD" { // HEAD is the empty tree on a branch without commits
-			if source, err = r.OpenSnapshot(ctx, revision); err != nil {
+		var sourceCommit Commit
+		if revision == Staged {
+			source.root = batch.after.stagedTree
+		} else if revision != "HEAD" { // HEAD is the empty tree on a branch without commits
+			if sourceCommit, err = r.ReadCommit(ctx, revision); err != nil {
 				return err
 			}
+			source.root = sourceCommit.Tree
 		}
 		for _, key := range keys {
 			sourceRef, sourceErr := source.findValue(ctx, key)
@@ -245,7 +249,10 @@ func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixe
 				changeCount++
 			}
 		}
-		return nil
+		if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
+			return err
+		}
+		return r.downloadCopied(ctx, sourceCommit.Hash, batch.after.stagedTree, batch.before.stagedTree)
 	})
 	return changeCount, err
 }

@@ -56,7 +56,7 @@ func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (R
 	if name == head.Branch { // the current branch has no commit yet, but may have staged changes
 		return branch, r.moveHead(ctx, head, name, branch.Commit)
 	}
-	return branch, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &Hash{}, New: branch.Commit}})
+	return branch, r.createRef(ctx, branchNamespace+name, branch.Commit)
 }
 
 // CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrInvalid.
@@ -70,7 +70,15 @@ func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref,
 	if err != nil {
 		return Ref{}, err
 	}
-	return tag, r.store.UpdateRefs([]store.RefUpdate{{Name: tagNamespace + name, Old: &Hash{}, New: tag.Commit}})
+	return tag, r.createRef(ctx, tagNamespace+name, tag.Commit)
+}
+
+// createRef creates the ref fullName at commit. The caller holds the write lock.
+func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash) error {
+	if err := r.downloadUnsaved(ctx, commit); err != nil {
+		return err
+	}
+	return r.store.UpdateRefs([]store.RefUpdate{{Name: fullName, Old: &Hash{}, New: commit}})
 }
 
 // prepareRef checks that name is valid and unused in namespace, and resolves revision.

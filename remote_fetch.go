@@ -208,15 +208,11 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 			updates = append(updates, store.RefUpdate{Name: name + splitSuffix, New: branch.SplitCommit})
 		}
 	}
-	for _, tag := range listing.Tags {
-		if previous, found := state.GetRef(tagNamespace + tag.Name); !found && tag.SplitCommit.IsZero() {
-			updates = append(updates, store.RefUpdate{Name: tagNamespace + tag.Name, Old: &Hash{}, New: tag.Commit})
-		} else if previous != tag.Commit || !tag.SplitCommit.IsZero() {
-			r.options.Remote.warn(fmt.Sprintf("tag %s names different commits here and on the servers, and is left as it is", tag.Name))
-		}
-	}
 	if len(updates) > 0 {
 		err = r.store.UpdateRefs(updates)
+	}
+	if err == nil {
+		err = t.storeTags(fetched, patterns)
 	}
 	return listing, updated, err
 }

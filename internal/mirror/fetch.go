@@ -112,12 +112,10 @@ func (s *Session) fetchFrom(ctx context.Context, m *member, patterns Patterns, r
 			return err
 		}
 		// Only a change to a provisional ref can explain the failure, and each pass makes one.
-		provisional := maps.Clone(refs[m])
-		maps.DeleteFunc(provisional, func(_ string, ref lengthlog.Ref) bool { return m.IsDurable(ref) })
 		if refreshErr := m.Refresh(ctx); refreshErr != nil {
 			return refreshErr
 		}
-		if !slices.ContainsFunc(slices.Collect(maps.Values(provisional)), m.HasVanished) {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(refs[m])), m.HasVanished) {
 			return err
 		}
 		if refs[m], err = m.selectRefs(ctx, patterns); err != nil {
@@ -152,15 +150,7 @@ func getHeads(refs []lengthlog.Ref) (heads []object.Hash) {
 
 func (s *Session) storeHeads(ctx context.Context, m *member, refs serverRefs, downloader *Downloader) error {
 	if s.local.IsLazy {
-		var unseen []lengthlog.Ref
-		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
-			if known := m.Memory.Refs[name]; known.Head != refs[m][name].Head || known.Token != refs[m][name].Token {
-				unseen = append(unseen, refs[m][name])
-			}
-		}
-		waitForConfirmation := m.StartConfirmation(ctx, unseen)
-		err := s.storeCommits(ctx, m, refs[m], downloader)
-		return cmp.Or(err, waitForConfirmation())
+		return s.storeHeadsLazily(ctx, m, refs, downloader)
 	}
 	newRefs := s.listNewRefs(refs[m])
 	if len(newRefs) == 0 {

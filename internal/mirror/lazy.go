@@ -12,6 +12,33 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
+// storeHeadsLazily stores the commits of refs, and keeps their other objects available if m loses power.
+func (s *Session) storeHeadsLazily(ctx context.Context, m *member, refs serverRefs, downloader *Downloader) error {
+	peer := s.getPeer(m)
+	var provisional []lengthlog.Ref
+	for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+		ref, known := refs[m][name], m.Memory.Refs[name]
+		wasFetched := known.Head == ref.Head && known.Token == ref.Token
+		isDurableOnPeer := refs[peer][name].Head == ref.Head && s.isReportedDurable(peer, refs[peer][name])
+		if !wasFetched && !isDurableOnPeer && !s.isReportedDurable(m, ref) {
+			provisional = append(provisional, ref)
+		}
+	}
+	if err := m.KeepProvisional(ctx, s.local, provisional); err != nil {
+		return err
+	}
+	return s.storeCommits(ctx, m, refs[m], downloader)
+}
+
+// isReportedDurable reports whether either server's record shows that the entry behind ref is durable on m.
+func (s *Session) isReportedDurable(m *member, ref lengthlog.Ref) bool {
+	var quoted lengthlog.Position
+	if peer := s.getPeer(m); peer != nil && peer.getError() == nil {
+		quoted = peer.GetSummary().Peer
+	}
+	return m.getError() == nil && m.IsReportedDurable(ref, quoted)
+}
+
 // storeCommits stores the head commits of refs, and their history unless that is deferred.
 func (s *Session) storeCommits(ctx context.Context, m *member, refs map[string]lengthlog.Ref, downloader *Downloader) error {
 	// The history of the previous head is complete in continued, and deferred in resumed.

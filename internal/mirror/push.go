@@ -264,17 +264,7 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 		return result, nil
 	case len(holders) > 0:
 		result.Status = Partial
-		reason := "this clone has only one URL of the pair; give it both with `bkv remote set-url`"
-		if len(refusers) > 0 {
-			reason = fmt.Sprintf("%s %s", refusers[0].URL, describeRefusal(refusedNames))
-		} else if len(p.members) > 1 {
-			cause := p.getFailure(ctx)
-			if errors.Is(cause, transport.ErrRejected) {
-				return result, failure.Errorf(failure.ErrPartial, "saved on %s only: %w; then push again", holders[0].URL, cause)
-			}
-			reason = cause.Error() + "; push again to complete it"
-		}
-		return result, failure.Errorf(failure.ErrPartial, "saved on %s only: %s", holders[0].URL, reason)
+		return result, p.newPartialPushError(holders[0])
 	case len(refusers) > 0 && !isUncertain:
 		result.Status = Refused
 		return result, failure.Errorf(failure.ErrRefused, "push refused: %s %s", refusers[0].URL, describeRefusal(refusedNames))
@@ -282,12 +272,33 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 	result.Status = Unknown
 	err := p.getFailure(ctx)
 	if p.withheldTag != "" {
-		err = p.newWithheldTagError(ctx)
+		err = p.newWithheldTagError()
 	}
 	if isUncertain {
 		err = fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", err)
 	}
 	return result, err
+}
+
+// newPartialPushError returns the error of a push that only completed has saved.
+func (p *pairPush) newPartialPushError(completed *member) error {
+	const format = "saved on %s only: %v; %s"
+	peer := p.getPeer(completed)
+	switch {
+	case peer == nil:
+		return p.newPartialError(completed, format, completed.URL,
+			"this clone has only one URL of the pair", "give it both with `bkv remote set-url`")
+	case peer.getError() == nil:
+		refusal := failure.Errorf(failure.ErrRefused, "%s %s", peer.URL, describeRefusal(p.attempts[peer].RefusedNames))
+		partial := p.newPartialError(completed, "saved on %s only: %v", completed.URL, refusal)
+		partial.Causes[peer.URL] = refusal
+		return partial
+	case errors.Is(peer.getError(), transport.ErrRejected):
+		// No retry can succeed, so the error also has the class of its cause.
+		partial := p.newPartialError(completed, format, completed.URL, peer.getError(), "then push again")
+		return failure.Errorf(peer.getError(), "%w", partial)
+	}
+	return p.newPartialError(completed, format, completed.URL, peer.getError(), "push again to complete it")
 }
 
 func describeRefusal(names []string) string {

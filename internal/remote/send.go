@@ -1,9 +1,7 @@
 package remote
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -47,9 +45,7 @@ func (u *upload) sendPlan(ctx context.Context, p *plan, parts []Link) error {
 		defer s.startCount(ctx, steps)()
 	}
 	for _, step := range steps {
-		if err := s.sendStep(ctx, step); u.local.IsLazy && errors.Is(err, object.ErrMissing) {
-			return cmp.Or(u.commitLocalObjects(ctx, steps), err)
-		} else if err != nil {
+		if err := s.sendStep(ctx, step); err != nil {
 			return err
 		}
 	}
@@ -134,6 +130,9 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		}
 		for index, hash := range hashes {
 			appendRecord := func(buffer []byte) ([]byte, error) { return local.Store.AppendRecord(buffer, hash) }
+			if err := chain.waitBeforeCommitPart(ctx); err != nil {
+				return err
+			}
 			if err := chain.add(hash, kinds[index], appendRecord); err != nil {
 				return err
 			}
@@ -151,6 +150,23 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		return err
 	}
 	return flush()
+}
+
+// waitBeforeCommitPart waits for all parts in progress if the next add starts a part with commits. Then a
+// server that has a commit also has its closure, even after an interrupted upload.
+func (w *chainWriter) waitBeforeCommitPart(ctx context.Context) error {
+	if len(w.content.commits) == 0 || w.content.getSize() < w.getSizeLimit() {
+		return nil
+	}
+	lanes := w.upload.freeLanes
+	for range cap(lanes) {
+		select {
+		case lanes <- struct{}{}:
+			defer func() { <-lanes }()
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // walkUnsent visits the objects of addObjects, except those in resumed parts, which it notes in usedParts.

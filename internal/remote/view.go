@@ -26,6 +26,8 @@ type view struct {
 	format Format
 	base   checkpointBase
 	replay lengthlog.Replay
+	// witness is the position in a single server's witness file, or zero.
+	witness lengthlog.Position
 	// durableCount is the number of records in the durable prefix (I4). Later ones are provisional,
 	// and every refresh reads them again.
 	durableCount int
@@ -135,6 +137,7 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 		s.Memory.Latency = latency
 	}
 	s.Memory.Format = format
+	s.view.witness = decodeWitness(witness, format.Server)
 	return nil
 }
 

@@ -74,16 +74,15 @@ func (w *world) checkRepair(mayHaveLateRequests bool) {
 		isSynced = true
 		for _, c := range clones {
 			wasNoticed := slices.ContainsFunc(w.servers, hasNewEpoch)
-			if p := w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches)); p.err == nil {
+			p := w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches))
+			if p.err == nil {
 				continue
-			} else if isSynced = false; !wasNoticed {
-				// Neither server's record showed the loss, so the repair only caught up. This clone knows more.
-				w.countEvent("protocol: loss noticed after a repair")
-				runRepair()
-			} else {
-				// A lazy clone may build on a partial push that only its author has now, and waits for that.
-				w.require(c.isLazy, "liveness: %s cannot sync after the repair: %v", p.name, p.err)
 			}
+			w.require(!wasNoticed, "liveness: %s cannot sync after the repair: %v", p.name, p.err)
+			// Neither server's record showed the loss, so the repair only caught up. This clone knows more.
+			w.countEvent("protocol: loss noticed after a repair")
+			isSynced = false
+			runRepair()
 		}
 	}
 	if w.runUntilIdle(); mayHaveLateRequests && !slices.ContainsFunc(w.servers, hasNewEpoch) {
