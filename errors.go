@@ -19,6 +19,8 @@ var (
 	ErrNotFound = failure.ErrNotFound
 	// ErrCorrupt marks damaged data, or a server that has lost saved data.
 	ErrCorrupt = failure.ErrCorrupt
+	// ErrIncomplete marks an import that staged everything except the files that its result lists.
+	ErrIncomplete = failure.ErrIncomplete
 )
 
 // PartialError is the type of the errors that match ErrPartial, for errors.As. Its field CompletedURL

@@ -2,11 +2,13 @@ package bkv
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"slices"
+	"strings"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
-	"github.com/cuvela/bkv/internal/jsonl"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -15,16 +17,30 @@ const MaxSkippedKeys = 1000
 
 // ExportOptions configures an export.
 type ExportOptions struct {
-	// Prefix selects the keys that start with it. They are exported whole.
+	// Prefix selects the keys that start with it. They are exported whole, unless StripPrefix is set.
 	Prefix string
+	// Prefixes selects the keys that start with any of them, and those of Prefix if that is not empty.
+	Prefixes []string
+	// Match, if not empty, keeps only the keys that match one of these patterns; see Snapshot.ListMatching.
+	Match []string
+	// StripPrefix removes the prefix from each key. There must be one prefix, which ends in "/".
+	StripPrefix bool
+	// DeleteMissing makes ExportDirectory delete each regular file whose key would be selected but does
+	// not exist. Each prefix must be empty or end in "/". An export without keys may delete no file: that
+	// is ErrInvalid.
+	DeleteMissing bool
 	// AddProgress, if not nil, receives the number of value bytes written since its last call. It is called concurrently.
 	AddProgress func(byteCount int64)
 }
 
 // ExportResult describes an export.
 type ExportResult struct {
-	// KeyCount is the number of keys that were written.
+	// KeyCount is the number of keys that were exported.
 	KeyCount int64 `json:"key_count"`
+	// UnchangedCount is the number of those keys whose files already had their values.
+	UnchangedCount int64 `json:"unchanged_count"`
+	// DeletedCount is the number of files that ExportOptions.DeleteMissing deleted.
+	DeletedCount int64 `json:"deleted_count"`
 	// SkippedCount is the number of keys that cannot be files. Skipped lists the first MaxSkippedKeys of them.
 	SkippedCount int64        `json:"skipped_count"`
 	Skipped      []SkippedKey `json:"skipped,omitempty"`
@@ -36,37 +52,147 @@ type SkippedKey struct {
 	Reason string `json:"reason"`
 }
 
-// ExportDirectory writes each value to the file under directory whose relative path is its key. It
-// replaces existing files, leaves other files alone, and never writes outside directory. If some keys
-// cannot be files, such as "../x", or "a/b" beside "a", it writes the others and returns an error
-// with a result that lists them.
-func (s *Snapshot) ExportDirectory(ctx context.Context, directory string, options ExportOptions) (result ExportResult, err error) {
-	writeOptions := filetree.WriteOptions{AddProgress: ensureCallback(options.AddProgress), ReportSkipped: func(key, reason string) {
-		if result.SkippedCount++; len(result.Skipped) < MaxSkippedKeys {
-			result.Skipped = append(result.Skipped, SkippedKey{Key: key, Reason: reason})
+// exporter is the state of one export.
+type exporter struct {
+	snapshot       *Snapshot
+	options        ExportOptions
+	selection      keySelection
+	strippedPrefix string
+	result         ExportResult
+}
+
+func (s *Snapshot) newExporter(options ExportOptions) (*exporter, error) {
+	prefixes := slices.Clone(options.Prefixes)
+	if options.Prefix != "" || len(prefixes) == 0 {
+		prefixes = append(prefixes, options.Prefix)
+	}
+	if options.StripPrefix || options.DeleteMissing {
+		for _, prefix := range prefixes {
+			if err := requireDirectoryPrefix(prefix, "to be stripped or to delete files"); err != nil {
+				return nil, err
+			}
 		}
-	}}
-	keyCount, err := filetree.Write(ctx, directory, s.repository.objects, s.scanEntries(ctx, options.Prefix), writeOptions)
-	if result.KeyCount = keyCount; err == nil && result.SkippedCount > 0 {
-		err = fmt.Errorf("%d of %d keys cannot be files under %s; export to a .jsonl file to get every key", result.SkippedCount, result.SkippedCount+keyCount, directory)
 	}
-	return result, err
-}
-
-// ExportJSONLines writes one line for each key, in byte order, in the format that ImportJSONLines
-// reads. A value is written as text if it is valid UTF-8 of at most 16 MiB, otherwise as base64.
-func (s *Snapshot) ExportJSONLines(ctx context.Context, output io.Writer, options ExportOptions) (ExportResult, error) {
-	keyCount, err := jsonl.Write(ctx, output, s.repository.objects, s.scanEntries(ctx, options.Prefix), ensureCallback(options.AddProgress))
-	return ExportResult{KeyCount: keyCount}, err
-}
-
-// ExportJSONLine writes the line that ExportJSONLines writes for key. If key does not exist, it returns ErrNotFound.
-func (s *Snapshot) ExportJSONLine(ctx context.Context, output io.Writer, key string) error {
-	ref, err := s.findValue(ctx, key)
+	selection, err := newKeySelection(prefixes, options.Match)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	entries := func(yield func(tree.Entry, error) bool) { yield(tree.Entry{Key: []byte(key), Value: ref}, nil) }
-	_, err = jsonl.Write(ctx, output, s.repository.objects, entries, func(int64) {})
+	e := &exporter{snapshot: s, options: options, selection: selection}
+	if options.StripPrefix {
+		if len(prefixes) != 1 || prefixes[0] == "" {
+			return nil, failure.Errorf(ErrInvalid, "stripping the prefix requires exactly one non-empty prefix")
+		}
+		e.strippedPrefix = prefixes[0]
+	}
+	return e, nil
+}
+
+// MeasureExport returns the total size in bytes of the values that options selects, without reading them.
+func (s *Snapshot) MeasureExport(ctx context.Context, options ExportOptions) (int64, error) {
+	e, err := s.newExporter(options)
+	if err != nil {
+		return 0, err
+	}
+	var totalBytes int64
+	for entry, err := range s.scanSelection(ctx, e.selection) {
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += entry.Value.Size
+	}
+	return totalBytes, nil
+}
+
+// ExportDirectory writes each value to the file under directory whose relative path is its key. Each
+// file is replaced atomically and is durable on return; one that already has its value is not modified.
+// Nothing is written outside directory, through a symbolic link below it, or under ".git" or ".bkv". If
+// some keys cannot be files, such as "../x", or "a/b" beside "a", it writes the others and returns an
+// error with a result that lists them.
+func (s *Snapshot) ExportDirectory(ctx context.Context, directory string, options ExportOptions) (ExportResult, error) {
+	e, err := s.newExporter(options)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	destination, err := filetree.OpenDestination(directory)
+	if err != nil {
+		return ExportResult{}, err
+	}
+	err = errors.Join(e.writeDirectory(ctx, destination), destination.Close())
+	if err == nil && e.result.SkippedCount > 0 {
+		err = fmt.Errorf("%d of %d keys cannot be files under %s; export to a .jsonl file to get every key",
+			e.result.SkippedCount, e.result.SkippedCount+e.result.KeyCount, directory)
+	}
+	return e.result, err
+}
+
+func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Destination) error {
+	// Deleting first lets a file replace a directory, and a name change only its case.
+	if e.options.DeleteMissing {
+		if err := e.deleteObsoleteFiles(ctx, destination); err != nil {
+			return err
+		}
+	}
+	entries := e.snapshot.scanSelection(ctx, e.selection)
+	counts, err := destination.Write(ctx, e.snapshot.repository.objects, entries, filetree.WriteOptions{
+		StrippedPrefix: e.strippedPrefix,
+		ReportSkipped:  e.addSkippedKey,
+		AddProgress:    ensureCallback(e.options.AddProgress),
+	})
+	e.result.KeyCount = counts.WrittenCount + counts.UnchangedCount
+	e.result.UnchangedCount = counts.UnchangedCount
 	return err
+}
+
+func (e *exporter) addSkippedKey(key, reason string) {
+	e.result.SkippedCount++
+	if len(e.result.Skipped) < MaxSkippedKeys {
+		e.result.Skipped = append(e.result.Skipped, SkippedKey{Key: key, Reason: reason})
+	}
+}
+
+func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetree.Destination) (err error) {
+	hasKeys := false
+	for _, err := range e.snapshot.scanSelection(ctx, e.selection) {
+		if err != nil {
+			return err
+		}
+		hasKeys = true
+		break
+	}
+	pathPrefixes := make([]string, len(e.selection.prefixes))
+	for index, prefix := range e.selection.prefixes {
+		pathPrefixes[index] = strings.TrimPrefix(prefix, e.strippedPrefix)
+	}
+	selectObsolete := func(ctx context.Context, paths []string) ([]string, error) {
+		obsolete, err := e.selectObsoletePaths(ctx, paths)
+		if len(obsolete) > 0 && !hasKeys {
+			return nil, failure.Errorf(ErrInvalid, "no key %s is selected; refusing to delete every file, such as %q",
+				e.snapshot.name, obsolete[0])
+		}
+		return obsolete, err
+	}
+	e.result.DeletedCount, err = destination.DeleteObsolete(ctx, pathPrefixes, selectObsolete)
+	return err
+}
+
+// selectObsoletePaths returns those of paths whose keys are valid and match the patterns, but do not exist.
+func (e *exporter) selectObsoletePaths(ctx context.Context, paths []string) ([]string, error) {
+	var keys []string
+	for _, path := range paths {
+		key := e.strippedPrefix + path
+		if tree.ValidateKey([]byte(key)) == nil && e.selection.matchesPatterns(key) {
+			keys = append(keys, key)
+		}
+	}
+	refs, err := tree.GetMany(ctx, e.snapshot.repository.objects, e.snapshot.root, keys)
+	if err != nil {
+		return nil, err
+	}
+	var obsolete []string
+	for _, key := range keys {
+		if refs[key].IsZero() {
+			obsolete = append(obsolete, strings.TrimPrefix(key, e.strippedPrefix))
+		}
+	}
+	return obsolete, nil
 }

@@ -2,7 +2,10 @@ package bkv
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
@@ -15,45 +18,67 @@ import (
 type ImportOptions struct {
 	// Prefix is added to each key.
 	Prefix string
-	// DeleteMissing also stages the deletion of each key that starts with Prefix and is not in the input.
+	// DeleteMissing also stages the deletion of each key that starts with Prefix and is not in the
+	// input. The keys of skipped and excluded files are kept. Prefix must be empty or end in "/". An
+	// input without keys may delete none: that is ErrInvalid.
 	DeleteMissing bool
-	// ReportSkipped, if not nil, receives the relative path of each file that is not imported because
-	// it is a symbolic link, device, pipe or socket.
+	// MaxDeleteCount, if not nil, makes an import that would delete more keys fail with ErrInvalid.
+	MaxDeleteCount *int64
+
+	// Exclude skips each file and directory whose relative path matches one of these patterns, in which
+	// * matches any characters and ? one. A pattern without "/" also matches a name at any depth, and
+	// one that ends in "/" matches directories only. Exclude, MinAge and MaxSize require a directory.
+	Exclude []string
+	// MinAge skips the files that were modified more recently.
+	MinAge time.Duration
+	// MaxSize, unless it is 0, skips the files with more bytes.
+	MaxSize int64
+
+	// ReportSkipped, if not nil, receives the relative path of each file or directory that is not
+	// imported. Calls are sequential. ImportResult.Skipped has the causes.
 	ReportSkipped func(path string)
 	// AddProgress, if not nil, receives the number of input bytes read since its last call. It is called concurrently.
 	AddProgress func(byteCount int64)
 }
 
-// ImportResult describes a completed import.
-type ImportResult struct {
-	// KeyCount is the number of files, or of lines with a key, whether or not they changed anything.
-	KeyCount int64 `json:"key_count"`
-	// SkippedCount is the number of calls that ImportOptions.ReportSkipped gets.
-	SkippedCount int64 `json:"skipped_count"`
-	// CommitCount is the number of commit lines, and Commit the commit of the last one.
-	CommitCount int64 `json:"commit_count"`
-	Commit      Hash  `json:"commit,omitzero"`
+func (o ImportOptions) validate() error {
+	if o.MaxDeleteCount != nil && *o.MaxDeleteCount < 0 {
+		return failure.Errorf(ErrInvalid, "the maximum number of deletions, %d, is negative", *o.MaxDeleteCount)
+	}
+	if o.Prefix == "" {
+		return nil
+	}
+	if err := tree.ValidateKey([]byte(o.Prefix)); err != nil {
+		return fmt.Errorf("prefix: %w", err)
+	}
+	if o.DeleteMissing {
+		return requireDirectoryPrefix(o.Prefix, "to delete missing keys")
+	}
+	return nil
 }
 
-// ImportDirectory stages each regular file under directory, with its relative path as the key.
-// Files that equal the current values stage nothing. After an error, nothing is staged.
-func (r *Repository) ImportDirectory(ctx context.Context, directory string, options ImportOptions) (ImportResult, error) {
-	return r.runImport(ctx, options, func(batch *Batch, result *ImportResult) error {
-		readOptions := filetree.ReadOptions{Prefix: options.Prefix, AddProgress: ensureCallback(options.AddProgress), ReportSkipped: func(path string) {
-			result.SkippedCount++
-			ensureCallback(options.ReportSkipped)(path)
-		}}
-		for entry, err := range filetree.Read(ctx, directory, r.objects, readOptions) {
-			if err == nil {
-				err = batch.addEdit(entry)
-			}
-			if err != nil {
-				return err
-			}
-			result.KeyCount++
-		}
+// requireDirectoryPrefix refuses a prefix that ends inside a name, as "lab/1" does in "lab/17/a".
+func requireDirectoryPrefix(prefix, purpose string) error {
+	if prefix == "" || strings.HasSuffix(prefix, "/") {
 		return nil
-	})
+	}
+	return failure.Errorf(ErrInvalid, `the prefix must end in "/" %s, because %q also selects keys such as %q; use %q`,
+		purpose, prefix, prefix+"7/a", prefix+"/")
+}
+
+// ImportDirectory stages each regular file under directory, with its relative path as the key. Files
+// that equal the current values stage nothing. A path that differs from an existing key only in Unicode
+// normalization updates that key.
+//
+// Other programs may write to directory meanwhile: a file that changes is read again, or skipped. If a
+// skipped file is a failure (see SkipCause.IsFailure), the others are staged, and the error is
+// ErrIncomplete with a valid result. After any other error, nothing is staged.
+func (r *Repository) ImportDirectory(ctx context.Context, directory string,
+	options ImportOptions) (ImportResult, error) {
+	if options.MaxDeleteCount != nil && !options.DeleteMissing {
+		return ImportResult{}, failure.Errorf(ErrInvalid, "a maximum number of deletions has no effect without --delete")
+	}
+	return r.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory) })
 }
 
 // ImportJSONLines stages the records of input, which has one of these on each line:
@@ -66,46 +91,137 @@ func (r *Repository) ImportDirectory(ctx context.Context, directory string, opti
 // Keys may come in any order, and the last record of a key wins. A commit line commits what is
 // staged so far. A bad line is ErrInvalid, and after any error nothing is staged or committed.
 func (r *Repository) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
+	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 {
+		return ImportResult{}, failure.Errorf(ErrInvalid,
+			"exclude patterns, a minimum age and a maximum size apply to a directory, not to JSON Lines")
+	}
 	if options.AddProgress != nil {
 		input = io.TeeReader(input, progressWriter(options.AddProgress))
 	}
-	return r.runImport(ctx, options, func(batch *Batch, result *ImportResult) error {
-		for record, err := range jsonl.Read(ctx, input, r.objects, options.Prefix) {
-			switch {
-			case err != nil:
-			case record.Key != nil:
-				result.KeyCount++
-				err = batch.addEdit(record.Entry)
-			case options.DeleteMissing:
-				err = failure.Errorf(ErrInvalid, `missing keys cannot be deleted when the input has "commit" lines; use "delete" lines instead`)
-			default:
-				result.CommitCount++
-				result.Commit, err = batch.Commit(ctx, record.Message)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return r.runImport(ctx, options, func(i *importer) error { return i.readJSONLines(ctx, input) })
 }
 
-func (r *Repository) runImport(ctx context.Context, options ImportOptions, readInput func(*Batch, *ImportResult) error) (ImportResult, error) {
-	var result ImportResult
-	err := r.Update(ctx, func(batch *Batch) error {
-		if err := readInput(batch, &result); err != nil || !options.DeleteMissing {
-			return err
-		}
-		if err := batch.lockHead(ctx); err != nil {
-			return err
-		}
-		existing := tree.Scan(ctx, r.objects, batch.after.stagedTree, []byte(options.Prefix))
-		return batch.applyEdits(ctx, staging.AddDeletions(batch.sorter.Drain(), existing))
+// importer is the state of one import.
+type importer struct {
+	options ImportOptions
+	target  staging.Target
+	batch   *Batch
+	result  ImportResult
+	// skippedCounts is the number of skipped files for each cause.
+	skippedCounts map[SkipCause]int64
+}
+
+func (r *Repository) runImport(ctx context.Context, options ImportOptions,
+	readInput func(*importer) error) (ImportResult, error) {
+	if err := options.validate(); err != nil {
+		return ImportResult{}, err
+	}
+	head, err := r.readHead(ctx)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	i := &importer{
+		options: options,
+		target: staging.Target{
+			Objects:            r.objects,
+			Root:               head.stagedTree,
+			IsLazy:             r.isLazy(),
+			TemporaryDirectory: getStoreDirectory(r.directory),
+		},
+		skippedCounts: map[SkipCause]int64{},
+	}
+	i.result.Skipped = []SkippedFile{} // an array in JSON, even if it stays empty
+	err = r.Update(ctx, func(batch *Batch) error {
+		i.batch = batch
+		return readInput(i)
 	})
 	if err != nil {
 		return ImportResult{}, err
 	}
-	return result, nil
+	return i.result, i.checkComplete()
+}
+
+func (i *importer) readDirectory(ctx context.Context, directory string) error {
+	source, err := filetree.NewSource(directory, i.target, filetree.ReadOptions{
+		Prefix:        i.options.Prefix,
+		Exclude:       i.options.Exclude,
+		MinAge:        i.options.MinAge,
+		MaxSize:       i.options.MaxSize,
+		ReportSkipped: i.addSkippedFile,
+		ReportWarning: i.addWarning,
+		AddProgress:   ensureCallback(i.options.AddProgress),
+	})
+	if err != nil {
+		return err
+	}
+	if prefix := i.options.Prefix; prefix != "" && !strings.HasSuffix(prefix, "/") {
+		i.addWarning(fmt.Sprintf(`the prefix does not end in "/", so the key of a file "a.csv" is %q`, prefix+"a.csv"))
+	}
+	for entry, err := range source.Read(ctx) {
+		if err == nil {
+			err = i.batch.addEdit(entry)
+		}
+		if err != nil {
+			return err
+		}
+		i.result.KeyCount++
+	}
+	return i.applyEdits(ctx, source.IsMissing)
+}
+
+func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
+	for record, err := range jsonl.Read(ctx, input, i.target, i.options.Prefix) {
+		switch {
+		case err != nil:
+		case record.Key != nil:
+			i.result.KeyCount++
+			err = i.batch.addEdit(record.Entry)
+		case i.options.DeleteMissing:
+			err = failure.Errorf(ErrInvalid,
+				`missing keys cannot be deleted when the input has "commit" lines; use "delete" lines instead`)
+		default:
+			i.result.CommitCount++
+			i.result.Commit, err = i.batch.Commit(ctx, record.Message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return i.applyEdits(ctx, func(string) bool { return true })
+}
+
+// applyEdits applies the edits of the input, and counts the changes. With DeleteMissing, it deletes each
+// other key under the prefix for which isMissing returns true.
+func (i *importer) applyEdits(ctx context.Context, isMissing func(key string) bool) error {
+	if err := i.batch.lockHead(ctx); err != nil {
+		return err
+	}
+	edits := i.batch.sorter.Drain()
+	if i.options.DeleteMissing {
+		existing := tree.Scan(ctx, i.target.Objects, i.batch.after.stagedTree, []byte(i.options.Prefix))
+		edits = staging.AddDeletions(edits, existing, isMissing)
+	}
+	if err := i.batch.applyEdits(ctx, edits); err != nil {
+		return err
+	}
+	i.result.AddedCount = i.batch.changeCounts.Added.Load()
+	i.result.ModifiedCount = i.batch.changeCounts.Modified.Load()
+	i.result.DeletedCount = i.batch.changeCounts.Deleted.Load()
+	return i.checkDeletions()
+}
+
+func (i *importer) checkDeletions() error {
+	deletedCount := i.result.DeletedCount
+	if deletedCount > 0 && i.result.KeyCount == 0 {
+		return failure.Errorf(ErrInvalid, "the input is empty, as an unmounted disk is, or all of it was skipped; "+
+			"refusing to delete %d of the keys under the prefix %q, which `bkv rm --prefix` can do",
+			deletedCount, i.options.Prefix)
+	}
+	if limit := i.options.MaxDeleteCount; limit != nil && deletedCount > *limit {
+		return failure.Errorf(ErrInvalid, "the import would delete %d of the keys, and the maximum is %d",
+			deletedCount, *limit)
+	}
+	return nil
 }
 
 // progressWriter reports the length of each write.

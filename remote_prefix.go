@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -45,15 +46,11 @@ func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, pre
 // downloadPrefix downloads the objects that reading or changing the keys with prefix needs.
 func (r *Repository) downloadPrefix(ctx context.Context, root Hash, prefix string) error {
 	entries := tree.Scan(ctx, r.objects, root, []byte(prefix))
-	for batch, err := range pipeline.Group(entries, prefixBatchSize, func(tree.Entry) int64 { return 1 }) {
+	for batch, err := range pipeline.Group(entries, prefixBatchSize, pipeline.CountOne) {
 		if err != nil {
 			return err
 		}
-		hashes := make([]Hash, len(batch))
-		for index, entry := range batch {
-			hashes[index] = entry.Value.Hash
-		}
-		if err := r.objects.Prefetch(ctx, hashes); err != nil {
+		if err := staging.PrefetchValues(ctx, r.objects, batch); err != nil {
 			return err
 		}
 		for _, entry := range batch {

@@ -103,9 +103,11 @@ func (s *Snapshot) CopyValue(ctx context.Context, output io.Writer, key string) 
 // List yields the keys that start with prefix in byte order, without reading their values. An error
 // ends the sequence.
 func (s *Snapshot) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
-	return pipeline.Convert(s.scanEntries(ctx, prefix), func(entry tree.Entry) Entry {
-		return Entry{Key: string(entry.Key), Size: entry.Value.Size, Hash: entry.Value.Hash}
-	})
+	return pipeline.Convert(s.scanEntries(ctx, prefix), describeEntry)
+}
+
+func describeEntry(entry tree.Entry) Entry {
+	return Entry{Key: string(entry.Key), Size: entry.Value.Size, Hash: entry.Value.Hash}
 }
 
 func (s *Snapshot) scanEntries(ctx context.Context, prefix string) iter.Seq2[tree.Entry, error] {

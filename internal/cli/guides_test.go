@@ -79,6 +79,8 @@ func parseConsoleBlocks(page string) (script, output string) {
 
 func TestReadmeExample(t *testing.T) { newTestShell(t).runPage("README.md", ".") }
 
+func TestFilesGuide(t *testing.T) { newTestShell(t).runPage("docs/files.md", ".") }
+
 func TestReadmeLinksEveryPage(t *testing.T) {
 	readme := newTestShell(t).readPage("README.md")
 	pages, err := filepath.Glob("../../docs/*.md")

@@ -30,6 +30,7 @@ const (
 	exitUnreachable
 	exitNotFound
 	exitCorrupt
+	exitIncomplete
 )
 
 // app is the state of one invocation.
@@ -112,6 +113,7 @@ func getExitCode(err error) int {
 		{bkv.ErrUnreachable, exitUnreachable},
 		{bkv.ErrInvalid, exitInvalid},
 		{bkv.ErrNotFound, exitNotFound},
+		{bkv.ErrIncomplete, exitIncomplete},
 	} {
 		if errors.Is(err, mapping.class) {
 			return mapping.code

@@ -51,15 +51,30 @@ func (a *app) withSnapshot(command *cobra.Command, run func(ctx context.Context,
 }
 
 func newGetCommand(a *app) *cobra.Command {
+	var isBatch, endsWithNull bool
 	command := &cobra.Command{
-		Use:   "get KEY [--at REV]",
+		Use:   "get KEY | --batch [--at REV]",
 		Short: "Write a value's exact bytes to stdout",
 		Example: `  bkv get calibration/gain
-  bkv get runs/17.csv --at main~3 > run.csv`,
-		Args:              acceptArguments(1, 1),
+  bkv get runs/17.csv --at main~3 > run.csv
+  bkv get --batch < keys.txt > values.jsonl`,
+		Args: func(command *cobra.Command, args []string) error {
+			if isBatch {
+				return acceptArguments(0, 0)(command, args)
+			}
+			if endsWithNull {
+				return newUsageError("--null requires --batch")
+			}
+			return acceptArguments(1, 1)(command, args)
+		},
 		ValidArgsFunction: a.completeArguments(completeKeys),
 	}
+	command.Flags().BoolVar(&isBatch, "batch", false, "read keys from stdin, one per line, and write JSON Lines")
+	command.Flags().BoolVarP(&endsWithNull, "null", "z", false, "with --batch, each key ends with NUL, as from ls -z")
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
+		if isBatch {
+			return a.runGetBatch(ctx, snapshot, getKeyTerminator(endsWithNull))
+		}
 		if a.json {
 			return snapshot.ExportJSONLine(ctx, a.stdout, args[0])
 		}
@@ -68,12 +83,21 @@ func newGetCommand(a *app) *cobra.Command {
 	return command
 }
 
+func getKeyTerminator(isNull bool) byte {
+	if isNull {
+		return 0
+	}
+	return '\n'
+}
+
 func newListCommand(a *app) *cobra.Command {
 	var showSizes, endWithNull bool
+	var patterns []string
 	command := &cobra.Command{
 		Use:   "ls [PREFIX] [--at REV]",
 		Short: "List keys in byte order",
 		Example: `  bkv ls -l runs/
+  bkv ls --match 'lab/*/day7.csv'
   bkv ls --at origin/lab/17 --json`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeKeys),
@@ -81,12 +105,10 @@ func newListCommand(a *app) *cobra.Command {
 	command.Flags().BoolVarP(&showSizes, "long", "l", false, "print each value's size in bytes, and a tab, before its key")
 	command.Flags().BoolVarP(&endWithNull, "null", "z", false, "end each key with NUL instead of a newline")
 	markTextOnly(command, "null")
+	addMatchFlag(command, &patterns)
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
-		terminator := "\n"
-		if endWithNull {
-			terminator = "\x00"
-		}
-		entries := snapshot.List(ctx, getArgument(args, 0, ""))
+		terminator := string(getKeyTerminator(endWithNull))
+		entries := snapshot.ListMatching(ctx, getArgument(args, 0, ""), patterns...)
 		if a.json && !a.stdoutIsTerminal {
 			return a.writeEntries(entries)
 		}

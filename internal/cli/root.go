@@ -26,7 +26,7 @@ BRANCH@{DATE}, such as 'main@{1 week ago}', is the head that the branch had on t
 
 Exit codes: 0 done; 1 other error; 2 wrong usage or bad input; 3 push refused; 4 merge conflict;
 5 done on only some servers; 6 remote unreachable or outcome unknown; 7 key or revision not found;
-8 corrupt data. After 5 and 6, running the command again is safe.`,
+8 corrupt data; 9 some files were not imported. After 5 and 6, running the command again is safe.`,
 		Example: `  bkv init lab && cd lab
   bkv put calibration/gain 1.02
   bkv commit -m "Calibrate the gain"

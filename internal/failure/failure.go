@@ -22,6 +22,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrCorrupt marks damaged data, or a server that has lost saved data.
 	ErrCorrupt = errors.New("corrupt data")
+	// ErrIncomplete marks an import that staged everything except the files that it lists.
+	ErrIncomplete = errors.New("some files were not imported")
 )
 
 type classifiedError struct {

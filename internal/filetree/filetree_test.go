@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -25,42 +27,64 @@ func mustSucceed(t *testing.T, errs ...error) {
 // writeKeys exports each key with itself as the value, and returns the skipped keys in order.
 func writeKeys(t *testing.T, directory string, keys []string) (skipped []string) {
 	objects := &object.Memory{}
-	fileCount, err := Write(t.Context(), directory, objects, func(yield func(tree.Entry, error) bool) {
+	destination, err := OpenDestination(directory)
+	mustSucceed(t, err)
+	result, err := destination.Write(t.Context(), objects, func(yield func(tree.Entry, error) bool) {
 		for _, key := range slices.Sorted(slices.Values(keys)) {
 			if ref, err := value.WriteBytes(objects, []byte(key)); !yield(tree.Entry{Key: []byte(key), Value: ref}, err) {
 				return
 			}
 		}
 	}, WriteOptions{AddProgress: func(int64) {}, ReportSkipped: func(key, _ string) { skipped = append(skipped, key) }})
-	if mustSucceed(t, err); int(fileCount)+len(skipped) != len(keys) {
-		t.Fatalf("wrote %d and skipped %d of %d keys", fileCount, len(skipped), len(keys))
+	mustSucceed(t, err, destination.Close())
+	if int(result.WrittenCount+result.UnchangedCount)+len(skipped) != len(keys) {
+		t.Fatalf("Write = %+v and skipped %d of %d keys", result, len(skipped), len(keys))
 	}
 	slices.Sort(skipped)
 	return skipped
 }
 
-func readFiles(t *testing.T, directory string) (contents map[string]string, skipped []string) {
-	objects, contents := &object.Memory{}, map[string]string{}
-	for entry, err := range Read(t.Context(), directory, objects, ReadOptions{AddProgress: func(int64) {}, ReportSkipped: func(path string) { skipped = append(skipped, path) }}) {
+// importResult is the outcome of reading a Source.
+type importResult struct {
+	source   *Source
+	contents map[string]string
+	skipped  map[string]SkipCause
+}
+
+func readSource(t *testing.T, directory string, objects object.ReadWriter) importResult {
+	result := importResult{contents: map[string]string{}, skipped: map[string]SkipCause{}}
+	var err error
+	result.source, err = NewSource(directory, staging.Target{Objects: objects, Root: tree.EmptyRoot}, ReadOptions{
+		AddProgress:   func(int64) {},
+		ReportSkipped: func(file SkippedFile) { result.skipped[file.Path] = file.Cause },
+	})
+	mustSucceed(t, err)
+	for entry, err := range result.source.Read(t.Context()) {
 		mustSucceed(t, err)
-		content, err := value.ReadAll(t.Context(), objects, entry.Value, 1<<20)
+		content, err := value.ReadAll(t.Context(), objects, entry.Value, 1<<30)
 		mustSucceed(t, err)
-		contents[string(entry.Key)] = string(content)
+		result.contents[string(entry.Key)] = string(content)
 	}
-	slices.Sort(skipped)
-	return contents, skipped
+	return result
+}
+
+func readFiles(t *testing.T, directory string) (contents map[string]string, skipped []string) {
+	result := readSource(t, directory, &object.Memory{})
+	return result.contents, slices.Sorted(maps.Keys(result.skipped))
 }
 
 func TestWriteReportsKeysThatCannotBeFiles(t *testing.T) {
 	parent := t.TempDir()
 	valid := []string{"a", "a.txt", "a b/é/x", "b/c", "b/d/e", "..x", strings.Repeat("n", maxNameSize)}
 	invalid := []string{"a/b", "a/c/d", "b/c/d", ".", "..", "../x", "b/../../x", "b//x", "b/", "./x", filepath.ToSlash(parent) + "/x", ".bkv/format", "b/.BKV/x", strings.Repeat("n", maxNameSize+1)}
+	invalid = append(invalid, ".git", ".git/config", "b/.GIT/hooks/x", "b/.git. /x", "GIT~1/config", ".g\u200cit/config",
+		temporaryPrefix+"X")
 	slices.Sort(invalid)
 	expected := map[string]string{}
 	for _, key := range valid {
 		expected["target/"+key] = key
 	}
-	for range 2 { // the second export replaces every file
+	for range 2 { // the second export finds every file
 		if skipped := writeKeys(t, filepath.Join(parent, "target"), slices.Concat(valid, invalid)); !slices.Equal(skipped, invalid) {
 			t.Errorf("skipped %q, expected %q", skipped, invalid)
 		}
@@ -91,22 +115,86 @@ func TestLinksAreNotFollowedOutOfDirectory(t *testing.T) {
 	}
 }
 
-func TestKeysThatDifferInCaseCollide(t *testing.T) {
-	checker := pathChecker{foldedKeys: map[object.Hash]struct{}{}}
-	if checker.findObstacle("Run.csv") != "" || checker.findObstacle("run.csv") == "" {
-		t.Fatal("expected only the second key to be refused")
+func TestWriteFollowsNoLinkIntoReservedDirectory(t *testing.T) {
+	directory := t.TempDir()
+	metadata, link := filepath.Join(directory, ".git"), filepath.Join(directory, "link")
+	mustSucceed(t, os.Mkdir(metadata, 0o777), os.Symlink(".git", link))
+	if skipped := writeKeys(t, directory, []string{"link/config"}); len(skipped) != 1 {
+		t.Errorf("skipped %q, expected the key", skipped)
+	}
+	t.Chdir(link)
+	for _, path := range []string{metadata, link, filepath.Join(link, "new", "hooks"), ".", "hooks"} {
+		if _, err := OpenDestination(path); !errors.Is(err, failure.ErrInvalid) {
+			t.Errorf("OpenDestination(%q) = %v, expected ErrInvalid", path, err)
+		}
+	}
+	if entries, err := os.ReadDir(metadata); err != nil || len(entries) > 0 {
+		t.Errorf(".git holds %v, %v; expected nothing", entries, err)
 	}
 }
 
-func TestReadRefusesNameThatIsNotUTF8(t *testing.T) {
-	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "caf\xe9"), nil, 0o666); err != nil {
-		t.Skip("the file system refuses the name:", err)
-	}
-	for _, err := range Read(t.Context(), directory, &object.Memory{}, ReadOptions{}) {
-		if errors.Is(err, failure.ErrInvalid) {
-			return
+func TestEquivalentPathsCollideOnlyWhereFileSystemIgnoresDifference(t *testing.T) {
+	for _, test := range []struct {
+		first, second                     string
+		ignoresCase, ignoresNormalization bool
+		isCollision                       bool
+	}{
+		{"Run.csv", "run.csv", true, false, true},
+		{"Run.csv", "run.csv", false, true, false},
+		{"\u00b5m", "\u03bcm", true, false, true},
+		{"Zu\u0308rich/a", "Z\u00fcrich/a", false, true, true},
+		{"ZU\u0308RICH", "z\u00fcrich", true, true, true},
+		{"Zu\u0308rich", "Z\u00fcrich", true, false, false},
+	} {
+		checker := pathChecker{foldedPaths: map[object.Hash]bool{}}
+		checker.ignoresCase, checker.ignoresNormalization = test.ignoresCase, test.ignoresNormalization
+		if checker.checkPath(test.first) != "" || (checker.checkPath(test.second) != "") != test.isCollision {
+			t.Errorf("%+v: wrong result", test)
 		}
 	}
-	t.Fatal("Read yielded no ErrInvalid")
+}
+
+func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
+	directory := t.TempDir()
+	startExport := func() (*Destination, string) {
+		destination, err := OpenDestination(directory)
+		mustSucceed(t, err)
+		t.Cleanup(func() { mustSucceed(t, destination.Close()) })
+		parent, err := openSubdirectory(destination.root, "runs")
+		mustSucceed(t, err)
+		defer parent.Close()
+		temporary, err := destination.writeTemporary(parent, nil, func(io.Writer) error { return nil })
+		mustSucceed(t, err)
+		return destination, filepath.Join("runs", temporary.name)
+	}
+	running, runningPath := startExport()
+	killed, killedPath := startExport()
+	killed.unlock()
+	if contents, skipped := readFiles(t, directory); len(contents)+len(skipped) > 0 {
+		t.Errorf("an import read %q and skipped %q, expected it to ignore temporary files", contents, skipped)
+	}
+	writeKeys(t, directory, []string{"a"})
+	for path, isExpected := range map[string]bool{
+		runningPath: true, running.lockName: true, killedPath: false, killed.lockName: false,
+	} {
+		if _, err := os.Stat(filepath.Join(directory, path)); (err == nil) != isExpected {
+			t.Errorf("stat %s: %v; expected it to exist: %t", path, err, isExpected)
+		}
+	}
+}
+
+func TestFileIsAbsentUntilComplete(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "big.bin")
+	err := WriteFile(t.Context(), path, func(output io.Writer) error {
+		_, err := io.WriteString(output, "first half")
+		mustSucceed(t, err)
+		if _, err := os.Stat(path); err == nil {
+			t.Error("the incomplete file has its final name")
+		}
+		return io.ErrUnexpectedEOF
+	})
+	if entries, _ := os.ReadDir(directory); !errors.Is(err, io.ErrUnexpectedEOF) || len(entries) > 0 {
+		t.Errorf("WriteFile = %v and left %v, expected the error and no file", err, entries)
+	}
 }

@@ -1,106 +1,204 @@
 // Package filetree converts between a directory of files and keys with values. A key is a file's
-// relative path with "/" as the separator.
+// relative path with "/" as the separator. Other programs may use the directory at the same time.
 package filetree
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// RepositoryDirectory is the name of the directory that holds a repository's own files. It is
-// never imported from, nor exported to.
-const RepositoryDirectory = ".bkv"
+const (
+	// filesPerTask is the number of files that one goroutine reads.
+	filesPerTask = 16
+	// filesPerLookup is the number of files whose current values are looked up together.
+	filesPerLookup = 4096
+)
 
-// filesPerTask is the number of files that one goroutine reads.
-const filesPerTask = 16
-
-// ReadOptions configures Read.
+// ReadOptions configures a Source.
 type ReadOptions struct {
 	// Prefix is added to each key.
 	Prefix string
-	// ReportSkipped receives the relative path of each symbolic link, device, pipe and socket.
-	ReportSkipped func(path string)
+	// Exclude holds the patterns of the files and directories to skip; see excludePattern.
+	Exclude []string
+	// MinAge skips the files that were modified more recently.
+	MinAge time.Duration
+	// MaxSize, unless it is 0, skips the files with more bytes.
+	MaxSize int64
+	// ReportSkipped receives each entry that is not imported. Calls are sequential.
+	ReportSkipped func(SkippedFile)
+	// ReportWarning receives each warning, on the goroutine that iterates over Read.
+	ReportWarning func(message string)
 	// AddProgress receives the size of each file that was read, concurrently.
 	AddProgress func(byteCount int64)
 }
 
-// Read stores the regular files under directory with writer, on all cores, and yields their entries
-// in no particular order.
-func Read(ctx context.Context, directory string, writer object.Writer, options ReadOptions) iter.Seq2[tree.Entry, error] {
-	tasks := pipeline.Group(ListFiles(directory, options.ReportSkipped), filesPerTask, func(string) int64 { return 1 })
-	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, paths []string) ([]tree.Entry, error) {
-		entries := make([]tree.Entry, len(paths))
-		for index, path := range paths {
-			key, fullPath := []byte(options.Prefix+path), filepath.Join(directory, path)
-			if err := tree.ValidateKey(key); err != nil {
-				return nil, fmt.Errorf("%w; rename the file %q", err, fullPath)
-			}
-			ref, err := storeFile(ctx, fullPath, writer)
-			if err != nil {
-				return nil, err
-			}
-			entries[index] = tree.Entry{Key: key, Value: ref}
-			options.AddProgress(ref.Size)
-		}
-		return entries, nil
-	}))
+// Source is a directory that is imported once.
+type Source struct {
+	directory string
+	target    staging.Target
+	options   ReadOptions
+	excludes  excludeList
+	startTime time.Time
+
+	// mutex guards the fields below, and the calls of options.ReportSkipped.
+	mutex sync.Mutex
+	// skippedKeys holds the keys of the skipped files and directories, except the excluded ones.
+	skippedKeys map[string]bool
+	// unstableFiles were being modified during the first pass.
+	unstableFiles []sourceFile
 }
 
-func storeFile(ctx context.Context, path string, writer object.Writer) (value.Ref, error) {
-	file, err := os.Open(path)
+// sourceFile is an entry of a Source.
+type sourceFile struct {
+	// path is relative to the Source's directory.
+	path string
+	key  string
+	// knownValue, unless it is zero, is a value that need not be stored for key.
+	knownValue value.Ref
+}
+
+// NewSource validates options, and returns the Source that imports directory into target.
+func NewSource(directory string, target staging.Target, options ReadOptions) (*Source, error) {
+	if directory == "" {
+		return nil, failure.Errorf(failure.ErrInvalid, "the path of the directory is empty")
+	}
+	if options.MinAge < 0 {
+		return nil, failure.Errorf(failure.ErrInvalid, "the minimum age %v is negative", options.MinAge)
+	}
+	if options.MaxSize < 0 {
+		return nil, failure.Errorf(failure.ErrInvalid, "the maximum size %d is negative", options.MaxSize)
+	}
+	excludes, err := parseExcludeList(options.Exclude)
 	if err != nil {
-		return value.Ref{}, failure.Errorf(failure.ErrInvalid, "%w", err)
+		return nil, err
 	}
-	defer file.Close()
-	return value.Write(writer, pipeline.NewContextReader(ctx, file))
+	return &Source{
+		directory:   directory,
+		target:      target,
+		options:     options,
+		excludes:    excludes,
+		startTime:   time.Now(),
+		skippedKeys: map[string]bool{},
+	}, nil
 }
 
-// ListFiles yields the relative paths of the regular files under directory, and passes those of
-// other files to reportSkipped. It follows no symbolic link below directory.
-func ListFiles(directory string, reportSkipped func(path string)) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		// Unlike fs.WalkDir, this neither sorts a directory nor holds all of its entries.
-		var walkDirectory func(prefix string) bool
-		walkDirectory = func(prefix string) bool {
-			handle, err := os.Open(filepath.Join(directory, prefix))
-			if err == nil {
-				defer handle.Close()
-			}
-			for err == nil {
-				var entries []os.DirEntry
-				entries, err = handle.ReadDir(1024)
-				for _, entry := range entries {
-					switch path := prefix + entry.Name(); {
-					case strings.EqualFold(entry.Name(), RepositoryDirectory):
-					case entry.IsDir():
-						if !walkDirectory(path + "/") {
-							return false
-						}
-					case !entry.Type().IsRegular():
-						reportSkipped(path)
-					case !yield(path, nil):
-						return false
-					}
-				}
-			}
-			if !errors.Is(err, io.EOF) {
-				yield("", failure.Errorf(failure.ErrInvalid, "%w", err))
-				return false
-			}
-			return true
-		}
-		walkDirectory("")
+// Read stores the regular files of s, on all cores, and yields their entries in no particular order.
+func (s *Source) Read(ctx context.Context) iter.Seq2[tree.Entry, error] {
+	files := s.listFiles(ctx)
+	if s.target.IsLazy {
+		lookups := pipeline.Group(files, filesPerLookup, pipeline.CountOne)
+		files = pipeline.Flatten(pipeline.Map(ctx, lookups, s.setKnownValues))
 	}
+	firstPass := pipeline.Map(ctx, pipeline.Group(files, filesPerTask, pipeline.CountOne), s.readStableFiles)
+
+	// The second pass has one goroutine for each file, so that the waits overlap.
+	unstableFiles := func(yield func(sourceFile, error) bool) { pipeline.IterateSlice(s.unstableFiles)(yield) }
+	secondPass := pipeline.Map(ctx, unstableFiles, s.readUnstableFile)
+	return pipeline.Flatten(pipeline.Concat(firstPass, secondPass))
+}
+
+func (s *Source) setKnownValues(ctx context.Context, files []sourceFile) ([]sourceFile, error) {
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = file.key
+	}
+	knownValues, err := s.target.GetKnownValues(ctx, keys)
+	for index, key := range keys {
+		files[index].knownValue = knownValues[key]
+	}
+	return files, err
+}
+
+// readStableFiles reads files without waiting, and adds those that are being modified to s.unstableFiles.
+func (s *Source) readStableFiles(ctx context.Context, files []sourceFile) ([]tree.Entry, error) {
+	entries := make([]tree.Entry, 0, len(files))
+	for _, file := range files {
+		entry, err := s.readFile(ctx, file, (*fileReader).readIfStable)
+		switch {
+		case err == nil:
+			entries = append(entries, entry)
+		case errors.Is(err, errChanging):
+			s.mutex.Lock()
+			s.unstableFiles = append(s.unstableFiles, file)
+			s.mutex.Unlock()
+		case !s.skipFile(file, err):
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// readUnstableFile returns the entry of file, or no entry if file is skipped.
+func (s *Source) readUnstableFile(ctx context.Context, file sourceFile) ([]tree.Entry, error) {
+	entry, err := s.readFile(ctx, file, (*fileReader).readWhenStable)
+	if s.skipFile(file, err) {
+		return nil, nil
+	}
+	return []tree.Entry{entry}, err
+}
+
+// readMethod stores the content of an open file.
+type readMethod func(*fileReader, context.Context) (value.Ref, error)
+
+func (s *Source) readFile(ctx context.Context, file sourceFile, read readMethod) (tree.Entry, error) {
+	handle, err := os.OpenFile(filepath.Join(s.directory, file.path), readOpenFlags, 0)
+	if err != nil {
+		return tree.Entry{}, newAccessError(err)
+	}
+	defer handle.Close()
+	ref, err := read(&fileReader{source: s, file: handle, knownValue: file.knownValue}, ctx)
+	if err != nil {
+		return tree.Entry{}, fmt.Errorf("import %q: %w", handle.Name(), err)
+	}
+	s.options.AddProgress(ref.Size)
+	return tree.Entry{Key: []byte(file.key), Value: ref}, nil
+}
+
+// skipFile records file as skipped and returns true, if err is a skipError.
+func (s *Source) skipFile(file sourceFile, err error) bool {
+	skip, isSkipped := errors.AsType[*skipError](err)
+	if !isSkipped {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if skip.cause != SkipExcluded {
+		s.skippedKeys[file.key] = true
+	}
+	s.options.ReportSkipped(SkippedFile{Path: file.path, Cause: skip.cause, Reason: skip.reason})
+	return true
+}
+
+// IsMissing reports whether s is known to have no file for key, which starts with the prefix and was
+// not yielded by Read. That is unknown for anything that Read skipped, or would skip by its path.
+func (s *Source) IsMissing(key string) bool {
+	filePath := strings.TrimPrefix(key, s.options.Prefix)
+	for end := 1; end <= len(filePath); end++ {
+		isDirectory := end < len(filePath)
+		if isDirectory && filePath[end] != '/' {
+			continue
+		}
+		entryPath := filePath[:end]
+		if s.skippedKeys[s.options.Prefix+entryPath] || isReservedName(path.Base(entryPath)) ||
+			s.excludes.findMatch(entryPath, isDirectory) != "" {
+			return false
+		}
+	}
+	// A directory listing can miss a file that is replaced while it runs.
+	info, err := os.Lstat(filepath.Join(s.directory, filePath))
+	return err != nil || info.IsDir() || getChangeTime(info).Before(s.startTime.Add(-minStablePeriod))
 }

@@ -2,181 +2,306 @@ package filetree
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
 	"path"
+	"path/filepath"
 	"sync"
-	"syscall"
+	"sync/atomic"
 
-	"github.com/cuvela/bkv/internal/failure"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
+// Files are grouped by their disk usage: their size plus fileOverhead.
+const (
+	fileOverhead = 4 << 10
+	// writeGroupSize bounds the files that one goroutine compares, downloads and writes.
+	writeGroupSize = 2 << 20
+	// commitBatchSize bounds the files that are synced and renamed together.
+	commitBatchSize = 256 << 20
+)
+
+// maxConcurrentSyncCount bounds the files of one group that are being synced at once.
+const maxConcurrentSyncCount = 16
+
 // WriteOptions configures Write.
 type WriteOptions struct {
+	// StrippedPrefix starts every key, and is not part of the file's path.
+	StrippedPrefix string
 	// ReportSkipped receives each key that cannot be a file under the directory, with the reason.
 	// Calls are sequential.
 	ReportSkipped func(key, reason string)
-	// AddProgress receives the size of each file that was written, concurrently.
+	// AddProgress receives the size of each file that was written or found equal, concurrently.
 	AddProgress func(byteCount int64)
 }
 
-// Write creates or replaces a file under directory for each entry, on all cores, and returns the
-// number of files. entries is in ascending key order. No file is written outside directory, even
-// through a symbolic link.
-func Write(ctx context.Context, directory string, reader object.Reader, entries iter.Seq2[tree.Entry, error], options WriteOptions) (fileCount int64, err error) {
-	if err := os.MkdirAll(directory, 0o777); err != nil {
-		return 0, err
-	}
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return 0, err
-	}
-	defer root.Close()
-	writer := &directoryWriter{root: root, reader: reader, options: options}
-	for count, err := range staging.MapValues(ctx, reader, writer.selectFiles(entries), writer.writeGroup) {
-		if fileCount += count; err != nil {
-			return fileCount, err
-		}
-	}
-	return fileCount, nil
+// WriteResult counts the files that hold their values after Write.
+type WriteResult struct {
+	WrittenCount, UnchangedCount int64
+}
+
+// Write gives the file of each entry its value, on all cores. entries is in ascending key order. A
+// file that already has its value is not modified, and that value is not read. Any other file is
+// written under a temporary name, synced and renamed, so it is complete even after a power loss.
+func (d *Destination) Write(ctx context.Context, reader object.Reader, entries iter.Seq2[tree.Entry, error],
+	options WriteOptions) (WriteResult, error) {
+	w := &directoryWriter{destination: d, reader: reader, options: options}
+	err := w.writeEntries(ctx, entries)
+	return WriteResult{WrittenCount: w.writtenCount.Load(), UnchangedCount: w.unchangedCount.Load()}, err
 }
 
 type directoryWriter struct {
-	root        *os.Root
+	destination *Destination
 	reader      object.Reader
 	options     WriteOptions
 	reportMutex sync.Mutex
+
+	writtenCount, unchangedCount atomic.Int64
 }
 
-func (w *directoryWriter) skipKey(key, reason string) {
+// pendingFile is a complete temporary file that is to be renamed to the path of entry.
+type pendingFile struct {
+	entry     tree.Entry
+	temporary temporaryFile
+}
+
+func getDiskUsage(entry tree.Entry) int64 { return fileOverhead + entry.Value.Size }
+
+func (f pendingFile) getDiskUsage() int64 { return getDiskUsage(f.entry) }
+
+func (w *directoryWriter) getPath(entry tree.Entry) string {
+	return string(entry.Key[len(w.options.StrippedPrefix):])
+}
+
+func (w *directoryWriter) writeEntries(ctx context.Context, entries iter.Seq2[tree.Entry, error]) error {
+	checker := w.destination.newPathChecker()
+	validEntries := pipeline.Filter(entries, func(entry tree.Entry) bool {
+		reason := checker.checkPath(w.getPath(entry))
+		if reason != "" {
+			w.skipEntry(entry, reason)
+		}
+		return reason == ""
+	})
+	groups := pipeline.Group(validEntries, writeGroupSize, getDiskUsage)
+	pendingFiles := pipeline.Flatten(pipeline.Map(ctx, groups, w.writeGroup))
+	for batch, err := range pipeline.Group(pendingFiles, commitBatchSize, pendingFile.getDiskUsage) {
+		if err != nil {
+			return err
+		}
+		if err := w.commitFiles(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *directoryWriter) skipEntry(entry tree.Entry, reason string) {
 	w.reportMutex.Lock()
 	defer w.reportMutex.Unlock()
-	w.options.ReportSkipped(key, reason)
+	w.options.ReportSkipped(string(entry.Key), reason)
 }
 
-// selectFiles drops and reports the entries whose keys cannot be paths, alone or beside an earlier key.
-func (w *directoryWriter) selectFiles(entries iter.Seq2[tree.Entry, error]) iter.Seq2[tree.Entry, error] {
-	return func(yield func(tree.Entry, error) bool) {
-		checker := pathChecker{}
-		if ignoresCase(w.root) {
-			checker.foldedKeys = map[object.Hash]struct{}{}
-		}
-		for entry, err := range entries {
-			if err == nil {
-				key := string(entry.Key)
-				if reason := checker.findObstacle(key); reason != "" {
-					w.skipKey(key, reason)
-					continue
-				}
-			}
-			if !yield(entry, err) {
-				return
-			}
-		}
+// runInParent calls run with the directory and the name of the file of entry. If an error is specific
+// to that path, it skips entry and returns nil.
+func (w *directoryWriter) runInParent(ctx context.Context, cursor *directoryCursor, entry tree.Entry,
+	run func(parent *os.Root, name string) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
+	directory, name := path.Split(w.getPath(entry))
+	parent, err := cursor.openDirectory(directory)
+	if err == nil {
+		err = run(parent, name)
+	}
+	if err == nil {
+		return nil
+	}
+	if reason := describePathError(err); reason != "" {
+		w.skipEntry(entry, reason)
+		return nil
+	}
+	return fmt.Errorf("export key %q: %w", entry.Key, err)
 }
 
-func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) (fileCount int64, err error) {
-	// Consecutive keys mostly share a parent directory, which is then resolved only once.
-	var parent *os.Root
-	var parentPath string
-	closeParent := func() {
-		if parent != nil {
-			parent.Close()
-		}
-	}
-	defer closeParent()
-	for _, entry := range group {
-		if err = ctx.Err(); err != nil {
-			return fileCount, err
-		}
-		key := string(entry.Key)
-		if directory := path.Dir(key); parent == nil || directory != parentPath {
-			closeParent()
-			parentPath = directory
-			parent, err = w.openDirectory(directory)
-		}
-		if err == nil {
-			err = w.writeFile(ctx, parent, path.Base(key), entry.Value)
-		}
-		if reason := describePathError(err); reason != "" {
-			w.skipKey(key, reason)
-			continue
-		} else if err != nil {
-			return fileCount, fmt.Errorf("export key %q: %w", key, err)
-		}
-		fileCount++
-		w.options.AddProgress(entry.Value.Size)
-	}
-	return fileCount, nil
-}
-
-func (w *directoryWriter) openDirectory(directory string) (*os.Root, error) {
-	parent, err := w.root.OpenRoot(directory)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return parent, err
-	}
-	if err := w.root.MkdirAll(directory, 0o777); err != nil {
+// writeGroup writes a temporary file for each entry of group whose file differs from its value.
+func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([]pendingFile, error) {
+	cursor := &directoryCursor{root: w.destination.root}
+	defer cursor.close()
+	changed, replaced, err := w.selectChanged(ctx, cursor, group)
+	if err != nil {
 		return nil, err
 	}
-	return w.root.OpenRoot(directory)
+	if err := staging.PrefetchValues(ctx, w.reader, changed); err != nil {
+		return nil, err
+	}
+	files := make([]pendingFile, 0, len(changed))
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncCount)
+	for index, entry := range changed {
+		copyValue := func(output io.Writer) error { return value.Copy(ctx, output, w.reader, entry.Value) }
+		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, _ string) error {
+			temporary, err := w.destination.writeTemporary(parent, replaced[index], copyValue)
+			if err != nil {
+				return err
+			}
+			if temporary.handle != nil {
+				syncs.Go(temporary.syncAndClose)
+			}
+			files = append(files, pendingFile{entry, temporary})
+			return nil
+		})
+		if err != nil {
+			return nil, errors.Join(err, syncs.Wait())
+		}
+		w.options.AddProgress(entry.Value.Size)
+	}
+	return files, syncs.Wait()
 }
 
-// writeFile replaces an existing file by renaming, so that an interruption leaves its old content
-// and no link to it is written through. After an error it leaves no partial file.
-func (w *directoryWriter) writeFile(ctx context.Context, parent *os.Root, name string, ref value.Ref) error {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	writtenName := name
-	file, err := parent.OpenFile(name, flags, 0o666)
-	if errors.Is(err, fs.ErrExist) {
-		mode := fs.FileMode(0o666)
-		if info, err := parent.Lstat(name); err == nil && info.Mode().IsRegular() {
-			mode = info.Mode().Perm()
+// selectChanged returns the entries of group whose files differ from their values. For each, replaced
+// holds the metadata of the existing regular file, or nil.
+func (w *directoryWriter) selectChanged(ctx context.Context, cursor *directoryCursor,
+	group []tree.Entry) (changed []tree.Entry, replaced []fs.FileInfo, err error) {
+	for _, entry := range group {
+		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, name string) error {
+			info, err := statReplacedFile(parent, name)
+			if err != nil {
+				return err
+			}
+			if info != nil && info.Size() == entry.Value.Size && hashFile(ctx, parent, name) == entry.Value {
+				w.unchangedCount.Add(1)
+				w.options.AddProgress(entry.Value.Size)
+				return nil
+			}
+			changed = append(changed, entry)
+			replaced = append(replaced, info)
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
 		}
-		writtenName = makeTemporaryName()
-		file, err = parent.OpenFile(writtenName, flags, mode)
 	}
+	return changed, replaced, nil
+}
+
+// commitFiles gives files their final names, and makes them durable.
+func (w *directoryWriter) commitFiles(ctx context.Context, files []pendingFile) error {
+	paths := make([]string, len(files))
+	needsSyncAll := false
+	for index, file := range files {
+		paths[index] = w.getPath(file.entry)
+		needsSyncAll = needsSyncAll || file.temporary.handle == nil
+	}
+	// The content is durable before the rename, so that a power loss leaves no short file.
+	if needsSyncAll {
+		if err := w.destination.syncer.syncAll(); err != nil {
+			return err
+		}
+	}
+	if err := pipeline.ForEach(ctx, pipeline.IterateSlice(groupByDirectory(files)), w.renameGroup); err != nil {
+		return err
+	}
+	return w.destination.syncAncestors(ctx, paths)
+}
+
+// groupByDirectory splits files only where their directory changes. The kernel serializes the renames
+// in one directory, so concurrent ones only contend for its lock.
+func groupByDirectory(files []pendingFile) (groups [][]pendingFile) {
+	const minGroupLength = 64
+	getDirectory := func(file pendingFile) string { return path.Dir(string(file.entry.Key)) }
+	for len(files) > 0 {
+		length := min(minGroupLength, len(files))
+		for length < len(files) && getDirectory(files[length]) == getDirectory(files[length-1]) {
+			length++
+		}
+		groups = append(groups, files[:length])
+		files = files[length:]
+	}
+	return groups
+}
+
+func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) error {
+	cursor := &directoryCursor{root: w.destination.root}
+	defer cursor.close()
+	for _, file := range files {
+		err := w.runInParent(ctx, cursor, file.entry, func(parent *os.Root, name string) error {
+			err := w.destination.renameTemporary(parent, file.temporary, name)
+			if err == nil {
+				w.writtenCount.Add(1)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteFile gives the file at filePath the output of writeContent, with the guarantees of Write.
+func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer) error) (err error) {
+	d, err := OpenDestination(filepath.Dir(filePath))
 	if err != nil {
 		return err
 	}
-	err = errors.Join(value.Copy(ctx, file, w.reader, ref), file.Close())
-	if err == nil && writtenName != name {
-		err = parent.Rename(writtenName, name)
-	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	name := filepath.Base(filePath)
+	replaced, err := statReplacedFile(d.root, name)
 	if err != nil {
-		_ = parent.Remove(writtenName)
+		return err
 	}
-	return err
+	temporary, err := d.writeTemporary(d.root, replaced, writeContent)
+	if err != nil {
+		return err
+	}
+	if err := temporary.syncAndClose(); err != nil {
+		return err
+	}
+	if replaced != nil && replaced.Size() == temporary.size {
+		if old := hashFile(ctx, d.root, name); !old.IsZero() && old == hashFile(ctx, d.root, temporary.name) {
+			return d.removeTemporary(d.root, temporary)
+		}
+	}
+	if err := d.renameTemporary(d.root, temporary, name); err != nil {
+		return err
+	}
+	return d.syncAncestors(ctx, []string{name})
 }
 
-func makeTemporaryName() string { return ".bkv-export-" + rand.Text() }
+// statReplacedFile returns the metadata of the regular file name, or nil if name is absent or is a
+// symbolic link or a special file. A directory is an error.
+func statReplacedFile(parent *os.Root, name string) (fs.FileInfo, error) {
+	info, err := parent.Lstat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return nil, &fs.PathError{Op: "replace", Path: name, Err: errWrongType}
+	case !info.Mode().IsRegular():
+		return nil, nil
+	}
+	return info, nil
+}
 
-// describePathError returns why a path is unusable, or "" if err is nil or not specific to the path.
-func describePathError(err error) string {
-	var cause error
-	if pathErr, found := errors.AsType[*fs.PathError](err); found && pathErr.Op != "write" && pathErr.Op != "close" {
-		cause = pathErr.Err
-	} else if linkErr, found := errors.AsType[*os.LinkError](err); found {
-		cause = linkErr.Err
+// hashFile returns the Ref that the content of a file has as a value, or zero if it cannot be read.
+func hashFile(ctx context.Context, parent *os.Root, name string) value.Ref {
+	file, err := parent.OpenFile(name, readOpenFlags, 0)
+	if err != nil {
+		return value.Ref{}
 	}
-	if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrUnreachable) {
-		return ""
-	}
-	switch errno, isSystemError := errors.AsType[syscall.Errno](cause); {
-	case cause == nil:
-		return ""
-	case errno == syscall.EEXIST, errno == syscall.EISDIR, errno == syscall.ENOTDIR, errno == syscall.ENOTEMPTY:
-		return "a file or directory of the other type is already at its path"
-	case errno == syscall.ENAMETOOLONG, errno == syscall.EINVAL, errno == syscall.EILSEQ, errno == syscall.ELOOP, !isSystemError:
-		return cause.Error() // os.Root reports a path that leaves the root without an errno
-	}
-	return ""
+	defer file.Close()
+	ref, _ := value.Write(staging.Hasher{}, pipeline.NewContextReader(ctx, file))
+	return ref
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -37,7 +38,7 @@ func describeRecord(objects object.Reader, record Record) (string, error) {
 
 func readRecords(input io.Reader) (records []string, err error) {
 	objects := &object.Memory{}
-	for record, err := range Read(context.Background(), input, objects, "") {
+	for record, err := range Read(context.Background(), input, staging.Target{Objects: objects}, "") {
 		if err != nil {
 			return nil, err
 		}
@@ -163,15 +164,18 @@ func FuzzLongLineAgreesWithParser(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
 		line, _, _ = bytes.Cut(line, []byte("\n"))
-		objects := &object.Memory{}
-		expected, expectedErr := parseBlock(block{text: line}, objects, "")
-		var actual []Record
-		streamed, err := readLongLine(t.Context(), bufio.NewReaderSize(bytes.NewReader(line), blockSize), objects, 0)
-		if err == nil {
-			actual, err = parseBlock(streamed, objects, "")
-		}
-		if (err == nil) != (expectedErr == nil) || fmt.Sprint(actual) != fmt.Sprint(expected) {
-			t.Fatalf("streaming gives %v, %v; parsing gives %v, %v", actual, err, expected, expectedErr)
+		target := staging.Target{Objects: &object.Memory{}, Root: tree.EmptyRoot, TemporaryDirectory: t.TempDir()}
+		expected, expectedErr := parseBlock(t.Context(), block{text: line}, target, "")
+		for _, target.IsLazy = range []bool{false, true} {
+			var actual []Record
+			reader := bufio.NewReaderSize(bytes.NewReader(line), blockSize)
+			streamed, err := readLongLine(t.Context(), reader, target, "", 0)
+			if err == nil {
+				actual, err = parseBlock(t.Context(), streamed, target, "")
+			}
+			if (err == nil) != (expectedErr == nil) || fmt.Sprint(actual) != fmt.Sprint(expected) {
+				t.Fatalf("streaming gives %v, %v; parsing gives %v, %v", actual, err, expected, expectedErr)
+			}
 		}
 	})
 }

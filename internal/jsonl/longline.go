@@ -3,6 +3,7 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -12,16 +13,65 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/value"
 )
 
 // maxEnvelopeSize limits the part of a line that lies outside its value.
 const maxEnvelopeSize = 1 << 20
 
-// readLongLine consumes a line that may not fit in memory. It streams the line's value to writer,
-// and returns the rest of the line for the ordinary parser.
-func readLongLine(ctx context.Context, reader *bufio.Reader, writer object.Writer, lineNumber int) (block, error) {
+// readLongLine consumes a line that may not fit in memory. It stores the line's value in target, and
+// returns the rest of the line for the ordinary parser.
+func readLongLine(ctx context.Context, reader *bufio.Reader, target staging.Target, prefix string,
+	lineNumber int) (block, error) {
+	if target.IsLazy {
+		return spoolLongLine(ctx, reader, target, prefix, lineNumber)
+	}
+	var ref value.Ref
+	line, err := splitLongLine(ctx, reader, lineNumber, func(content io.Reader) (err error) {
+		ref, err = value.Write(target.Objects, content)
+		return err
+	})
+	line.streamed = ref
+	return line, err
+}
+
+// spoolLongLine is readLongLine for a lazy clone, which must know the key before it stores the value.
+// The key may follow the value, so that is copied to a temporary file.
+func spoolLongLine(ctx context.Context, reader *bufio.Reader, target staging.Target, prefix string,
+	lineNumber int) (block, error) {
+	spool, err := staging.CreateTemporaryFile(target.TemporaryDirectory)
+	if err != nil {
+		return block{}, err
+	}
+	defer spool.Close()
+	var size int64
+	line, err := splitLongLine(ctx, reader, lineNumber, func(content io.Reader) (err error) {
+		// The base64 decoder returns less than 1 KiB at a time. The wrapper hides the file's unbuffered ReadFrom.
+		buffered := bufio.NewWriterSize(struct{ io.Writer }{spool}, blockSize)
+		size, err = buffered.ReadFrom(content)
+		return cmp.Or(err, buffered.Flush())
+	})
+	if err != nil {
+		return line, err
+	}
+	// The envelope has an empty value, so parsing it stores nothing of the content.
+	records, err := parseBlock(ctx, line, target, prefix)
+	if err != nil || len(records) == 0 || records[0].Key == nil {
+		return line, err
+	}
+	key := string(records[0].Key)
+	knownValues, err := target.GetKnownValues(ctx, []string{key})
+	if err != nil {
+		return line, err
+	}
+	line.streamed, err = target.StoreUnlessKnown(ctx, knownValues[key], spool, size)
+	return line, err
+}
+
+// splitLongLine consumes a line, streams its value to readValue, and returns it with an empty value.
+func splitLongLine(ctx context.Context, reader *bufio.Reader, lineNumber int,
+	readValue func(io.Reader) error) (block, error) {
 	line := block{lineNumber: lineNumber}
 	var lastString []byte // the text of the string before the current position
 	for len(line.text) <= maxEnvelopeSize {
@@ -45,7 +95,7 @@ func readLongLine(ctx context.Context, reader *bufio.Reader, writer object.Write
 		}
 		if member == memberValue || member == memberBase64 {
 			lastString = nil
-			line.streamed, err = value.Write(writer, content)
+			err = readValue(content)
 		} else {
 			lastString, err = io.ReadAll(io.LimitReader(content, maxEnvelopeSize))
 		}

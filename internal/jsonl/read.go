@@ -11,8 +11,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -27,23 +27,40 @@ type block struct {
 	streamed value.Ref
 }
 
-// Read parses input on all cores, stores the values with writer, and yields the records in input
+// minLookupSize is the smallest value that a lazy clone compares with the current one before storing
+// it. For a smaller one, the lookup costs more than the copy.
+const minLookupSize = 1 << 10
+
+var byteOrderMark = []byte("\ufeff")
+
+// Read parses input on all cores, stores the values in target, and yields the records in input
 // order. It adds prefix to each key. A bad line ends the sequence with failure.ErrInvalid.
-func Read(ctx context.Context, input io.Reader, writer object.Writer, prefix string) iter.Seq2[Record, error] {
-	return pipeline.Flatten(pipeline.Map(ctx, splitBlocks(ctx, input, writer), func(_ context.Context, lines block) ([]Record, error) {
-		return parseBlock(lines, writer, prefix)
-	}))
+func Read(ctx context.Context, input io.Reader, target staging.Target, prefix string) iter.Seq2[Record, error] {
+	parse := func(ctx context.Context, lines block) ([]Record, error) {
+		return parseBlock(ctx, lines, target, prefix)
+	}
+	return pipeline.Flatten(pipeline.Map(ctx, splitBlocks(ctx, input, target, prefix), parse))
 }
 
-func splitBlocks(ctx context.Context, input io.Reader, writer object.Writer) iter.Seq2[block, error] {
+// newTextReader returns input as UTF-8. A byte order mark selects UTF-16, which Windows PowerShell writes.
+func newTextReader(input io.Reader) (*bufio.Reader, error) {
+	reader := bufio.NewReaderSize(input, blockSize)
+	start, err := reader.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
+		reader = bufio.NewReaderSize(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), blockSize)
+	}
+	return reader, nil
+}
+
+func splitBlocks(ctx context.Context, input io.Reader, target staging.Target, prefix string) iter.Seq2[block, error] {
 	return func(yield func(block, error) bool) {
-		// A byte order mark selects UTF-16, which Windows PowerShell writes, or is dropped.
-		reader := bufio.NewReaderSize(input, blockSize)
-		if start, err := reader.Peek(2); err != nil && !errors.Is(err, io.EOF) {
+		reader, err := newTextReader(input)
+		if err != nil {
 			yield(block{}, err)
 			return
-		} else if string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
-			reader = bufio.NewReaderSize(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), blockSize)
 		}
 		for lineNumber := 1; ; {
 			text, err := reader.Peek(blockSize)
@@ -60,7 +77,7 @@ func splitBlocks(ctx context.Context, input io.Reader, writer object.Writer) ite
 				lineNumber += bytes.Count(text, []byte("\n"))
 				_, err = reader.Discard(len(text))
 			} else {
-				lines, err = readLongLine(ctx, reader, writer, lineNumber)
+				lines, err = readLongLine(ctx, reader, target, prefix, lineNumber)
 				lineNumber++
 			}
 			if !yield(lines, err) || err != nil || isLast {
@@ -70,15 +87,16 @@ func splitBlocks(ctx context.Context, input io.Reader, writer object.Writer) ite
 	}
 }
 
-func parseBlock(lines block, writer object.Writer, prefix string) ([]Record, error) {
+func parseBlock(ctx context.Context, lines block, target staging.Target, prefix string) ([]Record, error) {
 	parser := &lineParser{prefix: prefix}
 	records := make([]Record, 0, min(bytes.Count(lines.text, []byte("\n"))+1, len(lines.text)/32))
 	var keys []byte
+	var deferredValues []deferredValue
 	lineNumber := lines.lineNumber - 1
 	for line := range bytes.Lines(lines.text) {
 		lineNumber++
 		// Concatenated files have a byte order mark at the start of each.
-		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) == 0 {
+		if line = bytes.TrimSpace(bytes.TrimPrefix(line, byteOrderMark)); len(line) == 0 {
 			continue
 		}
 		content, err := parser.parseLine(line)
@@ -93,8 +111,10 @@ func parseBlock(lines block, writer object.Writer, prefix string) ([]Record, err
 		case parser.members&memberDelete != 0:
 		case lines.streamed != value.Ref{}:
 			record.Value = lines.streamed
+		case target.IsLazy && len(content) >= minLookupSize:
+			deferredValues = append(deferredValues, deferredValue{len(records), bytes.Clone(content)})
 		default:
-			if record.Value, err = value.WriteBytes(writer, content); err != nil {
+			if record.Value, err = value.WriteBytes(target.Objects, content); err != nil {
 				return nil, err
 			}
 		}
@@ -102,5 +122,32 @@ func parseBlock(lines block, writer object.Writer, prefix string) ([]Record, err
 		record.Key = keys[len(keys)-len(parser.key):]
 		records = append(records, record)
 	}
-	return records, nil
+	return records, storeDeferredValues(ctx, target, records, deferredValues)
+}
+
+// deferredValue is a value that is stored after its key has been looked up.
+type deferredValue struct {
+	recordIndex int
+	content     []byte
+}
+
+// storeDeferredValues sets the Value of the record of each of values.
+func storeDeferredValues(ctx context.Context, target staging.Target, records []Record, values []deferredValue) error {
+	keys := make([]string, len(values))
+	for index, deferred := range values {
+		keys[index] = string(records[deferred.recordIndex].Key)
+	}
+	knownValues, err := target.GetKnownValues(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for index, deferred := range values {
+		content := bytes.NewReader(deferred.content)
+		ref, err := target.StoreUnlessKnown(ctx, knownValues[keys[index]], content, content.Size())
+		if err != nil {
+			return err
+		}
+		records[deferred.recordIndex].Value = ref
+	}
+	return nil
 }

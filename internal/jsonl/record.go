@@ -107,7 +107,7 @@ func (p *lineParser) readObject(line []byte) error {
 		return err
 	}
 	if _, err := p.decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return errors.New("unexpected text after the object; write one JSON object per line, without commas between lines")
+		return errors.New("unexpected text after the object; end each object with LF or CRLF, not a comma or a lone CR")
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ type encodedGroup struct {
 }
 
 // Write writes one line for each entry to output, and returns their number. It reports the size of
-// the values that it has written to addProgress.
+// the values that it has written to addProgress. The line of an entry without a value has "error".
 func Write(ctx context.Context, output io.Writer, reader object.Reader, entries iter.Seq2[tree.Entry, error], addProgress func(byteCount int64)) (keyCount int64, err error) {
 	groups := staging.MapValues(ctx, reader, entries, func(ctx context.Context, group []tree.Entry) (encodedGroup, error) {
 		if group[0].Value.Size > staging.GroupSize {
@@ -76,12 +76,17 @@ func encodeLines(ctx context.Context, reader object.Reader, entries []tree.Entry
 	}
 	text := make([]byte, 0, size)
 	for _, entry := range entries {
+		var err error
+		if text, err = appendKey(text, entry.Key); err != nil {
+			return nil, err
+		}
+		if entry.Value.IsZero() {
+			text = append(text, `,"error":"not found"}`+"\n"...)
+			continue
+		}
 		content, err := value.ReadAll(ctx, reader, entry.Value, maxTextSize)
 		if err != nil {
 			return nil, fmt.Errorf("read key %q: %w", entry.Key, err)
-		}
-		if text, err = appendKey(text, entry.Key); err != nil {
-			return nil, err
 		}
 		if utf8.Valid(content) {
 			text, _ = jsontext.AppendQuote(append(text, `,"value":`...), content) // fails only for invalid UTF-8

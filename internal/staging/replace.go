@@ -8,9 +8,10 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// AddDeletions yields edits, and a deletion for each key of existing that edits does not name. Both
-// inputs and the result are in ascending key order.
-func AddDeletions(edits, existing iter.Seq2[tree.Entry, error]) iter.Seq2[tree.Entry, error] {
+// AddDeletions yields edits, and a deletion for each key of existing that edits does not name and
+// for which isMissing returns true. Both inputs and the result are in ascending key order.
+func AddDeletions(edits, existing iter.Seq2[tree.Entry, error],
+	isMissing func(string) bool) iter.Seq2[tree.Entry, error] {
 	return func(yield func(tree.Entry, error) bool) {
 		// Pulling groups instead of entries saves a coroutine switch for each key.
 		keys := pipeline.Convert(existing, func(entry tree.Entry) []byte { return entry.Key })
@@ -30,7 +31,8 @@ func AddDeletions(edits, existing iter.Seq2[tree.Entry, error]) iter.Seq2[tree.E
 				if len(group) == 0 || (limit != nil && bytes.Compare(group[0], limit) > 0) {
 					return true
 				}
-				if !bytes.Equal(group[0], limit) && !yield(tree.Entry{Key: group[0]}, nil) {
+				isDeleted := !bytes.Equal(group[0], limit) && isMissing(string(group[0]))
+				if isDeleted && !yield(tree.Entry{Key: group[0]}, nil) {
 					return false
 				}
 			}

@@ -3,10 +3,8 @@
 package staging
 
 import (
-	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -30,7 +28,7 @@ type Sorter struct {
 	// At most one spill runs in the background. It owns spilled, file, fileSize and spillErr.
 	spilling sync.WaitGroup
 	spillErr error
-	file     *os.File
+	file     *TemporaryFile
 	fileSize int64
 }
 
@@ -76,11 +74,9 @@ func (s *Sorter) waitForSpill() error {
 // spillRuns merges runs into one run at the end of the temporary file.
 func (s *Sorter) spillRuns(runs []run) (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.directory, "sort-*.tmp"); err != nil {
+		if s.file, err = CreateTemporaryFile(s.directory); err != nil {
 			return err
 		}
-		// An unlinked file is freed even if the process is killed. Windows refuses, so Close tries again.
-		_ = os.Remove(s.file.Name())
 	}
 	offsets := []int64{s.fileSize}
 	var block []byte
@@ -139,9 +135,5 @@ func (s *Sorter) Close() error {
 	if s.file == nil {
 		return nil
 	}
-	err := s.file.Close()
-	if removeErr := os.Remove(s.file.Name()); !errors.Is(removeErr, os.ErrNotExist) {
-		err = errors.Join(err, removeErr)
-	}
-	return err
+	return s.file.Close()
 }

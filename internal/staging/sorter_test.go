@@ -76,15 +76,16 @@ func TestSorterReportsFailedSpill(t *testing.T) {
 }
 
 func TestAddDeletions(t *testing.T) {
+	isMissing := func(key string) bool { return key[len(key)-1]%4 != 0 }
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, counts := range [][2]int{{0, 0}, {0, 5000}, {5000, 0}, {5000, 3000}, {30, 5000}} {
 		editSorter, existingSorter := NewSorter(t.TempDir()), NewSorter(t.TempDir())
 		expected := addRandomEdits(t, random, editSorter, counts[0])
 		for key := range addRandomEdits(t, random, existingSorter, counts[1]) {
-			if _, found := expected[key]; !found {
+			if _, found := expected[key]; !found && isMissing(key) {
 				expected[key] = value.Ref{}
 			}
 		}
-		checkEdits(t, AddDeletions(editSorter.Drain(), existingSorter.Drain()), expected)
+		checkEdits(t, AddDeletions(editSorter.Drain(), existingSorter.Drain(), isMissing), expected)
 	}
 }

@@ -19,13 +19,20 @@ func MapValues[T any](ctx context.Context, reader object.Reader, entries iter.Se
 	const entryOverhead = 128
 	groups := pipeline.Group(entries, GroupSize, func(entry tree.Entry) int64 { return entryOverhead + int64(len(entry.Key)) + entry.Value.Size })
 	return pipeline.Map(ctx, groups, func(ctx context.Context, group []tree.Entry) (result T, err error) {
-		hashes := make([]object.Hash, len(group))
-		for index, entry := range group {
-			hashes[index] = entry.Value.Hash
-		}
-		if err := reader.Prefetch(ctx, hashes); err != nil {
+		if err := PrefetchValues(ctx, reader, group); err != nil {
 			return result, err
 		}
 		return transform(ctx, group)
 	})
+}
+
+// PrefetchValues prefetches the values of entries in one batch. It ignores an entry without a value.
+func PrefetchValues(ctx context.Context, reader object.Reader, entries []tree.Entry) error {
+	hashes := make([]object.Hash, 0, len(entries))
+	for _, entry := range entries {
+		if !entry.Value.IsZero() {
+			hashes = append(hashes, entry.Value.Hash)
+		}
+	}
+	return reader.Prefetch(ctx, hashes)
 }

@@ -1,0 +1,125 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// maxSeparateSyncCount is the number of small files, or of directories, that are synced one by one.
+// For more, syncing the whole file system is faster, although it also waits for other programs' data.
+const maxSeparateSyncCount = 256
+
+// Destination is a directory that one export writes to. Nothing is written outside it, through a
+// symbolic link below it, or under a reserved name.
+type Destination struct {
+	// directory is absolute, and contains no symbolic link.
+	directory string
+	root      *os.Root
+	syncer    fileSystemSyncer
+
+	// lockName names the lock file of this export, and starts the names of its temporary files.
+	lockName string
+	unlock   func()
+	// createdCount counts the temporary files, and pendingCount those that still exist.
+	createdCount, pendingCount atomic.Int64
+}
+
+// OpenDestination creates directory if it is absent, and deletes the temporary files that killed
+// exports have left in it.
+func OpenDestination(directory string) (*Destination, error) {
+	if directory == "" {
+		return nil, failure.Errorf(failure.ErrInvalid, "the path of the output directory is empty")
+	}
+	directory, err := resolveDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(strings.Split(filepath.ToSlash(directory), "/"), isReservedName) {
+		return nil, failure.Errorf(failure.ErrInvalid,
+			"cannot export to %q, which is within the metadata directory of a repository", directory)
+	}
+	if _, err := os.Stat(directory); err != nil {
+		if err := ignoreUnsupportedSync(vfs.MkdirAll(vfs.OS, directory, true)); err != nil {
+			return nil, err
+		}
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	d := &Destination{directory: directory, root: root, syncer: openFileSystemSyncer(directory)}
+	d.cleanKilledExports()
+	d.createLock()
+	return d, nil
+}
+
+// resolveDirectory returns the absolute path of directory, which need not exist, without symbolic links.
+func resolveDirectory(directory string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(directory)
+	if parent := filepath.Dir(filepath.Clean(directory)); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		resolved, err = resolveDirectory(parent)
+		return filepath.Join(resolved, filepath.Base(filepath.Clean(directory))), err
+	}
+	if err != nil || filepath.IsAbs(resolved) {
+		return resolved, err
+	}
+	workingDirectory, err := syscall.Getwd() // unlike os.Getwd, it returns no symbolic link
+	return filepath.Join(workingDirectory, resolved), err
+}
+
+// Close deletes the temporary files that an error has left, and releases d.
+func (d *Destination) Close() error {
+	var err error
+	if d.pendingCount.Load() > 0 {
+		err = d.deleteTemporaryFiles(d.lockName)
+	}
+	d.removeLock()
+	d.syncer.close()
+	return errors.Join(err, d.root.Close())
+}
+
+// syncAncestors makes the creation, renaming or deletion of the entries at paths durable.
+func (d *Destination) syncAncestors(ctx context.Context, paths []string) error {
+	ancestors := map[string]bool{}
+	for _, entryPath := range paths {
+		for directory := path.Dir(entryPath); !ancestors[directory]; directory = path.Dir(directory) {
+			ancestors[directory] = true
+		}
+	}
+	isFileSystemSynced := len(ancestors) > maxSeparateSyncCount
+	if isFileSystemSynced {
+		if err := d.syncer.syncAll(); err != nil {
+			return err
+		}
+	}
+	directories := pipeline.IterateSlice(slices.Collect(maps.Keys(ancestors)))
+	return pipeline.ForEach(ctx, directories, func(_ context.Context, directory string) error {
+		directory = filepath.Join(d.directory, directory)
+		info, err := os.Lstat(directory)
+		if errors.Is(err, fs.ErrNotExist) || (err == nil && isFileSystemSynced && d.syncer.covers(info)) {
+			return nil
+		}
+		return ignoreUnsupportedSync(vfs.OS.SyncDirectory(directory))
+	})
+}
+
+// ignoreUnsupportedSync drops the error of a file system, such as SMB, that cannot sync a directory.
+func ignoreUnsupportedSync(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}

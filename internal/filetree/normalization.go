@@ -1,0 +1,87 @@
+package filetree
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// nameGroup holds the names in one directory that differ only in Unicode normalization. The name of a
+// subdirectory ends in "/".
+type nameGroup struct {
+	fileNames []string
+	keyNames  []string
+}
+
+// chooseKeyNames returns, for each of entries, its name in a key that starts with keyPrefix. That is
+// the entry's own name, unless the existing keys have the same name in another normalization form. So
+// a file keeps its key when a copy through macOS converts its name from NFC to NFD.
+func (s *Source) chooseKeyNames(ctx context.Context, keyPrefix string, entries []fs.DirEntry) ([]string, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	groups := map[string]*nameGroup{}
+	entryGroups := make([]*nameGroup, len(entries))
+	for index, entry := range entries {
+		name := getListedName(entry)
+		composed := norm.NFC.String(name)
+		if groups[composed] == nil {
+			groups[composed] = &nameGroup{}
+		}
+		group := groups[composed]
+		group.fileNames = append(group.fileNames, name)
+		entryGroups[index] = group
+	}
+	err := tree.VisitNames(ctx, s.target.Objects, s.target.Root, keyPrefix, func(name string) {
+		if group := groups[norm.NFC.String(name)]; group != nil {
+			group.keyNames = append(group.keyNames, name)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = strings.TrimSuffix(entryGroups[index].assignKeyName(getListedName(entry)), "/")
+	}
+	maps.DeleteFunc(groups, func(_ string, group *nameGroup) bool { return len(group.keyNames) < 2 })
+	for _, composed := range slices.Sorted(maps.Keys(groups)) {
+		keyNames := groups[composed].keyNames
+		s.options.ReportWarning(fmt.Sprintf("%+q and %+q are separate keys, but differ only in Unicode normalization",
+			keyPrefix+keyNames[0], keyPrefix+keyNames[1]))
+	}
+	return names, nil
+}
+
+// assignKeyName returns the key name for fileName, and adds it to g.keyNames if it is new. If the
+// directory holds several forms of the name, each keeps its own, so that no file is lost.
+func (g *nameGroup) assignKeyName(fileName string) string {
+	if slices.Contains(g.keyNames, fileName) {
+		return fileName
+	}
+	if len(g.fileNames) == 1 && len(g.keyNames) > 0 {
+		return g.keyNames[0]
+	}
+	g.keyNames = append(g.keyNames, fileName)
+	return fileName
+}
+
+// getListedName returns the name of entry in the form of tree.VisitNames.
+func getListedName(entry fs.DirEntry) string {
+	if entry.IsDir() {
+		return entry.Name() + "/"
+	}
+	return entry.Name()
+}
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf })
+}

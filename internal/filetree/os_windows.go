@@ -1,0 +1,14 @@
+package filetree
+
+import (
+	"io/fs"
+	"os"
+)
+
+const (
+	readOpenFlags      = os.O_RDONLY
+	directoryOpenFlags = os.O_RDONLY
+	createOpenFlags    = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+)
+
+func copyOwner(*os.File, fs.FileInfo) {}

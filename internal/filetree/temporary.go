@@ -1,0 +1,137 @@
+package filetree
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// minSeparateSyncSize is the size from which a file is always synced by itself.
+const minSeparateSyncSize = 1 << 20
+
+// temporaryFile is a complete file in the directory of its final name.
+type temporaryFile struct {
+	name string
+	size int64
+	// handle is the open file, which needs syncAndClose. If it is nil, the file is closed, and
+	// fileSystemSyncer.syncAll makes it durable. That never applies to the first file of a Destination.
+	handle *os.File
+}
+
+func (t temporaryFile) syncAndClose() error {
+	return errors.Join(t.handle.Sync(), t.handle.Close())
+}
+
+// writeTemporary creates a file in parent with the output of writeContent. Unless replaced is nil, the
+// file gets its permissions and owner.
+func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo,
+	writeContent func(io.Writer) error) (temporaryFile, error) {
+	number := d.createdCount.Add(1)
+	temporary := temporaryFile{name: d.lockName + "." + strconv.FormatInt(number, 10)}
+	mode := fs.FileMode(0o666)
+	if replaced != nil {
+		mode = replaced.Mode().Perm()
+	}
+	file, err := parent.OpenFile(temporary.name, createOpenFlags, mode)
+	if err != nil {
+		return temporary, err
+	}
+	d.pendingCount.Add(1)
+	if replaced != nil {
+		copyOwner(file, replaced)
+		_ = file.Chmod(mode) // undoes the umask, on a file system that has permissions
+	}
+	writeErr := writeContent(file)
+	info, statErr := file.Stat()
+	if err := cmp.Or(writeErr, statErr); err != nil {
+		file.Close()
+		_ = d.removeTemporary(parent, temporary) // Destination.Close tries again
+		return temporary, err
+	}
+	temporary.size = info.Size()
+	if number > maxSeparateSyncCount && info.Size() < minSeparateSyncSize && d.syncer.covers(info) {
+		return temporary, file.Close()
+	}
+	temporary.handle = file
+	return temporary, nil
+}
+
+func (d *Destination) renameTemporary(parent *os.Root, temporary temporaryFile, name string) error {
+	if err := parent.Rename(temporary.name, name); err != nil {
+		return err
+	}
+	d.pendingCount.Add(-1)
+	return nil
+}
+
+func (d *Destination) removeTemporary(parent *os.Root, temporary temporaryFile) error {
+	if err := parent.Remove(temporary.name); err != nil {
+		return err
+	}
+	d.pendingCount.Add(-1)
+	return nil
+}
+
+// createLock creates a lock file in the root, which shows other exports that the temporary files of d
+// are in use. If that fails, as in a read-only root, they are only not cleaned up after a kill.
+func (d *Destination) createLock() {
+	const identifierLength = 12
+	d.lockName = temporaryPrefix + rand.Text()[:identifierLength]
+	lockPath := filepath.Join(d.directory, d.lockName)
+	if unlock, err := vfs.OS.TryLock(lockPath); err == nil {
+		d.unlock = unlock
+		// An empty lock file may be one that is created but not yet locked, so cleanKilledExports ignores it.
+		_ = os.Truncate(lockPath, 1)
+	}
+}
+
+func (d *Destination) removeLock() {
+	if d.unlock != nil {
+		d.unlock()
+	}
+	_ = d.root.Remove(d.lockName) // otherwise the next export removes it
+}
+
+// cleanKilledExports deletes the temporary files of each export whose lock file is no longer locked.
+// After an error, the lock file remains for the next export.
+func (d *Destination) cleanKilledExports() {
+	for entry, err := range listDirectory(d.directory) {
+		if err != nil {
+			return
+		}
+		identifier, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix)
+		if !isTemporary || strings.Contains(identifier, ".") {
+			continue
+		}
+		if info, err := entry.Info(); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+			continue
+		}
+		unlock, err := vfs.OS.TryLock(filepath.Join(d.directory, entry.Name()))
+		if err != nil {
+			continue
+		}
+		unlock()
+		if d.deleteTemporaryFiles(entry.Name()) == nil {
+			_ = d.root.Remove(entry.Name())
+		}
+	}
+}
+
+// deleteTemporaryFiles deletes the temporary files of the export with lockName, in all directories.
+func (d *Destination) deleteTemporaryFiles(lockName string) error {
+	isTemporary := func(filePath string) bool { return strings.HasPrefix(path.Base(filePath), lockName+".") }
+	paths := pipeline.Filter(d.listFiles(func(string) bool { return true }), isTemporary)
+	_, err := d.deleteFiles(context.Background(), paths, d.root.Remove)
+	return err
+}

@@ -1,0 +1,123 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// errStopped ends a walk whose consumer has left its loop.
+var errStopped = errors.New("iteration stopped")
+
+// listFiles yields the regular files of s, and skips the other entries. It follows no symbolic link
+// below the directory of s.
+func (s *Source) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
+	return func(yield func(sourceFile, error) bool) {
+		w := walker{source: s, yield: yield}
+		err := w.walkDirectory(ctx, "", s.options.Prefix)
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(sourceFile{}, err)
+		}
+	}
+}
+
+type walker struct {
+	source *Source
+	yield  func(sourceFile, error) bool
+}
+
+// walkDirectory visits the entries whose paths start with pathPrefix, which is empty or ends in "/".
+// Their keys start with keyPrefix. It returns a skipError if a subdirectory cannot be listed.
+func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string) error {
+	visitEntry := func(entry fs.DirEntry, keyName string) error {
+		file := sourceFile{path: pathPrefix + entry.Name(), key: keyPrefix + keyName}
+		err := w.visitEntry(ctx, entry, file)
+		if w.source.skipFile(file, err) {
+			return nil
+		}
+		return err
+	}
+	// The key of a name outside ASCII depends on the other names, so it waits for the whole listing.
+	var unicodeEntries []fs.DirEntry
+	for entry, err := range listDirectory(filepath.Join(w.source.directory, pathPrefix)) {
+		if err != nil && pathPrefix == "" {
+			return failure.Errorf(failure.ErrInvalid, "%w", err)
+		}
+		if err != nil {
+			return newAccessError(err)
+		}
+		if !isASCII(entry.Name()) {
+			unicodeEntries = append(unicodeEntries, entry)
+		} else if err := visitEntry(entry, entry.Name()); err != nil {
+			return err
+		}
+	}
+	keyNames, err := w.source.chooseKeyNames(ctx, keyPrefix, unicodeEntries)
+	if err != nil {
+		return err
+	}
+	for index, entry := range unicodeEntries {
+		if err := visitEntry(entry, keyNames[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitEntry yields a regular file, walks a directory, or returns a skipError.
+func (w walker) visitEntry(ctx context.Context, entry fs.DirEntry, file sourceFile) error {
+	if isOwnName(entry.Name()) {
+		return nil
+	}
+	if pattern := w.source.excludes.findMatch(file.path, entry.IsDir()); pattern != "" {
+		return &skipError{SkipExcluded, fmt.Sprintf("it matches the pattern %q", pattern)}
+	}
+	switch {
+	case isReservedName(entry.Name()):
+		return errReserved
+	case entry.IsDir():
+		return w.walkDirectory(ctx, file.path+"/", file.key+"/")
+	case !entry.Type().IsRegular():
+		return errNotRegular
+	}
+	if err := tree.ValidateKey([]byte(file.key)); err != nil {
+		return &skipError{SkipInvalidName, err.Error()}
+	}
+	if !w.yield(file, nil) {
+		return errStopped
+	}
+	return nil
+}
+
+// listDirectory yields the entries of a directory. Unlike os.ReadDir, it neither sorts nor holds them.
+func listDirectory(path string) iter.Seq2[fs.DirEntry, error] {
+	const batchSize = 1024
+	return func(yield func(fs.DirEntry, error) bool) {
+		directory, err := os.OpenFile(path, directoryOpenFlags, 0)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer directory.Close()
+		for err == nil {
+			var entries []fs.DirEntry
+			entries, err = directory.ReadDir(batchSize)
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+	}
+}

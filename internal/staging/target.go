@@ -1,0 +1,52 @@
+package staging
+
+import (
+	"context"
+	"io"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// Target is the repository that an import writes to.
+type Target struct {
+	Objects object.ReadWriter
+	// Root is the staged tree at the start of the import.
+	Root object.Hash
+	// IsLazy is set if values under Root may be on a server only.
+	IsLazy bool
+	// TemporaryDirectory has room for a temporary copy of a value.
+	TemporaryDirectory string
+}
+
+// GetKnownValues returns the values of keys that an import must not store again. It returns none for
+// a full clone, whose store already ignores the objects that it holds.
+func (t Target) GetKnownValues(ctx context.Context, keys []string) (map[string]value.Ref, error) {
+	if !t.IsLazy || len(keys) == 0 {
+		return nil, nil
+	}
+	return tree.GetMany(ctx, t.Objects, t.Root, keys)
+}
+
+// StoreUnlessKnown stores content as a value, unless it equals knownValue, which may be zero. If content
+// does not have size bytes, the result's Size differs from size.
+func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, content io.ReaderAt,
+	size int64) (value.Ref, error) {
+	openContent := func() io.Reader { return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1)) }
+	if !knownValue.IsZero() && knownValue.Size == size {
+		if ref, err := value.Write(Hasher{}, openContent()); err != nil || ref == knownValue {
+			return ref, err
+		}
+	}
+	return value.Write(t.Objects, openContent())
+}
+
+// Hasher is the object.Writer that computes hashes and stores nothing.
+type Hasher struct{}
+
+// Write implements object.Writer.
+func (Hasher) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	return object.ComputeHash(kind, body), nil
+}
