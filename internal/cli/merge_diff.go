@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -71,25 +72,42 @@ func formatDifference(difference bkv.Difference) string {
 		case text == nil:
 			return "(absent)"
 		case difference.Field != nil:
-			return *text
+			return formatLine(*text)
 		}
 		return formatCell(*text)
 	}
+	var element string
 	switch {
 	case difference.Field != nil:
-		return fmt.Sprintf("%s: %s -> %s", formatCell(cmp.Or(*difference.Field, "(document)")), format(difference.Old), format(difference.New))
+		element = formatCell(cmp.Or(*difference.Field, "(document)"))
 	case difference.Row != nil:
-		return fmt.Sprintf("row %s, %s: %s -> %s", formatCell(strings.Join(difference.Row, "/")), formatCell(difference.Column), format(difference.Old), format(difference.New))
+		element = "row " + formatCell(strings.Join(difference.Row, "/"))
+		if difference.Occurrence > 0 {
+			element += fmt.Sprintf(" (occurrence %d)", difference.Occurrence)
+		}
+		element += ", " + formatCell(difference.Column)
+	case difference.Column != "":
+		element = "column"
 	case difference.Old != nil:
-		return "- " + *difference.Old
+		return "- " + formatLine(*difference.Old)
+	default:
+		return "+ " + formatLine(*difference.New)
 	}
-	return "+ " + *difference.New
+	return fmt.Sprintf("%s: %s -> %s", element, format(difference.Old), format(difference.New))
+}
+
+// formatLine quotes text that has control characters other than tabs, or bytes of a legacy encoding.
+func formatLine(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(strings.ReplaceAll(text, "\t", ""), isUnsafe) {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
 // formatCell quotes text whose extent would otherwise be unclear.
 func formatCell(text string) string {
-	if text == "" || text != strings.TrimSpace(text) || strings.ContainsFunc(text, isUnsafe) {
+	if text == "" || text != strings.TrimSpace(text) || strings.Contains(text, "\t") {
 		return strconv.Quote(text)
 	}
-	return text
+	return formatLine(text)
 }

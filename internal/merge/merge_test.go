@@ -321,7 +321,7 @@ func TestPartialResolutionKeepsOtherCells(t *testing.T) {
 		t.Error("preferring the same side in both directions gives two hashes")
 	}
 	deleting := f.addCommit(contents{"t.csv": "id,v,w\n2,0,0\n"}, root)
-	f.expectConflict(prefer("t.csv", TakeOurs), "t.csv", "deleted on one side", a, deleting)
+	f.expectConflict(Options{}, "t.csv", "deleted on one side", a, deleting)
 	f.expectConflict(prefer("k", TakeOurs), "k", "no rule merges it", f.addCommit(contents{"k": "1"}, root), f.addCommit(contents{"k": "2"}, root))
 	if _, err := f.runMerge(prefer("t.csv", TakeOurs), a, b, deleting); !errors.Is(err, failure.ErrInvalid) {
 		t.Errorf("preferring one of three sides = %v", err)

@@ -1,11 +1,11 @@
 package rules
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -27,8 +27,55 @@ type jsonValue struct {
 	leadingSpace, label, trailingSpace string
 }
 
+// isNonFinite reports whether token is one of the numbers that Python writes, although JSON lacks them.
+func isNonFinite(token string) bool {
+	return token == "NaN" || token == "Infinity" || token == "-Infinity"
+}
+
+// replaceTokens applies replace to each string, number and literal name of a JSON text.
+func replaceTokens(text string, replace func(token string) string) string {
+	const punctuation = jsonSpace + `{}[],:"`
+	var output strings.Builder
+	output.Grow(len(text))
+	for text != "" {
+		length := 1
+		if text[0] == '"' {
+			for length < len(text) && text[length] != '"' {
+				if text[length] == '\\' {
+					length++
+				}
+				length++
+			}
+			length = min(length+1, len(text))
+		} else if strings.IndexByte(punctuation, text[0]) < 0 {
+			for length < len(text) && strings.IndexByte(punctuation, text[length]) < 0 {
+				length++
+			}
+		}
+		output.WriteString(replace(text[:length]))
+		text = text[length:]
+	}
+	return output.String()
+}
+
+// maskNonFinite replaces each non-finite number with a valid one of the same length, which keeps all offsets.
+func maskNonFinite(text string) string {
+	if !strings.Contains(text, "NaN") && !strings.Contains(text, "Infinity") {
+		return text
+	}
+	return replaceTokens(text, func(token string) string {
+		if isNonFinite(token) {
+			return strings.Repeat("1", len(token))
+		}
+		return token
+	})
+}
+
 func parseJSON(text string) (*jsonValue, error) {
-	decoder := jsontext.NewDecoder(strings.NewReader(text))
+	// The decoder would take two names that differ only in bytes of a legacy encoding for duplicates.
+	isLegacy := !utf8.ValidString(text)
+	decoder := jsontext.NewDecoder(strings.NewReader(maskNonFinite(text)),
+		jsontext.AllowInvalidUTF8(isLegacy), jsontext.AllowDuplicateNames(isLegacy))
 	document, err := parseJSONValue(decoder, text, new(0))
 	if err == nil {
 		document.leadingSpace = text[:int(decoder.InputOffset())-len(document.text)]
@@ -41,7 +88,7 @@ func parseJSON(text string) (*jsonValue, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot read a version as JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
+		return nil, errors.New(strings.TrimPrefix(err.Error(), "jsontext: "))
 	}
 	return document, nil
 }
@@ -87,22 +134,41 @@ func parseJSONValue(decoder *jsontext.Decoder, text string, memberCount *int) (*
 		}
 		member.label = strings.TrimLeft(prefix, jsonSpace)
 		member.leadingSpace = prefix[:len(prefix)-len(member.label)]
-		object.members.addElement(name, member) // the decoder rejects duplicate names
+		if !utf8.ValidString(member.label) {
+			name = member.label[1:strings.LastIndexByte(member.label, '"')]
+		}
+		if !object.members.addElement(name, member) {
+			return nil, fmt.Errorf("duplicate object member name %.80q", name)
+		}
 		previous = member
 	}
 }
 
-// getCanonicalText ignores white space, member order and string escapes, but not the spelling of
-// numbers. It is empty for an absent value.
-func (v *jsonValue) getCanonicalText() string {
-	if v == nil {
-		return ""
+// getCanonicalText ignores white space, member order, string escapes and, if isNumeric is set, the spelling
+// of numbers. It is empty for an absent value, and is meant only for comparison.
+func (v *jsonValue) getCanonicalText(isNumeric bool) string {
+	// What JSON cannot express becomes a string with this prefix.
+	const escape = `\u0000\uffff`
+	return formatJSON(replaceTokens(v.getText(), func(token string) string {
+		if isNumeric {
+			if number, isNumber := normalizeNumber(token, '.'); isNumber {
+				return `"` + escape + number + `"`
+			}
+		}
+		if isNonFinite(token) || !utf8.ValidString(token) {
+			return fmt.Sprintf(`"%s %x"`, escape, token)
+		}
+		return token
+	}))
+}
+
+// formatJSON returns text in compact form with sorted members, or unchanged if it is not strict JSON.
+func formatJSON(text string) string {
+	formatted := jsontext.Value(text)
+	if err := formatted.Format(jsontext.ReorderRawObjects(true)); err != nil {
+		return text
 	}
-	canonical := jsontext.Value(v.text)
-	if err := canonical.Format(jsontext.ReorderRawObjects(true)); err != nil {
-		return v.text
-	}
-	return string(canonical)
+	return string(formatted)
 }
 
 func (v *jsonValue) getText() string {
@@ -114,69 +180,33 @@ func (v *jsonValue) getText() string {
 
 func (v *jsonValue) isObject() bool { return v != nil && v.members != nil }
 
-func mergeJSON(texts versions[string], conflicts *conflictList) (string, error) {
-	var documents versions[*jsonValue]
-	for index, text := range texts {
-		if index == baseIndex && text == "" {
-			continue
-		}
-		var err error
-		if documents[index], err = parseJSON(text); err != nil {
-			return "", err
-		}
+// getMembers returns an empty sequence unless v is an object.
+func (v *jsonValue) getMembers() *sequence[jsonValue] {
+	if !v.isObject() {
+		return &sequence[jsonValue]{}
 	}
-	merged := mergeJSONValues(documents, "", conflicts)
-	return merged.leadingSpace + merged.text + merged.trailingSpace, conflicts.getError()
+	return v.members
 }
 
-// mergeJSONValues returns the text and surrounding space of the merged value. Its text is empty if
-// the value is absent.
-func mergeJSONValues(values versions[*jsonValue], path jsontext.Pointer, conflicts *conflictList) jsonValue {
-	mergeSpace := func(getSpace func(*jsonValue) string) string {
-		return mergeStyle(mapVersions(values, func(value *jsonValue) string {
-			return getSpace(cmp.Or(value, values[baseIndex], values[leftIndex], values[rightIndex]))
-		}))
-	}
-	merged := jsonValue{
-		leadingSpace:  mergeSpace(func(value *jsonValue) string { return value.leadingSpace }),
-		label:         mergeSpace(func(value *jsonValue) string { return value.label }),
-		trailingSpace: mergeSpace(func(value *jsonValue) string { return value.trailingSpace }),
-	}
-	index, isClean := selectVersion(mapVersions(values, (*jsonValue).getText))
-	switch {
-	case isClean:
-	case values[leftIndex].isObject() && values[rightIndex].isObject():
-		members := mapVersions(values, func(value *jsonValue) *sequence[jsonValue] {
-			if !value.isObject() {
-				return &sequence[jsonValue]{}
-			}
-			return value.members
-		})
-		closingSpace := mergeSpace(func(value *jsonValue) string { return value.closingSpace })
-		merged.text = "{" + mergeJSONMembers(members, path, conflicts) + closingSpace + "}"
-		return merged
-	default:
-		canonical := mapVersions(values, (*jsonValue).getCanonicalText)
-		index, isClean = selectVersion(canonical)
-		if !isClean && isDeleted(values) {
-			conflicts.addDispute("field %.200q was deleted on one side and changed on the other", path)
-		} else if !isClean {
-			left, right := canonical[leftIndex], canonical[rightIndex]
-			conflicts.addDispute("field %.200q was changed to both %.40s and %.40s", path, min(left, right), max(left, right))
-		}
-	}
-	merged.text = values[index].getText()
-	return merged
+// The methods of jsontext.Pointer would replace the bytes of a legacy encoding.
+var (
+	pointerEscaper   = strings.NewReplacer("~", "~0", "/", "~1")
+	pointerUnescaper = strings.NewReplacer("~0", "~", "~1", "/")
+)
+
+func appendName(pointer jsontext.Pointer, name string) jsontext.Pointer {
+	return pointer + "/" + jsontext.Pointer(pointerEscaper.Replace(name))
 }
 
-func mergeJSONMembers(members versions[*sequence[jsonValue]], path jsontext.Pointer, conflicts *conflictList) string {
-	var output strings.Builder
-	separator := ""
-	for _, name := range mergeOrder(members) {
-		if member := mergeJSONValues(findVersions(members, name), path.AppendToken(name), conflicts); member.text != "" {
-			output.WriteString(separator + member.leadingSpace + member.label + member.text)
-			separator = member.trailingSpace + ","
+// findField returns the value at pointer or nil, and whether the object that would contain it exists.
+func (v *jsonValue) findField(pointer string) (field *jsonValue, hasParent bool) {
+	for _, token := range strings.Split(pointer, "/")[1:] {
+		if !v.isObject() {
+			return nil, false
 		}
+		v = v.members.elements[pointerUnescaper.Replace(token)]
 	}
-	return output.String()
+	return v, true
 }
+
+func locateField(pointer jsontext.Pointer) Location { return Location{Field: new(string(pointer))} }

@@ -1,52 +1,103 @@
 package rules
 
-import "strconv"
+// lineList is a text as lines.
+type lineList struct {
+	texts, terminators []string
+	style              lineStyle
+	// hunks turns the base's lines into these. It is empty for the base.
+	hunks []hunk
+}
 
-type textLine struct{ text, terminator string }
-
-// parseLines names each line by its text and the number of equal lines before it.
-func parseLines(text string) (*sequence[textLine], error) {
-	lines, counts := &sequence[textLine]{}, map[string]int{}
+func parseLines(text string) (*lineList, error) {
+	_, firstTerminator, _ := cutLine(text)
+	lines := &lineList{style: lineStyle{firstTerminator, hasFinalNewline(text)}}
 	for text != "" {
-		if len(lines.names) == maxElementCount {
+		if len(lines.texts) == maxElementCount {
 			return nil, newCountError("lines")
 		}
-		var line textLine
-		line.text, line.terminator, text = cutLine(text)
-		name := line.text
-		if count := counts[line.text]; count > 0 {
-			name += "\n" + strconv.Itoa(count)
-		}
-		counts[line.text]++
-		lines.addElement(name, &line)
+		line, terminator, rest := cutLine(text)
+		lines.texts = append(lines.texts, line)
+		lines.terminators = append(lines.terminators, terminator)
+		text = rest
 	}
 	return lines, nil
 }
 
-// mergeLines keeps the lines that either side added, and drops those that either side deleted.
-func mergeLines(texts versions[string]) (_ string, err error) {
-	var lines versions[*sequence[textLine]]
-	for index, text := range texts {
-		if lines[index], err = parseLines(text); err != nil {
-			return "", err
+// diffSides sets the hunks of both sides.
+func diffSides(lines versions[*lineList]) error {
+	for _, side := range sideIndexes {
+		hunks, err := diffSequences(lines[baseIndex].texts, lines[side].texts)
+		if err != nil {
+			return versionError{err, side}
+		}
+		lines[side].hunks = hunks
+	}
+	return nil
+}
+
+// diffTexts returns the lines of two texts, with the hunks between them in newLines.
+func diffTexts(oldText, newText string) (oldLines, newLines *lineList, err error) {
+	oldLines, newLines, err = parsePair(oldText, newText, parseLines)
+	if err != nil {
+		return nil, nil, err
+	}
+	newLines.hunks, err = diffSequences(oldLines.texts, newLines.texts)
+	return oldLines, newLines, err
+}
+
+func (l *lineList) getInserted(change hunk) []string { return l.texts[change.newStart:change.newEnd] }
+
+func (w *lineWriter) writeRange(lines *lineList, start, end int) {
+	for index := start; index < end; index++ {
+		w.writeLine(lines.texts[index], lines.terminators[index], lines.style)
+	}
+}
+
+// compareLines lists the deleted and the inserted lines. A moved line is both.
+func compareLines(oldText, newText string) ([]Difference, error) {
+	oldLines, newLines, err := diffTexts(oldText, newText)
+	if err != nil {
+		return nil, err
+	}
+	var differences []Difference
+	for _, change := range newLines.hunks {
+		for index := change.oldStart; index < change.oldEnd; index++ {
+			differences = append(differences, Difference{Old: &oldLines.texts[index]})
+		}
+		for index := change.newStart; index < change.newEnd; index++ {
+			differences = append(differences, Difference{New: &newLines.texts[index]})
 		}
 	}
-	styles := mapVersions(texts, func(text string) lineStyle {
-		_, terminator, _ := cutLine(text)
-		return lineStyle{terminator, hasFinalNewline(text)}
-	})
-	style := mergeLineStyles(styles)
-	writer := lineWriter{style: style}
-	for _, name := range mergeOrder(lines) {
-		line, source := findVersions(lines, name), leftIndex
-		if line[source] == nil {
-			source = rightIndex
+	return differences, nil
+}
+
+// region is a range of the base's lines, with the hunks of each side that together replace all of it.
+type region struct {
+	start, end int
+	hunks      versions[[]hunk]
+}
+
+// listRegions groups the hunks of both sides. isJoined reports whether a hunk belongs to the region before it.
+func listRegions(lines versions[*lineList], isJoined func(previous, next hunk) bool) []region {
+	var regions []region
+	var furthest hunk // the hunk with which the last region ends
+	pending := mapVersions(lines, func(list *lineList) []hunk { return list.hunks })
+	for len(pending[leftIndex]) > 0 || len(pending[rightIndex]) > 0 {
+		left, right := pending[leftIndex], pending[rightIndex]
+		side := leftIndex
+		if len(left) == 0 || len(right) > 0 && (right[0].oldStart < left[0].oldStart || right[0].precedes(left[0])) {
+			side = rightIndex
 		}
-		if !isDeleted(line) {
-			writer.writeLine(line[source].text, line[source].terminator, styles[source])
-			// An empty last line exists only through its terminator.
-			writer.style.hasFinalNewline = line[source].text == "" || style.hasFinalNewline
+		next := pending[side][0]
+		pending[side] = pending[side][1:]
+		if len(regions) == 0 || !isJoined(furthest, next) {
+			regions = append(regions, region{start: next.oldStart})
+		}
+		last := &regions[len(regions)-1]
+		last.hunks[side] = append(last.hunks[side], next)
+		if next.oldEnd >= last.end {
+			last.end, furthest = next.oldEnd, next
 		}
 	}
-	return writer.finishText(), nil
+	return regions
 }

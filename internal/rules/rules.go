@@ -6,17 +6,12 @@
 package rules
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
 )
 
@@ -35,112 +30,36 @@ type Strategy string
 
 // The strategies.
 const (
-	Conflict Strategy = "conflict"
-	JSON     Strategy = "json"
-	CSV      Strategy = "csv"
-	TSV      Strategy = "tsv"
-	Union    Strategy = "union"
+	AlwaysConflict Strategy = "conflict"
+	JSON           Strategy = "json"
+	CSV            Strategy = "csv"
+	TSV            Strategy = "tsv"
+	Union          Strategy = "union"
 )
 
 // Rule merges the values of the keys that match Pattern.
 type Rule struct {
 	Pattern  string
 	Strategy Strategy
-	// KeyColumns names the columns that identify a row. If it is empty, the first column does.
+	// KeyColumns names the columns that identify a row. If it is empty, rows are matched by position.
 	KeyColumns []string
+	// HasKeyNumbers is set if KeyColumns holds column numbers, from "1", although the table has a header.
+	HasKeyNumbers bool
 	// Delimiter separates cells. If it is 0, it is detected from each version's header.
 	Delimiter byte
 	// IsHeaderless is set for a table without a header. Its columns are named "1", "2" and so on.
 	IsHeaderless bool
+	// IsNumeric is set if two spellings of one number, such as 1.0 and 1.00, are the same value.
+	IsNumeric bool
 }
 
 // Set is an ordered list of rules. An empty Set makes every key changed on both sides a conflict.
 type Set []Rule
 
-// ruleTable is one [[rule]] of a rules file.
-type ruleTable struct {
-	Pattern   string   `toml:"pattern"`
-	Merge     Strategy `toml:"merge"`
-	Key       any      `toml:"key"`
-	Delimiter string   `toml:"delimiter"`
-	Header    *bool    `toml:"header"`
-}
-
-// Parse reads a rules file, in TOML. A malformed one is failure.ErrInvalid. The result is not nil.
-func Parse(data []byte) (Set, error) {
-	if len(data) > MaxFileSize {
-		return nil, failure.Errorf(failure.ErrInvalid, "the rules are larger than %d bytes", MaxFileSize)
-	}
-	text, _, err := decodeText(data)
-	if err != nil {
-		return nil, failure.Errorf(failure.ErrInvalid, "invalid rules: %w", err)
-	}
-	var file struct {
-		Rules []ruleTable `toml:"rule"`
-	}
-	if err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
-		return nil, failure.Errorf(failure.ErrInvalid, "invalid rules: %s", describeTOMLError(err))
-	}
-	set := make(Set, len(file.Rules))
-	for index, table := range file.Rules {
-		if set[index], err = table.convertToRule(); err != nil {
-			return nil, failure.Errorf(failure.ErrInvalid, "invalid rules: rule %d: %w", index+1, err)
-		}
-	}
-	return set, nil
-}
-
-func describeTOMLError(err error) string {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Sprintf("line %d: unknown setting %q; a [[rule]] has pattern, merge, key, delimiter and header", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return fmt.Sprintf("line %d: %v", line, err)
-	}
-	return err.Error()
-}
-
-func (t ruleTable) convertToRule() (Rule, error) {
-	rule := Rule{Pattern: t.Pattern, Strategy: t.Merge, IsHeaderless: t.Header != nil && !*t.Header}
-	switch {
-	case t.Pattern == "":
-		return rule, errors.New(`pattern is missing; expected for example pattern = "calibration/*.csv"`)
-	case !slices.Contains([]Strategy{Conflict, JSON, CSV, TSV, Union}, t.Merge):
-		return rule, fmt.Errorf("merge is %q; expected conflict, json, csv, tsv or union", t.Merge)
-	case !rule.isTable() && (t.Key != nil || t.Delimiter != "" || t.Header != nil):
-		return rule, fmt.Errorf("key, delimiter and header apply only to csv and tsv, not to %s", t.Merge)
-	case !rule.isTable():
-		return rule, nil
-	case len(t.Delimiter) > 1 || strings.ContainsAny(t.Delimiter, "\"\r\n\x00"):
-		return rule, fmt.Errorf("delimiter is %q; expected one ASCII character other than a quote or line break", t.Delimiter)
-	case t.Delimiter != "":
-		rule.Delimiter = t.Delimiter[0]
-	case t.Merge == TSV:
-		rule.Delimiter = '\t'
-	}
-	columns, isList := t.Key.([]any)
-	if !isList {
-		columns = []any{t.Key}
-	}
-	for _, column := range columns {
-		name, _ := column.(string)
-		if number, isNumber := column.(int64); isNumber && rule.IsHeaderless {
-			name = fmt.Sprint(number)
-		}
-		rule.KeyColumns = append(rule.KeyColumns, strings.TrimSpace(name))
-	}
-	if len(columns) == 0 || slices.Contains(rule.KeyColumns, "") {
-		return rule, errors.New(`key must name the columns that identify a row, as in key = "channel" or key = ["site", "channel"]`)
-	}
-	return rule, nil
-}
-
-// Find returns the first rule that matches key, or nil if there is none or its strategy is Conflict.
+// Find returns the first rule that matches key, or nil if there is none or its strategy is AlwaysConflict.
 func (s Set) Find(key string) *Rule {
 	index := slices.IndexFunc(s, func(rule Rule) bool { return refname.Match(rule.Pattern, key) })
-	if index < 0 || s[index].Strategy == Conflict {
+	if index < 0 || s[index].Strategy == AlwaysConflict {
 		return nil
 	}
 	return &s[index]
@@ -150,7 +69,14 @@ func (s Set) Find(key string) *Rule {
 func (s Set) ComputeDigest() [sha256.Size]byte {
 	var encoded []byte
 	for _, rule := range s {
-		encoded = codec.AppendBytes(codec.AppendBytes(encoded, rule.Pattern), rule.Strategy)
+		strategy := rule.Strategy
+		if rule.HasKeyNumbers {
+			strategy += "+numbered"
+		}
+		if rule.IsNumeric {
+			strategy += "+numeric"
+		}
+		encoded = codec.AppendBytes(codec.AppendBytes(encoded, rule.Pattern), strategy)
 		encoded = codec.AppendBool(append(encoded, rule.Delimiter), rule.IsHeaderless)
 		encoded = codec.AppendInt(encoded, len(rule.KeyColumns))
 		for _, column := range rule.KeyColumns {
@@ -162,45 +88,66 @@ func (s Set) ComputeDigest() [sha256.Size]byte {
 
 func (r *Rule) isTable() bool { return r.Strategy == CSV || r.Strategy == TSV }
 
-// Merge returns the three-way merge of left and right. base is empty if both sides added the value.
-// Any error is a conflict, and its text gives the reason.
-func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
-	if bytes.Compare(left, right) > 0 {
-		left, right = right, left
-	}
-	return r.mergeVersions(base, left, right, &conflictList{})
-}
-
-// MergePreferring is Merge, except that a cell or field that both sides changed gets its version in
-// preferred. A row or column that one side deleted and the other changed is still a conflict.
+// MergePreferring is Merge, except that preferred wins each conflicting element.
 func (r *Rule) MergePreferring(base, preferred, other []byte) ([]byte, error) {
-	return r.mergeVersions(base, preferred, other, &conflictList{prefersLeft: true})
+	values := [][]byte{preferred, other}
+	readHead := func(index int) ([]byte, []byte, error) { return base, values[index], nil }
+	outcome, err := r.MergeHeads(len(values), readHead, Resolution{Preferred: []int{0}})
+	if outcome.ConflictCount > 0 {
+		return nil, errors.New(outcome.DescribeConflicts())
+	}
+	return outcome.Value, err
 }
 
-func (r *Rule) mergeVersions(base, left, right []byte, conflicts *conflictList) ([]byte, error) {
-	texts, encoding, err := decodeVersions(base, left, right)
+// mergeVersions adds conflicting elements to resolver, and returns an error if the whole value conflicts.
+func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byte, error) {
+	texts, encoding, err := decodeVersions(inputs)
 	if err != nil {
 		return nil, err
 	}
 	var merged string
 	switch r.Strategy {
 	case JSON:
-		merged, err = mergeJSON(texts, conflicts)
+		merged, err = jsonMerger{r.IsNumeric, resolver}.mergeDocuments(texts)
 	case CSV, TSV:
-		merged, err = r.mergeTables(texts, conflicts)
+		merged, err = r.mergeTables(texts, resolver)
 	case Union:
-		merged, err = mergeLines(texts)
+		merged, err = mergeUnion(texts)
 	default:
 		err = fmt.Errorf("strategy %q merges nothing", r.Strategy)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if len(resolver.conflicts)+len(resolver.decisions) > maxElementCount {
+		resolver.clearConflicts()
+		return nil, fmt.Errorf("more than %d cells or fields conflict, the limit of a rule", maxElementCount)
+	}
 	return encoding.encodeText(merged)
+}
+
+// inspector returns what one version did to the element of a conflict.
+type inspector func(Conflict) elementChange
+
+// newInspector compares value with base. Only JSON and tables have elements that can conflict.
+func (r *Rule) newInspector(base, value []byte) (inspector, error) {
+	baseText, text, err := decodePair(base, value)
+	if err != nil {
+		return nil, err
+	}
+	if r.Strategy == JSON {
+		return r.newJSONInspector(baseText, text)
+	}
+	return r.newTableInspector(baseText, text)
 }
 
 // Validate returns the reason why r cannot merge data with anything, or nil.
 func (r *Rule) Validate(data []byte) error {
+	if r.isTable() && len(r.KeyColumns) > 0 {
+		if parsed, err := r.parseTable(string(data)); err == nil && len(parsed.repeatCounts) > 0 {
+			return errors.New("one side has a duplicate row key")
+		}
+	}
 	_, err := r.Merge(nil, data, data)
 	return err
 }

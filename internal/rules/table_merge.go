@@ -4,66 +4,118 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 )
 
 // tableMerger writes the merge of three tables.
 type tableMerger struct {
-	tables    versions[*table]
+	rule   *Rule
+	tables versions[*table]
+	// pairs holds each side with the base.
+	pairs     versions[*tablePair]
 	delimiter byte
-	// columns has every column of a side, deleted ones included, in the merged order.
+	// columns holds the columns of the result.
 	columns []mergedColumn
 	// hasMergedLayout is set for a table whose rows can be copied, since it has the merged columns and delimiter.
 	hasMergedLayout versions[bool]
-	hasMixedDialect bool
 	writer          lineWriter
-	conflicts       *conflictList
+	resolver        *resolver
 }
 
 type mergedColumn struct {
 	name     string
 	versions versions[*column]
+	// isRestored is set if a resolution gives the column the base's cells.
+	isRestored bool
 }
 
-// cell is the content of one version of a cell. It is absent if that version lacks the row or the column.
-type cell struct {
-	value     string
-	isPresent bool
-}
-
-func (r *Rule) mergeTables(texts versions[string], conflicts *conflictList) (string, error) {
-	m := &tableMerger{conflicts: conflicts}
-	for index, text := range texts {
-		var err error
-		if m.tables[index], err = r.parseTable(text); err != nil {
-			return "", fmt.Errorf("%s is not a usable table: %w", []string{"the base", "one side", "one side"}[index], err)
-		}
+func (r *Rule) mergeTables(texts versions[string], resolver *resolver) (string, error) {
+	tables, err := r.parseTables(texts[:]...)
+	if err != nil {
+		return "", err
 	}
-	if err := checkCellCount(m.tables[leftIndex], m.tables[rightIndex]); err != nil {
+	m := &tableMerger{rule: r, tables: versions[*table](tables), resolver: resolver}
+	if err := m.matchSides(); err != nil {
 		return "", err
 	}
 	m.mergeLayout()
-	m.writePreamble()
-	if !r.IsHeaderless {
-		m.writeHeader()
+	if err := m.writePreamble(); err != nil {
+		return "", err
+	}
+	if err := m.writeHeader(); err != nil {
+		return "", err
 	}
 	rows := mapVersions(m.tables, func(t *table) *sequence[record] { return &t.rows })
-	for _, key := range mergeOrder(rows) {
-		m.writeRow(key, findVersions(rows, key))
+	for _, name := range mergeOrder(rows) {
+		if err := m.writeRow(name, findVersions(rows, name)); err != nil {
+			return "", err
+		}
 	}
 	source, _ := selectVersion(mapVersions(m.tables, func(t *table) string { return t.trailer }))
 	m.writeBlankLines(m.tables[source].trailer, source)
-	return m.writer.finishText(), m.conflicts.getError()
+	return m.writer.finishText(), nil
 }
 
-// checkCellCount bounds the work on the rows and columns of two tables.
-func checkCellCount(left, right *table) error {
-	rowCount, columnCount := max(len(left.rows.names), len(right.rows.names)), max(len(left.columns.names), len(right.columns.names))
-	if int64(rowCount)*int64(columnCount) > maxCellCount {
-		return fmt.Errorf("%d rows of %d columns are more than %d cells, the limit of a rule", rowCount, columnCount, maxCellCount)
+// matchSides gives each row and column one name in all three tables, and checks that they can be merged.
+func (m *tableMerger) matchSides() (err error) {
+	for _, side := range sideIndexes {
+		if m.pairs[side], err = matchTables(m.tables[baseIndex], m.tables[side]); err != nil {
+			return newTableError(side, err)
+		}
+	}
+	m.applyRenames()
+	var written versions[notations]
+	for _, side := range sideIndexes {
+		written[side] = m.pairs[side].findNotations()
+	}
+	for _, side := range sideIndexes {
+		other := getOtherSide(side)
+		if err := checkSide(m.pairs[side], m.pairs[other], written[side], written[other]); err != nil {
+			return versionError{err, side}
+		}
 	}
 	return nil
+}
+
+// applyRenames gives renamed rows and columns their names in the base, so that the new key or title is merged
+// like any other edit. A rename that is not applied is a deletion and an addition.
+func (m *tableMerger) applyRenames() {
+	var rowNames, columnNames versions[map[string]string]
+	for _, side := range sideIndexes {
+		other := m.pairs[getOtherSide(side)]
+		rowNames[side] = m.pairs[side].rowRenames.selectNames(func(candidate rename) bool {
+			return isRenameApplied(candidate, &other.side.rows, other.rowRenames)
+		})
+		getOtherEdits := sync.OnceValue(other.findColumnEdits)
+		columnNames[side] = m.pairs[side].columnRenames.selectNames(func(candidate rename) bool {
+			_, isEdited := getOtherEdits()[candidate.baseName]
+			isContended := isEdited || !other.side.columns.hasElement(candidate.baseName) || other.hasDeletedRows()
+			return isContended && isRenameApplied(candidate, &other.side.columns, other.columnRenames)
+		})
+	}
+	for _, side := range sideIndexes {
+		m.tables[side].rows.renameElements(rowNames[side])
+		m.tables[side].columns.renameElements(columnNames[side])
+	}
+}
+
+func (p *tablePair) hasDeletedRows() bool {
+	return slices.ContainsFunc(p.base.rows.names, func(name string) bool { return !p.side.rows.hasElement(name) })
+}
+
+// isRenameApplied decides on a rename, given the other side's elements and renames. An uncertain rename never
+// receives the edits of a side that kept the old name, but it does conflict with a deletion or another rename.
+func isRenameApplied[T any](candidate rename, other *sequence[T], otherRenames renameSet) bool {
+	otherRename, isRenamedByBoth := otherRenames[candidate.baseName]
+	switch {
+	case other.hasElement(candidate.sideName):
+		isSameRename := isRenamedByBoth && otherRename.sideName == candidate.sideName
+		return isSameRename && min(candidate.confidence, otherRename.confidence) == certain
+	case other.hasElement(candidate.baseName):
+		return candidate.confidence == certain
+	}
+	return isRenamedByBoth || candidate.confidence >= probable
 }
 
 func (m *tableMerger) mergeLayout() {
@@ -71,138 +123,119 @@ func (m *tableMerger) mergeLayout() {
 	m.delimiter = mergeStyle(mapVersions(m.tables, func(t *table) byte { return cmp.Or(t.delimiter, baseDelimiter) }))
 	m.writer.style = mergeLineStyles(mapVersions(m.tables, func(t *table) lineStyle { return t.style }))
 	columns := mapVersions(m.tables, func(t *table) *sequence[column] { return &t.columns })
+	getEdits := mapVersions(m.pairs, func(pair *tablePair) func() map[string]cellChange {
+		return sync.OnceValue(pair.findColumnEdits)
+	})
 	var keptNames []string
 	for _, name := range mergeOrder(columns) {
-		m.columns = append(m.columns, mergedColumn{name, findVersions(columns, name)})
-		if !isDeleted(findVersions(columns, name)) {
+		merged := mergedColumn{name, findVersions(columns, name), m.resolver.isRestored(Location{Column: name})}
+		if m.keepsColumn(merged, getEdits[findKeepingSide(merged.versions)]) {
+			m.columns = append(m.columns, merged)
 			keptNames = append(keptNames, name)
 		}
 	}
 	for index, t := range m.tables {
 		m.hasMergedLayout[index] = t.delimiter == m.delimiter && slices.Equal(t.columns.names, keptNames)
-		m.hasMixedDialect = m.hasMixedDialect || t.delimiter != 0 && t.delimiter != m.delimiter
 	}
 }
 
-// writePreamble merges the lines above the header as one unit, whatever their line terminators.
-func (m *tableMerger) writePreamble() {
-	source, isClean := selectVersion(mapVersions(m.tables, func(t *table) string {
-		return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(t.preamble)
-	}))
-	if !isClean {
-		m.conflicts.addDispute("both sides changed the lines above the header")
+// keepsColumn reports whether the result has a column. getEdits is for a side that has it. A column whose
+// deletion conflicts is kept, so that later heads reveal their conflicts in it.
+func (m *tableMerger) keepsColumn(merged mergedColumn, getEdits func() map[string]cellChange) bool {
+	location := Location{Column: merged.name}
+	if decided, isDecided := m.resolver.findDecision(location); isDecided {
+		return decided.isPresent
 	}
-	for rest := m.tables[source].preamble; rest != ""; {
-		var line, terminator string
-		line, terminator, rest = cutLine(rest)
-		m.writer.writeLine(line, terminator, m.tables[source].style)
+	if !isDeleted(merged.versions) {
+		return true
 	}
+	side := findKeepingSide(merged.versions)
+	if title := merged.versions[side].getTitle(); title != merged.versions[baseIndex].getTitle() {
+		m.resolver.addDeletionConflict(location, "", fmt.Sprintf("the other renamed it to %.80q", title.text))
+		return true
+	}
+	edit, isEdited := getEdits()[merged.name]
+	if isEdited {
+		replacement := m.pairs[getOtherSide(side)].columnRenames[merged.name].sideName
+		m.resolver.addDeletionConflict(location, replacement, describeEdit(m.rule.locateCell(edit.rowName, ""), edit))
+	}
+	return isEdited
+}
+
+// keepsDeletedRow is keepsColumn for a row that one side deleted.
+func (m *tableMerger) keepsDeletedRow(name string, rows versions[*record]) bool {
+	location := m.rule.locateCell(name, "")
+	if decided, isDecided := m.resolver.findDecision(location); isDecided {
+		return decided.isPresent
+	}
+	side := findKeepingSide(rows)
+	edit, isEdited := m.pairs[side].findRowEdit(name)
+	if !isEdited {
+		return false
+	}
+	description := describeEdit(Location{Column: edit.columnName}, edit)
+	if renamed, isRenamed := m.pairs[side].rowRenames[name]; isRenamed {
+		description = fmt.Sprintf("the other rewrote its row key as %.80q%s",
+			formatRowKey(renamed.sideName), describeRespelling(edit.before.text, edit.after.text))
+	}
+	replacement := formatRowKey(m.pairs[getOtherSide(side)].rowRenames[name].sideName)
+	m.resolver.addDeletionConflict(location, replacement, description)
+	return true
+}
+
+func describeEdit(location Location, edit cellChange) string {
+	hint := describeRespelling(edit.before.text, edit.after.text)
+	return fmt.Sprintf("the other set %s to %.40q%s", location, edit.after.text, hint)
 }
 
 func (m *tableMerger) writeBlankLines(text string, source int) {
 	t := m.tables[source]
-	for text != "" {
-		var line, terminator string
-		line, terminator, text = cutLine(text)
-		m.writer.writeLine(strings.ReplaceAll(line, string(t.delimiter), string(m.delimiter)), terminator, t.style)
-	}
+	m.writer.writeText(m.convertDelimiters(text, source), t.style)
 }
 
-func (m *tableMerger) writeHeader() {
-	var cells []string
-	for _, merged := range m.columns {
-		if !isDeleted(merged.versions) {
-			cells = append(cells, m.convertCell(mergeStyle(mapVersions(merged.versions, func(version *column) string {
-				return cmp.Or(version, merged.versions[leftIndex], merged.versions[rightIndex]).text
-			}))))
-		}
+// convertDelimiters converts text, which consists of blank cells, from the dialect of the table source.
+func (m *tableMerger) convertDelimiters(text string, source int) string {
+	if m.tables[source].delimiter == m.delimiter {
+		return text
 	}
-	m.writer.writeLine(strings.Join(cells, string(m.delimiter)), "", lineStyle{})
+	return strings.ReplaceAll(text, string(m.tables[source].delimiter), string(m.delimiter))
 }
 
-// convertCell quotes the text of a cell if it comes from another dialect and holds the merged delimiter.
-func (m *tableMerger) convertCell(text string) string {
-	if m.hasMixedDialect && strings.IndexByte(text, m.delimiter) >= 0 && decodeCell(text) == text {
-		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+func (m *tableMerger) writeHeader() error {
+	if m.rule.IsHeaderless {
+		return nil
 	}
-	return text
+	headers := mapVersions(m.tables, func(t *table) *record { return t.header })
+	text, err := m.mergeRecord(Location{}, headers, mapVersions(m.tables, (*table).splitHeader))
+	m.writer.writeLine(text, "", lineStyle{})
+	return err
 }
 
-func (m *tableMerger) writeRow(key string, rows versions[*record]) {
+func (m *tableMerger) writeRow(name string, rows versions[*record]) (err error) {
+	if isDeleted(rows) && !m.keepsDeletedRow(name, rows) {
+		return nil
+	}
 	// A row is copied if only one version of its text is new, and all versions agree on its layout.
-	source, isCopied := selectVersion(mapVersions(rows, func(row *record) string { return cmp.Or(row, &record{}).text }))
+	source, isCopied := selectVersion(mapVersions(rows, (*record).getContent))
+	if isDeleted(rows) {
+		source = findKeepingSide(rows)
+	}
 	for index, row := range rows {
 		isCopied = isCopied && (row == nil || m.hasMergedLayout[index])
 	}
-	var text string
-	if !isCopied {
-		text = m.mergeCells(formatRowKey(key), rows)
+	text := rows[source].text
+	if !isCopied || source != baseIndex && len(m.resolver.decisions) > 0 {
+		var cells versions[[]string]
+		for index, row := range rows {
+			cells[index] = m.tables[index].splitCells(row)
+		}
+		if text, err = m.mergeRecord(m.rule.locateCell(name, ""), rows, cells); err != nil {
+			return err
+		}
 	}
-	if isDeleted(rows) {
-		return
-	}
-	if isCopied {
-		text = rows[source].text
-	}
-	blankSource, _ := selectVersion(mapVersions(rows, func(row *record) string { return cmp.Or(row, &record{}).blankLines }))
-	m.writeBlankLines(cmp.Or(rows[blankSource], &record{}).blankLines, blankSource)
+	blankLines := mapVersions(rows, func(row *record) string { return cmp.Or(row, rows[baseIndex], &record{}).blankLines })
+	blankSource, _ := selectVersion(blankLines)
+	m.writeBlankLines(blankLines[blankSource], blankSource)
 	m.writer.writeLine(text, rows[source].terminator, m.tables[source].style)
-}
-
-// mergeCells returns the text of a merged row. For a deleted row it only records the conflicts.
-func (m *tableMerger) mergeCells(rowName string, rows versions[*record]) string {
-	var rowCells versions[[]string]
-	for index, row := range rows {
-		if row != nil {
-			rowCells[index] = m.tables[index].splitCells(row)
-		}
-	}
-	var merged []string
-	for _, column := range m.columns {
-		var texts versions[string]
-		var cells versions[cell]
-		for index, version := range column.versions {
-			if version != nil && rows[index] != nil {
-				texts[index] = getCell(rowCells[index], version.index)
-				cells[index] = cell{decodeCell(texts[index]), true}
-			}
-		}
-		source, isClean := selectVersion(cells)
-		switch {
-		case m.hasMixedDialect && hasOtherDecimalSeparator(cells):
-			m.conflicts.addConflict("row %.80q, column %.80q: the versions use different decimal separators", rowName, column.name)
-		case isDeleted(rows) || isDeleted(column.versions):
-			// Only the side that kept the row or column has the cell.
-			kept := cmp.Or(cells[leftIndex], cells[rightIndex])
-			if kept.isPresent && kept.value != cells[baseIndex].value {
-				m.conflicts.addConflict("row %.80q, column %.80q was deleted on one side (or its row key or column was renamed) and set to %.40q on the other", rowName, column.name, kept.value)
-			}
-		case !isClean:
-			left, right := cells[leftIndex].value, cells[rightIndex].value
-			m.conflicts.addDispute("row %.80q, column %.80q was changed to both %.40q and %.40q", rowName, column.name, min(left, right), max(left, right))
-		case source == baseIndex:
-			// The value is unchanged, but one side may have changed its quoting.
-			if requoted, isClean := selectVersion(texts); isClean {
-				source = requoted
-			}
-		}
-		if !isDeleted(column.versions) {
-			merged = append(merged, m.convertCell(texts[source]))
-		}
-	}
-	return strings.Join(merged, string(m.delimiter))
-}
-
-// hasOtherDecimalSeparator reports whether two versions of a cell spell one number as 1.5 and as 1,5.
-// A merge would then mix both spellings in one table.
-func hasOtherDecimalSeparator(cells versions[cell]) bool {
-	for _, withComma := range cells {
-		withPoint := strings.Replace(withComma.value, ",", ".", 1)
-		if withPoint != withComma.value && slices.Contains(cells[:], cell{withPoint, true}) {
-			if _, err := strconv.ParseFloat(withPoint, 64); err == nil {
-				return true
-			}
-		}
-	}
-	return false
+	return nil
 }

@@ -2,15 +2,11 @@ package rules
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 )
-
-// maxPreambleLineCount bounds the title and comment lines above a header.
-const maxPreambleLineCount = 100
 
 // maxColumnCount bounds the cells of a record, and maxCellCount the product of rows and columns, which
 // short rows can make much larger than the text.
@@ -19,15 +15,12 @@ const (
 	maxCellCount   = MaxValueSize
 )
 
-// rowKeySeparator joins the cells of a row key. Text contains no NUL.
-const rowKeySeparator = "\x00"
-
-// record is a header or row. encoding/csv cannot parse it, since it discards the exact text.
-type record struct {
-	text, terminator string
-	// blankLines is the text of the records without content that precede this one.
-	blankLines string
-}
+// The name of a row is its key cells joined by rowKeySeparator. A later row with the same key also has
+// occurrencePrefix and its number. Text contains no NUL, and key cells are trimmed, so names are unambiguous.
+const (
+	rowKeySeparator  = "\x00"
+	occurrencePrefix = "\x00 "
+)
 
 type column struct {
 	index int
@@ -36,190 +29,256 @@ type column struct {
 
 // table is one version of a CSV or TSV value. Cells are split only for the rows that need it.
 type table struct {
-	delimiter byte
-	style     lineStyle
-	preamble  string // the lines above the header
-	header    record
-	columns   sequence[column]
-	rows      sequence[record]
-	trailer   string // blank records after the last row
+	rule       *Rule
+	delimiter  byte
+	style      lineStyle
+	preamble   string // the lines above the header
+	header     *record
+	columns    sequence[column]
+	keyIndexes []int
+	rows       sequence[record]
+	trailer    string // blank records after the last row
+
+	// repeatCounts holds the number of rows of each key that several rows have.
+	repeatCounts map[string]int
+	// extraColumnCount is the number of columns past the end of the header. longRowError locates the last one.
+	extraColumnCount int
+	longRowError     error
+	// isRagged is set if the records differ in their number of cells.
+	isRagged bool
 }
 
-// scanRecord appends the exact text of each cell of the first record of text to cells. A quote is
-// special only at the start of a cell, after any spaces.
-func scanRecord(cells []string, text string, delimiter byte) (_ []string, scanned record, rest string, err error) {
-	for start := 0; ; {
-		end := start
-		for end < len(text) && text[end] == ' ' && delimiter != ' ' {
-			end++
-		}
-		isQuoted := end < len(text) && text[end] == '"'
-		for end < len(text) && text[end] == '"' {
-			length := strings.IndexByte(text[end+1:], '"')
-			if length < 0 {
-				return nil, scanned, "", errors.New("a quoted cell has no closing quote")
-			}
-			end += length + 2
-		}
-		for ; end < len(text) && text[end] != delimiter && text[end] != '\r' && text[end] != '\n'; end++ {
-			if isQuoted && text[end] != ' ' {
-				return nil, scanned, "", errors.New("text follows the closing quote of a cell")
-			}
-		}
-		if cells = append(cells, text[start:end]); len(cells) > maxColumnCount {
-			return nil, scanned, "", fmt.Errorf("the row has more than %d cells", maxColumnCount)
-		}
-		if end == len(text) || text[end] != delimiter {
-			scanned.text = text[:end]
-			_, scanned.terminator, rest = cutLine(text[end:])
-			return cells, scanned, rest, nil
-		}
-		start = end + 1
+func formatRowName(key string, occurrence int) string {
+	if occurrence == 1 {
+		return key
 	}
+	return key + occurrencePrefix + strconv.Itoa(occurrence)
 }
 
-// decodeCell returns the value of a cell from scanRecord.
-func decodeCell(text string) string {
-	if trimmed := strings.Trim(text, " "); strings.HasPrefix(trimmed, `"`) {
-		return strings.ReplaceAll(trimmed[1:len(trimmed)-1], `""`, `"`)
+func getRowKey(name string) string {
+	key, _, _ := strings.Cut(name, occurrencePrefix)
+	return key
+}
+
+// locateCell returns the location of a cell, or of the row if columnName is empty.
+func (r *Rule) locateCell(rowName, columnName string) Location {
+	key, number, isRepeated := strings.Cut(rowName, occurrencePrefix)
+	location := Location{Row: strings.Split(key, rowKeySeparator), Column: columnName}
+	if len(r.KeyColumns) == 0 {
+		location.Row[0] = cmp.Or(number, "1")
+	} else if isRepeated {
+		location.Occurrence, _ = strconv.Atoi(number) // formatRowName wrote it
 	}
-	return text
+	return location
 }
 
-func decodeName(text string) string { return strings.TrimSpace(decodeCell(text)) }
-
-func hasContent(cells []string) bool {
-	return slices.ContainsFunc(cells, func(cell string) bool { return decodeName(cell) != "" })
+// getRowName is the inverse of locateCell.
+func (r *Rule) getRowName(location Location) string {
+	key := strings.Join(location.Row, rowKeySeparator)
+	if len(r.KeyColumns) > 0 {
+		return formatRowName(key, max(location.Occurrence, 1))
+	}
+	number, _ := strconv.Atoi(location.Row[0]) // locateCell wrote it
+	return formatRowName(strings.TrimPrefix(key, location.Row[0]), number)
 }
 
-// splitCells returns the exact text of the cells of a row.
+// splitCells returns the exact text of the cells of a row, or nil if row is nil.
 func (t *table) splitCells(row *record) []string {
-	cells, _, _, _ := scanRecord(nil, row.text, t.delimiter) // parseTable has checked the row
+	if row == nil {
+		return nil
+	}
+	cells := make([]string, 0, len(t.columns.names))
+	cells, _, _, _ = scanRecord(cells, row.text, t.delimiter) // parseTable has checked the row
 	return cells
 }
 
-// findKeyIndexes returns the indexes of the key columns among names, or nil if one is missing.
-func (r *Rule) findKeyIndexes(names []string) (indexes []int) {
-	if len(r.KeyColumns) == 0 {
-		return []int{0}
+// parseTables parses a base and one or two sides. With a space as the delimiter, a run of spaces is either
+// padding or empty cells. It is padding if that gives all rows the same length, or if they are too long otherwise.
+func (r *Rule) parseTables(texts ...string) ([]*table, error) {
+	tables, err := r.parseEachTable(texts)
+	if r.Delimiter != ' ' {
+		return tables, err
 	}
-	for _, keyColumn := range r.KeyColumns {
-		index := slices.Index(names, keyColumn)
-		if index < 0 {
-			index = slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, keyColumn) })
-		}
-		if index < 0 {
-			return nil
-		}
-		indexes = append(indexes, index)
+	alignedRule := *r
+	alignedRule.Delimiter = whitespaceDelimiter
+	aligned, alignedErr := alignedRule.parseEachTable(texts)
+	hasPadding := slices.ContainsFunc(texts, func(text string) bool {
+		return strings.Contains(text, "  ") || strings.Contains("\n"+text, "\n ")
+	})
+	isRagged := slices.ContainsFunc(aligned, func(t *table) bool { return t.isRagged })
+	hasLongRows := slices.ContainsFunc(tables, func(t *table) bool { return t.extraColumnCount > 0 })
+	if alignedErr == nil && hasPadding && (err != nil || hasLongRows || !isRagged) {
+		return aligned, nil
 	}
-	return indexes
+	return tables, err
 }
 
-// getColumnNames returns the names that the first record of a table gives its columns.
-func (r *Rule) getColumnNames(cells []string) []string {
-	names := make([]string, len(cells))
-	for index, cell := range cells {
-		names[index] = decodeName(cell)
-		if r.IsHeaderless {
-			names[index] = strconv.Itoa(index + 1)
+func (r *Rule) parseEachTable(texts []string) ([]*table, error) {
+	var tables []*table
+	rowCount, columnCount := 0, 0
+	for index, text := range texts {
+		parsed, err := r.parseTable(text)
+		if err != nil {
+			return nil, newTableError(index, err)
 		}
+		tables = append(tables, parsed)
+		rowCount = max(rowCount, len(parsed.rows.names))
+		columnCount = max(columnCount, len(parsed.columns.names))
 	}
-	return names
+	if int64(rowCount)*int64(columnCount) > maxCellCount {
+		return nil, fmt.Errorf("%d rows of %d columns are more than %d cells, the limit of a rule",
+			rowCount, columnCount, maxCellCount)
+	}
+	return tables, nil
 }
 
-// findHeader returns the offset of the first line that holds every key column, and its delimiter.
-func (r *Rule) findHeader(text string) (offset int, delimiter byte, err error) {
-	candidates := []byte(",;\t|")
-	if r.Delimiter != 0 {
-		candidates = []byte{r.Delimiter}
+func newTableError(versionIndex int, err error) error {
+	subject := "one side"
+	if versionIndex == baseIndex {
+		subject = "the base"
 	}
-	for rest, lineCount := text, 0; rest != "" && lineCount <= maxPreambleLineCount; lineCount++ {
-		var matches, splitting []byte
-		for _, candidate := range candidates {
-			cells, _, _, err := scanRecord(nil, rest, candidate)
-			if err == nil && hasContent(cells) && r.findKeyIndexes(r.getColumnNames(cells)) != nil {
-				matches = append(matches, candidate)
-				if len(cells) > 1 {
-					splitting = append(splitting, candidate)
-				}
-			}
-		}
-		if len(splitting) > 1 {
-			return 0, 0, fmt.Errorf("the delimiter could be %q or %q; set delimiter in the rule", splitting[0], splitting[1])
-		}
-		if len(matches) > 0 {
-			return len(text) - len(rest), append(splitting, matches...)[0], nil
-		}
-		_, _, rest = cutLine(rest)
-	}
-	return 0, 0, fmt.Errorf("no header has the key columns %q", r.KeyColumns)
+	return versionError{fmt.Errorf("%s is not a usable table: %w", subject, err), versionIndex}
 }
 
 func (r *Rule) parseTable(text string) (*table, error) {
+	t := &table{rule: r, repeatCounts: map[string]int{}}
 	if text == "" {
-		return &table{}, nil
+		return t, nil
 	}
-	offset, delimiter, err := r.findHeader(text)
+	start, err := r.findStart(text)
 	if err != nil {
 		return nil, err
 	}
-	cells, header, rest, _ := scanRecord(nil, text[offset:], delimiter) // findHeader has checked it
-	t := &table{delimiter: delimiter, style: lineStyle{header.terminator, hasFinalNewline(text)}, preamble: text[:offset], header: header}
-	names, unnamedCount := r.getColumnNames(cells), 0
-	for index, name := range names {
-		if name == "" {
-			unnamedCount++
-			name = fmt.Sprintf("(unnamed %d)", unnamedCount)
-		}
-		if !t.columns.addElement(name, &column{index, cells[index]}) {
-			return nil, fmt.Errorf("the header has two columns named %.80q", name)
-		}
+	t.delimiter, t.preamble = start.delimiter, text[:start.offset]
+	cells, header, rest, err := scanRecord(nil, text[start.offset:], t.delimiter)
+	if err != nil {
+		return nil, newLineError(t.preamble, err)
 	}
+	t.style = lineStyle{header.terminator, hasFinalNewline(text)}
 	if r.IsHeaderless {
-		rest = text[offset:]
+		rest = text[start.offset:]
+		cells = listColumnNumbers(len(cells))
+	} else {
+		t.header = &header
+		cells = t.splitHeader()
 	}
 
-	keyIndexes := r.findKeyIndexes(names)
-	keyCells := make([]string, len(keyIndexes))
-	for blankStart := len(text) - len(rest); rest != ""; {
-		start := len(text) - len(rest)
-		var row record
-		if cells, row, rest, err = scanRecord(cells[:0], rest, delimiter); err != nil {
-			return nil, newLineError(text[:start], err)
-		}
-		if !hasContent(cells) {
-			t.trailer = text[blankStart : len(text)-len(rest)]
-			continue
-		}
-		if len(cells) > len(names) && hasContent(cells[len(names):]) {
-			return nil, newLineError(text[:start], fmt.Errorf("the row has %d cells, but the table has %d columns", len(cells), len(names)))
-		}
-		if len(t.rows.names) == maxElementCount {
-			return nil, newCountError("rows")
-		}
-		for index, keyIndex := range keyIndexes {
-			keyCells[index] = decodeName(getCell(cells, keyIndex))
-		}
-		row.blankLines, t.trailer, blankStart = t.trailer, "", len(text)-len(rest)
-		if key := strings.Join(keyCells, rowKeySeparator); !t.rows.addElement(key, &row) {
-			return nil, newLineError(text[:start], fmt.Errorf("duplicate row key %.80q", formatRowKey(key)))
+	names := listColumnNumbers(len(cells))
+	if !r.HasKeyNumbers {
+		for index, cell := range cells {
+			names[index] = decodeName(cell)
 		}
 	}
+	var hasKey bool
+	if t.keyIndexes, hasKey = r.findKeyIndexes(names); !hasKey {
+		return nil, r.newMissingKeyError(text)
+	}
+	if err := t.parseRows(text, rest, len(cells)); err != nil {
+		return nil, err
+	}
+	cells = append(cells, make([]string, t.extraColumnCount)...)
+	if r.IsHeaderless {
+		cells = listColumnNumbers(len(cells))
+	}
+	t.addColumns(cells)
 	return t, nil
 }
 
-// getCell returns an empty cell past the end of a short row.
-func getCell(cells []string, index int) string {
-	if index < len(cells) {
-		return cells[index]
+// splitHeader is splitCells for the header. A comment marker before aligned names is no column.
+func (t *table) splitHeader() []string {
+	cells := t.splitCells(t.header)
+	if t.delimiter != whitespaceDelimiter || len(cells) < 2 || strings.Trim(cells[0], commentMarkers) != "" {
+		return cells
 	}
-	return ""
+	if slices.Contains(t.rule.KeyColumns, cells[0]) {
+		return cells
+	}
+	return slices.Replace(cells, 0, 2, cells[0]+cells[1])
 }
 
-func formatRowKey(key string) string { return strings.ReplaceAll(key, rowKeySeparator, ", ") }
+func listColumnNumbers(count int) []string {
+	numbers := make([]string, count)
+	for index := range numbers {
+		numbers[index] = strconv.Itoa(index + 1)
+	}
+	return numbers
+}
+
+// formatColumnName distinguishes the columns that have the same title in the header.
+func formatColumnName(title string, occurrence int) string {
+	switch {
+	case title == "":
+		return fmt.Sprintf("(unnamed %d)", occurrence)
+	case occurrence > 1:
+		return fmt.Sprintf("%s (%d)", title, occurrence)
+	}
+	return title
+}
+
+func (t *table) addColumns(headerCells []string) {
+	counts := map[string]int{}
+	for index, cell := range headerCells {
+		title := decodeName(cell)
+		counts[title]++
+		for !t.columns.addElement(formatColumnName(title, counts[title]), &column{index, cell}) {
+			counts[title]++
+		}
+	}
+}
+
+// parseRows reads the records of rest, which is the end of text.
+func (t *table) parseRows(text, rest string, headerCellCount int) (err error) {
+	t.rows.elements = make(map[string]*record, min(countLineBreaks(rest), maxElementCount))
+	var cells []string
+	longestRowStart := 0
+	for blankStart := len(text) - len(rest); rest != ""; {
+		start := len(text) - len(rest)
+		var row record
+		if cells, row, rest, err = scanRecord(cells[:0], rest, t.delimiter); err != nil {
+			return newLineError(text[:start], err)
+		}
+		end, width := len(text)-len(rest), measureContent(cells)
+		if width == 0 {
+			t.trailer = text[blankStart:end]
+			continue
+		}
+		if len(t.rows.names) == maxElementCount {
+			return newCountError("rows")
+		}
+		if width > headerCellCount+t.extraColumnCount {
+			t.extraColumnCount, longestRowStart = width-headerCellCount, start
+		}
+		t.isRagged = t.isRagged || len(cells) != headerCellCount
+		row.blankLines, t.trailer = t.trailer, ""
+		blankStart = end
+		t.addRow(&row, cells)
+	}
+	if t.extraColumnCount > 0 {
+		t.longRowError = newLineError(text[:longestRowStart], fmt.Errorf(
+			"the row has %d cells, but the table has %d columns", headerCellCount+t.extraColumnCount, headerCellCount))
+	}
+	return nil
+}
+
+func (t *table) addRow(row *record, cells []string) {
+	key := ""
+	for position, index := range t.keyIndexes {
+		if position > 0 {
+			key += rowKeySeparator
+		}
+		key += decodeName(getCell(cells, index))
+	}
+	if !t.rows.addElement(key, row) {
+		t.repeatCounts[key] = max(t.repeatCounts[key], 1) + 1
+		t.rows.addElement(formatRowName(key, t.repeatCounts[key]), row)
+	}
+}
+
+func countLineBreaks(text string) int {
+	return cmp.Or(strings.Count(text, "\n"), strings.Count(text, "\r"))
+}
 
 // newLineError locates err at the line that follows the text before.
 func newLineError(before string, err error) error {
-	return fmt.Errorf("line %d: %w", 1+cmp.Or(strings.Count(before, "\n"), strings.Count(before, "\r")), err)
+	return fmt.Errorf("line %d: %w", 1+countLineBreaks(before), err)
 }

@@ -2,7 +2,9 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -50,29 +52,39 @@ func decodeText(data []byte) (text string, mark textEncoding, err error) {
 		}
 	}
 	if strings.IndexByte(text, 0) >= 0 {
-		return "", mark, errors.New("the value is not text: it contains a NUL byte")
+		return "", mark, errors.New("the value contains a NUL byte, so it is not text, " +
+			"or is UTF-16 without a byte order mark, or UTF-32; save it as UTF-8")
 	}
 	return text, mark, nil
 }
 
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf })
+}
+
 // decodeVersions returns the three texts, and the encoding of their merge.
-func decodeVersions(base, left, right []byte) (texts versions[string], merged textEncoding, err error) {
+func decodeVersions(inputs versions[[]byte]) (texts versions[string], merged textEncoding, err error) {
 	var marks versions[textEncoding]
-	var hasUnicode, hasOtherEncoding bool
-	for index, data := range [][]byte{base, left, right} {
+	var isUnicode, isLegacy versions[bool]
+	for index, data := range inputs {
 		if texts[index], marks[index], err = decodeText(data); err != nil {
-			return texts, "", err
+			return texts, "", versionError{err, index}
 		}
-		if !utf8.ValidString(texts[index]) {
-			hasOtherEncoding = true
-		} else if marks[index] != "" || utf8.RuneCountInString(texts[index]) < len(texts[index]) {
-			hasUnicode = true
-		}
+		isLegacy[index] = !utf8.ValidString(texts[index])
+		isUnicode[index] = !isLegacy[index] && (marks[index] != "" || !isASCII(texts[index]))
 	}
-	if hasUnicode && hasOtherEncoding {
-		return texts, "", errors.New("the versions use different character encodings; save all of them as UTF-8")
+	firstUnicode, firstLegacy := slices.Index(isUnicode[:], true), slices.Index(isLegacy[:], true)
+	if firstUnicode >= 0 && firstLegacy >= 0 {
+		err := errors.New("the versions use different character encodings; save all of them as UTF-8")
+		return texts, "", versionError{err, max(firstUnicode, firstLegacy)}
 	}
 	return texts, mergeStyle(marks), nil
+}
+
+func decodePair(oldData, newData []byte) (oldText, newText string, _ error) {
+	oldText, _, oldErr := decodeText(oldData)
+	newText, _, newErr := decodeText(newData)
+	return oldText, newText, cmp.Or(oldErr, newErr)
 }
 
 // cutLine splits text after its first line terminator, which is LF, CRLF or CR, or empty at the end.
@@ -128,6 +140,15 @@ func (w *lineWriter) writeLine(line, terminator string, source lineStyle) {
 	w.pending = terminator
 	if terminator == "" || source.terminator != w.style.terminator {
 		w.pending = w.style.terminator
+	}
+}
+
+// writeText calls writeLine for each line of text.
+func (w *lineWriter) writeText(text string, source lineStyle) {
+	for text != "" {
+		line, terminator, rest := cutLine(text)
+		w.writeLine(line, terminator, source)
+		text = rest
 	}
 }
 

@@ -1,10 +1,9 @@
 package rules
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // versions holds one thing as it is in the base and on the two sides.
@@ -16,6 +15,26 @@ const (
 	leftIndex
 	rightIndex
 )
+
+var sideIndexes = [...]int{leftIndex, rightIndex}
+
+func getOtherSide(side int) int { return leftIndex + rightIndex - side }
+
+// parseVersions returns a versionError for the first text that parse rejects.
+func parseVersions[T any](texts versions[string], parse func(string) (T, error)) (parsed versions[T], err error) {
+	for index, text := range texts {
+		if parsed[index], err = parse(text); err != nil {
+			return parsed, versionError{err, index}
+		}
+	}
+	return parsed, nil
+}
+
+func parsePair[T any](oldText, newText string, parse func(string) (T, error)) (oldParsed, newParsed T, _ error) {
+	oldParsed, oldErr := parse(oldText)
+	newParsed, newErr := parse(newText)
+	return oldParsed, newParsed, cmp.Or(oldErr, newErr)
+}
 
 func mapVersions[T, U any](inputs versions[T], transform func(T) U) versions[U] {
 	return versions[U]{transform(inputs[baseIndex]), transform(inputs[leftIndex]), transform(inputs[rightIndex])}
@@ -45,14 +64,34 @@ type sequence[T any] struct {
 	elements map[string]*T
 }
 
-// addElement returns false if name is taken.
+// addElement does nothing and returns false if name is taken.
 func (s *sequence[T]) addElement(name string, element *T) bool {
 	if s.elements == nil {
 		s.elements = map[string]*T{}
 	}
+	if s.hasElement(name) {
+		return false
+	}
 	s.elements[name] = element
 	s.names = append(s.names, name)
-	return len(s.elements) == len(s.names)
+	return true
+}
+
+func (s *sequence[T]) hasElement(name string) bool { return s.elements[name] != nil }
+
+// renameElements applies newNames, which maps current names to new ones and must keep them unique.
+func (s *sequence[T]) renameElements(newNames map[string]string) {
+	if len(newNames) == 0 {
+		return
+	}
+	renamed := make(map[string]*T, len(s.names))
+	for index, name := range s.names {
+		if newName, isRenamed := newNames[name]; isRenamed {
+			s.names[index] = newName
+		}
+		renamed[s.names[index]] = s.elements[name]
+	}
+	s.elements = renamed
 }
 
 // newCountError reports that a version exceeds maxElementCount.
@@ -68,6 +107,14 @@ func findVersions[T any](sequences versions[*sequence[T]], name string) versions
 // isDeleted reports whether the base has an element that a side lacks.
 func isDeleted[T any](elements versions[*T]) bool {
 	return elements[baseIndex] != nil && (elements[leftIndex] == nil || elements[rightIndex] == nil)
+}
+
+// findKeepingSide returns the first side that has an element.
+func findKeepingSide[T any](elements versions[*T]) int {
+	if elements[leftIndex] != nil {
+		return leftIndex
+	}
+	return rightIndex
 }
 
 // mergeOrder returns every name that a side has. The side that reordered the base's elements gives
@@ -112,37 +159,7 @@ func keepsOrder[T any](base, side *sequence[T]) bool {
 	return slices.Equal(base.names, side.names) || slices.Equal(listShared(base, side), listShared(side, base))
 }
 
-// maxReasonCount is the number of conflicting cells or fields that one error names.
-const maxReasonCount = 5
-
-// conflictList collects the conflicts within one value.
-type conflictList struct {
-	// prefersLeft is set if a cell or field that both sides changed is no conflict.
-	prefersLeft bool
-	reasons     []string
-	count       int
-}
-
-func (c *conflictList) addConflict(format string, args ...any) {
-	if c.count++; c.count <= maxReasonCount {
-		c.reasons = append(c.reasons, fmt.Sprintf(format, args...))
-	}
-}
-
-// addDispute is addConflict for a case in which the caller keeps the left version.
-func (c *conflictList) addDispute(format string, args ...any) {
-	if !c.prefersLeft {
-		c.addConflict(format, args...)
-	}
-}
-
-func (c *conflictList) getError() error {
-	if c.count == 0 {
-		return nil
-	}
-	text := strings.Join(c.reasons, "; ")
-	if c.count > maxReasonCount {
-		text += fmt.Sprintf("; and %d more", c.count-maxReasonCount)
-	}
-	return errors.New(text)
+// listAllNames returns the names that either sequence has.
+func listAllNames[T any](oldSequence, newSequence *sequence[T]) []string {
+	return mergeOrder(versions[*sequence[T]]{oldSequence, oldSequence, newSequence})
 }

@@ -1,0 +1,222 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Location identifies an element of a value: a cell, row, column, JSON field or range of lines. The zero
+// Location is the whole value. A renamed row or column is located by its name in the base.
+type Location struct {
+	// Row holds the key cells of a row, or its number if rows are matched by position.
+	Row []string `json:"row,omitempty"`
+	// Occurrence is 2 for the second row with the same key, and so on.
+	Occurrence int `json:"occurrence,omitempty"`
+	// Column locates a cell of Row or, without Row, a column. The value of a column is its name.
+	Column string `json:"column,omitempty"`
+	// Field is a JSON Pointer. The value of a field is JSON text.
+	Field *string `json:"field,omitempty"`
+	// Lines holds the numbers, in the base, of the first and last of some lines above a table's header.
+	// For an insertion, the last is one less than the first.
+	Lines []int `json:"lines,omitempty"`
+}
+
+// IsZero reports whether l is the whole value.
+func (l Location) IsZero() bool {
+	return len(l.Row) == 0 && l.Column == "" && l.Field == nil && len(l.Lines) == 0
+}
+
+// String describes l for a message, and truncates long names.
+func (l Location) String() string {
+	var parts []string
+	if len(l.Row) > 0 {
+		parts = append(parts, fmt.Sprintf("row %.80q", strings.Join(l.Row, ", ")))
+	}
+	if l.Occurrence > 1 {
+		parts = append(parts, fmt.Sprintf("occurrence %d", l.Occurrence))
+	}
+	if l.Column != "" {
+		parts = append(parts, fmt.Sprintf("column %.80q", l.Column))
+	}
+	switch {
+	case l.IsZero():
+		return "the whole value"
+	case l.Field != nil:
+		parts = append(parts, fmt.Sprintf("field %.200q", *l.Field))
+	case len(l.Lines) == 2 && l.Lines[0] < l.Lines[1]:
+		parts = append(parts, fmt.Sprintf("lines %d to %d", l.Lines[0], l.Lines[1]))
+	case len(l.Lines) > 0:
+		parts = append(parts, fmt.Sprintf("line %d", l.Lines[0]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// locationKey is a Location as a map key.
+type locationKey struct {
+	row, column, lines string
+	field              content
+	occurrence         int
+}
+
+func (l Location) getKey() locationKey {
+	key := locationKey{column: l.Column, field: newContent(l.Field), occurrence: max(l.Occurrence, 1)}
+	for _, cell := range l.Row {
+		key.row += cell + rowKeySeparator
+	}
+	if len(l.Lines) > 0 {
+		key.lines = fmt.Sprint(l.Lines)
+	}
+	return key
+}
+
+// listContainers returns the row of a cell, or the objects around a field.
+func (l Location) listContainers() []Location {
+	if l.Field == nil {
+		return []Location{{Row: l.Row, Occurrence: l.Occurrence}}
+	}
+	var containers []Location
+	for pointer := jsontext.Pointer(*l.Field); pointer != ""; {
+		pointer = pointer.Parent()
+		containers = append(containers, locateField(pointer))
+	}
+	return containers
+}
+
+// Conflict is an element that heads changed in incompatible ways.
+type Conflict struct {
+	Location
+	// Reason is a sentence that includes the location.
+	Reason string
+	// Base is nil if the base lacks the element.
+	Base *string
+	// Heads lists every head that changed the element, by index. For the zero Location it lists the heads
+	// that cannot be merged with the rest, without values.
+	Heads []HeadValue
+
+	// isDeletion is set if a side deleted the row or column, and isRenameDeletion if that may have been a rename.
+	isDeletion, isRenameDeletion bool
+}
+
+// HeadValue is one head's version of an element. Value is nil if the head deleted the element.
+type HeadValue struct {
+	Head  int
+	Value *string
+}
+
+// content is one version of an element, which may be absent.
+type content struct {
+	text      string
+	isPresent bool
+}
+
+func newContent(text *string) content {
+	if text == nil {
+		return content{}
+	}
+	return content{*text, true}
+}
+
+func (c content) getPointer() *string {
+	if !c.isPresent {
+		return nil
+	}
+	return &c.text
+}
+
+// elementChange is what one head did to an element.
+type elementChange struct {
+	before, after content
+	isChanged     bool
+}
+
+// decision is the content that resolves a conflict. It names no side, so it has the same effect at every
+// step of a merge of many heads.
+type decision struct {
+	content
+	// isExact is set if the content replaces a JSON object. Otherwise the heads' edits inside it are merged.
+	isExact bool
+	// isRestored is set if a deleted row or column gets the base's cells, without the heads' edits.
+	isRestored bool
+}
+
+// resolver gives a merge the decisions made so far, and collects the conflicts that have none.
+type resolver struct {
+	decisions map[locationKey]decision
+	// containers holds the rows and JSON objects that contain a decided element.
+	containers map[locationKey]bool
+	conflicts  []Conflict
+	isListed   map[locationKey]bool
+}
+
+func newResolver() *resolver {
+	return &resolver{
+		decisions:  map[locationKey]decision{},
+		containers: map[locationKey]bool{},
+		isListed:   map[locationKey]bool{},
+	}
+}
+
+func (r *resolver) addDecision(location Location, decided decision) {
+	r.decisions[location.getKey()] = decided
+	for _, container := range location.listContainers() {
+		r.containers[container.getKey()] = true
+	}
+}
+
+func (r *resolver) findDecision(location Location) (decision, bool) {
+	if len(r.decisions) == 0 {
+		return decision{}, false
+	}
+	decided, isDecided := r.decisions[location.getKey()]
+	return decided, isDecided
+}
+
+func (r *resolver) isRestored(location Location) bool {
+	decided, _ := r.findDecision(location)
+	return decided.isRestored
+}
+
+func (r *resolver) containsDecision(location Location) bool {
+	return len(r.containers) > 0 && r.containers[location.getKey()]
+}
+
+// addConflict records a conflict. format continues a sentence that starts with the location.
+func (r *resolver) addConflict(location Location, format string, args ...any) {
+	r.recordConflict(Conflict{Location: location, Reason: fmt.Sprintf(format, args...)})
+}
+
+// addDeletionConflict records that one side deleted a row or column, and the other made the described edit.
+// replacement, unless empty, is the name to which the first side may have renamed it.
+func (r *resolver) addDeletionConflict(location Location, replacement, edit string) {
+	conflict := Conflict{Location: location, isDeletion: true, isRenameDeletion: replacement != ""}
+	conflict.Reason = "was deleted on one side, and " + edit
+	if conflict.isRenameDeletion {
+		conflict.Reason = fmt.Sprintf("was deleted on one side or renamed to %.80q, and %s", replacement, edit)
+	}
+	r.recordConflict(conflict)
+}
+
+// recordConflict keeps the first conflict at each location, up to one more than maxElementCount.
+func (r *resolver) recordConflict(conflict Conflict) {
+	key := conflict.getKey()
+	if r.isListed[key] || len(r.conflicts) > maxElementCount {
+		return
+	}
+	r.isListed[key] = true
+	conflict.Reason = conflict.String() + " " + conflict.Reason
+	r.conflicts = append(r.conflicts, conflict)
+}
+
+func (r *resolver) clearConflicts() {
+	r.conflicts = nil
+	clear(r.isListed)
+}
+
+// versionError is a failure to merge a whole value that one version causes.
+type versionError struct {
+	error
+	// index is baseIndex, leftIndex or rightIndex.
+	index int
+}

@@ -1,0 +1,156 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// goldenGenerator writes versions whose edits never conflict: a side changes only the elements whose index has
+// its parity. Changing what it generates invalidates the digests below.
+type goldenGenerator struct {
+	*rand.Rand
+	elementCount int
+}
+
+func (g goldenGenerator) isDrawn(side, odds int) bool { return side != baseIndex && g.IntN(odds) == 0 }
+
+// generateRows returns the rows of a version, each with a key and three cells.
+func (g goldenGenerator) generateRows(side int) [][]string {
+	var rows [][]string
+	for index := range g.elementCount {
+		row := []string{fmt.Sprint(index), fmt.Sprintf("%d.50", index), fmt.Sprintf(`"p,%d"`, index), "0"}
+		isOwner := index%2 == side%2
+		if isOwner && g.isDrawn(side, 3) {
+			row[1+g.IntN(3)] = fmt.Sprintf("%d.25", g.IntN(1000))
+		}
+		if index == 0 && side != baseIndex {
+			row = []string{"0", "0.50", `"p,0"`, "0"}
+			row[side] = fmt.Sprint(g.IntN(1000))
+		}
+		if index == 0 || !isOwner || !g.isDrawn(side, 6) {
+			rows = append(rows, row)
+		}
+		if g.isDrawn(side, 6) {
+			rows = append(rows, []string{fmt.Sprint(100*side + index), "7.125", `"new"`, "1"})
+		}
+	}
+	if g.isDrawn(side, 5) {
+		g.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+	}
+	return rows
+}
+
+func (g goldenGenerator) joinLines(side int, lines []string) string {
+	terminator, mark := "\n", ""
+	if g.isDrawn(side, 4) {
+		terminator = "\r\n"
+	}
+	if g.isDrawn(side, 6) {
+		mark = "\ufeff"
+	}
+	if !g.isDrawn(side, 6) {
+		lines = append(lines, "")
+	}
+	return mark + strings.Join(lines, terminator)
+}
+
+func (g goldenGenerator) generateTable(side int) string {
+	delimiter, swapsColumns, quotesKeys := ",", g.isDrawn(side, 5), g.isDrawn(side, 5)
+	if g.isDrawn(side, 4) {
+		delimiter = []string{";", "\t"}[g.IntN(2)]
+	}
+	lines := []string{"# gains", ""}
+	if side == leftIndex && g.isDrawn(side, 3) {
+		lines[0] = "# new gains"
+	}
+	for _, row := range slices.Insert(g.generateRows(side), 0, []string{"id", "a", "b", "c"}) {
+		if quotesKeys {
+			row[0] = `"` + row[0] + `"`
+		}
+		if swapsColumns {
+			row[0], row[side] = row[side], row[0]
+		}
+		lines = append(lines, strings.Join(row, delimiter))
+		if g.isDrawn(side, 20) {
+			lines = append(lines, strings.Repeat(delimiter, 3))
+		}
+	}
+	return g.joinLines(side, lines)
+}
+
+func (g goldenGenerator) generateHeaderless(side int) string {
+	var lines []string
+	for _, row := range g.generateRows(side) {
+		lines = append(lines, strings.Join(row, " "))
+	}
+	return g.joinLines(side, lines)
+}
+
+func (g goldenGenerator) generateJSON(side int) string {
+	format := "\n  \"%s\": {\"a\": %s, \"b\": [%s], \"c\": %s}"
+	if g.isDrawn(side, 4) {
+		format = `"%s":{"a":%s,"b":[%s],"c":%s}`
+	}
+	var members []string
+	for _, row := range g.generateRows(side) {
+		members = append(members, fmt.Sprintf(format, row[0], row[1], row[2], row[3]))
+	}
+	return g.joinLines(side, []string{"{" + strings.Join(members, ","), "}"})
+}
+
+func (g goldenGenerator) generateList(side int) string {
+	var lines []string
+	for index := range g.elementCount {
+		lines = append(lines, fmt.Sprint("section ", index))
+		if !g.isDrawn(side, 4) {
+			lines = append(lines, fmt.Sprint("line ", index))
+		}
+		if g.isDrawn(side, 4) {
+			lines = append(lines, fmt.Sprint("added ", index, g.IntN(3)))
+		}
+	}
+	if side == leftIndex && g.isDrawn(side, 4) {
+		slices.Sort(lines)
+	}
+	return g.joinLines(side, lines)
+}
+
+// TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests.
+func TestReleasedMergesKeepTheirBytes(t *testing.T) {
+	for _, test := range []struct {
+		settings string
+		generate func(goldenGenerator, int) string
+		expected string
+	}{
+		{"merge='csv'\nkey='id'", goldenGenerator.generateTable, "a21378f38afa4468"},
+		{"merge='csv'\nkey=1\nheader=false\ndelimiter=' '", goldenGenerator.generateHeaderless, "ae2ad05e962d7b84"},
+		{"merge='json'", goldenGenerator.generateJSON, "365b5cad3e1e46b7"},
+		{"merge='union'", goldenGenerator.generateList, "dfb8120e1c1dd4dd"},
+	} {
+		set, err := Parse([]byte("[[rule]]\npattern='*'\n" + test.settings))
+		if err != nil {
+			t.Fatal(err)
+		}
+		digest := sha256.New()
+		fmt.Fprintf(digest, "%x", set.ComputeDigest())
+		for seed := range uint64(1000) {
+			generator := goldenGenerator{rand.New(rand.NewPCG(seed, 0)), 2 + int(seed%9)}
+			var texts versions[[]byte]
+			for index := range texts {
+				texts[index] = []byte(test.generate(generator, index))
+			}
+			merged, err := set[0].Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
+			if err != nil {
+				t.Fatalf("%q, seed %d: %q: %v", test.settings, seed, texts, err)
+			}
+			fmt.Fprintf(digest, "%q", merged)
+		}
+		if actual := fmt.Sprintf("%.8x", digest.Sum(nil)); actual != test.expected {
+			t.Errorf("%q: digest = %s, expected %s", test.settings, actual, test.expected)
+		}
+	}
+}

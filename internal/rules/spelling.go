@@ -1,0 +1,185 @@
+package rules
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// This file recognizes the spellings that spreadsheets and data frames give one number or date.
+
+const (
+	decimalDigits = "0123456789"
+	numericHint   = ` (a number was only respelled, which compare = "numeric" in the rule ignores)`
+)
+
+func isDigits(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+}
+
+// normalizeNumber returns one spelling for all decimal numbers of exactly the same value. It does not
+// convert to floating point, which would make different long numbers equal.
+func normalizeNumber(text string, decimalSeparator byte) (normalized string, isNumber bool) {
+	mantissa, isNegative := strings.CutPrefix(strings.TrimSpace(text), "-")
+	if !isNegative {
+		mantissa = strings.TrimPrefix(mantissa, "+")
+	}
+	exponentText := "0"
+	if index := strings.IndexAny(mantissa, "eE"); index >= 0 {
+		mantissa, exponentText = mantissa[:index], mantissa[index+1:]
+	}
+	whole, fraction, _ := strings.Cut(mantissa, string(decimalSeparator))
+	if whole == "" && fraction == "" || !isDigits(whole) || !isDigits(fraction) {
+		return text, false
+	}
+	exponent, err := strconv.ParseInt(exponentText, 10, 16)
+	if err != nil {
+		return text, false
+	}
+	digits := strings.TrimRight(whole+fraction, "0")
+	exponent += int64(len(whole) - len(digits))
+	digits = strings.TrimLeft(digits, "0")
+	if digits == "" {
+		return "0", true
+	}
+	if isNegative {
+		digits = "-" + digits
+	}
+	return digits + "e" + strconv.FormatInt(exponent, 10), true
+}
+
+// thousandsPattern matches a number whose comma may separate either thousands or decimals.
+var thousandsPattern = regexp.MustCompile(`^\s*[-+]?[1-9]\d{0,2},\d{3}\s*$`)
+
+// normalizeCell returns the normalized number in a cell, with a decimal point or comma, or else value.
+func normalizeCell(value string) string {
+	separator := byte('.')
+	if strings.Contains(value, ",") && !thousandsPattern.MatchString(value) {
+		separator = ','
+	}
+	normalized, _ := normalizeNumber(value, separator)
+	return normalized
+}
+
+// findDecimalSeparator returns '.' or ',' if value is a number with a fraction, and otherwise 0.
+func findDecimalSeparator(value string) byte {
+	index := strings.LastIndexAny(value, ".,")
+	if index < 0 {
+		return 0
+	}
+	separator, grouping := value[index], ","
+	if separator == ',' {
+		grouping = "."
+	}
+	ungrouped := strings.TrimSuffix(strings.ReplaceAll(value, grouping, ""), "%")
+	if _, isNumber := normalizeNumber(ungrouped, separator); !isNumber {
+		return 0
+	}
+	return separator
+}
+
+// isMeasurement reports whether value looks like a number, date or time, and so not like a column name.
+func isMeasurement(value string) bool {
+	return value != "" && strings.ContainsAny(value[:1], decimalDigits+"+-.") &&
+		strings.ContainsAny(value, decimalDigits) && strings.Trim(value, decimalDigits+"+-.,:/ eETZAPM") == ""
+}
+
+func isTime(value string) bool { return isMeasurement(value) && strings.Contains(value, ":") }
+
+var (
+	datePattern = regexp.MustCompile(`^(\d{1,4})([-/. ])(\d\d?|[A-Za-z]{3})([-/. ])(\d{1,4})` +
+		`(?:[ T]+(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))? ?([AP]M|Z|[-+]00:?00)?)?$`)
+	monthNames = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec")
+)
+
+// date is a calendar date with an optional time, whose order of day and month need not be known.
+type date struct {
+	// format is equal for dates with the same separators and position of the year.
+	format string
+	// fingerprint is equal for all spellings of one date. It ignores the order of day and month.
+	fingerprint string
+}
+
+func parseDate(value string) (parsed date, isDate bool) {
+	const shortestDate = "1/1/26"
+	if len(value) < len(shortestDate) || findDecimalSeparator(value) != 0 {
+		return date{}, false
+	}
+	match := datePattern.FindStringSubmatch(strings.TrimSpace(value))
+	if match == nil || match[2] != match[4] {
+		return date{}, false
+	}
+	parseInteger := func(digits string) int {
+		number, _ := strconv.Atoi(digits) // 0 for an absent part
+		return number
+	}
+	separator, suffix := match[2], match[9]
+	year, month, day := match[5], parseInteger(match[3]), parseInteger(match[1])
+	parsed.format = separator
+	if len(match[1]) == 4 {
+		year, day = match[1], parseInteger(match[5])
+		parsed.format += "year first"
+	}
+	if index := slices.Index(monthNames, strings.ToLower(match[3])); index >= 0 {
+		month = index + 1
+		parsed.format += "month name"
+	}
+	hour := parseInteger(match[6])
+	switch suffix {
+	case "AM":
+		hour %= 12
+	case "PM":
+		hour = hour%12 + 12
+	}
+	for _, part := range []int{parseInteger(year) % 100, min(day, month), max(day, month), hour, parseInteger(match[7])} {
+		parsed.fingerprint += strconv.Itoa(part) + " "
+	}
+	parsed.fingerprint += normalizeCell("0" + match[8])
+	return parsed, len(year) >= 2 && min(day, month) >= 1 && min(day, month) <= 12 && max(day, month) <= 31
+}
+
+// getFingerprint returns a text that is equal for all spellings of one number or date.
+func getFingerprint(value string) string {
+	if parsed, isDate := parseDate(value); isDate {
+		return parsed.fingerprint
+	}
+	return normalizeCell(strings.TrimSpace(value))
+}
+
+// hasOtherDateFormat reports whether both values are dates, in different formats.
+func hasOtherDateFormat(first, second string) bool {
+	firstDate, isDate := parseDate(first)
+	if !isDate {
+		return false
+	}
+	secondDate, isDate := parseDate(second)
+	return isDate && firstDate.format != secondDate.format
+}
+
+var digitsPattern = regexp.MustCompile(`[1-9]\d*`)
+
+// isRespelled reports whether two different values spell the same number or date.
+func isRespelled(first, second string) bool {
+	if first == second || getFingerprint(first) != getFingerprint(second) {
+		return false
+	}
+	if _, isDate := parseDate(first); !isDate || hasOtherDateFormat(first, second) {
+		return true
+	}
+	// Within one format, an exchanged day and month are another date.
+	return slices.Equal(digitsPattern.FindAllString(first, 2), digitsPattern.FindAllString(second, 2))
+}
+
+// describeRespelling returns a remark for a conflict if one of values only respells baseValue, or "".
+func describeRespelling(baseValue string, values ...string) string {
+	for _, value := range values {
+		if value != baseValue && normalizeCell(value) == normalizeCell(baseValue) {
+			return numericHint
+		}
+		if isRespelled(baseValue, value) {
+			return " (one side rewrote the date in another format, as a spreadsheet does)"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,209 @@
+package rules
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+)
+
+// cellChange is a cell whose value differs between the base and a side.
+type cellChange struct {
+	rowName, columnName string
+	before, after       content
+}
+
+// getComparable returns the form of value in which the rule compares cells.
+func (r *Rule) getComparable(value content) content {
+	if r.IsNumeric {
+		value.text = normalizeCell(value.text)
+	}
+	return value
+}
+
+// isEdit reports whether a change gives a cell new data, which deleting its row or column would lose.
+func (r *Rule) isEdit(change cellChange) bool {
+	return change.after.isPresent && r.getComparable(change.before).text != r.getComparable(change.after).text
+}
+
+// getValue returns the value in a column of cells from splitCells. It is absent if the row or the column is.
+func (t *table) getValue(cells []string, column *column) content {
+	if cells == nil || column == nil {
+		return content{}
+	}
+	return content{decodeCell(getCell(cells, column.index), t.delimiter), true}
+}
+
+// getTitle returns the name of a column as the header spells it.
+func (c *column) getTitle() content {
+	if c == nil {
+		return content{}
+	}
+	return content{decodeName(c.text), true}
+}
+
+func (r *record) getContent() content {
+	if r == nil {
+		return content{}
+	}
+	return content{r.text, true}
+}
+
+// iterateChanges yields the cells of the named rows whose values differ as text.
+func (p *tablePair) iterateChanges(rowNames ...string) iter.Seq[cellChange] {
+	base, side := p.base, p.side
+	columnNames := listAllNames(&base.columns, &side.columns)
+	hasSameLayout := base.delimiter == side.delimiter && slices.Equal(base.columns.names, side.columns.names)
+	return func(yield func(cellChange) bool) {
+		for _, rowName := range rowNames {
+			baseRow, sideRow := base.rows.elements[rowName], side.rows.elements[rowName]
+			if hasSameLayout && baseRow.getContent() == sideRow.getContent() {
+				continue
+			}
+			baseCells, sideCells := base.splitCells(baseRow), side.splitCells(sideRow)
+			for _, name := range columnNames {
+				before := base.getValue(baseCells, base.columns.elements[name])
+				after := side.getValue(sideCells, side.columns.elements[name])
+				if before != after && !yield(cellChange{rowName, name, before, after}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findRowEdit returns the first edit in a row.
+func (p *tablePair) findRowEdit(rowName string) (edit cellChange, isEdited bool) {
+	for change := range p.iterateChanges(rowName) {
+		if p.side.rule.isEdit(change) {
+			return change, true
+		}
+	}
+	return cellChange{}, false
+}
+
+// findColumnEdits returns the first edit in each column that has one.
+func (p *tablePair) findColumnEdits() map[string]cellChange {
+	edits := map[string]cellChange{}
+	for change := range p.iterateChanges(p.side.rows.names...) {
+		if _, isKnown := edits[change.columnName]; !isKnown && p.side.rule.isEdit(change) {
+			edits[change.columnName] = change
+		}
+	}
+	return edits
+}
+
+// parseTablePair parses two versions, and applies the renames that have at least the given confidence.
+func (r *Rule) parseTablePair(baseText, text string, minimum confidence) (*tablePair, error) {
+	tables, err := r.parseTables(baseText, text)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := matchTables(tables[0], tables[1])
+	if err != nil {
+		return nil, err
+	}
+	isAccepted := func(candidate rename) bool { return candidate.confidence >= minimum }
+	pair.side.columns.renameElements(pair.columnRenames.selectNames(isAccepted))
+	pair.side.rows.renameElements(pair.rowRenames.selectNames(isAccepted))
+	return pair, nil
+}
+
+func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
+	pair, err := r.parseTablePair(oldText, newText, certain)
+	if err != nil {
+		return nil, err
+	}
+	differences, err := compareLines(pair.base.preamble, pair.side.preamble)
+	if err != nil {
+		return nil, err
+	}
+	rowNames := listAllNames(&pair.base.rows, &pair.side.rows)
+	for _, name := range listAllNames(&pair.base.columns, &pair.side.columns) {
+		before, after := pair.base.columns.elements[name].getTitle(), pair.side.columns.elements[name].getTitle()
+		// An added or deleted column shows in its cells, if there are any.
+		if before != after && (before.isPresent == after.isPresent || len(rowNames) == 0) {
+			differences = append(differences, Difference{Column: name, Old: before.getPointer(), New: after.getPointer()})
+		}
+	}
+	for change := range pair.iterateChanges(rowNames...) {
+		if r.getComparable(change.before) == r.getComparable(change.after) {
+			continue
+		}
+		if len(differences) >= maxElementCount {
+			return nil, fmt.Errorf("more than %d cells differ", maxElementCount)
+		}
+		location := r.locateCell(change.rowName, change.columnName)
+		differences = append(differences, Difference{
+			Row: location.Row, Occurrence: location.Occurrence, Column: location.Column,
+			Old: change.before.getPointer(), New: change.after.getPointer(),
+		})
+	}
+	return differences, nil
+}
+
+// tableInspector finds elements in one version of a table.
+type tableInspector struct {
+	*tablePair
+	getColumnEdits func() map[string]cellChange
+	// baseRowNames and baseColumnNames map the new name of a renamed element to its name in the base. A merge
+	// that took the rename for an addition locates the element by the new name.
+	baseRowNames, baseColumnNames map[string]string
+	inspectPreamble               inspector
+}
+
+func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
+	pair, err := r.parseTablePair(baseText, text, possible)
+	if err != nil {
+		return nil, err
+	}
+	inspectPreamble, err := newPreambleInspector(pair.base.preamble, pair.side.preamble)
+	if err != nil {
+		return nil, err
+	}
+	acceptAll := func(rename) bool { return true }
+	return tableInspector{
+		tablePair: pair, getColumnEdits: sync.OnceValue(pair.findColumnEdits), inspectPreamble: inspectPreamble,
+		baseRowNames: pair.rowRenames.selectNames(acceptAll), baseColumnNames: pair.columnRenames.selectNames(acceptAll),
+	}.inspectElement, nil
+}
+
+func (i tableInspector) inspectElement(conflict Conflict) elementChange {
+	if len(conflict.Lines) > 0 {
+		return i.inspectPreamble(conflict)
+	}
+	columnName := conflict.Column
+	if baseName, isRenamed := i.baseColumnNames[columnName]; isRenamed {
+		columnName = baseName
+	}
+	baseColumn, sideColumn := i.base.columns.elements[columnName], i.side.columns.elements[columnName]
+	if len(conflict.Row) == 0 {
+		if _, isRenamed := i.columnRenames[columnName]; isRenamed && conflict.isRenameDeletion {
+			sideColumn = nil
+		}
+		_, isEdited := i.getColumnEdits()[columnName]
+		before, after := baseColumn.getTitle(), sideColumn.getTitle()
+		return elementChange{before, after, before != after || isEdited && conflict.isDeletion}
+	}
+
+	rowName := i.side.rule.getRowName(conflict.Location)
+	if baseName, isRenamed := i.baseRowNames[rowName]; isRenamed {
+		rowName = baseName
+	}
+	baseRow, sideRow := i.base.rows.elements[rowName], i.side.rows.elements[rowName]
+	if conflict.Column == "" {
+		if _, isRenamed := i.rowRenames[rowName]; isRenamed && conflict.isRenameDeletion {
+			sideRow = nil
+		}
+		_, isEdited := i.findRowEdit(rowName)
+		before, after := baseRow.getContent(), sideRow.getContent()
+		return elementChange{before, after, isEdited || before.isPresent != after.isPresent}
+	}
+	before := i.base.getValue(i.base.splitCells(baseRow), baseColumn)
+	if columnName != conflict.Column || rowName != i.side.rule.getRowName(conflict.Location) {
+		before = content{}
+	}
+	after := i.side.getValue(i.side.splitCells(sideRow), sideColumn)
+	isChanged := after.isPresent && i.side.rule.getComparable(before) != i.side.rule.getComparable(after)
+	return elementChange{before, after, isChanged}
+}

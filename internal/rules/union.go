@@ -1,0 +1,230 @@
+package rules
+
+import (
+	"slices"
+	"strconv"
+)
+
+// unionMerger merges texts by line, and keeps the lines of both sides where their edits overlap.
+type unionMerger struct {
+	lines versions[*lineList]
+	// counts holds how often each version has a line.
+	counts map[string]versions[int32]
+	// isList is the result of hasDistinctLines.
+	isList bool
+	style  lineStyle
+	writer lineWriter
+}
+
+func mergeUnion(texts versions[string]) (string, error) {
+	lines, err := parseVersions(texts, parseLines)
+	if err != nil {
+		return "", err
+	}
+	m := &unionMerger{lines: lines, counts: countLines(lines)}
+	m.isList = m.hasDistinctLines()
+	m.style = mergeLineStyles(mapVersions(lines, func(list *lineList) lineStyle { return list.style }))
+	m.writer.style = m.style
+
+	err = diffSides(lines)
+	switch {
+	case m.isList && (err != nil || m.hasContendedMove(leftIndex) || m.hasContendedMove(rightIndex)):
+		m.writeReorderedList()
+		err = nil
+	case err == nil:
+		err = m.writeHunks()
+	}
+	return m.writer.finishText(), err
+}
+
+func countLines(lines versions[*lineList]) map[string]versions[int32] {
+	counts := make(map[string]versions[int32], len(lines[baseIndex].texts))
+	for index, list := range lines {
+		for _, text := range list.texts {
+			count := counts[text]
+			count[index]++
+			counts[text] = count
+		}
+	}
+	return counts
+}
+
+// isUnique reports whether no version repeats the line text.
+func (m *unionMerger) isUnique(text string) bool {
+	count := m.counts[text]
+	return slices.Max(count[:]) == 1
+}
+
+// hasDistinctLines reports whether its text identifies each line. Empty lines may repeat if no side changed
+// their number.
+func (m *unionMerger) hasDistinctLines() bool {
+	for text, count := range m.counts {
+		highest := slices.Max(count[:])
+		if highest > 1 && (text != "" || highest != slices.Min(count[:])) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasContendedMove reports whether side moved a line from or to a position that the other side edited. As a
+// deletion and an insertion, such a move could restore a deleted line or duplicate one.
+func (m *unionMerger) hasContendedMove(side int) bool {
+	isMoved := func(text string) bool {
+		return text != "" && m.counts[text][baseIndex] > 0 && m.counts[text][side] > 0
+	}
+	otherHunks := m.lines[getOtherSide(side)].hunks
+	for _, change := range m.lines[side].hunks {
+		for len(otherHunks) > 0 && otherHunks[0].oldEnd < change.oldStart {
+			otherHunks = otherHunks[1:]
+		}
+		if len(otherHunks) == 0 || !change.touches(otherHunks[0]) {
+			continue
+		}
+		deleted := m.lines[baseIndex].texts[change.oldStart:change.oldEnd]
+		if slices.ContainsFunc(deleted, isMoved) || slices.ContainsFunc(m.lines[side].getInserted(change), isMoved) {
+			return true
+		}
+	}
+	return false
+}
+
+// writeReorderedList merges distinct lines like the rows of a table, with their text as the key.
+func (m *unionMerger) writeReorderedList() {
+	sequences := mapVersions(m.lines, func(list *lineList) *sequence[int] {
+		indexes, emptyCount := &sequence[int]{}, 0
+		for index, name := range list.texts {
+			if name == "" {
+				emptyCount++
+				name = "\n" + strconv.Itoa(emptyCount)
+			}
+			indexes.addElement(name, &index)
+		}
+		return indexes
+	})
+	for _, name := range mergeOrder(sequences) {
+		indexes := findVersions(sequences, name)
+		source := findKeepingSide(indexes)
+		if !isDeleted(indexes) {
+			m.writeLines(source, *indexes[source], *indexes[source]+1)
+		}
+	}
+}
+
+// writeHunks applies the hunks of both sides to the base.
+func (m *unionMerger) writeHunks() error {
+	// Unchanged lines are copied from the left side, where they lie leftShift lines later than in the base.
+	position, leftShift := 0, 0
+	for _, changed := range listRegions(m.lines, hunk.touches) {
+		m.writeLines(leftIndex, position+leftShift, changed.start+leftShift)
+		if err := m.writeRegion(changed); err != nil {
+			return err
+		}
+		for _, change := range changed.hunks[leftIndex] {
+			leftShift = change.newEnd - change.oldEnd
+		}
+		position = changed.end
+	}
+	m.writeLines(leftIndex, position+leftShift, len(m.lines[leftIndex].texts))
+	return nil
+}
+
+// insertedLine is the line at index in a side, which change inserted.
+type insertedLine struct {
+	index  int
+	change *hunk
+}
+
+func (m *unionMerger) listInserted(changed region, side int) (lines []insertedLine, texts []string) {
+	for _, change := range changed.hunks[side] {
+		for index := change.newStart; index < change.newEnd; index++ {
+			lines = append(lines, insertedLine{index, &change})
+		}
+		texts = append(texts, m.lines[side].getInserted(change)...)
+	}
+	return lines, texts
+}
+
+// writeRegion writes the lines that the sides inserted in a region. A run of lines that both inserted is
+// written once, unless it consists of repeated lines, such as the common ending of two different records.
+func (m *unionMerger) writeRegion(changed region) error {
+	left, leftTexts := m.listInserted(changed, leftIndex)
+	right, rightTexts := m.listInserted(changed, rightIndex)
+	hunks, err := diffSequences(leftTexts, rightTexts)
+	if err != nil {
+		return err
+	}
+	var written hunk
+	for _, common := range listMatches(hunks, len(left), len(right)) {
+		if common.getOldCount() == 0 {
+			continue
+		}
+		leftRun, rightRun := left[common.oldStart:common.oldEnd], right[common.newStart:common.newEnd]
+		hasUniqueLine := slices.ContainsFunc(leftTexts[common.oldStart:common.oldEnd], m.isUnique)
+		if hasUniqueLine || isSameEdit(leftRun, rightRun) {
+			m.writeInterleaved(left[written.oldEnd:common.oldStart], right[written.newEnd:common.newStart])
+			m.writeInterleaved(leftRun, nil)
+			written = common
+		}
+	}
+	m.writeInterleaved(left[written.oldEnd:], right[written.newEnd:])
+	return nil
+}
+
+// isSameEdit reports whether two equal runs start at one position, and one is all that its side inserted there.
+func isSameEdit(left, right []insertedLine) bool {
+	isComplete := func(run []insertedLine) bool {
+		first, last := run[0], run[len(run)-1]
+		return first.index == first.change.newStart && last.index == last.change.newEnd-1
+	}
+	return left[0].change.overlaps(*right[0].change) && (isComplete(left) || isComplete(right))
+}
+
+// writeInterleaved writes lines in the order of their positions in the base, and left first at one position.
+func (m *unionMerger) writeInterleaved(left, right []insertedLine) {
+	for len(left) > 0 || len(right) > 0 {
+		if len(left) == 0 || len(right) > 0 && m.isRightFirst(*left[0].change, *right[0].change) {
+			right = m.writeFirstHunk(rightIndex, right)
+		} else {
+			left = m.writeFirstHunk(leftIndex, left)
+		}
+	}
+}
+
+// writeFirstHunk writes the leading lines that belong to one hunk, and returns the rest.
+func (m *unionMerger) writeFirstHunk(side int, lines []insertedLine) []insertedLine {
+	count := min(len(lines), lines[0].change.newEnd-lines[0].index)
+	m.writeLines(side, lines[0].index, lines[0].index+count)
+	return lines[count:]
+}
+
+// isRightFirst reports whether the lines of the right side's hunk go before those of the left side's.
+func (m *unionMerger) isRightFirst(left, right hunk) bool {
+	isOneInsertion := left.getOldCount() == 0 || right.getOldCount() == 0
+	if m.isList && isOneInsertion && left.touches(right) && !m.isRevision(leftIndex, left) &&
+		!m.isRevision(rightIndex, right) {
+		return false // both added an item at one position, at which one also deleted items
+	}
+	return right.precedes(left)
+}
+
+// isRevision reports whether the first or last line of a hunk keeps at least half of the line that it replaces.
+func (m *unionMerger) isRevision(side int, change hunk) bool {
+	if change.getOldCount() == 0 {
+		return false
+	}
+	isSimilar := func(oldIndex, newIndex int) bool {
+		oldText, newText := m.lines[baseIndex].texts[oldIndex], m.lines[side].texts[newIndex]
+		changed := trimCommonEnds([]byte(oldText), []byte(newText), hunk{0, len(oldText), 0, len(newText)})
+		return 2*changed.getOldCount() <= len(oldText)
+	}
+	return isSimilar(change.oldStart, change.newStart) || isSimilar(change.oldEnd-1, change.newEnd-1)
+}
+
+func (m *unionMerger) writeLines(source, start, end int) {
+	m.writer.writeRange(m.lines[source], start, end)
+	if start < end {
+		// An empty last line exists only through its terminator.
+		m.writer.style.hasFinalNewline = m.lines[source].texts[end-1] == "" || m.style.hasFinalNewline
+	}
+}
