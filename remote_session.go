@@ -72,7 +72,7 @@ func (o RemoteOptions) getEnvironment(author string) remote.Environment {
 		},
 		GetProbe: func(url string) remote.Probe {
 			if dial.NeedsProbe(url) {
-				return dial.ProbeTransport
+				return dial.Probe
 			}
 			return nil
 		},

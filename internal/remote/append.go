@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -44,6 +45,10 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry) (sen
 		mutex.Unlock()
 		return attempt.Nonce, s.Client.Append(ctx, lengthsPath, encoded)
 	})
+	if errors.Is(err, transport.ErrSyncFailed) {
+		// Entries that are readable now may vanish, so no later append proves a durable prefix (I4).
+		return sent, &LossError{Cause: err}
+	}
 	return sent, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
@@ -85,12 +86,12 @@ func decodeFormat(data []byte) (format Format, err error) {
 func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }
 
 // Probe checks that a server's storage is safe for appends.
-type Probe func(ctx context.Context, server transport.Transport) error
+type Probe func(ctx context.Context, client *reliable.Client) error
 
 // probeStorage runs the probe, unless this client has run it before.
 func (s *Server) probeStorage(ctx context.Context) error {
 	if probe := s.getProbe(); probe != nil {
-		if err := probe(ctx, s.Client.GetUnderlying()); err != nil {
+		if err := probe(ctx, s.Client); err != nil {
 			return err
 		}
 		s.Memory.IsProbed = true

@@ -168,12 +168,13 @@ func (s *Store) appendRecordAt(buffer []byte, hash object.Hash, stored location,
 
 // readFromPack fills destination with the record at stored and its checksum, and compares the two.
 func (s *Store) readFromPack(destination []byte, hash object.Hash, stored location) error {
-	file, err := s.getPackReader(stored.pack)
-	if err == nil && readValidRecord(file, destination, hash, stored) == nil {
+	file := s.getPackReader(stored.pack)
+	if file != nil && readValidRecord(file, destination, hash, stored) == nil {
 		return nil
 	}
 	// A network file system shows another host's appends only to a file that was opened after them.
-	if file, err = s.openPack(stored.pack); err == nil {
+	file, err := s.openPack(stored.pack)
+	if err == nil {
 		defer file.Close()
 		err = readValidRecord(file, destination, hash, stored)
 	}
@@ -206,19 +207,26 @@ func (s *Store) newDamageError(hash object.Hash, stored location, problem string
 		hash, stored.offset, s.getNumberedPath(packDirectory, stored.pack), problem)
 }
 
-func (s *Store) getPackReader(number uint32) (vfs.File, error) {
+// getPackReader returns a file of the pack that stays open until Close. It returns nil if the pack cannot
+// be opened, or if maxPackReaderCount others are open.
+func (s *Store) getPackReader(number uint32) vfs.File {
 	if file, found := s.packReaders.Load(number); found {
-		return file.(vfs.File), nil
+		return file.(vfs.File)
+	}
+	if s.packReaderCount.Load() >= s.maxPackReaderCount {
+		return nil
 	}
 	opened, err := s.openPack(number)
 	if err != nil {
-		return nil, err
+		return nil
 	}
 	file, isDuplicate := s.packReaders.LoadOrStore(number, opened)
 	if isDuplicate {
 		_ = opened.Close() // Read-only.
+	} else {
+		s.packReaderCount.Add(1)
 	}
-	return file.(vfs.File), nil
+	return file.(vfs.File)
 }
 
 // openPack opens a pack for reading, with its current size.

@@ -295,3 +295,17 @@ func requireLockHolderSeesCommit(t *testing.T, s *Store, expected int) {
 		t.Fatalf("the lock's holder sees commit %d, expected %d; error %v", commit, expected, err)
 	}
 }
+
+func TestReadsKeepFewPacksOpen(t *testing.T) {
+	s := mustOpenSmall(t, newInitializedDisk(t))
+	s.maxPackReaderCount = 2
+	mustCommitObjects(t, s, 0, 300)
+	requireObjects(t, s, 0, 300)
+	openCount := 0
+	for range s.packReaders.Range {
+		openCount++
+	}
+	if packCount := len(mustListDirectory(t, s, packDirectory)); openCount != 2 || packCount < 10 {
+		t.Fatalf("%d of %d packs are open, expected 2 of at least 10", openCount, packCount)
+	}
+}

@@ -62,6 +62,9 @@ type Store struct {
 	pending     pendingIndex
 	writer      packWriter
 	packReaders sync.Map // pack number (uint32) to vfs.File
+
+	packReaderCount    atomic.Int64
+	maxPackReaderCount int64
 }
 
 var _ object.ReadWriter = (*Store)(nil)
@@ -73,6 +76,8 @@ func newStore(fsys vfs.FS, directory string) *Store {
 		fsys:            fsys,
 		directory:       directory,
 		commitSemaphore: make(chan struct{}, 1),
+		// Most descriptors are left for connections to servers.
+		maxPackReaderCount: int64(vfs.GetDescriptorLimit() / 8),
 		limits: limits{
 			packSize:       1 << 30,
 			bufferSize:     256 << 10,

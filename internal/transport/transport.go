@@ -14,12 +14,19 @@ import (
 var (
 	// ErrNoConnection means that the connection was refused, or that the host has no route or address.
 	ErrNoConnection = errors.New("cannot connect")
-	// ErrNoSpace means that the server's disk is full.
+	// ErrNoSpace means that the server's disk or quota is full.
 	ErrNoSpace = errors.New("no space left on the server")
+	// ErrSyncFailed means that an fsync on the server has failed. The bytes that it covered stay readable
+	// for a time, but may never reach the disk, even if a later fsync succeeds.
+	ErrSyncFailed = errors.New("fsync failed on the server")
 	// ErrRejected means that a retry cannot succeed: a wrong credential or host key, a missing
 	// permission, an invalid path, or storage that is unsafe for appends.
 	ErrRejected = errors.New("request rejected")
 )
+
+// ErrWriteFailed is a transient error: the server could not store bytes, and its protocol cannot say why.
+// If it persists, the cause is usually a quota.
+var ErrWriteFailed = errors.New("the server could not write")
 
 // FileInfo describes a file or directory. ModTime is on the server's clock, and may be rounded down
 // to whole seconds.
@@ -58,6 +65,13 @@ type Transport interface {
 	Delete(ctx context.Context, path string) error
 	// Close releases the connections without waiting for the server.
 	Close() error
+}
+
+// PieceAppender is a Transport whose Append reaches the file in as few writes as possible, so that it is
+// rarely interleaved with others, and which therefore shows no progress during an Append on a slow link.
+type PieceAppender interface {
+	// AppendInPieces is Append with writes so small that the server responds at short intervals.
+	AppendInPieces(ctx context.Context, path string, data []byte) error
 }
 
 // Options configure a Transport. The zero value is valid.

@@ -21,6 +21,9 @@ const (
 	directoryPermissions = 0o777
 )
 
+// maxDescriptorCount is more file descriptors than bkv has a use for.
+const maxDescriptorCount = 1 << 16
+
 type osFS struct{}
 
 func (osFS) OpenFile(path string, flag int) (File, error) {

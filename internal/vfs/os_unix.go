@@ -5,6 +5,7 @@ package vfs
 import (
 	"io/fs"
 	"os"
+	"syscall"
 )
 
 func statPath(path string) (fs.FileInfo, error) { return os.Stat(path) }
@@ -18,4 +19,14 @@ func syncDirectory(path string) error {
 	}
 	defer directory.Close()
 	return directory.Sync()
+}
+
+// GetDescriptorLimit returns the number of files and sockets that this process can have open, up to
+// maxDescriptorCount.
+func GetDescriptorLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxDescriptorCount
+	}
+	return int(min(limit.Cur, maxDescriptorCount))
 }

@@ -45,3 +45,6 @@ func (osFile) StartWriteback(_, _ int64) {}
 
 // revalidateAttributes does nothing: only opening a file revalidates them on this system.
 func (osFile) revalidateAttributes() {}
+
+// GetDescriptorLimit returns maxDescriptorCount, as Windows allows millions of handles.
+func GetDescriptorLimit() int { return maxDescriptorCount }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pkg/sftp"
 	"golang.org/x/crypto/ssh"
@@ -19,6 +21,7 @@ import (
 	"github.com/cuvela/bkv/internal/fileserver"
 	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -77,6 +80,20 @@ func TestNeedsProbe(t *testing.T) {
 	}
 }
 
+func probeTransport(t *testing.T, server transport.Transport) error {
+	client, err := reliable.New(reliable.Config{
+		Dial:         func(func(int)) (transport.Transport, error) { return server, nil },
+		RetryTimeout: 30 * time.Second,
+		DrawDuration: rand.N[time.Duration],
+	})
+	MustSucceed(t, err)
+	return Probe(t.Context(), client)
+}
+
+func probeLocation(t *testing.T, location string, options transport.Options) error {
+	return probeTransport(t, mustOpen(t, location, options))
+}
+
 func expectEmptyDirectory(t *testing.T, directory string) {
 	t.Helper()
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {
@@ -86,14 +103,14 @@ func expectEmptyDirectory(t *testing.T, directory string) {
 
 func TestProbeAcceptsLocalDirectory(t *testing.T) {
 	directory := t.TempDir()
-	MustSucceed(t, Probe(t.Context(), directory, transport.Options{}))
+	MustSucceed(t, probeLocation(t, directory, transport.Options{}))
 	expectEmptyDirectory(t, directory)
-	ExpectError(t, Probe(t.Context(), filepath.Join(directory, "missing"), transport.Options{}), fs.ErrNotExist)
+	ExpectError(t, probeLocation(t, filepath.Join(directory, "missing"), transport.Options{}), fs.ErrNotExist)
 }
 
 func TestProbeAcceptsOpenSSH(t *testing.T) {
 	server, directory := sshtest.MustStart(t, sshtest.Config{}), t.TempDir()
-	MustSucceed(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()))
+	MustSucceed(t, probeLocation(t, server.GetURL(directory), server.GetOptions()))
 	expectEmptyDirectory(t, directory)
 }
 
@@ -101,7 +118,7 @@ func TestProbeRetriesTransientErrors(t *testing.T) {
 	for seed := range int64(5) {
 		directory := t.TempDir()
 		server := mustStartFileServer(t, fileserver.Config{Root: directory, Faults: fileserver.Faults{AbortRate: 0.05, LostReplyRate: 0.02, Seed: seed}})
-		MustSucceed(t, Probe(t.Context(), server.URL, transport.Options{}))
+		MustSucceed(t, probeLocation(t, server.URL, transport.Options{}))
 		expectEmptyDirectory(t, directory)
 	}
 }
@@ -110,12 +127,12 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 	executable, err := os.Executable()
 	MustSucceed(t, err)
 	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument + " fsync@openssh.com"}), t.TempDir()
-	ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "would lose data", "AAAABCDE", "OpenSSH")
+	ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "would lose data", "AAAABCDE", "OpenSSH")
 	expectEmptyDirectory(t, directory)
 
 	// Without the false extension it is refused even before the probe, and can still be read.
 	server = sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + subsystemArgument})
-	ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "fsync")
+	ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "fsync")
 	MustSucceed(t, os.WriteFile(filepath.Join(directory, "file"), []byte("AAAA"), 0o666))
 	client := mustOpen(t, server.GetURL(directory), server.GetOptions())
 	ExpectError(t, client.Append(t.Context(), "file", []byte("B")), transport.ErrRejected, "fsync")
@@ -127,7 +144,7 @@ func TestProbeRefusesServerThatOverwrites(t *testing.T) {
 func TestProbeRefusesServerThatDeniesRequests(t *testing.T) {
 	for _, deniedRequest := range []string{"fsetstat", "mkdir", "posix-rename", "fsync"} {
 		server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: "internal-sftp -P " + deniedRequest}), t.TempDir()
-		ExpectError(t, Probe(t.Context(), server.GetURL(directory), server.GetOptions()), transport.ErrRejected)
+		ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected)
 		expectEmptyDirectory(t, directory)
 	}
 }
@@ -162,7 +179,7 @@ func (s defectiveStorage) Mkdir(ctx context.Context, name string) error {
 func TestProbeNamesEachDefect(t *testing.T) {
 	directory := t.TempDir()
 	for _, operation := range []string{"append", "truncate", "mkdir"} {
-		err := ProbeTransport(t.Context(), defectiveStorage{mustOpen(t, directory, transport.Options{}), operation})
+		err := probeTransport(t, defectiveStorage{mustOpen(t, directory, transport.Options{}), operation})
 		ExpectError(t, err, transport.ErrRejected, operation)
 		expectEmptyDirectory(t, directory)
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	mathrand "math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,16 +15,11 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-const (
-	// probeTimeout bounds all attempts together, unless the context ends earlier.
-	probeTimeout        = 30 * time.Second
-	probeAttemptTimeout = 15 * time.Second
-	// maxConnectAttempts ends a probe early when nothing listens at the address.
-	maxConnectAttempts = 3
-	cleanupTimeout     = 3 * time.Second
-)
+// cleanupTimeout bounds the deletion of the files of a probe that has failed.
+const cleanupTimeout = 3 * time.Second
 
 // selfTester is a transport with its own test, which takes fewer round trips than runChecks and can
 // send requests that the seven operations do not.
@@ -33,76 +27,56 @@ type selfTester interface {
 	FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error)
 }
 
-// Probe checks that the existing directory at location appends, truncates and creates directories
-// as package transport requires. Unsafe storage is transport.ErrRejected, with the reason. Probe
-// uses uniquely named files, deletes them, and retries transient errors.
-func Probe(ctx context.Context, location string, options transport.Options) error {
-	server, err := Open(location, options)
-	if err != nil {
-		return err
-	}
-	defer server.Close()
-	return ProbeTransport(ctx, server)
-}
-
-// ProbeTransport is Probe on the result of Open, whose connection then serves later requests too.
-func ProbeTransport(ctx context.Context, server transport.Transport) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var createdNames []string
-	err := retryTransient(ctx, func(ctx context.Context) error {
-		// A request of a failed attempt may still be applied, so each attempt has its own names.
-		prefix := ".bkv-probe-" + rand.Text()
-		names := []string{prefix + ".append", prefix + ".truncate", prefix + ".directory"}
-		earlierCount := len(createdNames)
-		recordNames := func() { createdNames = append(createdNames, names...) }
-		if tester, isTester := server.(selfTester); isTester {
-			defect, err := tester.FindStorageDefect(ctx, names[0], names[1], names[2], recordNames)
-			if defect != "" {
-				return newUnsafeStorageError("%s", defect)
-			} else if err == nil {
-				createdNames = createdNames[:earlierCount]
-			}
+// Probe checks that client's existing directory appends, truncates and creates directories as package
+// transport requires. Unsafe storage is transport.ErrRejected, with the reason. Probe uses uniquely
+// named files, deletes them, and is retried like any request of client.
+func Probe(ctx context.Context, client *reliable.Client) error {
+	var mutex sync.Mutex
+	var remainingNames []string
+	_, err := reliable.Run(ctx, client, reliable.Request{IsWrite: true}, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, client.UseTransport(ctx, func(server transport.Transport) error {
+			names, err := probeOnce(ctx, server)
+			mutex.Lock()
+			defer mutex.Unlock()
+			remainingNames = append(remainingNames, names...)
 			return err
-		}
-		// Stat connects first, so that a failure to connect leaves nothing to delete.
-		if _, err := server.Stat(ctx, "."); err != nil {
-			return err
-		}
-		recordNames()
-		return runChecks(ctx, server, names)
+		})
 	})
 	if err != nil {
+		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 	}
-	if err = cmp.Or(err, deletePaths(ctx, server, createdNames)); err != nil {
+	var deletions errgroup.Group
+	for _, name := range remainingNames {
+		deletions.Go(func() error { return client.Delete(ctx, name) })
+	}
+	if err = cmp.Or(err, deletions.Wait()); err != nil {
 		return fmt.Errorf("probe the storage: %w", err)
 	}
 	return nil
 }
 
-// retryTransient repeats attempt with jittered backoff until it succeeds or fails permanently.
-func retryTransient(ctx context.Context, attempt func(context.Context) error) error {
-	backoff := 50 * time.Millisecond
-	for attemptCount := 1; ; attemptCount++ {
-		attemptContext, cancel := context.WithTimeout(ctx, probeAttemptTimeout)
-		err := attempt(attemptContext)
-		cancel()
-		if err == nil || isPermanent(err) || errors.Is(err, transport.ErrNoConnection) && attemptCount >= maxConnectAttempts {
-			return err
+// probeOnce makes one attempt, and returns the names of the paths that it may have left.
+func probeOnce(ctx context.Context, server transport.Transport) (remainingNames []string, _ error) {
+	// A request of a failed attempt may still be applied, so each attempt has its own names.
+	prefix := ".bkv-probe-" + rand.Text()
+	names := []string{prefix + ".append", prefix + ".truncate", prefix + ".directory"}
+	if tester, isTester := server.(selfTester); isTester {
+		defect, err := tester.FindStorageDefect(ctx, names[0], names[1], names[2], func() { remainingNames = names })
+		if defect != "" {
+			err = newUnsafeStorageError("%s", defect)
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w (last error: %w)", ctx.Err(), err)
-		case <-time.After(mathrand.N(backoff)):
-			backoff = min(2*backoff, time.Second)
+		if err != nil {
+			return remainingNames, err
 		}
+		return nil, nil
 	}
-}
-
-func isPermanent(err error) bool {
-	return errors.Is(err, transport.ErrRejected) || errors.Is(err, transport.ErrNoSpace) || errors.Is(err, fs.ErrNotExist)
+	// Stat connects first, so that a failure to connect leaves nothing to delete.
+	if _, err := server.Stat(ctx, "."); err != nil {
+		return nil, err
+	}
+	return names, runChecks(ctx, server, names)
 }
 
 func newUnsafeStorageError(format string, arguments ...any) error {
@@ -118,7 +92,7 @@ func runChecks(ctx context.Context, server transport.Transport, names []string) 
 	group.Go(func() { results[2] = checkMkdir(ctx, server, names[2]) })
 	group.Wait()
 	for _, err := range results {
-		if isPermanent(err) {
+		if reliable.IsDefinite(err) {
 			return err
 		}
 	}
@@ -164,18 +138,4 @@ func checkMkdir(ctx context.Context, server transport.Transport, name string) er
 		return nil
 	}
 	return err
-}
-
-func deletePaths(ctx context.Context, server transport.Transport, names []string) error {
-	var group errgroup.Group
-	for _, name := range names {
-		group.Go(func() error {
-			err := retryTransient(ctx, func(ctx context.Context) error { return server.Delete(ctx, name) })
-			if !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

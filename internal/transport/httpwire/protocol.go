@@ -47,9 +47,14 @@ func (o Operation) Method() string {
 	return ""
 }
 
+// statusSyncFailed is an unassigned server error, so a client that does not know it treats it as 500.
+const statusSyncFailed = 512
+
 // GetErrorStatus returns the status code for a transport error.
 func GetErrorStatus(err error) int {
 	switch {
+	case errors.Is(err, transport.ErrSyncFailed):
+		return statusSyncFailed
 	case errors.Is(err, transport.ErrRejected):
 		return http.StatusForbidden
 	case errors.Is(err, transport.ErrNoSpace):
@@ -72,6 +77,8 @@ func GetErrorClass(status int) error {
 		return fs.ErrExist
 	case status == http.StatusInsufficientStorage:
 		return transport.ErrNoSpace
+	case status == statusSyncFailed:
+		return transport.ErrSyncFailed
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
 		return nil
 	}

@@ -95,7 +95,7 @@ func classifyError(operation, name string, err error) error {
 	switch {
 	case errors.Is(err, ErrSyncFailed), errors.Is(err, fs.ErrClosed):
 	case isDiskFull(err):
-		class = transport.ErrNoSpace
+		class, err = transport.ErrNoSpace, fmt.Errorf("%w; free space on the server, or raise the quota", err)
 	case errors.Is(err, syscall.ENOTDIR):
 		class = fs.ErrNotExist
 	case errors.Is(err, fs.ErrPermission):

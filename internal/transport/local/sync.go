@@ -2,18 +2,20 @@ package local
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ErrSyncFailed is returned by every write once an fsync has failed. The kernel may have dropped
 // the dirty pages, so a later successful fsync proves nothing about the bytes before it.
-var ErrSyncFailed = errors.New("fsync failed, so no more writes are acknowledged; check the disk, then restart")
+var ErrSyncFailed = fmt.Errorf("%w, so it acknowledges no more writes; check and remount its disk, then restart",
+	transport.ErrSyncFailed)
 
 const (
 	// maxConcurrentSyncs bounds the threads that are blocked in fsync. It is the usual queue depth of a disk.

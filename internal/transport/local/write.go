@@ -29,33 +29,41 @@ func (t *Transport) writeInRoot(ctx context.Context, operation, name string, act
 	})
 }
 
-// Append implements transport.Transport.
+// Append implements transport.Transport. After a failed fsync it still writes data, and then fails, so
+// that the caller can leave a record of the failure for other processes.
 func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
-	return t.AppendFrom(ctx, name, bytes.NewReader(data))
+	return t.runInRoot(ctx, "append", name, func(root *openRoot) error {
+		if root.fileSystemErr != nil {
+			return root.fileSystemErr
+		}
+		return t.appendContent(root.Root, name, bytes.NewReader(data))
+	})
 }
 
 // AppendFrom appends each piece as content writes it, and holds no lock meanwhile. If content
 // fails, the pieces written so far remain.
 func (t *Transport) AppendFrom(ctx context.Context, name string, content io.WriterTo) error {
-	return t.writeInRoot(ctx, "append", name, func(root *os.Root) error {
-		file, info, err := openRegularFile(root, name, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		entry := t.entries.getFileEntry(name, info)
-		size, err := content.WriteTo(file)
-		if err != nil {
-			return err
-		}
-		if entry.isDurable.Load() {
-			return t.syncer.syncFile(name, file, info, size)
-		}
-		// The two syncs are independent, and a journaling file system commits them together.
-		entryResult := make(chan error, 1)
-		go func() { entryResult <- t.syncEntry(root, name, entry) }()
-		return errors.Join(t.syncer.syncFile(name, file, info, size), <-entryResult)
-	})
+	return t.writeInRoot(ctx, "append", name, func(root *os.Root) error { return t.appendContent(root, name, content) })
+}
+
+func (t *Transport) appendContent(root *os.Root, name string, content io.WriterTo) error {
+	file, info, err := openRegularFile(root, name, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	entry := t.entries.getFileEntry(name, info)
+	size, err := content.WriteTo(file)
+	if err != nil {
+		return err
+	}
+	if entry.isDurable.Load() {
+		return t.syncer.syncFile(name, file, info, size)
+	}
+	// The two syncs are independent, and a journaling file system commits them together.
+	entryResult := make(chan error, 1)
+	go func() { entryResult <- t.syncEntry(root, name, entry) }()
+	return errors.Join(t.syncer.syncFile(name, file, info, size), <-entryResult)
 }
 
 // Replace implements transport.Transport.

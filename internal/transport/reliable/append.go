@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 var errStalled = errors.New("the append has stalled")
@@ -18,12 +20,19 @@ const minSyncWait = 4 * time.Second
 // caller's attemptCount earlier attempts doubles the time that counts as a stall, so a slow link succeeds.
 func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, startSize *atomic.Int64, attemptCount int) error {
 	ctx, cancel := context.WithCancelCause(ctx)
+	used, start := c.acquireConnection(), time.Now()
 	monitorDone := make(chan struct{})
 	go func() {
 		defer close(monitorDone)
-		cancel(c.waitForStall(ctx, path, startSize, int64(len(data)), attemptCount))
+		cancel(c.waitForStall(ctx, used, path, startSize, int64(len(data)), attemptCount))
 	}()
-	err := c.Append(ctx, path, data)
+	sendAppend := used.transport.Append
+	if appender, hasPieces := used.transport.(transport.PieceAppender); hasPieces {
+		sendAppend = appender.AppendInPieces
+	}
+	err := sendAppend(ctx, path, data)
+	c.releaseConnection(ctx, used, err)
+	c.noteResult(start, true, len(data), err)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -32,17 +41,15 @@ func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, 
 	return err
 }
 
-// waitForStall polls the size of path, and returns the reason to abandon the append.
-func (c *Client) waitForStall(ctx context.Context, path string, startSize *atomic.Int64, length int64, attemptCount int) error {
+// waitForStall polls the size of path, and returns the reason to abandon the append on used.
+func (c *Client) waitForStall(
+	ctx context.Context, used *connection, path string, startSize *atomic.Int64, length int64, attemptCount int,
+) error {
 	idle := c.StartIdleTimer(0)
 	lastSize, unchangedTime := int64(-1), time.Duration(0)
 	for pollCount := 0; ; pollCount++ {
-		// The second poll is the first that can show a stall. Later ones become rarer, up to 8 times.
-		delay := c.GetHedgeDelay(false) << min(attemptCount, 10) << min(pollCount/2, 3)
-		if pollCount == 1 {
-			delay /= 2
-		}
-		delay = min(delay, c.config.RetryTimeout)
+		delay := min(c.getPollDelay(attemptCount, pollCount), c.config.RetryTimeout)
+		pollStart := time.Now()
 		if err := Sleep(ctx, delay); err != nil {
 			return err
 		}
@@ -50,14 +57,41 @@ func (c *Client) waitForStall(ctx context.Context, path string, startSize *atomi
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if unchangedTime += delay; info.Size != lastSize {
+		unchangedTime += delay
+		if info.Size != lastSize || c.isDraining(used, pollStart) {
 			lastSize, unchangedTime = info.Size, 0
 		}
-		if unchangedTime > 0 && (info.Size < startSize.Load()+length || unchangedTime > minSyncWait<<min(attemptCount, 10)) {
+		hasArrived := info.Size >= startSize.Load()+length
+		if unchangedTime > 0 && unchangedTime >= c.getStallTimeout(attemptCount, hasArrived) {
 			return errStalled
 		}
 		if err := idle.Add(delay, unchangedTime == 0); err != nil {
 			return err
 		}
 	}
+}
+
+// getPollDelay returns the time before the size check that follows pollCount others.
+func (c *Client) getPollDelay(attemptCount, pollCount int) time.Duration {
+	if c.config.IsSerial {
+		return min(c.GetHedgeDelay(false), minResponseTimeout)
+	}
+	// The second poll is the first that can show a stall. Later ones become rarer, up to 8 times.
+	delay := c.GetHedgeDelay(false) << min(attemptCount, 10) << min(pollCount/2, 3)
+	if pollCount == 1 {
+		return delay / 2
+	}
+	return delay
+}
+
+// getStallTimeout returns how long the file of an append may keep its size. hasArrived says that it
+// includes all of the append.
+func (c *Client) getStallTimeout(attemptCount int, hasArrived bool) time.Duration {
+	switch {
+	case c.config.IsSerial: // The append may be waiting for the fsync of another request.
+		return c.GetHedgeDelay(true) << min(attemptCount, 10)
+	case hasArrived:
+		return minSyncWait<<min(attemptCount, 10) + 2*c.GetTiming().WriteLatency
+	}
+	return 0
 }

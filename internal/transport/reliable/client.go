@@ -1,4 +1,5 @@
-// Package reliable retries and hedges the requests to one file server, and measures its latency.
+// Package reliable retries and hedges the requests to one file server, and measures its latency. It
+// also decides when a request, a connection or the server has failed.
 package reliable
 
 import (
@@ -11,11 +12,13 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // Config holds the parameters of a Client.
 type Config struct {
 	// Dial opens the underlying transport, which must call onReceive as transport.Options describes.
+	// It performs no I/O. With IsSerial, it is called again to replace an unresponsive connection.
 	Dial func(onReceive func(byteCount int)) (transport.Transport, error)
 	// RetryTimeout is how long a request is retried without progress.
 	RetryTimeout time.Duration
@@ -36,15 +39,25 @@ type Counters struct {
 // definite answer. They fail with failure.ErrUnreachable after the retry timeout. As a repeated
 // request can meet the effect of its first attempt, Mkdir can report its own directory as existing.
 type Client struct {
-	transport transport.Transport
-	config    Config
+	config Config
 
 	requests, retries, receivedBytes atomic.Int64
+	// readSlots bounds the reads in progress, if each needs a file descriptor. Otherwise it is nil.
+	readSlots chan struct{}
 
 	mutex                sync.Mutex
 	timing               Timing
 	lastHedge            time.Time
 	unansweredHedgeCount int
+	// lastError is the latest transient error since the server's last response, or nil.
+	lastError error
+	// connections are the open ones, oldest first. Only the last takes new requests.
+	connections []*connection
+	// replacementCount is the number of connections replaced since a current one answered a request.
+	replacementCount int
+	// longestWait is the longest time that a connection with a request has taken to respond.
+	longestWait time.Duration
+	isClosed    bool
 }
 
 var _ transport.Transport = (*Client)(nil)
@@ -68,22 +81,15 @@ type Timing struct {
 // HasReplied reports whether the server has answered a small request.
 func (t Timing) HasReplied() bool { return t.FirstLatency > 0 || t.WriteLatency > 0 }
 
-// getLastProgress returns when the link was last seen to be busy with something that a small request
-// waits behind: bulk data or, on a serial transport, the handshake and any other request.
-func (c *Client) getLastProgress() time.Time {
-	timing := c.GetTiming()
-	if c.config.IsSerial {
-		return timing.LastSign
-	}
-	return timing.LastTransfer
-}
-
 const (
 	defaultLatency = 250 * time.Millisecond
 	// smallSize is the size up to which a request's time is dominated by the round trip.
 	smallSize = 16 << 10
 	// minTransferSize exceeds the reply to a size check, so that polling does not pass for a transfer.
 	minTransferSize = 256
+	// descriptorsPerRead divides the descriptor limit among two sessions with two servers each, the hedges
+	// of their reads, and local files.
+	descriptorsPerRead = 10
 )
 
 // New returns a Client. It performs no I/O.
@@ -92,19 +98,10 @@ func New(config Config) (*Client, error) {
 	if c.timing.ReadLatency = config.Latency; config.Latency == 0 {
 		c.timing.ReadLatency = defaultLatency
 	}
-	var err error
-	c.transport, err = config.Dial(c.noteReceived)
-	return c, err
-}
-
-func (c *Client) noteReceived(byteCount int) {
-	c.receivedBytes.Add(int64(byteCount))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.timing.LastSign, c.timing.RefusalCount = time.Now(), 0
-	if byteCount >= minTransferSize {
-		c.timing.LastTransfer = c.timing.LastSign
+	if !config.IsSerial {
+		c.readSlots = make(chan struct{}, max(1, vfs.GetDescriptorLimit()/descriptorsPerRead))
 	}
+	return c, c.openConnection()
 }
 
 // noteResult records one request that began at start and moved size bytes.
@@ -112,10 +109,16 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 	c.requests.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if errors.Is(err, transport.ErrNoConnection) {
-		c.timing.RefusalCount++
+	if err != nil && !IsDefinite(err) {
+		if errors.Is(err, transport.ErrNoConnection) {
+			c.timing.RefusalCount++
+		}
+		if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+			c.lastError = err
+		}
+		return
 	}
-	if (err != nil && !IsDefinite(err)) || size > smallSize {
+	if size > smallSize {
 		return
 	}
 	elapsed := max(time.Since(start), time.Microsecond)
@@ -146,70 +149,83 @@ func (c *Client) GetCounters() Counters {
 	return Counters{Requests: c.requests.Load(), Retries: c.retries.Load(), ReceivedBytes: c.receivedBytes.Load()}
 }
 
-// IsSerial returns Config.IsSerial.
-func (c *Client) IsSerial() bool { return c.config.IsSerial }
-
-// GetUnderlying returns the transport that c wraps.
-func (c *Client) GetUnderlying() transport.Transport { return c.transport }
-
 // IsDefinite reports whether err is an answer of the server that a retry would not change.
 func IsDefinite(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) ||
-		errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected)
+		errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) ||
+		errors.Is(err, transport.ErrSyncFailed)
 }
 
-// Ping sends one size check for path, without a retry, and reports whether the server answered.
-func (c *Client) Ping(ctx context.Context, path string) bool {
-	_, err := c.statOnce(ctx, path)
-	return err == nil || IsDefinite(err)
-}
-
-func (c *Client) statOnce(ctx context.Context, path string) (transport.FileInfo, error) {
+func (c *Client) statOnce(ctx context.Context, path string) (info transport.FileInfo, err error) {
 	start := time.Now()
-	info, err := c.transport.Stat(ctx, path)
+	err = c.UseTransport(ctx, func(server transport.Transport) error {
+		info, err = server.Stat(ctx, path)
+		return err
+	})
 	c.noteResult(start, false, 0, err)
 	return info, err
 }
 
-func (c *Client) readOnce(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+func (c *Client) listOnce(ctx context.Context, path string) (entries []transport.FileInfo, err error) {
 	start := time.Now()
-	data, err := c.transport.Read(ctx, path, offset, length)
+	err = c.UseTransport(ctx, func(server transport.Transport) error {
+		entries, err = server.List(ctx, path)
+		return err
+	})
+	c.noteResult(start, false, len(entries)*minTransferSize, err)
+	return entries, err
+}
+
+func (c *Client) readOnce(ctx context.Context, path string, offset, length int64) (data []byte, err error) {
+	start := time.Now()
+	err = c.UseTransport(ctx, func(server transport.Transport) error {
+		data, err = server.Read(ctx, path, offset, length)
+		return err
+	})
 	c.noteResult(start, false, len(data), err)
 	return data, err
 }
 
-func (c *Client) writeOnce(size int, send func() error) error {
+func (c *Client) writeOnce(ctx context.Context, size int, send func(transport.Transport) error) error {
 	start := time.Now()
-	err := send()
+	err := c.UseTransport(ctx, send)
 	c.noteResult(start, true, size, err)
 	return err
 }
 
-func (c *Client) write(ctx context.Context, size int, send func(context.Context) error) error {
+func (c *Client) runWrite(ctx context.Context, size int, send func(context.Context, transport.Transport) error) error {
 	_, err := Run(ctx, c, Request{IsWrite: true, Size: size}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, c.writeOnce(size, func() error { return send(ctx) })
+		return struct{}{}, c.writeOnce(ctx, size, func(server transport.Transport) error { return send(ctx, server) })
 	})
 	return err
 }
 
+// runRead is Run for a read. Hedges need no slot, so stalled requests cannot block their own repetition.
+func runRead[T any](ctx context.Context, c *Client, attempt func(context.Context) (T, error)) (zero T, _ error) {
+	if c.readSlots != nil {
+		select {
+		case c.readSlots <- struct{}{}:
+			defer func() { <-c.readSlots }()
+		case <-ctx.Done():
+			return zero, context.Cause(ctx)
+		}
+	}
+	return Run(ctx, c, Request{}, attempt)
+}
+
 // Stat implements transport.Transport.
 func (c *Client) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
-	return Run(ctx, c, Request{}, func(ctx context.Context) (transport.FileInfo, error) { return c.statOnce(ctx, path) })
+	return runRead(ctx, c, func(ctx context.Context) (transport.FileInfo, error) { return c.statOnce(ctx, path) })
 }
 
 // List implements transport.Transport.
 func (c *Client) List(ctx context.Context, path string) ([]transport.FileInfo, error) {
-	return Run(ctx, c, Request{}, func(ctx context.Context) ([]transport.FileInfo, error) {
-		start := time.Now()
-		entries, err := c.transport.List(ctx, path)
-		c.noteResult(start, false, len(entries)*minTransferSize, err)
-		return entries, err
-	})
+	return runRead(ctx, c, func(ctx context.Context) ([]transport.FileInfo, error) { return c.listOnce(ctx, path) })
 }
 
 // Read implements transport.Transport. The result is one reply, so it is one version of the file.
 func (c *Client) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
-	return Run(ctx, c, Request{}, func(ctx context.Context) ([]byte, error) { return c.readOnce(ctx, path, offset, length) })
+	return runRead(ctx, c, func(ctx context.Context) ([]byte, error) { return c.readOnce(ctx, path, offset, length) })
 }
 
 // ReadImmutable is Read for bytes that never change: an interrupted reply is continued, not repeated.
@@ -221,7 +237,7 @@ func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length 
 	var data []byte
 	for {
 		received := int64(len(data))
-		next, err := Run(ctx, c, Request{}, func(ctx context.Context) (reply, error) {
+		next, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
 			data, err := c.readOnce(ctx, path, offset+received, length-received)
 			if err != nil && len(data) > 0 && ctx.Err() == nil {
 				return reply{data, true}, nil
@@ -242,32 +258,39 @@ func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length 
 
 // Append implements transport.Transport. It sends the request once.
 func (c *Client) Append(ctx context.Context, path string, data []byte) error {
-	return c.writeOnce(len(data), func() error { return c.transport.Append(ctx, path, data) })
+	return c.writeOnce(ctx, len(data), func(server transport.Transport) error {
+		return server.Append(ctx, path, data)
+	})
 }
 
 // Replace implements transport.Transport.
 func (c *Client) Replace(ctx context.Context, path string, data []byte) error {
-	return c.write(ctx, len(data), func(ctx context.Context) error { return c.transport.Replace(ctx, path, data) })
+	return c.runWrite(ctx, len(data), func(ctx context.Context, server transport.Transport) error {
+		return server.Replace(ctx, path, data)
+	})
 }
 
 // Mkdir implements transport.Transport.
 func (c *Client) Mkdir(ctx context.Context, path string) error {
-	return c.write(ctx, 0, func(ctx context.Context) error { return c.transport.Mkdir(ctx, path) })
+	return c.runWrite(ctx, 0, func(ctx context.Context, server transport.Transport) error {
+		return server.Mkdir(ctx, path)
+	})
 }
 
 // Truncate implements transport.Transport.
 func (c *Client) Truncate(ctx context.Context, path string, size int64) error {
-	return c.write(ctx, 0, func(ctx context.Context) error { return c.transport.Truncate(ctx, path, size) })
+	return c.runWrite(ctx, 0, func(ctx context.Context, server transport.Transport) error {
+		return server.Truncate(ctx, path, size)
+	})
 }
 
 // Delete implements transport.Transport. A path that does not exist is not an error.
 func (c *Client) Delete(ctx context.Context, path string) error {
-	err := c.write(ctx, 0, func(ctx context.Context) error { return c.transport.Delete(ctx, path) })
+	err := c.runWrite(ctx, 0, func(ctx context.Context, server transport.Transport) error {
+		return server.Delete(ctx, path)
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
 }
-
-// Close implements transport.Transport.
-func (c *Client) Close() error { return c.transport.Close() }

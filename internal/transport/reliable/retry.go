@@ -3,6 +3,7 @@ package reliable
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,11 +19,12 @@ const (
 
 	// hedgeMargin is added to twice the latency, for the scheduling delays of busy machines.
 	hedgeMargin = 120 * time.Millisecond
-	// serialHedgeMargin is longer, as a second attempt waits behind the first unless the connection is dead.
-	serialHedgeMargin = 3 * time.Second
-	maxIdleStep       = 500 * time.Millisecond
+	maxIdleStep = 500 * time.Millisecond
 	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
 	slowRate = 20 << 10
+	// minQuotaFailureTime is how long every attempt must fail with transport.ErrWriteFailed before that
+	// counts as transport.ErrNoSpace.
+	minQuotaFailureTime = time.Second
 )
 
 var errNoReply = errors.New("no reply")
@@ -33,6 +35,9 @@ type Backoff struct {
 	lastFailure  time.Time
 	elapsed      time.Duration
 	failureCount int
+	// writeFailureCount consecutive attempts, since firstWriteFailure, ended with transport.ErrWriteFailed.
+	writeFailureCount int
+	firstWriteFailure time.Time
 }
 
 // StartBackoff returns a Backoff whose timeout runs from now.
@@ -46,6 +51,10 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 	}
 	if IsDefinite(cause) || errors.Is(cause, failure.ErrInvalid) || errors.Is(cause, failure.ErrUnreachable) {
 		return cause
+	}
+	if b.recordWriteFailure(cause) {
+		return failure.Errorf(transport.ErrNoSpace, "%w, %d times in a row; the account has probably exceeded its "+
+			"disk quota, so free space or raise the quota, and otherwise check the disk", cause, b.writeFailureCount)
 	}
 	// One attempt counts for at most half of the timeout, as the process may have been paused in it.
 	timeout := b.client.config.RetryTimeout
@@ -64,6 +73,20 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 	}
 	limit := min(minBackoff<<min(b.failureCount-immediateRetryCount, 10), maxBackoff, timeout/2)
 	return Sleep(ctx, limit/2+b.client.config.DrawDuration(limit/2+1))
+}
+
+// recordWriteFailure reports whether cause ends a series of failed writes that is too long to be transient.
+func (b *Backoff) recordWriteFailure(cause error) bool {
+	if !errors.Is(cause, transport.ErrWriteFailed) {
+		b.writeFailureCount = 0
+		return false
+	}
+	if b.writeFailureCount == 0 {
+		b.firstWriteFailure = time.Now()
+	}
+	b.writeFailureCount++
+	minTime := min(minQuotaFailureTime, b.client.config.RetryTimeout/4)
+	return b.writeFailureCount > immediateRetryCount && time.Since(b.firstWriteFailure) >= minTime
 }
 
 // IdleTimer ends a wait for a reply after the retry timeout. It adds up the steps that its caller
@@ -115,14 +138,15 @@ type Request struct {
 
 // GetHedgeDelay returns the time after which a small request without a reply is probably stalled.
 func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
-	timing, margin := c.GetTiming(), hedgeMargin
-	if c.config.IsSerial {
-		margin = serialHedgeMargin
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.config.IsSerial:
+		return c.getResponseTimeout()
+	case isWrite:
+		return 2*max(c.timing.ReadLatency, c.timing.WriteLatency) + hedgeMargin
 	}
-	if isWrite {
-		return 2*max(timing.ReadLatency, timing.WriteLatency) + margin
-	}
-	return 2*timing.ReadLatency + margin
+	return 2*c.timing.ReadLatency + hedgeMargin
 }
 
 // reserveHedge returns 0 if a hedge may start now, and otherwise how long to wait before asking again.
@@ -162,10 +186,14 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 	backoff, idle := c.StartBackoff(), c.StartIdleTimer(transferTime)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	var used []*connection
 	for hedgeCount := 0; ; {
+		current := c.acquireConnection()
+		used = slices.Compact(append(used, current))
 		lastStart := time.Now()
 		attempts.Go(func() {
 			value, err := attempt(ctx)
+			c.releaseConnection(ctx, current, err)
 			select {
 			case results <- result{value, err}:
 			case <-ctx.Done():
@@ -173,7 +201,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 		})
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
-			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress()))
+			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress(used...)))
 			if remaining <= 0 {
 				remaining = c.reserveHedge()
 			}
@@ -188,7 +216,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 			case <-ctx.Done():
 				return zero, context.Cause(ctx)
 			case <-timer.C:
-				if err := idle.Add(step, time.Since(c.getLastProgress()) < step); err != nil {
+				if err := idle.Add(step, time.Since(c.getLastProgress(used...)) < step); err != nil {
 					return zero, err
 				}
 			case first := <-results:

@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // predictedHandles are the handles that OpenSSH gives to the first and second open file, by slot.
@@ -74,8 +77,26 @@ func (b *batch) addSyncAndClose() {
 	b.addClose(1)
 }
 
-// getFirstError returns the first error among replies, which answer requests.
+// hasFailedSync reports whether the fsync of an open file has failed among replies, which answer requests.
+func hasFailedSync(requests batch, replies []reply) bool {
+	isOpen := false
+	for replyIndex, r := range replies {
+		switch sent := requests[replyIndex]; {
+		case sent.opensHandle():
+			isOpen = r.packetType == typeHandle
+		case sent.extension == fsyncExtension && isOpen && errors.Is(r.getError(typeStatus), errGenericFailure):
+			return true
+		}
+	}
+	return false
+}
+
+// getFirstError returns the first error among replies, which answer requests. A failed fsync takes
+// precedence, since it must not be retried.
 func getFirstError(requests batch, replies []reply) error {
+	if hasFailedSync(requests, replies) {
+		return fmt.Errorf("%w; check its disk, free space and quota", transport.ErrSyncFailed)
+	}
 	for replyIndex, r := range replies {
 		expectedType := byte(typeStatus)
 		if requests[replyIndex].opensHandle() {
@@ -88,6 +109,14 @@ func getFirstError(requests batch, replies []reply) error {
 		}
 	}
 	return nil
+}
+
+// getBatchError returns the error of a batch for which runBatch returned replies and batchErr.
+func getBatchError(requests batch, replies []reply, batchErr error) error {
+	if batchErr != nil && !hasFailedSync(requests, replies) {
+		return batchErr
+	}
+	return getFirstError(requests, replies)
 }
 
 // runBatch returns one reply per request or, with an error, the replies that did arrive in order.

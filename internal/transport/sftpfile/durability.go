@@ -3,6 +3,7 @@ package sftpfile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"sync"
@@ -98,6 +99,11 @@ func (t *Transport) runWrite(ctx context.Context, operation, name string, action
 }
 
 func (s *session) checkExtensions() error {
+	// In read-only mode, OpenSSH offers only the extensions that change nothing.
+	if s.extensions[fstatvfsExtension] && !s.extensions[fsyncExtension] && !s.extensions[renameExtension] {
+		return failure.Errorf(transport.ErrRejected,
+			"the server gives this SSH key read-only access (internal-sftp -R); use a key that may write")
+	}
 	for _, extension := range []string{fsyncExtension, renameExtension} {
 		if !s.extensions[extension] {
 			return failure.Errorf(transport.ErrRejected, "this server could lose data: it lacks the SFTP extension %s; "+
@@ -121,6 +127,9 @@ func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, 
 	if info, _ := replies[0].decodeAttributes(); info.IsDir && operation != "mkdir" && operation != "delete" {
 		return failure.Errorf(transport.ErrRejected, "%w", errNotRegularFile)
 	}
+	if operation != "delete" && operation != "truncate" {
+		genericErr = failure.Errorf(transport.ErrWriteFailed, "%w", genericErr) // statvfs does not show a user's quota.
+	}
 	if len(replies) < 2 || replies[1].getError(typeExtendedReply) != nil {
 		return genericErr
 	}
@@ -136,7 +145,7 @@ func (t *Transport) diagnoseFailure(ctx context.Context, s *session, operation, 
 	case fields[9]&readOnlyFlag != 0:
 		return failure.Errorf(transport.ErrRejected, "the server's file system is read-only")
 	case fields[1]*fields[4] < fullThreshold, fields[5] > 0 && fields[7] == 0:
-		return transport.ErrNoSpace
+		return fmt.Errorf("%w; free space there, or raise the quota", transport.ErrNoSpace)
 	}
 	return genericErr
 }

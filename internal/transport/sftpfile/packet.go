@@ -36,10 +36,11 @@ const (
 
 // OpenSSH's protocol extensions.
 const (
-	fsyncExtension   = "fsync@openssh.com"
-	renameExtension  = "posix-rename@openssh.com"
-	statvfsExtension = "statvfs@openssh.com"
-	limitsExtension  = "limits@openssh.com"
+	fsyncExtension    = "fsync@openssh.com"
+	renameExtension   = "posix-rename@openssh.com"
+	statvfsExtension  = "statvfs@openssh.com"
+	fstatvfsExtension = "fstatvfs@openssh.com"
+	limitsExtension   = "limits@openssh.com"
 )
 
 // maxPacketSize is four times OpenSSH's.
@@ -47,7 +48,7 @@ const maxPacketSize = 1 << 20
 
 var (
 	errMalformedPacket = errors.New("malformed SFTP packet")
-	// errGenericFailure is the one status for EEXIST, ENOTEMPTY, EISDIR, ENOSPC and EIO.
+	// errGenericFailure is the one status for EEXIST, ENOTEMPTY, EISDIR, ENOSPC, EDQUOT and EIO.
 	errGenericFailure = errors.New("the SFTP server reported a failure")
 )
 
@@ -88,6 +89,7 @@ type reply struct {
 }
 
 // readPacket returns the next packet and its ID, which is the protocol version in a version packet.
+// With an error, it returns the part of the payload that has arrived.
 func readPacket(reader io.Reader) (reply, uint32, error) {
 	var header [9]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
@@ -98,7 +100,8 @@ func readPacket(reader io.Reader) (reply, uint32, error) {
 		return reply{}, 0, errMalformedPacket
 	}
 	packet := reply{packetType: header[4], payload: make([]byte, size-5)}
-	_, err := io.ReadFull(reader, packet.payload)
+	byteCount, err := io.ReadFull(reader, packet.payload)
+	packet.payload = packet.payload[:byteCount]
 	return packet, binary.BigEndian.Uint32(header[5:]), err
 }
 
@@ -122,7 +125,8 @@ func (r reply) getError(expectedType byte) error {
 	case code == statusNoSuchFile:
 		return fs.ErrNotExist
 	case code == statusPermissionDenied:
-		return failure.Errorf(transport.ErrRejected, "%w; check the SSH user's permissions on the server", fs.ErrPermission)
+		return failure.Errorf(transport.ErrRejected,
+			"%w; check the SSH user's permissions on the server, and that the key is not read-only", fs.ErrPermission)
 	case code == statusFailure:
 		return errGenericFailure
 	}

@@ -10,10 +10,6 @@ import (
 	"time"
 )
 
-// abandonTimeout is how long the server may stay silent after a request that its caller has given
-// up on, before the next operation uses a new connection.
-const abandonTimeout = 3 * time.Second
-
 // session is one SSH connection with one SFTP channel. It is safe for concurrent use.
 type session struct {
 	// lifetime ends with the connection, and its cause is the error of every later request.
@@ -22,7 +18,8 @@ type session struct {
 	onReceive      func(byteCount int)
 	startTime      time.Time
 	lastReceipt    atomic.Int64 // a time.Duration since startTime
-	abandonedAt    atomic.Int64 // when an abandoned request was issued, likewise
+	// uploadRate is a lower bound from the last large write, in bytes per second, and 0 before that.
+	uploadRate atomic.Int64
 	// hasLeakedHandle is set when a stepwise batch ends early.
 	hasLeakedHandle atomic.Bool
 	activeCount     atomic.Int64 // operations in progress
@@ -56,29 +53,17 @@ func (s *session) recordReceipt() {
 	s.onReceive(0)
 }
 
-// checkHealth closes a session that is unresponsive or has leaked a handle, and reports whether it is open.
+// checkHealth closes an idle session that has leaked a handle, and reports whether it is open.
 func (s *session) checkHealth() bool {
-	if abandonedAt := s.abandonedAt.Load(); abandonedAt > s.lastReceipt.Load() && time.Since(s.startTime)-time.Duration(abandonedAt) > abandonTimeout {
-		s.closeWithError(errors.New("the SSH connection is unresponsive"))
-	} else if s.hasLeakedHandle.Load() && s.activeCount.Load() == 0 {
+	if s.hasLeakedHandle.Load() && s.activeCount.Load() == 0 {
 		s.closeWithError(errors.New("the SSH connection was replaced"))
 	}
 	return s.lifetime.Err() == nil
 }
 
-// recordAbandonment notes that the caller of a request issued at issueTime gave up. Only the oldest
-// such request since the last receipt counts.
-func (s *session) recordAbandonment(issueTime time.Time) {
-	lastReceipt := s.lastReceipt.Load()
-	if s.abandonedAt.Load() <= lastReceipt {
-		s.abandonedAt.Store(max(int64(issueTime.Sub(s.startTime)), lastReceipt+1))
-	}
-}
-
 // exchangePackets sends requests as one uninterrupted sequence, and waits for their replies. With an
 // error, it returns the replies before the first missing one.
 func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string) ([]reply, error) {
-	issueTime := time.Now()
 	c := &call{replies: make([]reply, len(requests)), remainingCount: len(requests), done: make(chan struct{})}
 	s.mutex.Lock()
 	firstID := s.nextID
@@ -105,7 +90,6 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 		case <-s.lifetime.Done():
 			err = context.Cause(s.lifetime)
 		case <-ctx.Done():
-			s.recordAbandonment(issueTime)
 			err = ctx.Err()
 		}
 	}
@@ -137,22 +121,34 @@ func (s *session) sendBatches(channel io.Writer) {
 func (s *session) receiveReplies(channel io.Reader) {
 	for {
 		packet, id, err := readPacket(channel)
-		if err != nil {
-			s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
-			return
+		if err == nil {
+			s.deliverReply(id, packet)
+			continue
 		}
-		switch packet.packetType {
-		case typeData, typeName:
-			s.onReceive(max(0, len(packet.payload)-4)) // without the length or count field
+		// On a slow link that is often reset, a whole packet may never arrive.
+		if packet.packetType == typeData && len(packet.payload) > 4 {
+			s.deliverReply(id, reply{packetType: typeData, payload: appendString(nil, packet.payload[4:])})
 		}
-		s.mutex.Lock()
-		if waiter, isPending := s.pending[id]; isPending {
-			delete(s.pending, id)
-			waiter.call.replies[waiter.replyIndex] = packet
-			if waiter.call.remainingCount--; waiter.call.remainingCount == 0 {
-				close(waiter.call.done)
-			}
-		}
-		s.mutex.Unlock()
+		s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
+		return
+	}
+}
+
+func (s *session) deliverReply(id uint32, packet reply) {
+	switch packet.packetType {
+	case typeData, typeName:
+		s.onReceive(max(0, len(packet.payload)-4)) // without the length or count field
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiter, isPending := s.pending[id]
+	if !isPending {
+		return
+	}
+	delete(s.pending, id)
+	waiter.call.replies[waiter.replyIndex] = packet
+	waiter.call.remainingCount--
+	if waiter.call.remainingCount == 0 {
+		close(waiter.call.done)
 	}
 }

@@ -3,7 +3,8 @@
 // With OpenSSH, an operation is one batch of pipelined requests and takes one round trip; a replace
 // takes two. Other servers get one request at a time. All operations share one connection, which is
 // reopened by the first operation after it has failed. The server executes batches one after
-// another, so a large transfer delays the operations behind it.
+// another, so a large transfer delays the operations behind it. A connection that only stops responding
+// is replaced by package reliable.
 package sftpfile
 
 import (
@@ -35,7 +36,10 @@ type Transport struct {
 	isClosed bool
 }
 
-var _ transport.Transport = (*Transport)(nil)
+var (
+	_ transport.Transport     = (*Transport)(nil)
+	_ transport.PieceAppender = (*Transport)(nil)
+)
 
 // New returns a transport for sftp://[USER@]HOST[:PORT]/PATH. PATH is absolute, or relative to the
 // login directory if it starts with "~/". It connects on first use.

@@ -207,22 +207,6 @@ func TestKilledConnectionReturnsPrefixThenReconnects(t *testing.T) {
 	}
 }
 
-func TestSilentConnectionIsReplaced(t *testing.T) {
-	t.Parallel()
-	proxy := mustStartProxy(t, sshtest.ProxyConfig{})
-	client := mustOpen(t, proxy.Endpoint, t.TempDir(), nil)
-	MustSucceed(t, statRoot(t.Context(), client))
-	proxy.DropTraffic()
-	for proxy.GetConnectionCount() == 1 {
-		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		if err := client.Append(ctx, "file", make([]byte, 4<<20)); proxy.GetConnectionCount() == 1 {
-			ExpectError(t, err, context.DeadlineExceeded)
-		}
-		cancel()
-	}
-	MustSucceed(t, statRoot(t.Context(), client))
-}
-
 func TestShedConnectionIsTransient(t *testing.T) {
 	server := sshtest.MustStart(t, sshtest.Config{Directives: []string{"MaxStartups 1"}})
 	occupant, err := net.Dial("tcp", server.Address)

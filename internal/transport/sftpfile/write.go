@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -14,13 +15,34 @@ import (
 
 const appendFlags = openWrite | openAppend | openCreate
 
+const (
+	// The server replies to each write packet, which is how a client sees that a slow upload progresses.
+	// A piece takes about pieceInterval at the measured rate, and has minPieceSize until that is known.
+	pieceInterval = 100 * time.Millisecond
+	minPieceSize  = 4 << 10
+	// minMeasuredSize is the size below which a write's time says little about the rate.
+	minMeasuredSize = 64 << 10
+)
+
+func (s *session) getPieceSize() int {
+	size := s.uploadRate.Load() / int64(time.Second/pieceInterval)
+	return int(min(max(size, minPieceSize), int64(s.packetDataSize)))
+}
+
+// recordUpload measures the rate of a write of byteCount bytes, which began at start and has completed.
+func (s *session) recordUpload(byteCount int, start time.Time) {
+	if byteCount >= minMeasuredSize {
+		s.uploadRate.Store(int64(float64(byteCount) / max(time.Since(start), time.Millisecond).Seconds()))
+	}
+}
+
 // runWithEntrySyncs runs requests, followed in the same batch by the directory syncs for name. The
 // caller checks the replies to its requests before syncErr.
 func (t *Transport) runWithEntrySyncs(ctx context.Context, s *session, requests batch, name string) (replies []reply, syncErr, err error) {
 	syncIndex := len(requests)
 	t.addEntrySyncs(&requests, name)
 	if replies, err = s.runBatch(ctx, requests); err != nil {
-		return nil, nil, err
+		return nil, nil, getBatchError(requests, replies, err)
 	}
 	return replies[:syncIndex], getDirectorySyncError(requests[syncIndex:], replies[syncIndex:]), nil
 }
@@ -37,26 +59,42 @@ func (t *Transport) writeDurably(ctx context.Context, s *session, requests batch
 // Append implements transport.Transport.
 func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
 	return t.runWrite(ctx, "append", name, func(s *session) error {
-		var requests batch
-		requests.addOpen(1, t.getServerPath(name), appendFlags)
-		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-		requests.addWrites(1, 0, data, s.packetDataSize)
-		requests.addSyncAndClose()
-		if isDurable, _ := t.entries.getEntry(name); !isDurable {
-			return t.writeDurably(ctx, s, requests, name)
-		}
-		replies, err := s.runBatch(ctx, requests)
-		if err = cmp.Or(err, getFirstError(requests, replies)); err != nil {
-			t.entries.removeEntry(name)
-			return err
-		}
-		if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
-			// The file may have been deleted, and created again by this append.
-			t.entries.removeEntry(name)
-			return t.writeDurably(ctx, s, nil, name)
-		}
-		return nil
+		return t.appendPackets(ctx, s, name, data, s.packetDataSize)
 	})
+}
+
+// AppendInPieces implements transport.PieceAppender.
+func (t *Transport) AppendInPieces(ctx context.Context, name string, data []byte) error {
+	return t.runWrite(ctx, "append", name, func(s *session) error {
+		start := time.Now()
+		err := t.appendPackets(ctx, s, name, data, s.getPieceSize())
+		if err == nil {
+			s.recordUpload(len(data), start)
+		}
+		return err
+	})
+}
+
+func (t *Transport) appendPackets(ctx context.Context, s *session, name string, data []byte, packetSize int) error {
+	var requests batch
+	requests.addOpen(1, t.getServerPath(name), appendFlags)
+	statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	requests.addWrites(1, 0, data, packetSize)
+	requests.addSyncAndClose()
+	if isDurable, _ := t.entries.getEntry(name); !isDurable {
+		return t.writeDurably(ctx, s, requests, name)
+	}
+	replies, err := s.runBatch(ctx, requests)
+	if err = getBatchError(requests, replies, err); err != nil {
+		t.entries.removeEntry(name)
+		return err
+	}
+	if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
+		// The file may have been deleted, and created again by this append.
+		t.entries.removeEntry(name)
+		return t.writeDurably(ctx, s, nil, name)
+	}
+	return nil
 }
 
 // Replace implements transport.Transport. The rename is a second batch, because the server would
@@ -66,16 +104,19 @@ func (t *Transport) Replace(ctx context.Context, name string, data []byte) error
 		temporaryPath := t.getServerPath(remotepath.NewTemporary(name))
 		var writes, rename, cleanup batch
 		writes.addOpen(1, temporaryPath, openWrite|openCreate|openExclusive)
-		writes.addWrites(1, 0, data, s.packetDataSize)
+		writes.addWrites(1, 0, data, s.getPieceSize())
 		writes.addSyncAndClose()
 		replies, err := s.runBatch(ctx, writes)
 		if err = cmp.Or(err, getFirstError(writes, replies)); err == nil {
 			rename.addRename(temporaryPath, t.getServerPath(name))
 			err = t.writeDurably(ctx, s, rename, name)
 		}
-		if errors.Is(err, errGenericFailure) {
+		hasFailed := errors.Is(err, errGenericFailure)
+		if hasFailed {
 			// The temporary file may be what fills the disk, so the diagnosis precedes its removal.
 			err = t.diagnoseFailure(ctx, s, "replace", name, err)
+		}
+		if hasFailed || errors.Is(err, transport.ErrSyncFailed) {
 			cleanup.addPathRequest(typeRemove, temporaryPath)
 			_, _ = s.runBatch(ctx, cleanup) // A remaining temporary file is omitted from listings.
 		}
