@@ -7,21 +7,26 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // RepairOptions configures Repair. The zero value repairs the default remote, and reads all of it.
 type RepairOptions struct {
 	Remote string
-	// Quick compares only heads and file sizes. It restores and catches up a server, but finds no bit rot.
+	// Quick hashes only the objects that it copies, and those of a server that is known to have lost data.
+	// On any other server it finds no bit rot.
 	Quick bool
 	// AcceptLoss puts a server back in service even if no copy of some saved head is left.
 	AcceptLoss bool
+	// Start only admits an empty server, and returns. The clients then fill it as maintenance.
+	Start bool
 }
 
 // ServerRepair says what Repair did on one server.
-type ServerRepair = mirror.ServerRepair
+type ServerRepair = repair.ServerRepair
 
 // RepairResult describes a repair. Its ObjectCount and DataBytes count what was written to a server or
 // to this clone, and not what was only read.
@@ -44,6 +49,9 @@ type RepairResult struct {
 // The result is filled in with an error too.
 func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result RepairResult, err error) {
 	result.Problems = []Problem{}
+	if options.Start && (options.Quick || options.AcceptLoss) {
+		return result, failure.Errorf(ErrInvalid, "--start only admits an empty server, so it takes neither --quick nor --accept-loss")
+	}
 	target, err := r.GetRemote(options.Remote)
 	if err != nil {
 		return result, err
@@ -53,18 +61,18 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 		return result, err
 	}
 	defer session.Close()
-	request := mirror.RepairRequest{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, TemporaryDirectory: r.getTemporaryDirectory()}
+	request := repair.Options{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, OnlyStarts: options.Start}
 	if request.Tracked, err = (&transfer{repository: r, remote: target}).listTracked(); err != nil {
 		return result, err
 	}
 	// The clone comes first, because the servers may need its objects.
 	var localErr error
-	if !options.Quick {
+	if !options.Quick && !options.Start {
 		var remaining VerifyResult
 		remaining, localErr = r.repairLocalObjects(ctx, session, &result.LocalObjectCount)
 		result.Problems = append(result.Problems, remaining.Problems...)
 	}
-	repaired, err := session.Repair(ctx, request)
+	repaired, err := repair.Run(ctx, session, request)
 	result.Servers, result.Splits, result.TransferCounters = repaired.Servers, repaired.Splits, session.GetCounters()
 	result.Problems = append(convertProblems(repaired.Problems), result.Problems...)
 	result.Problems = result.Problems[:min(len(result.Problems), MaxProblems)]
@@ -77,7 +85,7 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 	}
 	if err == nil && len(repaired.Superseded) > 0 {
 		_, err = r.runTransfer(ctx, target.Name, func(t *transfer) error {
-			t.ForgetRefs(repaired.Superseded)
+			t.DeleteKnownHeads(repaired.Superseded)
 			return nil
 		})
 	}

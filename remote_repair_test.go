@@ -108,8 +108,8 @@ func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
 		t.Errorf("problem = %+v, expected an object in %s", problem, path)
 	}
 	repaired := expectRepair(t, servers.cloneLazily(), RepairOptions{}, nil)
-	if repaired.DataBytes > 20<<10 || mustReturn(lab.GetRemoteStatus(t.Context(), ""))[1].Epoch != 1 {
-		t.Errorf("the repair sent %d bytes or started an epoch, expected one part", repaired.DataBytes)
+	if repaired.DataBytes > 20<<10 || repaired.Servers[1].Loss != "" {
+		t.Errorf("the repair sent %d bytes or took the server out of service, expected one part", repaired.DataBytes)
 	}
 	servers.expectIntact(lab)
 }
@@ -160,8 +160,8 @@ func TestRepairCatchesUpBothWaysAndLeavesASplit(t *testing.T) {
 		t.Errorf("splits = %v after %d bytes, expected main after a few commits", result.Splits, result.DataBytes)
 	}
 	for index, status := range mustReturn(lab.GetRemoteStatus(ctx, "")) {
-		if head := mustReturn(servers.cloneFrom(status.URL).Resolve(ctx, "main")); len(status.BehindRefs) > 0 || status.Epoch != 1 || head != splitHeads[index] {
-			t.Errorf("status = %+v with main at %s, expected no lag, epoch 1 and %s", status, head, splitHeads[index])
+		if head := mustReturn(servers.cloneFrom(status.URL).Resolve(ctx, "main")); len(status.BehindRefs) > 0 || result.Servers[index].Loss != "" || head != splitHeads[index] {
+			t.Errorf("status = %+v with main at %s, expected no lag, no loss and %s", status, head, splitHeads[index])
 		}
 	}
 	mustReturn(lab.Sync(ctx, SyncOptions{}))
@@ -241,7 +241,7 @@ func TestLostServerIsNotRestoredWithoutTheOther(t *testing.T) {
 	}
 }
 
-func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
+func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 	servers := startRepairRemote(t, 2)
 	ctx, lab := t.Context(), servers.cloneFrom()
 	commitRandomValues(t, lab, "base", 1, 10)
@@ -264,7 +264,7 @@ func TestRelayMergesSmallSlicesAndKeepsBranchesApart(t *testing.T) {
 		mustSucceed(errors.Join(err, clone.Close()))
 		clones = append(clones, result)
 	}
-	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount > 20 {
+	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount > clones[0].RequestCount {
 		t.Errorf("cloning one branch took %+v from the restored server, and %+v from the other", clones[1].TransferCounters, clones[0].TransferCounters)
 	}
 }
@@ -298,7 +298,7 @@ func TestRelayGetsPastDamageOnItsSource(t *testing.T) {
 			}
 			servers.replaceDisk(1, "")
 			expectRepair(t, operator, RepairOptions{Quick: true}, nil)
-			if result, err := VerifyRemote(t.Context(), servers.urls[1:], VerifyRemoteOptions{}, servers.options.Remote); err != nil {
+			if result, err := VerifyRemote(t.Context(), servers.urls[1:], VerifyRemoteOptions{}, servers.options.Remote); !errors.Is(err, ErrPartial) {
 				t.Errorf("verify = %v with problems %v", err, result.Problems)
 			}
 			if count := countLocalObjects(t, operator) - countBefore; count > 10 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/repair"
 )
 
 // ServerStatus describes one server: its health, its lag behind the other, its locks and its bytes.
@@ -34,7 +35,7 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 		return nil, err
 	}
 	defer session.Close()
-	return session.GetStatus(ctx)
+	return session.GetStatus(ctx, repair.ReadProgress)
 }
 
 // GetRemoteStatus describes the servers of the named remote, and changes nothing locally.
@@ -44,7 +45,7 @@ func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]
 		return nil, err
 	}
 	defer session.Close()
-	return session.GetStatus(ctx)
+	return session.GetStatus(ctx, repair.ReadProgress)
 }
 
 // ReflogEntry is one move of a remote's branch, or the creation of a tag.

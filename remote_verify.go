@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/repair"
 )
 
 // VerifyRemoteOptions configures VerifyRemote.
@@ -15,7 +16,7 @@ type VerifyRemoteOptions struct {
 }
 
 // Comparison counts the objects that only one of two copies holds. Such objects are not damage.
-type Comparison = mirror.Comparison
+type Comparison = repair.Comparison
 
 // RemoteVerifyResult is the outcome of VerifyRemote. Its counts are totals of all servers.
 type RemoteVerifyResult struct {
@@ -35,7 +36,7 @@ func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOption
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	return verifyAndClose(ctx, session, mirror.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
+	return verifyAndClose(ctx, session, repair.VerifyOptions{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
 }
 
 var errWalkStopped = errors.New("the walk was stopped")
@@ -47,7 +48,7 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	request := mirror.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
+	request := repair.VerifyOptions{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {
@@ -62,9 +63,9 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	return verifyAndClose(ctx, session, request)
 }
 
-func verifyAndClose(ctx context.Context, session *mirror.Session, request mirror.VerifyRequest) (RemoteVerifyResult, error) {
+func verifyAndClose(ctx context.Context, session *mirror.Session, request repair.VerifyOptions) (RemoteVerifyResult, error) {
 	defer session.Close()
-	verified, err := session.Verify(ctx, request)
+	verified, err := repair.Verify(ctx, session, request)
 	counters := session.GetCounters()
 	return RemoteVerifyResult{
 		VerifyResult: VerifyResult{
@@ -76,7 +77,7 @@ func verifyAndClose(ctx context.Context, session *mirror.Session, request mirror
 }
 
 // convertProblems returns the first MaxProblems of problems. The result is never nil.
-func convertProblems(problems []mirror.Problem) []Problem {
+func convertProblems(problems []repair.Problem) []Problem {
 	converted := make([]Problem, min(len(problems), MaxProblems))
 	for index := range converted {
 		problem := problems[index]

@@ -23,11 +23,12 @@ func newRepairCommand(a *app) *cobra.Command {
 this clone's damaged objects, and roll back abandoned pushes. Other machines keep working meanwhile.
 After an interruption, the same command continues. A split branch is reported, and never merged.`,
 		Example: `  bkv repair origin
-  bkv repair origin --quick`,
+  bkv repair origin --start`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 	}
-	command.Flags().BoolVar(&options.Quick, "quick", false, "compare only heads and file sizes, which finds no bit rot")
+	command.Flags().BoolVar(&options.Quick, "quick", false, "hash a server's objects only if it is known to have lost data")
+	command.Flags().BoolVar(&options.Start, "start", false, "admit an empty server and return; the clients then fill it")
 	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
@@ -36,12 +37,14 @@ After an interruption, the same command continues. A split branch is reported, a
 		a.printProblems(result.Problems)
 		return a.printResult(result, err, func() {
 			for _, server := range result.Servers {
-				a.printSummary("%s: %s", server.URL, describeRepair(server))
+				a.printSummary("%s: %s", server.URL, describeRepair(server, options.Start))
 			}
 			if result.LocalObjectCount > 0 {
 				a.printSummary("This clone: replaced %s", formatCount(result.LocalObjectCount, "object"))
 			}
-			a.printSummary("Repair is complete%s", formatTransfer(result.TransferCounters))
+			if !options.Start {
+				a.printSummary("Repair is complete%s", formatTransfer(result.TransferCounters))
+			}
 		})
 	}))
 	return command
@@ -59,7 +62,12 @@ func (a *app) newProgressLogger(label string) func(transferredBytes, totalBytes 
 	}
 }
 
-func describeRepair(server *bkv.ServerRepair) string {
+func describeRepair(server *bkv.ServerRepair, isOnlyStarted bool) string {
+	if isOnlyStarted && server.IsInService {
+		return "in service"
+	} else if isOnlyStarted {
+		return "admitted; the clients now fill it, and `bkv remote status` shows how far they are"
+	}
 	var parts []string
 	if server.Loss != "" {
 		parts = append(parts, "restored ("+server.Loss+")")
@@ -109,16 +117,31 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 		return
 	case bkv.ServerLost:
 		a.printf("  %s; run `bkv repair`\n", server.Reason)
+		if server.Epoch > 0 {
+			a.printRepairProgress(server)
+		}
 		return
 	}
 	a.printf("  %s, %s in %s, epoch %d\n",
 		formatCount(server.RefCount, "ref"), formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch)
 	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
+	a.printRepairProgress(server)
 	if len(server.BehindRefs) > 0 {
-		a.printf("  behind on %s; run `bkv repair --quick`\n", formatRefNames(server.BehindRefs))
+		a.printf("  behind on %s; the clients copy that, or run `bkv maintain`\n", formatRefNames(server.BehindRefs))
 	}
 	if len(server.SplitRefs) > 0 {
 		a.printf("  diverged on %s; run `bkv sync` on each branch\n", formatRefNames(server.SplitRefs))
+	}
+}
+
+func (a *app) printRepairProgress(server bkv.ServerStatus) {
+	lastPass := "no pass is complete yet"
+	if !server.LastScrubTime.IsZero() {
+		lastPass = "the last pass ended " + server.LastScrubTime.Local().Format(time.DateTime)
+	}
+	a.printf("  %d%% replicated, %d%% scrubbed; %s\n", server.ReplicatedPercent, server.ScrubbedPercent, lastPass)
+	if server.MissingCommitCount > 0 {
+		a.printf("  %s without an intact copy; run `bkv verify` on the remote\n", formatCount(server.MissingCommitCount, "commit"))
 	}
 }
 

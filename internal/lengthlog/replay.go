@@ -2,6 +2,7 @@ package lengthlog
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sort"
 )
@@ -23,6 +24,12 @@ type Summary struct {
 	// PeerStaleEpoch is the latest epoch in which the other server is known to have lost data.
 	PeerStaleEpoch int64
 }
+
+// GetFenceNonce returns the nonce of a fence: an entry that starts epoch on a server that has lost nothing.
+func GetFenceNonce(epoch int64) ID { return ComputeDigest(fmt.Appendf(nil, "fence %d", epoch)) }
+
+// IsStale reports whether the server has the stale flag, which is any Mark but that of a fence.
+func (s Summary) IsStale() bool { return !s.Mark.IsZero() && s.Mark != GetFenceNonce(s.Position.Epoch) }
 
 // Record is an entry at its offset in the length record.
 type Record struct {

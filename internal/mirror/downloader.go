@@ -60,6 +60,16 @@ func (s *Session) NewDownloader(cache Cache) *Downloader {
 	return d
 }
 
+// NewQuietDownloader returns a Downloader that does not warn of corruption.
+func (s *Session) NewQuietDownloader(cache Cache) *Downloader {
+	d := s.NewDownloader(cache)
+	d.isQuiet = true
+	return d
+}
+
+// NewMemoryCache returns a Cache that adds objects to base in memory.
+func NewMemoryCache(base object.Reader) Cache { return &memoryCache{Memory: object.Memory{Base: base}} }
+
 // Read implements object.Reader.
 func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
 	kind, body, err := d.cache.Read(ctx, hash)
@@ -157,6 +167,7 @@ func (d *Downloader) download(ctx context.Context, order []*source, missing []ob
 			damage = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverDamage)
 			if !d.isQuiet {
 				next.Warnf("%v", serverDamage)
+				d.session.addCorruptObjects(next.member, missing)
 			}
 		}
 		hints = nil

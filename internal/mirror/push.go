@@ -216,6 +216,7 @@ func (p *pairPush) finish(ctx context.Context) {
 		}
 		return err
 	})
+	p.runAll(ctx, p.rewriteCorruptObjects)
 	p.reportSingleCopy(ctx)
 	p.markLosses(ctx)
 	p.reclaimSpace(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -36,10 +37,27 @@ type ServerStatus struct {
 	BehindRefs []string `json:"behind_refs,omitempty"`
 	SplitRefs  []string `json:"split_refs,omitempty"`
 	remote.Usage
+	RepairProgress
 }
 
+// RepairProgress says how far the maintenance that keeps two verified copies has come on one server.
+type RepairProgress struct {
+	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
+	// if the server lacks no head.
+	ReplicatedPercent int `json:"replicated_percent"`
+	// ScrubbedPercent is the part of the server's own record whose objects the current pass has hashed.
+	ScrubbedPercent int `json:"scrubbed_percent"`
+	// LastScrubTime is when a pass last ended, on the clock of the client that ended it.
+	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
+	// MissingCommitCount is the number of commits of which the pass has found no intact copy.
+	MissingCommitCount int `json:"missing_commit_count"`
+}
+
+// A ProgressFunc reads the RepairProgress of server. peer is the other server, or nil.
+type ProgressFunc func(ctx context.Context, server, peer *remote.Server) (RepairProgress, error)
+
 // GetStatus describes every server. A server that cannot be used is a status, not an error.
-func (s *Session) GetStatus(ctx context.Context) ([]ServerStatus, error) {
+func (s *Session) GetStatus(ctx context.Context, readProgress ProgressFunc) ([]ServerStatus, error) {
 	statuses := make([]ServerStatus, len(s.members))
 	refs, err := s.loadRefs(ctx, Patterns{"*"})
 	var combined []Ref
@@ -66,6 +84,7 @@ func (s *Session) GetStatus(ctx context.Context) ([]ServerStatus, error) {
 			}
 		}
 		status.setHealth(m.getError())
+		s.addRepairProgress(ctx, m, status, readProgress)
 	}
 	return statuses, context.Cause(ctx)
 }
@@ -83,5 +102,22 @@ func (s *ServerStatus) setHealth(err error) {
 		s.Health = Behind
 	default:
 		s.Health = Healthy
+	}
+}
+
+func (s *Session) addRepairProgress(ctx context.Context, m *member, status *ServerStatus, readProgress ProgressFunc) {
+	if status.Health == Unreachable || m.GetFormat().IsZero() {
+		return
+	}
+	var peer *remote.Server
+	if other := s.getPeer(m); other != nil {
+		peer = other.Server
+	}
+	var err error
+	if status.RepairProgress, err = readProgress(ctx, m.Server, peer); err != nil {
+		m.Warnf("cannot read the progress of maintenance: %v", err)
+	}
+	if status.Health != Lost && len(status.BehindRefs) == 0 {
+		status.ReplicatedPercent = 100
 	}
 }

@@ -106,7 +106,7 @@ func (s *faultyServer) damageRandomFile() {
 
 // runSession opens the index, does upkeep, and checks a lookup.
 func (s *faultyServer) runSession(ctx context.Context, record testRecord, endOffset int64) (isComplete bool, err error) {
-	x, err := Open(ctx, s, record.verifyCursor)
+	x, err := Open(ctx, s, Directory, record.verifyCursor)
 	if err != nil {
 		return false, err
 	}

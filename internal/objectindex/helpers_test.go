@@ -223,7 +223,7 @@ const testRunSize = 500
 
 func mustOpen(t testing.TB, server transport.Transport, record testRecord) *Index {
 	t.Helper()
-	x, err := Open(t.Context(), server, record.verifyCursor)
+	x, err := Open(t.Context(), server, Directory, record.verifyCursor)
 	mustSucceed(t, err)
 	if _, isTest := t.(*testing.T); isTest {
 		x.policy.targetEntryCount = testRunSize

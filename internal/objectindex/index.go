@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	// Directory holds every file of the index.
+	// Directory holds every file of the index of all objects.
 	Directory = "buckets/objects"
-	// ManifestPath is the only file whose content can change.
+	// ManifestPath is the manifest of that index.
 	ManifestPath = Directory + "/" + manifestName
 
 	maxConcurrentRequests = 256
@@ -82,6 +82,7 @@ func (e *IncompleteError) Error() string {
 // Index is a client of the object index on one server. It is safe for concurrent use.
 type Index struct {
 	transport    transport.Transport
+	directory    string
 	verifyCursor VerifyFunc
 	policy       mergePolicy
 	requestSlots chan struct{}
@@ -96,9 +97,10 @@ type Index struct {
 
 // Open reads the manifest, or lists the directory if the manifest is missing, damaged or rejected by
 // verifyCursor. A server without an index gives an empty one.
-func Open(ctx context.Context, server transport.Transport, verifyCursor VerifyFunc) (*Index, error) {
+func Open(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
 	x := &Index{
 		transport:    server,
+		directory:    directory,
 		verifyCursor: verifyCursor,
 		policy:       getDefaultPolicy(),
 		requestSlots: make(chan struct{}, maxConcurrentRequests),
@@ -115,6 +117,9 @@ func Open(ctx context.Context, server transport.Transport, verifyCursor VerifyFu
 	x.view.Store(current)
 	return x, nil
 }
+
+// IsManifest reports whether filePath names a manifest, the only file of an index whose content can change.
+func IsManifest(filePath string) bool { return path.Base(filePath) == manifestName }
 
 // GetCursor returns the end of the indexed part of the length record. It does no I/O. Other methods
 // may move the cursor in either direction.
@@ -146,7 +151,7 @@ func (x *Index) readFile(ctx context.Context, name string, offset, length int64)
 	select {
 	case x.requestSlots <- struct{}{}:
 		defer func() { <-x.requestSlots }()
-		return x.transport.Read(ctx, path.Join(Directory, name), offset, length)
+		return x.transport.Read(ctx, path.Join(x.directory, name), offset, length)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -154,14 +159,14 @@ func (x *Index) readFile(ctx context.Context, name string, offset, length int64)
 
 // writeFile replaces a file, creating the directories if they are missing.
 func (x *Index) writeFile(ctx context.Context, name string, data []byte) error {
-	err := x.transport.Replace(ctx, path.Join(Directory, name), data)
+	err := x.transport.Replace(ctx, path.Join(x.directory, name), data)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, directory := range []string{path.Dir(Directory), Directory} {
+	for _, directory := range []string{path.Dir(x.directory), x.directory} {
 		if err := x.transport.Mkdir(ctx, directory); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	return x.transport.Replace(ctx, path.Join(Directory, name), data)
+	return x.transport.Replace(ctx, path.Join(x.directory, name), data)
 }

@@ -131,7 +131,7 @@ func (x *Index) scan(ctx context.Context) (*view, error) {
 }
 
 func (x *Index) listRuns(ctx context.Context) (runs []*run, err error) {
-	files, err := x.transport.List(ctx, Directory)
+	files, err := x.transport.List(ctx, x.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

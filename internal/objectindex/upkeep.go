@@ -88,7 +88,7 @@ func (x *Index) resynchronize(ctx context.Context, deleteLimit int) error {
 
 func (x *Index) deleteRuns(ctx context.Context, runs []*run, limit int) error {
 	_, err := mapConcurrently(ctx, maxConcurrentRequests, runs[:min(len(runs), limit)], func(ctx context.Context, r *run) (any, error) {
-		if err := x.transport.Delete(ctx, path.Join(Directory, r.getName())); !errors.Is(err, fs.ErrNotExist) {
+		if err := x.transport.Delete(ctx, path.Join(x.directory, r.getName())); !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		return nil, nil

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -80,7 +81,8 @@ func isSamePush(first, second lengthlog.ID) bool {
 // observed it, the server's.
 func (s *Server) stampEntry(entry lengthlog.Entry) lengthlog.Entry {
 	now := s.environment.Now()
-	entry.Kind, entry.Time, entry.Author = lengthlog.KindCommit, max(now.Unix(), 0), s.environment.Author
+	entry.Kind, entry.Time = lengthlog.KindCommit, max(now.Unix(), 0)
+	entry.Author = cmp.Or(entry.Author, s.environment.Author)
 	stamp, _ := decodeAnnotation(entry.Push)
 	if offset := s.clockOffset.Load(); offset != nil {
 		stamp.clockOffset, stamp.hasClockOffset = now.Add(*offset).Unix()-entry.Time, true

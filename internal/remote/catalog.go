@@ -56,7 +56,7 @@ func (f *Finder) getCatalog(ctx context.Context, outdated *catalog) (*catalog, e
 		if outdated == nil {
 			verify = func(context.Context, objectindex.Cursor) (bool, error) { return true, nil }
 		}
-		if current.index, err = objectindex.Open(ctx, immutableReader{f.server.Client}, verify); err == nil {
+		if current.index, err = objectindex.Open(ctx, immutableReader{f.server.Client}, objectindex.Directory, verify); err == nil {
 			current.cursor = current.index.GetCursor()
 		}
 		return current, err

@@ -37,8 +37,18 @@ func getCheckpointName(position lengthlog.Position) string {
 	return fmt.Sprintf("%s%06d-%015d-%x", checkpointPrefix, position.Epoch, position.Offset, position.Hash)
 }
 
-// checkpointBase is a checkpoint with the buckets loaded so far. The zero value is the empty state
-// at offset 0.
+// parseCheckpointEpoch returns the epoch in a result of getCheckpointName, or 0 for any other name.
+func parseCheckpointEpoch(name string) (epoch int64) {
+	_, _ = fmt.Sscanf(name, checkpointPrefix+"%6d-", &epoch)
+	return epoch
+}
+
+func (s *Server) isOfEarlierEpoch(checkpointName string) bool {
+	return parseCheckpointEpoch(checkpointName) < s.GetSummary().Position.Epoch
+}
+
+// checkpointBase is a checkpoint with the buckets loaded so far. Without a Checkpoint, tables is the
+// complete result of a replay. The zero value is the empty state at offset 0.
 type checkpointBase struct {
 	*lengthlog.Checkpoint
 	tables lengthlog.Tables
@@ -59,7 +69,7 @@ func (b *checkpointBase) getSummary() lengthlog.Summary {
 }
 
 func (b *checkpointBase) cloneTables() lengthlog.Tables {
-	if b.Checkpoint == nil {
+	if b.tables.Refs == nil {
 		return lengthlog.NewTables()
 	}
 	return lengthlog.Tables{Refs: maps.Clone(b.tables.Refs), Packs: maps.Clone(b.tables.Packs)}
@@ -130,6 +140,9 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 	}
 	base.rejected = rejected
 	s.view = view{format: s.view.format, base: base, replay: lengthlog.Replay{Base: base.getSummary()}}
+	if base.Checkpoint == nil {
+		return s.replayRecord(ctx, durable)
+	}
 	if err := s.readRecords(ctx, &s.view.replay, keepEntries); err != nil {
 		return err
 	}
@@ -253,10 +266,25 @@ func (s *Server) WriteCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if s.IsStale() { // the checkpoints of earlier epochs may have heads that the record has lost
+		names = slices.DeleteFunc(names, s.isOfEarlierEpoch)
+	}
 	for _, superseded := range names[min(keptCheckpointCount, len(names)):] {
 		if err := s.Client.Delete(ctx, bucketsDirectory+"/"+superseded); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// AdvanceCheckpoint writes a checkpoint and moves the view to it, if the view's durable prefix has at
+// least minLength bytes after its checkpoint.
+func (s *Server) AdvanceCheckpoint(ctx context.Context, minLength int64) error {
+	if s.GetDurableSummary().Position.Offset-s.view.replay.Base.Position.Offset < minLength {
+		return nil
+	}
+	if err := s.WriteCheckpoint(ctx); err != nil {
+		return err
+	}
+	return s.checkRecords(ctx, s.replaceCheckpoint(ctx, false))
 }

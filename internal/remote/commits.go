@@ -35,7 +35,7 @@ func (h *Header) embedCommits(ctx context.Context, store Store, own []object.Has
 		for _, link := range h.Skips {
 			span := h.Depth - link.Depth
 			isAligned := span > 1 && span == getSpan(span) && h.Depth%span == 0
-			if isAligned && link.Commit == getCommitID(hash) && len(records) > 0 && len(records) <= getEmbeddingLimit(span) {
+			if isAligned && link.Commit == GetCommitID(hash) && len(records) > 0 && len(records) <= getEmbeddingLimit(span) {
 				h.Span, h.Commits = span, slices.Clip(records)
 			}
 		}

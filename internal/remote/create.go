@@ -74,9 +74,11 @@ func (s *Server) makeDirectory(ctx context.Context, path string) error {
 	return nil
 }
 
-// Create writes whatever the layout lacks, starts epoch, and writes the format file last.
+// Create writes whatever the layout lacks, starts epoch unless the record has, and writes the format
+// file last.
 func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
-	for _, path := range []string{".", packsDirectory, locksDirectory, bucketsDirectory} {
+	claimPath := claimsDirectory + "/" + format.Repository.String()
+	for _, path := range []string{".", claimsDirectory, claimPath, packsDirectory, locksDirectory, bucketsDirectory} {
 		if err := s.makeDirectory(ctx, path); err != nil {
 			return err
 		}
@@ -84,21 +86,10 @@ func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
 	if err := s.writeReserve(ctx); err != nil {
 		return err
 	}
-	// Another append can tear both copies of an acknowledged entry, so the epoch is read back.
-	for backoff := s.Client.StartBackoff(); ; {
-		if _, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindEpoch, Epoch: epoch}); err != nil {
-			return err
-		}
-		var replay lengthlog.Replay
-		if err := s.readRecords(ctx, &replay, dropEntries); err != nil {
-			return err
-		}
-		if replay.GetSummary().Position.Epoch >= epoch {
-			break
-		}
-		if err := backoff.Wait(ctx, errTornEntry); err != nil {
-			return err
-		}
+	s.view.format = format
+	entry := lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: s.getEpochNonce(epoch), Epoch: epoch}
+	if err := s.appendEpoch(ctx, entry); err != nil {
+		return err
 	}
 	encoded, err := json.Marshal(format)
 	if err != nil {
@@ -131,4 +122,47 @@ func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
 		return failure.Errorf(failure.ErrInvalid, "this is the same directory as %s; a pair needs two servers", other.URL)
 	}
 	return ignoreAbsence(statErr)
+}
+
+// requireOwnDirectory fails if a directory without a valid format holds anything that the server with
+// the given format would not have left in it.
+func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
+	refuse := func(name string) error {
+		return failure.Errorf(failure.ErrInvalid, "the directory has no valid %q file and holds %q, which is not part of this remote; "+
+			"check the URL, or empty the directory", formatPath, name)
+	}
+	entries, err := s.Client.List(ctx, ".")
+	if err := ignoreAbsence(err); err != nil {
+		return err
+	}
+	hasFormat := false
+	for _, entry := range entries {
+		names := []string{formatPath, lengthsPath, reservePath}
+		if entry.IsDir {
+			names = []string{packsDirectory, locksDirectory, bucketsDirectory, claimsDirectory, "lost+found"}
+		}
+		if !slices.Contains(names, entry.Name) && !strings.HasPrefix(entry.Name, ".") {
+			return refuse(entry.Name)
+		}
+		hasFormat = hasFormat || entry.Name == formatPath
+	}
+	claims, err := s.Client.List(ctx, claimsDirectory)
+	if err := ignoreAbsence(err); err != nil {
+		return err
+	}
+	isClaimed := false
+	for _, claim := range claims {
+		isClaimed = isClaimed || claim.Name == format.Repository.String()
+	}
+	if !isClaimed && len(claims) > 0 {
+		return refuse(claimsDirectory + "/" + claims[0].Name)
+	}
+	if !isClaimed && hasFormat && s.GetSummary().Position.Offset == 0 {
+		return refuse(formatPath)
+	}
+	checkpoint, err := s.readLatestCheckpoint(ctx)
+	if checkpoint.Checkpoint != nil && checkpoint.Server != format.Server {
+		return refuse(latestCheckpointPath)
+	}
+	return err
 }

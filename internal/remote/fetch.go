@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"sync"
 
@@ -27,7 +26,7 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 	)
 	// The extent of a slice is of use even if its header is damaged.
 	addSlice := func(slice lengthlog.Slice) {
-		if !fetched[getSliceID(slice)] {
+		if !fetched[GetSliceID(slice)] {
 			mutex.Lock()
 			defer mutex.Unlock()
 			needed = append(needed, slice)
@@ -37,7 +36,7 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 	walk := sliceWalk{
 		isNeeded: func(link Link) bool {
 			if link.Commit.IsZero() {
-				return !fetched[getSliceID(link.Slice)]
+				return !fetched[GetSliceID(link.Slice)]
 			}
 			return !hasCommit(link)
 		},
@@ -47,35 +46,59 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 		},
 		onDamage: addSlice,
 	}
-	if err := s.runWalk(ctx, &walk, roots); err != nil {
-		return err
+	progress := fetchProgress{server: s, local: local, saveSlot: make(chan struct{}, 1)}
+	var damage error
+	for len(roots) > 0 {
+		needed = nil
+		if err := s.runWalk(ctx, &walk, roots); err != nil {
+			return err
+		}
+		corrupt, extentErr := progress.storeSlices(ctx, needed)
+		if err := ignoreDamage(extentErr); err != nil {
+			return err
+		}
+		substitutes, remaining, err := s.findSubstitutes(ctx, &walk, corrupt)
+		if err != nil {
+			return err
+		}
+		if len(remaining) > 0 {
+			damage = cmp.Or(damage, extentErr)
+		}
+		roots = substitutes
 	}
+	return cmp.Or(walk.damage, damage)
+}
 
+// storeSlices stores the objects of needed, and returns the slices that it could not store whole.
+func (p *fetchProgress) storeSlices(ctx context.Context, needed []lengthlog.Slice) (corrupt []lengthlog.Slice, err error) {
 	ranges := make([]fileRange, len(needed))
 	for index, slice := range needed {
 		ranges[index] = getDataRange(slice, slice.DataLength, index)
 	}
-	progress := fetchProgress{server: s, local: local, saveSlot: make(chan struct{}, 1)}
-	err := s.readExtents(ctx, ranges, local.Store.WriteRecord, func(extent fileRange) error {
-		return progress.noteStored(needed[extent.index])
+	isStored := make([]bool, len(needed))
+	err = p.server.readExtents(ctx, ranges, p.local.Store.WriteRecord, func(extent fileRange) error {
+		isStored[extent.index] = true
+		return p.noteStored(needed[extent.index])
 	})
-	if walk.damage != nil && errors.Is(err, failure.ErrCorrupt) {
-		return walk.damage
+	for index, slice := range needed {
+		if !isStored[index] && err != nil {
+			corrupt = append(corrupt, slice)
+		}
 	}
-	return cmp.Or(err, walk.damage)
+	return corrupt, err
 }
 
 // newCommitFilter returns a test of whether a link's commit is in the graph or among known.
 func (l Local) newCommitFilter(known []object.Hash) func(Link) bool {
 	isKnown := map[lengthlog.ID]bool{}
 	for _, commit := range known {
-		isKnown[getCommitID(commit)] = true
+		isKnown[GetCommitID(commit)] = true
 	}
 	return func(link Link) bool { return isKnown[link.Commit] || l.Graph.ContainsPrefix(link.Commit[:]) }
 }
 
-// getSliceID identifies a slice. Its header digest does not: the headers of parts are alike.
-func getSliceID(slice lengthlog.Slice) lengthlog.ID {
+// GetSliceID identifies a slice. Its header digest does not: the headers of parts are alike.
+func GetSliceID(slice lengthlog.Slice) lengthlog.ID {
 	return lengthlog.ComputeDigest(slice.Append(nil))
 }
 
@@ -93,7 +116,7 @@ type fetchProgress struct {
 
 func (p *fetchProgress) noteStored(slice lengthlog.Slice) error {
 	p.mutex.Lock()
-	p.unsaved = append(p.unsaved, getSliceID(slice))
+	p.unsaved = append(p.unsaved, GetSliceID(slice))
 	p.unsavedBytes, p.totalBytes = p.unsavedBytes+slice.DataLength, p.totalBytes+slice.DataLength
 	var stored []lengthlog.ID
 	if p.unsavedBytes >= max(2*int64(p.server.environment.Sizes.Part), p.totalBytes/50) {

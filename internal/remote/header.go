@@ -27,10 +27,11 @@ type Link struct {
 
 // NewLink returns the link to a slice that holds the closure of commit.
 func NewLink(slice lengthlog.Slice, commit object.Hash) Link {
-	return Link{Slice: slice, Commit: getCommitID(commit), HasCommits: true}
+	return Link{Slice: slice, Commit: GetCommitID(commit), HasCommits: true}
 }
 
-func getCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:len(lengthlog.ID{})]) }
+// GetCommitID returns the prefix of commit that a Link holds.
+func GetCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:len(lengthlog.ID{})]) }
 
 // Header describes a slice. The last CommitLength bytes of its data extent hold its commits.
 type Header struct {

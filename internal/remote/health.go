@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 )
 
 // LossError reports a server that has lost data, or whose repair is unfinished (I9). It matches
@@ -27,6 +28,14 @@ func (e *LossError) Error() string {
 	return fmt.Sprintf("the server has lost data (%v); run `bkv repair`", e.Cause)
 }
 
+// Problem is a damaged or missing file, part of a file, or object.
+type Problem struct {
+	// Path is relative to the server's directory. Object is zero unless the problem concerns one.
+	Path    string
+	Object  object.Hash
+	Message string
+}
+
 // GetProblem returns e as a problem of the file that shows it.
 func (e *LossError) GetProblem() Problem {
 	problem := Problem{Path: lengthsPath, Message: fmt.Sprintf("the server has lost data: %v", e.Cause)}
@@ -44,38 +53,37 @@ func (s *Server) checkRecords(ctx context.Context, readErr error) error {
 	if readErr != nil && !errors.Is(readErr, errAnchorMismatch) {
 		return readErr
 	}
-	summary, base := s.GetSummary(), s.view.replay.Base.Position
-	// A checkpoint of an earlier epoch may reflect entries that the record has since lost.
-	hasNewEpoch := base.Offset > 0 && base.Epoch != summary.Position.Epoch
-	if readErr != nil || (summary.Mark.IsZero() && (summary.DamageOffset != 0 || hasNewEpoch)) {
-		if err := s.replayFromStart(ctx); err != nil {
+	if readErr != nil || (s.GetSummary().DamageOffset != 0 && !s.isOutOfService()) {
+		if err := s.ReplayFromStart(ctx); err != nil {
 			return err
 		}
 	}
 	return s.checkSummary()
 }
 
+// IsStale reports whether the server's record has the stale flag, so that clients do not use the server.
+func (s *Server) IsStale() bool { return s.GetSummary().IsStale() }
+
+// isOutOfService is IsStale, except that a repair may use a server whose flag StartEpoch has set.
+func (s *Server) isOutOfService() bool {
+	summary := s.GetSummary()
+	isRepairable := s.isRepairing && summary.Mark == s.getEpochNonce(summary.Position.Epoch)
+	return s.IsStale() && !isRepairable
+}
+
 func (s *Server) checkSummary() error {
 	switch summary := s.GetSummary(); {
-	case !summary.Mark.IsZero() && summary.Mark != s.toleratedMark:
+	case s.isOutOfService():
 		return &LossError{Cause: errors.New("it is marked as stale, or is being repaired"), IsEvident: true}
 	case summary.DamageOffset != 0:
 		return newLossError("the entry of %q that ends at offset %d is of an unknown type or contradicts the entries before it",
 			lengthsPath, summary.DamageOffset)
 	case summary.Position.Epoch == 0:
 		return newLossError("%q is missing, or lacks its first entry", lengthsPath)
+	case s.hasFenceOverLoss():
+		return newLossError("a delayed request of a repair has cleared its stale flag")
 	}
 	return nil
-}
-
-// replayFromStart discards the checkpoint, and checks that the record still has the durable prefix.
-func (s *Server) replayFromStart(ctx context.Context) error {
-	durable := s.view.getDurableSummary().Position
-	s.view = view{format: s.view.format, base: checkpointBase{rejected: s.view.base.rejected}}
-	if err := s.readRecords(ctx, &s.view.replay, keepEntries); err != nil {
-		return err
-	}
-	return s.restoreDurable(durable)
 }
 
 // restoreDurable marks the prefix up to position as durable in a view that was read afterwards.
@@ -105,21 +113,21 @@ func (s *Server) CheckPosition(ctx context.Context, position lengthlog.Position)
 		}
 		verdict = s.view.replay.CheckPosition(position)
 	}
-	if verdict == lengthlog.BeforeBase {
-		if hasAnchor, err := s.readAnchor(ctx, position); err != nil || hasAnchor {
-			return err
-		}
+	if verdict == lengthlog.Matched {
+		return nil
 	}
-	if verdict != lengthlog.Matched {
-		if err := s.replayFromStart(ctx); err != nil {
-			return err
-		}
-		if s.view.replay.CheckPosition(position) != lengthlog.Matched {
-			return newPositionError(position)
-		}
-		return s.checkSummary()
+	hasAnchor, err := s.readAnchor(ctx, position)
+	switch {
+	case err != nil || (verdict == lengthlog.BeforeBase && hasAnchor):
+		return err
+	case verdict == lengthlog.Mismatched && !hasAnchor:
+		return newPositionError(position)
 	}
-	return nil
+	// The checkpoint may be wrong, or only the bytes of the anchor may be corrupt.
+	if err := s.ReplayFromStart(ctx, position); err != nil {
+		return err
+	}
+	return s.checkSummary()
 }
 
 // CheckPeerSummary checks this server against what the other server's record says about it.
@@ -133,10 +141,11 @@ func (s *Server) CheckPeerSummary(ctx context.Context, peer lengthlog.Summary) e
 			return &LossError{Cause: errors.New("the other server has it marked as stale"), Epoch: peer.PeerStaleEpoch}
 		}
 	}
-	if peer.Peer.Compare(s.Memory.Witnessed) <= 0 {
+	// An earlier position is checked too: a restored record can grow beyond the positions that it has lost.
+	if peer.Peer == s.view.checkedPosition {
 		return nil
 	}
-	s.Memory.Witnessed = peer.Peer
+	s.Memory.Witnessed = lengthlog.SelectLater(s.Memory.Witnessed, peer.Peer)
 	return s.CheckPosition(ctx, peer.Peer)
 }
 
@@ -148,7 +157,7 @@ func (s *Server) GetHighestEpoch() int64 {
 // MarkStale tells every later client that this server has lost data, unless its record says so.
 func (s *Server) MarkStale(ctx context.Context) error {
 	summary := s.GetSummary()
-	if s.view.format.IsZero() || !summary.Mark.IsZero() || summary.Position.Epoch == 0 {
+	if s.view.format.IsZero() || summary.IsStale() || summary.Position.Epoch == 0 {
 		return nil
 	}
 	_, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindStale, Epoch: summary.Position.Epoch})
@@ -162,4 +171,17 @@ func (s *Server) MarkPeerStale(ctx context.Context, epoch int64) error {
 	}
 	_, err := s.appendEntry(ctx, s.newEntry(lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch}))
 	return err
+}
+
+// IsUnavailable reports whether err says that an object or a slice is damaged or missing, as opposed
+// to a failure of a server as a whole.
+func IsUnavailable(err error) bool {
+	var loss *LossError
+	return errors.Is(err, failure.ErrCorrupt) && !errors.As(err, &loss)
+}
+
+// IsLoss reports whether err matches a *LossError.
+func IsLoss(err error) bool {
+	var loss *LossError
+	return errors.As(err, &loss)
 }

@@ -34,7 +34,7 @@ func getPosition(cursor objectindex.Cursor) lengthlog.Position {
 
 // OpenIndex opens the server's object index. It is safe for concurrent use.
 func (s *Server) OpenIndex(ctx context.Context) (*objectindex.Index, error) {
-	return objectindex.Open(ctx, immutableReader{s.Client}, s.verifyCursor)
+	return objectindex.Open(ctx, immutableReader{s.Client}, objectindex.Directory, s.verifyCursor)
 }
 
 func (s *Server) verifyCursor(ctx context.Context, cursor objectindex.Cursor) (bool, error) {
@@ -48,7 +48,7 @@ func (s *Server) verifyCursor(ctx context.Context, cursor objectindex.Cursor) (b
 type immutableReader struct{ *reliable.Client }
 
 func (r immutableReader) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
-	if path == objectindex.ManifestPath {
+	if objectindex.IsManifest(path) {
 		return r.Client.Read(ctx, path, offset, length)
 	}
 	return r.ReadImmutable(ctx, path, offset, length)

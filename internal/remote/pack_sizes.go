@@ -100,6 +100,14 @@ func (s *Server) AcceptShortPacks(ctx context.Context) error {
 	})
 }
 
+// AcceptRemoval writes markers by which it is no loss if a pack later ends before its slice in unneeded.
+func (s *Server) AcceptRemoval(ctx context.Context, unneeded []lengthlog.Slice) error {
+	return forEach(ctx, unneeded, func(ctx context.Context, slice lengthlog.Slice) error {
+		sizes := lengthlog.Lengths{Data: slice.DataOffset - markerSize, Index: slice.IndexOffset - markerSize}
+		return s.makeDirectory(ctx, shortPack{id: slice.Pack, sizes: sizes}.getMarkerPath())
+	})
+}
+
 func (s *Server) listShortPacks(ctx context.Context) ([]shortPack, error) {
 	activities, _, err := s.ListActivity(ctx, true)
 	if err != nil {

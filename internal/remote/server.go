@@ -118,9 +118,8 @@ type Server struct {
 
 	environment Environment
 	view        view
-	// toleratedMark is the mark of the epoch that this session is restoring. isRepairing is set during a repair.
-	toleratedMark lengthlog.ID
-	isRepairing   bool
+	// isRepairing is set by BeginRepair.
+	isRepairing bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.
@@ -230,3 +229,9 @@ func (c Counters) Subtract(earlier Counters) Counters {
 		RetryCount:   c.RetryCount - earlier.RetryCount,
 	}
 }
+
+// GetSizes returns the session's thresholds.
+func (s *Server) GetSizes() Sizes { return s.environment.Sizes }
+
+// ReportProgress adds byteCount to both the planned and the transferred bytes. It is safe for concurrent use.
+func (s *Server) ReportProgress(byteCount int64) { s.environment.OnProgress(byteCount, byteCount) }

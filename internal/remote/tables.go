@@ -77,9 +77,6 @@ func (s *Server) recoverTable(ctx context.Context, slice lengthlog.Slice) ([]pac
 			entries = append(entries, entry)
 		}
 	}
-	if len(entries) > 0 && !s.isRepairing { // a slice that was rolled back has neither part
-		s.Warnf("the object table at offset %d of %s is damaged; run `bkv repair`", slice.GetTableOffset(), getIndexPath(slice.Pack))
-	}
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
 	return entries, nil
 }
@@ -108,7 +105,7 @@ func (f *Finder) listCachedHolders(hash object.Hash) (holders []lengthlog.Slice)
 			holders = append(holders, slice)
 		}
 	}
-	slices.SortFunc(holders, func(a, b lengthlog.Slice) int { return getSliceID(a).Compare(getSliceID(b)) })
+	slices.SortFunc(holders, func(a, b lengthlog.Slice) int { return GetSliceID(a).Compare(GetSliceID(b)) })
 	return holders
 }
 

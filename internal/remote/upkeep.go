@@ -106,10 +106,11 @@ func (s *Server) Maintain(ctx context.Context, isComplete bool) error {
 			return err
 		}
 	}
-	return s.maintainIndex(ctx, isComplete)
+	return s.MaintainIndex(ctx, isComplete)
 }
 
-func (s *Server) maintainIndex(ctx context.Context, isComplete bool) error {
+// MaintainIndex extends and merges the object index: by a bounded step, or all of it if isComplete.
+func (s *Server) MaintainIndex(ctx context.Context, isComplete bool) error {
 	index, err := s.OpenIndex(ctx)
 	if err != nil {
 		return err

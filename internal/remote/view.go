@@ -31,6 +31,8 @@ type view struct {
 	// durableCount is the number of records in the durable prefix (I4). Later ones are provisional,
 	// and every refresh reads them again.
 	durableCount int
+	// checkedPosition is the position from Memory that Load has found in the record.
+	checkedPosition lengthlog.Position
 	// loadedAt is when Load chose the checkpoint, and zero if something else did.
 	loadedAt time.Time
 }
@@ -132,6 +134,7 @@ func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBar
 	if s.Memory.Durable.Epoch == s.GetSummary().Position.Epoch {
 		s.view.durableCount = s.view.replay.CountRecordsBefore(s.Memory.Durable.Offset)
 	}
+	s.view.checkedPosition = remembered
 	s.advanceDurable(barrier)
 	if latency := s.Client.GetTiming().MinLatency; latency > s.Memory.Latency*3/2 || latency < s.Memory.Latency/2 {
 		s.Memory.Latency = latency
@@ -181,14 +184,6 @@ var errLongTail = errors.New("the checkpoint is far behind the length record")
 
 func keepEntries(*lengthlog.Replay) error { return nil }
 func stopIfLong(*lengthlog.Replay) error  { return errLongTail }
-
-// dropEntries releases the entries read so far, for a caller that needs only the summaries.
-func dropEntries(replay *lengthlog.Replay) error {
-	for index := len(replay.Records) - 1; index >= 0 && replay.Records[index].Entry != nil; index-- {
-		replay.Records[index].Entry = nil
-	}
-	return nil
-}
 
 // readRecords feeds replay from the end of its last record to the end of the file.
 func (s *Server) readRecords(ctx context.Context, replay *lengthlog.Replay, afterWindow windowFunc) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -31,14 +32,19 @@ type sliceWalk struct {
 	isNeeded func(Link) bool
 	// visit is called concurrently, once for each intact header, and returns the links to consider.
 	visit func(lengthlog.Slice, *Header) ([]Link, error)
-	// onDamage, if not nil, is called concurrently for each damaged header.
+	// onDamage, if not nil, is called for each corrupt header that has no substitute.
 	onDamage func(lengthlog.Slice)
 	// maxBytes, if above 0, limits the reads. The roots are read even if they exceed it.
 	maxBytes int64
 
 	spentBytes int64
 	roundCount int
-	// damage is the first damaged header.
+	// links has a link to each slice that the walk has reached, by GetSliceID. That of a part is the
+	// link to the slice that depends on it.
+	links map[lengthlog.ID]*Link
+	// index is opened for the first corrupt slice.
+	index *SliceIndex
+	// damage is the first corrupt header that has no substitute.
 	damage error
 }
 
@@ -50,40 +56,62 @@ func (w *sliceWalk) spend(length int64) error {
 	return nil
 }
 
+// runWalk visits the slices that roots lead to. It may be called again with further roots.
 func (s *Server) runWalk(ctx context.Context, walk *sliceWalk, roots []Link) error {
-	var (
-		queue    []lengthlog.Slice
-		limitErr error
-		seen     = map[lengthlog.ID]bool{}
-	)
-	enqueue := func(links []Link) {
+	if walk.links == nil {
+		walk.links = map[lengthlog.ID]*Link{}
+	}
+	var queue []lengthlog.Slice
+	var limitErr error
+	enqueue := func(links []Link, dependent *Link) {
 		for _, link := range links {
-			if id := getSliceID(link.Slice); !seen[id] && walk.isNeeded(link) {
-				seen[id], queue, limitErr = true, append(queue, link.Slice), walk.spend(link.HeaderLength)
+			id := GetSliceID(link.Slice)
+			if walk.links[id] != nil || !walk.isNeeded(link) {
+				continue
 			}
+			walk.links[id] = dependent
+			if dependent == nil || !link.Commit.IsZero() {
+				walk.links[id] = new(link)
+			}
+			queue = append(queue, link.Slice)
+			limitErr = walk.spend(link.HeaderLength)
 		}
 	}
-	for enqueue(roots); len(queue) > 0; {
-		if walk.roundCount++; walk.roundCount > 1 && limitErr != nil {
+	for enqueue(roots, nil); len(queue) > 0; {
+		walk.roundCount++
+		if walk.roundCount > 1 && limitErr != nil {
 			return limitErr
 		}
 		round := queue[:min(len(queue), maxRoundSize)]
 		queue = queue[len(round):]
 		links, damage := make([][]Link, len(round)), make([]error, len(round))
 		err := s.readHeaders(ctx, round, func(index int, header *Header, headerErr error) (err error) {
-			if damage[index] = headerErr; headerErr == nil {
+			damage[index] = headerErr
+			if headerErr == nil {
 				links[index], err = walk.visit(round[index], header)
-			} else if walk.onDamage != nil {
-				walk.onDamage(round[index])
 			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		for index := range round {
-			walk.damage = cmp.Or(walk.damage, damage[index])
-			enqueue(links[index])
+		var corrupt []lengthlog.Slice
+		for index, slice := range round {
+			enqueue(links[index], walk.links[GetSliceID(slice)])
+			if damage[index] != nil {
+				corrupt = append(corrupt, slice)
+			}
+		}
+		substitutes, remaining, err := s.findSubstitutes(ctx, walk, corrupt)
+		if err != nil {
+			return err
+		}
+		enqueue(substitutes, nil)
+		for _, slice := range remaining {
+			walk.damage = cmp.Or(walk.damage, damage[slices.Index(round, slice)])
+			if walk.onDamage != nil {
+				walk.onDamage(slice)
+			}
 		}
 	}
 	return nil

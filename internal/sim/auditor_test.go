@@ -122,7 +122,7 @@ func (a *auditor) checkNewRecords() {
 // that did not happen (I9).
 func (a *auditor) checkMarks(record *lengthlog.Record) {
 	s := a.server
-	if !record.After.Mark.IsZero() || record.After.DamageOffset != 0 {
+	if record.After.IsStale() || record.After.DamageOffset != 0 {
 		a.failf("I9: the entry that ends at %d marks an intact server as stale or damaged", record.End)
 	}
 	if record.Durable.Offset > int64(len(s.disk.getDurableData(lengthsPath))) {

@@ -155,9 +155,6 @@ func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
 		s.hasLostData = false
 		w.checkRepairedServer(s)
 		w.clients = w.clients[:len(w.clients)-1] // the reader has only one URL, so it cannot sync
-		// The deleted file is a loss all the same, which the next sweep reports.
-		s.hasLostData = true
-		w.requireStatus(w.startPush(repairer, 1), bkv.PushPartial)
 	})
 }
 

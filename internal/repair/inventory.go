@@ -1,4 +1,4 @@
-package mirror
+package repair
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -121,19 +122,21 @@ func (r commitReader) checkPresence(hash object.Hash, _ object.Kind) error {
 }
 
 // checkClosures returns, in hash order, the missing or malformed objects that heads lead to.
-func (i *inventory) checkClosures(ctx context.Context, heads []object.Hash) (gaps []remote.Problem, commitCount int64, err error) {
+// It also returns the commits that they lead to, by GetCommitID.
+func (i *inventory) checkClosures(ctx context.Context, heads []object.Hash) (gaps []remote.Problem, commits map[lengthlog.ID]bool, err error) {
+	commits = map[lengthlog.ID]bool{}
 	check := &closureCheck{inventory: i, gaps: map[object.Hash]remote.Problem{}}
 	walks, walkContext := errgroup.WithContext(ctx)
 	walks.SetLimit(runtime.GOMAXPROCS(0))
-	for stack, isSeen := slices.Clone(heads), map[object.Hash]bool{}; len(stack) > 0 && walkContext.Err() == nil; {
+	for stack := slices.Clone(heads); len(stack) > 0 && walkContext.Err() == nil; {
 		reader := commitReader{check, stack[len(stack)-1]}
-		if stack = stack[:len(stack)-1]; isSeen[reader.commit] {
+		if stack = stack[:len(stack)-1]; commits[remote.GetCommitID(reader.commit)] {
 			continue
 		}
-		isSeen[reader.commit] = true
+		commits[remote.GetCommitID(reader.commit)] = true
 		commit, err := object.ReadCommit(ctx, reader, reader.commit)
 		if err == nil {
-			commitCount, stack = commitCount+1, append(stack, commit.Parents...)
+			stack = append(stack, commit.Parents...)
 		}
 		walks.Go(func() error {
 			if err == nil {
@@ -143,5 +146,5 @@ func (i *inventory) checkClosures(ctx context.Context, heads []object.Hash) (gap
 		})
 	}
 	err = errors.Join(walks.Wait(), context.Cause(ctx))
-	return slices.SortedFunc(maps.Values(check.gaps), func(a, b remote.Problem) int { return a.Object.Compare(b.Object) }), commitCount, err
+	return slices.SortedFunc(maps.Values(check.gaps), func(a, b remote.Problem) int { return a.Object.Compare(b.Object) }), commits, err
 }

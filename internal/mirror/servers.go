@@ -1,0 +1,61 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// LoadedServer is a server of a session, with the reason why it cannot be used, if there is one.
+type LoadedServer struct {
+	Server *remote.Server
+	Err    error
+}
+
+// LoadServers begins an operation that also deals with servers that have lost data. It reads every
+// server, and checks the two of a pair against each other. It writes nothing.
+func (s *Session) LoadServers(ctx context.Context, selection lengthlog.Selection) ([]LoadedServer, error) {
+	s.clearErrors()
+	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
+	if err := cmp.Or(s.checkPeers(ctx), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var servers []LoadedServer
+	hasRemote := false
+	for _, m := range s.members {
+		err := m.getError()
+		isUnknown := remote.IsUninitialized(err) && m.Memory.Format.IsZero()
+		hasRemote = hasRemote || err == nil || (remote.IsLoss(err) && !isUnknown)
+		servers = append(servers, LoadedServer{m.Server, err})
+	}
+	if !hasRemote {
+		return nil, s.getFailure(ctx)
+	}
+	return servers, nil
+}
+
+// ListServers returns the session's servers in the order of their URLs.
+func (s *Session) ListServers() (servers []*remote.Server) {
+	for _, m := range s.members {
+		servers = append(servers, m.Server)
+	}
+	return servers
+}
+
+// GetLocal returns the session's repository.
+func (s *Session) GetLocal() remote.Local { return s.local }
+
+// FlagLosses sets the stale flag of each server that the last operation found to have lost data.
+func (s *Session) FlagLosses(ctx context.Context) { s.markLosses(ctx) }
+
+// DeleteKnownHeads removes heads from Memory, so that a fetch no longer expects the servers to have them.
+func (s *Session) DeleteKnownHeads(heads []remote.Head) {
+	for _, m := range s.members {
+		for _, head := range heads {
+			delete(m.Memory.Refs, head.Name)
+		}
+	}
+	s.saveMemories()
+}

@@ -1,0 +1,246 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// BeginRepair lets the session use a server that StartEpoch has flagged, until end is called. Meanwhile
+// the session works on a copy of Memory, and in packs of its own, since a push of this clone may run.
+func (s *Server) BeginRepair() (end func()) {
+	memory, author := s.Memory, s.environment.Author
+	private := *memory
+	private.Packs, private.Parts = nil, nil
+	s.Memory, s.environment.Author, s.isRepairing = &private, lengthlog.CopyAuthor, true
+	return func() { s.Memory, s.environment.Author, s.isRepairing = memory, author, false }
+}
+
+// getEpochNonce returns the nonce with which Create starts epoch. A client can thus tell from a summary
+// alone that the stale flag is the epoch's own, and that no loss has been found since.
+func (s *Server) getEpochNonce(epoch int64) lengthlog.ID {
+	return lengthlog.ComputeDigest(fmt.Appendf(nil, "epoch %s %d", s.view.format.Server, epoch))
+}
+
+// StartEpoch begins the repair of a server that has lost data (I9). It flags the server, seals its packs,
+// and writes whatever the layout of format lacks. knownEpoch is the latest epoch that the other server
+// shows this one to have had. It needs BeginRepair, and a Load that has returned a *LossError.
+func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64) error {
+	// Two URLs of one directory look alike until one of them has a format.
+	current, err := s.ReadFormat(ctx)
+	if IsLoss(err) {
+		err = s.admitDirectory(ctx, format)
+	} else if err == nil && current != format {
+		s.Memory.Format = format
+		err = s.checkFormat(current)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	highestEpoch, err := s.findHighestEpoch(ctx, format)
+	if err != nil {
+		return err
+	}
+	if err := s.Create(ctx, format, max(highestEpoch, knownEpoch, 1)+1); err != nil {
+		return err
+	}
+	// The position in this entry contradicts any checkpoint that has entries which the record has lost.
+	if err := s.QuotePeer(ctx, lengthlog.Position{}); err != nil {
+		return err
+	}
+	return s.WriteCheckpoint(ctx)
+}
+
+// admitDirectory prepares a directory without a valid format file to become the server of format.
+func (s *Server) admitDirectory(ctx context.Context, format Format) error {
+	if err := s.replayRecord(ctx, lengthlog.Position{}); err != nil {
+		return err
+	}
+	if err := s.requireOwnDirectory(ctx, format); err != nil {
+		return err
+	}
+	s.Memory.IsProbed = false // the disk may be another one
+	return s.makeDirectory(ctx, ".")
+}
+
+// findHighestEpoch returns the latest epoch that this client or any of the server's files shows.
+func (s *Server) findHighestEpoch(ctx context.Context, format Format) (int64, error) {
+	witness, err := s.readWitness(ctx)
+	if err != nil {
+		return 0, err
+	}
+	epoch := max(s.GetHighestEpoch(), decodeWitness(witness, format.Server).Epoch)
+	for _, record := range s.view.replay.Records {
+		epoch = max(epoch, record.Epoch)
+	}
+	names, err := s.listCheckpoints(ctx)
+	for _, name := range names {
+		epoch = max(epoch, parseCheckpointEpoch(name))
+	}
+	return epoch, err
+}
+
+// appendEpoch appends entries, of which the first starts an epoch, as one request, until the view has
+// that epoch or a later one. Every attempt has the same nonces.
+func (s *Server) appendEpoch(ctx context.Context, entries ...lengthlog.Entry) error {
+	var encoded []byte
+	for _, entry := range entries {
+		frames, err := entry.Encode()
+		if err != nil {
+			return err
+		}
+		encoded = append(encoded, frames...)
+	}
+	send := func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, s.Client.Append(ctx, lengthsPath, encoded)
+	}
+	// Another append can tear both copies of an acknowledged entry, so the epoch is read back.
+	for backoff := s.Client.StartBackoff(); ; {
+		if _, err := reliable.Run(ctx, s.Client, reliable.Request{IsWrite: true}, send); err != nil {
+			return err
+		}
+		s.view.replay.Rewind(s.view.durableCount)
+		err := s.readRecords(ctx, &s.view.replay, keepEntries)
+		if errors.Is(err, errAnchorMismatch) {
+			err = s.replayRecord(ctx, lengthlog.Position{})
+		}
+		if err != nil || s.GetSummary().Position.Epoch >= entries[0].Epoch {
+			return err
+		}
+		if err := backoff.Wait(ctx, errTornEntry); err != nil {
+			return err
+		}
+	}
+}
+
+// Fence starts an epoch on a server that stays in service. Entries from before it, which may still be
+// in transit, then have no effect. Clients start new packs, and link only to the slices of current refs.
+func (s *Server) Fence(ctx context.Context) error {
+	position := s.GetDurableSummary().Position
+	position.Epoch++
+	start := lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: lengthlog.GetFenceNonce(position.Epoch), Epoch: position.Epoch}
+	// The first release takes every epoch's mark for the stale flag, so the same request clears it.
+	end := lengthlog.Entry{
+		Kind: lengthlog.KindRestored, Nonce: s.drawID(), Epoch: position.Epoch, Durable: position, Mark: start.Nonce,
+	}
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, start, end) }); err != nil {
+		return err
+	}
+	if err := s.appendBarrier(ctx); err != nil {
+		return err
+	}
+	if err := s.CompleteFence(ctx); err != nil {
+		return err
+	}
+	return s.WriteCheckpoint(ctx)
+}
+
+// CompleteFence clears the mark of a fence whose request was cut short, if there is one.
+func (s *Server) CompleteFence(ctx context.Context) error {
+	mark := s.GetSummary().Mark
+	if mark.IsZero() || s.IsStale() {
+		return nil
+	}
+	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark})
+}
+
+// appendRepairEntry completes entry and appends it, also as the first write of a session or to a full disk.
+func (s *Server) appendRepairEntry(ctx context.Context, entry lengthlog.Entry) error {
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	return s.useReserve(ctx, func() error {
+		_, err := s.appendEntry(ctx, s.newEntry(entry))
+		return err
+	})
+}
+
+// hasFenceOverLoss reports whether a fence in the view has landed on a stale or corrupt record, and no
+// repair has started since.
+func (s *Server) hasFenceOverLoss() bool {
+	replay := &s.view.replay
+	for index := len(replay.Records) - 1; index >= 0; index-- {
+		record := &replay.Records[index]
+		if record.Kind != lengthlog.KindEpoch || record.Void {
+			continue
+		}
+		if record.Nonce != lengthlog.GetFenceNonce(record.Epoch) {
+			return false
+		}
+		before := replay.GetSummaryAfter(index)
+		if before.IsStale() || before.DamageOffset != 0 || before.Position.Epoch != record.Epoch-1 {
+			return true
+		}
+	}
+	return false
+}
+
+// QuotePeer appends an entry whose only effect is to record peer, a durable position of the other server.
+func (s *Server) QuotePeer(ctx context.Context, peer lengthlog.Position) error {
+	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
+}
+
+// RecordPeerEpoch records that the other server has the durable position peer, and lost data in the
+// epochs before. Clients then distrust a disk from before that position.
+func (s *Server) RecordPeerEpoch(ctx context.Context, peer lengthlog.Position) error {
+	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: peer.Epoch - 1, Peer: peer})
+}
+
+// ClearStaleFlag ends the repair that StartEpoch began with epoch. It has no effect after a further loss.
+func (s *Server) ClearStaleFlag(ctx context.Context, epoch int64) error {
+	entry := s.newEntry(lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: s.getEpochNonce(epoch)})
+	if _, err := s.appendEntry(ctx, entry); err != nil {
+		return err
+	}
+	if s.IsStale() {
+		return &LossError{Cause: errors.New("another repair has started a later epoch"), IsEvident: true}
+	}
+	// The heads of the earlier checkpoints have been restored, or their loss has been accepted.
+	names, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, names, func(ctx context.Context, name string) error {
+		if !s.isOfEarlierEpoch(name) {
+			return nil
+		}
+		return s.Client.Delete(ctx, bucketsDirectory+"/"+name)
+	})
+}
+
+// ReadEarlierRefs returns the refs of the newest intact checkpoint of each earlier epoch.
+func (s *Server) ReadEarlierRefs(ctx context.Context) (tables []map[string]lengthlog.Ref, err error) {
+	names, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	epoch := s.GetSummary().Position.Epoch
+	for _, name := range names {
+		if parseCheckpointEpoch(name) >= epoch {
+			continue
+		}
+		checkpoint, err := s.readCheckpoint(ctx, bucketsDirectory+"/"+name)
+		if err != nil {
+			return nil, err
+		}
+		if checkpoint.Checkpoint == nil || checkpoint.Server != s.view.format.Server {
+			continue
+		}
+		if err := s.loadBuckets(ctx, &checkpoint, lengthlog.Selection{AllRefs: true}); err == nil {
+			tables = append(tables, checkpoint.tables.Refs)
+			epoch = parseCheckpointEpoch(name)
+		} else if !errors.Is(err, errUnusableCheckpoint) {
+			return nil, err
+		}
+	}
+	return tables, nil
+}

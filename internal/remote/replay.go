@@ -1,0 +1,112 @@
+package remote
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// ReplayFromStart discards the checkpoint and replays the whole length record. It returns a *LossError
+// unless the record has the view's durable prefix and each of positions.
+func (s *Server) ReplayFromStart(ctx context.Context, positions ...lengthlog.Position) error {
+	return s.replayRecord(ctx, s.GetDurableSummary().Position, positions...)
+}
+
+// replayRecord is ReplayFromStart for a given durable prefix. It applies old records to the view's base
+// tables and releases them, so its memory does not grow with the record.
+func (s *Server) replayRecord(ctx context.Context, durable lengthlog.Position, positions ...lengthlog.Position) error {
+	base := checkpointBase{tables: lengthlog.NewTables(), rejected: s.view.base.rejected}
+	s.view = view{format: s.view.format, base: base}
+	replay := &s.view.replay
+
+	// Each position keeps the last result from before the replay released its record.
+	positions = append(positions, durable)
+	isLost := make([]bool, len(positions))
+	checkPositions := func() {
+		for index, position := range positions {
+			if verdict := replay.CheckPosition(position); verdict != lengthlog.BeforeBase {
+				isLost[index] = verdict == lengthlog.Mismatched
+			}
+		}
+	}
+	err := s.readRecords(ctx, replay, func(*lengthlog.Replay) error {
+		checkPositions()
+		count := countReleasableRecords(replay)
+		for index := range count {
+			base.tables.Apply(&replay.Records[index])
+		}
+		replay.Discard(count)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	checkPositions()
+	if index := slices.Index(isLost, true); index >= 0 {
+		return newPositionError(positions[index])
+	}
+	return s.restoreDurable(durable)
+}
+
+// countReleasableRecords returns the number of records that an entry calls durable, without the last
+// readWindow bytes, against which the positions in the next entries are checked.
+func countReleasableRecords(replay *lengthlog.Replay) int {
+	var durableOffset int64
+	for _, record := range replay.Records {
+		durableOffset = max(durableOffset, min(record.Durable.Offset, record.Start))
+	}
+	return replay.CountRecordsBefore(min(durableOffset, replay.GetLength()-readWindow))
+}
+
+// ReadRecordWindow returns the records after from: at least one unless none ends by endOffset, and those
+// of about windowSize bytes. It does not change the view.
+func (s *Server) ReadRecordWindow(ctx context.Context, from lengthlog.Summary, endOffset, windowSize int64,
+) ([]lengthlog.Record, error) {
+	replay := lengthlog.Replay{Base: from}
+	for replay.GetLength() < endOffset {
+		// The second copy of the last record may follow, so that record is left to the next window.
+		if count := len(replay.Records); count > 1 {
+			return replay.Records[:count-1], nil
+		}
+		data, err := s.readLengths(ctx, replay.GetLength(), min(windowSize, endOffset-replay.GetLength()))
+		if err != nil {
+			return nil, err
+		}
+		if len(data) == 0 {
+			return nil, newLossError("%q has %d bytes, and had at least %d", lengthsPath, replay.GetLength(), endOffset)
+		}
+		replay.Feed(data)
+	}
+	return replay.Records, nil
+}
+
+// HasPosition reports whether the record has a prefix that ends like position's. It is safe for concurrent use.
+func (s *Server) HasPosition(ctx context.Context, position lengthlog.Position) (bool, error) {
+	if position.Offset < lengthlog.AnchorSize {
+		return position.Offset == 0, nil
+	}
+	return s.readAnchor(ctx, position)
+}
+
+// GetDurableSummary returns the state at the end of the durable prefix (I4).
+func (s *Server) GetDurableSummary() lengthlog.Summary { return s.view.getDurableSummary() }
+
+// ResolveDurable returns all refs and packs after the durable prefix, which it first extends over the
+// records read so far.
+func (s *Server) ResolveDurable(ctx context.Context) (lengthlog.Tables, error) {
+	if s.view.durableCount < len(s.view.replay.Records) {
+		if err := s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindBarrier}); err != nil {
+			return lengthlog.Tables{}, err
+		}
+	}
+	state, err := s.resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true}, true)
+	return state.Tables, err
+}
+
+// RefreshAndFind refreshes the view, and reports whether it still has position, which may be provisional.
+func (s *Server) RefreshAndFind(ctx context.Context, position lengthlog.Position) (bool, error) {
+	err := s.Refresh(ctx)
+	position.Epoch = s.GetSummary().Position.Epoch
+	return s.view.replay.CheckPosition(position) == lengthlog.Matched, err
+}

@@ -1,0 +1,63 @@
+package repair
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// A batch of slices is copied or hashed as a whole. Its size adapts to the link, so that it takes
+	// about batchDuration. A copy holds two batches in memory.
+	batchDuration = 2 * time.Second
+	// The size of a batch lies between a minBatchFraction of a part and maxBatchPartCount parts.
+	minBatchFraction  = 16
+	maxBatchPartCount = 12
+	// maxBatchCount bounds the slices of a batch, which one entry commits.
+	maxBatchCount = 1000
+	// minWindowSize and maxWindowSize bound the part of a record that is read at once.
+	minWindowSize = 2 << 10
+	maxWindowSize = 512 << 10
+)
+
+// errOutOfTime ends a step whose progress has been stored.
+var errOutOfTime = errors.New("the step has used its time")
+
+// budget limits the duration of a step, and sizes its batches by the measured rate.
+type budget struct {
+	// deadline is zero if there is no limit.
+	deadline                              time.Time
+	batchSize, minBatchSize, maxBatchSize int64
+}
+
+func newBudget(duration time.Duration, partSize int) budget {
+	b := budget{minBatchSize: int64(partSize / minBatchFraction), maxBatchSize: int64(partSize * maxBatchPartCount)}
+	b.batchSize = b.minBatchSize
+	if duration > 0 {
+		b.deadline = time.Now().Add(duration)
+	}
+	return b
+}
+
+// checkTime returns errOutOfTime after the deadline. Callers first make some progress, and store it.
+func (b *budget) checkTime() error {
+	if !b.deadline.IsZero() && time.Now().After(b.deadline) {
+		return errOutOfTime
+	}
+	return nil
+}
+
+// recordBatch adapts batchSize to a batch of byteCount bytes that began at start.
+func (b *budget) recordBatch(byteCount int64, start time.Time) {
+	elapsed := max(time.Since(start), time.Millisecond)
+	fittingSize := int64(float64(byteCount) * batchDuration.Seconds() / elapsed.Seconds())
+	if elapsed < batchDuration {
+		fittingSize = max(fittingSize, b.batchSize) // the time of a small batch is mostly latency
+	}
+	b.batchSize = min(max(fittingSize, b.minBatchSize), 4*b.batchSize, b.maxBatchSize)
+}
+
+// getWindowSize returns the number of bytes of a record that name at least batchSize bytes of slices, as
+// far as memory allows. The smallest slices are about 16 times as long as their entries.
+func getWindowSize(batchSize int64) int64 {
+	return min(max(batchSize/16, minWindowSize), maxWindowSize)
+}

@@ -1,0 +1,75 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// copyResult is the result of copyClosures.
+type copyResult struct {
+	// holders has the target's holder of each root whose closure it now has, and causes says why it lacks
+	// each of the others.
+	holders map[lengthlog.ID]lengthlog.Slice
+	causes  map[lengthlog.ID]error
+	// sliceCount is the number of slices that were written.
+	sliceCount int
+}
+
+var errNoCopy = errors.New("neither a server nor this clone has an intact copy")
+
+// copyClosures gives target the closures of roots. It copies whole slices wherever a server has them,
+// and writes the other commits object by object. It moves no ref.
+func (s *step) copyClosures(ctx context.Context, target *replica, roots []reference) (copyResult, error) {
+	result := copyResult{holders: map[lengthlog.ID]lengthlog.Slice{}, causes: map[lengthlog.ID]error{}}
+	isRebuilt := map[lengthlog.ID]bool{}
+	for {
+		plan, err := newCopyPlan(ctx, target, roots)
+		if err != nil {
+			return result, err
+		}
+		copier := &sliceCopier{step: s, plan: plan, parts: map[sourceSlice]lengthlog.Slice{}}
+		err = copier.copyNodes(ctx, plan.sortNodes(roots))
+		result.sliceCount += copier.sliceCount
+		if errors.Is(err, errUncopyable) {
+			continue // the next plan does without that slice
+		} else if err != nil {
+			return result, err
+		}
+
+		roots = slices.DeleteFunc(slices.Clone(roots), func(root reference) bool {
+			found := plan.getHolder(root.Commit)
+			if found.header != nil {
+				result.holders[root.Commit] = found.slice
+			}
+			return found.header != nil
+		})
+		// Once an unavailable commit is rebuilt, the slices after it can be copied. The roots themselves
+		// are rebuilt only if that does not complete them.
+		isSettled := func(next reference) bool { return next.hash.IsZero() || isRebuilt[next.Commit] }
+		pending := slices.DeleteFunc(plan.unavailable, isSettled)
+		if len(pending) == 0 && len(result.causes) == 0 {
+			pending = slices.DeleteFunc(slices.Clone(roots), isSettled)
+		}
+		if len(pending) == 0 {
+			for _, root := range roots {
+				result.causes[root.Commit] = cmp.Or(result.causes[root.Commit], errNoCopy)
+			}
+			return result, nil
+		}
+		for _, next := range pending {
+			isRebuilt[next.Commit] = true
+			if err := s.rebuildCommit(ctx, target, next.hash); remote.IsUnavailable(err) {
+				result.causes[next.Commit] = err
+			} else if err != nil {
+				return result, err
+			} else {
+				result.sliceCount++
+			}
+		}
+	}
+}

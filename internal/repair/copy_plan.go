@@ -1,0 +1,234 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// maxPlanSize bounds the slices of one plan. Copies in the order of the record stay far below it.
+const maxPlanSize = 50_000
+
+var errPlanTooLarge = errors.New("too many slices are missing before the position of the copy")
+
+// reference is a commit of which the target needs the closure.
+type reference struct {
+	// Link has the commit. Its slice, which is on server, probably holds it. server may be nil.
+	remote.Link
+	server *replica
+	// hash is the whole hash of the commit, or zero if that is unknown.
+	hash object.Hash
+}
+
+func newReference(server *replica, slice lengthlog.Slice, commit object.Hash) reference {
+	return reference{Link: remote.NewLink(slice, commit), server: server, hash: commit}
+}
+
+// getReference returns the reference to the head of update, which is in server's record.
+func getReference(server *replica, update lengthlog.Update) reference {
+	needed := newReference(server, update.Slice, update.Head)
+	if remote.IsLabel(update) {
+		needed.hash = object.Hash{}
+	}
+	return needed
+}
+
+func listCommitIDs(references []reference) []lengthlog.ID {
+	commits := make([]lengthlog.ID, len(references))
+	for index, next := range references {
+		commits[index] = next.Commit
+	}
+	return commits
+}
+
+// sourceSlice is a slice on a server.
+type sourceSlice struct {
+	source *replica
+	slice  lengthlog.Slice
+}
+
+// planNode is a holder on source that is to be copied with its parts.
+type planNode struct {
+	source *replica
+	info   *remote.SliceInfo
+	// commit is one of the commits for which it is needed.
+	commit lengthlog.ID
+	// copied is the copy on the target. Its header is nil until that is written.
+	copied holder
+}
+
+// copyPlan says how a target obtains the closures of some commits.
+type copyPlan struct {
+	target    *replica
+	startTime time.Time
+	// Each commit that the plan has reached is in one of held, nodes and unavailable.
+	held        map[lengthlog.ID]holder
+	nodes       map[lengthlog.ID]*planNode
+	unavailable []reference
+	bySlice     map[sourceSlice]*planNode
+}
+
+// newCopyPlan follows the links from roots until it reaches commits that target holds.
+func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copyPlan, error) {
+	p := &copyPlan{
+		target: target, startTime: time.Now(), held: map[lengthlog.ID]holder{},
+		nodes: map[lengthlog.ID]*planNode{}, bySlice: map[sourceSlice]*planNode{},
+	}
+	isReached := map[lengthlog.ID]bool{}
+	hashes := map[lengthlog.ID]object.Hash{}
+	for pending := slices.Clone(roots); len(pending) > 0; {
+		pending = slices.DeleteFunc(pending, func(next reference) bool {
+			wasReached := isReached[next.Commit]
+			isReached[next.Commit] = true
+			hashes[next.Commit] = cmp.Or(hashes[next.Commit], next.hash)
+			return wasReached
+		})
+		held, err := target.findHolders(ctx, listCommitIDs(pending))
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(p.held, held)
+		pending = slices.DeleteFunc(pending, func(next reference) bool { return held[next.Commit].header != nil })
+		added, err := p.addSources(ctx, pending)
+		if err != nil {
+			return nil, err
+		}
+		pending = nil
+		for _, node := range added {
+			pending = append(pending, listReferences(node.source, node.info)...)
+		}
+	}
+	for index := range p.unavailable {
+		p.unavailable[index].hash = hashes[p.unavailable[index].Commit]
+	}
+	return p, nil
+}
+
+// listReferences returns the commits that the slice of info, which is on server, depends on.
+func listReferences(server *replica, info *remote.SliceInfo) (references []reference) {
+	parents := make(map[lengthlog.ID]object.Hash, len(info.Parents))
+	for _, parent := range info.Parents {
+		parents[remote.GetCommitID(parent)] = parent
+	}
+	for _, link := range info.Header.ListCommitLinks() {
+		references = append(references, reference{link, server, parents[link.Commit]})
+	}
+	return references
+}
+
+// addSources finds a slice to copy for each of pending, and returns the new nodes. It prefers the linked
+// slice on the other server, then any holder there. Last comes the linked slice on the target itself,
+// which may be intact although the record has lost its entry.
+func (p *copyPlan) addSources(ctx context.Context, pending []reference) (added []*planNode, err error) {
+	tryCandidates := func(source *replica, getCandidate func(reference) (lengthlog.Slice, bool)) error {
+		nodes, err := p.addNodes(ctx, source, pending, getCandidate)
+		added = append(added, nodes...)
+		pending = slices.DeleteFunc(pending, func(next reference) bool { return p.nodes[next.Commit] != nil })
+		return err
+	}
+	tryLinks := func(source *replica) error {
+		return tryCandidates(source, func(next reference) (lengthlog.Slice, bool) { return next.Slice, next.server == source })
+	}
+	if peer := p.target.peer; peer != nil {
+		if err := tryLinks(peer); err != nil {
+			return nil, err
+		}
+		holders, err := peer.findHolders(ctx, listCommitIDs(pending))
+		if err != nil {
+			return nil, err
+		}
+		err = tryCandidates(peer, func(next reference) (lengthlog.Slice, bool) {
+			found, isHeld := holders[next.Commit]
+			return found.slice, isHeld
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	err = tryLinks(p.target)
+	p.unavailable = append(p.unavailable, pending...)
+	return added, err
+}
+
+// addNodes adds a node for each candidate on source that is readable and holds its commit.
+func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []reference,
+	getCandidate func(reference) (lengthlog.Slice, bool),
+) (added []*planNode, err error) {
+	var candidates []lengthlog.Slice
+	commits := map[lengthlog.Slice][]lengthlog.ID{}
+	for _, next := range pending {
+		if slice, found := getCandidate(next); found {
+			candidates = append(candidates, slice)
+			commits[slice] = append(commits[slice], next.Commit)
+		}
+	}
+	infos, err := source.server.ReadSliceInfos(ctx, removeDuplicates(candidates))
+	if err != nil {
+		return nil, err
+	}
+	for _, info := range infos {
+		if info.Header == nil || slices.ContainsFunc(append(info.Header.ListParts(), info.Slice), source.isUncopyable) {
+			continue
+		}
+		for _, commit := range commits[info.Slice] {
+			if !info.Contains(commit) {
+				continue
+			}
+			key := sourceSlice{source, info.Slice}
+			if p.bySlice[key] == nil {
+				p.bySlice[key] = &planNode{source: source, info: info, commit: commit}
+				added = append(added, p.bySlice[key])
+			}
+			p.nodes[commit] = p.bySlice[key]
+		}
+	}
+	if len(p.bySlice) > maxPlanSize {
+		return nil, errPlanTooLarge
+	}
+	return added, nil
+}
+
+// sortNodes returns the nodes that roots lead to, each after its dependencies. It leaves out those that
+// depend on an unavailable commit.
+func (p *copyPlan) sortNodes(roots []reference) (sorted []*planNode) {
+	isCopyable := map[*planNode]bool{}
+	var visit func(commit lengthlog.ID) bool
+	visit = func(commit lengthlog.ID) bool {
+		node := p.nodes[commit]
+		if node == nil {
+			return p.held[commit].header != nil
+		}
+		if result, isVisited := isCopyable[node]; isVisited {
+			return result
+		}
+		isCopyable[node] = false
+		result := true
+		for _, link := range node.info.Header.ListCommitLinks() {
+			result = visit(link.Commit) && result
+		}
+		isCopyable[node] = result
+		if result {
+			sorted = append(sorted, node)
+		}
+		return result
+	}
+	for _, root := range roots {
+		visit(root.Commit)
+	}
+	return sorted
+}
+
+// getHolder returns the target's holder of commit. Its header is nil if there is none yet.
+func (p *copyPlan) getHolder(commit lengthlog.ID) holder {
+	if node := p.nodes[commit]; node != nil {
+		return node.copied
+	}
+	return p.held[commit]
+}

@@ -1,0 +1,219 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// errUncopyable means that a slice has been added to the uncopyable ones of its server.
+var errUncopyable = errors.New("a slice has an object of which no intact copy was found")
+
+// copyItem is one slice to copy: the holder of node, or else a part.
+type copyItem struct {
+	sourceSlice
+	node    *planNode
+	records []remote.ObjectRecord
+}
+
+// sliceCopier executes a copyPlan.
+type sliceCopier struct {
+	step *step
+	plan *copyPlan
+	// parts maps the parts of the plan's nodes to equal ones on the target.
+	parts      map[sourceSlice]lengthlog.Slice
+	sliceCount int
+}
+
+// copyNodes copies nodes, which are in dependency order, in batches. It reads each batch while it writes
+// the one before.
+func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
+	items, err := c.listItems(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	budget := &c.step.budget
+	// The next step makes the plan again, so this one copies for at least as long as that has taken.
+	earliestEnd := time.Now().Add(time.Since(c.plan.startTime))
+	for previous := []copyItem(nil); len(previous)+len(items) > 0; {
+		var batch []copyItem
+		var byteCount int64
+		for len(items) > 0 && byteCount < budget.batchSize && len(batch) < maxBatchCount {
+			byteCount += getSize(items[0].slice)
+			batch, items = append(batch, items[0]), items[1:]
+		}
+		start := time.Now()
+		var readErr error
+		var read sync.WaitGroup
+		read.Go(func() { readErr = c.readBatch(ctx, batch) })
+		writeErr := c.writeBatch(ctx, previous)
+		read.Wait()
+		if err := cmp.Or(writeErr, readErr); err != nil {
+			return err
+		}
+		budget.recordBatch(byteCount, start)
+		if err := budget.checkTime(); err != nil && len(items) > 0 && time.Now().After(earliestEnd) {
+			return cmp.Or(c.writeBatch(ctx, batch), err)
+		}
+		previous = batch
+	}
+	return nil
+}
+
+func getSize(slice lengthlog.Slice) int64 {
+	return slice.HeaderLength + slice.TableLength + slice.DataLength
+}
+
+// listItems returns the slices of nodes, each after its parts. It leaves out the parts that the target
+// already has, as it does after an interrupted copy.
+func (c *sliceCopier) listItems(ctx context.Context, nodes []*planNode) (items []copyItem, err error) {
+	for _, source := range c.listSources() {
+		var parts []lengthlog.Slice
+		for _, node := range nodes {
+			if node.source == source {
+				parts = append(parts, node.info.Header.ListParts()...)
+			}
+		}
+		for batch := range slices.Chunk(parts, maxBatchCount) {
+			if err := c.findEqualParts(ctx, source, batch); err != nil {
+				return nil, err
+			}
+		}
+	}
+	isListed := map[sourceSlice]bool{}
+	for _, node := range nodes {
+		for _, slice := range node.info.Header.ListParts() {
+			part := sourceSlice{node.source, slice}
+			if _, isOnTarget := c.parts[part]; !isOnTarget && !isListed[part] {
+				isListed[part] = true
+				items = append(items, copyItem{sourceSlice: part})
+			}
+		}
+		items = append(items, copyItem{sourceSlice: sourceSlice{node.source, node.info.Slice}, node: node})
+	}
+	return items, nil
+}
+
+func (c *sliceCopier) listSources() []*replica {
+	if target := c.plan.target; target.peer != nil {
+		return []*replica{target.peer, target}
+	}
+	return []*replica{c.plan.target}
+}
+
+func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts []lengthlog.Slice) error {
+	keys, err := source.server.ReadPartKeys(ctx, parts)
+	if err != nil {
+		return err
+	}
+	found, err := c.plan.target.findHolders(ctx, keys)
+	for index, part := range parts {
+		if equal, isFound := found[keys[index]]; isFound {
+			c.parts[sourceSlice{source, part}] = equal.slice
+		}
+	}
+	return err
+}
+
+// readBatch sets the records of batch, all of them verified.
+func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
+	for _, source := range c.listSources() {
+		var selected []lengthlog.Slice
+		var items []*copyItem
+		for index := range batch {
+			if batch[index].source == source {
+				selected = append(selected, batch[index].slice)
+				items = append(items, &batch[index])
+			}
+		}
+		err := source.server.CheckSlices(ctx, selected, func(index int, checked *remote.CheckedSlice) (err error) {
+			items[index].records, err = c.step.completeRecords(ctx, checked)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	var err error
+	for _, item := range batch {
+		if item.records == nil {
+			item.source.uncopyable[item.slice] = true
+			err = errUncopyable
+		}
+	}
+	return err
+}
+
+// completeRecords returns the records of checked, with intact copies from a server or from the clone in
+// place of the corrupt ones. It returns nil if some object has no intact copy.
+func (s *step) completeRecords(ctx context.Context, checked *remote.CheckedSlice) ([]remote.ObjectRecord, error) {
+	if !checked.IsListed {
+		return nil, nil
+	}
+	err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt())
+	for index := 0; index < len(checked.Records) && err == nil; index++ {
+		if next := &checked.Records[index]; next.Record == nil {
+			next.Record, err = s.local.Store.AppendRecord(nil, next.Hash)
+		}
+	}
+	if remote.IsUnavailable(err) {
+		return nil, nil
+	}
+	return checked.Records, err
+}
+
+func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	// A slice's offsets are known once the header of the next one is requested.
+	setCopy := func(item copyItem, written lengthlog.Slice) {
+		if item.node != nil {
+			item.node.copied.slice = written
+		} else {
+			c.parts[item.sourceSlice] = written
+		}
+	}
+	copies := make([]remote.SliceCopy, len(batch))
+	for index, item := range batch {
+		copies[index].Records = item.records
+		copies[index].GetHeader = func(earlier []lengthlog.Slice) *remote.Header {
+			if index > 0 {
+				setCopy(batch[index-1], earlier[index-1])
+			}
+			return c.translateHeader(item.node)
+		}
+		if item.node != nil {
+			copies[index].Commit = item.node.commit
+		}
+	}
+	target := c.plan.target
+	written, err := target.server.WriteCopies(ctx, copies)
+	if err != nil {
+		return err
+	}
+	setCopy(batch[len(batch)-1], written[len(batch)-1])
+	c.sliceCount += len(batch)
+	return target.finishWrite(ctx)
+}
+
+// translateHeader returns the header of the copy of node, or of a part if node is nil.
+func (c *sliceCopier) translateHeader(node *planNode) *remote.Header {
+	if node == nil {
+		return &remote.Header{}
+	}
+	node.copied.header = node.info.Header.Translate(func(link remote.Link) (lengthlog.Slice, *remote.Header) {
+		if link.Commit.IsZero() {
+			return c.parts[sourceSlice{node.source, link.Slice}], nil
+		}
+		found := c.plan.getHolder(link.Commit)
+		return found.slice, found.header
+	})
+	return node.copied.header
+}

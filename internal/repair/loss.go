@@ -1,0 +1,140 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// lossAuthor is the author of the only entries that may move a ref to a commit that does not descend from
+// its head: those that accept the loss of that head.
+const lossAuthor = lengthlog.CopyAuthor + " --accept-loss"
+
+// listProblems returns the heads and commits that r lacks, and that the step could not restore.
+func (r *replica) listProblems(ctx context.Context) (problems []remote.Problem, err error) {
+	isReported := map[lengthlog.ID]bool{}
+	for _, head := range r.listLostHeads() {
+		isReported[remote.GetCommitID(head.Commit)] = true
+		message := fmt.Sprintf("%s cannot be restored to commit %s: %v", head.Name, head.Commit, r.lostHeads[head])
+		problems = append(problems, remote.Problem{Object: head.Commit, Message: message})
+	}
+	if len(r.scrub.Missing) == 0 {
+		return problems, nil
+	}
+	// If the other server holds every head, it has supplied their closures. Only pushes that no ref
+	// includes then need the missing commits.
+	if isCovered, err := r.isCoveredByPeer(ctx); err != nil || isCovered {
+		return problems, err
+	}
+	for _, missing := range r.scrub.Missing {
+		if !isReported[missing.Link.Commit] {
+			message := fmt.Sprintf("commit %s cannot be restored: %s", missing.Link.Commit, missing.Cause)
+			problems = append(problems, remote.Problem{Object: missing.Hash, Message: message})
+		}
+	}
+	return problems, nil
+}
+
+func (r *replica) listLostHeads() []remote.Head {
+	return slices.SortedFunc(maps.Keys(r.lostHeads), func(a, b remote.Head) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Commit.Compare(b.Commit))
+	})
+}
+
+// isCoveredByPeer reports whether the other server is intact, and holds all of r's heads and none of its
+// missing commits.
+func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
+	if !r.hasIntactPeer() || len(r.peer.scrub.Missing) > 0 {
+		return false, nil
+	}
+	var heads, missing []lengthlog.ID
+	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
+		if head := r.tables.Refs[name].Head; head != r.peer.tables.Refs[name].Head {
+			heads = append(heads, remote.GetCommitID(head))
+		}
+	}
+	for _, next := range r.scrub.Missing {
+		missing = append(missing, next.Link.Commit)
+	}
+	holders, err := r.peer.findHolders(ctx, slices.Concat(heads, missing))
+	isHeld := func(commit lengthlog.ID) bool { return holders[commit].header != nil }
+	return len(slices.DeleteFunc(heads, isHeld)) == 0 && !slices.ContainsFunc(missing, isHeld), err
+}
+
+// acceptLoss gives up problems. Each ref whose head r lacks moves back to an earlier one.
+func (s *step) acceptLoss(ctx context.Context, r *replica, problems []remote.Problem) error {
+	for _, problem := range problems {
+		r.server.Warnf("given up: %s", problem.Message)
+	}
+	s.result.Superseded = append(s.result.Superseded, r.listLostHeads()...)
+	updates := map[string]lengthlog.Update{}
+	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
+		ref := r.tables.Refs[name]
+		isHead := func(missing missingCommit) bool { return missing.Hash == ref.Head }
+		if !r.scrub.HasMoreMissing && !slices.ContainsFunc(r.scrub.Missing, isHead) {
+			continue
+		}
+		earlier, err := s.findReadableHead(ctx, r, name)
+		if err != nil {
+			return err
+		}
+		if earlier.Head != ref.Head {
+			r.server.Warnf("%s moves from the lost commit %s to %s", name, ref.Head, earlier.Head)
+			s.result.Superseded = append(s.result.Superseded, remote.Head{Name: name, Commit: ref.Head})
+			updates[name] = lengthlog.Update{Name: name, Expected: ref.Token, Head: earlier.Head, Slice: earlier.Slice}
+		}
+	}
+	if _, err := r.moveRefs(ctx, updates, lossAuthor); err != nil {
+		return err
+	}
+	clear(r.lostHeads)
+	r.scrub.Missing, r.scrub.HasMoreMissing = nil, false
+	return r.writeScrubCursor(ctx)
+}
+
+// findReadableHead returns the newest of the last maxBatchCount heads of the ref name that r still holds.
+// A ref cannot be deleted, so if there is none, it writes and returns a commit without keys.
+func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (lengthlog.Ref, error) {
+	var heads []reference
+	tables := lengthlog.NewTables()
+	err := r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, func(record *lengthlog.Record) error {
+		if tables.Apply(record) == lengthlog.Accepted && tables.Refs[name].Token == record.Nonce {
+			heads = append(heads[max(len(heads)-maxBatchCount, 0):], newReference(r, lengthlog.Slice{}, tables.Refs[name].Head))
+		}
+		return nil
+	})
+	if err != nil {
+		return lengthlog.Ref{}, err
+	}
+	holders, err := r.findHolders(ctx, listCommitIDs(heads))
+	if err != nil {
+		return lengthlog.Ref{}, err
+	}
+	for _, head := range slices.Backward(heads) {
+		if found := holders[head.Commit]; found.header != nil {
+			return lengthlog.Ref{Head: head.hash, Slice: found.slice}, nil
+		}
+	}
+	return writeEmptyCommit(ctx, r)
+}
+
+func writeEmptyCommit(ctx context.Context, r *replica) (lengthlog.Ref, error) {
+	body := (&object.Commit{Tree: tree.EmptyRoot, Generation: 1, Author: lossAuthor, Message: "Replace a lost history"}).Encode()
+	hash := object.ComputeHash(object.KindCommit, body)
+	written, err := r.server.WriteCopies(ctx, []remote.SliceCopy{{
+		Records: []remote.ObjectRecord{{Hash: hash, Record: pack.AppendRecord(nil, object.KindCommit, body)}},
+		Commit:  remote.GetCommitID(hash),
+	}})
+	if err != nil {
+		return lengthlog.Ref{}, err
+	}
+	return lengthlog.Ref{Head: hash, Slice: written[0]}, r.finishWrite(ctx)
+}

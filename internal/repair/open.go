@@ -1,0 +1,163 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+var errNoIntactPeer = errors.New("a server of a pair is restored only from the other")
+
+// openReplicas reads the servers and sets s.replicas. It first starts an epoch on each server that has
+// lost data, if the step may repair it.
+func (s *step) openReplicas(ctx context.Context) error {
+	selection := lengthlog.Selection{AllRefs: true, AllPacks: true}
+	servers, err := s.session.LoadServers(ctx, selection)
+	if err != nil {
+		return err
+	}
+	for index, loaded := range servers {
+		// For maintenance, the sweep of abandoned pushes checks the sizes.
+		if s.isCommand && isIntact(loaded) {
+			servers[index].Err = loaded.Server.CheckPackSizes(ctx)
+			if err := servers[index].Err; err != nil && !remote.IsLoss(err) {
+				return fmt.Errorf("%s: %w", loaded.Server.URL, err)
+			}
+		}
+	}
+	if err := s.checkSources(ctx, servers); err != nil {
+		return err
+	}
+	for index, loaded := range servers {
+		if remote.IsLoss(loaded.Err) && s.mayRestore(servers, loaded) {
+			if err := s.startEpoch(ctx, loaded, servers[len(servers)-1-index].Server); err != nil {
+				return fmt.Errorf("repair %s: %w", loaded.Server.URL, err)
+			}
+			return loaded.Err // the step restarts, and compares the servers again
+		}
+	}
+
+	s.local = s.session.GetLocal()
+	s.local.Reader = s.session.NewQuietDownloader(s.local.Store)
+	s.servers, s.replicas = servers, nil
+	for _, loaded := range servers {
+		if loaded.Err != nil || (loaded.Server.IsStale() && !s.mayRestore(servers, loaded)) {
+			continue
+		}
+		if err := s.addReplica(ctx, loaded.Server); err != nil {
+			return fmt.Errorf("%s: %w", loaded.Server.URL, err)
+		}
+	}
+	if len(s.replicas) == 2 {
+		s.replicas[0].peer, s.replicas[1].peer = s.replicas[1], s.replicas[0]
+	}
+	// From now on, a push that has reached only the lost disk cannot end as saved. So the other
+	// server's heads, as read after this entry, include every saved one.
+	for _, r := range s.replicas {
+		if r.server.IsStale() && r.peer != nil && r.peer.summary.PeerStaleEpoch < r.summary.Position.Epoch-1 {
+			if err := r.reportEpochToPeer(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *step) addReplica(ctx context.Context, server *remote.Server) error {
+	r, err := openReplica(ctx, server, s.result.getReport(server.URL))
+	if err != nil {
+		return err
+	}
+	r.report.IsInService = !server.IsStale()
+	if r.report.IsInService {
+		s.replicas = append(s.replicas, r)
+		return nil
+	}
+	r.report.Loss = cmp.Or(r.report.Loss, "its repair had not finished")
+	s.hasNewEpoch[server.URL] = true
+	s.replicas = slices.Insert(s.replicas, 0, r)
+	return nil
+}
+
+func isIntact(loaded mirror.LoadedServer) bool { return loaded.Err == nil && !loaded.Server.IsStale() }
+
+// mayUse reports whether the step can work with loaded, if necessary after starting an epoch. An empty
+// directory may be an unmounted volume, so only the repair command fills it.
+func (s *step) mayUse(loaded mirror.LoadedServer) bool {
+	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.isCommand || !remote.IsUninitialized(loaded.Err)))
+}
+
+// mayRestore reports whether the step repairs lost, one of servers. Only the other server of a pair can
+// tell what is missing. For a single server only its clones can, so an administrator decides.
+func (s *step) mayRestore(servers []mirror.LoadedServer, lost mirror.LoadedServer) bool {
+	if len(servers) == 1 {
+		return s.isCommand && getKnownFormat(lost.Server).Count != 2
+	}
+	return s.mayUse(servers[0]) && s.mayUse(servers[1])
+}
+
+// checkSources fails if a server needs a repair for which the other server is unavailable.
+func (s *step) checkSources(ctx context.Context, servers []mirror.LoadedServer) error {
+	hasIntactServer := slices.ContainsFunc(servers, isIntact)
+	if hasIntactServer {
+		s.hadIntactServer = true
+		return nil
+	}
+	var causes []error
+	for _, loaded := range servers {
+		causes = append(causes, loaded.Err)
+	}
+	cause := cmp.Or(errors.Join(causes...), errors.New("its repair has not finished"))
+	switch {
+	case s.hadIntactServer && len(servers) == 2:
+		s.session.FlagLosses(ctx)
+		return failure.Errorf(failure.ErrCorrupt, "%w, which failed during the repair; if its disk cannot be brought back, "+
+			"run `bkv repair` again to restore what remains: %s", errNoIntactPeer, cause.Error())
+	case s.isCommand && !s.mayRestore(servers, servers[0]):
+		s.session.FlagLosses(ctx)
+		return failure.Errorf(failure.ErrCorrupt, "%w, which must be reachable, and named by `bkv remote set-url`: %s",
+			errNoIntactPeer, cause.Error())
+	}
+	return nil
+}
+
+// startEpoch begins the repair of lost. peer is the other server, or the same one if there is no other.
+func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *remote.Server) error {
+	server := lost.Server
+	var loss *remote.LossError
+	errors.As(lost.Err, &loss)
+	format := getKnownFormat(server)
+	knownEpoch := loss.Epoch
+	if peer != server {
+		peerFormat := getKnownFormat(peer)
+		expected := remote.NewFormat(peerFormat.Repository, 1-peerFormat.Index, 2)
+		if !peerFormat.IsZero() {
+			format = cmp.Or(format, expected)
+			if peerFormat.Count != 2 || format != expected {
+				return failure.Errorf(failure.ErrInvalid,
+					"this and %s are not the two servers of one pair; check the remote's URLs", peer.URL)
+			}
+		}
+		knownEpoch = max(knownEpoch, peer.GetSummary().PeerStaleEpoch, peer.GetSummary().Peer.Epoch)
+	}
+	if format.IsZero() {
+		return failure.Errorf(failure.ErrCorrupt,
+			"%s, and this clone has never seen it; run `bkv repair` in a clone that has", loss.Cause.Error())
+	}
+	report := s.result.getReport(server.URL)
+	report.Loss, report.IsInService = cmp.Or(report.Loss, loss.Cause.Error()), false
+	s.isHashed[server.URL] = false
+	return server.StartEpoch(ctx, format, knownEpoch)
+}
+
+// getKnownFormat returns the format that server has, or had when this client last saw it.
+func getKnownFormat(server *remote.Server) remote.Format {
+	return cmp.Or(server.GetFormat(), server.Memory.Format)
+}

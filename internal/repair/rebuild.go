@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// rebuildBatchSize is the number of commits that are looked up, and of objects that are downloaded, at once.
+const rebuildBatchSize = 1024
+
+// rebuildCommit writes a holder of head and of those of its ancestors that target lacks. It takes each
+// object from the clone, or by hash from either server, so it needs no intact slice. That takes several
+// round trips for each commit that the clone lacks.
+func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.Hash) error {
+	commits, dependencies, err := s.listLackedCommits(ctx, target, head)
+	if err != nil || len(commits) == 0 {
+		return err
+	}
+	// Nothing is uploaded unless every object is available.
+	for _, commit := range commits {
+		if err := s.downloadObjects(ctx, commit); err != nil {
+			return err
+		}
+	}
+	if err := target.server.WriteCommits(ctx, s.local, commits, dependencies); err != nil {
+		return err
+	}
+	return target.finishWrite(ctx)
+}
+
+// listLackedCommits returns the ancestors of head, inclusive, that target lacks, with parents first. It
+// also returns their other parents, each with its holder.
+func (s *step) listLackedCommits(ctx context.Context, target *replica, head object.Hash,
+) (commits []object.Hash, dependencies []lengthlog.Ref, err error) {
+	holders := map[object.Hash]holder{}
+	generations := map[object.Hash]int64{head: 0}
+	for queue := []object.Hash{head}; len(queue) > 0; queue = queue[1:] {
+		hash := queue[0]
+		if _, isKnown := holders[hash]; !isKnown {
+			if err := s.lookUpAncestors(ctx, target, queue, holders); err != nil {
+				return nil, nil, err
+			}
+		}
+		if found := holders[hash]; found.header != nil {
+			dependencies = append(dependencies, lengthlog.Ref{Head: hash, Slice: found.slice})
+			continue
+		}
+		commit, err := object.ReadCommit(ctx, s.local.Reader, hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		commits = append(commits, hash)
+		generations[hash] = commit.Generation
+		for _, parent := range commit.Parents {
+			if _, isQueued := generations[parent]; !isQueued {
+				generations[parent] = 0
+				queue = append(queue, parent)
+			}
+		}
+	}
+	slices.SortStableFunc(commits, func(a, b object.Hash) int { return cmp.Compare(generations[a], generations[b]) })
+	return commits, dependencies, nil
+}
+
+// lookUpAncestors adds to holders the target's holder, or the zero value, for one batch of commits: the
+// start of queue, and then those of its ancestors that the clone has.
+func (s *step) lookUpAncestors(ctx context.Context, target *replica, queue []object.Hash, holders map[object.Hash]holder) error {
+	var batch []object.Hash
+	var keys []lengthlog.ID
+	for pending := slices.Clone(queue); len(pending) > 0 && len(batch) < rebuildBatchSize; pending = pending[1:] {
+		hash := pending[0]
+		if _, isKnown := holders[hash]; isKnown {
+			continue
+		}
+		holders[hash] = holder{}
+		batch = append(batch, hash)
+		keys = append(keys, remote.GetCommitID(hash))
+		if commit, err := object.ReadCommit(ctx, s.local.Store, hash); err == nil {
+			pending = append(pending, commit.Parents...)
+		}
+	}
+	found, err := target.findHolders(ctx, keys)
+	for index, hash := range batch {
+		holders[hash] = found[keys[index]]
+	}
+	return err
+}
+
+// downloadObjects makes the clone hold the objects that commit adds to its parents.
+func (s *step) downloadObjects(ctx context.Context, commit object.Hash) error {
+	var batch []object.Hash
+	err := remote.WalkCommit(ctx, s.local.Reader, commit, func(hash object.Hash, _ object.Kind) error {
+		batch = append(batch, hash)
+		if len(batch) < rebuildBatchSize {
+			return nil
+		}
+		defer func() { batch = batch[:0] }()
+		return s.local.Reader.Prefetch(ctx, batch)
+	})
+	if err != nil {
+		return err
+	}
+	return s.local.Reader.Prefetch(ctx, batch)
+}

@@ -1,0 +1,153 @@
+// Package repair keeps two verified copies of everything that is saved (I8, I9).
+//
+// Its unit of work is the step, which any client can run at any time. A step scrubs each server, copies
+// to each what only the other has, and returns a stale server to service once both are complete. Its
+// progress is stored on the servers, and its memory does not grow with their age. Maintenance runs
+// steps of limited duration. The repair command runs a step without that limit.
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// maxAttemptCount bounds the restarts of Run after a further loss, or after another client's epoch.
+const maxAttemptCount = 10
+
+// Options configures RunStep and Run.
+type Options struct {
+	// Duration is about how long RunStep may copy or scrub for a server that lacks data. Zero means no limit.
+	Duration time.Duration
+	// Tracked are the heads that the clone has seen on the remote.
+	Tracked []remote.Head
+
+	// The other fields apply to Run only.
+
+	// IsQuick hashes the objects of a server only if it is known to have lost data.
+	IsQuick bool
+	// OnlyStarts admits an empty server, and leaves the copying to maintenance.
+	OnlyStarts bool
+	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
+	AcceptsLoss bool
+}
+
+// ServerRepair says what a repair did on one server.
+type ServerRepair struct {
+	URL string `json:"url"`
+	// Loss is why the server could not be trusted, if it could not.
+	Loss string `json:"loss,omitempty"`
+	// IsInService is false if clients must not use the server yet.
+	IsInService   bool  `json:"in_service"`
+	CheckedBytes  int64 `json:"checked_bytes"`
+	MovedRefCount int   `json:"moved_ref_count"`
+	// ReplacedCount is the number of slices that were written in place of corrupt or missing ones.
+	ReplacedCount int `json:"replaced_count"`
+}
+
+// Result is the result of Run, which is also meaningful with an error.
+type Result struct {
+	Servers []*ServerRepair
+	// Splits are the refs on which the two servers have diverged.
+	Splits []string
+	// Superseded are the earlier heads whose loss was accepted, or that were kept as other branches.
+	Superseded []remote.Head
+	// Problems are what could not be repaired.
+	Problems []Problem
+}
+
+// Problem is corruption on one server.
+type Problem struct {
+	URL string
+	remote.Problem
+}
+
+func (r *Result) getReport(url string) *ServerRepair {
+	index := slices.IndexFunc(r.Servers, func(report *ServerRepair) bool { return report.URL == url })
+	if index < 0 {
+		index = len(r.Servers)
+		r.Servers = append(r.Servers, &ServerRepair{URL: url})
+	}
+	return r.Servers[index]
+}
+
+// RunStep runs one step as maintenance, and reports whether it stopped with a server still lacking data
+// that a further step can supply. It admits no empty directory, and restores no server without a mirror.
+func RunStep(ctx context.Context, session *mirror.Session, options Options) (hasMore bool, err error) {
+	s := newStep(session, Options{Duration: options.Duration, Tracked: options.Tracked})
+	err = s.runWithRestarts(ctx)
+	if errors.Is(err, errOutOfTime) {
+		return true, nil
+	}
+	return false, err
+}
+
+// Run is the repair command: a step without a time limit, which also admits an empty directory, starts an
+// epoch on every server, and rolls back abandoned pushes. The error matches failure.ErrCorrupt if problems
+// remain, and failure.ErrPartial if one server of a pair was unreachable.
+func Run(ctx context.Context, session *mirror.Session, options Options) (Result, error) {
+	options.Duration = 0
+	s := newStep(session, options)
+	s.isCommand = true
+	if err := s.runWithRestarts(ctx); err != nil {
+		return s.result, err
+	}
+	return s.result, s.getOutcome()
+}
+
+// runWithRestarts runs the step again whenever the state that it has read turns out to be outdated.
+func (s *step) runWithRestarts(ctx context.Context) error {
+	for _, server := range s.session.ListServers() {
+		defer server.BeginRepair()()
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		err := s.run(ctx)
+		isOutdated := remote.IsLoss(err) || errors.Is(err, fs.ErrNotExist) || remote.IsPackLost(err)
+		if !isOutdated || errors.Is(err, errNoIntactPeer) || attemptCount == maxAttemptCount {
+			return err
+		}
+	}
+}
+
+func (s *step) getOutcome() error {
+	for _, r := range s.replicas {
+		if r.server.IsStale() && !s.options.OnlyStarts {
+			return failure.Errorf(failure.ErrCorrupt, "%s stays out of service, as some commits could not be restored; run "+
+				"`bkv repair` in a clone that has them, or give them up with `bkv repair --accept-loss`", r.server.URL)
+		}
+	}
+	first := s.replicas[0].server
+	if !s.hadIntactServer {
+		first.Warnf("no server was intact, so commits that only other clones know of may be missing; " +
+			"run `bkv sync` or `bkv repair` in those too")
+	}
+	switch {
+	case len(s.result.Problems) > 0:
+		return failure.Errorf(failure.ErrCorrupt,
+			"problems remain, %d in all; run `bkv repair` in a clone that has the objects", len(s.result.Problems))
+	case len(s.replicas) < max(len(s.servers), first.GetFormat().Count):
+		return newPartialError(s.servers, first, "repaired")
+	}
+	return nil
+}
+
+// newPartialError returns the error of an operation that was done on completed alone, one of servers.
+func newPartialError(servers []mirror.LoadedServer, completed *remote.Server, participle string) error {
+	reason := "the URL of the other server of the pair was not given"
+	causes := map[string]error{}
+	for _, loaded := range servers {
+		if loaded.Err != nil {
+			reason = loaded.Err.Error()
+			causes[loaded.Server.URL] = errors.Unwrap(loaded.Err)
+		}
+	}
+	message := fmt.Sprintf("only %s was %s: %s", completed.URL, participle, reason)
+	return &failure.PartialError{Message: message, CompletedURL: completed.URL, Causes: causes}
+}

@@ -1,0 +1,165 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// maxTailIntervalCount is the number of checkpoint intervals that a step appends between two checkpoints.
+const maxTailIntervalCount = 4
+
+// replica is one server during a step.
+type replica struct {
+	server *remote.Server
+	// peer is the other server, or nil if there is none that the step can use.
+	peer   *replica
+	report *ServerRepair
+	// tables is the durable state at summary.
+	tables  lengthlog.Tables
+	summary lengthlog.Summary
+	index   *remote.SliceIndex
+	scrub   scrubCursor
+	// wasStale is set if the server was out of service when the step began.
+	wasStale bool
+	// needsEpoch is set if the record is corrupt before its checkpoint, and the other server was stale.
+	needsEpoch bool
+	// isReadable caches the results of checkSuspectSlices.
+	isReadable map[lengthlog.Slice]bool
+	// uncopyable holds the slices with an object of which no intact copy was found.
+	uncopyable map[lengthlog.Slice]bool
+	// lostHeads are the heads that the step could not give the server.
+	lostHeads map[remote.Head]error
+}
+
+func openReplica(ctx context.Context, server *remote.Server, report *ServerRepair) (r *replica, err error) {
+	r = &replica{
+		server: server, report: report, summary: server.GetSummary(), wasStale: server.IsStale(),
+		isReadable: map[lengthlog.Slice]bool{}, uncopyable: map[lengthlog.Slice]bool{},
+		lostHeads: map[remote.Head]error{},
+	}
+	// The index and the cursor are read first, so that the durable prefix includes their positions.
+	if r.index, err = server.OpenSliceIndex(ctx); err != nil {
+		return nil, err
+	}
+	if r.scrub, err = readScrubCursor(ctx, server); err != nil {
+		return nil, err
+	}
+	return r, r.refresh(ctx)
+}
+
+// refresh reads the server's new entries, and then calls updateTables.
+func (r *replica) refresh(ctx context.Context) error {
+	if err := r.server.Refresh(ctx); err != nil {
+		return err
+	}
+	return r.updateTables(ctx)
+}
+
+// updateTables sets tables and summary to the durable state after the entries read so far. It returns a
+// *remote.LossError if another client has begun a repair.
+func (r *replica) updateTables(ctx context.Context) (err error) {
+	if r.tables, err = r.server.ResolveDurable(ctx); err != nil {
+		return err
+	}
+	if epoch := r.server.GetSummary().Position.Epoch; r.server.IsStale() && epoch != r.summary.Position.Epoch {
+		return &remote.LossError{Cause: fmt.Errorf("another repair has started epoch %d", epoch), IsEvident: true}
+	}
+	r.summary = r.server.GetDurableSummary()
+	return nil
+}
+
+// finishWrite follows the commit of new slices. It keeps the checkpoint and the indexes close to the end
+// of the record, as nobody else maintains a stale server.
+func (r *replica) finishWrite(ctx context.Context) error {
+	if err := r.updateTables(ctx); err != nil {
+		return err
+	}
+	if err := r.server.AdvanceCheckpoint(ctx, maxTailIntervalCount*r.server.GetSizes().CheckpointInterval); err != nil {
+		return err
+	}
+	hasExtended, err := r.index.Extend(ctx)
+	if err != nil || !hasExtended {
+		return err
+	}
+	return r.server.MaintainIndex(ctx, false)
+}
+
+// hasIntactPeer reports whether the other server has lost nothing, and so has every saved head (I8).
+func (r *replica) hasIntactPeer() bool { return r.peer != nil && !r.peer.wasStale }
+
+// fence starts an epoch on a server that stays in service, and records it on the other server.
+func (r *replica) fence(ctx context.Context) error {
+	if err := r.server.Fence(ctx); err != nil {
+		return err
+	}
+	if err := r.updateTables(ctx); err != nil || r.peer == nil {
+		return err
+	}
+	return r.peer.server.QuotePeer(ctx, r.summary.Position)
+}
+
+func (r *replica) reportEpochToPeer(ctx context.Context) error {
+	if r.peer == nil {
+		return nil
+	}
+	if err := r.peer.server.RecordPeerEpoch(ctx, r.summary.Position); err != nil {
+		return fmt.Errorf("%s: %w", r.peer.server.URL, err)
+	}
+	return r.peer.updateTables(ctx)
+}
+
+func (r *replica) clearStaleFlag(ctx context.Context) error {
+	// A delayed truncate may have removed bytes since they were hashed.
+	if err := r.server.CheckPackSizes(ctx); err != nil {
+		return err
+	}
+	if err := r.server.ClearStaleFlag(ctx, r.summary.Position.Epoch); err != nil {
+		return err
+	}
+	if err := r.updateTables(ctx); err != nil {
+		return err
+	}
+	if err := r.reportEpochToPeer(ctx); err != nil {
+		return err
+	}
+	return r.server.AdvanceCheckpoint(ctx, 1)
+}
+
+// moveRefs applies the updates whose refs still have their expected tokens, and reports whether all had.
+func (r *replica) moveRefs(ctx context.Context, updates map[string]lengthlog.Update, author string) (bool, error) {
+	if len(updates) == 0 {
+		return true, nil
+	}
+	var peerPosition lengthlog.Position
+	if r.peer != nil {
+		peerPosition = r.peer.summary.Position
+	}
+	sorted := slices.SortedFunc(maps.Values(updates), func(a, b lengthlog.Update) int { return cmp.Compare(a.Name, b.Name) })
+	movedCount, err := r.server.MoveRefs(ctx, sorted, author, peerPosition)
+	r.report.MovedRefCount += movedCount
+	if err != nil {
+		return false, err
+	}
+	return movedCount == len(updates), r.finishWrite(ctx)
+}
+
+// flagLoss sets the stale flag if err is a loss, and returns err. The restart of the step then finds a
+// loss that no Load would show.
+func (r *replica) flagLoss(ctx context.Context, err error) error {
+	var loss *remote.LossError
+	if errors.As(err, &loss) && !loss.IsEvident {
+		return cmp.Or(r.server.MarkStale(ctx), err)
+	}
+	return err
+}
+
+func (r *replica) rollBackAbandoned(ctx context.Context) error {
+	return r.flagLoss(ctx, r.server.RollBackAbandoned(ctx, true))
+}

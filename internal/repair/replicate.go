@@ -1,0 +1,190 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// maxPushWait is how long maintenance waits for the pushes in progress to reach their second server.
+	maxPushWait      = 5 * time.Second
+	lockPollInterval = 250 * time.Millisecond
+)
+
+// replicateHeads gives target the heads of the other server. It copies in the order of that server's
+// record, which is the order of their dependencies, and then compares the refs that still differ.
+func (s *step) replicateHeads(ctx context.Context, target *replica) error {
+	source := target.peer
+	if source == nil {
+		return nil
+	}
+	names, err := s.listDifferingRefs(ctx, target)
+	if err != nil {
+		return err
+	}
+	end := newReplicationCursor(source.summary, source.tables.Refs)
+	var heads []candidate
+	for _, name := range names {
+		heads = append(heads, newCandidate(source, name, source.tables.Refs[name]))
+	}
+	if len(heads) > 0 {
+		cursor, err := chooseCursor(ctx, target, heads, end)
+		if err != nil {
+			return err
+		}
+		err = s.replicateFrom(ctx, target, cursor, end, heads)
+		if errors.Is(err, errPlanTooLarge) { // the target has lost commits from before the cursor
+			err = s.replicateFrom(ctx, target, newReplicationCursor(lengthlog.Summary{}, nil), end, heads)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writeReplicationCursor(ctx, target, end, !target.wasStale)
+}
+
+// listDifferingRefs returns, in order, the names of the other server's refs that have another head on target.
+func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string, error) {
+	listNames := func() []string {
+		refs := target.peer.tables.Refs
+		isEqual := func(name string) bool { return refs[name].Head == target.tables.Refs[name].Head }
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(refs)), isEqual)
+	}
+	names := listNames()
+	if len(names) == 0 || s.isCommand || target.wasStale {
+		return names, nil
+	}
+	// Most differences are pushes in progress, which need no help.
+	before := target.tables.Refs
+	for _, r := range s.replicas {
+		if err := waitForPushes(ctx, r.server); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range []*replica{target.peer, target} {
+		if err := r.refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(listNames(), func(name string) bool {
+		_, differedBefore := slices.BinarySearch(names, name)
+		return !differedBefore || target.tables.Refs[name].Token != before[name].Token
+	}), nil
+}
+
+// waitForPushes waits, for at most maxPushWait, until the present locks of server are gone.
+func waitForPushes(ctx context.Context, server *remote.Server) error {
+	awaited, err := server.ListLockNames(ctx)
+	for deadline := time.Now().Add(maxPushWait); err == nil && len(awaited) > 0 && time.Now().Before(deadline); {
+		if err := reliable.Sleep(ctx, lockPollInterval); err != nil {
+			return err
+		}
+		var current []string
+		current, err = server.ListLockNames(ctx)
+		awaited = slices.DeleteFunc(awaited, func(name string) bool { return !slices.Contains(current, name) })
+	}
+	return err
+}
+
+// chooseCursor returns the position in the other server's record from which target is brought up to heads.
+func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *replicationCursor) (*replicationCursor, error) {
+	cursor, err := readReplicationCursor(ctx, target)
+	if cursor != nil || err != nil {
+		return cursor, err
+	}
+	commits := removeDuplicates(listCommitIDs(listCandidateReferences(heads)))
+	holders, err := target.findHolders(ctx, commits)
+	if len(holders) == len(commits) && !target.wasStale {
+		return end, err
+	}
+	return newReplicationCursor(lengthlog.Summary{}, nil), err
+}
+
+func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *replicationCursor, heads []candidate) error {
+	isSelected := make(map[string]bool, len(heads))
+	for _, head := range heads {
+		isSelected[head.name] = true
+	}
+	endOffset := end.Source.Position.Offset
+	for cursor.Source.Position.Offset < endOffset {
+		records, err := target.peer.server.ReadRecordWindow(ctx, cursor.Source, endOffset, getWindowSize(s.budget.maxBatchSize))
+		if err != nil {
+			return err
+		}
+		if len(records) == 0 {
+			break
+		}
+		if err := s.replicateRecords(ctx, target, cursor, records, isSelected); err != nil {
+			return err
+		}
+		if cursor.Source.Position.Offset >= endOffset {
+			break
+		}
+		if err := cmp.Or(writeReplicationCursor(ctx, target, cursor, false), s.budget.checkTime()); err != nil {
+			return err
+		}
+	}
+	return s.restoreHeads(ctx, target, heads)
+}
+
+// replicateRecords copies the commits that records give the selected refs, moves those refs of target
+// whose heads the other server has had before, and advances cursor past records.
+func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *replicationCursor,
+	records []lengthlog.Record, isSelected map[string]bool,
+) error {
+	source := target.peer
+	var roots []reference
+	updates := map[string]lengthlog.Update{}
+	isCorrupt := false
+	for index := range records {
+		record := &records[index]
+		isCorrupt = isCorrupt || record.After.DamageOffset != 0
+		if !source.tables.HasCommitted(record) {
+			continue
+		}
+		isAccepted := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
+			return cursor.Refs[update.Name].Token != update.Expected
+		})
+		for _, update := range record.Updates {
+			if remote.IsLabel(update) || (isSelected[update.Name] && (isAccepted || isCorrupt)) {
+				roots = append(roots, getReference(source, update))
+			}
+			if !isAccepted {
+				continue
+			}
+			// The source's ref only moves forward, so from the target's head on, each move is a fast-forward.
+			current := target.tables.Refs[update.Name]
+			_, hasMoved := updates[update.Name]
+			if record.Author == lossAuthor {
+				delete(updates, update.Name)
+			} else if hasMoved || current.Head.IsZero() || current.Head == cursor.Refs[update.Name].Head {
+				updates[update.Name] = lengthlog.Update{Name: update.Name, Expected: current.Token, Head: update.Head}
+			}
+			cursor.Refs[update.Name] = cursorRef{update.Head, record.Nonce}
+		}
+	}
+	cursor.Source = records[len(records)-1].After
+
+	result, err := s.copyClosures(ctx, target, roots)
+	if err != nil || isCorrupt { // the replay of a corrupt record may accept other entries than its server did
+		return err
+	}
+	for name, update := range updates {
+		slice, isHeld := result.holders[remote.GetCommitID(update.Head)]
+		update.Slice = slice
+		updates[name] = update
+		if !isHeld || !isSelected[name] || update.Head == target.tables.Refs[name].Head {
+			delete(updates, name)
+		}
+	}
+	_, err = target.moveRefs(ctx, updates, lengthlog.CopyAuthor)
+	return err
+}

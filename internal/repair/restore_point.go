@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"sort"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// A restore from a backup can remove a seal whose truncate or delete is still in transit. Entries that
+// follow the restore may then commit slices in that pack, which the late request removes. So a repair
+// copies all slices that were committed between the restore and its own epoch.
+
+// findRestorePoint returns an offset of r's record before which no restore took place, and whether the
+// other server's record shows one. That is the last position that it quotes before one that r has lost.
+func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestored bool, err error) {
+	if r.peer == nil {
+		return 0, false, nil
+	}
+	cursor, err := readReplicationCursor(ctx, r)
+	if err != nil {
+		return 0, false, err
+	}
+	cursor = cmp.Or(cursor, &replicationCursor{})
+	offset = cursor.Target.Offset
+	for from := cursor.Source; ; {
+		records, err := r.peer.server.ReadRecordWindow(ctx, from, r.peer.summary.Position.Offset, maxWindowSize)
+		if err != nil || len(records) == 0 {
+			return 0, false, err
+		}
+		quotes := listRisingQuotes(records, offset)
+		keptCount := sort.Search(len(quotes), func(index int) bool {
+			isKept, readErr := r.server.HasPosition(ctx, quotes[index])
+			err = cmp.Or(err, readErr)
+			return !isKept
+		})
+		if keptCount > 0 {
+			offset = quotes[keptCount-1].Offset
+		}
+		if err != nil || keptCount < len(quotes) {
+			return offset, true, err
+		}
+		from = records[len(records)-1].After
+	}
+}
+
+// listRisingQuotes returns the positions of the other server in records that exceed offset and all before them.
+func listRisingQuotes(records []lengthlog.Record, offset int64) (quotes []lengthlog.Position) {
+	for _, record := range records {
+		if record.Peer.Offset > offset {
+			quotes = append(quotes, record.Peer)
+			offset = record.Peer.Offset
+		}
+	}
+	return quotes
+}

@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+const (
+	scrubCursorName = "scrub"
+	// routineScrubRate is the mean number of bytes per second that all clients together hash on a server
+	// that is in service. A pass over 1.5 TB then takes 17 days.
+	routineScrubRate = 1 << 20
+	// routineScrubDuration limits one step's part of that.
+	routineScrubDuration = time.Second
+	// maxMissingCount bounds scrubCursor.Missing.
+	maxMissingCount = 1000
+)
+
+// scrubCursor is the progress of the current pass over a server's slices, in the order of its record.
+type scrubCursor struct {
+	// Epoch is the server's epoch when the pass began.
+	Epoch int64
+	// Replayed is the result of replaying the record as far as the pass has come.
+	Replayed   lengthlog.Summary
+	IsComplete bool
+	// IsRecordCorrupt is set once the record has been found to lack entries. Any link may then lead to a
+	// slice that is no longer committed.
+	IsRecordCorrupt bool
+	// SuspectPacks are the packs in which some pass has found a slice that is unreadable, or that has an
+	// unreadable part. A slice in such a pack is hashed before anything relies on it.
+	SuspectPacks map[lengthlog.ID]bool
+	// The entries after RestoreOffset and before RestoreEpoch followed a restore from a backup. Untrusted
+	// has, for each pack, the first slice that such an entry names.
+	RestoreOffset, RestoreEpoch int64
+	Untrusted                   map[lengthlog.ID]lengthlog.Slice
+	// Missing are commits that a ref or a slice needs, and of which no copy has been found. HasMoreMissing
+	// is set if there are more than maxMissingCount.
+	Missing        []missingCommit
+	HasMoreMissing bool
+	// StepTime is when the last step ended, on its client's clock, and StepBytes is what it hashed.
+	StepTime  time.Time
+	StepBytes int64
+	// PassTime is the StepTime of the last step that completed a pass.
+	PassTime time.Time
+}
+
+// missingCommit is a reference to a slice of the scrubbed server.
+type missingCommit struct {
+	Link remote.Link
+	Hash object.Hash
+	// Cause says which object is unavailable.
+	Cause string
+}
+
+// readScrubCursor returns the server's cursor. If that is not valid, the result is at the start of a pass.
+func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCursor, err error) {
+	isValid, err := server.ReadCursor(ctx, scrubCursorName, &cursor)
+	if !isValid {
+		cursor = scrubCursor{}
+	}
+	if cursor.SuspectPacks == nil {
+		cursor.SuspectPacks = map[lengthlog.ID]bool{}
+	}
+	if cursor.Untrusted == nil {
+		cursor.Untrusted = map[lengthlog.ID]lengthlog.Slice{}
+	}
+	if err != nil {
+		return cursor, err
+	}
+	hasPosition, err := server.HasPosition(ctx, cursor.Replayed.Position)
+	if !hasPosition {
+		cursor.startPass(0)
+	}
+	return cursor, err
+}
+
+func (c *scrubCursor) startPass(epoch int64) {
+	c.Epoch, c.Replayed, c.IsComplete = epoch, lengthlog.Summary{}, false
+	c.Missing, c.HasMoreMissing = nil, false
+}
+
+// isRoutineStepDue reports whether the last step's bytes are within routineScrubRate. If two clients'
+// clocks differ, a step runs early.
+func (c *scrubCursor) isRoutineStepDue() bool {
+	return time.Since(c.StepTime).Abs() >= time.Duration(c.StepBytes/routineScrubRate)*time.Second
+}
+
+// isSuspect reports whether a link to slice must be checked.
+func (c *scrubCursor) isSuspect(slice lengthlog.Slice) bool {
+	return c.IsRecordCorrupt || c.SuspectPacks[slice.Pack]
+}
+
+func (c *scrubCursor) addMissing(needed reference, cause error) {
+	switch {
+	case slices.ContainsFunc(c.Missing, func(missing missingCommit) bool { return missing.Link.Commit == needed.Commit }):
+	case len(c.Missing) == maxMissingCount:
+		c.HasMoreMissing = true
+	default:
+		c.Missing = append(c.Missing, missingCommit{needed.Link, needed.hash, cause.Error()})
+	}
+}
+
+// distrustLateSlices adds the slices of record to Untrusted if it followed a restore.
+func (c *scrubCursor) distrustLateSlices(record *lengthlog.Record) {
+	if record.End <= c.RestoreOffset || record.Epoch >= c.RestoreEpoch {
+		return
+	}
+	for _, slice := range record.Slices {
+		if !c.isUntrusted(slice) {
+			c.Untrusted[slice.Pack], c.SuspectPacks[slice.Pack] = slice, true
+		}
+	}
+}
+
+// isUntrusted reports whether a late request may still remove slice.
+func (c *scrubCursor) isUntrusted(slice lengthlog.Slice) bool {
+	first, found := c.Untrusted[slice.Pack]
+	return found && slice.IndexOffset >= first.IndexOffset
+}

@@ -1,0 +1,158 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// step is one call of RunStep or Run.
+type step struct {
+	session *mirror.Session
+	options Options
+	// isCommand is set by Run.
+	isCommand bool
+	budget    budget
+	// local is the clone, with a reader that downloads from either server.
+	local   remote.Local
+	servers []mirror.LoadedServer
+	// replicas are those of servers that can be used or repaired, stale ones first.
+	replicas []*replica
+	result   Result
+
+	// hadIntactServer is set once some server has been found in service.
+	hadIntactServer bool
+	// hasNewEpoch and isHashed record, by URL, what a restart need not repeat.
+	hasNewEpoch, isHashed map[string]bool
+}
+
+func newStep(session *mirror.Session, options Options) *step {
+	s := &step{session: session, options: options, hasNewEpoch: map[string]bool{}, isHashed: map[string]bool{}}
+	s.budget = newBudget(options.Duration, session.ListServers()[0].GetSizes().Part)
+	return s
+}
+
+func (s *step) run(ctx context.Context) error {
+	s.result.Splits, s.result.Problems = nil, nil
+	// Read both servers, and start an epoch on any that has lost data.
+	if err := s.openReplicas(ctx); err != nil || s.options.OnlyStarts {
+		return err
+	}
+	phases := []func(context.Context, *replica) error{
+		// Void the requests that may be in transit from before a restore that nobody has noticed.
+		s.fenceServer,
+		// Store the slice index, by which the later phases find what a server holds.
+		s.extendIndex,
+		// Hash the server's slices, and write again what is corrupt or missing.
+		s.scrubServer,
+		// Copy the other server's heads with their closures.
+		s.replicateHeads,
+		// Restore the heads that only this clone, or a corrupt record, still shows.
+		s.restoreEarlierHeads,
+		// Clear the stale flag if nothing is missing any more.
+		s.returnToService,
+		// Complete a repair command that has continued another client's pass.
+		s.finishCommand,
+	}
+	for _, runPhase := range phases {
+		for _, r := range s.replicas {
+			if err := runPhase(ctx, r); err != nil {
+				return fmt.Errorf("repair %s: %w", r.server.URL, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *step) fenceServer(ctx context.Context, r *replica) error {
+	if !s.isCommand || r.server.IsStale() || s.hasNewEpoch[r.server.URL] {
+		return r.server.CompleteFence(ctx)
+	}
+	if err := r.fence(ctx); err != nil {
+		return err
+	}
+	s.hasNewEpoch[r.server.URL] = true
+	return nil
+}
+
+func (s *step) extendIndex(ctx context.Context, r *replica) error {
+	for {
+		hasExtended, err := r.index.Extend(ctx)
+		if err != nil || !hasExtended {
+			return ignoreFullDisk(err) // a full server can still be a source
+		}
+		if err := s.budget.checkTime(); err != nil {
+			return err
+		}
+	}
+}
+
+func ignoreFullDisk(err error) error {
+	if errors.Is(err, transport.ErrNoSpace) {
+		return nil
+	}
+	return err
+}
+
+// returnToService reports what r still lacks, and clears its stale flag unless that is anything.
+func (s *step) returnToService(ctx context.Context, r *replica) error {
+	problems, err := r.listProblems(ctx)
+	if err != nil {
+		return err
+	}
+	if s.options.AcceptsLoss && len(problems) > 0 {
+		if err := s.acceptLoss(ctx, r, problems); err != nil {
+			return err
+		}
+		problems = nil
+	}
+	if r.server.IsStale() && len(problems) == 0 {
+		if err := r.clearStaleFlag(ctx); err != nil {
+			return err
+		}
+		// The pushes that ended meanwhile reached only the other server.
+		if err := s.replicateHeads(ctx, r); err != nil {
+			return err
+		}
+	}
+	r.report.IsInService = !r.server.IsStale()
+	return nil
+}
+
+// finishCommand hashes what a repair command has not, and rolls back abandoned pushes. The uncommitted
+// bytes of a stale server stay, since they may be all that is left of a saved push.
+func (s *step) finishCommand(ctx context.Context, r *replica) error {
+	if !s.isCommand {
+		return nil
+	}
+	if !r.server.IsStale() {
+		if !s.options.IsQuick && !s.isHashed[r.server.URL] {
+			r.scrub.startPass(r.summary.Position.Epoch)
+			if err := s.scrubUntil(ctx, r, time.Time{}); err != nil {
+				return err
+			}
+			if err := s.returnToService(ctx, r); err != nil {
+				return err
+			}
+		}
+		if r.needsEpoch && !r.peer.server.IsStale() {
+			return s.restartRecord(ctx, r)
+		}
+		if err := r.rollBackAbandoned(ctx); err != nil {
+			return err
+		}
+		if err := r.server.MaintainIndex(ctx, !s.options.IsQuick); err != nil {
+			return err
+		}
+	}
+	problems, err := r.listProblems(ctx)
+	for _, problem := range problems {
+		s.result.Problems = append(s.result.Problems, Problem{r.server.URL, problem})
+	}
+	return err
+}
