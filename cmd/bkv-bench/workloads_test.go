@@ -86,6 +86,13 @@ func TestHistoryKeepsEveryPromise(t *testing.T) {
 	mustRunBench(t, shortHistory+"--duration 5s", "violations=0")
 }
 
+func TestHistoryOverSFTPWithConnectionFaults(t *testing.T) {
+	t.Parallel()
+	sshtest.MustStart(t, sshtest.Config{}) // Skips the test without sshd.
+	mustRunBench(t, shortHistory+"--duration 3s --sftp --connection-fault-rate 0.02 --retry-timeout 1s --phases load,audit",
+		"violations=0", "\nconnection ")
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	mustRunBench(t, "demo", "byte for byte")

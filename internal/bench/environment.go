@@ -136,9 +136,6 @@ func (e *Environment) WaitForMaintenance(ctx context.Context) error {
 	return WaitUntil(ctx, 2*time.Minute, func() error {
 		processes, _ := filepath.Glob("/proc/[0-9]*")
 		for _, process := range processes {
-			if program, _ := os.Readlink(process + "/exe"); filepath.Base(program) != filepath.Base(e.BKVPath) {
-				continue
-			}
 			commandLine, _ := os.ReadFile(process + "/cmdline")
 			workingDirectory, _ := os.Readlink(process + "/cwd")
 			if strings.Contains(string(commandLine), "\x00maintain\x00") && strings.Contains(string(commandLine)+workingDirectory, e.Root) {

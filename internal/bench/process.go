@@ -159,19 +159,20 @@ func (e *Environment) RunBKV(ctx context.Context, args ...string) (Result, error
 
 // Client is one repository directory, driven through the command line.
 type Client struct {
-	Directory   string
+	Directory string
+	// BKVPath is the program that runs the commands. It starts as that of the environment.
+	BKVPath     string
 	environment *Environment
 }
 
 // NewClient names a repository inside the run's directory, without creating it.
 func (e *Environment) NewClient(name string) *Client {
-	return &Client{Directory: e.GetPath(filepath.FromSlash(name)), environment: e}
+	return &Client{Directory: e.GetPath(filepath.FromSlash(name)), BKVPath: e.BKVPath, environment: e}
 }
 
 // Init creates an empty repository.
 func (c *Client) Init(ctx context.Context) error {
-	_, err := c.environment.RunBKV(ctx, "init", c.Directory)
-	return err
+	return StartProcess(c.environment.NewCommand(ctx, c.BKVPath, "init", c.Directory)).Wait().Err()
 }
 
 // NewCloneCommand prepares "bkv --json clone" of one server or of a pair.
@@ -180,7 +181,7 @@ func (c *Client) NewCloneCommand(ctx context.Context, urls []string, flags ...st
 	for _, url := range urls[1:] {
 		args = append(args, "--mirror", url)
 	}
-	return c.environment.NewCommand(ctx, c.environment.BKVPath, args...)
+	return c.environment.NewCommand(ctx, c.BKVPath, args...)
 }
 
 // Clone runs NewCloneCommand. An exit code other than 0 is an error.
@@ -191,7 +192,7 @@ func (c *Client) Clone(ctx context.Context, urls []string, flags ...string) (Res
 
 // NewCommand prepares "bkv -C DIRECTORY args". Set Stdin or Stdout on it to stream.
 func (c *Client) NewCommand(ctx context.Context, args ...string) *exec.Cmd {
-	return c.environment.NewCommand(ctx, c.environment.BKVPath, append([]string{"-C", c.Directory}, args...)...)
+	return c.environment.NewCommand(ctx, c.BKVPath, append([]string{"-C", c.Directory}, args...)...)
 }
 
 // Run runs one command. An exit code other than 0 is an error.

@@ -37,7 +37,7 @@ var Promises = []struct {
 	{PromiseMerge, "equal parents give an equal merge commit; a conflict is real and changes nothing"},
 	{PromiseRefusal, "a push is refused only if it would drop a commit, and a refused commit is not published"},
 	{PromiseAtomic, "a push of several branches is all or nothing on each server"},
-	{PromisePair, "a push to one server of a pair is partial, and a partial push is on at least one server"},
+	{PromisePair, "a push to or a read of one server of a pair is partial, and a partial push is on at least one server"},
 	{PromiseLocal, "a local branch never loses a commit, whatever kills the process or the machine"},
 	{PromiseExitCode, "exit codes and statuses are the documented ones, and corruption is not reported falsely"},
 	{PromiseRecovery, "once the faults stop every command succeeds, and a further push removes all stale locks"},
@@ -132,7 +132,7 @@ func (c *checker) indexOperation(operation *Operation) {
 		c.diskLosses = append(c.diskLosses, operation)
 	case KindFetch, KindList, KindClone:
 		// Exit code 7 reports that the one requested branch is absent.
-		if operation.hasExited(exitOK) || operation.hasExited(exitNotFound) && len(operation.Branches) == 1 {
+		if operation.hasReadHeads() || operation.hasExited(exitNotFound) && len(operation.Branches) == 1 {
 			c.reads = append(c.reads, operation)
 		}
 	case KindPull:
@@ -188,6 +188,25 @@ func (c *checker) mayLoseUnsavedHeads() bool {
 }
 
 func (o *Operation) hasExited(exitCode int) bool { return !o.End.IsZero() && o.ExitCode == exitCode }
+
+func (o *Operation) isRead() bool {
+	return slices.Contains([]Kind{KindFetch, KindList, KindClone, KindPull}, o.Kind)
+}
+
+// hasReadHeads reports whether o is a read that did its work, on all of its servers or on one.
+func (o *Operation) hasReadHeads() bool {
+	return o.isRead() && (o.hasExited(exitOK) || o.hasExited(exitPartial))
+}
+
+// acceptsPartialRead reports whether o exits as usual after it has read only one server of a pair.
+func (o *Operation) acceptsPartialRead() bool { return o.Legacy || o.AllowsPartial }
+
+// listReadServers returns the servers that o was given and did not report as skipped.
+func (o *Operation) listReadServers() []int {
+	return slices.DeleteFunc(slices.Clone(o.Servers), func(server int) bool {
+		return slices.Contains(o.SkippedServers, server)
+	})
+}
 
 func (o *Operation) isOnlyOn(server int) bool { return len(o.Servers) == 1 && o.Servers[0] == server }
 

@@ -21,6 +21,7 @@ type record struct{ operations []*Operation }
 func (r *record) add(id string, operation Operation) *Operation {
 	operation.ID, operation.Start = id, time.Unix(int64(1000+10*len(r.operations)), 0)
 	operation.End = operation.Start.Add(time.Second)
+	operation.AllowsPartial = len(operation.Servers) == 1
 	r.operations = append(r.operations, &operation)
 	return &operation
 }
@@ -40,6 +41,21 @@ func (r *record) addCommit(client, hash, parent, key string) {
 func (r *record) addDiskLoss(kind Kind, id string) {
 	loss := r.add("loss", Operation{Kind: kind, Servers: server0})
 	loss.Start, loss.End = r.get(id).Start, r.get(id).End
+}
+
+// makeStaleFetch makes a fetch from the pair skip server 1, and get an old head from the restored server 0.
+func (r *record) makeStaleFetch() *Operation {
+	fetch := r.get("fetch merge")
+	fetch.Received = onMain("a")
+	fetch.SkippedServers = server1
+	r.addDiskLoss(KindOldDisk, fetch.ID)
+	return fetch
+}
+
+// loseSaveInProgress makes server 0 lose its disk during "push a", and lack that commit afterwards.
+func (r *record) loseSaveInProgress() {
+	r.get("list a").Received = onMain("root")
+	r.addDiskLoss(KindOldDisk, "push a")
 }
 
 // addTag saves tag v1 at commit a, and lists it on server 0.
@@ -120,6 +136,29 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"old disk trusted in a pair", PromiseSaved, func(r *record) {
 			r.get("fetch merge").Received = onMain("a")
 			r.addDiskLoss(KindOldDisk, "fetch merge")
+		}},
+		{"stale read exits 0", PromiseSaved, func(r *record) { r.makeStaleFetch() }},
+		{"legacy read is stale with both servers", PromiseSaved, func(r *record) {
+			fetch := r.makeStaleFetch()
+			fetch.Legacy, fetch.SkippedServers = true, nil
+		}},
+		{"partial read of the intact server is stale", PromiseSaved, func(r *record) {
+			fetch := r.makeStaleFetch()
+			fetch.ExitCode, fetch.SkippedServers = exitPartial, server0
+		}},
+		{"push after a restore has one copy", PromiseSaved, func(r *record) {
+			r.loseSaveInProgress()
+			r.get("loss").Start = r.get("commit b").Start
+		}},
+		{"maintenance leaves one copy", PromiseSaved, func(r *record) {
+			r.loseSaveInProgress()
+			maintenance := r.add("maintain", Operation{Kind: KindMaintain, Servers: pair})
+			maintenance.Start, maintenance.End = r.get("push b").Start, r.get("push b").End
+		}},
+		{"read of one server exits 0", PromisePair, func(r *record) { r.get("list a").AllowsPartial = false }},
+		{"allowed partial read exits 5", PromiseExitCode, func(r *record) { r.get("list a").ExitCode = exitPartial }},
+		{"conflicted sync moves the branch", PromiseMerge, func(r *record) {
+			r.get("pull c").Kind, r.get("pull c").After = KindSync, "c"
 		}},
 		{"old head after bit rot", PromiseSaved, func(r *record) {
 			r.get("list a").Received = onMain("root")
@@ -204,6 +243,9 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.get("list a").Received = onMain("root")
 			r.addDiskLoss(KindOldDisk, "list a")
 		}},
+		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
+		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().Legacy = true }},
+		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},
 		{"new client of an empty disk", Options{}, func(r *record) {
 			r.get("list a").Received, r.get("list a").ExitCode = nil, exitInvalid
 			r.addDiskLoss(KindEmptyDisk, "list a")

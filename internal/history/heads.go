@@ -9,10 +9,6 @@ import (
 // checkSavedHeads requires that each read, pull and sync contains every head saved before its start.
 func (c *checker) checkSavedHeads() {
 	for _, read := range c.reads {
-		// A client that reaches only a silently restored server cannot detect the loss.
-		if len(read.Servers) == 1 && c.overlapsDiskLoss(read, read.Servers, KindOldDisk) {
-			continue
-		}
 		for branch := range c.saves {
 			if read.coversBranch(branch) {
 				c.requireSavesIn(read, branch, read.getReceived(branch))
@@ -20,21 +16,46 @@ func (c *checker) checkSavedHeads() {
 		}
 	}
 	for _, operation := range c.operations {
-		if (operation.Kind == KindPull || operation.Kind == KindSync) && operation.hasExited(exitOK) {
+		if operation.Kind == KindPull && operation.hasReadHeads() || operation.Kind == KindSync && operation.hasExited(exitOK) {
 			c.requireSavesIn(operation, operation.Branch, []string{operation.After})
 		}
 	}
 }
 
+// mayBeStale reports whether read reached only a restored server, which cannot detect its own loss,
+// and either exited 5 or was entitled not to.
+func (c *checker) mayBeStale(read *Operation) bool {
+	servers := read.listReadServers()
+	isDeclared := read.isRead() && (read.hasExited(exitPartial) || read.acceptsPartialRead())
+	return isDeclared && len(servers) == 1 && c.overlapsDiskLoss(read, servers, KindOldDisk)
+}
+
+// mayLackSave reports whether read used only a server that lost its disk during save. The push can
+// commit there just before the loss, and on the other server after the repair has read that one.
+// The next maintenance restores the second copy.
+func (c *checker) mayLackSave(read, save *Operation) bool {
+	servers := read.listReadServers()
+	isLostDuringSave := len(servers) == 1 && slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool {
+		instant := &Operation{Start: loss.Start, End: loss.Start}
+		return loss.Kind != KindBitRot && loss.isOnlyOn(servers[0]) && c.overlaps(instant, save)
+	})
+	return isLostDuringSave && !slices.ContainsFunc(c.operations, func(operation *Operation) bool {
+		isMaintenance := operation.Kind == KindMaintain && !operation.Legacy && operation.hasExited(exitOK)
+		return isMaintenance && c.precedes(save, operation) && c.precedes(operation, read)
+	})
+}
+
 func (c *checker) requireSavesIn(read *Operation, branch string, heads []string) {
+	if c.mayBeStale(read) {
+		return
+	}
 	for _, head := range heads {
 		if head != "" && !c.graph.contains(head) {
 			continue // checkProvenance decides on unknown heads.
 		}
 		index := slices.IndexFunc(c.saves[branch], func(save headEvent) bool {
-			// A push can commit on a server just before its disk is lost, and on the other after the repair.
 			return c.precedes(save.Operation, read) && !c.graph.isAncestor(save.commit, head) &&
-				(len(read.Servers) > 1 || !c.overlapsDiskLoss(save.Operation, read.Servers, KindEmptyDisk, KindOldDisk))
+				!c.mayLackSave(read, save.Operation)
 		})
 		if index < 0 {
 			c.CheckCounts[PromiseSaved]++

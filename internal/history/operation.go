@@ -20,25 +20,30 @@ type Kind string
 
 // The kinds from KindPush to KindVerify are the bkv commands of the same name.
 const (
-	KindPush   Kind = "push"
-	KindSync   Kind = "sync"
-	KindPull   Kind = "pull"
-	KindFetch  Kind = "fetch"
-	KindList   Kind = "ls-remote"
-	KindClone  Kind = "clone"
-	KindCommit Kind = "commit"
-	KindMerge  Kind = "merge"
-	KindExport Kind = "export"
-	KindLog    Kind = "log"
-	KindRepair Kind = "repair"
-	KindVerify Kind = "verify"
+	KindPush     Kind = "push"
+	KindSync     Kind = "sync"
+	KindPull     Kind = "pull"
+	KindFetch    Kind = "fetch"
+	KindList     Kind = "ls-remote"
+	KindClone    Kind = "clone"
+	KindCommit   Kind = "commit"
+	KindMerge    Kind = "merge"
+	KindExport   Kind = "export"
+	KindLog      Kind = "log"
+	KindRepair   Kind = "repair"
+	KindMaintain Kind = "maintain"
+	KindVerify   Kind = "verify"
+	// KindAdmit is "repair --start".
+	KindAdmit Kind = "admit"
 	// KindLocal is any other local command.
 	KindLocal Kind = "local"
 	// KindLocks lists the locks of a server that should have none.
 	KindLocks Kind = "locks"
 	// KindOutage is a server that was killed or paused.
 	KindOutage Kind = "outage"
-	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair.
+	// KindConnection is a fault of one connection to a server.
+	KindConnection Kind = "connection"
+	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair or maintenance.
 	KindEmptyDisk Kind = "empty-disk"
 	KindOldDisk   Kind = "old-disk"
 	// KindBitRot runs from damage to a server's files to the end of its repair. It excuses no old head.
@@ -73,10 +78,16 @@ type Operation struct {
 	Status   string    `json:"status,omitempty"`
 	// ExpectedExitCode is set when the faults in force permit only one outcome.
 	ExpectedExitCode *int `json:"expected_exit_code,omitempty"`
-	// Fault is FaultKilled or FaultPaused if the process received a signal.
+	// Fault is FaultKilled or FaultPaused if the process received a signal, or the variant of a fault.
 	Fault string `json:"fault,omitempty"`
 	// Lazy marks a lazy clone, whose local commands may need a server.
 	Lazy bool `json:"lazy,omitempty"`
+	// Legacy marks a client of release c79c3ca, in which a read of one server of a pair exits 0.
+	Legacy bool `json:"legacy,omitempty"`
+	// AllowsPartial marks a command that asked for that behavior.
+	AllowsPartial bool `json:"allows_partial,omitempty"`
+	// SkippedServers lists those of Servers that the command reported as not read.
+	SkippedServers []int `json:"skipped_servers,omitempty"`
 
 	// Sent holds the heads given to a push or sync.
 	Sent []Head `json:"sent,omitempty"`
@@ -107,6 +118,9 @@ type Operation struct {
 const (
 	FaultKilled = "killed"
 	FaultPaused = "paused"
+	// The files of an atomic backup are from one instant. Those of a non-atomic one were copied during pushes.
+	FaultAtomicBackup    = "atomic"
+	FaultNonAtomicBackup = "non-atomic"
 )
 
 // DigestValue returns a short digest of one value.

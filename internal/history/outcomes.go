@@ -11,7 +11,8 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	if operation.Fault == FaultKilled {
 		codes = append(codes, exitKilled)
 	}
-	if c.serverCount > 1 && slices.Contains([]Kind{KindPush, KindSync, KindRepair}, operation.Kind) {
+	isWrite := slices.Contains([]Kind{KindPush, KindSync, KindRepair, KindAdmit, KindMaintain}, operation.Kind)
+	if c.serverCount > 1 && (isWrite || operation.isRead() && !operation.acceptsPartialRead()) {
 		codes = append(codes, exitPartial)
 	}
 	switch operation.Kind {
@@ -64,6 +65,10 @@ func (c *checker) checkExitCodes() {
 		}
 		c.require(promise, slices.Contains(codes, operation.ExitCode) && len(operation.Problems) == 0, operation,
 			"exit code %d (expected one of %v), problems %q: %s", operation.ExitCode, codes, operation.Problems, operation.Diagnostics)
+		if operation.isRead() && !operation.acceptsPartialRead() && operation.hasExited(exitOK) {
+			c.require(PromisePair, len(operation.listReadServers()) == c.serverCount, operation,
+				"exit code 0 although it read only servers %v", operation.listReadServers())
+		}
 		if statuses, found := pushStatuses[operation.ExitCode]; found && operation.Kind == KindPush {
 			c.require(PromiseExitCode, slices.Contains(statuses, operation.Status), operation, "status %q with exit code %d", operation.Status, operation.ExitCode)
 		}

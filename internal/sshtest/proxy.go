@@ -2,6 +2,7 @@ package sshtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -18,8 +19,17 @@ type ProxyConfig struct {
 	Bandwidth int64
 	// MeanLifetime, if not 0, resets each connection after an exponentially distributed time.
 	MeanLifetime time.Duration
-	// Seed determines the lifetimes.
+	// FaultRate is the probability that a segment, which is one read from a socket, gets one of Faults.
+	FaultRate float64
+	Faults    []Fault
+	// HoldDuration is the delay of FaultHold.
+	HoldDuration time.Duration
+	// OnFault, if not nil, is called concurrently with each fault.
+	OnFault func(Fault)
+	// Seed determines the lifetimes and the faults.
 	Seed uint64
+	// ListenAddress is a loopback HOST:PORT. The default is a free port.
+	ListenAddress string
 }
 
 // Proxy forwards TCP connections to a Server.
@@ -29,6 +39,7 @@ type Proxy struct {
 	config     ProxyConfig
 	listener   net.Listener
 	goroutines sync.WaitGroup
+	pauseLock  sync.RWMutex // held for writing while the proxy is paused
 
 	mutex           sync.Mutex
 	links           map[*link]struct{}
@@ -41,6 +52,7 @@ type link struct {
 	lifetime   context.Context
 	reset      context.CancelFunc
 	isDropping atomic.Bool
+	index      int // in the order of acceptance
 }
 
 type segment struct {
@@ -50,7 +62,7 @@ type segment struct {
 
 // StartProxy listens on a loopback port, which it adds to the known_hosts file.
 func (s *Server) StartProxy(config ProxyConfig) (*Proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", cmp.Or(config.ListenAddress, "127.0.0.1:0"))
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +91,7 @@ func (p *Proxy) acceptConnections(serverAddress string) {
 		}
 		p.mutex.Lock()
 		p.links[l] = struct{}{}
+		l.index = p.connectionCount
 		p.connectionCount++
 		if p.isClosed {
 			l.reset()
@@ -109,13 +122,18 @@ func (p *Proxy) forwardConnection(l *link, client *net.TCPConn, serverAddress st
 		server.Close()
 	})
 	var directions sync.WaitGroup
-	directions.Go(func() { p.forwardStream(l, server.(*net.TCPConn), client) })
-	p.forwardStream(l, client, server)
+	directions.Go(func() { p.forwardStream(p.newStream(l, server.(*net.TCPConn), 0), client) })
+	p.forwardStream(p.newStream(l, client, 1), server)
 	directions.Wait()
 }
 
+func (p *Proxy) newStream(l *link, destination *net.TCPConn, directionIndex int) *stream {
+	random := rand.New(rand.NewPCG(p.config.Seed, uint64(2*l.index+directionIndex)))
+	return &stream{link: l, config: &p.config, random: random, destination: destination}
+}
+
 // forwardStream delivers each segment of source after its transmission time and the one-way delay.
-func (p *Proxy) forwardStream(l *link, destination *net.TCPConn, source net.Conn) {
+func (p *Proxy) forwardStream(s *stream, source net.Conn) {
 	segments := make(chan segment, 1024)
 	p.goroutines.Go(func() {
 		defer close(segments)
@@ -136,13 +154,12 @@ func (p *Proxy) forwardStream(l *link, destination *net.TCPConn, source net.Conn
 		}
 	})
 	for next := range segments {
-		if l.sleepUntil(next.arrivalTime) && !l.isDropping.Load() {
-			if _, err := destination.Write(next.data); err != nil {
-				l.reset()
-			}
+		if s.link.sleepUntil(next.arrivalTime) {
+			p.waitForResume()
+			s.deliverSegment(next.data)
 		}
 	}
-	_ = destination.CloseWrite() // It fails only if the connection has been reset.
+	s.closeStream()
 }
 
 // sleepUntil reports whether the link is still open at deadline.
@@ -178,6 +195,17 @@ func (p *Proxy) DropTraffic() {
 	for l := range p.links {
 		l.isDropping.Store(true)
 	}
+}
+
+// Pause holds the data of all connections, including new ones. Resume must be called before Close.
+func (p *Proxy) Pause() { p.pauseLock.Lock() }
+
+// Resume ends a Pause.
+func (p *Proxy) Resume() { p.pauseLock.Unlock() }
+
+func (p *Proxy) waitForResume() {
+	p.pauseLock.RLock()
+	defer p.pauseLock.RUnlock()
 }
 
 // Close stops the listener and resets every connection.

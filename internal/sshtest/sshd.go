@@ -13,7 +13,9 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/crypto/ssh"
@@ -80,6 +82,12 @@ func FindSSHD() (string, error) {
 	return "", ErrNoSSHD
 }
 
+// hasSourcePenalties reports whether sshd knows the PerSourcePenalties directive of OpenSSH 9.8.
+var hasSourcePenalties = sync.OnceValue(func() bool {
+	executable, err := FindSSHD()
+	return err == nil && exec.Command(executable, "-G", "-f", os.DevNull, "-o", "PerSourcePenalties=no").Run() == nil
+})
+
 // WriteKey writes a new private key to keyPath, and returns its public key.
 func WriteKey(keyPath string) (ssh.PublicKey, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -117,6 +125,9 @@ func Start(config Config) (*Server, error) {
 	s := &Server{directory: directory, Endpoint: Endpoint{
 		User: currentUser.Username, KeyPath: filepath.Join(directory, "client_key"), KnownHostsPath: filepath.Join(directory, "known_hosts"),
 	}}
+	if hasSourcePenalties() { // They would block all clients of a test after a few of its faults.
+		config.Directives = append(slices.Clone(config.Directives), "PerSourcePenalties no")
+	}
 	if err = s.writeFiles(config); err == nil {
 		// Another process can take the port between its selection and sshd's bind.
 		for range 3 {

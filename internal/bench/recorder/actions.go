@@ -100,6 +100,20 @@ func (c *client) sync(ctx context.Context) error {
 	return c.export(ctx, operation.After)
 }
 
+// syncBranches syncs the client's own branch and the shared one.
+func (c *client) syncBranches(ctx context.Context, expectedExitCode *int) error {
+	for _, branch := range []string{c.getOwnBranch(), sharedBranch} {
+		if err := c.switchBranch(ctx, branch); err != nil {
+			return err
+		}
+		operation := &history.Operation{Kind: history.KindSync, Servers: c.allServers, ExpectedExitCode: expectedExitCode}
+		if _, err := c.runOnBranch(ctx, operation, "sync", "origin"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *client) commitAndSync(ctx context.Context) error {
 	if err := c.commitOn(ctx, sharedBranch); err != nil {
 		return err
@@ -123,6 +137,7 @@ func (c *client) fetchAndExport(ctx context.Context) error {
 func (c *client) newVisitor() *client {
 	visitor := c.newClient(c.environment.Root, c.generateName())
 	visitor.receivesSignals, visitor.durations = true, c.durations
+	visitor.selectBuild(c.isLegacy)
 	return visitor
 }
 

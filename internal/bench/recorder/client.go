@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -31,6 +33,7 @@ type client struct {
 	name, branch    string
 	random          *rand.Rand
 	isLazy          bool
+	isLegacy        bool
 	receivesSignals bool
 	// durations holds the duration of the latest undisturbed command of each kind.
 	durations map[history.Kind]time.Duration
@@ -39,7 +42,21 @@ type client struct {
 func (r *recorder) newClient(directory, name string) *client {
 	c := &client{Client: r.environment.NewClient(name), recorder: r, name: name, branch: sharedBranch, durations: map[history.Kind]time.Duration{}}
 	c.Directory, c.random = filepath.Join(directory, name), bench.NewRandom(r.Seed, name)
+	c.selectBuild(false)
 	return c
+}
+
+// selectBuild makes the client use the older build if usesOldBuild is set and the run has one.
+func (c *client) selectBuild(usesOldBuild bool) {
+	if usesOldBuild && c.OldBKVPath != "" {
+		c.BKVPath = c.OldBKVPath
+	}
+	c.isLegacy = c.BKVPath == c.OldBKVPath
+}
+
+// initWithRemote creates an empty repository that knows all servers as "origin".
+func (c *client) initWithRemote(ctx context.Context) error {
+	return errors.Join(c.Init(ctx), c.runLocal(ctx, append([]string{"remote", "add", "origin"}, c.urls...)...))
 }
 
 func (c *client) getOwnBranch() string { return "lab/" + c.name }
@@ -101,6 +118,7 @@ func (c *client) open(ctx context.Context) error {
 // begin records the start of operation.
 func (c *client) begin(operation *history.Operation) {
 	operation.ID, operation.Client, operation.Lazy, operation.Start = c.generateName(), c.name, c.isLazy, time.Now()
+	operation.Legacy = c.isLegacy
 	if operation.ExpectedExitCode == anyExitCode {
 		operation.ExpectedExitCode = nil
 	} else if operation.ExpectedExitCode == nil && !c.hasFaults {
@@ -112,9 +130,13 @@ func (c *client) begin(operation *history.Operation) {
 // execute records the start of operation, and runs command, possibly with a signal. The caller
 // completes operation and writes it again.
 func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.Result {
+	// Most commands under load have the default. The other phases read one server alone, and expect exit code 0.
+	operation.AllowsPartial = len(operation.Servers) == 1
 	if c.receivesSignals {
+		operation.AllowsPartial = c.random.IntN(5) == 0
 		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
 	}
+	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
 	c.begin(operation)
 	process := bench.StartProcess(command)
 	if c.receivesSignals && len(operation.Servers) > 0 {
@@ -133,10 +155,17 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 	for _, conflict := range report.Conflicts {
 		operation.ConflictKeys = append(operation.ConflictKeys, conflict.Key)
 	}
-	if result.ExitCode != bench.ExitOK {
-		operation.Diagnostics = fmt.Sprintf("%.400s %.400s", report.Error, result.Stderr)
-	}
+	operation.Diagnostics = strings.TrimSpace(fmt.Sprintf("%.600s %.600s", report.Error, result.Stderr))
+	operation.SkippedServers = c.findSkippedServers(operation.Servers, string(result.Stderr))
 	return result
+}
+
+// findSkippedServers returns those of servers that a command says it did not read.
+func (c *client) findSkippedServers(servers []int, stderr string) []int {
+	return slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
+		peerURL := c.urls[(server+1)%len(c.urls)]
+		return !strings.Contains(stderr, c.urls[server]+": not used") && !strings.Contains(stderr, "read from "+peerURL+" only")
+	})
 }
 
 // injectSignal may kill or pause process at a random time within its typical duration.

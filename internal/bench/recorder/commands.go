@@ -105,23 +105,31 @@ func (c *client) export(ctx context.Context, commit string, flags ...string) err
 	return err
 }
 
+// hasReadHeads reports whether a read did its work, on all of its servers or on one.
+func hasReadHeads(result bench.Result) bool {
+	return result.ExitCode == bench.ExitOK || result.ExitCode == bench.ExitPartial
+}
+
 func (c *client) listRemote(ctx context.Context, servers []int, listsTags bool) (*history.Operation, error) {
 	operation := &history.Operation{Kind: history.KindList, Servers: servers, ListsTags: listsTags}
 	defer c.writer.Write(operation)
 	command := c.newJSONCommand(ctx, "ls-remote", "origin")
 	if len(servers) == 1 {
-		command = c.environment.NewCommand(ctx, c.environment.BKVPath, "--json", "ls-remote", c.urls[servers[0]])
+		command = c.environment.NewCommand(ctx, c.BKVPath, "--json", "ls-remote", c.urls[servers[0]])
 	}
 	var prefix string
 	if listsTags {
 		prefix, command.Args = history.TagPrefix, append(command.Args, "--tags")
 	}
 	result := c.execute(operation, command)
-	if result.ExitCode != bench.ExitOK {
+	if !hasReadHeads(result) {
 		return operation, nil
 	}
 	refs, err := bench.DecodeJSONLines[bench.Report](result.Stdout)
 	for _, ref := range refs {
+		if ref.Error != "" {
+			continue // A partial listing ends with its error.
+		}
 		operation.Received = append(operation.Received, history.Head{Branch: prefix + ref.Name, Commit: ref.Commit})
 	}
 	return operation, err
@@ -129,7 +137,9 @@ func (c *client) listRemote(ctx context.Context, servers []int, listsTags bool) 
 
 // receive records a fetch or clone, with the heads of branches that it left under remote.
 func (c *client) receive(ctx context.Context, operation *history.Operation, command *exec.Cmd, remote string, branches []string) error {
-	if c.execute(operation, command).ExitCode == bench.ExitOK {
+	result := c.execute(operation, command)
+	// A partial fetch of an absent branch leaves the remote branch of an earlier fetch.
+	if hasReadHeads(result) && !bytes.Contains(result.Stdout, []byte("has no branch")) {
 		for _, branch := range branches {
 			commit, err := c.resolveRevision(ctx, remote+"/"+branch)
 			if err != nil {

@@ -3,7 +3,6 @@ package recorder
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"time"
 
@@ -14,66 +13,97 @@ import (
 // injectServerFaults fails the run's own servers at random until deadline, and leaves them running.
 func (r *recorder) injectServerFaults(ctx context.Context, deadline time.Time) error {
 	operator := r.newClient(r.environment.Root, r.Name+"-operator")
-	random := operator.random
-	sleepRandomly := func(mean time.Duration) error {
-		return bench.Sleep(ctx, time.Duration((0.1+1.8*random.Float64())*float64(mean)))
-	}
 	for faultCount := 0; len(r.servers) > 0; faultCount++ {
-		if err := sleepRandomly(r.LockTimeout); err != nil || time.Now().After(deadline) {
+		if err := operator.sleepRandomly(ctx, r.LockTimeout); err != nil || time.Now().After(deadline) {
 			return err
 		}
-		index := random.IntN(len(r.servers))
-		server := r.servers[index]
-		fault := &history.Operation{Kind: history.KindOutage, Servers: []int{index}}
+		injectFault := operator.injectOutage
 		if r.DiskLoss && faultCount%3 == 1 {
-			fault.Kind = []history.Kind{history.KindEmptyDisk, history.KindOldDisk}[faultCount/3%2]
+			injectFault = operator.injectDiskLoss
 		} else if r.BitRot && faultCount%3 == 0 {
-			fault.Kind = history.KindBitRot
+			injectFault = operator.injectBitRot
 		}
-		backup := r.environment.GetPath("backup")
-		if fault.Kind == history.KindOldDisk {
-			server.Stop()
-			if err := errors.Join(os.CopyFS(backup, os.DirFS(server.Root)), server.Restart(ctx), sleepRandomly(r.LockTimeout)); err != nil {
-				return err
-			}
-		}
-		operator.begin(fault)
-		var err error
-		switch {
-		case fault.Kind == history.KindBitRot:
-			server.Stop()
-			flipped, flipErr := operator.flipBits(server.Root)
-			fault.Diagnostics = strings.Join(flipped, " ")
-			err = errors.Join(flipErr, server.Restart(ctx), sleepRandomly(r.LockTimeout), operator.repairFromClones(ctx))
-		case fault.Kind != history.KindOutage:
-			server.Stop()
-			err = errors.Join(os.MkdirAll(backup, 0o777), os.RemoveAll(server.Root), os.Rename(backup, server.Root), server.Restart(ctx),
-				sleepRandomly(r.LockTimeout/2), operator.repair(ctx))
-		case random.IntN(3) == 0:
-			fault.Fault = history.FaultPaused
-			err = errors.Join(server.Pause(), sleepRandomly(r.LockTimeout), server.Resume())
-		default:
-			fault.Fault = history.FaultKilled
-			server.Stop()
-			err = errors.Join(sleepRandomly(r.LockTimeout/2), server.Restart(ctx))
-		}
-		if err != nil {
+		if err := injectFault(ctx, operator.random.IntN(len(r.servers))); err != nil {
 			return err
 		}
-		fault.End = time.Now()
-		r.writer.Write(fault)
 	}
 	return nil
 }
 
-// repair runs "bkv repair" from a new, empty repository until it succeeds.
-func (c *client) repair(ctx context.Context) error {
-	if err := errors.Join(os.RemoveAll(c.Directory), c.Init(ctx), c.runLocal(ctx, append([]string{"remote", "add", "origin"}, c.urls...)...)); err != nil {
+func (c *client) sleepRandomly(ctx context.Context, mean time.Duration) error {
+	return bench.Sleep(ctx, time.Duration((0.1+1.8*c.random.Float64())*float64(mean)))
+}
+
+// endFault records the end of a fault.
+func (r *recorder) endFault(fault *history.Operation) {
+	fault.End = time.Now()
+	r.writer.Write(fault)
+}
+
+// injectOutage pauses or kills a server for a while.
+func (c *client) injectOutage(ctx context.Context, index int) error {
+	server := c.servers[index]
+	fault := &history.Operation{Kind: history.KindOutage, Servers: []int{index}}
+	c.begin(fault)
+	defer c.endFault(fault)
+	if c.random.IntN(3) == 0 {
+		fault.Fault = history.FaultPaused
+		return errors.Join(server.Pause(), c.sleepRandomly(ctx, c.LockTimeout), server.Resume())
+	}
+	fault.Fault = history.FaultKilled
+	server.Stop()
+	return errors.Join(c.sleepRandomly(ctx, c.LockTimeout/2), server.Restart(ctx))
+}
+
+// selectLossServer returns the server that loses data next, which is index unless the losses are
+// left to heal. They then all hit one server until the heal phase, as the other may have the only copy.
+func (r *recorder) selectLossServer(index int) int {
+	if r.SelfHeal {
+		return int((r.Seed + uint64(r.healCount)) % uint64(len(r.servers)))
+	}
+	return index
+}
+
+func (c *client) injectBitRot(ctx context.Context, index int) error {
+	index = c.selectLossServer(index)
+	fault := &history.Operation{Kind: history.KindBitRot, Servers: []int{index}}
+	c.begin(fault)
+	c.servers[index].Stop()
+	flipped, err := c.flipBits(c.getServerRoot(index))
+	fault.Diagnostics = strings.Join(flipped, " ")
+	if err := errors.Join(err, c.servers[index].Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout)); err != nil {
 		return err
 	}
-	return bench.WaitUntil(ctx, setupTimeout, func() error {
-		operation := &history.Operation{Kind: history.KindRepair, Servers: c.allServers}
-		defer c.writer.Write(operation)
-		return c.execute(operation, c.newJSONCommand(ctx, "repair", "origin")).Err()
-	})
+	return c.recoverFromLoss(ctx, fault)
+}
+
+// injectDiskLoss replaces a server's directory with, in turn, an empty one, an atomic backup and a
+// non-atomic backup.
+func (c *client) injectDiskLoss(ctx context.Context, index int) (err error) {
+	index = c.selectLossServer(index)
+	server, root := c.servers[index], c.getServerRoot(index)
+	backup := c.environment.GetPath("backup")
+	fault := &history.Operation{Kind: history.KindOldDisk, Servers: []int{index}}
+	switch c.diskLossCount % 3 {
+	case 0:
+		fault.Kind = history.KindEmptyDisk
+	case 1:
+		fault.Fault = history.FaultAtomicBackup
+		server.Stop()
+		err = errors.Join(c.copyFiles(ctx, root, backup, 0), server.Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout))
+	default:
+		fault.Fault = history.FaultNonAtomicBackup
+		err = c.copyFiles(ctx, root, backup, 2*c.LockTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	c.diskLossCount++
+	c.begin(fault)
+	server.Stop()
+	err = errors.Join(replaceDirectory(ctx, root, backup), server.Restart(ctx), c.sleepRandomly(ctx, c.LockTimeout/2))
+	if err != nil {
+		return err
+	}
+	return c.recoverFromLoss(ctx, fault)
 }

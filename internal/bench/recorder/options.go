@@ -16,6 +16,7 @@ import (
 // Values of Options.Phases.
 const (
 	phaseLoad  = "load"
+	phaseHeal  = "heal"
 	phaseDrain = "drain"
 	phaseAudit = "audit"
 )
@@ -27,6 +28,10 @@ type Options struct {
 	LockTimeout, RetryTimeout time.Duration
 	KillRate, PauseRate       float64
 	DiskLoss, BitRot          bool
+	SelfHeal                  bool
+	SFTP                      bool
+	ConnectionFaultRate       float64
+	OldBKVPath                string
 	Link                      bench.Link
 	Seed                      uint64
 	OutputPath                string
@@ -46,8 +51,13 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.RetryTimeout, "retry-timeout", 4*time.Second, "BKV_RETRY_TIMEOUT of the clients during the load phase")
 	flags.Float64Var(&o.KillRate, "kill-rate", 0.1, "fraction of remote commands that get SIGKILL")
 	flags.Float64Var(&o.PauseRate, "pause-rate", 0.05, "fraction of remote commands that get SIGSTOP for longer than the lock timeout")
-	flags.BoolVar(&o.DiskLoss, "disk-loss", false, "also restart a server with an empty or an old disk, and repair it under load")
+	flags.BoolVar(&o.DiskLoss, "disk-loss", false, "also restart a server with an empty disk or a backup, and repair it under load")
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
+	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
+	flags.BoolVar(&o.SFTP, "sftp", false, "use OpenSSH servers, behind proxies that inject connection faults")
+	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
+		"with --sftp, fraction of TCP segments at which a connection is reset, half-closed, held or black-holed")
+	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of release c79c3ca, for half of the clients")
 	o.Link = bench.GetStandardLink()
 	o.Link.Latency, o.Link.StallRate, o.Link.Stall = 10*time.Millisecond, 0.003, 3*time.Second
 	o.Link.AddFlags(flags)
@@ -56,13 +66,21 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.URLs, "urls", nil, "record against the remote at these URLs; start no server and check nothing")
 	flags.StringVar(&o.Name, "name", "c", "prefix of the client names; unique to each machine")
 	flags.StringVar(&o.RepositoryDirectory, "repositories", "", "with --urls, directory in which the clients' repositories persist between runs")
-	flags.StringSliceVar(&o.Phases, "phases", []string{phaseLoad, phaseAudit, phaseDrain, phaseAudit}, "phases to run, in order")
+	flags.StringSliceVar(&o.Phases, "phases", nil, "phases to run, in order (default: load,audit,drain,audit; "+
+		"with --self-heal, load,heal,audit for each server and then drain,audit)")
+}
+
+func (o *Options) getDefaultPhases() []string {
+	if o.SelfHeal {
+		return append(slices.Repeat([]string{phaseLoad, phaseHeal, phaseAudit}, o.ServerCount), phaseDrain, phaseAudit)
+	}
+	return []string{phaseLoad, phaseAudit, phaseDrain, phaseAudit}
 }
 
 func (o *Options) validate() error {
 	for _, phase := range o.Phases {
-		if !slices.Contains([]string{phaseLoad, phaseDrain, phaseAudit}, phase) {
-			return fmt.Errorf("--phases has %q; expected load, drain or audit", phase)
+		if !slices.Contains([]string{phaseLoad, phaseHeal, phaseDrain, phaseAudit}, phase) {
+			return fmt.Errorf("--phases has %q; expected load, heal, drain or audit", phase)
 		}
 	}
 	switch {
@@ -72,6 +90,10 @@ func (o *Options) validate() error {
 		return errors.New("--lock-timeout and --retry-timeout must be positive")
 	case (o.DiskLoss || o.BitRot) && (o.ServerCount < 2 || len(o.URLs) > 0):
 		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
+	case o.SelfHeal && !o.DiskLoss && !o.BitRot:
+		return errors.New("--self-heal requires --disk-loss or --bit-rot")
+	case o.SFTP && len(o.URLs) > 0:
+		return errors.New("--sftp starts servers, and cannot be applied with --urls")
 	case len(o.URLs) > 0 && o.OutputPath == "":
 		return errors.New("--urls requires --output, whose file \"bkv-bench check\" reads")
 	case len(o.URLs) == 0 && o.RepositoryDirectory != "":

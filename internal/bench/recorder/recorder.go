@@ -23,13 +23,16 @@ type recorder struct {
 	writer      *history.Writer
 	urls        []string
 	allServers  []int
-	servers     []*bench.Server // empty with external servers
+	servers     []server // empty with external servers
 	clients     []*client
 	// runID distinguishes the names of this run from those of earlier runs with the same Name.
 	runID     string
 	nameCount atomic.Int64
 	// hasFaults is false while every command is expected to succeed. It changes only between phases.
 	hasFaults bool
+	// diskLossCount and healCount select the kind and the server of the next loss.
+	diskLossCount, healCount int
+	unhealedLosses           []*history.Operation
 
 	mutex        sync.Mutex
 	knownCommits map[string]bool
@@ -44,7 +47,15 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	}
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
 	options.OutputPath = cmp.Or(options.OutputPath, environment.GetPath("history.jsonl"))
+	if len(options.Phases) == 0 {
+		options.Phases = options.getDefaultPhases()
+	}
 	var err error
+	if options.OldBKVPath != "" {
+		if options.OldBKVPath, err = filepath.Abs(options.OldBKVPath); err != nil {
+			return err
+		}
+	}
 	if options.RepositoryDirectory, err = filepath.Abs(cmp.Or(options.RepositoryDirectory, environment.Root)); err != nil {
 		return err
 	}
@@ -68,18 +79,19 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 // generateName returns a name that no other call in any run returns.
 func (r *recorder) generateName() string { return fmt.Sprintf("%s-%d", r.runID, r.nameCount.Add(1)) }
 
-func (r *recorder) runPhases(ctx context.Context) (err error) {
+func (r *recorder) runPhases(ctx context.Context) error {
 	r.environment.Variables = append(r.environment.Variables, "BKV_LOCK_TIMEOUT="+r.LockTimeout.String())
 	if len(r.urls) == 0 {
-		if r.servers, err = r.environment.StartRemote(ctx, "server", r.ServerCount, bench.ServerOptions{Seed: r.Seed}); err != nil {
+		if err := r.startRemote(ctx); err != nil {
 			return err
 		}
-		r.urls = bench.GetURLs(r.servers)
 	}
 	for index := range r.urls {
 		r.allServers = append(r.allServers, index)
 	}
-	phases := map[string]func(context.Context) error{phaseLoad: r.runLoad, phaseDrain: r.runDrain, phaseAudit: r.runAudit}
+	phases := map[string]func(context.Context) error{
+		phaseLoad: r.runLoad, phaseHeal: r.runHeal, phaseDrain: r.runDrain, phaseAudit: r.runAudit,
+	}
 	for _, phase := range r.Phases {
 		if err := phases[phase](ctx); err != nil {
 			return fmt.Errorf("%s phase: %w", phase, err)
@@ -93,7 +105,7 @@ func (r *recorder) runLoad(ctx context.Context) error {
 	// External servers may already be failing.
 	r.hasFaults = len(r.URLs) > 0
 	defer func() { r.hasFaults = false }()
-	if err := errors.Join(r.openClients(ctx), r.setLink(ctx, r.Link)); err != nil {
+	if err := errors.Join(r.openClients(ctx), r.enableNetworkFaults(ctx, true)); err != nil {
 		return err
 	}
 	r.hasFaults = true
@@ -121,12 +133,12 @@ func (r *recorder) runLoad(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(r.environment.WaitForMaintenance(ctx), r.setLink(ctx, bench.Link{}))
+	return errors.Join(r.environment.WaitForMaintenance(ctx), r.enableNetworkFaults(ctx, false))
 }
 
-func (r *recorder) setLink(ctx context.Context, link bench.Link) error {
+func (r *recorder) enableNetworkFaults(ctx context.Context, isEnabled bool) error {
 	for _, server := range r.servers {
-		server.Link = link
+		server.enableFaults(isEnabled)
 		if err := server.Restart(ctx); err != nil {
 			return err
 		}
@@ -139,19 +151,18 @@ func (r *recorder) runDrain(ctx context.Context) error {
 	if err := r.openClients(ctx); err != nil {
 		return err
 	}
-	return bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error {
-		c := r.clients[index]
-		for _, branch := range []string{c.getOwnBranch(), sharedBranch} {
-			if err := c.switchBranch(ctx, branch); err != nil {
-				return err
-			}
-			if _, err := c.runOnBranch(ctx, &history.Operation{Kind: history.KindSync, Servers: r.allServers}, "sync", "origin"); err != nil {
-				return err
-			}
+	err := bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error {
+		if err := r.clients[index].syncBranches(ctx, new(bench.ExitOK)); err != nil {
+			return err
 		}
-		c.verify(ctx, nil)
+		r.clients[index].verify(ctx, nil)
 		return nil
 	})
+	if err != nil || !r.DiskLoss {
+		return err
+	}
+	// This restores the second copy of a push that was in progress when a disk was lost.
+	return r.runMaintenance(ctx)
 }
 
 // openClients creates the clients' repositories, or reopens those of an earlier run.
@@ -163,6 +174,7 @@ func (r *recorder) openClients(ctx context.Context) error {
 	for index := range r.clients {
 		r.clients[index] = r.newClient(r.RepositoryDirectory, fmt.Sprint(r.Name, index))
 		r.clients[index].isLazy = index%4 == 3
+		r.clients[index].selectBuild((index+index/4)%2 == 0) // half of the full clones, and half of the lazy ones
 	}
 	if !r.clients[0].isSetUp() {
 		if err := r.createSharedBranch(ctx); err != nil {
@@ -193,7 +205,7 @@ func (r *recorder) createSharedBranch(ctx context.Context) error {
 // initClient creates a temporary repository with one root commit on branch.
 func (r *recorder) initClient(ctx context.Context, branch string) (*client, error) {
 	c := r.newClient(r.environment.Root, r.generateName())
-	if err := errors.Join(c.Init(ctx), c.runLocal(ctx, append([]string{"remote", "add", "origin"}, r.urls...)...)); err != nil {
+	if err := c.initWithRemote(ctx); err != nil {
 		return nil, err
 	}
 	if branch != sharedBranch {

@@ -1,0 +1,73 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+)
+
+// healingClientCount is the number of clients that sync in the heal phase. The branches of all others
+// can return to a server only by maintenance.
+const healingClientCount = 2
+
+// recoverFromLoss does what an operator does after a server has lost data. With SelfHeal that is
+// nothing, except to admit an empty directory, and the fault lasts until the end of the heal phase.
+func (c *client) recoverFromLoss(ctx context.Context, fault *history.Operation) error {
+	if c.SelfHeal {
+		c.unhealedLosses = append(c.unhealedLosses, fault)
+		if fault.Kind == history.KindEmptyDisk {
+			return c.runFromNewRepository(ctx, history.KindAdmit, "repair", "origin", "--start")
+		}
+		return nil
+	}
+	defer c.endFault(fault)
+	if fault.Kind == history.KindBitRot {
+		return c.repairFromClones(ctx)
+	}
+	return c.runFromNewRepository(ctx, history.KindRepair, "repair", "origin")
+}
+
+// runFromNewRepository repeats a command in a new, empty repository until it succeeds.
+func (c *client) runFromNewRepository(ctx context.Context, kind history.Kind, args ...string) error {
+	if err := errors.Join(os.RemoveAll(c.Directory), c.initWithRemote(ctx)); err != nil {
+		return err
+	}
+	return bench.WaitUntil(ctx, setupTimeout, func() error {
+		operation := &history.Operation{Kind: kind, Servers: c.allServers, ExpectedExitCode: anyExitCode}
+		defer c.writer.Write(operation)
+		return c.execute(operation, c.newJSONCommand(ctx, args...)).Err()
+	})
+}
+
+// runHeal ends the losses that no operator has repaired, with ordinary syncs and "bkv maintain" only.
+func (r *recorder) runHeal(ctx context.Context) error {
+	if err := r.openClients(ctx); err != nil {
+		return err
+	}
+	for _, c := range r.clients[:min(healingClientCount, len(r.clients))] {
+		if err := c.syncBranches(ctx, anyExitCode); err != nil {
+			return err
+		}
+	}
+	if err := r.runMaintenance(ctx); err != nil {
+		return err
+	}
+	for _, fault := range r.unhealedLosses {
+		r.endFault(fault)
+	}
+	r.unhealedLosses = nil
+	r.healCount++
+	return nil
+}
+
+// runMaintenance runs "bkv maintain" in a repository that has no data of its own to contribute.
+func (r *recorder) runMaintenance(ctx context.Context) error {
+	if err := r.environment.WaitForMaintenance(ctx); err != nil {
+		return err
+	}
+	maintainer := r.newClient(r.environment.Root, r.generateName())
+	return maintainer.runFromNewRepository(ctx, history.KindMaintain, "maintain", "origin")
+}

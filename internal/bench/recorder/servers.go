@@ -1,0 +1,148 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+	"github.com/cuvela/bkv/internal/sshtest"
+)
+
+// server is one of the run's own servers. Its methods must not be called concurrently.
+type server interface {
+	Stop()
+	Restart(ctx context.Context) error
+	Pause() error
+	Resume() error
+	// enableFaults selects whether the network has faults after the next Restart.
+	enableFaults(isEnabled bool)
+}
+
+// getServerRoot returns the directory that a server serves.
+func (r *recorder) getServerRoot(index int) string {
+	return r.environment.GetPath(fmt.Sprint("server-", index))
+}
+
+// startRemote starts the servers and creates the remote, with the older build if the run has one.
+func (r *recorder) startRemote(ctx context.Context) error {
+	startServers := r.startHTTPServers
+	if r.SFTP {
+		startServers = r.startSFTPServers
+	}
+	if err := startServers(); err != nil {
+		return err
+	}
+	creator := r.newClient(r.environment.Root, ".")
+	creator.selectBuild(true)
+	_, err := creator.Run(ctx, append([]string{"remote", "init"}, r.urls...)...)
+	return err
+}
+
+type httpServer struct {
+	*bench.Server
+	faultyLink bench.Link
+}
+
+func (r *recorder) startHTTPServers() error {
+	for index := range r.ServerCount {
+		options := bench.ServerOptions{Root: r.getServerRoot(index), Seed: r.Seed + uint64(index)<<32}
+		started, err := r.environment.StartServer(fmt.Sprint("server-", index), options)
+		if err != nil {
+			return err
+		}
+		r.servers = append(r.servers, httpServer{Server: started, faultyLink: r.Link})
+		r.urls = append(r.urls, started.URL)
+	}
+	return nil
+}
+
+func (s httpServer) enableFaults(isEnabled bool) {
+	s.Link = bench.Link{}
+	if isEnabled {
+		s.Link = s.faultyLink
+	}
+}
+
+// sftpServer is an sshd that clients reach through a proxy. Stopping or pausing the proxy affects
+// the established sessions too, which are separate processes of sshd.
+type sftpServer struct {
+	sshd         *sshtest.Server
+	proxy        *sshtest.Proxy
+	faultyConfig sshtest.ProxyConfig
+	hasFaults    bool
+}
+
+func (r *recorder) startSFTPServers() error {
+	var peer *sshtest.Server
+	for index := range r.ServerCount {
+		sshd, err := sshtest.Start(sshtest.Config{Peer: peer, Directives: []string{"MaxStartups 1000"}})
+		if err != nil {
+			return err
+		}
+		r.environment.AddCleanup(func() { sshd.Close() })
+		proxy, err := sshd.StartProxy(sshtest.ProxyConfig{})
+		if err != nil {
+			return err
+		}
+		started := &sftpServer{sshd: sshd, proxy: proxy, faultyConfig: r.newProxyConfig(index)}
+		r.environment.AddCleanup(started.Stop)
+		r.servers = append(r.servers, started)
+		r.urls = append(r.urls, proxy.GetURL(r.getServerRoot(index)))
+		peer = sshd
+	}
+	r.environment.Variables = append(r.environment.Variables, peer.GetEnvironment()...)
+	return nil
+}
+
+// newProxyConfig returns the link to a server during the load. Each of its faults is recorded.
+func (r *recorder) newProxyConfig(index int) sshtest.ProxyConfig {
+	return sshtest.ProxyConfig{
+		RoundTripTime: r.Link.Latency,
+		Bandwidth:     r.Link.Bandwidth,
+		Seed:          r.Seed + uint64(index)<<32,
+		Faults:        []sshtest.Fault{sshtest.FaultReset, sshtest.FaultHalfClose, sshtest.FaultHold, sshtest.FaultBlackHole},
+		FaultRate:     r.ConnectionFaultRate,
+		HoldDuration:  r.Link.Stall,
+		OnFault: func(fault sshtest.Fault) {
+			now := time.Now()
+			r.writer.Write(&history.Operation{
+				ID: r.generateName(), Kind: history.KindConnection, Servers: []int{index}, Fault: string(fault),
+				Start: now, End: now,
+			})
+		},
+	}
+}
+
+func (s *sftpServer) enableFaults(isEnabled bool) { s.hasFaults = isEnabled }
+
+func (s *sftpServer) Stop() { s.proxy.Close() }
+
+func (s *sftpServer) Restart(ctx context.Context) error {
+	s.Stop()
+	var config sshtest.ProxyConfig
+	if s.hasFaults {
+		s.faultyConfig.Seed++
+		config = s.faultyConfig
+	}
+	config.ListenAddress = s.proxy.Address
+	// An outgoing connection can occupy the port while the proxy is down.
+	return bench.WaitUntil(ctx, setupTimeout, func() error {
+		proxy, err := s.sshd.StartProxy(config)
+		if err == nil {
+			s.proxy = proxy
+		}
+		return err
+	})
+}
+
+func (s *sftpServer) Pause() error {
+	s.proxy.Pause()
+	return nil
+}
+
+func (s *sftpServer) Resume() error {
+	s.proxy.Resume()
+	return nil
+}
