@@ -25,6 +25,8 @@ func startTestRemote(t *testing.T, serverCount int) *testRemote {
 	t.Helper()
 	remote := &testRemote{t: t}
 	remote.options.Remote = RemoteOptions{RetryTimeout: 10 * time.Second, OnWarning: func(message string) { t.Log("warning:", message) }}
+	// Maintenance runs only inline, so that it does not race with a test's changes to the servers' files.
+	remote.options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	for range serverCount {
 		root := t.TempDir()
 		server := mustReturn(fileserver.Start(fileserver.Config{Root: root}))

@@ -76,6 +76,12 @@ func startMeteredRemote(t *testing.T) *meteredRemote {
 			return meteredTransport{local.NewUnsynced(root, transport.Options{OnReceive: onReceive}), m}, nil
 		}
 	}}
+	// A step ends before its push returns, so that it adds nothing to the counts of later operations.
+	m.options.Remote.StartUpkeep = func(directory, remoteName string, _ time.Duration) error {
+		repository := mustReturn(Open(directory, m.options))
+		defer repository.Close()
+		return repository.newMaintenanceRunner(remoteName).RunInline(t.Context())
+	}
 	mustSucceed(InitRemote(t.Context(), m.roots, m.options.Remote))
 	return m
 }

@@ -22,7 +22,6 @@ type lazyObjects struct {
 	// lastIsLazy is the last result of isLazy. Another process can turn it from false to true.
 	lastIsLazy     atomic.Pointer[bool]
 	unflushedBytes atomic.Int64
-	upkeep         sync.WaitGroup
 
 	mutex       sync.Mutex
 	sessions    []*mirror.Session
@@ -170,10 +169,9 @@ func (r *Repository) indexCommits(ctx context.Context, heads ...Hash) {
 	}
 }
 
-// closeRemotes waits for upkeep, closes the connections to servers, and keeps what was downloaded.
+// closeRemotes closes the connections to servers, and keeps what was downloaded.
 func (r *Repository) closeRemotes() error {
 	objects := r.getLazyObjects()
-	objects.upkeep.Wait()
 	for _, session := range objects.sessions {
 		session.Close()
 	}

@@ -125,9 +125,6 @@ func (t *transfer) push(ctx context.Context, heads []remote.Head, mode remote.Pu
 	if trackErr := t.trackPushed(ctx, heads, result.Status); trackErr != nil {
 		t.repository.options.Remote.warn("cannot update the remote branches: " + trackErr.Error())
 	}
-	if result.IsUpkeepDue {
-		t.startUpkeep(ctx, result)
-	}
 	return result, err
 }
 

@@ -42,9 +42,9 @@ type RemoteOptions struct {
 	OnProgress func(transferredBytes, totalBytes int64)
 	// OnWarning, if not nil, is called concurrently for problems that do not make an operation fail.
 	OnWarning func(message string)
-	// StartUpkeep, if not nil, is called when a push has made a step of upkeep due. It arranges, without
-	// waiting, for MaintainStep to be called on the repository after delay. The default is a
-	// goroutine, which Close waits for.
+	// StartUpkeep, if not nil, is called when a transfer has made a maintenance step due. It arranges,
+	// without waiting, for MaintainStep to be called on the repository after delay. The default is a
+	// goroutine, which Close cancels. If steps keep failing to run, a transfer ends with a short one itself.
 	StartUpkeep func(directory, remoteName string, delay time.Duration) error
 
 	adjustEnvironment func(*remote.Environment) // nil except in tests, which replace the network
@@ -144,6 +144,8 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	if err != nil {
 		return TransferCounters{}, err
 	}
+	var need mirror.MaintenanceNeed
+	defer func(name string) { r.scheduleMaintenance(ctx, name, need) }(target.Name) // after unlock
 	unlock, err := r.store.Lock(ctx, getRemoteLock(target.Name))
 	if err != nil {
 		return TransferCounters{}, err
@@ -159,6 +161,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	defer session.Close()
 	before := r.getLazyObjects().getCounters()
 	err = run(&transfer{Session: session, repository: r, remote: target})
+	need = session.TakeMaintenanceNeed()
 	counters := r.getLazyObjects().getCounters().Subtract(before)
 	counters.Add(session.GetCounters())
 	return counters, err

@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 )
 
 // halveDataFiles truncates each data file of a server to half its size.
@@ -54,7 +53,6 @@ func TestShortPackGivesItsServerTheStaleFlag(t *testing.T) {
 		for commandName, runCommand := range commands {
 			t.Run(lossName+", "+commandName, func(t *testing.T) {
 				servers := startRepairRemote(t, 2)
-				servers.disableMaintenance()
 				author := servers.cloneFrom()
 				commitRandomValues(t, author, "first", 1, 100)
 				expectPush(t, author, PushSaved, nil)
@@ -69,7 +67,6 @@ func TestShortPackGivesItsServerTheStaleFlag(t *testing.T) {
 
 func TestRepairedShortPackIsALossOnlyIfItShrinksAgain(t *testing.T) {
 	servers := startRepairRemote(t, 2)
-	servers.disableMaintenance()
 	lab := servers.cloneFrom()
 	for _, prefix := range []string{"first", "second", "third"} {
 		commitRandomValues(t, lab, prefix, 1, 1000)
@@ -95,9 +92,4 @@ func TestRepairedShortPackIsALossOnlyIfItShrinksAgain(t *testing.T) {
 	expectRepair(t, lab, RepairOptions{}, nil)
 	expectHealth(ServerHealthy)
 	servers.expectOnEachServer(lab, "main")
-}
-
-// disableMaintenance makes later clones ignore the requests for background maintenance.
-func (r *testRemote) disableMaintenance() {
-	r.options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 }

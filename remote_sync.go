@@ -157,18 +157,11 @@ type syncRun struct {
 	// The merges since the last commit of another writer have moved the local branch from unmergedHead
 	// to mergedHead.
 	unmergedHead, mergedHead Hash
-	// lastPush has IsUpkeepDue set if a refused push has made upkeep due.
-	lastPush mirror.PushResult
 }
 
 func (s *syncRun) run(ctx context.Context) error {
 	name := branchNamespace + s.branch
 	s.queue = s.NewOfferQueue(name)
-	defer func() {
-		if s.lastPush.IsUpkeepDue && s.result.Status == PushSaved {
-			s.startUpkeep(ctx, s.lastPush)
-		}
-	}()
 	for refusalCounts := map[Hash]int{}; ; {
 		mode, err := s.pull(ctx)
 		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
@@ -212,9 +205,6 @@ func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode remote.Pu
 	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
 		s.result.Status = PushSaved
 	}
-	pushed.IsUpkeepDue = s.lastPush.IsUpkeepDue || (pushed.IsUpkeepDue && pushed.Status == PushRefused)
-	pushed.IsCrowded = true
-	s.lastPush = pushed
 	return pushed.WasRefused && ctx.Err() == nil, err
 }
 

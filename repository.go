@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
@@ -47,6 +48,7 @@ type Repository struct {
 	graph     *graph.Graph
 	objects   object.ReadWriter
 	options   Options
+	scheduler *maintenance.Scheduler
 }
 
 func getStoreDirectory(directory string) string {
@@ -80,7 +82,7 @@ func Open(directory string, options Options) (*Repository, error) {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
-	r := &Repository{directory: directory, store: localStore, options: options}
+	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
 	r.objects = r.newObjectAccess()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
 	return r, nil
@@ -105,8 +107,10 @@ func FindRepository(start string) (string, error) {
 // Directory returns the absolute path of the repository's directory.
 func (r *Repository) Directory() string { return r.directory }
 
-// Close releases the repository's files and connections. No other call may be in progress.
+// Close cancels background maintenance, and releases the repository's files and connections.
+// No other call may be in progress.
 func (r *Repository) Close() error {
+	r.scheduler.Close()
 	err := r.closeRemotes()
 	r.graph.Close()
 	return errors.Join(err, r.store.Close())

@@ -31,6 +31,7 @@ func (s *testShell) runScript(script string) string {
 	var stderr bytes.Buffer
 	command := exec.CommandContext(s.Context(), "sh", "-c", script)
 	command.Dir, command.Stderr, command.Env = s.directory, &stderr, append(os.Environ(), s.environment...)
+	command.Env = append(command.Env, "BKV_NO_DETACH=1")
 	stdout, err := command.Output()
 	if err != nil {
 		s.Fatalf("%v\n%s%s", err, stdout, &stderr)

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ func (a *app) readOptions() (bkv.Options, error) {
 		SSHKeyPath:     os.Getenv("BKV_SSH_KEY"),
 		KnownHostsPath: os.Getenv("BKV_KNOWN_HOSTS"),
 		OnWarning:      a.printWarning,
-		StartUpkeep:    startDetachedUpkeep,
+		StartUpkeep:    startDetachedMaintenance,
 	}
 	if label := a.transferLabel; label != "" && a.showsProgress() {
 		remote.OnProgress = func(transferredBytes, totalBytes int64) {
@@ -28,7 +29,13 @@ func (a *app) readOptions() (bkv.Options, error) {
 	} else if a.logsProgress && !a.quiet {
 		remote.OnProgress = a.newProgressLogger(label)
 	}
-	var err error
+	isInlineOnly, err := readBoolean("BKV_NO_DETACH")
+	if err != nil {
+		return bkv.Options{}, err
+	}
+	if isInlineOnly {
+		remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	}
 	if remote.AllowPartial, err = a.readAllowPartial(); err != nil {
 		return bkv.Options{}, err
 	}
@@ -36,6 +43,19 @@ func (a *app) readOptions() (bkv.Options, error) {
 		remote.RetryTimeout, err = readDuration("BKV_RETRY_TIMEOUT")
 	}
 	return bkv.Options{Author: os.Getenv("BKV_AUTHOR"), Remote: remote}, err
+}
+
+// readBoolean returns the value of an environment variable, or false if it is not set.
+func readBoolean(name string) (bool, error) {
+	text := os.Getenv(name)
+	if text == "" {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, newUsageError("%s is %q; expected 1 or 0", name, text)
+	}
+	return value, nil
 }
 
 // readDuration returns the value of an environment variable, or 0 if it is not set.
@@ -51,9 +71,9 @@ func readDuration(name string) (time.Duration, error) {
 	return max(duration, time.Nanosecond), nil // in RemoteOptions, 0 selects the default
 }
 
-// startDetachedUpkeep starts `bkv maintain --step` as a process that outlives this one, so that
-// upkeep adds nothing to the time of a push.
-func startDetachedUpkeep(directory, remoteName string, delay time.Duration) error {
+// startDetachedMaintenance starts `bkv maintain --step` as a process that outlives this one, so that
+// maintenance adds nothing to the time of a push.
+func startDetachedMaintenance(directory, remoteName string, delay time.Duration) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err

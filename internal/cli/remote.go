@@ -236,7 +236,7 @@ func newMaintainCommand(a *app) *cobra.Command {
 	var delay time.Duration
 	command := &cobra.Command{
 		Use:   "maintain [REMOTE]",
-		Short: "Do all upkeep now, locally and on the remotes",
+		Short: "Do all maintenance now, locally and on the remotes",
 		Long: `Merge the local object index, and rebuild it if it is damaged. On REMOTE, or on every remote, write a
 checkpoint, complete the object index and roll back abandoned pushes. Pushes do this in small steps
 by themselves, so it is rarely needed.`,
@@ -244,14 +244,14 @@ by themselves, so it is rarely needed.`,
 		Args:              acceptArguments(0, 1),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
 	}
-	command.Flags().BoolVar(&isStep, "step", false, "do only one bounded step on REMOTE, as a push does in the background")
+	command.Flags().BoolVar(&isStep, "step", false, "run only the bounded steps that are due on REMOTE, as a push does in the background")
 	command.Flags().DurationVar(&delay, "delay", 0, "wait for `DURATION` first")
 	run := a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		if isStep {
 			return a.printResult(struct{}{}, repository.MaintainStep(ctx, getArgument(args, 0, "")), nil)
 		}
 		counters, err := repository.Maintain(ctx, getArgument(args, 0, ""))
-		return a.printResult(counters, err, func() { a.printSummary("Upkeep is complete") })
+		return a.printResult(counters, err, func() { a.printSummary("Maintenance is complete") })
 	})
 	command.RunE = a.withSignals(func(command *cobra.Command, args []string) error {
 		if err := sleep(command.Context(), delay); err != nil {

@@ -126,6 +126,8 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 		formatCount(server.RefCount, "ref"), formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch)
 	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
 	a.printRepairProgress(server)
+	a.printf("  the checkpoint is %s behind the length record, and the object index %s\n",
+		formatBytes(server.CheckpointLagBytes), formatBytes(server.IndexLagBytes))
 	if len(server.BehindRefs) > 0 {
 		a.printf("  behind on %s; the clients copy that, or run `bkv maintain`\n", formatRefNames(server.BehindRefs))
 	}

@@ -42,7 +42,6 @@ type watcher struct {
 	logger       *slog.Logger
 	failureCount int  // consecutive
 	hasSynced    bool // at least once
-	isUpkeepDue  bool
 	// isRejected is set while no server accepts the credentials. A new commit does not start a sync then.
 	isRejected bool
 }
@@ -69,10 +68,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	var err error
 	w.repository, err = a.openRepository(func(options *bkv.Options) {
 		options.Remote.OnWarning = func(message string) { w.logger.Warn("warning", "detail", message) }
-		options.Remote.StartUpkeep = func(string, string, time.Duration) error {
-			w.isUpkeepDue = true
-			return nil
-		}
+		options.Remote.StartUpkeep = nil
 	})
 	if err != nil {
 		return err
@@ -87,6 +83,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		return err
 	}
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
+	defer w.startMaintenance(ctx)()
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
 		head, _ := w.repository.GetCurrentBranch() // Sync reports an error of the store
@@ -130,16 +127,10 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	return delay - delay/4 + rand.N(delay/2+1)
 }
 
-// waitForCommit does any due upkeep, and returns after delay, or once the current branch is no longer head.
+// waitForCommit returns after delay, or once the current branch is no longer head.
 func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
 	deadline := time.Now().Add(delay)
 	for sleep(ctx, min(time.Until(deadline), commitPollInterval)) == nil {
-		if w.isUpkeepDue {
-			w.isUpkeepDue = false
-			if err := w.repository.MaintainStep(ctx, w.options.Remote); err != nil && ctx.Err() == nil {
-				w.logger.Warn("upkeep failed", "error", err.Error())
-			}
-		}
 		current, err := w.repository.GetCurrentBranch()
 		hasNewCommit := err == nil && current != head
 		if (hasNewCommit && !w.isRejected) || !time.Now().Before(deadline) {

@@ -71,6 +71,7 @@ func (s *Session) loadRefs(ctx context.Context, patterns Patterns) (serverRefs, 
 		s.markLosses(ctx)
 		return nil, s.getFailure(ctx)
 	}
+	s.recordLag(refs)
 	return refs, nil
 }
 

@@ -36,6 +36,8 @@ type Session struct {
 	config  Config
 	local   remote.Local
 	members []*member
+	// maintenanceNeed accumulates until TakeMaintenanceNeed.
+	maintenanceNeed MaintenanceNeed
 }
 
 type member struct {

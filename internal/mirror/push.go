@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -43,12 +42,6 @@ type PushResult struct {
 	Status Status
 	// WasRefused is set if some server refused, so that only a merge can complete the push.
 	WasRefused bool
-	// IsUpkeepDue asks the caller to run a step of Maintain, without making anyone wait for it.
-	IsUpkeepDue bool
-	// IsCrowded is set if other clients pushed at the same time.
-	IsCrowded bool
-	// Latency is the time of a request to the slowest server that answered.
-	Latency time.Duration
 }
 
 // pairPush is one call of Push.
@@ -252,9 +245,7 @@ func (p *pairPush) getResult(ctx context.Context) (PushResult, error) {
 		if current.status == remote.Saved {
 			result.Status = Saved
 		}
-		result.IsUpkeepDue = result.IsUpkeepDue || current.IsUpkeepDue()
-		result.IsCrowded = result.IsCrowded || current.ForeignCommitCount > 0
-		result.Latency = max(result.Latency, m.Client.GetTiming().FirstLatency)
+		p.recordMaintenanceNeed(m)
 	}
 
 	switch {

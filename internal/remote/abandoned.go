@@ -94,8 +94,8 @@ func (s *Server) listExpiredLocks(activity *Activity, now time.Time) (names []st
 	return names
 }
 
-// HasUndecidedPushes reports whether the last RollBackAbandoned has left work for RollBackUndecided.
-func (s *Server) HasUndecidedPushes() bool { return len(s.undecided.activities) > 0 }
+// hasUndecidedPushes reports whether the last RollBackAbandoned has left work for RollBackUndecided.
+func (s *Server) hasUndecidedPushes() bool { return len(s.undecided.activities) > 0 }
 
 // RollBackUndecided completes the last RollBackAbandoned on a server whose file times do not advance, so
 // that no lock ever looks old. It waits for the lock timeout, and rolls back the pushes whose packs and

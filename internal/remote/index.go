@@ -11,13 +11,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-const (
-	// maxIndexedTableBytes bounds the object tables that are added to the index at once: about 400,000 entries.
-	maxIndexedTableBytes = 16 << 20
-	// maxAdditionCount bounds the additions in one step of upkeep. With one, a large push would leave
-	// most of its objects to be searched table by table.
-	maxAdditionCount = 8
-)
+// maxIndexedTableBytes bounds the object tables that are added to the index at once: about 400,000 entries.
+const maxIndexedTableBytes = 16 << 20
 
 var errEndOfRange = errors.New("end of the requested range")
 
@@ -99,8 +94,8 @@ func (s *Server) listNamedSlices(ctx context.Context, from objectindex.Cursor, e
 }
 
 // extendIndex adds the slices committed between from and the durable position at endOffset to index.
-// With isBounded it stops after maxAdditionCount additions.
-func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from objectindex.Cursor, endOffset int64, isBounded bool) error {
+// After the first entry with slices, it stops where their tables exceed budget.
+func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from objectindex.Cursor, endOffset int64, budget *linkBudget) error {
 	if from.Offset >= endOffset {
 		return nil
 	}
@@ -109,10 +104,10 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 		return err
 	}
 	var (
-		committed     []lengthlog.Slice
-		tableBytes    int64
-		to            = from
-		additionCount int
+		committed  []lengthlog.Slice
+		tableBytes int64
+		to         = from
+		hasAdded   bool
 	)
 	addStep := func() error {
 		entries, err := s.ReadTables(ctx, committed)
@@ -124,17 +119,20 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 	}
 	err = s.ScanRecords(ctx, getPosition(from), endOffset, func(record *lengthlog.Record) error {
 		if tableBytes >= maxIndexedTableBytes {
-			if additionCount++; isBounded && additionCount == maxAdditionCount {
-				return errEndOfRange
-			}
 			if err := addStep(); err != nil {
 				return err
 			}
 		}
 		if state.HasCommitted(record) {
+			var addedBytes int64
 			for _, slice := range record.Slices {
-				committed, tableBytes = append(committed, slice), tableBytes+slice.TableLength
+				addedBytes += slice.TableLength
 			}
+			if !budget.spendBytes(ctx, addedBytes) && hasAdded {
+				return errEndOfRange
+			}
+			committed, tableBytes = append(committed, record.Slices...), tableBytes+addedBytes
+			hasAdded = hasAdded || addedBytes > 0
 		}
 		if position := record.After.Position; position.Offset <= endOffset {
 			to = newCursor(position)

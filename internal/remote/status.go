@@ -6,7 +6,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// Usage describes a server's packs and locks.
+// Usage describes a server's packs, locks and derived files.
 type Usage struct {
 	PackCount      int   `json:"pack_count"`
 	CommittedBytes int64 `json:"committed_bytes"`
@@ -17,6 +17,10 @@ type Usage struct {
 	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
 	LockCount      int `json:"lock_count"`
 	StaleLockCount int `json:"stale_lock_count"`
+	// CheckpointLagBytes and IndexLagBytes are the bytes of the length record after the latest checkpoint,
+	// and after the end of the object index. Maintenance keeps both at a few KiB.
+	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
+	IndexLagBytes      int64 `json:"index_lag_bytes"`
 }
 
 // ReadUsage lists the packs and locks. It writes nothing, so it judges the age of a lock by this
@@ -46,6 +50,12 @@ func (s *Server) ReadUsage(ctx context.Context) (usage Usage, err error) {
 			usage.PackCount, usage.CommittedBytes = usage.PackCount+1, usage.CommittedBytes+pack.Data+pack.Index
 		}
 	}
+	index, err := s.OpenIndex(ctx)
+	if err != nil {
+		return usage, err
+	}
+	usage.CheckpointLagBytes = s.getTailLength()
+	usage.IndexLagBytes = max(s.GetSummary().Position.Offset-index.GetCursor().Offset, 0)
 	shortPacks, err := s.findShortPacks(ctx, activities)
 	if err != nil {
 		return usage, err

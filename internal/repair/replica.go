@@ -161,5 +161,9 @@ func (r *replica) flagLoss(ctx context.Context, err error) error {
 }
 
 func (r *replica) rollBackAbandoned(ctx context.Context) error {
-	return r.flagLoss(ctx, r.server.RollBackAbandoned(ctx, true))
+	err := r.server.RollBackAbandoned(ctx, true)
+	if err == nil {
+		err = r.server.RollBackUndecided(ctx)
+	}
+	return r.flagLoss(ctx, err)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // Options configure Generate.
@@ -80,10 +81,10 @@ func pushAll(ctx context.Context, environment *bench.Environment, options Option
 				return err
 			case upkeep.TryLock():
 				defer upkeep.Unlock()
-				return pusher.session.MaintainLoaded(ctx, false)
+				return pusher.session.Maintain(ctx, remote.MaintenanceScope{Duration: time.Minute})
 			case checkpoint.TryLock():
 				defer checkpoint.Unlock()
-				return pusher.session.WriteCheckpoints(ctx)
+				return pusher.session.Maintain(ctx, remote.MaintenanceScope{OnlyCheckpoint: true})
 			}
 			return nil
 		})

@@ -116,9 +116,9 @@ func (l *lab) pushNextCommit(ctx context.Context) (isUpkeepDue bool, err error) 
 	if err := l.commitKeys(ctx, branch, keys); err != nil {
 		return false, err
 	}
-	result, err := l.session.Push(ctx, mirror.PushRequest{Heads: []remote.Head{{Name: lengthlog.BranchPrefix + branch, Commit: l.headHash}}})
+	_, err = l.session.Push(ctx, mirror.PushRequest{Heads: []remote.Head{{Name: lengthlog.BranchPrefix + branch, Commit: l.headHash}}})
 	if err != nil {
 		return false, fmt.Errorf("push commit %d of %s: %w", l.head.Generation, branch, err)
 	}
-	return result.IsUpkeepDue, nil
+	return l.session.TakeMaintenanceNeed().IsDue, nil
 }

@@ -1,0 +1,155 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+const (
+	// backgroundDuration and inlineDuration are about how long each part of a step may use the link.
+	backgroundDuration = 20 * time.Second
+	inlineDuration     = 3 * time.Second
+	// maxSeriesDuration is the time after which RunSteps starts no further step.
+	maxSeriesDuration = 10 * time.Minute
+
+	// A step is cancelled once it has overlapped a transfer for minOverlap. Each cancellation in a row
+	// doubles that, up to maxOverlap, so that frequent transfers do not starve maintenance.
+	minOverlap           = 500 * time.Millisecond
+	maxOverlap           = 8 * time.Second
+	transferPollInterval = 100 * time.Millisecond
+)
+
+var errYielded = errors.New("maintenance has yielded the link to a transfer")
+
+// Store is the part of the local repository that a Runner uses.
+type Store interface {
+	mirror.Files
+	TryLock(name string) (unlock func(), err error)
+}
+
+// Runner runs the steps for one remote of one repository. Across all processes, one step runs at a time.
+type Runner struct {
+	Store Store
+	// TransferLock names the lock of Store that the remote's pushes and fetches hold.
+	TransferLock string
+	// OpenSession returns a session that needs no lock.
+	OpenSession func() (*mirror.Session, error)
+}
+
+// getName returns the name of the Runner's lock and of its file.
+func (r *Runner) getName() string { return "maintenance-" + r.TransferLock }
+
+// RunSteps runs a step, and further ones for up to maxSeriesDuration while work remains. It yields to
+// transfers, and reports whether work still remains.
+func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
+	err = r.runExclusively(ctx, func(session *mirror.Session) error {
+		if session.IsLeftToLaterPush(ctx) {
+			return nil
+		}
+		scope := remote.MaintenanceScope{Duration: backgroundDuration, MayWait: true}
+		hasMore, err = r.repeatStep(ctx, func(ctx context.Context) (bool, error) { return r.runStep(ctx, session, scope) })
+		return err
+	})
+	return hasMore, err
+}
+
+// RunInline runs one short step, for a caller that waits for it.
+func (r *Runner) RunInline(ctx context.Context) error {
+	return r.runExclusively(ctx, func(session *mirror.Session) error {
+		_, err := r.runYielding(ctx, minOverlap, func(ctx context.Context) (bool, error) {
+			return r.runStep(ctx, session, remote.MaintenanceScope{Duration: inlineDuration})
+		})
+		if errors.Is(err, errYielded) {
+			return nil
+		}
+		return err
+	})
+}
+
+// runExclusively calls run with a new session, unless another step is running in this repository.
+func (r *Runner) runExclusively(ctx context.Context, run func(*mirror.Session) error) error {
+	unlock, err := r.Store.TryLock(r.getName())
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer unlock()
+	session, err := r.OpenSession()
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	err = run(session)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	r.updateHistory(func(h *history) { h.UnservedCount = 0 })
+	return err
+}
+
+// A stepFunc runs one step, and reports whether another should follow at once.
+type stepFunc func(context.Context) (hasMore bool, err error)
+
+func (r *Runner) repeatStep(ctx context.Context, step stepFunc) (hasMore bool, err error) {
+	deadline, overlap := time.Now().Add(maxSeriesDuration), minOverlap
+	for {
+		hasMore, err = r.runYielding(ctx, overlap, step)
+		if errors.Is(err, errYielded) {
+			overlap = min(2*overlap, maxOverlap)
+			hasMore, err = true, r.waitUntilIdle(ctx, deadline)
+		} else {
+			overlap = minOverlap
+		}
+		if !hasMore || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return hasMore, err
+		}
+	}
+}
+
+// runYielding runs step, and cancels it with errYielded once a transfer has run for overlap.
+func (r *Runner) runYielding(ctx context.Context, overlap time.Duration, step stepFunc) (hasMore bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel(nil)
+	monitor.Go(func() {
+		for lastIdleTime := time.Now(); reliable.Sleep(ctx, transferPollInterval) == nil; {
+			if !r.isTransferRunning() {
+				lastIdleTime = time.Now()
+			} else if time.Since(lastIdleTime) >= overlap {
+				cancel(errYielded)
+			}
+		}
+	})
+	hasMore, err = step(ctx)
+	if ctx.Err() != nil {
+		return false, context.Cause(ctx)
+	}
+	return hasMore, err
+}
+
+// waitUntilIdle returns once no transfer is running, or at deadline.
+func (r *Runner) waitUntilIdle(ctx context.Context, deadline time.Time) error {
+	for r.isTransferRunning() && time.Now().Before(deadline) {
+		if err := reliable.Sleep(ctx, transferPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Runner) isTransferRunning() bool {
+	unlock, err := r.Store.TryLock(r.TransferLock)
+	if err == nil {
+		unlock()
+	}
+	return errors.Is(err, vfs.ErrLocked)
+}
