@@ -71,10 +71,10 @@ func (l Location) getKey() locationKey {
 	return key
 }
 
-// listContainers returns the row of a cell, or the objects around a field.
+// listContainers returns the objects around a field.
 func (l Location) listContainers() []Location {
 	if l.Field == nil {
-		return []Location{{Row: l.Row, Occurrence: l.Occurrence}}
+		return nil
 	}
 	var containers []Location
 	for pointer := jsontext.Pointer(*l.Field); pointer != ""; {
@@ -139,28 +139,34 @@ type decision struct {
 	isExact bool
 	// isRestored is set if a deleted row or column gets the base's cells, without the heads' edits.
 	isRestored bool
+	// isRenameDeletion is set if a rename of the row or column counts as a deletion and an addition.
+	isRenameDeletion bool
 }
 
 // resolver gives a merge the decisions made so far, and collects the conflicts that have none.
 type resolver struct {
 	decisions map[locationKey]decision
-	// containers holds the rows and JSON objects that contain a decided element.
+	// containers holds the JSON objects that contain a decided field.
 	containers map[locationKey]bool
 	conflicts  []Conflict
 	isListed   map[locationKey]bool
+	// columnRenames holds the certain renames of earlier heads. Later edits can hide them in the merged table.
+	columnRenames renameSet
 }
 
 func newResolver() *resolver {
 	return &resolver{
-		decisions:  map[locationKey]decision{},
-		containers: map[locationKey]bool{},
-		isListed:   map[locationKey]bool{},
+		decisions:     map[locationKey]decision{},
+		containers:    map[locationKey]bool{},
+		isListed:      map[locationKey]bool{},
+		columnRenames: renameSet{},
 	}
 }
 
-func (r *resolver) addDecision(location Location, decided decision) {
-	r.decisions[location.getKey()] = decided
-	for _, container := range location.listContainers() {
+func (r *resolver) addDecision(conflict Conflict, decided decision) {
+	decided.isRenameDeletion = conflict.isRenameDeletion
+	r.decisions[conflict.getKey()] = decided
+	for _, container := range conflict.listContainers() {
 		r.containers[container.getKey()] = true
 	}
 }
@@ -212,6 +218,7 @@ func (r *resolver) recordConflict(conflict Conflict) {
 func (r *resolver) clearConflicts() {
 	r.conflicts = nil
 	clear(r.isListed)
+	clear(r.columnRenames)
 }
 
 // versionError is a failure to merge a whole value that one version causes.

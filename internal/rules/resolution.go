@@ -62,7 +62,7 @@ func (m *headMerger) decideConflicts(merged []byte) error {
 		}
 		for index, change := range changes {
 			if change.isChanged {
-				m.resolver.addDecision(undecided[index].Location, decision{content: change.after})
+				m.resolver.addDecision(undecided[index], decision{content: change.after})
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (m *headMerger) applyChoices(merged []byte) error {
 		if problem := choice.findValueProblem(isUnicode); problem != "" {
 			return failure.Errorf(failure.ErrInvalid, "cannot resolve %s: %s", choice.Location, problem)
 		}
-		m.resolver.addDecision(conflict.Location, decision{content: newContent(choice.Value), isExact: true})
+		m.resolver.addDecision(conflict, decision{content: newContent(choice.Value), isExact: true})
 	}
 	for _, head := range slices.Sorted(maps.Keys(conflictsByHead)) {
 		if err := m.takeElements(head, conflictsByHead[head]); err != nil {
@@ -104,17 +104,23 @@ func (m *headMerger) applyChoices(merged []byte) error {
 
 // takeElements decides conflicts for the versions in head, which may be BaseHead.
 func (m *headMerger) takeElements(head int, conflicts []Conflict) error {
+	restoreElement := func(conflict Conflict, base content) {
+		m.resolver.addDecision(conflict, decision{content: base, isExact: true, isRestored: conflict.isDeletion})
+	}
 	if head == BaseHead {
 		err := m.addHeadValues(conflicts)
 		for _, conflict := range conflicts {
-			m.resolver.addDecision(conflict.Location, decision{newContent(conflict.Base), true, conflict.isDeletion})
+			restoreElement(conflict, newContent(conflict.Base))
 		}
 		return err
 	}
 	changes, err := m.inspectHead(head, conflicts)
 	for index, change := range changes {
-		conflict, isBaseVersion := conflicts[index], !change.isChanged
-		m.resolver.addDecision(conflict.Location, decision{change.after, isBaseVersion, isBaseVersion && conflict.isDeletion})
+		if change.isChanged {
+			m.resolver.addDecision(conflicts[index], decision{content: change.after})
+		} else {
+			restoreElement(conflicts[index], change.after)
+		}
 	}
 	return err
 }

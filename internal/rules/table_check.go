@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +15,9 @@ import (
 func checkSide(pair, other *tablePair, written, otherWritten notations) error {
 	return cmp.Or(
 		pair.checkLongRows(),
-		pair.checkColumnNumbers(),
+		pair.checkKeyNumbers(),
+		pair.checkShiftedColumns(),
+		pair.checkOtherHeaders(),
 		pair.checkDuplicatedKeys(),
 		pair.checkReplacements(other),
 		pair.checkDecimalSeparators(other, written, otherWritten),
@@ -35,29 +36,61 @@ func (p *tablePair) checkLongRows() error {
 	return nil
 }
 
-// checkColumnNumbers refuses a side in which a column number of the rule means another column than in the base.
-func (p *tablePair) checkColumnNumbers() error {
-	baseNames, sideNames := p.base.columns.names, p.side.columns.names
-	if p.side.rule.HasKeyNumbers && len(sideNames) > 0 {
-		for _, index := range p.base.keyIndexes {
-			if baseNames[index] != sideNames[index] &&
-				(p.side.columns.hasElement(baseNames[index]) || p.base.columns.hasElement(sideNames[index])) {
-				return fmt.Errorf("one side moved or deleted key column %d, %.80q", index+1, baseNames[index])
+// checkKeyNumbers refuses a side in which a column number of the rule means another column than in the base.
+func (p *tablePair) checkKeyNumbers() error {
+	if !p.side.rule.HasKeyNumbers || p.side.header == nil {
+		return nil
+	}
+	for _, index := range p.base.keyIndexes {
+		baseName, sideName := p.base.columns.names[index], p.side.columns.names[index]
+		if baseName != sideName && (p.side.columns.hasElement(baseName) || p.base.columns.hasElement(sideName)) {
+			return fmt.Errorf("one side moved or deleted key column %d, %.80q", index+1, baseName)
+		}
+	}
+	return nil
+}
+
+// checkShiftedColumns refuses a side that has the values of one column in another, if columns are known only by
+// number or by an inferred header.
+func (p *tablePair) checkShiftedColumns() error {
+	if p.side.rule.namesKeyColumns() {
+		return nil
+	}
+	baseValues, sideValues := p.sampleColumns()
+	baseNames := p.base.columns.names
+	for index, name := range p.side.columns.names {
+		hasValuesOf := func(baseName string) bool { return isMostlyEqual(baseValues[baseName], sideValues[name]) }
+		hasNewTitle := !p.side.rule.IsHeaderless && !p.base.columns.hasElement(name)
+		if hasNewTitle || hasValuesOf(name) {
+			continue
+		}
+		first, end := max(0, index-maxComparedColumnCount), min(len(baseNames), index+maxComparedColumnCount)
+		for _, source := range baseNames[min(first, end):end] {
+			isKept := p.side.columns.hasElement(source) && isMostlyEqual(baseValues[source], sideValues[source])
+			if !isKept && hasValuesOf(source) {
+				return fmt.Errorf("one side moved the values of column %.80q to column %.80q, "+
+					"which renumbers the columns; name the key column in a header", source, name)
 			}
 		}
 	}
-	if !p.side.rule.IsHeaderless || len(baseNames) == len(sideNames) {
-		return nil
+	return nil
+}
+
+// checkOtherHeaders refuses a side that rearranged a second line that could be the header.
+func (p *tablePair) checkOtherHeaders() error {
+	if !slices.Equal(p.base.columns.names, p.side.columns.names) {
+		return nil // the cells of every row moved with their columns
 	}
-	// After an insertion or deletion before the end, the last column has the values of the base's last.
-	baseValues, sideValues := p.sampleColumns()
-	if len(baseValues) == 0 {
-		return nil
-	}
-	lastShared := baseNames[min(len(baseNames), len(sideNames))-1]
-	shiftedCount := countEqual(baseValues[baseNames[len(baseNames)-1]], sideValues[sideNames[len(sideNames)-1]])
-	if shiftedCount > countEqual(baseValues[lastShared], sideValues[lastShared]) {
-		return errors.New("one side inserted or deleted a column, which renumbers those of a table without a header")
+	for index := range min(len(p.base.otherHeaders), len(p.side.otherHeaders)) {
+		baseNames, sideNames := p.base.otherHeaders[index], p.side.otherHeaders[index]
+		sorted := slices.Sorted(slices.Values(baseNames))
+		for position, name := range sideNames {
+			_, isInBase := slices.BinarySearch(sorted, name)
+			if isInBase && name != "" && !isMeasurement(name) && getCell(baseNames, position) != name &&
+				getCell(sideNames, slices.Index(baseNames, name)) != name {
+				return fmt.Errorf("the header is ambiguous: one side moved %.80q in a second line that names the key", name)
+			}
+		}
 	}
 	return nil
 }
@@ -84,7 +117,8 @@ func (p *tablePair) checkReplacements(other *tablePair) error {
 	}
 	for _, name := range p.base.rows.names {
 		replacement := p.replacements[name]
-		if replacement != "" && !other.side.rows.hasElement(name) && other.replacements[name] != replacement {
+		isSameEdit := replacement != movedRow && other.replacements[name] == replacement
+		if replacement != "" && !other.side.rows.hasElement(name) && !isSameEdit {
 			return fmt.Errorf("both sides changed the rows around %s, which have no unique key",
 				p.side.rule.locateCell(name, ""))
 		}

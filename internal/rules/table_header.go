@@ -23,6 +23,8 @@ const (
 type tableStart struct {
 	offset    int
 	delimiter byte
+	// otherHeaders holds the cells of other lines that name the key columns, and so could be a header too.
+	otherHeaders [][]string
 }
 
 // sourceLine is a line that may be a header.
@@ -56,6 +58,12 @@ func (l sourceLine) splitNames(delimiter byte) []string {
 	return names
 }
 
+// getNext returns the following line, for splitNames.
+func (l sourceLine) getNext() sourceLine {
+	_, _, rest := cutLine(l.extended)
+	return sourceLine{extended: rest}
+}
+
 func (l sourceLine) isComment() bool {
 	return l.text != "" && strings.ContainsAny(l.text[:1], commentMarkers)
 }
@@ -81,12 +89,17 @@ func newDelimiterError(first, second byte) error {
 	return fmt.Errorf("the delimiter could be %q or %q; set delimiter in the rule", first, second)
 }
 
+func (r *Rule) namesKeyColumns() bool {
+	return !r.IsHeaderless && !r.HasKeyNumbers && countNames(r.KeyColumns) > 0
+}
+
 // findStart locates the header by the names of the key columns or, without names, by the shape of the rows.
 func (r *Rule) findStart(text string) (tableStart, error) {
-	if r.IsHeaderless || r.HasKeyNumbers || countNames(r.KeyColumns) == 0 {
+	if !r.namesKeyColumns() {
 		return r.inferStart(text)
 	}
 	var best *headerCandidate
+	var allHeaders [][]string
 	longestKey := slices.MaxFunc(r.KeyColumns, func(a, b string) int { return len(a) - len(b) })
 	keyPrefix, _, _ := strings.Cut(strings.ToLower(longestKey), `"`)
 	for index, line := range iterateLeadingLines(text) {
@@ -100,13 +113,20 @@ func (r *Rule) findStart(text string) (tableStart, error) {
 		if err != nil && best == nil {
 			return tableStart{}, err
 		}
-		if candidate != nil && (best == nil || candidate.supersedes(best)) {
+		if candidate == nil {
+			continue
+		}
+		allHeaders = append(allHeaders, candidate.names)
+		if best == nil || candidate.supersedes(best) {
 			best = candidate
 		}
 	}
 	if best == nil {
 		return tableStart{}, r.newMissingKeyError(text)
 	}
+	best.otherHeaders = slices.DeleteFunc(allHeaders, func(names []string) bool {
+		return slices.Equal(names, best.names)
+	})
 	return best.tableStart, nil
 }
 
@@ -131,6 +151,8 @@ type headerCandidate struct {
 	names      []string
 	keyIndexes []int
 	isComment  bool
+	// spansNextLine is set if the next line has as many cells.
+	spansNextLine bool
 }
 
 // matchHeader returns nil unless line names every key column. It prefers a delimiter that splits the line.
@@ -145,7 +167,11 @@ func (r *Rule) matchHeader(line sourceLine, lineIndex int) (*headerCandidate, er
 		if match != nil && len(match.names) > 1 {
 			return nil, newDelimiterError(match.delimiter, delimiter)
 		}
-		match = &headerCandidate{tableStart{line.offset, delimiter}, lineIndex, names, keyIndexes, line.isComment()}
+		match = &headerCandidate{
+			tableStart: tableStart{offset: line.offset, delimiter: delimiter},
+			lineIndex:  lineIndex, names: names, keyIndexes: keyIndexes, isComment: line.isComment(),
+			spansNextLine: measureContent(line.getNext().splitNames(delimiter)) == measureContent(names),
+		}
 	}
 	return match, nil
 }
@@ -163,7 +189,7 @@ func (c *headerCandidate) supersedes(earlier *headerCandidate) bool {
 	case earlier.isComment && !c.isComment:
 		return true
 	case hasSameKeyIndexes:
-		return surplus >= 0 || c.lineIndex == earlier.lineIndex+1 && len(c.names) != len(earlier.names)
+		return surplus >= 0 || c.spansNextLine && !earlier.spansNextLine
 	}
 	return surplus > 0
 }

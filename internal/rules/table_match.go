@@ -93,6 +93,10 @@ func listGaps[T any](base, side *sequence[T]) (gaps []*gap, all gap) {
 
 func (g gap) isReplacement() bool { return len(g.baseNames) > 0 && len(g.sideNames) > 0 }
 
+func (g gap) selectRange(area hunk) gap {
+	return gap{g.baseNames[area.oldStart:area.oldEnd], g.sideNames[area.newStart:area.newEnd]}
+}
+
 // countEqual returns the number of indexes at which two lists of equal length have the same value.
 func countEqual(first, second []string) int {
 	count := 0
@@ -103,6 +107,8 @@ func countEqual(first, second []string) int {
 	}
 	return count
 }
+
+func isMostlyEqual(first, second []string) bool { return 2*countEqual(first, second) > len(first) }
 
 func mapSlice[T, U any](inputs []T, transform func(T) U) []U {
 	outputs := make([]U, len(inputs))

@@ -171,14 +171,15 @@ func (p *tablePair) findColumnRenames() {
 			matchesByPosition[between.sideNames[index]] = between.baseNames[index]
 		}
 	}
+	hasUnmatchedRows := len(p.replacements) > 0
 	addRename := func(baseName, sideName string) {
 		keptCount, distinctCount := countKeptValues(baseValues[baseName], sideValues[sideName])
-		isMostlyEqual := 2*countEqual(baseValues[baseName], sideValues[sideName]) > len(baseValues[baseName])
+		isAlike := isMostlyEqual(baseValues[baseName], sideValues[sideName])
 		isInPosition := matchesByPosition[sideName] == baseName
 		switch {
-		case isMostlyEqual && 2*keptCount > distinctCount && (isInPosition || keptCount > 1):
+		case isAlike && 2*keptCount > distinctCount && (isInPosition || keptCount > 1):
 			p.columnRenames[baseName] = rename{baseName, sideName, certain}
-		case isInPosition && keptCount > 0 && 2*keptCount >= distinctCount:
+		case isInPosition && (keptCount > 0 && 2*keptCount >= distinctCount || hasUnmatchedRows):
 			p.columnRenames[baseName] = rename{baseName, sideName, probable}
 		case isInPosition:
 			p.columnRenames[baseName] = rename{baseName, sideName, possible}

@@ -10,6 +10,9 @@ import (
 // neighborCount is how many rows before and after an edited row are checked for a better match.
 const neighborCount = 8
 
+// movedRow is the replacement of a row that a side has at another position.
+const movedRow = "\x00"
+
 // rowReader returns the values by which the rows of a table are matched.
 type rowReader struct {
 	table *table
@@ -52,43 +55,89 @@ func (t *table) listOccurrences(key string) []string {
 	return names
 }
 
-// matchRepeatedRows names the side's rows that share a key, by their content and order. Without key columns,
-// all rows share the empty key.
+// repeatedRowMatcher matches rows that share a key, by their content and order.
+type repeatedRowMatcher struct {
+	base, side rowReader
+	// newNames holds the names to give the side's rows.
+	newNames     map[string]string
+	replacements map[string]string
+}
+
+// matchRepeatedRows names the side's rows that share a key. Without key columns, all rows share the empty key.
 func (p *tablePair) matchRepeatedRows() error {
 	repeatCounts := maps.Clone(p.base.repeatCounts)
 	maps.Copy(repeatCounts, p.side.repeatCounts)
-	base, side := p.newRowReaders(normalizeCell)
-	newNames := map[string]string{}
+	matcher := repeatedRowMatcher{newNames: map[string]string{}, replacements: p.replacements}
+	matcher.base, matcher.side = p.newRowReaders(getFingerprint)
 	for key := range repeatCounts {
-		baseNames, sideNames := p.base.listOccurrences(key), p.side.listOccurrences(key)
-		commonCount := min(len(baseNames), len(sideNames))
-		isEdited := func(name string) bool { return base.readText(name) != side.readText(name) }
-		if !slices.ContainsFunc(baseNames[:commonCount], isEdited) {
-			continue
-		}
-		hunks, err := diffRows(mapSlice(baseNames, base.readJoinedValues), mapSlice(sideNames, side.readJoinedValues))
-		if err != nil {
+		if err := matcher.matchOccurrences(key); err != nil {
 			return err
 		}
-		for _, match := range listMatches(hunks, len(baseNames), len(sideNames)) {
-			for offset := 0; match.oldStart != match.newStart && offset < match.getOldCount(); offset++ {
-				newNames[sideNames[match.newStart+offset]] = baseNames[match.oldStart+offset]
-			}
+	}
+	maps.DeleteFunc(matcher.newNames, func(name, newName string) bool { return name == newName })
+	p.side.rows.renameElements(matcher.newNames)
+	return nil
+}
+
+func (m repeatedRowMatcher) matchOccurrences(key string) error {
+	all := gap{m.base.table.listOccurrences(key), m.side.table.listOccurrences(key)}
+	middle := hunk{0, len(all.baseNames), 0, len(all.sideNames)}
+	for middle.getOldCount() > 0 && middle.getNewCount() > 0 &&
+		m.base.readText(all.baseNames[middle.oldStart]) == m.side.readText(all.sideNames[middle.newStart]) {
+		middle.oldStart++
+		middle.newStart++
+	}
+	rows := all.selectRange(middle)
+	if !rows.isReplacement() {
+		return nil
+	}
+	baseRows := mapSlice(rows.baseNames, m.base.readJoinedValues)
+	sideRows := mapSlice(rows.sideNames, m.side.readJoinedValues)
+	hunks, err := diffRows(baseRows, sideRows)
+	if err != nil {
+		return err
+	}
+	for _, match := range listMatches(hunks, len(baseRows), len(sideRows)) {
+		for offset := 0; match.oldStart != match.newStart && offset < match.getOldCount(); offset++ {
+			m.newNames[rows.sideNames[match.newStart+offset]] = rows.baseNames[match.oldStart+offset]
 		}
-		for _, change := range hunks {
-			changed := gap{baseNames[change.oldStart:change.oldEnd], sideNames[change.newStart:change.newEnd]}
-			rest := matchEditedRows(changed, base, side, newNames)
-			for offset, name := range rest.sideNames {
-				newNames[name] = formatInsertedRowName(key, change.oldEnd, offset, len(baseNames))
-			}
-			replacement := strings.Join(mapSlice(rest.sideNames, side.readText), "\n")
-			for _, name := range rest.baseNames {
-				p.replacements[name] = replacement
+	}
+	isMoved := findMovedRows(hunks, baseRows, sideRows)
+	for _, change := range hunks {
+		rest := m.matchEditedRows(rows.selectRange(change), isMoved)
+		for offset, name := range rest.sideNames {
+			m.newNames[name] = formatInsertedRowName(key, middle.oldStart+change.oldEnd, offset, len(all.baseNames))
+		}
+		replacement := strings.Join(mapSlice(rest.sideNames, m.side.readText), "\n")
+		for _, name := range rest.baseNames {
+			m.replacements[name] = replacement
+			if isMoved[m.base.readJoinedValues(name)] {
+				m.replacements[name] = movedRow
 			}
 		}
 	}
-	p.side.rows.renameElements(newNames)
 	return nil
+}
+
+// findMovedRows returns the rows of several cells that hunks delete once and insert once. Such a row was sorted
+// or moved, or else two edits coincide, so it is not known where an edit of the other side belongs.
+func findMovedRows(hunks []hunk, baseRows, sideRows []string) map[string]bool {
+	deletionCounts, insertionCounts := map[string]int{}, map[string]int{}
+	for _, change := range hunks {
+		for _, row := range baseRows[change.oldStart:change.oldEnd] {
+			deletionCounts[row]++
+		}
+		for _, row := range sideRows[change.newStart:change.newEnd] {
+			insertionCounts[row]++
+		}
+	}
+	isMoved := map[string]bool{}
+	for row, count := range deletionCounts {
+		if count == 1 && insertionCounts[row] == 1 && strings.Contains(row, rowKeySeparator) {
+			isMoved[row] = true
+		}
+	}
+	return isMoved
 }
 
 // formatInsertedRowName names a new row so that two sides' rows have one name only at the same position.
@@ -129,14 +178,15 @@ func countEditedRows(hunks []hunk) int {
 	return count
 }
 
-// matchEditedRows adds to baseNames, by side name, the rows of changed that are edits of a base row, and returns
+// matchEditedRows names the rows of changed that are edits of a base row, and returns
 // the rest. It pairs rows from both ends, until a neighbor is more similar. If the side also inserted or
 // deleted rows, a pair must be more similar than any other.
-func matchEditedRows(changed gap, base, side rowReader, baseNames map[string]string) gap {
+func (m repeatedRowMatcher) matchEditedRows(changed gap, isMoved map[string]bool) gap {
 	if !changed.isReplacement() {
 		return changed
 	}
-	baseRows, sideRows := mapSlice(changed.baseNames, base.readValues), mapSlice(changed.sideNames, side.readValues)
+	baseRows := mapSlice(changed.baseNames, m.base.readValues)
+	sideRows := mapSlice(changed.sideNames, m.side.readValues)
 	hasRival := func(row []string, others [][]string, partner int) bool {
 		limit := countEqual(row, others[partner])
 		if len(baseRows) != len(sideRows) {
@@ -147,15 +197,14 @@ func matchEditedRows(changed gap, base, side rowReader, baseNames map[string]str
 				return true
 			}
 		}
-		return false
+		return isMoved[strings.Join(row, rowKeySeparator)]
 	}
 	tryPair := func(oldIndex, newIndex int) bool {
 		if hasRival(baseRows[oldIndex], sideRows, newIndex) || hasRival(sideRows[newIndex], baseRows, oldIndex) {
 			return false
 		}
-		baseNames[changed.sideNames[newIndex]] = changed.baseNames[oldIndex]
+		m.newNames[changed.sideNames[newIndex]] = changed.baseNames[oldIndex]
 		return true
 	}
-	rest := hunk{0, len(baseRows), 0, len(sideRows)}.trimEnds(tryPair)
-	return gap{changed.baseNames[rest.oldStart:rest.oldEnd], changed.sideNames[rest.newStart:rest.newEnd]}
+	return changed.selectRange(hunk{0, len(baseRows), 0, len(sideRows)}.trimEnds(tryPair))
 }

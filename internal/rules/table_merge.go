@@ -78,46 +78,6 @@ func (m *tableMerger) matchSides() (err error) {
 	return nil
 }
 
-// applyRenames gives renamed rows and columns their names in the base, so that the new key or title is merged
-// like any other edit. A rename that is not applied is a deletion and an addition.
-func (m *tableMerger) applyRenames() {
-	var rowNames, columnNames versions[map[string]string]
-	for _, side := range sideIndexes {
-		other := m.pairs[getOtherSide(side)]
-		rowNames[side] = m.pairs[side].rowRenames.selectNames(func(candidate rename) bool {
-			return isRenameApplied(candidate, &other.side.rows, other.rowRenames)
-		})
-		getOtherEdits := sync.OnceValue(other.findColumnEdits)
-		columnNames[side] = m.pairs[side].columnRenames.selectNames(func(candidate rename) bool {
-			_, isEdited := getOtherEdits()[candidate.baseName]
-			isContended := isEdited || !other.side.columns.hasElement(candidate.baseName) || other.hasDeletedRows()
-			return isContended && isRenameApplied(candidate, &other.side.columns, other.columnRenames)
-		})
-	}
-	for _, side := range sideIndexes {
-		m.tables[side].rows.renameElements(rowNames[side])
-		m.tables[side].columns.renameElements(columnNames[side])
-	}
-}
-
-func (p *tablePair) hasDeletedRows() bool {
-	return slices.ContainsFunc(p.base.rows.names, func(name string) bool { return !p.side.rows.hasElement(name) })
-}
-
-// isRenameApplied decides on a rename, given the other side's elements and renames. An uncertain rename never
-// receives the edits of a side that kept the old name, but it does conflict with a deletion or another rename.
-func isRenameApplied[T any](candidate rename, other *sequence[T], otherRenames renameSet) bool {
-	otherRename, isRenamedByBoth := otherRenames[candidate.baseName]
-	switch {
-	case other.hasElement(candidate.sideName):
-		isSameRename := isRenamedByBoth && otherRename.sideName == candidate.sideName
-		return isSameRename && min(candidate.confidence, otherRename.confidence) == certain
-	case other.hasElement(candidate.baseName):
-		return candidate.confidence == certain
-	}
-	return isRenamedByBoth || candidate.confidence >= probable
-}
-
 func (m *tableMerger) mergeLayout() {
 	baseDelimiter := m.tables[baseIndex].delimiter
 	m.delimiter = mergeStyle(mapVersions(m.tables, func(t *table) byte { return cmp.Or(t.delimiter, baseDelimiter) }))

@@ -56,10 +56,9 @@ func (m *tableMerger) mergeCell(location Location, texts versions[string], value
 		}
 	}
 	switch {
-	case isClean:
-	case isDecided:
+	case isDecided && (!isClean || len(location.Row) == 0):
 		return encodeCell(decided.text, m.delimiter)
-	default:
+	case !isClean:
 		verb := "changed"
 		if len(location.Row) == 0 {
 			verb = "renamed"

@@ -29,8 +29,8 @@ type column struct {
 
 // table is one version of a CSV or TSV value. Cells are split only for the rows that need it.
 type table struct {
+	tableStart
 	rule       *Rule
-	delimiter  byte
 	style      lineStyle
 	preamble   string // the lines above the header
 	header     *record
@@ -149,7 +149,7 @@ func (r *Rule) parseTable(text string) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.delimiter, t.preamble = start.delimiter, text[:start.offset]
+	t.tableStart, t.preamble = start, text[:start.offset]
 	cells, header, rest, err := scanRecord(nil, text[start.offset:], t.delimiter)
 	if err != nil {
 		return nil, newLineError(t.preamble, err)

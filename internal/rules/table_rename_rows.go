@@ -28,7 +28,7 @@ func (p *tablePair) findRowRenames() error {
 		}
 	}
 	finder.pairUnique(finder.listUnpaired(all), finder.base.readJoinedValues, finder.side.readJoinedValues,
-		hasSimilarKey)
+		finder.isMovedRename)
 	return nil
 }
 
@@ -100,6 +100,13 @@ func (f *rowRenameFinder) pairInPosition(rows gap) error {
 	// If half of the rows only got another key, then so did the edited rows between them.
 	pairRanges(hunks, 2*(len(f.renames)-previousCount) >= len(rows.baseNames))
 	return nil
+}
+
+// isMovedRename reports whether two rows with equal values at different positions are one row. With numbers or
+// times as keys, they are more likely an expired sample and a new one.
+func (f *rowRenameFinder) isMovedRename(baseName, sideName string) bool {
+	isSerial := isMeasurement(getRowKey(baseName)) && isMeasurement(getRowKey(sideName))
+	return hasSimilarKey(baseName, sideName) || !isSerial && countNames(f.base.readValues(baseName)) > 0
 }
 
 // hasSimilarValues reports whether the side row keeps most of the values of the base row.

@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // This file finds the header of a table whose rule names no column, from the shape of its rows.
@@ -16,6 +17,13 @@ type rowShape struct {
 	cellCount int
 	// firstMeasurement is the index of the first cell with a number, date or time, or -1.
 	firstMeasurement int
+	// isSetting is set for a label with one measurement, which is as likely to be above a table as in it.
+	isSetting bool
+}
+
+func newRowShape(values []string) rowShape {
+	first := slices.IndexFunc(values, isMeasurement)
+	return rowShape{len(values), first, first == 1 && values[0] != "" && countNames(values) == 2}
 }
 
 type shapedLine struct {
@@ -43,13 +51,13 @@ func newTableSample(text string, delimiter byte) tableSample {
 	rowCount := 0
 	for _, line := range iterateLeadingLines(text) {
 		names := line.splitNames(delimiter)
-		shape := rowShape{len(names), slices.IndexFunc(names, isMeasurement)}
+		shape := newRowShape(names)
 		isTitle := line.isComment() || slices.Contains(loggerSignatures, getCell(names, 0))
 		sample.lines = append(sample.lines, shapedLine{line, shape, measureContent(names), isTitle})
 		if isTitle || countNames(names) == 0 {
 			continue
 		}
-		weight := weighLine(names)
+		weight := weighLine(names, shape)
 		shapeWeights[shape] += weight
 		cellCountWeights[shape.cellCount] += weight
 		if shapeWeights[shape] >= shapeWeights[dominant] {
@@ -70,18 +78,17 @@ func newTableSample(text string, delimiter byte) tableSample {
 }
 
 // weighLine rates how much a line looks like a row, so that a few rows outweigh many lines of prose.
-func weighLine(values []string) int {
+func weighLine(values []string, shape rowShape) int {
 	const splitWeight, measurementWeight = 8, 16
 	weight := 1
 	if len(values) > 1 {
 		weight = splitWeight
 	}
-	for index, value := range values {
-		// A label with one number is as likely to be a setting above the table.
-		isSetting := index == 1 && values[0] != "" && !isMeasurement(values[0]) && countNames(values) == 2
-		if isSetting && isMeasurement(value) {
-			weight++
-		} else if isMeasurement(value) {
+	if shape.isSetting {
+		return weight + 1
+	}
+	for _, value := range values {
+		if isMeasurement(value) {
 			weight += measurementWeight
 		}
 	}
@@ -101,38 +108,50 @@ func (r *Rule) inferStart(text string) (tableStart, error) {
 		return tableStart{}, newDelimiterError(best.delimiter, samples[1].delimiter)
 	}
 	if !r.IsHeaderless {
-		return tableStart{best.findHeader().offset, best.delimiter}, nil
+		return tableStart{offset: best.findHeader().offset, delimiter: best.delimiter}, nil
 	}
 	firstRow := slices.IndexFunc(best.lines, func(line shapedLine) bool {
 		_, hasKey := r.findKeyIndexes(listColumnNumbers(line.cellCount))
 		return hasKey && line.width > 0 && !line.isTitle
 	})
-	return tableStart{best.lines[max(0, firstRow)].offset, best.delimiter}, nil
+	return tableStart{offset: best.lines[max(0, firstRow)].offset, delimiter: best.delimiter}, nil
 }
 
-// findHeader returns the nearest line above the rows that spans them and has a name where they have a
-// measurement. If lines of the same length precede it, it is a row of units, and the first of them is returned.
+// findHeader returns the nearest line above the rows that spans them, or else the first line of their shape.
 func (s tableSample) findHeader() shapedLine {
 	row := s.lines[s.firstRow]
-	header, isFound := row, false
-	for _, line := range slices.Backward(s.lines[:s.firstRow]) {
-		if isFound && line.width == 0 {
-			break
-		}
-		if isFound {
-			isAlike := line.cellCount == header.cellCount && line.width >= header.width
-			if isAlike && !line.isTitle && (line.firstMeasurement < 0 || header.firstMeasurement >= 0) {
-				header = line
-			}
-			continue
-		}
+	for index, line := range slices.Backward(s.lines[:s.firstRow]) {
 		spansRow := 2*line.width > row.width
-		if line.isTitle || row.firstMeasurement < 0 {
-			spansRow = line.width >= row.width && (!line.isTitle || row.firstMeasurement >= 0)
+		if row.firstMeasurement < 0 {
+			spansRow = line.width >= row.width && !line.isTitle
+		} else if line.isTitle {
+			spansRow = line.width >= row.width
 		}
 		if spansRow {
-			header, isFound = line, true
+			return s.skipUnits(index)
+		}
+	}
+	return row
+}
+
+// skipUnits returns the first of the lines with the length of the line at index. The later ones hold units.
+func (s tableSample) skipUnits(index int) shapedLine {
+	header := s.lines[index]
+	for _, line := range slices.Backward(s.lines[:index]) {
+		// Settings have the same length as a table of two columns.
+		mayFollowSettings := header.width <= 2 && s.lines[s.firstRow].firstMeasurement == 0
+		if line.width == 0 || mayFollowSettings && slices.ContainsFunc(header.splitNames(s.delimiter), isWord) {
+			break
+		}
+		hasSameLength := line.width == header.width || line.cellCount == header.cellCount && line.width > header.width
+		if hasSameLength && !line.isTitle && (line.firstMeasurement < 0 || header.firstMeasurement >= 0) {
+			header = line
 		}
 	}
 	return header
+}
+
+// isWord reports whether name is too long for the symbol of a unit, and not in brackets.
+func isWord(name string) bool {
+	return utf8.RuneCountInString(name) > 2 && !strings.ContainsAny(name[:1], "([")
 }

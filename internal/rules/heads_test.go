@@ -1,0 +1,187 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+func mergeTexts(rule *Rule, base string, heads []string, resolution Resolution) (Outcome, error) {
+	readHead := func(index int) ([]byte, []byte, error) { return []byte(base), []byte(heads[index]), nil }
+	return rule.MergeHeads(len(heads), readHead, resolution)
+}
+
+// formatOutcome returns the merged value, or each conflict's location with the values of its heads.
+func formatOutcome(outcome Outcome) string {
+	text := string(outcome.Value)
+	for _, conflict := range outcome.Conflicts {
+		text += fmt.Sprintf("%s: base=%s", conflict.Location, newContent(conflict.Base).text)
+		for _, head := range conflict.Heads {
+			text += fmt.Sprintf(" %d=%s", head.Head, newContent(head.Value).text)
+		}
+		text += ";"
+	}
+	return text
+}
+
+func TestResolveElements(t *testing.T) {
+	table, document := newTableRule("id"), &Rule{Strategy: JSON}
+	prefer := func(heads ...int) Resolution { return Resolution{Preferred: heads} }
+	choose := func(location Location, head *int, value *string) Resolution {
+		return Resolution{Choices: []Choice{{location, head, value}}}
+	}
+	row, cell, field := Location{Row: []string{"1"}}, Location{Row: []string{"1"}, Column: "a"}, locateField("/n")
+
+	// The first text of each list is the base.
+	cells := []string{"id,a,b\n1,0,0\n", "id,a,b\n1,x,0\n", "id,a,b\n1,y,0\n", "id,a,b\n1,0,q\n", "id,a,b\n1,z,0\n"}
+	rows := []string{"id,a,b\n1,0,0\n", "id,a,b\n", "id,a,b\n1,x,0\n", "id,a,b\n1,0,y\n"}
+	columns := []string{"id,a\n1,0\n2,0\n", "id,a\n1,x\n2,0\n", "id\n1\n2\n", "id,a\n1,0\n2,y\n"}
+	titles := []string{"id,t\n1,2\n2,3\n", "id,temp\n1,5\n2,3\n", "id,T\n1,2\n2,6\n"}
+	renamedTitle := []string{"id,t\n1,2\n2,3\n", "id,T\n1,2\n2,3\n", "id,t\n1,5\n2,3\n", "id,t\n1,2\n2,6\n"}
+	keys := []string{"id,v\nnrth,1\n", "id,v\nnorth,1\n", "id,v\nNorth,1\n"}
+	renamedKey := []string{"id,v\nnrth,1\n", "id,v\nnorth,1\n", "id,v\nnrth,2\n"}
+	comments := []string{"#a\n#b\nid\n", "#x\n#b\nid\n", "#y\n#c\nid\n"}
+	objects := []string{`{"n":{"a":0,"b":0}}`, `{}`, `{"n":{"a":1,"b":0}}`, `{"n":{"a":0,"b":2}}`}
+	locales := []string{"id,v\n1,0.5\n", "id;v\n1;0,5\n", "id,v\n1,0.5\n2,1\n", "id,v\n1,0.5\n3,1.5\n", "name\n"}
+	for index, test := range []struct {
+		rule       *Rule
+		texts      []string
+		resolution Resolution
+		expected   string
+	}{
+		{table, cells, prefer(), `row "1", column "a": base=0 0=x 1=y 3=z;`},
+		{table, cells, prefer(2), `row "1", column "a": base=0 0=x 1=y 3=z;`},
+		{table, cells, prefer(2, 3, 0), "id,a,b\n1,z,q\n"},
+		{table, cells, choose(cell, new(BaseHead), nil), "id,a,b\n1,0,q\n"},
+		{table, cells, choose(cell, new(1), nil), "id,a,b\n1,y,q\n"},
+		{table, cells, choose(cell, nil, new(`2,"5`)), "id,a,b\n1,\"2,\"\"5\",q\n"},
+		{table, cells, choose(cell, nil, nil), "id,a,b\n1,,q\n"},
+		{table, rows, prefer(), `row "1": base=1,0,0 0= 1=1,x,0 2=1,0,y;`},
+		{table, rows, prefer(0), "id,a,b\n"},
+		{table, rows, prefer(2), "id,a,b\n1,x,y\n"},
+		{table, rows, choose(row, new(BaseHead), nil), "id,a,b\n1,0,0\n"},
+		{table, columns, prefer(), `column "a": base=a 0=a 1= 2=a;`},
+		{table, columns, prefer(1), "id\n1\n2\n"},
+		{table, columns, prefer(2), "id,a\n1,x\n2,y\n"},
+		{table, columns, choose(Location{Column: "a"}, nil, new("b")), "id,b\n1,x\n2,y\n"},
+		{table, titles, prefer(), `column "t": base=t 0=temp 1=T;`},
+		{table, titles, prefer(0), "id,temp\n1,5\n2,6\n"},
+		{table, renamedTitle, prefer(), "id,T\n1,5\n2,6\n"},
+		{table, keys, prefer(1), "id,v\nNorth,1\n"},
+		{table, renamedKey, prefer(0), "id,v\nnorth,1\n"},
+		{table, comments, prefer(), "line 1: base=#a 0=#x 1=#y;"},
+		{table, comments, prefer(0), "#x\n#c\nid\n"},
+		{table, locales, prefer(0), "the whole value: base= 0=;the whole value: base= 3=;"},
+		{document, objects, prefer(0), `{}`},
+		{document, objects, prefer(2), `{"n":{"a":1,"b":2}}`},
+		{document, objects, choose(field, new(BaseHead), nil), objects[0]},
+		{document, objects, choose(field, nil, new(`{"c": 3}`)), `{"n":{"c": 3}}`},
+	} {
+		outcome, err := mergeTexts(test.rule, test.texts[0], test.texts[1:], test.resolution)
+		if actual := formatOutcome(outcome); err != nil || actual != test.expected || len(outcome.UnusedChoices) > 0 {
+			t.Errorf("case %d: outcome = %q, %v; expected %q", index, actual, err, test.expected)
+		}
+	}
+
+	_, err := mergeTexts(document, objects[0], objects[1:], choose(field, nil, new("text")))
+	if !errors.Is(err, failure.ErrInvalid) {
+		t.Errorf("a choice of invalid JSON gives %v", err)
+	}
+	resolution := choose(Location{Row: []string{"1"}, Column: "b"}, nil, new("unused"))
+	resolution.Preferred = []int{0}
+	outcome, err := mergeTexts(table, cells[0], cells[1:], resolution)
+	if err != nil || string(outcome.Value) != "id,a,b\n1,x,q\n" || !slices.Equal(outcome.UnusedChoices, []int{0}) {
+		t.Errorf("a choice without a conflict gives %+v, %v", outcome, err)
+	}
+}
+
+// modelTable maps row keys to the cells of the columns a and b.
+type modelTable map[string][2]string
+
+func (m modelTable) encodeAs(strategy Strategy) string {
+	var rows, members []string
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		rows = append(rows, fmt.Sprintf("%s,%s,%s\n", key, m[key][0], m[key][1]))
+		members = append(members, fmt.Sprintf(`"%s":{"a":%s,"b":%s}`, key, m[key][0], m[key][1]))
+	}
+	if strategy == JSON {
+		return "{" + strings.Join(members, ",") + "}"
+	}
+	return "id,a,b\n" + strings.Join(rows, "")
+}
+
+// mergeModels applies the edits of heads in order, so that the last one wins, and counts the conflicts.
+func mergeModels(base modelTable, heads []modelTable) (merged modelTable, conflictCount int) {
+	merged = modelTable{}
+	for key, row := range base {
+		isKept, hasDeletion := true, false
+		edits := [2]map[string]bool{{}, {}}
+		for _, head := range heads {
+			edited, isPresent := head[key]
+			if !isPresent {
+				isKept, hasDeletion = false, true
+				continue
+			}
+			for column, value := range edited {
+				if value != base[key][column] {
+					row[column], edits[column][value], isKept = value, true, true
+				}
+			}
+		}
+		for _, isConflict := range []bool{hasDeletion && row != base[key], len(edits[0]) > 1, len(edits[1]) > 1} {
+			if isConflict {
+				conflictCount++
+			}
+		}
+		if isKept {
+			merged[key] = row
+		}
+	}
+	return merged, conflictCount
+}
+
+func TestEveryEditOfManyHeadsIsMergedOrInConflict(t *testing.T) {
+	base := modelTable{}
+	for index := range 8 {
+		base[fmt.Sprint(index)] = [2]string{"0", "0"}
+	}
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		rule := []*Rule{newTableRule("id"), {Strategy: JSON}}[seed%2]
+		heads := make([]modelTable, 2+random.IntN(5))
+		for index := range heads {
+			heads[index] = maps.Clone(base)
+			for _, rowIndex := range random.Perm(len(base))[:random.IntN(4)] {
+				key := fmt.Sprint(rowIndex)
+				row := base[key]
+				row[random.IntN(2)] = fmt.Sprint(1 + random.IntN(3))
+				heads[index][key] = row
+				if random.IntN(5) == 0 {
+					delete(heads[index], key)
+				}
+			}
+		}
+		texts := mapSlice(heads, func(head modelTable) string { return head.encodeAs(rule.Strategy) })
+		priorities := random.Perm(len(heads))
+		expected, conflictCount := mergeModels(base, mapSlice(priorities, func(index int) modelTable { return heads[index] }))
+		slices.Reverse(priorities)
+
+		outcome, err := mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{})
+		if err != nil || outcome.ConflictCount != conflictCount {
+			t.Fatalf("seed %d: %q gives %s, %v; expected %d conflicts", seed, texts, formatOutcome(outcome), err, conflictCount)
+		}
+		if conflictCount > 0 {
+			outcome, err = mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{Preferred: priorities})
+		}
+		differences, compareErr := rule.Compare([]byte(expected.encodeAs(rule.Strategy)), outcome.Value)
+		if err != nil || compareErr != nil || len(differences) > 0 {
+			t.Fatalf("seed %d: %q gives %s, %v; expected %v", seed, texts, formatOutcome(outcome), err, expected)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestUnionKeepsEveryEdit(t *testing.T) {
+	runMergeCases(t, &Rule{Strategy: Union}, []mergeCase{
+		{"repeated setting", "[a]\non=0\n[b]\non=0\n[c]\non=0\n",
+			"[a]\non=1\n[b]\non=0\n[c]\non=0\n", "[a]\non=0\n[b]\non=0\n[c]\non=1\n",
+			"[a]\non=1\n[b]\non=0\n[c]\non=1\n"},
+		{"records at both ends", "p2\nok\np3\nbad\n", "p1\nok\np2\nok\np3\nbad\n", "p2\nok\np3\nbad\np4\nok\n",
+			"p1\nok\np2\nok\np3\nbad\np4\nok\n"},
+		{"records with one ending", "p1\nok\n", "p1\nok\np2\nok\n", "p1\nok\np3\nok\n", "p1\nok\np2\nok\np3\nok\n"},
+		{"records with one start", "--\na\n", "--\na\n--\nb\n", "--\na\n--\nc\n", "--\na\n--\nb\n--\nc\n"},
+		{"same record", "p1\nok\n", "p1\nok\np2\nok\n", "p1\nok\np2\nok\np3\nok\n", "p1\nok\np2\nok\np3\nok\n"},
+		{"same repeated line", "ok\na\nb\n", "ok\na\nok\nb\n", "ok\na\nok\nb\nc\n", "ok\na\nok\nb\nc\n"},
+		{"one line at two positions", "[a]\n[b]\n", "[a]\non\n[b]\n", "[a]\n[b]\non\n", "[a]\non\n[b]\non\n"},
+		{"adjacent edits", "[a]\non=0\n[b]\n", "[a]\non=1\n[b]\n", "[a]\non=0\n[c]\n", "[a]\non=1\n[c]\n"},
+		{"edit before an append", "step 1: a\n", "step 1: b\n", "step 1: a\nstep 2\n", "step 1: b\nstep 2\n"},
+		{"line edited twice", "a\nv=0\nz\n", "a\nv=1\nz\n", "a\nv=2\nz\n", "a\nv=1\nv=2\nz\n"},
+		{"deleted copies", "x\na\nx\nb\nx\n", "a\nx\nb\nx\n", "x\na\nx\nb\n", "a\nx\nb\n"},
+		{"sorted and deleted", "d\nc\nb\na\n", "a\nb\nc\nd\n", "d\na\ne\n", "a\ne\nd\n"},
+		{"sorted twice", "c\nb\na\n", "a\nb\nc\nd\n", "a\nb\nc\ne\n", "a\nb\nc\nd\ne\n"},
+		{"two moves", "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "b\na\nc\nd\nf\ne\n"},
+		{"legacy bytes", "25\xb0C\n", "20\xb0C\n25\xb0C\n", "25\xb0C\n5\xb5m\n", "20\xb0C\n25\xb0C\n5\xb5m\n"},
+	})
+}
+
+func joinLines(lines []string) []byte { return []byte(strings.Join(lines, "\n") + "\n") }
+
+// TestUnionMatchesGit compares the merges in which git finds no conflict.
+func TestUnionMatchesGit(t *testing.T) {
+	if _, err := exec.LookPath("git"); err != nil {
+		t.Skip("git is not installed")
+	}
+	directory, cleanCount := t.TempDir(), 0
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		distinctCount := 3 + random.IntN(12)
+		base := generateLines(random, 10+random.IntN(40), distinctCount)
+		texts := versions[[]byte]{joinLines(base)}
+		for _, side := range sideIndexes {
+			lines := slices.Clone(base)
+			for range 1 + random.IntN(3) {
+				start := random.IntN(len(lines) + 1)
+				end := min(len(lines), start+random.IntN(3))
+				lines = slices.Replace(lines, start, end, generateLines(random, random.IntN(3), distinctCount+3)...)
+			}
+			texts[side] = joinLines(lines)
+		}
+		for index, name := range []string{"base", "left", "right"} {
+			if err := os.WriteFile(filepath.Join(directory, name), texts[index], 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expected, err := exec.Command("git", "-C", directory, "merge-file", "-p", "left", "base", "right").Output()
+		if err != nil {
+			continue
+		}
+		cleanCount++
+		merged, err := (&Rule{Strategy: Union}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
+		if err != nil || !slices.Equal(merged, expected) {
+			t.Errorf("seed %d: %q merged to %q, %v; expected %q", seed, texts, merged, err, expected)
+		}
+	}
+	if cleanCount < 200 {
+		t.Errorf("git merged only %d cases", cleanCount)
+	}
+}
+
+// TestUnionKeepsEditsOfRandomSections edits sections whose lines repeat, so that edits are often adjacent.
+func TestUnionKeepsEditsOfRandomSections(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var lines versions[[]string]
+		var expected []string
+		for section := range 2 + random.IntN(6) {
+			original := generateLines(random, random.IntN(3), 3)
+			edited := slices.Clone(original)
+			index := random.IntN(len(edited) + 1)
+			end := min(len(edited), index+random.IntN(2))
+			edited = slices.Replace(edited, index, end, []string{"on", "off"}[random.IntN(3):]...)
+			editors := 1 + random.IntN(3) // a bit for each side
+			for index := range lines {
+				body := original
+				if editors&index != 0 {
+					body = edited
+				}
+				lines[index] = slices.Concat(lines[index], []string{fmt.Sprint("section ", section)}, body)
+			}
+			expected = slices.Concat(expected, []string{fmt.Sprint("section ", section)}, edited)
+		}
+		texts := mapVersions(lines, joinLines)
+		merged, err := (&Rule{Strategy: Union}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
+		if err != nil || !slices.Equal(merged, joinLines(expected)) {
+			t.Fatalf("seed %d: %q merged to %q, %v; expected %q", seed, texts, merged, err, joinLines(expected))
+		}
+	}
+}
