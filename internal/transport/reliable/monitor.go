@@ -136,9 +136,10 @@ func (c *Client) newFailureError(idleTime time.Duration) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	message := fmt.Sprintf("no reply for %s, while the other server answers", idleTime.Round(time.Millisecond))
-	if c.lastError != nil && c.timing.RefusalCount > 0 {
-		message = c.lastError.Error()
-	} else if c.lastError != nil {
+	if c.timing.RefusalCount > 0 {
+		message = "cannot connect"
+	}
+	if c.lastError != nil {
 		message += "; the last error was: " + c.lastError.Error()
 	}
 	return failure.Errorf(failure.ErrUnreachable, "%s", message)

@@ -95,7 +95,7 @@ func hasFailedSync(requests batch, replies []reply) bool {
 // precedence, since it must not be retried.
 func getFirstError(requests batch, replies []reply) error {
 	if hasFailedSync(requests, replies) {
-		return fmt.Errorf("%w; check its disk, free space and quota", transport.ErrSyncFailed)
+		return fmt.Errorf("%w; check its disk, free space and quota, and remount the disk", transport.ErrSyncFailed)
 	}
 	for replyIndex, r := range replies {
 		expectedType := byte(typeStatus)
