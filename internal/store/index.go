@@ -58,11 +58,14 @@ func (r *indexRun) findPrefix(prefix []byte, bitCount int) (entries []byte, err 
 	if r.isDamaged() {
 		return nil, r.openError
 	}
-	if bitCount == 8*object.HashSize {
-		entries, err = r.reader.Find(prefix)
-	} else {
-		entries, err = r.reader.FindPrefix(prefix, bitCount)
-	}
+	err = vfs.AccessMapping(func() error {
+		if bitCount == 8*object.HashSize {
+			entries, err = r.reader.Find(prefix)
+		} else {
+			entries, err = r.reader.FindPrefix(prefix, bitCount)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, r.wrapError(err)
 	}
@@ -74,7 +77,11 @@ func (s *Store) openRun(descriptor runDescriptor) (*indexRun, error) {
 	data, unmap, err := vfs.MapFile(s.fsys, run.path)
 	if err == nil {
 		run.unmap = unmap
-		if run.reader, err = bucket.Open(getRunLayout(), data); err == nil && int64(run.reader.Len()) != descriptor.entryCount {
+		err = vfs.AccessMapping(func() error {
+			run.reader, err = bucket.Open(getRunLayout(), data)
+			return err
+		})
+		if err == nil && int64(run.reader.Len()) != descriptor.entryCount {
 			err = errors.New("wrong entry count")
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -142,7 +149,7 @@ func mergeNewestEntries(ctx context.Context, sources []bucket.Source, visit func
 	const cancellationInterval = 1 << 12
 	var previous object.Hash
 	var visitCount int64
-	return bucket.Merge(getRunLayout(), sources, func(entry []byte) error {
+	visitFirst := func(entry []byte) error {
 		if visitCount > 0 && object.Hash(entry) == previous {
 			return nil
 		}
@@ -151,7 +158,8 @@ func mergeNewestEntries(ctx context.Context, sources []bucket.Source, visit func
 		}
 		previous, visitCount = object.Hash(entry), visitCount+1
 		return visit(entry)
-	})
+	}
+	return vfs.AccessMapping(func() error { return bucket.Merge(getRunLayout(), sources, visitFirst) })
 }
 
 // writeRun merges sources, newest first, into a synced run file.
@@ -201,7 +209,11 @@ func (s *Store) findLocation(hash object.Hash) (stored location, found, isPendin
 	if stored, found, err = s.findCommitted(hash); found {
 		return stored, true, false, nil
 	}
-	current, refreshError := s.refreshManifest()
+	refresh := s.refreshManifest
+	if err != nil {
+		refresh = s.revalidateManifest // Another host may have merged and deleted the unreadable run.
+	}
+	current, refreshError := refresh()
 	if refreshError != nil {
 		return stored, false, false, refreshError
 	}

@@ -309,3 +309,19 @@ func TestReadsKeepFewPacksOpen(t *testing.T) {
 		t.Fatalf("%d of %d packs are open, expected 2 of at least 10", openCount, packCount)
 	}
 }
+
+// Truncating a mapped file makes its pages fault, as a bad sector does.
+func TestUnreadablePageOfARunIsCorruption(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, Init(vfs.OS, directory))
+	s := mustOpenAt(t, vfs.OS, directory)
+	mustCommitObjects(t, s, 0, 2000)
+	if err := os.Truncate(s.getManifest().runs[0].path, 0); err != nil {
+		t.Skipf("this system cannot truncate a mapped file: %v", err)
+	}
+	_, err := s.Has(getHash(0))
+	requireErrorIs(t, err, failure.ErrCorrupt)
+	_, err = s.Maintain(t.Context())
+	requireNoError(t, err)
+	requireObjects(t, s, 0, 2000)
+}

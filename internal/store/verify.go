@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // Problem is one damaged object or file.
@@ -102,7 +103,11 @@ func (s *Store) listIntactSources(current *manifest) (sources []bucket.Source, d
 	sources = append(sources, bucket.NewSource(s.listRecentEntries(current)))
 	for _, run := range current.runs {
 		if !run.isDamaged() {
-			if _, err := run.reader.ReadAll(); err != nil {
+			err := vfs.AccessMapping(func() error {
+				_, err := run.reader.ReadAll()
+				return err
+			})
+			if err != nil {
 				run.openError = run.wrapError(err)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 )
 
@@ -134,6 +135,22 @@ func MapFile(fsys FS, path string) (data []byte, unmap func(), err error) {
 	}
 	defer file.Close()
 	return file.Map(info.Size)
+}
+
+// AccessMapping calls read, which uses mapped bytes. A page that cannot be loaded, as from a bad sector,
+// then gives an error instead of ending the process.
+func AccessMapping(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = syscall.EIO
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
 }
 
 // CreateFile creates or truncates the file at path, calls write on it and, if sync is set, syncs
