@@ -68,7 +68,7 @@ func (p *tablePair) matchRepeatedRows() error {
 	repeatCounts := maps.Clone(p.base.repeatCounts)
 	maps.Copy(repeatCounts, p.side.repeatCounts)
 	matcher := repeatedRowMatcher{newNames: map[string]string{}, replacements: p.replacements}
-	matcher.base, matcher.side = p.newRowReaders(getFingerprint)
+	matcher.base, matcher.side = p.newRowReaders(normalizeCell)
 	for key := range repeatCounts {
 		if err := matcher.matchOccurrences(key); err != nil {
 			return err

@@ -161,7 +161,7 @@ func (m *unionMerger) writeRegion(changed region) error {
 		}
 		leftRun, rightRun := left[common.oldStart:common.oldEnd], right[common.newStart:common.newEnd]
 		hasUniqueLine := slices.ContainsFunc(leftTexts[common.oldStart:common.oldEnd], m.isUnique)
-		if hasUniqueLine || isSameEdit(leftRun, rightRun) {
+		if isSameEdit(leftRun, rightRun, hasUniqueLine) {
 			m.writeInterleaved(left[written.oldEnd:common.oldStart], right[written.newEnd:common.newStart])
 			m.writeInterleaved(leftRun, nil)
 			written = common
@@ -171,13 +171,18 @@ func (m *unionMerger) writeRegion(changed region) error {
 	return nil
 }
 
-// isSameEdit reports whether two equal runs start at one position, and one is all that its side inserted there.
-func isSameEdit(left, right []insertedLine) bool {
+// isSameEdit reports whether two equal runs of lines are one edit that both sides made. Without a unique line,
+// one of them must be all that its side inserted at that position.
+func isSameEdit(left, right []insertedLine, hasUniqueLine bool) bool {
 	isComplete := func(run []insertedLine) bool {
 		first, last := run[0], run[len(run)-1]
 		return first.index == first.change.newStart && last.index == last.change.newEnd-1
 	}
-	return left[0].change.overlaps(*right[0].change) && (isComplete(left) || isComplete(right))
+	if left[0].change.overlaps(*right[0].change) {
+		return hasUniqueLine || isComplete(left) || isComplete(right)
+	}
+	// Equal replacements of two different lines are two edits.
+	return hasUniqueLine && min(left[0].change.getOldCount(), right[0].change.getOldCount()) == 0
 }
 
 // writeInterleaved writes lines in the order of their positions in the base, and left first at one position.
