@@ -89,8 +89,8 @@ func TestHistoryKeepsEveryPromise(t *testing.T) {
 func TestHistoryOverSFTPWithConnectionFaults(t *testing.T) {
 	t.Parallel()
 	sshtest.MustStart(t, sshtest.Config{}) // Skips the test without sshd.
-	mustRunBench(t, shortHistory+"--duration 3s --sftp --connection-fault-rate 0.02 --retry-timeout 1s --phases load,audit",
-		"violations=0", "\nconnection ")
+	const flags = "--duration 3s --sftp --connection-fault-rate 0.02 --retry-timeout 1s --phases load,audit"
+	mustRunBench(t, shortHistory+flags, "violations=0", "\nconnection ")
 }
 
 func TestDemo(t *testing.T) {

@@ -45,11 +45,13 @@ func newGuideHost(t *testing.T) guideHost {
 
 // runGuideBlock runs the shell block that contains text, without its changes to accounts and services.
 func (h guideHost) runGuideBlock(text string) {
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(h.readPage("docs/setup.md"), -1) {
+	blockPattern := regexp.MustCompile("(?s)```sh\n(.*?)```")
+	for _, block := range blockPattern.FindAllStringSubmatch(h.readPage("docs/setup.md"), -1) {
 		if strings.Contains(block[1], text) {
 			script := regexp.MustCompile(`(?m)^(useradd|sshd) .*$`).ReplaceAllString(block[1], "")
 			h.runScript("set -e; umask 077\n" + strings.NewReplacer(" /srv/", " "+h.directory+"/srv/",
-				" /etc/", " "+h.directory+"/etc/", "-o bkv", "-o "+guideAccount, "User bkv", "User "+guideAccount).Replace(script))
+				" /etc/", " "+h.directory+"/etc/", "-o bkv", "-o "+guideAccount,
+				"User bkv", "User "+guideAccount).Replace(script))
 			return
 		}
 	}
@@ -113,7 +115,8 @@ func TestDocumentedUpgradeKeepsDataAndPath(t *testing.T) {
 	endpoint := host.startConfinedSSHD()
 	host.commitToLab(2)
 	values := host.runScript(fmt.Sprintf(`bkv -q -C lab remote set-url origin %[1]q && bkv -q -C lab push &&
-bkv -q clone %[1]q check && bkv -C check get key --at main~1 && bkv -C check get key`, endpoint.GetURL("/srv/bkv/results")))
+bkv -q clone %[1]q check && bkv -C check get key --at main~1 &&
+bkv -C check get key`, endpoint.GetURL("/srv/bkv/results")))
 	if values != "12" {
 		t.Errorf("the two versions are %q, expected 12", values)
 	}

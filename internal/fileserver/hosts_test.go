@@ -27,7 +27,8 @@ func TestServerWithoutTokensChecksHostAndOrigin(t *testing.T) {
 		"token":                {config: Config{ReadWriteTokens: []string{"secret"}}, host: "store", isAllowed: true},
 	} {
 		server := mustStart(t, test.config)
-		request, err := http.NewRequestWithContext(t.Context(), "POST", server.URL+"/file?op=append", strings.NewReader("a"))
+		body := strings.NewReader("a")
+		request, err := http.NewRequestWithContext(t.Context(), "POST", server.URL+"/file?op=append", body)
 		MustSucceed(t, err)
 		request.Host = test.host
 		request.Header = http.Header{

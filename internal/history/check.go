@@ -37,7 +37,7 @@ var Promises = []struct {
 	{PromiseMerge, "equal parents give an equal merge commit; a conflict is real and changes nothing"},
 	{PromiseRefusal, "a push is refused only if it would drop a commit, and a refused commit is not published"},
 	{PromiseAtomic, "a push of several branches is all or nothing on each server"},
-	{PromisePair, "a push to or a read of one server of a pair is partial, and a partial push is on at least one server"},
+	{PromisePair, "a push or read with one server of a pair is partial, and a partial push is on at least one server"},
 	{PromiseLocal, "a local branch never loses a commit, whatever kills the process or the machine"},
 	{PromiseExitCode, "exit codes and statuses are the documented ones, and corruption is not reported falsely"},
 	{PromiseRecovery, "once the faults stop every command succeeds, and a further push removes all stale locks"},

@@ -16,7 +16,8 @@ func (c *checker) checkSavedHeads() {
 		}
 	}
 	for _, operation := range c.operations {
-		if operation.Kind == KindPull && operation.hasReadHeads() || operation.Kind == KindSync && operation.hasExited(exitOK) {
+		hasPulled := operation.Kind == KindPull && operation.hasReadHeads()
+		if hasPulled || operation.Kind == KindSync && operation.hasExited(exitOK) {
 			c.requireSavesIn(operation, operation.Branch, []string{operation.After})
 		}
 	}

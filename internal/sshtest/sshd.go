@@ -156,7 +156,8 @@ func (s *Server) writeFiles(config Config) (err error) {
 	}
 	directives := append([]string{}, config.Directives...)
 	directives = append(directives,
-		fmt.Sprintf("HostKey %q", s.getPath("host_key")), fmt.Sprintf("AuthorizedKeysFile %q", s.GetAuthorizedKeysPath()),
+		fmt.Sprintf("HostKey %q", s.getPath("host_key")),
+		fmt.Sprintf("AuthorizedKeysFile %q", s.GetAuthorizedKeysPath()),
 		"PidFile none", "StrictModes no", "UsePAM no", "PasswordAuthentication no", "KbdInteractiveAuthentication no")
 	switch config.Subsystem {
 	case "":

@@ -106,7 +106,9 @@ func (c *client) syncBranches(ctx context.Context, expectedExitCode *int) error 
 		if err := c.switchBranch(ctx, branch); err != nil {
 			return err
 		}
-		operation := &history.Operation{Kind: history.KindSync, Servers: c.allServers, ExpectedExitCode: expectedExitCode}
+		operation := &history.Operation{
+			Kind: history.KindSync, Servers: c.allServers, ExpectedExitCode: expectedExitCode,
+		}
 		if _, err := c.runOnBranch(ctx, operation, "sync", "origin"); err != nil {
 			return err
 		}

@@ -164,7 +164,8 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 func (c *client) findSkippedServers(servers []int, stderr string) []int {
 	return slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
 		peerURL := c.urls[(server+1)%len(c.urls)]
-		return !strings.Contains(stderr, c.urls[server]+": not used") && !strings.Contains(stderr, "read from "+peerURL+" only")
+		return !strings.Contains(stderr, c.urls[server]+": not used") &&
+			!strings.Contains(stderr, "read from "+peerURL+" only")
 	})
 }
 

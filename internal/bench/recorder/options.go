@@ -51,7 +51,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.RetryTimeout, "retry-timeout", 4*time.Second, "BKV_RETRY_TIMEOUT of the clients during the load phase")
 	flags.Float64Var(&o.KillRate, "kill-rate", 0.1, "fraction of remote commands that get SIGKILL")
 	flags.Float64Var(&o.PauseRate, "pause-rate", 0.05, "fraction of remote commands that get SIGSTOP for longer than the lock timeout")
-	flags.BoolVar(&o.DiskLoss, "disk-loss", false, "also restart a server with an empty disk or a backup, and repair it under load")
+	flags.BoolVar(&o.DiskLoss, "disk-loss", false,
+		"also restart a server with an empty disk or a backup, and repair it under load")
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
 	flags.BoolVar(&o.SFTP, "sftp", false, "use OpenSSH servers, behind proxies that inject connection faults")

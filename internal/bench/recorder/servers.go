@@ -102,9 +102,11 @@ func (r *recorder) newProxyConfig(index int) sshtest.ProxyConfig {
 		RoundTripTime: r.Link.Latency,
 		Bandwidth:     r.Link.Bandwidth,
 		Seed:          r.Seed + uint64(index)<<32,
-		Faults:        []sshtest.Fault{sshtest.FaultReset, sshtest.FaultHalfClose, sshtest.FaultHold, sshtest.FaultBlackHole},
-		FaultRate:     r.ConnectionFaultRate,
-		HoldDuration:  r.Link.Stall,
+		Faults: []sshtest.Fault{
+			sshtest.FaultReset, sshtest.FaultHalfClose, sshtest.FaultHold, sshtest.FaultBlackHole,
+		},
+		FaultRate:    r.ConnectionFaultRate,
+		HoldDuration: r.Link.Stall,
 		OnFault: func(fault sshtest.Fault) {
 			now := time.Now()
 			r.writer.Write(&history.Operation{

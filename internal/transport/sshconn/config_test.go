@@ -105,7 +105,8 @@ func TestCertificateFile(t *testing.T) {
 	signer, keyPath := mustGenerateKey(t)
 	options := transport.Options{SSHKeyPath: keyPath}
 	ExpectError(t, f.connectTo(f.target, options), transport.ErrRejected, "authorized_keys")
-	f.writeFile("config", "CertificateFile "+mustWriteCertificate(t, authority, signer.PublicKey(), ssh.UserCert, f.User))
+	certificatePath := mustWriteCertificate(t, authority, signer.PublicKey(), ssh.UserCert, f.User)
+	f.writeFile("config", "CertificateFile "+certificatePath)
 	MustSucceed(t, f.connectTo(f.target, options))
 }
 
@@ -116,7 +117,8 @@ func TestHostCertificateOnAnotherPort(t *testing.T) {
 	certificatePath := mustWriteCertificate(t, authority, host.PublicKey(), ssh.HostCert, "127.0.0.1")
 	f := newFixture(t, "HostKey "+hostKeyPath, "HostCertificate "+certificatePath)
 	f.writeFile("config", "RevokedHostKeys "+filepath.Join(f.sshDirectory, "revoked"))
-	variables := strings.NewReplacer("AUTHORITY", formatKey(authority.PublicKey()), "OTHER", formatKey(other.PublicKey()),
+	variables := strings.NewReplacer(
+		"AUTHORITY", formatKey(authority.PublicKey()), "OTHER", formatKey(other.PublicKey()),
 		"HOST", formatKey(host.PublicKey()), "ADDRESS", "[127.0.0.1]:"+f.target.Port)
 	for _, test := range []struct{ knownHosts, revokedKeys, expectedError string }{
 		{knownHosts: "@cert-authority * AUTHORITY"},
