@@ -122,12 +122,18 @@ func (f faultyTransport) runWrite(path string, write func() error) error {
 	if f.server.isClockStopped.Load() {
 		now = f.remote.startTime
 	}
-	_ = os.Chtimes(filepath.Join(f.server.root, path), now, now) // a lock may already have been deleted
+	for _, written := range []string{path, filepath.Dir(path)} {
+		_ = os.Chtimes(filepath.Join(f.server.root, written), now, now) // a lock may already have been deleted
+	}
 	return nil
 }
 
 func (f faultyTransport) Mkdir(ctx context.Context, path string) error {
 	return f.runWrite(path, func() error { return f.Transport.Mkdir(ctx, path) })
+}
+
+func (f faultyTransport) Delete(ctx context.Context, path string) error {
+	return f.runWrite(path, func() error { return f.Transport.Delete(ctx, path) })
 }
 
 func (f faultyTransport) Replace(ctx context.Context, path string, data []byte) error {

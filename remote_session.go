@@ -36,6 +36,9 @@ type RemoteOptions struct {
 	// server may lack saved commits. By default such a read does all its work and returns ErrPartial.
 	// It has no effect on a push.
 	AllowPartial bool
+	// OnPartialRevision, if not nil, receives the ErrPartial of a "BRANCH@{DATE}" that was resolved on only one
+	// server of a pair, and the method that was given the revision continues. By default that method fails.
+	OnPartialRevision func(err error)
 
 	// OnProgress, if not nil, is called concurrently with the bytes that an operation has transferred,
 	// and with its total as far as that is known.

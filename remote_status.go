@@ -2,10 +2,14 @@ package bkv
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repair"
 )
 
@@ -63,7 +67,8 @@ type ReflogEntry struct {
 }
 
 // ReadReflog returns, newest first, the moves of the named remote's branches and tags. branches, if
-// not empty, are the names and globs to select.
+// not empty, are the names and globs to select; one that matches nothing is ErrNotFound. It skips a server that
+// has lost data. If it reads only one server of a pair, it returns the moves with ErrPartial.
 func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches ...string) ([]ReflogEntry, error) {
 	if err := validateBranchPatterns(branches); err != nil {
 		return nil, err
@@ -74,6 +79,9 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 	}
 	defer session.Close()
 	moves, err := session.ListRefMoves(ctx, (&transfer{}).getPatterns(branches))
+	if err != nil {
+		return nil, err
+	}
 	entries := make([]ReflogEntry, len(moves))
 	for index, move := range moves {
 		_, name, _ := strings.Cut(move.Name, "/")
@@ -82,5 +90,10 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 			Author: move.Author, Time: time.Unix(move.Time, 0).UTC(), URLs: move.URLs,
 		}
 	}
-	return entries, err
+	for _, pattern := range branches {
+		if !slices.ContainsFunc(entries, func(entry ReflogEntry) bool { return refname.Match(pattern, entry.Name) }) {
+			err = failure.Errorf(ErrNotFound, "no branch or tag matches %q; `bkv ls-remote` lists them", pattern)
+		}
+	}
+	return entries, errors.Join(err, session.CheckReadComplete())
 }

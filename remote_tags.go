@@ -91,5 +91,6 @@ func (c *tagChanges) setTag(name string, commit Hash, isProvisional bool) {
 }
 
 func (c *tagChanges) warnOfTag(name, format string, args ...any) {
-	c.repository.options.Remote.warn("tag " + strings.TrimPrefix(name, tagNamespace) + " " + fmt.Sprintf(format, args...))
+	shortName := strings.TrimPrefix(name, tagNamespace)
+	c.repository.options.Remote.warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
 }

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/timeline"
 )
 
 // ParseDate reads "2027-01-31" (the start of that day), "2027-01-31 14:00", the same with seconds or a
@@ -58,30 +62,101 @@ func subtractUnits(now time.Time, count int, unit string) (_ time.Time, isKnown 
 // resolveDate returns the head that a branch had on its remote at a date. Commit times cannot tell:
 // a merge has none, and a commit may be merged long after it was made.
 func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Hash, error) {
-	date, err := ParseDate(dateText, time.Now())
-	if err != nil {
+	if _, err := ParseDate(dateText, time.Now()); err != nil {
 		return Hash{}, err
 	}
 	source, branch, err := r.splitRemoteBranch(name)
 	if err != nil {
 		return Hash{}, err
 	}
-	entries, err := r.ReadReflog(ctx, source.Name, branch)
+	session, err := r.openReadOnlySession(source.Name)
 	if err != nil {
 		return Hash{}, err
 	}
-	entries = slices.DeleteFunc(entries, func(entry ReflogEntry) bool { return entry.IsTag })
-	index := slices.IndexFunc(entries, func(entry ReflogEntry) bool { return !entry.Time.After(date) })
-	if index < 0 {
-		return Hash{}, failure.Errorf(ErrNotFound, "remote %s has no record of branch %s at %s; `bkv reflog` lists its moves",
-			source.Name, branch, date.Format(time.RFC3339))
+	defer session.Close()
+	head, err := findHeadAtDate(ctx, session, branch, dateText)
+	if err != nil {
+		return Hash{}, err
 	}
-	commit, err := r.resolveHashPrefix(ctx, entries[index].Commit.String())
+	if err := session.CheckReadComplete(); err != nil {
+		if r.options.Remote.OnPartialRevision == nil {
+			return Hash{}, err
+		}
+		r.options.Remote.OnPartialRevision(err)
+	}
+	if head.IsZero() {
+		return Hash{}, failure.Errorf(ErrNotFound, "remote %s has no record of branch %s at %q; "+
+			"`bkv reflog` lists its moves", source.Name, branch, dateText)
+	}
+	commit, err := r.resolveHashPrefix(ctx, head.String())
 	if errors.Is(err, ErrNotFound) {
-		err = failure.Errorf(ErrNotFound, "branch %s was at commit %.12s then, which is not here; run `bkv fetch %s %[1]s`",
-			branch, entries[index].Commit, source.Name)
+		err = failure.Errorf(ErrNotFound, "branch %s was at commit %.12s then, which is not here; "+
+			"run `bkv fetch %s %[1]s`", branch, head, source.Name)
 	}
 	return commit, err
+}
+
+// findHeadAtDate returns the head of branch at the valid date dateText, or zero if the branch did not exist.
+func findHeadAtDate(ctx context.Context, session *mirror.Session, branch, dateText string) (Hash, error) {
+	isRelative := boundDate(dateText, timeline.NewInstant(0)) != boundDate(dateText, timeline.NewInstant(1))
+	records, err := session.ReadTimelines(ctx, branchNamespace+branch, isRelative)
+	if err != nil {
+		return Hash{}, err
+	}
+	date := boundDate(dateText, timeline.BoundCurrentTime(records))
+	candidates, err := session.FindCandidates(ctx, records, date)
+	if err != nil || candidates.IsCertain() {
+		return candidates.Heads[0], err
+	}
+	return Hash{}, failure.Errorf(ErrInvalid, "the head of branch %s at %q is ambiguous: %s. It may have been %s; "+
+		"choose a commit with `bkv reflog` or `bkv log`",
+		branch, dateText, describeAmbiguity(candidates, date), formatCandidates(candidates))
+}
+
+// boundDate returns the times that the valid date dateText stands for while the current time is in now.
+func boundDate(dateText string, now timeline.Interval) timeline.Interval {
+	first, _ := ParseDate(dateText, time.Unix(now.Earliest, 0))
+	last, _ := ParseDate(dateText, time.Unix(now.Latest, 0))
+	next, _ := ParseDate(dateText, time.Unix(now.Latest+1, 0))
+	if last.Unix() == now.Latest && next.Unix() == now.Latest+1 {
+		return timeline.NewInstant(math.MaxInt64) // "now" follows every move, whatever the clocks show
+	}
+	return timeline.NewInstant(first.Unix()).Extend(last.Unix())
+}
+
+func describeAmbiguity(candidates timeline.Candidates, date timeline.Interval) string {
+	switch {
+	case date.Earliest != date.Latest:
+		formatTime := func(seconds int64) string { return time.Unix(seconds, 0).Format(time.RFC3339) }
+		return fmt.Sprintf("no server's clock confirms this machine's, so that relative date lies between %s and %s",
+			formatTime(date.Earliest), formatTime(date.Latest))
+	case candidates.IsSplit:
+		return "the two servers had diverged on it"
+	case candidates.HasGap:
+		return "after an outage or a restore, the usable servers have a gap in their record of that time"
+	}
+	return "the clocks of the machines that pushed around that time contradict each other, or the server's"
+}
+
+func formatCandidates(candidates timeline.Candidates) string {
+	const maxListedCount = 8
+	var names []string
+	for _, head := range candidates.Heads[:min(len(candidates.Heads), maxListedCount)] {
+		if head.IsZero() {
+			names = append(names, "absent")
+		} else {
+			names = append(names, fmt.Sprintf("%.12s", head))
+		}
+	}
+	if omittedCount := len(candidates.Heads) - len(names); omittedCount > 0 {
+		names = append(names, fmt.Sprintf("one of %d later heads", omittedCount))
+	}
+	if candidates.HasGap && !slices.Contains(candidates.Heads, candidates.AfterGap) {
+		names = append(names, fmt.Sprintf("any commit up to %.12s", candidates.AfterGap))
+	} else if candidates.HasGap {
+		names = append(names, "a commit that the servers have lost")
+	}
+	return strings.Join(names, " or ")
 }
 
 // splitRemoteBranch splits "REMOTE/BRANCH". Any other name is a branch of the default remote, and

@@ -46,6 +46,8 @@ type app struct {
 	quiet     bool   // --quiet
 	// allowsPartial is --allow-partial.
 	allowsPartial bool
+	// partialRevisionErr is the unreported error of a revision that was resolved on one server of a pair.
+	partialRevisionErr error
 
 	// hasStarted is set once the arguments are accepted. An earlier error is a usage error.
 	hasStarted bool
@@ -71,6 +73,7 @@ func Main() int {
 		a.json = a.json || slices.Contains(os.Args[1:], "--json") // parsing may have stopped before it
 		err = newUsageError("%w\nRun `%s --help` for usage.", err, command.CommandPath())
 	}
+	err = a.addPartialRevision(err)
 	if a.json && !a.hasPrintedJSON && err != nil {
 		err = a.printResult(struct{}{}, err, nil)
 	}

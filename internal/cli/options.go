@@ -20,6 +20,7 @@ func (a *app) readOptions() (bkv.Options, error) {
 		OnWarning:      a.printWarning,
 		StartUpkeep:    startDetachedMaintenance,
 	}
+	remote.OnPartialRevision = func(err error) { a.partialRevisionErr = err }
 	if label := a.transferLabel; label != "" && a.showsProgress() {
 		remote.OnProgress = func(transferredBytes, totalBytes int64) {
 			a.progress.start(a.stderr, label)

@@ -99,6 +99,7 @@ func (a *app) printResult(result any, err error, printHuman func()) error {
 		}
 		return err
 	}
+	err = a.addPartialRevision(err)
 	parts, isJoined := result.(joinedResult)
 	if !isJoined {
 		parts = joinedResult{result}

@@ -22,3 +22,14 @@ func (a *app) printReadResult(result any, err error, printHuman func()) error {
 	}
 	return a.printResult(result, err, printHuman)
 }
+
+// addPartialRevision returns the error of a command that has ended with err. It adds partialRevisionErr if
+// the command has done its work, or has found nothing at the revision.
+func (a *app) addPartialRevision(err error) error {
+	partialErr := a.partialRevisionErr
+	a.partialRevisionErr = nil
+	if partialErr == nil || (err != nil && !errors.Is(err, bkv.ErrNotFound)) {
+		return err
+	}
+	return errors.Join(err, partialErr)
+}

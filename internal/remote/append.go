@@ -97,6 +97,7 @@ type commitResult struct {
 // commitEntry appends a commit entry. The outcome can understate the effect, if a newer checkpoint
 // has absorbed the attempts; sending the entry again is always harmless.
 func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
+	s.measureClockForCopy(ctx, entry)
 	entry = s.stampEntry(entry)
 	var selection lengthlog.Selection
 	for _, update := range entry.Updates {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 // clockPath is an empty file, which a client replaces to read the server's clock from its modification time.
@@ -29,6 +31,14 @@ func (s *Server) measureClock(ctx context.Context) (time.Time, error) {
 	}
 	s.observeClock(info.ModTime)
 	return info.ModTime, nil
+}
+
+// measureClockForCopy reads the server's clock if entry copies heads, and no upload has observed it. The time
+// of such an entry ends a gap in the record.
+func (s *Server) measureClockForCopy(ctx context.Context, entry lengthlog.Entry) {
+	if IsCopyAuthor(entry.Author) && len(entry.Updates) > 0 && s.clockOffset.Load() == nil {
+		_, _ = s.measureClock(ctx) // the entry then states only the client's time
+	}
 }
 
 // startClockMeasurement reads the server's clock, concurrently with the two round trips of the load, if the

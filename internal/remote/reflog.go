@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -17,16 +18,11 @@ type RefMove struct {
 	Time   int64
 }
 
-// ListRefMoves returns, oldest first, the moves of the refs that isSelected accepts. It also reads a
-// server that has lost data, provided that it has its format file.
+// IsCopyAuthor reports whether an entry of author copies heads, so that its time is not that of their push.
+func IsCopyAuthor(author string) bool { return strings.HasPrefix(author, lengthlog.CopyAuthor) }
+
+// ListRefMoves returns, oldest first, the moves of the refs that isSelected accepts. It follows Load.
 func (s *Server) ListRefMoves(ctx context.Context, isSelected func(name string) bool) (moves []RefMove, err error) {
-	format, err := s.ReadFormat(ctx)
-	if err == nil {
-		err = s.checkFormat(format)
-	}
-	if err != nil {
-		return nil, err
-	}
 	tables := lengthlog.NewTables()
 	err = s.ScanRecords(ctx, lengthlog.Position{}, -1, func(record *lengthlog.Record) error {
 		count := len(moves)

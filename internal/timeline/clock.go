@@ -1,0 +1,236 @@
+package timeline
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// MaxSkew is the difference in seconds up to which two clocks agree.
+const MaxSkew = 2
+
+const (
+	// maxAppendDelay is the time in seconds by which an entry may be appended after it was dated.
+	maxAppendDelay = 600
+	// NeighborCount is the number of readings on each side of a move that a Record should include.
+	NeighborCount = 16
+	// minOverrulingCount is the number of clocks that, if they agree with each other, overrule the server's.
+	minOverrulingCount = 5
+	// maxCountedClockCount bounds the contradicting clocks that are counted for one reading.
+	maxCountedClockCount = 32
+)
+
+// Interval is a closed range of Unix seconds.
+type Interval struct{ Earliest, Latest int64 }
+
+var unbounded = Interval{0, math.MaxInt64}
+
+// NewInstant returns the interval that contains only time.
+func NewInstant(time int64) Interval { return Interval{time, time} }
+
+// Extend returns the smallest interval that contains i and time.
+func (i Interval) Extend(time int64) Interval {
+	return Interval{min(i.Earliest, time), max(i.Latest, time)}
+}
+
+func (i Interval) admitsTime(time int64) bool {
+	return i.Earliest-time <= MaxSkew && time-MaxSkew <= i.Latest
+}
+
+// Source says how a Reading's ServerTime was obtained.
+type Source uint8
+
+// The sources of a server's time.
+const (
+	// Unknown means that there is no ServerTime.
+	Unknown Source = iota
+	// Inferred means that the difference between the two clocks was observed for another entry of the client.
+	Inferred
+	// Observed means that it was observed for this entry.
+	Observed
+)
+
+// Reading holds the times that clocks showed for one entry, in non-negative Unix seconds.
+type Reading struct {
+	// Clock names the machine that ClientTime is from.
+	Clock                  string
+	ClientTime, ServerTime int64
+	Source                 Source
+}
+
+func (r Reading) getOffset() int64 { return r.ServerTime - r.ClientTime }
+
+func isWithin(difference, limit int64) bool { return -limit <= difference && difference <= limit }
+
+func (r Reading) isAgreed() bool { return r.Source != Unknown && isWithin(r.getOffset(), MaxSkew) }
+
+// IsDisputed reports whether r has two times that differ by more than MaxSkew.
+func (r Reading) IsDisputed() bool { return r.Source != Unknown && !r.isAgreed() }
+
+// boundTimes returns the interval in which each of readings, which are in record order, was really taken.
+func boundTimes(readings []Reading) []Interval {
+	isTrusted, isOverruled := selectTrusted(readings)
+
+	// Clients' clocks alone never settle a dispute, as any number of them may be wrong.
+	agreedBounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) {
+		return NewInstant(readings[index].ClientTime), isTrusted[index] && readings[index].isAgreed()
+	})
+	intervals := make([]Interval, len(readings))
+	for index, reading := range readings {
+		switch {
+		case isTrusted[index]:
+			intervals[index] = NewInstant(reading.ClientTime)
+		case reading.IsDisputed() && !isOverruled[index]:
+			intervals[index] = settleDispute(reading, agreedBounds[index])
+		default:
+			intervals[index] = unbounded
+		}
+	}
+
+	bounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) { return intervals[index], true })
+	for index, bound := range bounds {
+		if intervals[index] == unbounded {
+			intervals[index] = NewInstant(bound.Earliest).Extend(bound.Latest)
+		}
+	}
+	return intervals
+}
+
+// selectTrusted reports for each of readings whether its ClientTime is taken as true, and whether other
+// clients overrule its ServerTime.
+func selectTrusted(readings []Reading) (isTrusted, isOverruled []bool) {
+	isTrusted, isOverruled = make([]bool, len(readings)), make([]bool, len(readings))
+	var confirmed, unconfirmed []int
+	for index, reading := range readings {
+		isOverruled[index] = reading.IsDisputed() && isServerOverruled(readings, index)
+		if reading.isAgreed() && reading.Source == Observed {
+			confirmed = append(confirmed, index)
+		} else if !reading.IsDisputed() || isOverruled[index] {
+			unconfirmed = append(unconfirmed, index)
+		}
+	}
+	for _, index := range removeContradicted(readings, confirmed, maxAppendDelay) {
+		isTrusted[index] = true
+	}
+	bounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) {
+		return NewInstant(readings[index].ClientTime), isTrusted[index]
+	})
+	unconfirmed = slices.DeleteFunc(unconfirmed, func(index int) bool {
+		return !bounds[index].admitsTime(readings[index].ClientTime)
+	})
+	for _, index := range removeContradicted(readings, unconfirmed, MaxSkew) {
+		isTrusted[index] = true
+	}
+	return isTrusted, isOverruled
+}
+
+// isServerOverruled reports whether, around the disputed reading at index, no client agrees with the server
+// and minOverrulingCount clients agree with that reading.
+func isServerOverruled(readings []Reading, index int) bool {
+	var clocks []string
+	for _, neighbor := range readings[max(index-NeighborCount, 0):min(index+NeighborCount+1, len(readings))] {
+		if neighbor.isAgreed() {
+			return false
+		}
+		hasSameOffset := isWithin(neighbor.getOffset()-readings[index].getOffset(), MaxSkew)
+		if neighbor.Source != Unknown && hasSameOffset && !slices.Contains(clocks, neighbor.Clock) {
+			clocks = append(clocks, neighbor.Clock)
+		}
+	}
+	return len(clocks) >= minOverrulingCount
+}
+
+// settleDispute returns the interval that spans those of reading's two times that bounds admits.
+func settleDispute(reading Reading, bounds Interval) Interval {
+	server := Interval{reading.ServerTime, reading.ServerTime + 1} // a file's time may be rounded down
+	isClientAdmitted, isServerAdmitted := bounds.admitsTime(reading.ClientTime), bounds.admitsTime(reading.ServerTime)
+	switch {
+	case isClientAdmitted && isServerAdmitted:
+		return server.Extend(reading.ClientTime)
+	case isClientAdmitted:
+		return NewInstant(reading.ClientTime)
+	case isServerAdmitted && reading.Source == Observed:
+		return server
+	}
+	return bounds
+}
+
+// boundByNeighbors returns, for each index below count, the interval that the earlier and the later indexes
+// leave for it. getInterval returns the interval of an index, and whether it has one.
+func boundByNeighbors(count int, getInterval func(index int) (Interval, bool)) []Interval {
+	bounds := make([]Interval, count)
+	current := unbounded
+	for index := range count {
+		bounds[index].Earliest = current.Earliest
+		if interval, found := getInterval(index); found {
+			current.Earliest = max(current.Earliest, interval.Earliest)
+		}
+	}
+	for index := count - 1; index >= 0; index-- {
+		bounds[index].Latest = current.Latest
+		if interval, found := getInterval(index); found {
+			current.Latest = min(current.Latest, interval.Latest)
+		}
+	}
+	return bounds
+}
+
+// removeContradicted removes members of indexes until the ClientTime of none exceeds that of a later one by
+// more than tolerance. It begins with those that the most clocks contradict, and removes both sides of a tie.
+func removeContradicted(readings []Reading, indexes []int, tolerance int64) []int {
+	for len(indexes) > 0 {
+		counts := countContradictions(readings, indexes, tolerance)
+		maxCount := slices.Max(counts)
+		if maxCount == 0 {
+			break
+		}
+		var kept []int
+		for position, index := range indexes {
+			if counts[position] <= maxCount/2 {
+				kept = append(kept, index)
+			}
+		}
+		indexes = kept
+	}
+	return indexes
+}
+
+// countContradictions returns, for each of indexes, the number of clocks that showed a later time before
+// it, plus the number that showed an earlier time after it.
+func countContradictions(readings []Reading, indexes []int, tolerance int64) []int {
+	counts := make([]int, len(indexes))
+	var before, after clockMaxima
+	for position, index := range indexes {
+		counts[position] += before.addTime(readings[index].Clock, readings[index].ClientTime, tolerance)
+	}
+	for position, index := range slices.Backward(indexes) {
+		counts[position] += after.addTime(readings[index].Clock, -readings[index].ClientTime, tolerance)
+	}
+	return counts
+}
+
+// clockMaxima holds the greatest time of each clock, in descending order.
+type clockMaxima []clockMaximum
+
+type clockMaximum struct {
+	clock string
+	time  int64
+}
+
+// addTime records a time of clock, and returns the number of clocks that had exceeded it by more than tolerance.
+func (m *clockMaxima) addTime(clock string, time, tolerance int64) (count int) {
+	maxima := *m
+	for count < len(maxima) && maxima[count].time-time > tolerance {
+		count++
+	}
+	if index := slices.IndexFunc(maxima, func(known clockMaximum) bool { return known.clock == clock }); index >= 0 {
+		time = max(time, maxima[index].time)
+		maxima = slices.Delete(maxima, index, index+1)
+	}
+	index, _ := slices.BinarySearchFunc(maxima, time, func(known clockMaximum, time int64) int {
+		return cmp.Compare(time, known.time)
+	})
+	maxima = slices.Insert(maxima, index, clockMaximum{clock, time})
+	*m = maxima[:min(len(maxima), maxCountedClockCount)]
+	return count
+}

@@ -1,0 +1,335 @@
+package bkv
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+const day = 24 * time.Hour
+
+// datedRemote is a faultyRemote under a simulated clock, with the true history of its branch main.
+type datedRemote struct {
+	*faultyRemote
+	samples        []headSample
+	keepsFileTimes bool
+}
+
+// headSample is the head that main really had at a time.
+type headSample struct {
+	time time.Time
+	head Hash
+}
+
+// skewedClone is a clone on a machine whose clock is wrong by clockOffset.
+type skewedClone struct {
+	*Repository
+	clockOffset time.Duration
+}
+
+func runDatedRemote(t *testing.T, name string, serverCount int, run func(*testing.T, *datedRemote)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) {
+			d := &datedRemote{faultyRemote: newFaultyRemote(t, serverCount)}
+			d.addSample(Hash{})
+			run(t, d)
+		})
+	})
+}
+
+func (d *datedRemote) openSkewedClone(clockOffset time.Duration) *skewedClone {
+	clone := &skewedClone{Repository: d.openClone(false), clockOffset: clockOffset}
+	clone.options.Author = fmt.Sprint("lab@machine", d.cloneCount)
+	clone.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
+		d.adjustEnvironment(environment)
+		environment.Now = func() time.Time { return time.Now().Add(clone.clockOffset) }
+	}
+	return clone
+}
+
+// addSample lets an hour pass, and records head for the middle of it.
+func (d *datedRemote) addSample(head Hash) headSample {
+	d.samples = append(d.samples, headSample{time.Now().Add(30 * time.Minute), head})
+	time.Sleep(time.Hour)
+	return d.samples[len(d.samples)-1]
+}
+
+// pushVersion moves main to a new commit on the reachable servers, and returns the sample that follows.
+func (d *datedRemote) pushVersion(clone *skewedClone) headSample {
+	mustReturn(clone.Pull(d.t.Context(), PullOptions{}))
+	head := commitKeys(d.t, clone.Repository, "version", len(d.samples), len(d.samples)+1)
+	if _, err := clone.Push(d.t.Context(), PushOptions{}); err != nil && !errors.Is(err, ErrPartial) {
+		d.t.Fatal(err)
+	}
+	return d.addSample(head)
+}
+
+// backUp copies the server at index. The restore takes a minute, and gives all files its own time unless
+// keepsFileTimes is set.
+func (d *datedRemote) backUp(index int) (restore func()) {
+	server, backup := d.servers[index], d.t.TempDir()
+	mustSucceed(os.CopyFS(backup, os.DirFS(server.root)))
+	fileTimes := map[string]time.Time{}
+	mustSucceed(filepath.Walk(server.root, func(path string, info os.FileInfo, err error) error {
+		fileTimes[path] = info.ModTime()
+		return err
+	}))
+	return func() {
+		server.replaceDisk(backup)
+		for path, fileTime := range fileTimes {
+			if !d.keepsFileTimes {
+				fileTime = time.Now()
+			}
+			mustSucceed(os.Chtimes(path, fileTime, fileTime))
+		}
+		time.Sleep(time.Minute)
+	}
+}
+
+func (s headSample) formatAbsolute() string { return "main@{" + s.time.Format(time.RFC3339) + "}" }
+
+func (s headSample) formatRelative() string {
+	return fmt.Sprintf("main@{%d seconds ago}", time.Since(s.time)/time.Second)
+}
+
+// checkRevision fails the test if revision resolves to anything but expected. It returns the error of an
+// ambiguous revision, and otherwise nil.
+func (c *skewedClone) checkRevision(t *testing.T, revision string, expected Hash) error {
+	t.Helper()
+	actual, err := c.Resolve(t.Context(), revision)
+	if errors.Is(err, ErrInvalid) && strings.Contains(err.Error(), "ambiguous") {
+		return err
+	}
+	if actual != expected || errors.Is(err, ErrNotFound) != expected.IsZero() {
+		t.Fatalf("%s = %.12s (%v), expected %.12s", revision, actual, err, expected)
+	}
+	return nil
+}
+
+func (c *skewedClone) expectAnswers(t *testing.T, samples ...headSample) {
+	t.Helper()
+	for _, sample := range samples {
+		if err := c.checkRevision(t, sample.formatAbsolute(), sample.head); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func (c *skewedClone) expectAmbiguity(t *testing.T, revision string, messageParts ...string) {
+	t.Helper()
+	_, err := c.Resolve(t.Context(), revision)
+	for _, part := range messageParts {
+		if !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), part) {
+			t.Errorf("%s: %v, expected ErrInvalid with %q", revision, err, part)
+		}
+	}
+}
+
+func formatShort(sample headSample) string { return fmt.Sprintf("%.12s", sample.head) }
+
+func TestBackdatedCommitDoesNotChangeDates(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		d.pushVersion(lab)
+		lab.options.GetTime = func() time.Time { return time.Now().Add(-1000 * day) }
+		d.pushVersion(lab)
+		lab.expectAnswers(t, d.samples...)
+	})
+}
+
+func TestNeighboringEntriesCorrectAWrongClock(t *testing.T) {
+	for _, offset := range []time.Duration{-1000 * day, -2 * time.Hour, 2 * time.Hour, 1000 * day} {
+		for _, isLegacy := range []bool{false, true} {
+			runDatedRemote(t, fmt.Sprint(offset, " legacy ", isLegacy), 2, func(t *testing.T, d *datedRemote) {
+				d.stripsAnnotations.Store(isLegacy)
+				right, wrong := d.openSkewedClone(0), d.openSkewedClone(offset)
+				for _, clone := range []*skewedClone{right, wrong, right} {
+					d.pushVersion(clone)
+				}
+				right.expectAnswers(t, d.samples...)
+			})
+		}
+	}
+}
+
+func TestMoveWithoutAnUploadRecordsTheServersClock(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		lab, merger := d.openSkewedClone(0), d.openSkewedClone(-45*time.Minute)
+		before := d.pushVersion(lab)
+		mustReturn(lab.SwitchToNewBranch(t.Context(), "topic", "HEAD"))
+		topic := pushCommits(t, lab.Repository, "topic", 1, 1)[0]
+		d.addSample(before.head)
+		mustReturn(merger.Pull(t.Context(), PullOptions{Branch: "*"}))
+		mustReturn(merger.Push(t.Context(), PushOptions{}))
+		after := d.addSample(topic)
+		pushCommits(t, lab.Repository, "later", 1, 1)
+		lab.expectAnswers(t, before, after)
+		lab.expectAmbiguity(t, d.samples[2].formatAbsolute(), "clocks", formatShort(before), formatShort(after))
+	})
+}
+
+func TestWrongServerClocksLeaveDatesUsable(t *testing.T) {
+	for name, breakClocks := range map[string]func(first, second *faultyServer){
+		"one ahead":  func(first, _ *faultyServer) { first.clockOffset.Store(int64(day)) },
+		"one behind": func(_, second *faultyServer) { second.clockOffset.Store(int64(-day)) },
+		"both wrong": func(first, second *faultyServer) {
+			first.clockOffset.Store(int64(day))
+			second.clockOffset.Store(int64(-day))
+		},
+		"both stopped": func(first, second *faultyServer) {
+			first.isClockStopped.Store(true)
+			second.isClockStopped.Store(true)
+		},
+	} {
+		runDatedRemote(t, name, 2, func(t *testing.T, d *datedRemote) {
+			breakClocks(d.servers[0], d.servers[1])
+			for range 5 {
+				d.pushVersion(d.openSkewedClone(0))
+			}
+			d.openSkewedClone(0).expectAnswers(t, d.samples...)
+		})
+	}
+}
+
+func TestRelativeDateNeedsAConfirmedClock(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		older, newer := d.pushVersion(lab), d.pushVersion(lab)
+		mustSucceed(lab.checkRevision(t, older.formatRelative(), older.head))
+		for _, lab.clockOffset = range []time.Duration{-40 * time.Minute, day} {
+			lab.expectAmbiguity(t, older.formatRelative(), "this machine's", formatShort(older))
+			lab.expectAnswers(t, d.samples...)
+			mustSucceed(lab.checkRevision(t, "main@{now}", newer.head))
+		}
+		d.servers[0].writeErr.Store(&transport.ErrRejected)
+		lab.expectAmbiguity(t, older.formatRelative(), "this machine's", formatShort(older))
+	})
+}
+
+func TestDateInsideTheGapsOfBothServersIsAmbiguous(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		runDatedRemote(t, fmt.Sprint("legacy ", isLegacy), 2, func(t *testing.T, d *datedRemote) {
+			d.stripsAnnotations.Store(isLegacy)
+			ctx, lab := t.Context(), d.openSkewedClone(0)
+			oldest, backedUp := d.pushVersion(lab), d.pushVersion(lab)
+			restoreFirst, restoreSecond := d.backUp(0), d.backUp(1)
+			lost, newest := d.pushVersion(lab), d.pushVersion(lab)
+
+			restoreFirst()
+			lab.expectAnswers(t, d.samples...)
+			d.servers[1].isDown.Store(true)
+			if _, err := lab.Resolve(ctx, lost.formatAbsolute()); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("with only a stale server: %v, expected ErrCorrupt", err)
+			}
+			d.servers[1].isDown.Store(false)
+			mustReturn(lab.Repair(ctx, RepairOptions{}))
+			lab.expectAnswers(t, d.samples...)
+
+			restoreSecond()
+			mustReturn(lab.Repair(ctx, RepairOptions{}))
+			lab.expectAmbiguity(t, lost.formatAbsolute(), "gap", formatShort(backedUp), formatShort(newest))
+			lab.expectAnswers(t, oldest, d.addSample(newest.head))
+		})
+	}
+}
+
+func TestPushThatCatchesAServerUpLeavesAGap(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		d.pushVersion(lab)
+		d.servers[1].isDown.Store(true)
+		partial := d.pushVersion(lab)
+		d.servers[1].isDown.Store(false)
+		newest := d.pushVersion(lab)
+		mustReturn(lab.Repair(t.Context(), RepairOptions{}))
+		d.addSample(newest.head)
+		lab.expectAnswers(t, d.samples...)
+
+		d.servers[0].isDown.Store(true)
+		lab.expectAmbiguity(t, partial.formatAbsolute(), "gap")
+		lab.expectAnswers(t, d.samples[3:]...)
+	})
+}
+
+func TestRecoveredBranchShowsAGapOnASingleServer(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		oldest := d.pushVersion(lab)
+		d.pushVersion(lab)
+		restore := d.backUp(0)
+		lost := d.pushVersion(lab)
+		restore()
+		newcomer := d.openSkewedClone(0)
+		diverged := d.pushVersion(newcomer)
+		d.pushVersion(newcomer)
+		mustReturn(lab.Repair(t.Context(), RepairOptions{}))
+		newcomer.expectAmbiguity(t, lost.formatAbsolute(), "gap", formatShort(lost))
+		newcomer.expectAnswers(t, oldest, diverged)
+	})
+}
+
+// runRandomEvent pushes a version, possibly during an outage, or restores and repairs a server.
+func (d *datedRemote) runRandomEvent(random *rand.Rand, clone *skewedClone, restores []func()) {
+	index := random.IntN(len(d.servers))
+	switch choice := random.IntN(10); {
+	case choice == 0 && len(d.servers) == 2:
+		d.servers[index].isDown.Store(true)
+		for range 1 + random.IntN(2) {
+			d.pushVersion(clone)
+		}
+		d.servers[index].isDown.Store(false)
+		if d.stripsAnnotations.Load() || random.IntN(2) == 0 {
+			mustReturn(clone.Repair(d.t.Context(), RepairOptions{}))
+		} else {
+			mustReturn(clone.Push(d.t.Context(), PushOptions{}))
+		}
+		d.addSample(d.samples[len(d.samples)-1].head)
+	case choice == 1:
+		restores[index] = d.backUp(index)
+	case choice == 2:
+		head := d.pushVersion(clone).head
+		restores[index]()
+		mustReturn(clone.Repair(d.t.Context(), RepairOptions{}))
+		d.addSample(head)
+	default:
+		d.pushVersion(clone)
+	}
+}
+
+func TestDatesAreRightOrAmbiguousUnderRandomFaults(t *testing.T) {
+	offsets := []time.Duration{0, 0, 0, -1000 * day, -3 * time.Hour, -45 * time.Minute, 45 * time.Minute, day}
+	for seed := range uint64(40) {
+		runDatedRemote(t, fmt.Sprint("seed ", seed), 1+int(seed%2), func(t *testing.T, d *datedRemote) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var clones []*skewedClone
+			for range 3 {
+				clones = append(clones, d.openSkewedClone(offsets[random.IntN(len(offsets))]))
+			}
+			restores := []func(){d.backUp(0), d.backUp(len(d.servers) - 1)}
+			// Only file times can show that the clock of an entry without an annotation was wrong.
+			legacyCount := random.IntN(3) * 6
+			d.keepsFileTimes = legacyCount > 0
+			for eventIndex := range 12 {
+				d.stripsAnnotations.Store(eventIndex < legacyCount)
+				d.runRandomEvent(random, clones[random.IntN(len(clones))], restores)
+			}
+			reader := d.openSkewedClone(offsets[random.IntN(len(offsets))])
+			for _, sample := range d.samples {
+				// An ambiguity is a valid result here.
+				_ = reader.checkRevision(t, sample.formatAbsolute(), sample.head)
+				_ = reader.checkRevision(t, sample.formatRelative(), sample.head)
+			}
+			mustSucceed(reader.checkRevision(t, "main@{now}", d.samples[len(d.samples)-1].head))
+		})
+	}
+}
