@@ -73,8 +73,12 @@ func openForClone(directory string, options Options) (r *Repository, isResumed b
 
 func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (result FetchResult, err error) {
 	err = r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		var previousURLs []string
+		if index := config.findIndex(origin.Name); index >= 0 {
+			previousURLs = config.Remotes[index].URLs // of an interrupted clone
+		}
 		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: config.IsLazy || isLazy, IsCloning: true}
-		return nil, nil
+		return r.changeURLs(origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {
 		return result, err
@@ -85,6 +89,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			return err
 		}
 		result.Updated = updated
+		t.warnOfUnmatchedGlobs(origin.Branches, listing.Branches)
 		if err := r.checkOutClone(ctx, origin, listing.Branches); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
@@ -136,12 +137,13 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 			return nil, failure.Errorf(ErrInvalid, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
-		return nil, nil
+		return r.changeURLs(name, nil, urls)
 	})
 }
 
 // SetRemoteURLs changes where the servers of a remote are. A new URL stands for the same server of the
-// pair as the URL that it replaces.
+// pair as the URL that it replaces. It may be a copy of that server, so a commit that was seen only at the old
+// URL does not count as lost at the new one.
 func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...string) error {
 	urls, err := normalizeURLs(urls, r.options.Remote)
 	if err != nil {
@@ -150,8 +152,31 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
 		previous := config.Remotes[index].URLs
 		config.Remotes[index].URLs = urls
-		return nil, mirror.MoveMemories(r.store, name, previous, urls)
+		return r.changeURLs(name, previous, urls)
 	})
+}
+
+// changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that
+// go with it: each head that was not seen at one of next is added to keptHeads.
+func (r *Repository) changeURLs(name string, previous, next []string) (updates []store.RefUpdate, err error) {
+	memories, err := mirror.ChangeURLs(r.store, name, previous, next)
+	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
+	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
+		return nil, err
+	}
+	state, err := r.store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	for _, head := range append(listExpectedHeads(state, name), keptHeads.listHeads(state, name)...) {
+		hasSeenHead := func(memory *remote.Memory) bool { return memory.Refs[head.Name].Head == head.Commit }
+		if !slices.ContainsFunc(memories, hasSeenHead) {
+			updates = append(updates, keptHeads.addHead(name, head), pendingHeads.deleteHead(name, head))
+		} else if keptHeads.containsHead(state, name, head) {
+			updates = append(updates, pendingHeads.addHead(name, head), keptHeads.deleteHead(name, head))
+		}
+	}
+	return updates, nil
 }
 
 // RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers.
@@ -160,16 +185,19 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		if config.IsLazy && len(config.Remotes) == 1 {
 			return nil, failure.Errorf(ErrInvalid, "this lazy clone reads its values from %q; add another remote first, or use `bkv remote set-url`", name)
 		}
-		refs, err := r.store.ListRefs(getTrackingPrefix(name))
+		state, err := r.store.GetState()
 		if err != nil {
 			return nil, err
 		}
-		for _, ref := range refs {
-			updates = append(updates, store.RefUpdate{Name: ref.Name})
+		prefixes := []string{getTrackingPrefix(name), pendingHeads.getPrefix(name), keptHeads.getPrefix(name)}
+		for _, prefix := range prefixes {
+			for _, ref := range state.ListRefs(prefix) {
+				updates = append(updates, store.RefUpdate{Name: ref.Name})
+			}
 		}
-		previous := config.Remotes[index].URLs
+		_, err = mirror.ChangeURLs(r.store, name, config.Remotes[index].URLs, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
-		return updates, mirror.MoveMemories(r.store, name, previous, nil)
+		return updates, err
 	})
 }
 

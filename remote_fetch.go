@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,8 @@ type FetchOptions struct {
 	Remote string
 	// Branches are names or globs of the remote's branches. A name may also be a tag's.
 	Branches []string
+	// Tags also fetches every tag, whichever branches are selected.
+	Tags bool
 	// Lazy fetches commits only, and makes the repository a lazy clone from now on.
 	Lazy bool
 	// Prefixes makes a lazy clone also download the keys with these prefixes at the fetched heads, for
@@ -90,6 +93,10 @@ type FetchResult struct {
 
 // Fetch updates the remote branches, REMOTE/BRANCH. If it reads only one server of a pair, it does all
 // its work and returns ErrPartial. An interrupted fetch continues where it stopped.
+//
+// If the remote has lost a commit that was a head there, Fetch pushes it back: to its branch if that is a
+// fast-forward, and otherwise to a new branch, recovered/BRANCH-HASH. Without write access it warns, and
+// keeps the commit. A lazy clone that lacks the objects of a lost saved commit returns ErrCorrupt, once.
 func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result FetchResult, err error) {
 	if err := validateBranchPatterns(options.Branches); err != nil {
 		return result, err
@@ -97,27 +104,49 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 	if _, err := r.GetRemote(options.Remote); err != nil {
 		return result, err
 	}
+	var listingCounters TransferCounters
 	if options.Lazy && !r.isLazy() {
-		err := r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
-			config.IsLazy = true
-			return nil, nil
-		})
-		if err != nil {
-			return result, err
+		if listingCounters, err = r.convertToLazy(ctx, options); err != nil {
+			return FetchResult{TransferCounters: listingCounters}, err
 		}
 	}
 	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(t *transfer) error {
+		patterns := t.getPatterns(options.Branches)
+		if options.Tags {
+			patterns = append(patterns, tagNamespace+"*")
+		}
 		var listing RemoteListing
-		if listing, result.Updated, err = t.fetch(ctx, t.getPatterns(options.Branches)); err != nil {
+		if listing, result.Updated, err = t.fetch(ctx, patterns); err != nil {
 			return err
 		}
+		t.warnOfUnmatchedGlobs(options.Branches, listing.Branches)
 		fetched := slices.Concat(listing.Branches, listing.Tags)
 		if err := t.requireMatches(options.Branches, fetched); err != nil {
 			return err
 		}
 		return r.downloadPrefixes(ctx, fetched, options.Prefixes)
 	})
+	result.Add(listingCounters)
 	return result, err
+}
+
+// convertToLazy makes the repository a lazy clone. That is irreversible, so it first checks that the remote
+// can be read and has the named branches.
+func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (TransferCounters, error) {
+	return r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+		refs, err := t.List(ctx, t.getPatterns(options.Branches))
+		if err != nil {
+			return err
+		}
+		listing := newRemoteListing(refs)
+		if err := t.requireMatches(options.Branches, slices.Concat(listing.Branches, listing.Tags)); err != nil {
+			return errors.Join(err, t.CheckReadComplete())
+		}
+		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+			config.IsLazy = true
+			return nil, nil
+		})
+	})
 }
 
 // runRead is runTransfer for an operation that fetches once. It returns ErrPartial if run succeeded, or
@@ -168,51 +197,62 @@ func (t *transfer) requireMatches(names []string, refs []RemoteRef) error {
 	return nil
 }
 
+// warnOfUnmatchedGlobs warns of each glob among names that matches none of branches. As in git, that is no
+// error: such branches may be pushed later.
+func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
+	for _, name := range names {
+		isMatch := func(branch RemoteRef) bool { return refname.Match(name, branch.Name) }
+		if refname.IsPattern(name) && !slices.ContainsFunc(branches, isMatch) {
+			t.repository.options.Remote.warn(fmt.Sprintf("no branch of remote %s matches %q", t.remote.Name, name))
+		}
+	}
+}
+
 // fetch returns the selected refs of the remote, and the branches among them that moved.
 func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
 	r := t.repository
 	if !r.isLazy() {
 		r.indexRefs(ctx)
 	}
-	fetched, err := t.Fetch(ctx, patterns)
+	before, err := r.store.GetState()
 	if err != nil {
 		return listing, nil, err
 	}
-	state, err := r.store.GetState()
-	if err != nil {
-		return listing, nil, err
-	}
-	var updates []store.RefUpdate
-	listing = newRemoteListing(fetched.Refs)
-	for _, branch := range listing.Branches {
-		name := getTrackingPrefix(t.remote.Name) + branch.Name
-		previous, _ := state.GetRef(name)
-		previousSplit, _ := state.GetRef(name + splitSuffix)
-		if !branch.SplitCommit.IsZero() {
-			r.options.Remote.warn(fmt.Sprintf("the two servers have diverged on branch %s; `bkv sync` on that branch merges them", branch.Name))
-		}
-		if previous == branch.Commit && previousSplit == branch.SplitCommit {
-			continue
-		}
-		if !fetched.IsComplete && !previous.IsZero() {
-			// The server that was not read may still have the newer head.
-			if isBehind, err := r.graph.IsAncestor(ctx, branch.Commit, previous); err != nil {
-				return listing, nil, err
-			} else if isBehind {
-				continue
-			}
-		}
-		updated = append(updated, branch)
-		updates = append(updates, store.RefUpdate{Name: name, New: branch.Commit})
-		if previousSplit != branch.SplitCommit {
-			updates = append(updates, store.RefUpdate{Name: name + splitSuffix, New: branch.SplitCommit})
-		}
-	}
-	if len(updates) > 0 {
-		err = r.store.UpdateRefs(updates)
-	}
+	recovery := &recovery{transfer: t}
+	fetched, err := recovery.fetchAndRecover(ctx, patterns)
 	if err == nil {
 		err = t.storeTags(fetched, patterns)
 	}
-	return listing, updated, err
+	if err != nil {
+		return listing, nil, errors.Join(err, recovery.lossErr)
+	}
+	listing = newRemoteListing(fetched.Refs)
+	for _, branch := range listing.Branches {
+		if !branch.SplitCommit.IsZero() {
+			r.options.Remote.warn("the two servers have diverged on branch " + branch.Name +
+				"; `bkv sync` on that branch merges them")
+		}
+	}
+	updated, err = t.selectUpdated(listing.Branches, before)
+	return listing, updated, cmp.Or(err, recovery.lossErr)
+}
+
+// selectUpdated returns the branches whose tracking refs have changed since the state before.
+func (t *transfer) selectUpdated(branches []RemoteRef, before store.State) (updated []RemoteRef, err error) {
+	after, err := t.repository.store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	hasChanged := func(name string) bool {
+		previous, _ := before.GetRef(name)
+		current, _ := after.GetRef(name)
+		return previous != current
+	}
+	for _, branch := range branches {
+		name := getTrackingPrefix(t.remote.Name) + branch.Name
+		if hasChanged(name) || hasChanged(name+splitSuffix) {
+			updated = append(updated, branch)
+		}
+	}
+	return updated, nil
 }

@@ -110,82 +110,34 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 }
 
 func (t *transfer) push(ctx context.Context, heads []remote.Head, mode remote.PushMode) (mirror.PushResult, error) {
-	tracked, err := t.listTracked()
+	return t.runPush(ctx, mirror.PushRequest{Heads: heads, Mode: mode})
+}
+
+// runPush sets request.Tracked, pushes, and advances the tracking refs.
+func (t *transfer) runPush(ctx context.Context, request mirror.PushRequest) (mirror.PushResult, error) {
+	state, err := t.repository.store.GetState()
 	if err == nil {
-		err = t.ensurePushHistory(ctx, heads)
+		err = t.ensurePushHistory(ctx, request.Heads)
 	}
 	if err != nil {
 		return mirror.PushResult{}, err
 	}
-	result, err := t.Push(ctx, mirror.PushRequest{Heads: heads, Tracked: tracked, Mode: mode})
+	request.Tracked = listTrackingHeads(state, t.remote.Name)
+	result, err := t.Push(ctx, request)
 	if result.Status == PushRefused || result.Status == PushUnknown {
 		return result, err
 	}
 	// The push stands whatever happens here, and the next fetch also sets the remote branches.
-	if trackErr := t.trackPushed(ctx, heads, result.Status); trackErr != nil {
+	if trackErr := t.trackPushed(ctx, request.Heads, result.Status); trackErr != nil {
 		t.repository.options.Remote.warn("cannot update the remote branches: " + trackErr.Error())
 	}
 	return result, err
 }
 
-// splitSuffix ends the name of the second server's head of a split branch. No branch name has a colon.
-const splitSuffix = ":2"
-
-func getTrackingPrefix(remoteName string) string { return remoteNamespace + remoteName + "/" }
-
-// getTrackingName returns the local ref that tracks a ref of the remote, if that is a branch.
-func (t *transfer) getTrackingName(refName string) (string, bool) {
-	branch, isBranch := strings.CutPrefix(refName, branchNamespace)
-	return getTrackingPrefix(t.remote.Name) + branch, isBranch
-}
-
-// listTracked returns the remote branches under the names that the remote gives them.
-func (t *transfer) listTracked() (tracked []remote.Head, err error) {
-	refs, err := t.repository.listRefs(getTrackingPrefix(t.remote.Name))
-	for _, ref := range refs {
-		if !strings.HasSuffix(ref.Name, splitSuffix) {
-			tracked = append(tracked, remote.Head{Name: branchNamespace + ref.Name, Commit: ref.Commit})
-		}
-	}
-	return tracked, err
-}
-
-// trackPushed advances the remote branches to the pushed heads.
-func (t *transfer) trackPushed(ctx context.Context, heads []remote.Head, status PushStatus) error {
-	r := t.repository
-	state, err := r.store.GetState()
-	if err != nil {
-		return err
-	}
-	var updates []store.RefUpdate
-	for _, head := range heads {
-		name, isBranch := t.getTrackingName(head.Name)
-		previous, found := state.GetRef(name)
-		if !isBranch || previous == head.Commit {
-			continue
-		}
-		if found {
-			if isBehind, err := r.graph.IsAncestor(ctx, head.Commit, previous); err != nil {
-				return err
-			} else if isBehind {
-				continue
-			}
-		}
-		updates = append(updates, store.RefUpdate{Name: name, New: head.Commit})
-		if _, isSplit := state.GetRef(name + splitSuffix); isSplit && status != PushPartial {
-			updates = append(updates, store.RefUpdate{Name: name + splitSuffix})
-		}
-	}
-	if len(updates) == 0 {
-		return nil
-	}
-	return r.store.UpdateRefs(updates, store.WithoutSync())
-}
-
 // getSavedState returns, without contacting the remote, the newest commit of branch that every
 // server was last seen to have, and when a push last ended as saved. Either may be zero.
 func (r *Repository) getSavedState(ctx context.Context, target Remote, branch string) (commit Hash, savedAt time.Time, err error) {
-	memories, err := mirror.ReadMemories(r.store, target.Name, len(target.URLs))
+	memories, err := mirror.ReadMemories(r.store, target.Name, target.URLs)
 	if err != nil {
 		return Hash{}, time.Time{}, err
 	}

@@ -62,7 +62,7 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 	}
 	defer session.Close()
 	request := repair.Options{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, OnlyStarts: options.Start}
-	if request.Tracked, err = (&transfer{repository: r, remote: target}).listTracked(); err != nil {
+	if request.Tracked, err = (&transfer{session, r, target}).listHeadsToRestore(ctx); err != nil {
 		return result, err
 	}
 	// The clone comes first, because the servers may need its objects.

@@ -123,7 +123,7 @@ func (r *Repository) readSafeHeads() (*safeHeads, error) {
 	}
 	remotes, err := r.ListRemotes()
 	for _, source := range remotes {
-		memories, err := mirror.ReadMemories(r.store, source.Name, len(source.URLs))
+		memories, err := mirror.ReadMemories(r.store, source.Name, source.URLs)
 		if err != nil {
 			return nil, err
 		}

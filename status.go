@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -29,6 +30,9 @@ type SaveStatus struct {
 	Remote string `json:"remote,omitempty"`
 	// IsSaved is set if the branch on every server contains the current commit, or if there is no commit.
 	IsSaved bool `json:"saved"`
+	// LostServers are the URLs of the servers that had lost data when they were last contacted. No commit
+	// counts as saved while there is one.
+	LostServers []string `json:"lost_servers,omitempty"`
 	// UnsavedCommitCount counts the ancestors of the current commit, itself included, that are neither
 	// in the branch on every server nor in another remote branch.
 	UnsavedCommitCount int `json:"unsaved_commit_count"`
@@ -66,6 +70,10 @@ func (r *Repository) getSaveStatus(ctx context.Context, head headState, remoteNa
 		status.Remote = target.Name
 		if savedCommit, status.LastSavedAt, err = r.getSavedState(ctx, target, head.Branch); err != nil {
 			return status, err
+		}
+		status.LostServers = mirror.ListLostServers(r.store, target.Name, target.URLs)
+		if len(status.LostServers) > 0 {
+			savedCommit = Hash{}
 		}
 		refs, err := r.listRefs(getTrackingPrefix(target.Name))
 		if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,9 @@ func (a *app) printSaveStatus(status bkv.SaveStatus) {
 		a.printf("Saved on %s\n", status.Remote)
 	case status.Remote == "":
 		a.printText("Not saved: there is no default remote\n")
+	case len(status.LostServers) > 0:
+		a.printf("Not saved: data was lost on %s; run `bkv sync`, and `bkv repair` if that fails\n",
+			strings.Join(status.LostServers, " and "))
 	case status.UnsavedCommitCount == 0:
 		a.printf("The branch is not saved on %s; `bkv push` saves it\n", status.Remote)
 	default:

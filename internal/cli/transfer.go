@@ -102,7 +102,7 @@ func newFetchCommand(a *app) *cobra.Command {
 	}
 	command.Flags().BoolVar(&options.Lazy, "lazy", false, "fetch commits only; the repository is a lazy clone from then on")
 	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "in a lazy clone, also download the keys that start with `P`; '' selects all")
-	acceptGitFlag(command, "tags", "t")
+	command.Flags().BoolVarP(&options.Tags, "tags", "t", false, "also fetch every tag")
 	command.RunE = a.withTransfer("Fetching", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote, options.Branches = splitRemoteArgument(repository, args)
 		result, err := repository.Fetch(ctx, options)

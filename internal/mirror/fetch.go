@@ -8,7 +8,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,14 +29,39 @@ const graphBatchSize = 1 << 17
 
 // FetchResult is the result of Fetch.
 type FetchResult struct {
+	// Refs are in name order.
 	Refs []Ref
+	// Missing are the selected heads, tracked or remembered as saved, that no server that was read contains.
+	Missing []MissingHead
 	// IsComplete is set if every server of the remote was read.
 	IsComplete bool
 }
 
+func (r FetchResult) findRef(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(r.Refs, name, func(ref Ref, name string) int { return cmp.Compare(ref.Name, name) })
+}
+
+// GetRef returns the named ref. Its Head is zero if no server that was read has it.
+func (r FetchResult) GetRef(name string) Ref {
+	if index, found := r.findRef(name); found {
+		return r.Refs[index]
+	}
+	return Ref{Name: name}
+}
+
+// SetRef adds ref to r.Refs, or replaces the ref of the same name.
+func (r *FetchResult) SetRef(ref Ref) {
+	if index, found := r.findRef(ref.Name); found {
+		r.Refs[index] = ref
+	} else {
+		r.Refs = slices.Insert(r.Refs, index, ref)
+	}
+}
+
 // Fetch makes the heads of the selected refs durable in the local store, with their closures unless
-// that is lazy. It succeeds if one server can be read; see CheckReadComplete.
-func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, error) {
+// that is lazy. It succeeds if one server can be read; see CheckReadComplete. tracked are earlier heads
+// of the selected refs.
+func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote.Head) (FetchResult, error) {
 	defer s.saveMemories()
 	refs, err := s.loadRefs(ctx, patterns)
 	if err != nil {
@@ -49,6 +73,8 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, er
 			return s.fetchFrom(ctx, m, patterns, refs, downloader)
 		})
 	}
+	missing := s.findMissingHeads(ctx, patterns, refs, tracked)
+	s.checkRemainingServer(ctx, patterns, refs)
 	s.markLosses(ctx)
 	usable := s.listUsable()
 	if len(usable) == 0 {
@@ -72,7 +98,7 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns) (FetchResult, er
 		}
 	}
 	combined, err := s.combineRefs(ctx, refs, s.local.Graph)
-	return FetchResult{Refs: combined, IsComplete: len(usable) == usable[0].GetFormat().Count}, err
+	return FetchResult{Refs: combined, Missing: missing, IsComplete: len(usable) == usable[0].GetFormat().Count}, err
 }
 
 // getFetchOrder puts first the server that supplies the objects that both have.
@@ -105,9 +131,6 @@ func (s *Session) getFetchOrder(refs serverRefs) []*member {
 func (s *Session) fetchFrom(ctx context.Context, m *member, patterns Patterns, refs serverRefs, downloader *Downloader) error {
 	for {
 		err := s.storeHeads(ctx, m, refs, downloader)
-		if err == nil {
-			return s.checkDescent(ctx, m, patterns, refs[m])
-		}
 		if !errors.Is(err, failure.ErrCorrupt) {
 			return err
 		}
@@ -254,34 +277,4 @@ func completeTree(ctx context.Context, commit object.Hash, downloader *Downloade
 		err = downloader.Prefetch(batchContext, batch)
 	}
 	return cmp.Or(fullBatches.Wait(), err)
-}
-
-// checkDescent checks that each head of m descends from the durable one last seen there (I6). In a
-// pair, repair may legitimately lack what only the repaired server had, which was never saved.
-func (s *Session) checkDescent(ctx context.Context, m *member, patterns Patterns, refs map[string]lengthlog.Ref) error {
-	epoch := m.GetSummary().Position.Epoch
-	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
-		previous := m.Memory.Refs[name]
-		current, isIntact := refs[name]
-		if !previous.IsDurable() || previous.MayBeRefused || previous.Head == current.Head || !patterns.Matches(name) ||
-			(previous.Epoch != epoch && m.GetFormat().Count > 1) {
-			continue
-		}
-		if isIntact && !strings.HasPrefix(name, lengthlog.TagPrefix) {
-			if _, isDeferred := m.Memory.Deferred[current.Head]; isDeferred && !s.local.Graph.Contains(current.Head) {
-				continue // the commits since the previous head were too many to fetch
-			}
-			var err error
-			if isIntact, err = s.local.Graph.IsAncestor(ctx, previous.Head, current.Head); err != nil {
-				return err
-			} else if isIntact {
-				continue
-			}
-		}
-		return &remote.LossError{
-			Cause:     fmt.Errorf("%q no longer has commit %s", name, previous.Head),
-			IsEvident: previous.Epoch != epoch, // it has been repaired without this clone's commit
-		}
-	}
-	return nil
 }

@@ -119,6 +119,11 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 		if err != nil {
 			return nil, err
 		}
+		s.checkRemainingServer(ctx, patterns, refs)
+		s.warnOfMissingHeads(ctx, patterns, refs)
+		if len(s.listUsable()) == 0 {
+			return nil, s.getFailure(ctx)
+		}
 		// A power loss can remove a provisional head while its history is being read (I4).
 		ordered, err := s.orderRefs(ctx, refs)
 		if !errors.Is(err, failure.ErrCorrupt) || maps.EqualFunc(refs, previous, maps.Equal) {

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,23 +48,6 @@ func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error
 	return s.compareServers(ctx)
 }
 
-// checkPair fails if the formats that two servers have shown, in this session or earlier, are not those
-// of one pair.
-func checkPair(first, second *member) error {
-	one, other := cmp.Or(first.GetFormat(), first.Memory.Format), cmp.Or(second.GetFormat(), second.Memory.Format)
-	if one.IsZero() || other.IsZero() || (one.Repository == other.Repository && one.Index != other.Index) {
-		return nil
-	}
-	// A corrected URL takes over this Memory, and positions in another record would make its server look stale.
-	for _, m := range []*member{first, second} {
-		if m.isNew || (!first.isNew && !second.isNew) {
-			*m.Memory = remote.Memory{}
-		}
-	}
-	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
-		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
-}
-
 // checkPeers checks freshly loaded servers against each other. It writes nothing.
 func (s *Session) checkPeers(ctx context.Context) error {
 	if len(s.members) < 2 {
@@ -89,6 +71,10 @@ func (s *Session) compareServers(ctx context.Context) error {
 	usable := s.listUsable()
 	if len(usable) == 0 {
 		return s.getFailure(ctx)
+	}
+	for _, m := range usable {
+		m.wasCompared = true
+		m.Memory.IsFormatAssumed = false
 	}
 	// A server that never answered is expected to be as quick as the other from now on.
 	if peer := s.getPeer(usable[0]); peer != nil && peer.Memory.Latency == 0 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -26,25 +27,45 @@ type ReadOnlyFiles struct{ Files }
 // WriteFile implements Files.
 func (ReadOnlyFiles) WriteFile(string, []byte, bool) error { return nil }
 
-// getMemoryFileName returns the name of the file for the URL at index of the named remote.
-func getMemoryFileName(name string, index int) string {
+// getMemoryFileName returns the name of the file for one URL of the named remote. A copy of a server
+// differs from a restored server only by its URL, so evidence never passes from one URL to another.
+func getMemoryFileName(name, url string) string {
+	return fmt.Sprintf("server-%s-%s", lengthlog.ComputeDigest([]byte(name)), lengthlog.ComputeDigest([]byte(url)))
+}
+
+// getIndexedFileName returns the name under which the first release stored the Memory of the URL at index.
+func getIndexedFileName(name string, index int) string {
 	return fmt.Sprintf("server-%s-%d", lengthlog.ComputeDigest([]byte(name)), index)
 }
 
-// readMemory returns a stored Memory with its encoding. It is empty if the file is missing or damaged.
-func readMemory(files Files, fileName string) (*remote.Memory, []byte, error) {
-	if files == nil {
+// readMemory returns the Memory in the first of fileNames that exists, with its encoding. It is empty if
+// there is no such file, or if that is damaged.
+func readMemory(files Files, fileNames ...string) (*remote.Memory, []byte, error) {
+	if files == nil || len(fileNames) == 0 {
 		return &remote.Memory{}, nil, nil
 	}
-	encoded, err := files.ReadFile(fileName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, failure.ErrCorrupt) {
+	encoded, err := files.ReadFile(fileNames[0])
+	if errors.Is(err, fs.ErrNotExist) {
+		return readMemory(files, fileNames[1:]...)
+	}
+	if err != nil && !errors.Is(err, failure.ErrCorrupt) {
 		return nil, nil, err
 	}
 	memory := &remote.Memory{}
 	if err != nil || json.Unmarshal(encoded, memory) != nil {
 		return &remote.Memory{}, nil, nil
 	}
+	// A ref without an epoch is the suggestion of an earlier push, and was never seen at this URL.
+	maps.DeleteFunc(memory.Refs, func(_ string, known remote.KnownRef) bool { return known.Epoch == 0 })
 	return memory, encoded, nil
+}
+
+func writeMemoryDurably(files Files, fileName string, memory *remote.Memory) error {
+	encoded, err := json.Marshal(memory)
+	if err != nil {
+		return err
+	}
+	return files.WriteFile(fileName, encoded, true)
 }
 
 func (s *Session) saveMemory(m *member) error {
@@ -65,16 +86,16 @@ func (s *Session) saveMemory(m *member) error {
 // saveMemories ends an operation. Its result stands even if they cannot be stored.
 func (s *Session) saveMemories() {
 	for _, m := range s.members {
-		if err := s.saveMemory(m); err != nil {
+		if err := errors.Join(s.saveMemory(m), s.saveLossFlag(m)); err != nil {
 			m.Warnf("%v", err)
 		}
 	}
 }
 
-// ReadMemories returns what is stored about each of the serverCount servers of the named remote.
-func ReadMemories(files Files, name string, serverCount int) (memories []*remote.Memory, err error) {
-	for index := range serverCount {
-		memory, _, err := readMemory(files, getMemoryFileName(name, index))
+// ReadMemories returns what is stored about each of urls, the servers of the named remote.
+func ReadMemories(files Files, name string, urls []string) (memories []*remote.Memory, err error) {
+	for index, url := range urls {
+		memory, _, err := readMemory(files, getMemoryFileName(name, url), getIndexedFileName(name, index))
 		if err != nil {
 			return nil, err
 		}
@@ -83,36 +104,66 @@ func ReadMemories(files Files, name string, serverCount int) (memories []*remote
 	return memories, nil
 }
 
-// MoveMemories rearranges what is stored about the named remote when its URLs change. A URL that
-// stays keeps its Memory, and a new one takes over that of a URL that goes, but must be probed again.
-func MoveMemories(files Files, name string, previous, next []string) error {
-	memories, err := ReadMemories(files, name, len(previous))
+// ChangeURLs prepares the files of the named remote for a change of its URLs from previous to next, and
+// returns the Memory of each of next. Either list is empty for a remote that is added or removed. A URL
+// keeps its Memory, also for a later return to it. The files stay valid for previous, in case of a crash.
+func ChangeURLs(files Files, name string, previous, next []string) (memories []*remote.Memory, err error) {
+	previousMemories, err := ReadMemories(files, name, previous)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var vacated []*remote.Memory
+	var replaced []*remote.Memory
 	for index, url := range previous {
+		memory := previousMemories[index]
+		if memory.Format.Count == 1 && len(next) == 2 {
+			return nil, newSingleServerError(url)
+		}
+		if err := moveMemory(files, memory, getIndexedFileName(name, index), getMemoryFileName(name, url)); err != nil {
+			return nil, err
+		}
 		if !slices.Contains(next, url) {
-			memories[index].IsProbed, memories[index].Latency = false, 0
-			vacated = append(vacated, memories[index])
+			replaced = append(replaced, memory)
 		}
 	}
-	for index := range max(len(previous), len(next)) {
-		memory := &remote.Memory{}
-		if index < len(next) {
-			if kept := slices.Index(previous, next[index]); kept >= 0 {
-				memory = memories[kept]
-			} else if len(vacated) > 0 {
-				memory, vacated = vacated[0], vacated[1:]
+	for _, url := range next {
+		memory, _, err := readMemory(files, getMemoryFileName(name, url))
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(previous, url) {
+			memories = append(memories, memory)
+			continue
+		}
+		assumed := &remote.Memory{}
+		if len(replaced) > 0 {
+			assumed, replaced = replaced[0].CopyForOtherURL(), replaced[1:]
+		}
+		isUnused := memory.Format.IsZero() && assumed.Format.IsZero()
+		if !isUnused && !isOfSameRepository(memory, previousMemories) {
+			memory = assumed
+			if err := writeMemoryDurably(files, getMemoryFileName(name, url), memory); err != nil {
+				return nil, err
 			}
 		}
-		encoded, err := json.Marshal(memory)
-		if err != nil {
-			return err
-		}
-		if err := files.WriteFile(getMemoryFileName(name, index), encoded, true); err != nil {
-			return err
-		}
+		memories = append(memories, memory)
 	}
-	return nil
+	return memories, nil
+}
+
+// moveMemory stores memory in the file destination, and then empties the file source.
+func moveMemory(files Files, memory *remote.Memory, source, destination string) error {
+	if err := writeMemoryDurably(files, destination, memory); err != nil {
+		return err
+	}
+	return writeMemoryDurably(files, source, &remote.Memory{})
+}
+
+// isOfSameRepository reports whether the URL of memory was seen to hold the repository of one of others.
+func isOfSameRepository(memory *remote.Memory, others []*remote.Memory) bool {
+	if memory.Format.IsZero() || memory.IsFormatAssumed {
+		return false
+	}
+	return slices.ContainsFunc(others, func(other *remote.Memory) bool {
+		return other.Format.Repository == memory.Format.Repository
+	})
 }

@@ -46,6 +46,8 @@ type member struct {
 	savedMemory []byte
 	// isNew is set if no earlier session has seen the server.
 	isNew bool
+	// wasCompared is set once the current operation has loaded the server and found no loss of data.
+	wasCompared bool
 	// failure, once set, excludes the server from the rest of the operation.
 	failure atomic.Pointer[error]
 }
@@ -74,8 +76,8 @@ func Open(config Config) (*Session, error) {
 		return s.saveMemory(s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Server == server })])
 	}
 	for index, url := range config.URLs {
-		m := &member{fileName: getMemoryFileName(config.Name, index)}
-		memory, encoded, err := readMemory(config.Files, m.fileName)
+		m := &member{fileName: getMemoryFileName(config.Name, url)}
+		memory, encoded, err := readMemory(config.Files, m.fileName, getIndexedFileName(config.Name, index))
 		if err == nil {
 			m.savedMemory, m.isNew = encoded, memory.Format.IsZero()
 			m.Server, err = remote.NewServer(url, memory, config.Environment)
@@ -145,6 +147,7 @@ func (s *Session) runOn(ctx context.Context, members []*member, step func(contex
 func (s *Session) clearErrors() {
 	for _, m := range s.members {
 		m.failure.Store(nil)
+		m.wasCompared = false
 	}
 }
 

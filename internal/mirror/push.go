@@ -35,6 +35,8 @@ type PushRequest struct {
 	// Tracked are the heads last fetched or pushed, which the servers probably have.
 	Tracked []remote.Head
 	Mode    remote.PushMode
+	// Flags are set in every entry of the push.
+	Flags remote.PushFlags
 }
 
 // PushResult is the result of Push, which is also meaningful with an error.
@@ -86,6 +88,7 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 			m.Memory.SuggestRef(head.Name, head.Commit)
 		}
 		p.attempts[m] = &attempt{Push: m.NewPush(ctx, s.local, request.Heads, request.Mode)}
+		p.attempts[m].Flags = request.Flags
 		defer p.attempts[m].Abort()
 		// The second server's commit comes two round trips after the first's. Its upload leaves that
 		// time to the first's, with which it may share a link (journal/push-storm.md).
@@ -104,8 +107,13 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 	}
 	p.yieldToLeader(ctx)
 	p.commitInOrder(ctx)
+	wasRefused := p.isRefused()
 	p.excludeStale()
 	p.finish(ctx)
+	if wasRefused && !p.isRefused() && len(s.listUsable()) > 0 {
+		// The server that refused has since lost data, and the other one was never asked to commit.
+		return s.pushToUsable(ctx, request)
+	}
 	return p.getResult(ctx)
 }
 

@@ -1,6 +1,9 @@
 package remote
 
 import (
+	"cmp"
+	"context"
+	"maps"
 	"time"
 
 	"github.com/cuvela/bkv/internal/graph"
@@ -45,6 +48,8 @@ func (l Local) has(hash object.Hash) bool {
 type Memory struct {
 	// Format is the server's identity when it was first seen.
 	Format Format `json:",omitzero"`
+	// IsFormatAssumed is set while Format is that of a replaced URL, and has not been read at this one.
+	IsFormatAssumed bool `json:",omitzero"`
 	// IsProbed is set once the storage has passed the probe.
 	IsProbed bool `json:",omitzero"`
 	// Latency is the shortest time that a request took in a recent session.
@@ -76,6 +81,14 @@ type Memory struct {
 	Deferred map[object.Hash]lengthlog.Slice `json:",omitempty"`
 	// Buckets caches the ref buckets of the latest checkpoint by digest.
 	Buckets map[lengthlog.ID][]byte `json:",omitempty"`
+}
+
+// CopyForOtherURL returns the initial Memory of a URL that replaces that of m. It has the identity that the
+// server must have and the hints for a lazy clone, but no evidence of what the server holds.
+func (m *Memory) CopyForOtherURL() *Memory {
+	return &Memory{
+		Format: m.Format, IsFormatAssumed: !m.Format.IsZero(), SavedAt: m.SavedAt, Deferred: maps.Clone(m.Deferred),
+	}
 }
 
 // KnownRef is a head whose closure the server held in Epoch.
@@ -150,3 +163,22 @@ func (m *Memory) HasDurableHead(head Head) bool {
 
 // NoteSaved records that a push has found its heads on every server.
 func (s *Server) NoteSaved() { s.Memory.SavedAt = s.environment.Now().UTC().Truncate(time.Second) }
+
+// HasEntry reports whether the loaded record has, in its current epoch, the entry behind known.
+func (s *Server) HasEntry(ctx context.Context, known KnownRef) (bool, error) {
+	switch {
+	case known.Epoch != s.GetSummary().Position.Epoch:
+		return false, nil
+	case known.IsDurable():
+		return true, nil // Load has checked Memory.Durable
+	case known.End > s.view.replay.Base.Position.Offset:
+		return !s.HasVanished(known.Ref), nil
+	}
+	frame, err := s.readLengths(ctx, known.Start, known.End-known.Start)
+	return lengthlog.HasNonce(frame, known.Token), err
+}
+
+// Compare orders heads by name, then by commit.
+func (h Head) Compare(other Head) int {
+	return cmp.Or(cmp.Compare(h.Name, other.Name), h.Commit.Compare(other.Commit))
+}

@@ -22,8 +22,8 @@ type transfer struct {
 // startEarly starts the upload from Memory alone, and reports whether it will need a barrier.
 func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
 	memory := p.server.Memory
-	if memory.Format.IsZero() {
-		return false, nil
+	if memory.Format.IsZero() || memory.IsFormatAssumed {
+		return false, nil // the URL may hold another repository
 	}
 	for _, head := range p.heads {
 		if known, found := memory.Refs[head.Name]; found && known.Head != head.Commit {

@@ -1,0 +1,159 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// ErrSavedHeadMissing marks the only usable server of a pair if it lacks a head that was seen on both.
+var ErrSavedHeadMissing = errors.New("a commit that both servers had is missing")
+
+// MissingHead is a head that the remote once had, and that the ref of no usable server contains now.
+type MissingHead struct {
+	remote.Head
+	// WasSaved is set if this client has seen the head on every server. Without it, the head may still
+	// have been saved.
+	WasSaved bool
+}
+
+// listSavedHeads returns the selected heads that were last seen on m, and that the other server, if the
+// remote has one, was seen to contain.
+func (s *Session) listSavedHeads(ctx context.Context, m *member, patterns Patterns) (heads []remote.Head) {
+	if m.Memory.Format.Count != len(s.members) {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
+		known := m.Memory.Refs[name]
+		head := remote.Head{Name: name, Commit: known.Head}
+		if known.Epoch != 0 && patterns.Matches(name) && s.wasOnPeer(ctx, m, head) {
+			heads = append(heads, head)
+		}
+	}
+	return heads
+}
+
+func (s *Session) wasOnPeer(ctx context.Context, m *member, head remote.Head) bool {
+	peer := s.getPeer(m)
+	if peer == nil {
+		return true
+	}
+	known := peer.Memory.Refs[head.Name]
+	if known.Epoch == 0 {
+		return false
+	}
+	if isTag(head.Name) || !s.local.Graph.Contains(known.Head) {
+		return known.Head == head.Commit
+	}
+	isAncestor, err := s.local.Graph.IsAncestor(ctx, head.Commit, known.Head)
+	return err == nil && isAncestor
+}
+
+func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
+
+// checkRemainingServer excludes the only usable server of a pair if it lacks a head that was seen on both.
+// It sets no stale flag, because a power loss before the entry was durable has the same symptom (I4).
+func (s *Session) checkRemainingServer(ctx context.Context, patterns Patterns, refs serverRefs) {
+	if len(s.members) == len(s.listUsable()) {
+		return
+	}
+	s.runAll(ctx, func(ctx context.Context, m *member) error {
+		missing, err := s.selectMissing(ctx, m, refs[m], s.listSavedHeads(ctx, m, patterns))
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		cause := fmt.Errorf("%w: %s of %q", ErrSavedHeadMissing, missing[0].Commit, missing[0].Name)
+		return &remote.LossError{Cause: cause, IsEvident: true}
+	})
+}
+
+// findMissingHeads returns those of tracked, and of the saved heads in Memory, that no usable server has.
+func (s *Session) findMissingHeads(
+	ctx context.Context, patterns Patterns, refs serverRefs, tracked []remote.Head,
+) (missing []MissingHead) {
+	wasSaved := map[remote.Head]bool{}
+	for _, head := range tracked {
+		wasSaved[head] = false
+	}
+	for _, m := range s.members {
+		for _, head := range s.listSavedHeads(ctx, m, patterns) {
+			wasSaved[head] = true
+		}
+	}
+	heads := slices.SortedFunc(maps.Keys(wasSaved), remote.Head.Compare)
+	for _, m := range s.listUsable() {
+		if len(heads) == 0 {
+			break
+		}
+		s.runOn(ctx, []*member{m}, func(ctx context.Context, m *member) error {
+			remaining, err := s.selectMissing(ctx, m, refs[m], heads)
+			if err == nil {
+				heads = remaining
+			}
+			return err
+		})
+	}
+	for _, head := range heads {
+		missing = append(missing, MissingHead{Head: head, WasSaved: wasSaved[head]})
+	}
+	return missing
+}
+
+// warnOfMissingHeads reports the saved heads in Memory that no usable server has.
+func (s *Session) warnOfMissingHeads(ctx context.Context, patterns Patterns, refs serverRefs) {
+	for _, head := range s.findMissingHeads(ctx, patterns, refs, nil) {
+		for _, m := range s.listUsable() {
+			m.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
+		}
+	}
+}
+
+// selectMissing returns the heads that the refs of m do not contain.
+func (s *Session) selectMissing(
+	ctx context.Context, m *member, refs map[string]lengthlog.Ref, heads []remote.Head,
+) (missing []remote.Head, err error) {
+	for _, head := range heads {
+		isContained, err := s.containsHead(ctx, m, refs[head.Name], head)
+		if err != nil {
+			return nil, err
+		}
+		if !isContained {
+			missing = append(missing, head)
+		}
+	}
+	return missing, nil
+}
+
+// containsHead reports whether current, the ref head.Name of m, equals head.Commit or descends from it.
+func (s *Session) containsHead(ctx context.Context, m *member, current lengthlog.Ref, head remote.Head) (bool, error) {
+	if current.Head == head.Commit || current.Head.IsZero() || isTag(head.Name) {
+		return current.Head == head.Commit, nil
+	}
+	_, isDeferred := m.Memory.Deferred[current.Head]
+	if s.local.Graph.Contains(current.Head) || (!isDeferred && s.local.HasHistory(current.Head)) {
+		return s.local.Graph.IsAncestor(ctx, head.Commit, current.Head)
+	}
+
+	// The commits in between are not local. Within one record, a ref only moves to descendants.
+	if known := m.Memory.Refs[head.Name]; known.Head == head.Commit {
+		if hasEntry, err := m.HasEntry(ctx, known); hasEntry || err != nil {
+			return hasEntry, err
+		}
+	}
+	if isDeferred {
+		options := remote.CommitOptions{Known: append(m.ListReadableHeads(s.local), head.Commit)}
+		if err := m.fetchCommits(ctx, s.local, []lengthlog.Ref{current}, options); err != nil {
+			return false, err
+		}
+	}
+	downloader := s.NewDownloader(&memoryCache{Memory: object.Memory{Base: s.local.Store}})
+	return graph.New(downloader).IsAncestor(ctx, head.Commit, current.Head)
+}

@@ -1,0 +1,60 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// checkPair fails if the formats that two servers have shown, in this session or earlier, are not those
+// of one pair.
+func checkPair(first, second *member) error {
+	err := findPairMismatch(first, second)
+	if err == nil {
+		return nil
+	}
+	for _, m := range []*member{first, second} {
+		if m.isNew {
+			*m.Memory = remote.Memory{} // otherwise a corrected URL would be expected to have this identity
+		}
+	}
+	return err
+}
+
+func findPairMismatch(first, second *member) error {
+	for _, m := range []*member{first, second} {
+		if m.getKnownFormat().Count == 1 {
+			return newSingleServerError(m.URL)
+		}
+		isOtherServer := errors.Is(m.getError(), failure.ErrInvalid) || remote.IsUnavailable(m.getError())
+		if m.Memory.IsFormatAssumed && m.GetFormat().IsZero() && isOtherServer {
+			return failure.Errorf(failure.ErrInvalid, "%s", m.getError().Error())
+		}
+	}
+	one, other := first.getKnownFormat(), second.getKnownFormat()
+	if one.IsZero() || other.IsZero() || (one.Repository == other.Repository && one.Index != other.Index) {
+		return nil
+	}
+	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
+		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
+}
+
+func (m *member) getKnownFormat() remote.Format { return cmp.Or(m.GetFormat(), m.Memory.Format) }
+
+func newSingleServerError(url string) error {
+	return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, "+
+		"create a pair with `bkv remote init URL URL`, add it as another remote, and push to it", url)
+}
+
+// IsUninitialized reports whether every server answers that it has no format file.
+func (s *Session) IsUninitialized(ctx context.Context) bool {
+	for _, m := range s.members {
+		if _, err := m.ReadFormat(ctx); !remote.IsUninitialized(err) {
+			return false
+		}
+	}
+	return true
+}

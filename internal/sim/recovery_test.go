@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+)
+
+// The sync loses a race, so that the emptied server may be the one that has refused its push.
+func TestSyncCompletesOnTheIntactServerIfTheOtherIsEmptied(t *testing.T) {
+	forEachRequest(t, 2, isAnyRequest, func(w *world, first *client, hold func(*process) *request) {
+		lab := w.addClone(false)
+		p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+		upload := w.holdRequest(p, matchRequest(operationAppend, ".data"))
+		w.pauseProcess(p, w.retryTimeout/10)
+		w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
+		w.deliverRequest(upload, delivery{})
+		if held := hold(p); held != nil {
+			held.server.replaceDisk(newDisk(), 0)
+			w.deliverRequest(held, delivery{})
+		}
+		w.waitForExit(p)
+		w.require(p.err == nil || errors.Is(p.err, bkv.ErrPartial), "the sync ended with %v, expected ErrPartial", p.err)
+	})
+}
+
+func TestPushCompletesOnTheIntactServerIfTheRefusingOneIsEmptied(t *testing.T) {
+	isToFirstServer := func(r *request) bool { return r.server.index == 0 }
+	forEachRequest(t, 2, isToFirstServer, func(w *world, first *client, hold func(*process) *request) {
+		lab := w.addClone(false)
+		reconnect := w.refuseConnections(first, w.servers[1])
+		w.requireStatus(w.startPush(first, 1), bkv.PushPartial)
+		reconnect()
+		p := w.startPush(lab, 1)
+		if held := hold(p); held != nil {
+			held.server.replaceDisk(newDisk(), 0)
+			w.deliverRequest(held, delivery{})
+		}
+		w.waitForExit(p)
+		w.require(p.status == bkv.PushPartial || p.status == bkv.PushRefused, "the push is %q: %v", p.status, p.err)
+	})
+}
+
+func TestFetchPushesBackAHeadThatAPowerLossHasRemoved(t *testing.T) {
+	runDirected(t, 1, func(w *world, first *client) {
+		reader := w.addClone(false)
+		p := w.startPush(first, 1)
+		held := w.holdRequest(p, isCommitAppend)
+		w.landUnsynced(held)
+		w.killProcess(p)
+		w.runCommand(reader, "fetch", fetchEverything)
+		held.server.losePower(nil, 0)
+		head := w.getLastCommit()
+		w.require(!held.server.holdsHead(head), "the head has survived the power loss")
+
+		w.runCommand(reader, "fetch", fetchEverything)
+		w.require(held.server.holdsHead(head), "the fetch has not pushed the head back")
+	})
+}
+
+func TestPartialPushThatARepairLeftOutIsNoError(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		runDirected(t, 2, func(w *world, first *client) {
+			repairer := w.addClone(false)
+			reconnect := w.refuseConnections(first, w.servers[1])
+			w.requireStatus(w.startPush(first, 1), bkv.PushPartial)
+			w.requireStatus(w.startPush(first, 1), bkv.PushPartial)
+			reconnect()
+			reader := w.addClone(isLazy)
+			w.servers[0].replaceDisk(newDisk(), 0)
+			w.runCommand(repairer, "repair", repairRemote(false))
+			w.requireStatus(w.startPush(repairer, 1), bkv.PushSaved)
+			w.runCommand(reader, "fetch, read", fetchEverything, readValues(1), verifyClone)
+		})
+	}
+}
