@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
@@ -234,6 +235,7 @@ func TestRestoredServerIsNoticedWhileTheOtherIsDown(t *testing.T) {
 	for restoredIndex := range 2 {
 		t.Run(fmt.Sprint("server ", restoredIndex), func(t *testing.T) {
 			servers := startFaultyRemote(t, 2)
+			servers.options.Remote.RetryTimeout = time.Second // the wait for the server that is down
 			ctx, author := t.Context(), servers.openClone(false)
 			saveNewCommit(t, author, "old")
 			restoreBackups := servers.takeBackups()
