@@ -97,6 +97,8 @@ type Conflict struct {
 
 	// isDeletion is set if a side deleted the row or column, and isRenameDeletion if that may have been a rename.
 	isDeletion, isRenameDeletion bool
+	// foundAt is the head whose merge revealed the conflict.
+	foundAt int
 }
 
 // HeadValue is one head's version of an element. Value is nil if the head deleted the element.
@@ -150,16 +152,15 @@ type resolver struct {
 	containers map[locationKey]bool
 	conflicts  []Conflict
 	isListed   map[locationKey]bool
-	// columnRenames holds the certain renames of earlier heads. Later edits can hide them in the merged table.
-	columnRenames renameSet
+	history    tableHistory
 }
 
 func newResolver() *resolver {
 	return &resolver{
-		decisions:     map[locationKey]decision{},
-		containers:    map[locationKey]bool{},
-		isListed:      map[locationKey]bool{},
-		columnRenames: renameSet{},
+		decisions:  map[locationKey]decision{},
+		containers: map[locationKey]bool{},
+		isListed:   map[locationKey]bool{},
+		history:    newTableHistory(),
 	}
 }
 
@@ -215,10 +216,12 @@ func (r *resolver) recordConflict(conflict Conflict) {
 	r.conflicts = append(r.conflicts, conflict)
 }
 
-func (r *resolver) clearConflicts() {
-	r.conflicts = nil
-	clear(r.isListed)
-	clear(r.columnRenames)
+// truncateConflicts keeps the first count conflicts.
+func (r *resolver) truncateConflicts(count int) {
+	for _, conflict := range r.conflicts[count:] {
+		delete(r.isListed, conflict.getKey())
+	}
+	r.conflicts = r.conflicts[:count]
 }
 
 // versionError is a failure to merge a whole value that one version causes.

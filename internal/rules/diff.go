@@ -45,6 +45,22 @@ func (h hunk) trimEnds(isMatch func(oldIndex, newIndex int) bool) hunk {
 	return h
 }
 
+// splitHunks divides each hunk that keeps the number of lines into one hunk for each line.
+func splitHunks(hunks ...hunk) []hunk {
+	var split []hunk
+	for _, change := range hunks {
+		if change.getOldCount() != change.getNewCount() {
+			split = append(split, change)
+			continue
+		}
+		for offset := range change.getOldCount() {
+			oldIndex, newIndex := change.oldStart+offset, change.newStart+offset
+			split = append(split, hunk{oldIndex, oldIndex + 1, newIndex, newIndex + 1})
+		}
+	}
+	return split
+}
+
 // diffSide is one of the two sequences of a diff. Equal elements have equal IDs.
 type diffSide struct {
 	ids       []int32

@@ -100,7 +100,8 @@ type headMerger struct {
 
 // foldHeads makes one pass over the heads. It continues after a conflict, so that it finds all of them.
 func (m *headMerger) foldHeads() ([]byte, error) {
-	m.resolver.clearConflicts()
+	m.resolver.truncateConflicts(0)
+	m.resolver.history = newTableHistory()
 	var current []byte
 	var mergedHeads []int
 	for head := range m.headCount {
@@ -119,7 +120,8 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 		if m.isLeftSide(head, value, current) {
 			inputs, currentIndex = versions[[]byte]{base, value, current}, rightIndex
 		}
-		merged, mergeErr := m.rule.mergeVersions(inputs, m.resolver)
+		m.resolver.history.mergedSide = currentIndex
+		merged, mergeErr := m.mergeHead(head, inputs)
 		if isCausedBy(mergeErr, currentIndex) {
 			if err := m.rejectMergedHead(mergedHeads, base, value); err != nil {
 				return nil, err
@@ -133,6 +135,19 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 		mergedHeads = append(mergedHeads, head)
 	}
 	return current, nil
+}
+
+// mergeHead merges the versions of one step, and keeps its conflicts only if the whole value can be merged.
+func (m *headMerger) mergeHead(head int, inputs versions[[]byte]) ([]byte, error) {
+	previousCount := len(m.resolver.conflicts)
+	merged, err := m.rule.mergeVersions(inputs, m.resolver)
+	if err != nil {
+		m.resolver.truncateConflicts(previousCount)
+	}
+	for index := previousCount; index < len(m.resolver.conflicts); index++ {
+		m.resolver.conflicts[index].foundAt = head
+	}
+	return merged, err
 }
 
 // isLeftSide reports whether the formatting of head's value wins over that of the earlier heads' merge.
@@ -209,7 +224,7 @@ func (m *headMerger) addHeadValues(conflicts []Conflict) error {
 			return err
 		}
 		for index, change := range changes {
-			if change.isChanged {
+			if change.isChanged || head == conflicts[index].foundAt && len(conflicts[index].Heads) == 0 {
 				conflicts[index].Base = change.before.getPointer()
 				conflicts[index].Heads = append(conflicts[index].Heads, HeadValue{head, change.after.getPointer()})
 			}

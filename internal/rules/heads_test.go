@@ -44,6 +44,8 @@ func TestResolveElements(t *testing.T) {
 	columns := []string{"id,a\n1,0\n2,0\n", "id,a\n1,x\n2,0\n", "id\n1\n2\n", "id,a\n1,0\n2,y\n"}
 	titles := []string{"id,t\n1,2\n2,3\n", "id,temp\n1,5\n2,3\n", "id,T\n1,2\n2,6\n"}
 	renamedTitle := []string{"id,t\n1,2\n2,3\n", "id,T\n1,2\n2,3\n", "id,t\n1,5\n2,3\n", "id,t\n1,2\n2,6\n"}
+	replacedRow := []string{"id,v\n1,0\n", "id,v\n", "id,v\n1,0\n2,0\n", "id,v\n"}
+	replacedColumn := []string{"id,a\n1,0\n", "id\n1\n", "id,a,b\n1,0,0\n", "id,a\n1,5\n"}
 	keys := []string{"id,v\nnrth,1\n", "id,v\nnorth,1\n", "id,v\nNorth,1\n"}
 	renamedKey := []string{"id,v\nnrth,1\n", "id,v\nnorth,1\n", "id,v\nnrth,2\n"}
 	comments := []string{"#a\n#b\nid\n", "#x\n#b\nid\n", "#y\n#c\nid\n"}
@@ -73,6 +75,8 @@ func TestResolveElements(t *testing.T) {
 		{table, titles, prefer(), `column "t": base=t 0=temp 1=T;`},
 		{table, titles, prefer(0), "id,temp\n1,5\n2,6\n"},
 		{table, renamedTitle, prefer(), "id,T\n1,5\n2,6\n"},
+		{table, replacedRow, prefer(), "id,v\n2,0\n"},
+		{table, replacedColumn, prefer(), `column "a": base=a 0= 2=a;`},
 		{table, keys, prefer(1), "id,v\nNorth,1\n"},
 		{table, renamedKey, prefer(0), "id,v\nnorth,1\n"},
 		{table, comments, prefer(), "line 1: base=#a 0=#x 1=#y;"},
@@ -98,6 +102,50 @@ func TestResolveElements(t *testing.T) {
 	outcome, err := mergeTexts(table, cells[0], cells[1:], resolution)
 	if err != nil || string(outcome.Value) != "id,a,b\n1,x,q\n" || !slices.Equal(outcome.UnusedChoices, []int{0}) {
 		t.Errorf("a choice without a conflict gives %+v, %v", outcome, err)
+	}
+}
+
+func mutateText(random *rand.Rand, text string) string {
+	fragments := []string{",", ";", " ", "\n", "\r\n", `"`, "#", "id", "a", "0", "1", ".5", "1,2,3\n", "\xb0", "{}", ""}
+	for range random.IntN(3) {
+		start := random.IntN(len(text) + 1)
+		end := min(len(text), start+random.IntN(3)*random.IntN(4))
+		text = text[:start] + fragments[random.IntN(len(fragments))] + text[end:]
+	}
+	return text
+}
+
+// TestMalformedInputMergesDeterministically also checks that each conflict names a head to exclude.
+func TestMalformedInputMergesDeterministically(t *testing.T) {
+	const table = "#t\nid,a,a,b\n01,1,2,3\n2,1.0,,x\n2,4,5\n3,1,2,3\n"
+	for settings, sample := range map[string]string{
+		"merge='csv'\nkey='id'":                 table,
+		"merge='csv'\nkey=1\ncompare='numeric'": table,
+		"merge='csv'\nrows='position'":          table,
+		"merge='csv'\nkey=2\nheader=false":      table,
+		"merge='csv'\nkey='id'\ndelimiter=' '":  "# id a  b\n 1 2  3\n 2 4 15\n",
+		"merge='json'":                          `{"a":{"b":1,"c":10},"d":101}`,
+		"merge='union'":                         "a\n0\n0\n\nid\n",
+	} {
+		rule := mustParseRule(t, settings)
+		for seed := range uint64(1000) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			base := mutateText(random, sample)
+			heads := []string{mutateText(random, base), mutateText(random, base), mutateText(random, base)}
+			if emptied := random.IntN(40); emptied < len(heads) {
+				heads[emptied] = mutateText(random, "")
+			} else if emptied == len(heads) {
+				base = ""
+			}
+			resolution := Resolution{Preferred: random.Perm(len(heads))[:random.IntN(len(heads)+1)]}
+			outcome, err := mergeTexts(rule, base, heads, resolution)
+			repeated, _ := mergeTexts(rule, base, heads, resolution)
+			hasNoHead := func(conflict Conflict) bool { return len(conflict.Heads) == 0 }
+			if err != nil || formatOutcome(outcome) != formatOutcome(repeated) ||
+				slices.ContainsFunc(outcome.Conflicts, hasNoHead) {
+				t.Errorf("%q: %q and %q give %q, %v", settings, base, heads, outcome.DescribeConflicts(), err)
+			}
+		}
 	}
 }
 

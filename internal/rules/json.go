@@ -88,9 +88,21 @@ func parseJSON(text string) (*jsonValue, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {
-		return nil, errors.New(strings.TrimPrefix(err.Error(), "jsontext: "))
+		return nil, describeJSONError(text, err)
 	}
 	return document, nil
+}
+
+func describeJSONError(text string, err error) error {
+	described := errors.New(strings.TrimPrefix(err.Error(), "jsontext: "))
+	malformed, hasOffset := errors.AsType[*jsontext.SyntacticError](err)
+	if !hasOffset || malformed.ByteOffset >= int64(len(text)) {
+		return described
+	}
+	if strings.IndexByte("/#,]}", text[malformed.ByteOffset]) >= 0 {
+		described = fmt.Errorf("%w (JSON has no comments and no trailing commas)", described)
+	}
+	return newLineError(text[:malformed.ByteOffset], described)
 }
 
 // parseJSONValue adds the members of all objects to *memberCount.

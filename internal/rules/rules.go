@@ -120,7 +120,6 @@ func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byt
 		return nil, err
 	}
 	if len(resolver.conflicts)+len(resolver.decisions) > maxElementCount {
-		resolver.clearConflicts()
 		return nil, fmt.Errorf("more than %d cells or fields conflict, the limit of a rule", maxElementCount)
 	}
 	return encoding.encodeText(merged)

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"maps"
 	"slices"
 	"sync"
 )
@@ -9,35 +8,18 @@ import (
 // applyRenames gives renamed rows and columns their names in the base, so that the new key or title is merged
 // like any other edit. A rename that is not applied is a deletion and an addition.
 func (m *tableMerger) applyRenames() {
-	for _, side := range sideIndexes {
-		m.pairs[side].addKnownColumnRenames(m.resolver.columnRenames)
-	}
+	history := m.resolver.history
+	history.correctRenames(m.pairs[history.mergedSide])
 	var rowNames, columnNames versions[map[string]string]
 	for _, side := range sideIndexes {
 		pair, other := m.pairs[side], m.pairs[getOtherSide(side)]
+		history.recordSide(pair)
 		rowNames[side] = m.selectRowRenames(pair, other)
 		columnNames[side] = m.selectColumnRenames(pair, other)
 	}
 	for _, side := range sideIndexes {
 		m.tables[side].rows.renameElements(rowNames[side])
 		m.tables[side].columns.renameElements(columnNames[side])
-		for baseName, candidate := range m.pairs[side].columnRenames {
-			if candidate.confidence == certain {
-				m.resolver.columnRenames[baseName] = candidate
-			}
-		}
-	}
-}
-
-// addKnownColumnRenames adds those of known that the side has, instead of any other rename to the same name.
-func (p *tablePair) addKnownColumnRenames(known renameSet) {
-	for _, baseName := range p.base.columns.names {
-		candidate, isKnown := known[baseName]
-		isAdded := p.side.columns.hasElement(candidate.sideName) && !p.base.columns.hasElement(candidate.sideName)
-		if isKnown && isAdded && !p.side.columns.hasElement(baseName) {
-			maps.DeleteFunc(p.columnRenames, func(_ string, r rename) bool { return r.sideName == candidate.sideName })
-			p.columnRenames[baseName] = candidate
-		}
 	}
 }
 

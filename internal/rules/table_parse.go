@@ -92,25 +92,30 @@ func (t *table) splitCells(row *record) []string {
 	return cells
 }
 
-// parseTables parses a base and one or two sides. With a space as the delimiter, a run of spaces is either
-// padding or empty cells. It is padding if that gives all rows the same length, or if they are too long otherwise.
+// parseTables parses a base and one or two sides. With a space as the delimiter, the first version that has a run
+// of spaces decides for all whether that is padding or empty cells.
 func (r *Rule) parseTables(texts ...string) ([]*table, error) {
-	tables, err := r.parseEachTable(texts)
-	if r.Delimiter != ' ' {
-		return tables, err
+	for _, text := range texts {
+		if r.Delimiter != ' ' || !hasPadding(text) {
+			continue
+		}
+		alignedRule := *r
+		alignedRule.Delimiter = whitespaceDelimiter
+		aligned, alignedErr := alignedRule.parseTable(text)
+		delimited, err := r.parseTable(text)
+		if err == nil && !hasPadding(text[delimited.offset:]) {
+			continue
+		}
+		if alignedErr == nil && (err != nil || delimited.extraColumnCount > 0 || !aligned.isRagged) {
+			return alignedRule.parseEachTable(texts)
+		}
+		break
 	}
-	alignedRule := *r
-	alignedRule.Delimiter = whitespaceDelimiter
-	aligned, alignedErr := alignedRule.parseEachTable(texts)
-	hasPadding := slices.ContainsFunc(texts, func(text string) bool {
-		return strings.Contains(text, "  ") || strings.Contains("\n"+text, "\n ")
-	})
-	isRagged := slices.ContainsFunc(aligned, func(t *table) bool { return t.isRagged })
-	hasLongRows := slices.ContainsFunc(tables, func(t *table) bool { return t.extraColumnCount > 0 })
-	if alignedErr == nil && hasPadding && (err != nil || hasLongRows || !isRagged) {
-		return aligned, nil
-	}
-	return tables, err
+	return r.parseEachTable(texts)
+}
+
+func hasPadding(text string) bool {
+	return strings.HasPrefix(text, " ") || strings.Contains(text, "\n ") || strings.Contains(text, "  ")
 }
 
 func (r *Rule) parseEachTable(texts []string) ([]*table, error) {

@@ -7,22 +7,6 @@ import (
 
 // This file merges the title and comment lines above the header of a table.
 
-// splitHunks divides each hunk that keeps the number of lines into one hunk for each line.
-func splitHunks(hunks []hunk) []hunk {
-	var split []hunk
-	for _, change := range hunks {
-		if change.getOldCount() != change.getNewCount() {
-			split = append(split, change)
-			continue
-		}
-		for offset := range change.getOldCount() {
-			oldIndex, newIndex := change.oldStart+offset, change.newStart+offset
-			split = append(split, hunk{oldIndex, oldIndex + 1, newIndex, newIndex + 1})
-		}
-	}
-	return split
-}
-
 // findRange returns the range of a side's lines that replaces the base's from start to end. hunks holds the
 // side's hunks within that range, and is not empty.
 func findRange(start, end int, hunks []hunk) (sideStart, sideEnd int) {
@@ -50,7 +34,7 @@ func (m *tableMerger) writePreamble() error {
 		return err
 	}
 	for index, list := range lines {
-		list.hunks, list.style = splitHunks(list.hunks), m.tables[index].style
+		list.hunks, list.style = splitHunks(list.hunks...), m.tables[index].style
 	}
 	position := 0
 	for _, changed := range listRegions(lines, hunk.overlaps) {
@@ -97,7 +81,7 @@ func newPreambleInspector(baseText, text string) (inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	allHunks := splitHunks(lines.hunks)
+	allHunks := splitHunks(lines.hunks...)
 	return func(conflict Conflict) elementChange {
 		area := hunk{oldStart: conflict.Lines[0] - 1, oldEnd: conflict.Lines[1]}
 		if area.oldEnd > len(baseLines.texts) {

@@ -135,8 +135,28 @@ type insertedLine struct {
 	change *hunk
 }
 
-func (m *unionMerger) listInserted(changed region, side int) (lines []insertedLine, texts []string) {
+// splitRevisions returns the hunks of side, with a separate one for each revised line at either end of a hunk.
+// An edit of the other side then keeps its position inside a reformatted block. Two versions of the same block
+// stay whole.
+func (m *unionMerger) splitRevisions(changed region, side int) []hunk {
+	isWhole := func(change hunk) bool { return change.oldStart == changed.start && change.oldEnd == changed.end }
+	if slices.ContainsFunc(changed.hunks[leftIndex], isWhole) && slices.ContainsFunc(changed.hunks[rightIndex], isWhole) {
+		return changed.hunks[side]
+	}
+	var split []hunk
 	for _, change := range changed.hunks[side] {
+		middle := change.trimEnds(func(oldIndex, newIndex int) bool { return m.isSimilar(side, oldIndex, newIndex) })
+		before := hunk{change.oldStart, middle.oldStart, change.newStart, middle.newStart}
+		after := hunk{middle.oldEnd, change.oldEnd, middle.newEnd, change.newEnd}
+		split = append(split, splitHunks(before)...)
+		split = append(split, middle)
+		split = append(split, splitHunks(after)...)
+	}
+	return split
+}
+
+func (m *unionMerger) listInserted(changed region, side int) (lines []insertedLine, texts []string) {
+	for _, change := range m.splitRevisions(changed, side) {
 		for index := change.newStart; index < change.newEnd; index++ {
 			lines = append(lines, insertedLine{index, &change})
 		}
@@ -213,17 +233,17 @@ func (m *unionMerger) isRightFirst(left, right hunk) bool {
 	return right.precedes(left)
 }
 
-// isRevision reports whether the first or last line of a hunk keeps at least half of the line that it replaces.
+// isRevision reports whether the first or last line of a hunk is similar to the line that it replaces.
 func (m *unionMerger) isRevision(side int, change hunk) bool {
-	if change.getOldCount() == 0 {
-		return false
-	}
-	isSimilar := func(oldIndex, newIndex int) bool {
-		oldText, newText := m.lines[baseIndex].texts[oldIndex], m.lines[side].texts[newIndex]
-		changed := trimCommonEnds([]byte(oldText), []byte(newText), hunk{0, len(oldText), 0, len(newText)})
-		return 2*changed.getOldCount() <= len(oldText)
-	}
-	return isSimilar(change.oldStart, change.newStart) || isSimilar(change.oldEnd-1, change.newEnd-1)
+	return change.getOldCount() > 0 &&
+		(m.isSimilar(side, change.oldStart, change.newStart) || m.isSimilar(side, change.oldEnd-1, change.newEnd-1))
+}
+
+// isSimilar reports whether a line of side keeps at least half of a line of the base.
+func (m *unionMerger) isSimilar(side, baseLineIndex, lineIndex int) bool {
+	oldText, newText := m.lines[baseIndex].texts[baseLineIndex], m.lines[side].texts[lineIndex]
+	changed := trimCommonEnds([]byte(oldText), []byte(newText), hunk{0, len(oldText), 0, len(newText)})
+	return 2*changed.getOldCount() <= len(oldText)
 }
 
 func (m *unionMerger) writeLines(source, start, end int) {

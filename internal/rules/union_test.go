@@ -25,6 +25,8 @@ func TestUnionKeepsEveryEdit(t *testing.T) {
 		{"one line at two positions", "[a]\n[b]\n", "[a]\non\n[b]\n", "[a]\n[b]\non\n", "[a]\non\n[b]\non\n"},
 		{"adjacent edits", "[a]\non=0\n[b]\n", "[a]\non=1\n[b]\n", "[a]\non=0\n[c]\n", "[a]\non=1\n[c]\n"},
 		{"equal adjacent edits", "0\n0\n", "1\n0\n", "0\n1\n", "1\n1\n"},
+		{"edit in a reformatted block", "one\ntwo\nsix\n", "one \ntwo \nsix \nten\n", "one\n2\nsix\n",
+			"one \n2\ntwo \nsix \nten\n"},
 		{"edit before an append", "step 1: a\n", "step 1: b\n", "step 1: a\nstep 2\n", "step 1: b\nstep 2\n"},
 		{"line edited twice", "a\nv=0\nz\n", "a\nv=1\nz\n", "a\nv=2\nz\n", "a\nv=1\nv=2\nz\n"},
 		{"deleted copies", "x\na\nx\nb\nx\n", "a\nx\nb\nx\n", "x\na\nx\nb\n", "a\nx\nb\n"},
