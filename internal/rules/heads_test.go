@@ -217,12 +217,14 @@ func TestEveryEditOfManyHeadsIsMergedOrInConflict(t *testing.T) {
 		}
 		texts := mapSlice(heads, func(head modelTable) string { return head.encodeAs(rule.Strategy) })
 		priorities := random.Perm(len(heads))
-		expected, conflictCount := mergeModels(base, mapSlice(priorities, func(index int) modelTable { return heads[index] }))
+		ordered := mapSlice(priorities, func(index int) modelTable { return heads[index] })
+		expected, conflictCount := mergeModels(base, ordered)
 		slices.Reverse(priorities)
 
 		outcome, err := mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{})
 		if err != nil || outcome.ConflictCount != conflictCount {
-			t.Fatalf("seed %d: %q gives %s, %v; expected %d conflicts", seed, texts, formatOutcome(outcome), err, conflictCount)
+			t.Fatalf("seed %d: %q gives %s, %v; expected %d conflicts",
+				seed, texts, formatOutcome(outcome), err, conflictCount)
 		}
 		if conflictCount > 0 {
 			outcome, err = mergeTexts(rule, base.encodeAs(rule.Strategy), texts, Resolution{Preferred: priorities})

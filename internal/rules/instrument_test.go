@@ -81,7 +81,8 @@ func TestInstrumentFilesDiff(t *testing.T) {
 			if err != nil || len(differences) != 1 || *differences[0].Old != "1.11" || *differences[0].New != "3.33" {
 				return Location{Column: fmt.Sprint(len(differences), " differences, ", err)}
 			}
-			return Location{Row: differences[0].Row, Occurrence: differences[0].Occurrence, Column: differences[0].Column}
+			edit := differences[0]
+			return Location{Row: edit.Row, Occurrence: edit.Occurrence, Column: edit.Column}
 		}
 		if actual := locateEdit(mustParseRule(t, "merge='csv'", file.settings)); actual.String() != file.location {
 			t.Errorf("%s: the edit is at %s, expected %s", file.name, actual, file.location)
@@ -94,7 +95,8 @@ func TestInstrumentFilesDiff(t *testing.T) {
 }
 
 func TestMergeJSONAsProgramsWriteIt(t *testing.T) {
-	const base = "{\"gain\": 1, \"drift\": NaN, \"range\": [-Infinity, Infinity], \"\xb0\": \"\xb5\", \"\xb1\": \"NaN\"}\n"
+	const base = "{\"gain\": 1, \"drift\": NaN, \"range\": [-Infinity, Infinity], " +
+		"\"\xb0\": \"\xb5\", \"\xb1\": \"NaN\"}\n"
 	edit := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(base) }
 	runMergeCases(t, &Rule{Strategy: JSON}, []mergeCase{
 		{"untouched", base, edit("1", "2"), edit("}", `, "offset": 5}`), edit("1", "2", "}", `, "offset": 5}`)},

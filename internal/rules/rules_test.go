@@ -258,6 +258,12 @@ func TestParse(t *testing.T) {
 		start + "merge = 'ours'":                               "expected conflict, json",
 		start + "merge = 'csv'":                                "key must name",
 		start + "merge = 'csv'\nkey = []":                      "key must name",
+		start + "merge = 'csv'\nkey = 0":                       "numbered from 1",
+		start + "merge = 'csv'\nkey = [1, 'a']":                "mixes column names",
+		start + "merge = 'csv'\nkey = 1\nrows = 'position'":    "does not apply",
+		start + "merge = 'csv'\nrows = 'index'":                "expected key or position",
+		start + "merge = 'json'\ncompare = 'float'":            "expected text or numeric",
+		start + "merge = 'union'\ncompare = 'numeric'":         "only to csv, tsv and json",
 		start + "merge = 'json'\nkey = 'id'":                   "only to csv and tsv",
 		start + "merge = 'csv'\nkey = 'id'\ndelimiter = '\\t'": "one ASCII character",
 		"a = " + strings.Repeat("[", 500_000):                  "invalid rules",
@@ -266,6 +272,19 @@ func TestParse(t *testing.T) {
 		if _, err := Parse([]byte(text)); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%.60q) = %v, expected %q", text, err, expected)
 		}
+	}
+}
+
+func TestEverySettingChangesTheDigest(t *testing.T) {
+	settingsByDigest := map[[32]byte]string{}
+	for _, settings := range []string{
+		"key='1'", "key=1", "key=''", "rows='position'", "key=1\ncompare='numeric'", "key=1\ndelimiter='whitespace'",
+	} {
+		digest := Set{*mustParseRule(t, "merge='csv'", settings)}.ComputeDigest()
+		if other, isTaken := settingsByDigest[digest]; isTaken {
+			t.Errorf("%q and %q have the same digest", other, settings)
+		}
+		settingsByDigest[digest] = settings
 	}
 }
 
@@ -285,7 +304,7 @@ func FuzzMerge(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base, left, right []byte) {
 		for _, rule := range []*Rule{newTableRule("id"), {Strategy: JSON}, {Strategy: Union}} {
 			if merged, err := rule.Merge(base, left, right); err == nil && rule.Strategy == JSON {
-				if text, _, _ := decodeText(merged); !json.Valid([]byte(text)) {
+				if text, _, _ := decodeText(merged); !json.Valid([]byte(maskNonFinite(text))) {
 					t.Errorf("merged to invalid JSON %q", merged)
 				}
 			}

@@ -88,6 +88,8 @@ func isMeasurement(value string) bool {
 func isTime(value string) bool { return isMeasurement(value) && strings.Contains(value, ":") }
 
 var (
+	// The groups of datePattern are three parts of a date (1, 3, 5), their separators (2, 4), the hour, minute and
+	// second (6 to 8), and AM, PM or a UTC zone (9).
 	datePattern = regexp.MustCompile(`^(\d{1,4})([-/. ])(\d\d?|[A-Za-z]{3})([-/. ])(\d{1,4})` +
 		`(?:[ T]+(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))? ?([AP]M|Z|[-+]00:?00)?)?$`)
 	monthNames = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec")
@@ -132,7 +134,8 @@ func parseDate(value string) (parsed date, isDate bool) {
 	case "PM":
 		hour = hour%12 + 12
 	}
-	for _, part := range []int{parseInteger(year) % 100, min(day, month), max(day, month), hour, parseInteger(match[7])} {
+	minute := parseInteger(match[7])
+	for _, part := range []int{parseInteger(year) % 100, min(day, month), max(day, month), hour, minute} {
 		parsed.fingerprint += strconv.Itoa(part) + " "
 	}
 	parsed.fingerprint += normalizeCell("0" + match[8])

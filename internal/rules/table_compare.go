@@ -123,7 +123,9 @@ func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
 		before, after := pair.base.columns.elements[name].getTitle(), pair.side.columns.elements[name].getTitle()
 		// An added or deleted column shows in its cells, if there are any.
 		if before != after && (before.isPresent == after.isPresent || len(rowNames) == 0) {
-			differences = append(differences, Difference{Column: name, Old: before.getPointer(), New: after.getPointer()})
+			differences = append(differences, Difference{
+				Column: name, Old: before.getPointer(), New: after.getPointer(),
+			})
 		}
 	}
 	for change := range pair.iterateChanges(rowNames...) {
@@ -164,7 +166,8 @@ func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
 	acceptAll := func(rename) bool { return true }
 	return tableInspector{
 		tablePair: pair, getColumnEdits: sync.OnceValue(pair.findColumnEdits), inspectPreamble: inspectPreamble,
-		baseRowNames: pair.rowRenames.selectNames(acceptAll), baseColumnNames: pair.columnRenames.selectNames(acceptAll),
+		baseRowNames:    pair.rowRenames.selectNames(acceptAll),
+		baseColumnNames: pair.columnRenames.selectNames(acceptAll),
 	}.inspectElement, nil
 }
 

@@ -44,7 +44,8 @@ func (h tableHistory) correctRenames(merged *tablePair) {
 	base, side := &merged.base.columns, &merged.side.columns
 	for _, baseName := range base.names {
 		known, isKnown := h.columnRenames[baseName]
-		if isKnown && !side.hasElement(baseName) && side.hasElement(known.sideName) && !base.hasElement(known.sideName) {
+		hasNewName := side.hasElement(known.sideName) && !base.hasElement(known.sideName)
+		if isKnown && hasNewName && !side.hasElement(baseName) {
 			maps.DeleteFunc(merged.columnRenames, func(_ string, candidate rename) bool {
 				return candidate.sideName == known.sideName
 			})

@@ -104,6 +104,7 @@ func (m *tableMerger) mergeLayout() {
 func (m *tableMerger) keepsColumn(merged mergedColumn, getEdits func() map[string]cellChange) bool {
 	location := Location{Column: merged.name}
 	if decided, isDecided := m.resolver.findDecision(location); isDecided {
+		m.resolver.history.deletedColumns[merged.name] = !decided.isPresent
 		return decided.isPresent
 	}
 	if !isDeleted(merged.versions) {
@@ -193,7 +194,9 @@ func (m *tableMerger) writeRow(name string, rows versions[*record]) (err error) 
 			return err
 		}
 	}
-	blankLines := mapVersions(rows, func(row *record) string { return cmp.Or(row, rows[baseIndex], &record{}).blankLines })
+	blankLines := mapVersions(rows, func(row *record) string {
+		return cmp.Or(row, rows[baseIndex], &record{}).blankLines
+	})
 	blankSource, _ := selectVersion(blankLines)
 	m.writeBlankLines(blankLines[blankSource], blankSource)
 	m.writer.writeLine(text, rows[source].terminator, m.tables[source].style)

@@ -168,11 +168,9 @@ func (r *Rule) parseTable(text string) (*table, error) {
 		cells = t.splitHeader()
 	}
 
-	names := listColumnNumbers(len(cells))
-	if !r.HasKeyNumbers {
-		for index, cell := range cells {
-			names[index] = decodeName(cell)
-		}
+	names := mapSlice(cells, decodeName)
+	if r.HasKeyNumbers {
+		names = listColumnNumbers(len(cells))
 	}
 	var hasKey bool
 	if t.keyIndexes, hasKey = r.findKeyIndexes(names); !hasKey {

@@ -25,7 +25,8 @@ func (m *tableMerger) writePreamble() error {
 	if err != nil {
 		return err
 	}
-	source, isClean := selectVersion(mapVersions(lines, func(l *lineList) content { return l.joinRange(0, len(l.texts)) }))
+	joined := mapVersions(lines, func(list *lineList) content { return list.joinRange(0, len(list.texts)) })
+	source, isClean := selectVersion(joined)
 	if isClean && len(m.resolver.decisions) == 0 {
 		m.writer.writeText(texts[source], m.tables[source].style)
 		return nil

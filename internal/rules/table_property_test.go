@@ -138,11 +138,11 @@ func TestRestructuredTablesMergeCorrectlyOrConflict(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		base := trackedTable{rows: []int{1, 2, 3, 4, 5}, columns: []int{1, 2, 3, 4}, values: map[[2]int]int{}}
 		base.fillCells(random)
-		tables := versions[trackedTable]{base, base.editRandomly(random, leftIndex), base.editRandomly(random, rightIndex)}
-		texts := mapVersions(tables, trackedTable.encodeTable)
+		left, right := base.editRandomly(random, leftIndex), base.editRandomly(random, rightIndex)
+		texts := mapVersions(versions[trackedTable]{base, left, right}, trackedTable.encodeTable)
 		rule := &Rule{Strategy: CSV, KeyColumns: []string{"id"}, IsNumeric: seed%2 == 0}
 		// By position, a row that replaces another is an edit of it, which the model cannot express.
-		if seed%3 == 0 && !tables[leftIndex].hasReplacedRows(base) && !tables[rightIndex].hasReplacedRows(base) {
+		if seed%3 == 0 && !left.hasReplacedRows(base) && !right.hasReplacedRows(base) {
 			rule.KeyColumns = nil
 		}
 		merged, err := rule.Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])

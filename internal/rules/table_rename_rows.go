@@ -137,7 +137,8 @@ func hasSimilarKey(baseName, sideName string) bool {
 		return isKeyRespelled(baseName, sideName)
 	}
 	listLetters := func(key string) []rune {
-		return slices.DeleteFunc([]rune(strings.ToLower(key)), func(letter rune) bool { return !unicode.IsLetter(letter) })
+		characters := []rune(strings.ToLower(key))
+		return slices.DeleteFunc(characters, func(character rune) bool { return !unicode.IsLetter(character) })
 	}
 	baseLetters, sideLetters := listLetters(baseKey), listLetters(sideKey)
 	correction := trimCommonEnds(baseLetters, sideLetters, hunk{0, len(baseLetters), 0, len(sideLetters)})

@@ -153,7 +153,8 @@ func TestMergeTableLayouts(t *testing.T) {
 	runMergeCases(t, mustParseRule(t, "merge='csv'", "key='id'", "delimiter='whitespace'"), []mergeCase{
 		{"right-aligned", "id   a   b\n 1   2   3\n", "id   a   b\n 1 200   3\n", "id   a   b\n 1   2  30\n",
 			"id   a   b\n 1 200  30\n"},
-		{"left-aligned", "id a   b\n1  2   3\n", "id a   b\n1  200 3\n", "id a   b\n1  2   30\n", "id a   b\n1  200 30\n"},
+		{"left-aligned", "id a   b\n1  2   3\n", "id a   b\n1  200 3\n", "id a   b\n1  2   30\n",
+			"id a   b\n1  200 30\n"},
 		{"empty cell", "id b\n1 3\n", "id a b\n1 2 3\n", "id b\n1 3\n2 4\n", "conflict: would be empty"},
 	})
 }

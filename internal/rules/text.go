@@ -118,7 +118,8 @@ func mergeLineStyles(styles versions[lineStyle]) lineStyle {
 			terminators[side] = terminators[baseIndex]
 		}
 	}
-	merged := lineStyle{mergeStyle(terminators), mergeStyle(mapVersions(styles, func(style lineStyle) bool { return style.hasFinalNewline }))}
+	finalNewlines := mapVersions(styles, func(style lineStyle) bool { return style.hasFinalNewline })
+	merged := lineStyle{mergeStyle(terminators), mergeStyle(finalNewlines)}
 	if merged.terminator == "" {
 		merged.terminator = "\n"
 	}

@@ -154,7 +154,7 @@ func mergeOrder[T any](sequences versions[*sequence[T]]) []string {
 // keepsOrder reports whether the names that both sequences have are in the same order.
 func keepsOrder[T any](base, side *sequence[T]) bool {
 	listShared := func(from, other *sequence[T]) []string {
-		return slices.DeleteFunc(slices.Clone(from.names), func(name string) bool { return other.elements[name] == nil })
+		return slices.DeleteFunc(slices.Clone(from.names), func(name string) bool { return !other.hasElement(name) })
 	}
 	return slices.Equal(base.names, side.names) || slices.Equal(listShared(base, side), listShared(side, base))
 }
