@@ -33,7 +33,7 @@ type recovery struct {
 func (r *recovery) fetchAndRecover(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
 	for roundCount := 0; ; roundCount++ {
 		fetched, err := r.fetchAndTrack(ctx, patterns)
-		if err != nil || !fetched.IsComplete || len(fetched.Missing) == 0 {
+		if err != nil || !fetched.IsCompared || len(fetched.Missing) == 0 {
 			return fetched, err
 		}
 		if r.hasFailed || roundCount == maxRecoveryRoundCount {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -268,7 +269,71 @@ func TestPartialReadReturnsItsResultAndTheCause(t *testing.T) {
 	}
 	defer clone.Close()
 	if partial.CompletedURL != servers.roots[1] || !errors.Is(partial.Causes[servers.roots[0]], ErrUnreachable) {
-		t.Errorf("completed on %s with causes %v, expected the first server unreachable", partial.CompletedURL, partial.Causes)
+		t.Errorf("completed on %s with causes %v, expected the first server unreachable",
+			partial.CompletedURL, partial.Causes)
 	}
 	expectRevision(t, clone, "main", saved)
+}
+
+func TestServerThatHasLostDataIsStillCompared(t *testing.T) {
+	servers := startFaultyRemote(t, 2)
+	servers.options.Remote.AllowPartial = false
+	ctx, author := t.Context(), servers.openClone(false)
+	saveNewCommit(t, author, "first")
+	restoreOldBackups := servers.takeBackups()
+	saveNewCommit(t, author, "second")
+	restoreNewBackups := servers.takeBackups()
+	saved := saveNewCommit(t, author, "third")
+
+	restoreNewBackups(1)
+	expectPush(t, author, PushPartial, ErrPartial) // which sets the stale flag
+	expectRevision(t, servers.openClone(false), "main", saved)
+
+	restoreFlagged := servers.takeBackups()
+	servers.servers[1].replaceDisk("")
+	if _, err := ListRemote(ctx, servers.roots, servers.options.Remote); !errors.Is(err, ErrPartial) {
+		t.Errorf("listing with an empty server gave %v, expected ErrPartial", err)
+	}
+
+	// Only the stale server's record shows that the other server has lost data too.
+	restoreFlagged(1)
+	restoreOldBackups(0)
+	if _, err := ListRemote(ctx, servers.roots, servers.options.Remote); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("listing with two restored servers gave %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestServerStateOfTheFirstReleaseIsEvidenceForItsOwnURLOnly(t *testing.T) {
+	t.Parallel()
+	ctx, server := t.Context(), &faultyServer{root: t.TempDir()}
+	mustSucceed(InitRemote(ctx, []string{server.root}, RemoteOptions{}))
+	author, _, err := Clone(ctx, []string{server.root}, t.TempDir(), CloneOptions{})
+	mustSucceed(err)
+	defer author.Close()
+	saveNewCommit(t, author, "old")
+	backup := copyDirectory(t, server.root)
+	saveNewCommit(t, author, "new")
+
+	// The first release names the file by the index of the URL.
+	prefix := fmt.Sprintf("server-%s-", lengthlog.ComputeDigest([]byte(DefaultRemote)))
+	state := mustReturn(author.store.ReadFile(prefix + lengthlog.ComputeDigest([]byte(server.root)).String()))
+	useIndexedName := func() {
+		deleteServerStates(t, author)
+		mustSucceed(author.store.WriteFile(prefix+"0", state, true))
+	}
+	expectLoss := func() {
+		t.Helper()
+		server.replaceDisk(backup)
+		if _, err := author.ListRemote(ctx, ""); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("listing the restored server gave %v, expected ErrCorrupt", err)
+		}
+	}
+	useIndexedName()
+	expectLoss()
+
+	useIndexedName()
+	mustSucceed(author.SetRemoteURLs(ctx, DefaultRemote, backup))
+	mustReturn(author.Fetch(ctx, FetchOptions{}))
+	mustSucceed(author.SetRemoteURLs(ctx, DefaultRemote, server.root))
+	expectLoss()
 }

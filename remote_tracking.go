@@ -152,7 +152,7 @@ func (t *transfer) fetchAndTrack(ctx context.Context, patterns mirror.Patterns) 
 		}
 	}
 	for _, ref := range slices.Compact(refs) {
-		if err := changes.trackFetched(ctx, ref, isMissing, fetched.IsComplete); err != nil {
+		if err := changes.trackFetched(ctx, ref, isMissing, fetched.IsCompared); err != nil {
 			return fetched, err
 		}
 	}
@@ -187,7 +187,7 @@ func (t *transfer) warnOfKeptHead(head remote.Head) {
 
 // trackFetched moves the tracking refs of ref, whose Head is zero if the servers that were read lack it.
 func (c *trackingChanges) trackFetched(
-	ctx context.Context, ref mirror.Ref, isMissing map[remote.Head]bool, isComplete bool,
+	ctx context.Context, ref mirror.Ref, isMissing map[remote.Head]bool, isCompared bool,
 ) error {
 	name, isBranch := c.getTrackingName(ref.Name)
 	if !isBranch {
@@ -197,7 +197,7 @@ func (c *trackingChanges) trackFetched(
 	previous.Commit, _ = c.state.GetRef(name)
 
 	// A tracking ref stays ahead of the servers if the unread one, or this clone, has its objects.
-	mayStay := !isComplete || (isMissing[previous] && !c.repository.isLazy())
+	mayStay := !isCompared || (isMissing[previous] && !c.repository.isLazy())
 	if mayStay && !previous.Commit.IsZero() && !keptHeads.containsHead(c.state, c.remote.Name, previous) {
 		if isAhead, err := c.repository.isFastForward(ctx, ref, previous.Commit); isAhead || err != nil {
 			return err

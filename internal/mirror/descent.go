@@ -2,8 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,9 +11,6 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
-
-// ErrSavedHeadMissing marks the only usable server of a pair if it lacks a head that was seen on both.
-var ErrSavedHeadMissing = errors.New("a commit that both servers had is missing")
 
 // MissingHead is a head that the remote once had, and that the ref of no usable server contains now.
 type MissingHead struct {
@@ -59,19 +54,22 @@ func (s *Session) wasOnPeer(ctx context.Context, m *member, head remote.Head) bo
 
 func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
 
-// checkRemainingServer excludes the only usable server of a pair if it lacks a head that was seen on both.
-// It sets no stale flag, because a power loss before the entry was durable has the same symptom (I4).
+// checkRemainingServer checks the only usable server of a pair against the refs last seen on it. Nothing
+// else shows the loss of its newest entries, which no later entry has reported as durable.
 func (s *Session) checkRemainingServer(ctx context.Context, patterns Patterns, refs serverRefs) {
-	if len(s.members) == len(s.listUsable()) {
+	if s.isEveryServerUsable() {
 		return
 	}
 	s.runAll(ctx, func(ctx context.Context, m *member) error {
-		missing, err := s.selectMissing(ctx, m, refs[m], s.listSavedHeads(ctx, m, patterns))
-		if err != nil || len(missing) == 0 {
-			return err
+		for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
+			if !patterns.Matches(name) || refs[m][name].Head == m.Memory.Refs[name].Head {
+				continue
+			}
+			if err := m.CheckKnownRef(ctx, name); err != nil {
+				return err
+			}
 		}
-		cause := fmt.Errorf("%w: %s of %q", ErrSavedHeadMissing, missing[0].Commit, missing[0].Name)
-		return &remote.LossError{Cause: cause, IsEvident: true}
+		return nil
 	})
 }
 

@@ -35,6 +35,8 @@ type FetchResult struct {
 	Missing []MissingHead
 	// IsComplete is set if every server of the remote was read.
 	IsComplete bool
+	// IsCompared is set if IsComplete is, or if the other server has lost data and its record was compared.
+	IsCompared bool
 }
 
 func (r FetchResult) findRef(name string) (index int, found bool) {
@@ -74,7 +76,6 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 		})
 	}
 	missing := s.findMissingHeads(ctx, patterns, refs, tracked)
-	s.checkRemainingServer(ctx, patterns, refs)
 	s.markLosses(ctx)
 	usable := s.listUsable()
 	if len(usable) == 0 {
@@ -98,7 +99,9 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 		}
 	}
 	combined, err := s.combineRefs(ctx, refs, s.local.Graph)
-	return FetchResult{Refs: combined, Missing: missing, IsComplete: len(usable) == usable[0].GetFormat().Count}, err
+	return FetchResult{
+		Refs: combined, Missing: missing, IsComplete: s.isEveryServerUsable(), IsCompared: s.isEveryServerCompared(),
+	}, err
 }
 
 // getFetchOrder puts first the server that supplies the objects that both have.

@@ -67,7 +67,8 @@ func (s *Session) loadRefs(ctx context.Context, patterns Patterns) (serverRefs, 
 	for _, m := range s.listUsable() {
 		refs[m] = selected[slices.Index(s.members, m)]
 	}
-	if len(refs) == 0 {
+	s.checkRemainingServer(ctx, patterns, refs)
+	if len(s.listUsable()) == 0 {
 		s.markLosses(ctx)
 		return nil, s.getFailure(ctx)
 	}
@@ -119,7 +120,6 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.checkRemainingServer(ctx, patterns, refs)
 		s.warnOfMissingHeads(ctx, patterns, refs)
 		if len(s.listUsable()) == 0 {
 			return nil, s.getFailure(ctx)

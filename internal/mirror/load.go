@@ -53,13 +53,32 @@ func (s *Session) checkPeers(ctx context.Context) error {
 	if len(s.members) < 2 {
 		return nil
 	}
-	usable := s.listUsable()
-	if err := checkPair(s.members[0], s.members[1]); err != nil || len(usable) < 2 {
+	if err := checkPair(s.members[0], s.members[1]); err != nil {
 		return err
 	}
-	summaries := map[*member]lengthlog.Summary{usable[0]: usable[1].GetSummary(), usable[1]: usable[0].GetSummary()}
-	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.CheckPeerSummary(ctx, summaries[m]) })
+	peerSummaries := map[*member]lengthlog.Summary{}
+	var checked []*member
+	for _, m := range s.listUsable() {
+		if peer := s.getPeer(m); peer.hasShownRecord() {
+			peerSummaries[m] = peer.GetSummary()
+			checked = append(checked, m)
+		}
+	}
+	s.runOn(ctx, checked, func(ctx context.Context, m *member) error {
+		return m.CheckPeerSummary(ctx, peerSummaries[m])
+	})
 	return nil
+}
+
+// hasShownRecord reports whether the current operation has read the format and the length record of m.
+// The record of a server that has lost data is still evidence about the other server.
+func (m *member) hasShownRecord() bool {
+	err := m.getError()
+	if err == nil {
+		return true
+	}
+	hasFormat := !m.GetFormat().IsZero() && !remote.IsFormatLost(err)
+	return remote.IsLoss(err) && hasFormat && m.GetSummary().Position.Epoch > 0
 }
 
 // compareServers checks freshly loaded servers against each other, and marks those that lost data.

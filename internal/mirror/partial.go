@@ -21,13 +21,13 @@ func (s *Session) newPartialError(completed *member, format string, args ...any)
 
 // CheckReadComplete ends a successful read of heads. It returns a *failure.PartialError unless that read
 // compared every server of the remote: one server of a pair cannot show that it was not restored from a
-// backup. With Config.AllowPartial it returns nil, and warns of each server that has failed.
+// backup. Config.AllowPartial suppresses that error. Without an error, it warns of each server that has failed.
 func (s *Session) CheckReadComplete() error {
 	usable := s.listUsable()
 	if len(usable) != 1 || usable[0].GetFormat().Count == 1 {
 		return nil
 	}
-	if s.config.AllowPartial {
+	if s.config.AllowPartial || s.isEveryServerCompared() {
 		s.warnOfFailures()
 		return nil
 	}
@@ -37,4 +37,13 @@ func (s *Session) CheckReadComplete() error {
 	}
 	return s.newPartialError(usable[0], "read from %s only, so a saved commit may be missing "+
 		"(--allow-partial accepts that): %s", usable[0].URL, reason)
+}
+
+// isEveryServerCompared reports whether a server is usable, and was checked against the record of any other.
+func (s *Session) isEveryServerCompared() bool {
+	usable := s.listUsable()
+	if len(usable) == 1 && len(s.members) == 2 {
+		return s.getPeer(usable[0]).hasShownRecord()
+	}
+	return s.isEveryServerUsable()
 }

@@ -106,3 +106,8 @@ func (s *Server) getProbe() Probe {
 	}
 	return s.environment.GetProbe(s.URL)
 }
+
+// IsFormatLost reports whether err is the error of ReadFormat for a missing or damaged file.
+func IsFormatLost(err error) bool {
+	return errors.Is(err, errNoFormat) || errors.Is(err, errDamagedFormat)
+}

@@ -39,7 +39,7 @@ type Problem struct {
 // GetProblem returns e as a problem of the file that shows it.
 func (e *LossError) GetProblem() Problem {
 	problem := Problem{Path: lengthsPath, Message: fmt.Sprintf("the server has lost data: %v", e.Cause)}
-	if errors.Is(e, errNoFormat) || errors.Is(e, errDamagedFormat) {
+	if IsFormatLost(e) {
 		problem.Path = formatPath
 	}
 	return problem

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"time"
 
@@ -163,20 +162,6 @@ func (m *Memory) HasDurableHead(head Head) bool {
 
 // NoteSaved records that a push has found its heads on every server.
 func (s *Server) NoteSaved() { s.Memory.SavedAt = s.environment.Now().UTC().Truncate(time.Second) }
-
-// HasEntry reports whether the loaded record has, in its current epoch, the entry behind known.
-func (s *Server) HasEntry(ctx context.Context, known KnownRef) (bool, error) {
-	switch {
-	case known.Epoch != s.GetSummary().Position.Epoch:
-		return false, nil
-	case known.IsDurable():
-		return true, nil // Load has checked Memory.Durable
-	case known.End > s.view.replay.Base.Position.Offset:
-		return !s.HasVanished(known.Ref), nil
-	}
-	frame, err := s.readLengths(ctx, known.Start, known.End-known.Start)
-	return lengthlog.HasNonce(frame, known.Token), err
-}
 
 // Compare orders heads by name, then by commit.
 func (h Head) Compare(other Head) int {
