@@ -30,8 +30,11 @@ const MaxPlannedChanges = 200_000
 type MergeOptions struct {
 	// Rules, if not nil, is used instead of the rules stored under RulesKey.
 	Rules *Rules
-	// Resolutions settles keys that were changed differently. For one key, the last entry counts.
+	// Resolutions settles keys that were changed differently. For one key, the last entry counts, except
+	// that consecutive entries with Prefer or Cells add up.
 	Resolutions []Resolution
+	// DiscardCleanEdits lets Resolution.Take discard the edits of heads that are in no conflict on the key.
+	DiscardCleanEdits bool
 	// DryRun changes nothing, and fills MergeResult.Changes.
 	DryRun bool
 
@@ -54,8 +57,10 @@ type MergeResult struct {
 	// fewer if the keys are long or many heads changed each.
 	Conflicts     []Conflict `json:"conflicts,omitzero"`
 	ConflictCount int64      `json:"conflict_count,omitzero"`
-	// ConflictingBranches lists the merged revisions that take part in a conflict, in byte order.
-	ConflictingBranches []string `json:"conflicting_branches,omitempty"`
+	// ConflictingBranches lists, in byte order, a minimal set of the merged revisions without which the
+	// others merge. MergeableBranchCount is the number of those others, or 0 if they bring nothing new.
+	ConflictingBranches  []string `json:"conflicting_branches,omitempty"`
+	MergeableBranchCount int      `json:"mergeable_branch_count,omitzero"`
 	// UnusedResolutions lists the resolved keys that were not changed differently, and so were ignored.
 	UnusedResolutions []string `json:"unused_resolutions,omitempty"`
 	// For a dry run, ChangeCount is the number of keys that would change, and Changes lists the first
@@ -105,12 +110,19 @@ func (r *Repository) areClonedBranches(heads []Ref) bool {
 func (r *Repository) mergeIntoBranch(
 	ctx context.Context, branch string, heads []Ref, options MergeOptions,
 ) (MergeResult, error) {
-	return r.updateHead(ctx, heads, options.DryRun, func(head headState) (merge.Result, error) {
+	var exclusionCandidates []Hash
+	result, err := r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
 		if err := head.checkBranch(branch); err != nil {
 			return merge.Result{}, err
 		}
-		return r.computeMerge(ctx, head.Commit, heads, options)
+		computed, err := r.computeMerge(ctx, head.Commit, heads, options)
+		exclusionCandidates = computed.SelectExclusions()
+		return computed, err
 	})
+	if result.Status == MergeConflict {
+		r.adviseExclusions(ctx, &result, exclusionCandidates, branch, heads, options)
+	}
+	return result, err
 }
 
 // computeMerge merges heads into ours, which may be zero, without a lock and without moving a ref.
@@ -139,7 +151,9 @@ func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, o
 }
 
 // updateHead moves the current branch to the commit that compute returns for it, under the write lock.
-func (r *Repository) updateHead(ctx context.Context, heads []Ref, isDryRun bool, compute func(headState) (merge.Result, error)) (MergeResult, error) {
+func (r *Repository) updateHead(
+	ctx context.Context, isDryRun bool, compute func(headState) (merge.Result, error),
+) (MergeResult, error) {
 	var head headState
 	var err error
 	unlock := func() {}
@@ -157,7 +171,7 @@ func (r *Repository) updateHead(ctx context.Context, heads []Ref, isDryRun bool,
 	if err != nil {
 		return MergeResult{}, err
 	}
-	result, err := describeMerge(ctx, computed, head.Commit, heads)
+	result, err := describeMerge(ctx, computed, head.Commit)
 	switch {
 	case err != nil:
 		return result, err

@@ -15,26 +15,41 @@ import (
 // optionalPrefix, and also selects the second head of a split branch. A pattern that matches no head
 // is ErrInvalid.
 func partitionHeads(heads []Ref, patterns []string, optionalPrefix string) (kept, excluded []Ref, err error) {
-	isExcluded := make([]bool, len(heads))
+	isExcluded := map[Ref]bool{}
 	for _, pattern := range patterns {
 		hasMatch := false
-		for index, head := range heads {
+		for _, head := range heads {
 			if matchesHead(pattern, head) || matchesHead(optionalPrefix+pattern, head) {
-				isExcluded[index], hasMatch = true, true
+				isExcluded[head], hasMatch = true, true
 			}
 		}
 		if !hasMatch {
 			return nil, nil, newUnmatchedExclusionError(pattern, heads)
 		}
 	}
-	for index, head := range heads {
-		if isExcluded[index] {
-			excluded = append(excluded, head)
+	kept, excluded = splitRefs(heads, func(head Ref) bool { return isExcluded[head] })
+	return kept, excluded, nil
+}
+
+func splitRefs(refs []Ref, isExcluded func(Ref) bool) (kept, excluded []Ref) {
+	for _, ref := range refs {
+		if isExcluded(ref) {
+			excluded = append(excluded, ref)
 		} else {
-			kept = append(kept, head)
+			kept = append(kept, ref)
 		}
 	}
-	return kept, excluded, nil
+	return kept, excluded
+}
+
+// collectNames returns the distinct names of refs, in byte order.
+func collectNames(refs []Ref) []string {
+	var names []string
+	for _, ref := range refs {
+		names = append(names, ref.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func matchesHead(pattern string, head Ref) bool {
@@ -54,8 +69,8 @@ type indirectMerge struct {
 	excluded Ref
 	// commit is one of those commits.
 	commit Hash
-	// containingHeads are the names of the merged heads that contain one of them.
-	containingHeads []string
+	// containingHeads are the merged heads that contain one of them.
+	containingHeads []Ref
 }
 
 // exclusionChecker finds the commits of excluded heads that a merge of the other heads would add.
@@ -90,7 +105,7 @@ func (r *Repository) checkExclusion(ctx context.Context, ours Hash, kept, exclud
 	return failure.Errorf(ErrInvalid,
 		"nothing was merged, because commit %.12s of the excluded %s would arrive through %s; "+
 			"exclude those too, or accept the commit first with `bkv merge %.12[1]s`",
-		first.commit, first.excluded.Name, strings.Join(first.containingHeads, ", "))
+		first.commit, first.excluded.Name, strings.Join(collectNames(first.containingHeads), ", "))
 }
 
 // findIndirectMerges returns an entry for each excluded head that has commits in a kept head.
@@ -187,17 +202,17 @@ func (c *exclusionChecker) readFirstBranches(ctx context.Context, remoteName str
 	return firstBranches
 }
 
-// listContainingHeads returns the names of the heads that contain one of commits.
-func (c *exclusionChecker) listContainingHeads(ctx context.Context, heads []Ref, commits []Hash) ([]string, error) {
-	var names []string
+// listContainingHeads returns the heads that contain one of commits.
+func (c *exclusionChecker) listContainingHeads(ctx context.Context, heads []Ref, commits []Hash) ([]Ref, error) {
+	var containing []Ref
 	for _, head := range heads {
 		isNew, err := c.findNewCommits(ctx, head)
 		if err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(commits, func(commit Hash) bool { return isNew[commit] }) {
-			names = append(names, head.Name)
+			containing = append(containing, head)
 		}
 	}
-	return names, nil
+	return containing, nil
 }

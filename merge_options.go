@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
@@ -23,7 +24,7 @@ const MaxRulesSize = rules.MaxFileSize
 // Rules says, by key pattern, how to merge values that two sides changed differently.
 type Rules struct{ set rules.Set }
 
-// ParseRules reads a rules file, as docs/merging.md describes it. A malformed one is ErrInvalid.
+// ParseRules reads a rules file, as docs/rules.md describes it. A malformed one is ErrInvalid.
 func ParseRules(toml []byte) (*Rules, error) {
 	set, err := rules.Parse(toml)
 	if err != nil {
@@ -39,14 +40,18 @@ const (
 	TakeBase   = merge.TakeBase
 )
 
-// Resolution settles a conflicting key. Exactly one of Take, Prefer, Value, ValuePath and Delete must be set.
+// Resolution settles a conflicting key. Either exactly one of Take, Value, ValuePath and Delete is set,
+// which decide the whole value, or Prefer, Cells or both, which leave the rest to the key's rule.
 type Resolution struct {
 	Key string
-	// Take names the side whose whole value is kept.
+	// Take names the side whose whole value is kept. See MergeOptions.DiscardCleanEdits.
 	Take string
-	// Prefer names the side that wins the cells or fields in conflict, while the key's rule merges the
-	// rest. It requires that only two heads changed the key.
-	Prefer string
+	// Prefer names the side that wins the conflicts in which it takes part, also against a deletion of the
+	// key. Each remaining conflict goes to the first side of ThenPrefer that takes part in it.
+	Prefer     string
+	ThenPrefer []string
+	// Cells settles single conflicts, and takes precedence over Prefer.
+	Cells []CellResolution
 	// Value is the new value, unless it is nil.
 	Value []byte
 	// ValuePath names a file that holds the new value.
@@ -57,40 +62,107 @@ type Resolution struct {
 	ConflictID string
 }
 
+// CellResolution settles one CellConflict. Exactly one of Take, Value and Delete must be set.
+type CellResolution struct {
+	CellLocation
+	// Take names the side whose version is kept.
+	Take string
+	// Value is the new text, or for a field the new JSON, unless it is nil.
+	Value *string
+	// Delete removes a row, column or field, and empties a cell.
+	Delete bool
+}
+
+func (r Resolution) isPartial() bool {
+	return r.Prefer != "" || len(r.ThenPrefer) > 0 || len(r.Cells) > 0
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
+
+func validateResolution(resolution Resolution) error {
+	if err := tree.ValidateKey([]byte(resolution.Key)); err != nil {
+		return err
+	}
+	choiceCount := countTrue(resolution.Take != "", resolution.isPartial(),
+		resolution.Value != nil, resolution.ValuePath != "", resolution.Delete)
+	if choiceCount != 1 {
+		return failure.Errorf(ErrInvalid, "the resolution of key %q has %d choices; expected one side to take, "+
+			"sides to prefer and cells, one value, one file, or a deletion", resolution.Key, choiceCount)
+	}
+	for _, cell := range resolution.Cells {
+		location := rules.Location(cell.CellLocation)
+		if location.IsZero() {
+			return failure.Errorf(ErrInvalid, "a resolved cell of key %q has no row, column or field", resolution.Key)
+		}
+		if choiceCount := countTrue(cell.Take != "", cell.Value != nil, cell.Delete); choiceCount != 1 {
+			return failure.Errorf(ErrInvalid, "the resolution of %s in key %q has %d choices; "+
+				"expected one side to take, one value, or a deletion", location, resolution.Key, choiceCount)
+		}
+	}
+	return nil
+}
+
 func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (merge.Options, error) {
-	converted := merge.Options{AllowUnrelated: options.AllowUnrelated, DryRun: options.DryRun, IsLazy: r.isLazy(), Resolutions: map[string]merge.Resolution{}}
+	converted := merge.Options{
+		Resolutions:       map[string]merge.Resolution{},
+		DiscardCleanEdits: options.DiscardCleanEdits,
+		AllowUnrelated:    options.AllowUnrelated,
+		DryRun:            options.DryRun,
+		IsLazy:            r.isLazy(),
+	}
 	if options.Rules != nil {
 		converted.Rules = append(rules.Set{}, options.Rules.set...)
 	}
 	for _, resolution := range options.Resolutions {
-		ref, err := r.storeResolvedValue(ctx, resolution)
+		if err := validateResolution(resolution); err != nil {
+			return merge.Options{}, err
+		}
+		next := merge.Resolution{Take: resolution.Take, ConflictID: resolution.ConflictID}
+		var err error
+		if resolution.isPartial() {
+			next, err = addPartialResolution(converted.Resolutions[resolution.Key], resolution)
+		} else {
+			next.Value, err = r.storeResolvedValue(ctx, resolution)
+		}
 		if err != nil {
 			return merge.Options{}, err
 		}
-		converted.Resolutions[resolution.Key] = merge.Resolution{
-			Take: cmp.Or(resolution.Take, resolution.Prefer), IsPartial: resolution.Prefer != "", Value: ref, ConflictID: resolution.ConflictID,
-		}
+		converted.Resolutions[resolution.Key] = next
 	}
 	return converted, nil
 }
 
-// storeResolvedValue validates resolution, and stores the value that it supplies, if any.
-func (r *Repository) storeResolvedValue(ctx context.Context, resolution Resolution) (value.Ref, error) {
-	if err := tree.ValidateKey([]byte(resolution.Key)); err != nil {
-		return value.Ref{}, err
-	}
-	choiceCount := 0
-	for _, isSet := range []bool{resolution.Take != "", resolution.Prefer != "", resolution.Value != nil, resolution.ValuePath != "", resolution.Delete} {
-		if isSet {
-			choiceCount++
+// addPartialResolution combines resolution with the cells and preferred sides of the key's earlier one.
+func addPartialResolution(earlier merge.Resolution, resolution Resolution) (merge.Resolution, error) {
+	combined := merge.Resolution{Cells: earlier.Cells, ConflictID: resolution.ConflictID}
+	if earlier.IsPartial() && earlier.ConflictID != "" {
+		if cmp.Or(resolution.ConflictID, earlier.ConflictID) != earlier.ConflictID {
+			return combined, failure.Errorf(ErrInvalid, "key %q is resolved with two conflict IDs", resolution.Key)
 		}
+		combined.ConflictID = earlier.ConflictID
 	}
-	switch {
-	case choiceCount != 1:
-		return value.Ref{}, failure.Errorf(ErrInvalid, "the resolution of key %q has %d choices; expected one side to take or prefer, one value, one file, or a deletion", resolution.Key, choiceCount)
-	case resolution.Value != nil:
+	combined.Prefer = slices.Concat([]string{resolution.Prefer}, resolution.ThenPrefer, earlier.Prefer)
+	combined.Prefer = slices.DeleteFunc(combined.Prefer, func(side string) bool { return side == "" })
+	for _, cell := range resolution.Cells {
+		location := rules.Location(cell.CellLocation)
+		combined.Cells = append(combined.Cells, merge.CellResolution{Location: location, Take: cell.Take, Value: cell.Value})
+	}
+	return combined, nil
+}
+
+// storeResolvedValue stores the value that resolution supplies, if any.
+func (r *Repository) storeResolvedValue(ctx context.Context, resolution Resolution) (value.Ref, error) {
+	if resolution.Value != nil {
 		return value.WriteBytes(r.objects, resolution.Value)
-	case resolution.ValuePath == "":
+	}
+	if resolution.ValuePath == "" {
 		return value.Ref{}, nil
 	}
 	file, err := os.Open(resolution.ValuePath)

@@ -158,7 +158,7 @@ func (r *Repository) commitChange(
 	if options.Message != "" {
 		message = options.Message
 	}
-	return r.updateHead(ctx, nil, options.DryRun, func(head headState) (merge.Result, error) {
+	return r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
 		result, err := merge.ApplyChange(ctx, r.objects, head.Commit, base, merge.Head(target), converted)
 		if err == nil && result.Status == MergeUpToDate {
 			result.Commit = head.Commit

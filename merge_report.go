@@ -2,7 +2,6 @@ package bkv
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -34,6 +33,39 @@ type Conflict struct {
 	Ours            *ValueSummary `json:"ours"`
 	// Theirs lists the merged revisions that changed the key to something else than Ours.
 	Theirs []ConflictSide `json:"theirs"`
+	// Cells lists the first 1,000 of the CellCount parts of the value that the key's rule found in conflict.
+	Cells     []CellConflict `json:"cells,omitempty"`
+	CellCount int            `json:"cell_count,omitzero"`
+}
+
+// CellLocation names a part of a value: a cell by Row and Column, a whole row or column, a JSON field, or
+// lines above a table's header.
+type CellLocation struct {
+	// Row holds the cells of the key columns. Occurrence is 2 or more for a later row with the same ones.
+	Row        []string `json:"row,omitempty"`
+	Occurrence int      `json:"occurrence,omitempty"`
+	Column     string   `json:"column,omitempty"`
+	// Field is a JSON Pointer. The values of a field are JSON text.
+	Field *string `json:"field,omitempty"`
+	// Lines holds the numbers of the first and the last line in the base.
+	Lines []int `json:"lines,omitempty"`
+}
+
+// CellConflict is a part of a value that heads changed differently.
+type CellConflict struct {
+	CellLocation
+	Reason string `json:"reason"`
+	// Base is nil if the base lacks the part.
+	Base *string `json:"base"`
+	// Sides lists the heads that changed the part. The current branch has the name TakeOurs.
+	Sides []CellSide `json:"sides"`
+}
+
+// CellSide is one head's version of a CellConflict.
+type CellSide struct {
+	Ref
+	// Value is nil if the head deleted the part.
+	Value *string `json:"value"`
 }
 
 // ConflictSide is one merged revision's version of a conflicting key.
@@ -53,8 +85,8 @@ type ValueSummary struct {
 	Text *string `json:"text,omitempty"`
 }
 
-// describeMerge converts the result of merging heads into ours. It returns ErrConflict for a conflict.
-func describeMerge(ctx context.Context, computed merge.Result, ours Hash, heads []Ref) (MergeResult, error) {
+// describeMerge converts the result of a merge into ours. It returns ErrConflict for a conflict.
+func describeMerge(ctx context.Context, computed merge.Result, ours Hash) (MergeResult, error) {
 	result := MergeResult{
 		Status:            computed.Status,
 		Commit:            computed.Commit,
@@ -66,12 +98,12 @@ func describeMerge(ctx context.Context, computed merge.Result, ours Hash, heads 
 		return result, nil
 	}
 	result.Commit = ours
-	err := reportConflicts(ctx, &result, computed, heads)
+	err := reportConflicts(ctx, &result, computed)
 	return result, err
 }
 
 // reportConflicts fills in the conflicts of result, and returns ErrConflict.
-func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Result, heads []Ref) error {
+func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Result) error {
 	var previews []*ValueSummary
 	summarize := func(ref value.Ref) *ValueSummary {
 		if ref.IsZero() {
@@ -91,23 +123,27 @@ func reportConflicts(ctx context.Context, result *MergeResult, computed merge.Re
 		for _, side := range found.Theirs {
 			conflict.Theirs = append(conflict.Theirs, ConflictSide{Ref(side.Head), summarize(side.Value), side.IsConflicting})
 		}
+		conflict.Cells, conflict.CellCount = convertCellConflicts(found.Cells), found.CellCount
 		result.Conflicts = append(result.Conflicts, conflict)
 	}
 	readPreviews(ctx, computed, previews)
 
-	conflicting := computed.ListConflictingCommits()
-	for _, head := range heads {
-		if slices.Contains(conflicting, head.Commit) {
-			result.ConflictingBranches = append(result.ConflictingBranches, head.Name)
-		}
-	}
-	slices.Sort(result.ConflictingBranches)
-	result.ConflictingBranches = slices.Compact(result.ConflictingBranches)
 	first := result.Conflicts[0]
 	if result.ConflictCount = computed.ConflictCount; result.ConflictCount == 1 {
 		return failure.Errorf(ErrConflict, "nothing was changed, because of a conflict in key %q: %s", first.Key, first.Reason)
 	}
 	return failure.Errorf(ErrConflict, "nothing was changed, because of conflicts in %d keys, the first in %q: %s", result.ConflictCount, first.Key, first.Reason)
+}
+
+func convertCellConflicts(cells []merge.CellConflict) (converted []CellConflict) {
+	for _, cell := range cells {
+		conflict := CellConflict{CellLocation: CellLocation(cell.Location), Reason: cell.Reason, Base: cell.Base}
+		for _, side := range cell.Sides {
+			conflict.Sides = append(conflict.Sides, CellSide{Ref(side.Head), side.Value})
+		}
+		converted = append(converted, conflict)
+	}
+	return converted
 }
 
 // readPreviews sets Text where it can. The report is complete without it, so it ignores errors.

@@ -19,16 +19,16 @@ type mergeFlags struct {
 	rulesPath    string
 	resolvePaths []string
 	templatePath string
-	// revisions holds the arguments of `merge`, for the advice on --exclude.
-	revisions []string
 }
 
-// addMergeFlags adds --rules, --resolve and --write-resolve to command.
+// addMergeFlags adds the flags for rules and resolutions to command.
 func addMergeFlags(command *cobra.Command) *mergeFlags {
 	flags := &mergeFlags{}
 	addRulesFlag(command, &flags.rulesPath)
 	command.Flags().StringArrayVar(&flags.resolvePaths, "resolve", nil, "settle conflicts as `FILE` says; may be repeated")
 	command.Flags().StringVar(&flags.templatePath, "write-resolve", "", "on a conflict, create `FILE` to fill in for --resolve")
+	command.Flags().BoolVar(&flags.options.DiscardCleanEdits, "discard-clean-edits", false,
+		`let "take" discard the edits of heads that are in no conflict on the key`)
 	return flags
 }
 
@@ -50,6 +50,9 @@ func (f *mergeFlags) addDryRunFlag(command *cobra.Command) {
 // readOptions reads the files that the flags name. Call it after -C is applied.
 func (f *mergeFlags) readOptions() (options bkv.MergeOptions, err error) {
 	options = f.options
+	if options.DiscardCleanEdits && len(f.resolvePaths) == 0 {
+		return options, newUsageError("--discard-clean-edits needs --resolve")
+	}
 	if options.Rules, err = readRules(f.rulesPath); err != nil {
 		return options, err
 	}
@@ -115,10 +118,12 @@ conflict. After a conflict (exit code 4) nothing has changed. The rules come fro
   key = "channel"                  # for csv and tsv: the columns that identify a row
 
 Each line of a --resolve file is one of:
-  {"key": KEY, "take": "ours"}     or "theirs", "base", or the name of a merged branch
-  {"key": KEY, "prefer": "ours"}   only in the cells or fields that conflict; the rule merges the rest
+  {"key": KEY, "prefer": SIDE}     SIDE, or a list of them, wins its conflicts; the rule merges the rest
+  {"key": KEY, "row": R, "column": C, "take": SIDE}    one cell; or "value": TEXT, or "delete": true
+  {"key": KEY, "take": SIDE}       the whole value
   {"key": KEY, "value": TEXT}      or "value_base64": BASE64, or "file": PATH
-  {"key": KEY, "delete": true}`,
+  {"key": KEY, "delete": true}
+A SIDE is "ours", "theirs", "base", or the name of a merged branch.`,
 		Example: `  bkv merge 'origin/lab/*' --dry-run
   bkv merge 'origin/lab/*' --exclude origin/lab/17
   bkv merge origin/lab/17 --write-resolve resolve.jsonl
@@ -131,7 +136,6 @@ Each line of a --resolve file is one of:
 	flags.addDryRunFlag(command)
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out the revisions that match `PATTERN`; may be repeated")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
-		flags.revisions = revisions
 		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
 			return repository.Merge(ctx, revisions, options)
 		}, "Merged as %.12s")

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/rules"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	maxShownConflicts = 100
 	// maxShownSides bounds the branches that are shown for one conflict.
 	maxShownSides = 20
+	// maxShownCells bounds the cells that are shown for one conflict.
+	maxShownCells = 20
 	// maxShownTextLength is the length of the longest value that is shown, in bytes.
 	maxShownTextLength = 72
 )
@@ -41,11 +44,15 @@ func (a *app) reportMerge(flags *mergeFlags, result bkv.MergeResult) {
 	a.progress.stop()
 	for index, conflict := range result.Conflicts {
 		a.printf("conflict %s: %s\n", a.formatKey(conflict.Key), conflict.Reason)
-		if index < maxShownConflicts {
+		switch {
+		case index >= maxShownConflicts:
+		case len(conflict.Cells) > 0:
+			a.printCells(conflict)
+		default:
 			a.printSides(conflict)
 		}
 	}
-	if len(flags.revisions) > 1 || len(flags.revisions) == 1 && strings.ContainsAny(flags.revisions[0], "*?") {
+	if result.MergeableBranchCount > 0 {
 		var arguments string
 		for _, name := range result.ConflictingBranches {
 			arguments += " --exclude " + quoteForShell(name)
@@ -63,22 +70,76 @@ func quoteForShell(name string) string {
 	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
+// namedText is a side's name and a description of its value.
+type namedText struct{ name, text string }
+
 func (a *app) printSides(conflict bkv.Conflict) {
-	names, values := []string{"base", "ours"}, []string{describeValue(conflict.Base), describeValue(conflict.Ours)}
+	sides := []namedText{{bkv.TakeBase, describeValue(conflict.Base)}, {bkv.TakeOurs, describeValue(conflict.Ours)}}
 	if conflict.HasBaseConflict {
-		values[0] = "(the common ancestors disagree)"
+		sides[0].text = "(the common ancestors disagree)"
 	}
-	width := len("base")
 	for _, side := range conflict.Theirs {
-		if side.IsConflicting && len(names) < 2+maxShownSides {
-			names, values, width = append(names, side.Name), append(values, describeValue(side.Value)), max(width, len(side.Name))
+		if side.IsConflicting {
+			sides = append(sides, namedText{side.Name, describeValue(side.Value)})
 		}
 	}
-	for index, name := range names {
-		a.printf("  %-*s  %s\n", width, name, values[index])
+	a.printAligned("  ", sides)
+	a.printCleanHeadCount(conflict)
+}
+
+func (a *app) printCells(conflict bkv.Conflict) {
+	shownCells := conflict.Cells[:min(len(conflict.Cells), maxShownCells)]
+	for _, cell := range shownCells {
+		a.printf("  %s\n", rules.Location(cell.CellLocation))
+		a.printAligned("    ", listCellSides(cell))
 	}
-	if otherCount := 2 + len(conflict.Theirs) - len(names); otherCount > 0 {
-		a.printf("  (also changed by %s)\n", formatCount(otherCount, "other head"))
+	if omittedCount := conflict.CellCount - len(shownCells); omittedCount > 0 {
+		a.printf("  and %d more; see --json or --write-resolve\n", omittedCount)
+	}
+	a.printCleanHeadCount(conflict)
+}
+
+func listCellSides(cell bkv.CellConflict) []namedText {
+	describeCell := func(text *string) string {
+		if text == nil {
+			return "(absent)"
+		}
+		if len(*text) > maxShownTextLength {
+			return fmt.Sprintf("%.*q...", maxShownTextLength, *text)
+		}
+		return formatCell(*text)
+	}
+	sides := []namedText{{bkv.TakeBase, describeCell(cell.Base)}}
+	for _, side := range cell.Sides {
+		sides = append(sides, namedText{side.Name, describeCell(side.Value)})
+	}
+	return sides
+}
+
+// printAligned prints the first maxShownSides of sides as two columns.
+func (a *app) printAligned(indentation string, sides []namedText) {
+	shownSides := sides[:min(len(sides), maxShownSides)]
+	width := 0
+	for _, side := range shownSides {
+		width = max(width, len(side.name))
+	}
+	for _, side := range shownSides {
+		a.printf("%s%-*s  %s\n", indentation, width, side.name, side.text)
+	}
+	if omittedCount := len(sides) - len(shownSides); omittedCount > 0 {
+		a.printf("%sand %d more\n", indentation, omittedCount)
+	}
+}
+
+func (a *app) printCleanHeadCount(conflict bkv.Conflict) {
+	count := 0
+	for _, side := range conflict.Theirs {
+		if !side.IsConflicting {
+			count++
+		}
+	}
+	if count > 0 {
+		a.printf("  (also changed by %s)\n", formatCount(count, "other head"))
 	}
 }
 

@@ -41,7 +41,7 @@ cd full
 bkv verify
 merged=$(bkv rev-parse main~1)
 bkv switch -c again origin/lab/04
-echo '{"key": "calibration/gains.csv", "prefer": "theirs"}' > resolve.jsonl
-bkv merge "$merged^1" "$merged^2" --resolve resolve.jsonl
+echo '{"key": "calibration/gains.csv", "prefer": "origin/lab/02"}' > resolve.jsonl
+bkv merge 'origin/lab/*' $(seq -f "$merged^%g" 5) --resolve resolve.jsonl
 test "$(bkv rev-parse again)" = "$merged"`)
 }

@@ -147,7 +147,6 @@ func newPullCommand(a *app) *cobra.Command {
 		if len(branches) > 1 {
 			return newUsageError("%s is not a remote, and pull takes one BRANCH; use a pattern, or `bkv fetch` and `bkv merge`", args[0])
 		}
-		flags.revisions = branches
 		result, err := repository.Pull(ctx, bkv.PullOptions{Remote: remoteName, Branch: getArgument(branches, 0, ""), Merge: mergeOptions})
 		a.reportMerge(flags, result.MergeResult)
 		return a.printReadResult(result, err, func() {

@@ -24,6 +24,18 @@ func (m *merger) getBaseTree(ctx context.Context, bases []object.Hash) (object.H
 	return m.mergeBases(ctx, bases, m.getTree)
 }
 
+// findBaseTree returns the base tree of head against otherHeads.
+func (m *merger) findBaseTree(ctx context.Context, head object.Hash, otherHeads ...object.Hash) (object.Hash, error) {
+	bases, err := m.graph.FindMergeBasesOfSets(ctx, otherHeads, []object.Hash{head})
+	if err != nil {
+		return object.Hash{}, err
+	}
+	if err := m.readCommits(ctx, bases); err != nil {
+		return object.Hash{}, err
+	}
+	return m.getBaseTree(ctx, bases)
+}
+
 // mergeBases merges the trees that getTree returns for bases.
 func (m *merger) mergeBases(ctx context.Context, bases []object.Hash, getTree func(object.Hash) object.Hash) (object.Hash, error) {
 	if !slices.ContainsFunc(bases, func(base object.Hash) bool { return getTree(base) != getTree(bases[0]) }) {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/object"
 )
 
 func TestBatchSizeDoesNotAffectResolvedMerge(t *testing.T) {
@@ -38,14 +36,28 @@ func TestBatchSizeDoesNotAffectResolvedMerge(t *testing.T) {
 func TestUnlistedConflictsAreCounted(t *testing.T) {
 	for key, maxCount := range map[string]int{"k": MaxListedConflicts, strings.Repeat("k", 4096): MaxListedConflicts / 5} {
 		var result Result
-		first, last := object.Hash{1}, object.Hash{2}
-		for _, commit := range append(slices.Repeat([]object.Hash{first}, MaxListedConflicts), last) {
-			result.addConflicts([]Conflict{{Key: key, Theirs: []Side{{Head: Head{Commit: commit}, IsConflicting: true}}}})
+		for range MaxListedConflicts + 1 {
+			result.addConflict(Conflict{Key: key, Theirs: make([]Side, 1)})
 		}
-		commits := result.ListConflictingCommits()
-		if count := len(result.Conflicts); count > maxCount || count < maxCount/2 || result.ConflictCount != MaxListedConflicts+1 ||
-			!slices.Equal(commits, []object.Hash{first, last}) {
-			t.Errorf("keys of %d bytes: %d of %d conflicts listed, conflicting commits %v", len(key), count, result.ConflictCount, commits)
+		count := len(result.Conflicts)
+		if count > maxCount || count < maxCount/2 || result.ConflictCount != MaxListedConflicts+1 {
+			t.Errorf("keys of %d bytes: %d of %d conflicts listed", len(key), count, result.ConflictCount)
 		}
+	}
+}
+
+func TestUnlistedConflictStillNamesItsHead(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(nil)
+	ourEdits, theirEdits := contents{"last": "ours"}, contents{}
+	for index := range MaxListedConflicts / 5 {
+		key := fmt.Sprintf("%04000d", index)
+		ourEdits[key], theirEdits[key] = "ours", "theirs"
+	}
+	lastHead := f.addCommit(contents{"last": "theirs"}, root)
+	result, err := f.runMerge(Options{}, f.addCommit(ourEdits, root), f.addCommit(theirEdits, root), lastHead)
+	f.check(err)
+	if slices.Contains(listKeys(result.Conflicts), "last") || !slices.Contains(result.SelectExclusions(), lastHead) {
+		t.Errorf("%d conflicts are listed, and the exclusions are %v", len(result.Conflicts), result.SelectExclusions())
 	}
 }

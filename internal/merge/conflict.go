@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -24,6 +25,24 @@ type Conflict struct {
 	Ours            value.Ref
 	// Theirs lists the other heads that changed Key to something else than Ours, by name.
 	Theirs []Side
+	// Cells lists the first of the CellCount cells, rows, columns or fields that are in conflict.
+	Cells     []CellConflict
+	CellCount int
+}
+
+// CellConflict is a part of a value that heads changed differently. A nil text is an absent part.
+type CellConflict struct {
+	rules.Location
+	Reason string
+	Base   *string
+	// Sides lists the heads that changed it. If ours did, that is the first, with the name TakeOurs.
+	Sides []CellSide
+}
+
+// CellSide is one head's version of a conflicting cell.
+type CellSide struct {
+	Head
+	Value *string
 }
 
 // Side is one head's version of a conflicting key.
@@ -41,45 +60,61 @@ const (
 	maxListedBytes = 80 << 20
 )
 
-// addConflicts counts conflicts, which follow the earlier ones in key order, and lists those that fit.
-func (r *Result) addConflicts(conflicts []Conflict) {
+// addConflict counts conflict, which follows the earlier ones in key order, and lists it if it fits.
+func (r *Result) addConflict(conflict Conflict) {
+	if r.canListConflict() {
+		r.Conflicts = append(r.Conflicts, conflict)
+	}
 	if r.conflictingCommits == nil {
 		r.conflictingCommits = map[object.Hash]bool{}
 	}
-	for _, conflict := range conflicts {
-		r.ConflictCount++
-		r.conflictBytes += int64(estimateSize(len(conflict.Key), len(conflict.Theirs)))
-		if r.ConflictCount <= MaxListedConflicts && r.conflictBytes <= maxListedBytes {
-			r.Conflicts = append(r.Conflicts, conflict)
+	for _, side := range conflict.Theirs {
+		if side.IsConflicting {
+			r.conflictingCommits[side.Commit] = true
 		}
-		for _, side := range conflict.Theirs {
-			if side.IsConflicting {
-				r.conflictingCommits[side.Commit] = true
-			}
+	}
+	r.ConflictCount++
+	r.conflictBytes += int64(estimateSize(len(conflict.Key), len(conflict.Theirs)))
+	for _, cell := range conflict.Cells {
+		r.conflictBytes += int64(estimateSize(len(cell.Reason)+len(getCellText(cell.Base).text), len(cell.Sides)))
+		for _, side := range cell.Sides {
+			r.conflictBytes += int64(len(getCellText(side.Value).text))
 		}
 	}
 }
 
-func (m *merger) describeConflicts(ctx context.Context, folded *fold) ([]Conflict, error) {
+func (r *Result) canListConflict() bool {
+	return r.ConflictCount < MaxListedConflicts && r.conflictBytes < maxListedBytes
+}
+
+// reportConflicts adds the open keys of the batch to result.
+func (m *merger) reportConflicts(ctx context.Context, folded *fold, result *Result) error {
 	open := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool { return entry.isSettled })
 	conflicts, err := m.findSides(ctx, folded, open)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for index, entry := range open {
-		conflict := &conflicts[index]
-		conflict.Key, conflict.Reason, conflict.ID, conflict.Base = entry.key, entry.reason, entry.computeID(), entry.changes[0].base
-		conflict.HasRule = entry.rule != nil
+		conflict := conflicts[index]
+		conflict.Key, conflict.Reason, conflict.ID = entry.key, entry.reason, entry.computeID()
+		conflict.Base, conflict.HasRule = entry.changes[0].base, entry.rule != nil
 		if isSentinel(conflict.Base) {
 			conflict.Base, conflict.HasBaseConflict = value.Ref{}, true
 		}
-		if entry.rule != nil && len(conflict.Theirs) > 1 {
-			if err := m.narrowSides(ctx, entry, conflict.Theirs); err != nil {
-				return nil, err
+		// The rule runs again here, one key at a time, as the cells of a whole batch may not fit in memory.
+		if entry.rule != nil && !entry.hasDeletion() && (result.canListConflict() || len(conflict.Theirs) > 1) {
+			if _, err := m.describeCells(ctx, folded, entry, &conflict, &result.conflictGraph); err != nil {
+				return err
 			}
 		}
+		if !slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.IsConflicting }) {
+			result.conflictGraph.addWholeValueConflict(entry, &conflict, func(ref value.Ref) bool {
+				return entry.rule != nil && entry.hasDeletion() && !ref.IsZero()
+			})
+		}
+		result.addConflict(conflict)
 	}
-	return conflicts, nil
+	return nil
 }
 
 // findSides returns a Conflict with only Ours and Theirs for each of the sorted entries.
@@ -92,7 +127,7 @@ func (m *merger) findSides(ctx context.Context, folded *fold, entries []*contend
 		conflict := &conflicts[index]
 		isListed := slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.Commit == head })
 		if !isListed && head != m.ours && (ref != conflict.Ours || !folded.hasHead(m.ours)) {
-			conflict.Theirs = append(conflict.Theirs, Side{Head{m.getName(head), head}, ref, true})
+			conflict.Theirs = append(conflict.Theirs, Side{Head: Head{m.getName(head), head}, Value: ref})
 		}
 	}
 	if err := m.readCommits(ctx, []object.Hash{m.ours}); err != nil {
@@ -149,14 +184,7 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 				reference = folded.steps[1].head
 			}
 		}
-		bases, err := m.graph.FindMergeBases(ctx, reference, step.head)
-		if err == nil {
-			err = m.readCommits(ctx, bases)
-		}
-		if err != nil {
-			return err
-		}
-		baseTree, err := m.getBaseTree(ctx, bases)
+		baseTree, err := m.findBaseTree(ctx, step.head, reference)
 		if err != nil {
 			return err
 		}
@@ -181,38 +209,4 @@ func (m *merger) visitOtherSides(ctx context.Context, folded *fold, entries []*c
 		}
 	}
 	return err
-}
-
-// narrowSides clears IsConflicting on the sides whose cells or fields are not in dispute. If 50 heads
-// changed one table and two of them the same cell, only those two remain.
-func (m *merger) narrowSides(ctx context.Context, entry *contendedKey, sides []Side) error {
-	isConflicting := make([]bool, len(sides))
-	for _, rejected := range entry.rejected {
-		own, err := m.readVersion(ctx, rejected.value)
-		if err != nil {
-			return err
-		}
-		// A malformed version is at fault by itself.
-		isMalformed := entry.rule.Validate(own) != nil
-		for index, side := range sides {
-			if isConflicting[index] = isConflicting[index] || side.Value == rejected.value; isConflicting[index] || isMalformed {
-				continue
-			}
-			current, err := m.readVersion(ctx, side.Value)
-			if err != nil {
-				return err
-			}
-			_, reason, err := m.mergeChange(ctx, entry, current, rejected)
-			if err != nil {
-				return err
-			}
-			isConflicting[index] = reason != ""
-		}
-	}
-	if slices.Contains(isConflicting, true) {
-		for index := range sides {
-			sides[index].IsConflicting = isConflicting[index]
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +57,9 @@ func (m *merger) getRules(ctx context.Context, folded *fold) (_ rules.Set, reaso
 // applyRules settles the open keys that a rule can merge, and gives each other one a reason. It reads
 // only the values that a rule applies to.
 func (m *merger) applyRules(ctx context.Context, folded *fold) error {
-	open := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool { return entry.isSettled || entry.reason != "" })
+	open := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool {
+		return entry.isSettled || entry.reason != ""
+	})
 	if len(open) == 0 {
 		return nil
 	}
@@ -67,24 +68,27 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 		return err
 	}
 	var mergeable []*contendedKey
-	var valueHashes []object.Hash
 	for _, entry := range open {
 		rule := set.Find(entry.key)
-		if entry.reason = entry.findObstacle(rule); entry.reason == "" {
-			entry.rule, mergeable, folded.rules = rule, append(mergeable, entry), set
-			for _, ref := range slices.DeleteFunc(entry.listVersions(), value.Ref.IsZero) {
-				valueHashes = append(valueHashes, ref.Hash)
+		if rule != nil && entry.prefersEditOverDeletion() {
+			if err := m.ignoreDeletions(ctx, folded, entry); err != nil {
+				return err
 			}
-		} else if entry.isResolved {
+		}
+		entry.setRule(rule)
+		entry.reason = entry.findObstacle(rule)
+		switch {
+		case entry.reason == "":
+			mergeable, folded.rules = append(mergeable, entry), set
+		case entry.isResolved && entry.rule != nil:
+			entry.reason += "; prefer a side that keeps the key, or take one that deletes it"
+		case entry.isResolved:
 			entry.reason += "; no rule merges it, so take a side instead of preferring one"
-		} else if rulesProblem != "" && entry.key != RulesKey {
+		case rulesProblem != "" && entry.key != RulesKey:
 			entry.reason += "; " + rulesProblem
 		}
 	}
-	if len(mergeable) == 0 {
-		return nil
-	}
-	if err := m.objects.Prefetch(ctx, valueHashes); err != nil {
+	if err := m.prefetchRuleInputs(ctx, mergeable); err != nil {
 		return err
 	}
 	memory := semaphore.NewWeighted(ruleMemoryLimit)
@@ -98,6 +102,20 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 	})
 }
 
+// prefetchRuleInputs downloads the values that the rules of entries read, in one batch.
+func (m *merger) prefetchRuleInputs(ctx context.Context, entries []*contendedKey) error {
+	var valueHashes []object.Hash
+	for _, entry := range entries {
+		for _, ref := range slices.DeleteFunc(entry.listRuleInputs(), value.Ref.IsZero) {
+			valueHashes = append(valueHashes, ref.Hash)
+		}
+	}
+	if len(valueHashes) == 0 {
+		return nil
+	}
+	return m.objects.Prefetch(ctx, valueHashes)
+}
+
 // listValues returns the values that the heads gave the key.
 func (k *contendedKey) listValues() []value.Ref {
 	values := []value.Ref{k.initial}
@@ -107,28 +125,50 @@ func (k *contendedKey) listValues() []value.Ref {
 	return values
 }
 
-// listVersions returns listValues and the bases.
-func (k *contendedKey) listVersions() []value.Ref {
-	versions := k.listValues()
-	for _, change := range k.changes {
-		versions = append(versions, change.base)
+// listVersions returns the changes that a rule merges, starting with the one that gave the initial value.
+func (k *contendedKey) listVersions() []change {
+	if k.undeletedVersions != nil {
+		return k.undeletedVersions
 	}
-	return versions
+	return append([]change{{base: k.changes[0].base, value: k.initial}}, k.changes...)
+}
+
+// listRuleInputs returns the value and the base of each version.
+func (k *contendedKey) listRuleInputs() (inputs []value.Ref) {
+	for _, version := range k.listVersions() {
+		inputs = append(inputs, version.base, version.value)
+	}
+	return inputs
+}
+
+func (k *contendedKey) hasDeletion() bool {
+	return slices.ContainsFunc(k.listVersions(), func(version change) bool { return version.value.IsZero() })
+}
+
+func (k *contendedKey) hasBaseConflict() bool {
+	return slices.ContainsFunc(k.listRuleInputs(), isSentinel)
 }
 
 func (k *contendedKey) getLargestSize() (size int64) {
-	for _, ref := range k.listVersions() {
+	for _, ref := range k.listRuleInputs() {
 		size = max(size, ref.Size)
 	}
 	return size
 }
 
+// setRule sets k.rule to rule, which may be nil, if a rule can read the key's values.
+func (k *contendedKey) setRule(rule *rules.Rule) {
+	if rule != nil && !k.hasBaseConflict() && k.getLargestSize() <= rules.MaxValueSize {
+		k.rule = rule
+	}
+}
+
 // findObstacle returns why rule, which may be nil, cannot merge the key, or "" if it can try.
 func (k *contendedKey) findObstacle(rule *rules.Rule) string {
 	switch {
-	case slices.ContainsFunc(k.listVersions(), isSentinel):
+	case k.hasBaseConflict():
 		return "the common ancestors conflict on this key, and the heads disagree"
-	case slices.ContainsFunc(k.listValues(), value.Ref.IsZero):
+	case k.hasDeletion():
 		return "deleted on one side and changed on another"
 	case rule == nil && k.changes[0].base.IsZero():
 		return "added with different values"
@@ -140,66 +180,35 @@ func (k *contendedKey) findObstacle(rule *rules.Rule) string {
 	return ""
 }
 
-// mergeContents folds the changes of entry under its rule. It skips a change that conflicts, so
-// that it finds every such change.
+// mergeContents merges the versions of entry under its rule and its partial resolution.
 func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
-	merged, err := m.readVersion(ctx, entry.initial)
+	outcome, err := m.newCellMerger(entry).mergeVersions(ctx, entry.partial)
 	if err != nil {
 		return err
 	}
-	if len(entry.changes) > 1 {
-		// A malformed initial value would reject every change, and the report would name every head.
-		if err := entry.rule.Validate(merged); err != nil {
-			entry.reason, entry.rejected = err.Error(), []change{{value: entry.initial}}
-			if merged, err = m.readVersion(ctx, entry.changes[0].value); err != nil {
-				return err
-			}
+	if outcome.ConflictCount > 0 {
+		entry.reason = outcome.DescribeConflicts()
+		if entry.partial != nil {
+			entry.reason += "; the key's resolution does not decide this"
 		}
+		return nil
 	}
-	for _, change := range entry.changes {
-		result, reason, err := m.mergeChange(ctx, entry, merged, change)
-		if err != nil {
-			return err
-		}
-		if reason == "" {
-			merged = result
-		} else {
-			entry.reason, entry.rejected = cmp.Or(entry.reason, reason), append(entry.rejected, change)
-		}
-	}
-	if entry.isSettled = entry.reason == ""; entry.isSettled {
-		entry.result, err = value.WriteBytes(m.objects, merged)
-	}
+	entry.isSettled = true
+	entry.result, err = value.WriteBytes(m.objects, outcome.Value)
 	return err
 }
 
-// mergeChange applies a change to current, or returns the reason why that conflicts.
-func (m *merger) mergeChange(ctx context.Context, entry *contendedKey, current []byte, applied change) (merged []byte, reason string, err error) {
-	base, err := m.readVersion(ctx, applied.base)
-	if err != nil {
-		return nil, "", err
-	}
-	side, err := m.readVersion(ctx, applied.value)
-	if err != nil {
-		return nil, "", err
-	}
-	switch entry.preferred {
-	case entry.initial:
-		merged, err = entry.rule.MergePreferring(base, current, side)
-	case applied.value:
-		merged, err = entry.rule.MergePreferring(base, side, current)
-	default:
-		merged, err = entry.rule.Merge(base, current, side)
-	}
-	if err != nil {
-		return nil, err.Error(), nil
-	}
-	return merged, "", nil
-}
-
-func (m *merger) readVersion(ctx context.Context, ref value.Ref) ([]byte, error) {
+func (m *merger) readValue(ctx context.Context, ref value.Ref) ([]byte, error) {
 	if ref.IsZero() {
 		return nil, nil
 	}
 	return value.ReadAll(ctx, m.objects, ref, rules.MaxValueSize)
+}
+
+func (m *merger) readChange(ctx context.Context, version change) (base, content []byte, err error) {
+	if base, err = m.readValue(ctx, version.base); err != nil {
+		return nil, nil, err
+	}
+	content, err = m.readValue(ctx, version.value)
+	return base, content, err
 }

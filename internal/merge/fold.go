@@ -44,13 +44,14 @@ type contendedKey struct {
 	// isResolved is set if a Resolution gave the result, and source if that took a head's value.
 	isResolved bool
 	source     object.Hash
-	// preferred, unless zero, is the value whose cells and fields win where the rule finds a conflict.
-	preferred value.Ref
+	// partial is set if a Resolution settles only the cells in conflict.
+	partial *partialResolution
+	// undeletedVersions, if not nil, replaces initial and changes for the rule. See ignoreDeletions.
+	undeletedVersions []change
 	// reason says why the key is not settled.
 	reason string
-	// rule is set if one was tried, and rejected then lists the changes that it could not merge.
-	rule     *rules.Rule
-	rejected []change
+	// rule is set if one matches the key, and its values are within the limits of a rule.
+	rule *rules.Rule
 }
 
 // fold is the structural merge of some heads.

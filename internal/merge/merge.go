@@ -9,13 +9,13 @@ package merge
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // RulesKey is the key that holds the default rules. A merge uses the merged value of this key.
@@ -34,6 +34,8 @@ type Options struct {
 	Rules rules.Set
 	// Resolutions settles contended keys, by key. It takes precedence over the rules.
 	Resolutions map[string]Resolution
+	// DiscardCleanEdits lets Resolution.Take discard the edits of heads that are in no conflict on the key.
+	DiscardCleanEdits bool
 	// AllowUnrelated permits heads without a common ancestor. Their base is the empty tree.
 	AllowUnrelated bool
 	// DryRun leaves the result out of the object store.
@@ -67,13 +69,9 @@ type Result struct {
 	Objects object.Reader
 
 	conflictingCommits map[object.Hash]bool
+	conflictGraph      conflictGraph
 	// conflictBytes is the estimated size of all conflicts, listed or not.
 	conflictBytes int64
-}
-
-// ListConflictingCommits returns the heads, other than ours, that take part in a conflict, in hash order.
-func (r *Result) ListConflictingCommits() []object.Hash {
-	return slices.SortedFunc(maps.Keys(r.conflictingCommits), object.Hash.Compare)
 }
 
 // merger holds the state of one call of Merge or ApplyChange.
@@ -88,12 +86,15 @@ type merger struct {
 	// virtualBases memoizes mergeBases.
 	virtualBases map[string]object.Hash
 	foldCount    uint64
+	// baseTreesWithOurs caches the base tree of a head against ours.
+	baseTreesWithOurs map[object.Hash]object.Hash
 }
 
 func newMerger(objects object.ReadWriter, ours object.Hash, others []Head, options Options) *merger {
 	return &merger{
 		objects: newScratch(objects), options: options, ours: ours, others: others,
 		commits: map[object.Hash]*object.Commit{{}: {Tree: tree.EmptyRoot}}, virtualBases: map[string]object.Hash{},
+		baseTreesWithOurs: map[object.Hash]object.Hash{},
 	}
 }
 
@@ -183,12 +184,15 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 		if err := m.applyResolutions(ctx, folded); err != nil {
 			return err
 		}
+		if err := m.checkTakenSides(ctx, folded); err != nil {
+			return err
+		}
 		if err := m.applyRules(ctx, folded); err != nil {
 			return err
 		}
 		unusedKeys = deleteKeys(unusedKeys, folded.keys)
-		conflicts, err := m.describeConflicts(ctx, folded)
-		if result.addConflicts(conflicts); err == nil && result.ConflictCount == 0 {
+		err := m.reportConflicts(ctx, folded, &result)
+		if err == nil && result.ConflictCount == 0 {
 			resolved.addKeys(folded.keys)
 			root, err = m.writeSettledKeys(ctx, folded, root)
 		}
@@ -225,6 +229,15 @@ func (m *merger) readCommits(ctx context.Context, hashes []object.Hash) error {
 
 // getTree returns the tree of a commit that was read.
 func (m *merger) getTree(commit object.Hash) object.Hash { return m.commits[commit].Tree }
+
+// readKey returns the value of key in commit.
+func (m *merger) readKey(ctx context.Context, commit object.Hash, key string) (value.Ref, error) {
+	if err := m.readCommits(ctx, []object.Hash{commit}); err != nil {
+		return value.Ref{}, err
+	}
+	ref, _, err := tree.Get(ctx, m.objects, m.getTree(commit), []byte(key))
+	return ref, err
+}
 
 // getName returns the name of a head, for a message.
 func (m *merger) getName(commit object.Hash) string {

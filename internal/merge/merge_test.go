@@ -310,7 +310,7 @@ func TestPartialResolutionKeepsOtherCells(t *testing.T) {
 	root := f.addCommit(contents{RulesKey: tableRules, "t.csv": "id,v,w\n1,0,0\n2,0,0\n", "k": "0"})
 	a, b := f.addCommit(contents{"t.csv": "id,v,w\n1,a,a\n2,0,0\n"}, root), f.addCommit(contents{"t.csv": "id,v,w\n1,b,0\n2,b,0\n"}, root)
 	prefer := func(key, side string) Options {
-		return Options{Resolutions: map[string]Resolution{key: {Take: side, IsPartial: true}}}
+		return Options{Resolutions: map[string]Resolution{key: {Prefer: []string{side}}}}
 	}
 	for side, expected := range map[string]string{TakeOurs: "id,v,w\n1,a,a\n2,b,0\n", TakeTheirs: "id,v,w\n1,b,a\n2,b,0\n"} {
 		if actual := f.contents[f.mustMerge(prefer("t.csv", side), a, b)]["t.csv"]; actual != expected {
@@ -323,7 +323,8 @@ func TestPartialResolutionKeepsOtherCells(t *testing.T) {
 	deleting := f.addCommit(contents{"t.csv": "id,v,w\n2,0,0\n"}, root)
 	f.expectConflict(Options{}, "t.csv", "deleted on one side", a, deleting)
 	f.expectConflict(prefer("k", TakeOurs), "k", "no rule merges it", f.addCommit(contents{"k": "1"}, root), f.addCommit(contents{"k": "2"}, root))
-	if _, err := f.runMerge(prefer("t.csv", TakeOurs), a, b, deleting); !errors.Is(err, failure.ErrInvalid) {
-		t.Errorf("preferring one of three sides = %v", err)
+	actual := f.contents[f.mustMerge(prefer("t.csv", TakeOurs), a, b, deleting)]["t.csv"]
+	if expected := "id,v,w\n1,a,a\n2,b,0\n"; actual != expected {
+		t.Errorf("preferring one of three sides gives %q, expected %q", actual, expected)
 	}
 }

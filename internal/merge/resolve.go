@@ -1,9 +1,11 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"hash"
 	"maps"
 	"slices"
@@ -24,18 +26,48 @@ const (
 	TakeBase   = "base"
 )
 
-// Resolution settles a contended key.
+// Resolution settles a contended key: as a whole, or with Prefer and Cells in the cells in conflict.
 type Resolution struct {
-	// Take selects the side whose value is kept. If it is empty, Value is kept.
+	// Prefer lists sides. The first of them that changed a conflicting cell or field wins it, and the
+	// key's rule merges the rest.
+	Prefer []string
+	// Cells takes precedence over Prefer. For one location, the last entry counts.
+	Cells []CellResolution
+
+	// Take selects the side whose whole value is kept. If it is empty, Value is kept.
 	Take string
-	// IsPartial limits Take to the cells or fields in conflict, and leaves the rest to the key's rule.
-	// It requires that only two heads changed the key.
-	IsPartial bool
 	// Value must be stored already. A zero Value deletes the key.
 	Value value.Ref
 	// ConflictID, if not empty, must equal Conflict.ID. Otherwise the key stays a conflict, since a
 	// head has changed it after the resolution was chosen.
 	ConflictID string
+}
+
+// CellResolution settles one conflicting cell, row, column or field.
+type CellResolution struct {
+	rules.Location
+	// Take selects the side whose version is kept. If it is empty, Value is kept, and nil is a deletion.
+	Take  string
+	Value *string
+}
+
+// partialResolution is Resolution.Prefer and Resolution.Cells, with each side's value of the key.
+type partialResolution struct {
+	preferred []change
+	cells     []resolvedCell
+}
+
+type resolvedCell struct {
+	CellResolution
+	sideValue value.Ref
+}
+
+// IsPartial reports whether r settles only the cells in conflict.
+func (r Resolution) IsPartial() bool { return len(r.Prefer) > 0 || len(r.Cells) > 0 }
+
+func (r Resolution) mentionsTheirs() bool {
+	takesTheirs := func(cell CellResolution) bool { return cell.Take == TakeTheirs }
+	return r.Take == TakeTheirs || slices.Contains(r.Prefer, TakeTheirs) || slices.ContainsFunc(r.Cells, takesTheirs)
 }
 
 // computeID identifies the set of values in contention.
@@ -49,81 +81,127 @@ func (k *contendedKey) computeID() string {
 	return hex.EncodeToString(digest.Sum(nil)[:8])
 }
 
+// applyResolutions settles the keys that have a resolution for their whole value, and prepares those
+// with a partial one for applyRules.
 func (m *merger) applyResolutions(ctx context.Context, folded *fold) error {
-	var takingTheirs []*contendedKey
+	var mentioningTheirs []*contendedKey
 	for _, entry := range folded.keys {
 		resolution, found := m.options.Resolutions[entry.key]
-		if !found {
-			continue
-		}
-		if resolution.ConflictID != "" && resolution.ConflictID != entry.computeID() {
+		switch {
+		case !found:
+		case resolution.ConflictID != "" && resolution.ConflictID != entry.computeID():
 			entry.reason = "its resolution was written for other values; a head has changed the key since"
-			continue
-		}
-		entry.isSettled, entry.isResolved = true, true
-		switch resolution.Take {
-		case "":
-			entry.result = resolution.Value
-		case TakeBase:
-			if entry.result = entry.changes[0].base; isSentinel(entry.result) {
-				return failure.Errorf(failure.ErrInvalid, "key %q: cannot take the base, because the common ancestors conflict on it", entry.key)
-			}
-		case TakeTheirs:
-			takingTheirs = append(takingTheirs, entry)
+		case resolution.mentionsTheirs():
+			mentioningTheirs = append(mentioningTheirs, entry)
 		default:
-			if err := m.takeHead(ctx, entry, resolution.Take); err != nil {
+			if err := m.applyResolution(ctx, folded, entry, nil); err != nil {
 				return err
 			}
 		}
 	}
-	conflicts, err := m.findSides(ctx, folded, takingTheirs)
+	conflicts, err := m.findSides(ctx, folded, mentioningTheirs)
 	if err != nil {
 		return err
 	}
-	for index, entry := range takingTheirs {
-		sides := conflicts[index].Theirs
-		if len(sides) == 0 || slices.ContainsFunc(sides, func(side Side) bool { return side.Value != sides[0].Value }) {
-			return failure.Errorf(failure.ErrInvalid, "key %q: %q is ambiguous, because %d branches changed it; name one of them", entry.key, TakeTheirs, len(sides))
+	for index, entry := range mentioningTheirs {
+		if err := m.applyResolution(ctx, folded, entry, conflicts[index].Theirs); err != nil {
+			return err
 		}
-		entry.result = sides[0].Value
-		entry.source = slices.MinFunc(sides, func(a, b Side) int { return a.Commit.Compare(b.Commit) }).Commit
-	}
-	return m.reopenPartialResolutions(folded)
-}
-
-// reopenPartialResolutions hands the keys with a partial resolution over to applyRules.
-func (m *merger) reopenPartialResolutions(folded *fold) error {
-	for _, entry := range folded.keys {
-		if !entry.isResolved || !m.options.Resolutions[entry.key].IsPartial {
-			continue
-		}
-		if len(entry.changes) > 1 {
-			return failure.Errorf(failure.ErrInvalid, "key %q: cannot prefer a side, because more than two heads changed the key; "+
-				"exclude the conflicting branch, merge the others, and then merge it alone", entry.key)
-		}
-		if !slices.Contains(entry.listValues(), entry.result) {
-			return failure.Errorf(failure.ErrInvalid, "key %q: cannot prefer %q, which did not change the key", entry.key, m.options.Resolutions[entry.key].Take)
-		}
-		entry.preferred, entry.isSettled = entry.result, false
 	}
 	return nil
 }
 
-// takeHead gives entry the value of the head that name selects.
-func (m *merger) takeHead(ctx context.Context, entry *contendedKey, name string) (err error) {
-	entry.source = m.ours
-	if name != TakeOurs && name != m.ours.String() {
-		index := slices.IndexFunc(m.others, func(head Head) bool { return head.Name == name || head.Commit.String() == name })
-		if index < 0 {
-			return failure.Errorf(failure.ErrInvalid, "key %q: cannot take %q; expected ours, theirs, base, or the name or full hash of a merged head", entry.key, name)
-		}
-		entry.source = m.others[index].Commit
+// applyResolution applies the resolution of entry. theirs is needed only if that mentions TakeTheirs.
+func (m *merger) applyResolution(ctx context.Context, folded *fold, entry *contendedKey, theirs []Side) error {
+	resolution := m.options.Resolutions[entry.key]
+	entry.isResolved = true
+	if resolution.IsPartial() {
+		return m.preparePartialResolution(ctx, folded, entry, resolution, theirs)
 	}
-	if err := m.readCommits(ctx, []object.Hash{entry.source}); err != nil {
-		return err
+	entry.isSettled, entry.result = true, resolution.Value
+	if resolution.Take == "" {
+		return nil
 	}
-	entry.result, _, err = tree.Get(ctx, m.objects, m.getTree(entry.source), []byte(entry.key))
+	side, err := m.selectSide(ctx, folded, entry, resolution.Take, theirs)
+	entry.source, entry.result = side.head, side.value
 	return err
+}
+
+func (m *merger) preparePartialResolution(
+	ctx context.Context, folded *fold, entry *contendedKey, resolution Resolution, theirs []Side,
+) error {
+	entry.partial = &partialResolution{}
+	for _, name := range resolution.Prefer {
+		side, err := m.selectSide(ctx, folded, entry, name, theirs)
+		if err != nil {
+			return err
+		}
+		entry.source = cmp.Or(entry.source, side.head)
+		entry.partial.preferred = append(entry.partial.preferred, side)
+	}
+	for _, cell := range resolution.Cells {
+		resolved := resolvedCell{CellResolution: cell}
+		if cell.Take != "" {
+			side, err := m.selectSide(ctx, folded, entry, cell.Take, theirs)
+			if err != nil {
+				return err
+			}
+			resolved.sideValue = side.value
+		}
+		entry.partial.cells = append(entry.partial.cells, resolved)
+	}
+	return nil
+}
+
+// selectSide returns the side that name selects. The head of the base is zero.
+func (m *merger) selectSide(
+	ctx context.Context, folded *fold, entry *contendedKey, name string, theirs []Side,
+) (change, error) {
+	refuse := func(reason string) (change, error) {
+		return change{}, failure.Errorf(failure.ErrInvalid, "key %q: cannot take %q: %s", entry.key, name, reason)
+	}
+	index := slices.IndexFunc(m.others, func(head Head) bool { return head.Name == name })
+	if commit, err := object.ParseHash(name); err == nil {
+		index = slices.IndexFunc(m.others, func(head Head) bool { return head.Commit == commit })
+	}
+	switch {
+	case name == TakeTheirs:
+		differsFromFirst := func(side Side) bool { return side.Value != theirs[0].Value }
+		if len(theirs) == 0 || slices.ContainsFunc(theirs, differsFromFirst) {
+			return refuse(fmt.Sprintf("it is ambiguous, because %d branches changed the key; name one", len(theirs)))
+		}
+		first := slices.MinFunc(theirs, func(a, b Side) int { return a.Commit.Compare(b.Commit) })
+		return m.readSide(ctx, folded, entry, first.Commit)
+	case index >= 0 && (name == TakeOurs || name == TakeBase):
+		return refuse("it is ambiguous, because a merged revision has that name; merge that revision by its hash")
+	case name == TakeBase && isSentinel(entry.changes[0].base):
+		return refuse("the common ancestors conflict on the key")
+	case name == TakeBase:
+		return change{base: entry.changes[0].base, value: entry.changes[0].base}, nil
+	case index >= 0:
+		return m.readSide(ctx, folded, entry, m.others[index].Commit)
+	case name == TakeOurs || name == m.ours.String():
+		return m.readSide(ctx, folded, entry, m.ours)
+	}
+	return refuse("expected ours, theirs, base, or the name or full hash of a merged head")
+}
+
+// readSide returns what head has done to the key of entry since it diverged from ours.
+func (m *merger) readSide(ctx context.Context, folded *fold, entry *contendedKey, head object.Hash) (change, error) {
+	ref, err := m.readKey(ctx, head, entry.key)
+	side := change{head: head, base: entry.changes[0].base, value: ref}
+	if err != nil || m.ours.IsZero() || len(folded.steps) == 2 && folded.hasHead(m.ours) {
+		return side, err
+	}
+	baseTree, found := m.baseTreesWithOurs[head]
+	if !found {
+		if baseTree, err = m.findBaseTree(ctx, head, m.ours); err != nil {
+			return change{}, err
+		}
+		m.baseTreesWithOurs[head] = baseTree
+	}
+	side.base, _, err = tree.Get(ctx, m.objects, baseTree, []byte(entry.key))
+	return side, err
 }
 
 // listResolvedKeys returns the keys of Options.Resolutions, in order.

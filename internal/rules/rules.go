@@ -7,7 +7,6 @@ package rules
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -88,17 +87,6 @@ func (s Set) ComputeDigest() [sha256.Size]byte {
 
 func (r *Rule) isTable() bool { return r.Strategy == CSV || r.Strategy == TSV }
 
-// MergePreferring is Merge, except that preferred wins each conflicting element.
-func (r *Rule) MergePreferring(base, preferred, other []byte) ([]byte, error) {
-	values := [][]byte{preferred, other}
-	readHead := func(index int) ([]byte, []byte, error) { return base, values[index], nil }
-	outcome, err := r.MergeHeads(len(values), readHead, Resolution{Preferred: []int{0}})
-	if outcome.ConflictCount > 0 {
-		return nil, errors.New(outcome.DescribeConflicts())
-	}
-	return outcome.Value, err
-}
-
 // mergeVersions adds conflicting elements to resolver, and returns an error if the whole value conflicts.
 func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byte, error) {
 	texts, encoding, err := decodeVersions(inputs)
@@ -138,15 +126,4 @@ func (r *Rule) newInspector(base, value []byte) (inspector, error) {
 		return r.newJSONInspector(baseText, text)
 	}
 	return r.newTableInspector(baseText, text)
-}
-
-// Validate returns the reason why r cannot merge data with anything, or nil.
-func (r *Rule) Validate(data []byte) error {
-	if r.isTable() && len(r.KeyColumns) > 0 {
-		if parsed, err := r.parseTable(string(data)); err == nil && len(parsed.repeatCounts) > 0 {
-			return errors.New("one side has a duplicate row key")
-		}
-	}
-	_, err := r.Merge(nil, data, data)
-	return err
 }

@@ -121,10 +121,13 @@ func TestMergeJSON(t *testing.T) {
 	})
 }
 
-func TestMergePreferringSettlesOnlyDisputedFields(t *testing.T) {
-	merged, err := (&Rule{Strategy: JSON}).MergePreferring([]byte(`{"a":0,"b":0,"c":0}`), []byte(`{"a":1,"b":0}`), []byte(`{"a":2,"b":2,"c":2}`))
-	if expected := `{"a":1,"b":2}`; err != nil || string(merged) != expected {
-		t.Errorf("merged to %s, %v; expected %s", merged, err, expected)
+func TestPreferredHeadSettlesOnlyDisputedFields(t *testing.T) {
+	readHead := func(index int) ([]byte, []byte, error) {
+		return []byte(`{"a":0,"b":0,"c":0}`), []byte([]string{`{"a":1,"b":0}`, `{"a":2,"b":2,"c":2}`}[index]), nil
+	}
+	outcome, err := (&Rule{Strategy: JSON}).MergeHeads(2, readHead, Resolution{Preferred: []int{0}})
+	if expected := `{"a":1,"b":2}`; err != nil || string(outcome.Value) != expected {
+		t.Errorf("merged to %s, %v; expected %s", outcome.Value, err, expected)
 	}
 }
 

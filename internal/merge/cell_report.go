@@ -1,0 +1,112 @@
+package merge
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// describeCells fills in the cells of conflict, and adds the heads that take part in them to graph. If 50
+// heads changed one table and two of them the same cell, only those two get IsConflicting.
+func (m *merger) describeCells(
+	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, graph *conflictGraph,
+) (hasConflict bool, err error) {
+	cells := m.newCellMerger(entry)
+	outcome, err := cells.mergeVersions(ctx, entry.partial)
+	if err != nil {
+		return false, err
+	}
+	inspector := cells.newCellInspector(listCellConflicts(outcome))
+	conflict.CellCount = outcome.ConflictCount
+	for _, found := range outcome.Conflicts {
+		if found.IsZero() {
+			conflict.CellCount--
+			isMergeable := func(ref value.Ref) bool { return !cells.isListed(ref, found) }
+			graph.addWholeValueConflict(entry, conflict, isMergeable)
+		} else {
+			cell := CellConflict{Location: found.Location, Reason: found.Reason, Base: found.Base}
+			conflict.Cells = append(conflict.Cells, cell)
+		}
+	}
+	for index := 0; index < len(conflict.Theirs) && len(conflict.Cells) > 0; index++ {
+		side, err := m.readSide(ctx, folded, entry, conflict.Theirs[index].Commit)
+		if err != nil {
+			return false, err
+		}
+		if err := inspector.addSide(ctx, conflict, &conflict.Theirs[index], side, graph); err != nil {
+			return false, err
+		}
+	}
+	for _, cell := range conflict.Cells {
+		groups := map[cellText][]Head{}
+		for _, side := range cell.Sides {
+			if side.Commit != m.ours {
+				group := getGroup(cell.Location, side.Value)
+				groups[group] = append(groups[group], side.Head)
+			}
+		}
+		graph.addConflict(slices.Collect(maps.Values(groups)), false)
+	}
+	return outcome.ConflictCount > 0, nil
+}
+
+// addSide adds theirs, whose change is side, to the cells of conflict in which it takes part. It also adds
+// ours to those that ours has changed differently since the two diverged.
+func (c *cellInspector) addSide(
+	ctx context.Context, conflict *Conflict, theirs *Side, side change, graph *conflictGraph,
+) error {
+	takesPart, err := c.findParticipation(ctx, side)
+	if err != nil || !slices.Contains(takesPart, true) {
+		return err
+	}
+	theirChanges, err := c.inspectChange(ctx, side.base, side.value)
+	if err != nil {
+		return err
+	}
+	ourChanges, err := c.inspectChange(ctx, side.base, conflict.Ours)
+	if err != nil {
+		return err
+	}
+	for index := range conflict.Cells {
+		cell, ourChange, theirValue := &conflict.Cells[index], ourChanges[index], theirChanges[index].New
+		agreesWithOurs := getGroup(cell.Location, ourChange.New) == getGroup(cell.Location, theirValue)
+		if !takesPart[index] || ourChange.IsChanged && agreesWithOurs {
+			continue
+		}
+		theirs.IsConflicting = true
+		cell.Sides = append(cell.Sides, CellSide{theirs.Head, theirValue})
+		if !ourChange.IsChanged {
+			continue
+		}
+		graph.getVertex(theirs.Head).conflictsWithOurs = true
+		if cell.Sides[0].Commit != c.merger.ours {
+			cell.Sides = slices.Insert(cell.Sides, 0, CellSide{Head{TakeOurs, c.merger.ours}, ourChange.New})
+		}
+	}
+	return nil
+}
+
+// cellText is a comparable form of the text of a cell that may be absent.
+type cellText struct {
+	text      string
+	isPresent bool
+}
+
+func getCellText(text *string) cellText {
+	if text == nil {
+		return cellText{}
+	}
+	return cellText{*text, true}
+}
+
+// getGroup returns equal results for two texts at location that do not conflict. All heads that keep a
+// row agree on it.
+func getGroup(location rules.Location, text *string) cellText {
+	if len(location.Row) > 0 && location.Column == "" {
+		return cellText{isPresent: text != nil}
+	}
+	return getCellText(text)
+}

@@ -1,0 +1,110 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// cellMerger merges the versions of one key under a rule. A cell here is any element that a
+// rules.Location names: a table's cell, row or column, or a JSON field.
+type cellMerger struct {
+	merger *merger
+	key    string
+	rule   *rules.Rule
+	// versions are in step order. Their indexes are the head indexes of package rules.
+	versions []change
+}
+
+func (m *merger) newCellMerger(entry *contendedKey) *cellMerger {
+	return &cellMerger{m, entry.key, entry.rule, entry.listVersions()}
+}
+
+func (c *cellMerger) runRule(ctx context.Context, resolution rules.Resolution) (rules.Outcome, error) {
+	readHead := func(index int) (base, content []byte, err error) {
+		return c.merger.readChange(ctx, c.versions[index])
+	}
+	outcome, err := c.rule.MergeHeads(len(c.versions), readHead, resolution)
+	if err != nil {
+		return outcome, fmt.Errorf("key %q: %w", c.key, err)
+	}
+	return outcome, nil
+}
+
+// findVersion returns the index of the first version with the value ref, or -1.
+func (c *cellMerger) findVersion(ref value.Ref) int {
+	return slices.IndexFunc(c.versions, func(version change) bool { return version.value == ref })
+}
+
+// isListed reports whether conflict lists a head whose whole value is ref.
+func (c *cellMerger) isListed(ref value.Ref, conflict rules.Conflict) bool {
+	hasValue := func(head rules.HeadValue) bool { return c.versions[head.Head].value == ref }
+	return slices.ContainsFunc(conflict.Heads, hasValue)
+}
+
+// mergeVersions merges the versions, and settles their conflicts by partial, which may be nil.
+func (c *cellMerger) mergeVersions(ctx context.Context, partial *partialResolution) (rules.Outcome, error) {
+	if partial == nil {
+		return c.runRule(ctx, rules.Resolution{})
+	}
+	if len(c.versions) == 2 && len(partial.preferred) == 1 && len(partial.cells) == 0 {
+		// Either of two versions takes part in every conflict. The preferred one also decides the formatting.
+		if index := c.findVersion(partial.preferred[0].value); index >= 0 {
+			return c.runRule(ctx, rules.Resolution{Preferred: []int{index}})
+		}
+	}
+	return c.mergeWithChoices(ctx, partial)
+}
+
+// mergeWithChoices turns partial into a choice for each conflict. A run of the rule lists a limited
+// number of conflicts, so it is repeated until no choice is added.
+func (c *cellMerger) mergeWithChoices(ctx context.Context, partial *partialResolution) (rules.Outcome, error) {
+	var choices []rules.Choice
+	isChosen := map[rules.LocationID]bool{}
+	for {
+		outcome, err := c.runRule(ctx, rules.Resolution{Choices: choices})
+		if err != nil {
+			return outcome, err
+		}
+		open := slices.DeleteFunc(listCellConflicts(outcome), func(conflict rules.Conflict) bool {
+			return isChosen[conflict.GetID()]
+		})
+		newChoices, err := c.newCellInspector(open).chooseCells(ctx, partial)
+		if err != nil {
+			return outcome, err
+		}
+		if len(newChoices) == 0 {
+			return outcome, c.checkCellsUsed(partial, isChosen, outcome)
+		}
+		for _, choice := range newChoices {
+			isChosen[choice.GetID()] = true
+		}
+		choices = append(choices, newChoices...)
+	}
+}
+
+// listCellConflicts returns the conflicts of outcome without those of the whole value.
+func listCellConflicts(outcome rules.Outcome) []rules.Conflict {
+	return slices.DeleteFunc(slices.Clone(outcome.Conflicts), rules.Conflict.IsZero)
+}
+
+// checkCellsUsed returns failure.ErrInvalid if a cell of partial matches no conflict. That is known only
+// if outcome lists every remaining conflict, and no unreadable version hides any.
+func (c *cellMerger) checkCellsUsed(
+	partial *partialResolution, isChosen map[rules.LocationID]bool, outcome rules.Outcome,
+) error {
+	if outcome.ConflictCount > len(listCellConflicts(outcome)) {
+		return nil
+	}
+	for _, cell := range partial.cells {
+		if !isChosen[cell.GetID()] {
+			return failure.Errorf(failure.ErrInvalid,
+				"key %q: cannot resolve %s, which is not in conflict", c.key, cell.Location)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+package rules
+
+// ElementChange is what a version did to the element of a Conflict. Old and New are nil where it is absent.
+type ElementChange struct {
+	Old, New  *string
+	IsChanged bool
+}
+
+// InspectElements returns what value, compared with base, did to the element of each of conflicts. If r
+// cannot read the two, no element counts as changed.
+func (r *Rule) InspectElements(base, value []byte, conflicts []Conflict) []ElementChange {
+	merger := headMerger{rule: r, read: func(int) ([]byte, []byte, error) { return base, value, nil }}
+	changes, _ := merger.inspectHead(0, conflicts) // it fails only if read does
+	converted := make([]ElementChange, len(conflicts))
+	for index, change := range changes {
+		converted[index] = ElementChange{change.before.getPointer(), change.after.getPointer(), change.isChanged}
+	}
+	return converted
+}
+
+// LocationID is equal for two locations exactly if they identify the same element.
+type LocationID struct{ key locationKey }
+
+// GetID returns l in a form that can be a map key.
+func (l Location) GetID() LocationID { return LocationID{l.getKey()} }

@@ -1,0 +1,87 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/merge"
+)
+
+// maxRecheckedHeadCount bounds the trial merges that look for heads which were excluded unnecessarily.
+const maxRecheckedHeadCount = 64
+
+// exclusionSearch finds the heads to exclude from a conflicted merge, and checks them by dry runs.
+type exclusionSearch struct {
+	repository *Repository
+	checker    *exclusionChecker
+	ours       Hash
+	heads      []Ref
+	options    MergeOptions
+}
+
+// adviseExclusions sets ConflictingBranches and MergeableBranchCount in result, which describes the
+// merge of heads into branch. candidates are the commits to exclude according to that merge.
+func (r *Repository) adviseExclusions(
+	ctx context.Context, result *MergeResult, candidates []Hash, branch string, heads []Ref, options MergeOptions,
+) {
+	// The heads may share commits of the remote branch that ours lacks. Those belong to none of them.
+	upstream, _, _ := r.store.GetRef(getTrackingPrefix(DefaultRemote) + branch)
+	options.DryRun = true
+	search := exclusionSearch{r, r.newExclusionChecker(result.Previous, upstream), result.Previous, heads, options}
+	excludedCommits, hasChanges, err := search.findExclusions(ctx, candidates)
+	if err != nil { // as when a resolution names an excluded head; the conflict is still the error to report
+		excludedCommits = candidates
+	}
+	kept, excluded := search.splitHeads(excludedCommits)
+	result.ConflictingBranches = collectNames(excluded)
+	if hasChanges {
+		result.MergeableBranchCount = len(kept)
+	}
+}
+
+// findExclusions extends candidates until the other heads merge, and then removes the commits that
+// have become unnecessary. hasChanges is false if ours already contains the other heads.
+func (s *exclusionSearch) findExclusions(
+	ctx context.Context, candidates []Hash,
+) (excluded []Hash, hasChanges bool, err error) {
+	for additional := candidates; len(additional) > 0; {
+		excluded = append(excluded, additional...)
+		if additional, hasChanges, err = s.tryMerge(ctx, excluded); err != nil {
+			return nil, false, err
+		}
+	}
+	if len(excluded) == len(candidates) {
+		return excluded, hasChanges, nil
+	}
+	for _, commit := range excluded[:min(len(excluded), maxRecheckedHeadCount)] {
+		fewer := slices.DeleteFunc(slices.Clone(excluded), func(other Hash) bool { return other == commit })
+		additional, fewerHasChanges, err := s.tryMerge(ctx, fewer)
+		if err != nil {
+			return nil, false, err
+		}
+		if len(additional) == 0 {
+			excluded, hasChanges = fewer, fewerHasChanges
+		}
+	}
+	return excluded, hasChanges, nil
+}
+
+// tryMerge returns the additional commits to exclude, or none if the merge succeeds without excludedCommits.
+func (s *exclusionSearch) tryMerge(
+	ctx context.Context, excludedCommits []Hash,
+) (additional []Hash, hasChanges bool, err error) {
+	kept, excluded := s.splitHeads(excludedCommits)
+	indirectMerges, err := s.checker.findIndirectMerges(ctx, kept, excluded)
+	if err != nil {
+		return nil, false, err
+	}
+	if len(indirectMerges) > 0 {
+		return collectCommits(indirectMerges[0].containingHeads), false, nil
+	}
+	computed, err := s.repository.computeMerge(ctx, s.ours, kept, s.options)
+	return computed.SelectExclusions(), computed.Status != merge.StatusUpToDate, err
+}
+
+func (s *exclusionSearch) splitHeads(excludedCommits []Hash) (kept, excluded []Ref) {
+	return splitRefs(s.heads, func(head Ref) bool { return slices.Contains(excludedCommits, head.Commit) })
+}
