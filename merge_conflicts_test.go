@@ -37,7 +37,8 @@ type labScenario struct {
 
 // generateLabScenario starts some labs before main's edit, and some after it. A few delete the table.
 func generateLabScenario(t *testing.T, random *rand.Rand) labScenario {
-	options := Options{Author: "tester", GetTime: func() time.Time { return time.Unix(1, 0) }, fileSystem: vfs.NewMemory()}
+	getTime := func() time.Time { return time.Unix(1, 0) } // the hashes decide the order of the heads
+	options := Options{Author: "tester", GetTime: getTime, fileSystem: vfs.NewMemory()}
 	repository := mustReturn(Init("/repository", options))
 	t.Cleanup(func() { mustSucceed(repository.Close()) })
 	commitKey(t, repository, RulesKey, "[[rule]]\npattern = '*.csv'\nmerge = 'csv'\nkey = 'id'\n")
@@ -132,11 +133,13 @@ func TestPreferredSidesAndCellsKeepEveryCleanEdit(t *testing.T) {
 	forEachConflictedScenario(t, func(t *testing.T, random *rand.Rand, scenario labScenario, result MergeResult) {
 		sides := scenario.editingSides
 		random.Shuffle(len(sides), func(i, j int) { sides[i], sides[j] = sides[j], sides[i] })
-		resolution := Resolution{Key: "t.csv", Prefer: sides[0], ThenPrefer: sides[1:], ConflictID: result.Conflicts[0].ID}
+		resolution := Resolution{Key: "t.csv", Prefer: sides[0], ThenPrefer: sides[1:]}
+		resolution.ConflictID = result.Conflicts[0].ID
 		expected := labTable{}
 		for _, row := range slices.Sorted(maps.Keys(scenario.editors)) {
 			editors := scenario.editors[row]
-			expected[row] = sides[slices.IndexFunc(sides, func(side string) bool { return slices.Contains(editors, side) })]
+			isEditor := func(side string) bool { return slices.Contains(editors, side) }
+			expected[row] = sides[slices.IndexFunc(sides, isEditor)]
 			if len(editors) > 1 && random.IntN(3) == 0 {
 				expected[row] = editors[random.IntN(len(editors))]
 				location := CellLocation{Row: []string{fmt.Sprint(row)}, Column: "editor"}

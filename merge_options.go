@@ -151,8 +151,9 @@ func addPartialResolution(earlier merge.Resolution, resolution Resolution) (merg
 	combined.Prefer = slices.Concat([]string{resolution.Prefer}, resolution.ThenPrefer, earlier.Prefer)
 	combined.Prefer = slices.DeleteFunc(combined.Prefer, func(side string) bool { return side == "" })
 	for _, cell := range resolution.Cells {
-		location := rules.Location(cell.CellLocation)
-		combined.Cells = append(combined.Cells, merge.CellResolution{Location: location, Take: cell.Take, Value: cell.Value})
+		combined.Cells = append(combined.Cells, merge.CellResolution{
+			Location: rules.Location(cell.CellLocation), Take: cell.Take, Value: cell.Value,
+		})
 	}
 	return combined, nil
 }
