@@ -70,7 +70,9 @@ func (s *step) run(ctx context.Context) error {
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
-	if !s.isCommand || r.server.IsStale() || s.hasNewEpoch[r.server.URL] {
+	// An epoch that the other server has not recorded could be chosen again after a loss.
+	lacksPeer := r.peer == nil && r.server.GetFormat().Count == 2
+	if !s.isCommand || lacksPeer || r.server.IsStale() || s.hasNewEpoch[r.server.URL] {
 		return r.server.CompleteFence(ctx)
 	}
 	if err := r.fence(ctx); err != nil {
