@@ -5,6 +5,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner {
@@ -12,6 +13,13 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 		Store:        r.store,
 		TransferLock: getRemoteLock(remoteName),
 		OpenSession:  func() (*mirror.Session, error) { return r.openReadOnlySession(remoteName) },
+		ListTracked: func() ([]remote.Head, error) {
+			target, err := r.GetRemote(remoteName)
+			if err != nil {
+				return nil, err
+			}
+			return (&transfer{repository: r, remote: target}).listTracked()
+		},
 	}
 }
 
@@ -86,7 +94,8 @@ func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFa
 
 // Maintain does all maintenance at once. Locally it merges the object index, and rebuilds it if it is
 // damaged. On the named remote, or on every remote if remoteName is empty, it writes a checkpoint,
-// completes and merges the object index, and rolls back abandoned pushes.
+// completes and merges the object index, rolls back abandoned pushes, and gives each server of a pair what
+// it lacks or has lost.
 func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
 	remotes, err := r.ListRemotes()
 	if remoteName != "" {
@@ -105,7 +114,7 @@ func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters 
 		if err != nil {
 			return counters, err
 		}
-		err = maintenance.RunComplete(ctx, session)
+		err = r.newMaintenanceRunner(target.Name).RunComplete(ctx, session)
 		counters.Add(session.GetCounters())
 		if session.Close(); err != nil {
 			return counters, err

@@ -37,9 +37,10 @@ func TestShortPackGivesItsServerTheStaleFlag(t *testing.T) {
 		"push of the same head": func(t *testing.T, _ *testRemote, lab *Repository) {
 			expectPush(t, lab, PushPartial, ErrPartial)
 		},
-		"maintain": func(t *testing.T, _ *testRemote, lab *Repository) {
-			if _, err := lab.Maintain(t.Context(), ""); !errors.Is(err, ErrPartial) {
-				t.Errorf("maintain = %v, expected ErrPartial", err)
+		"maintain without the other server": func(t *testing.T, r *testRemote, lab *Repository) {
+			r.servers[0].Close() // otherwise the same command restores the pack
+			if _, err := lab.Maintain(t.Context(), ""); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("maintain = %v, expected ErrCorrupt", err)
 			}
 		},
 		"remote status": func(t *testing.T, r *testRemote, _ *Repository) {

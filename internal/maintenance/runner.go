@@ -41,6 +41,8 @@ type Runner struct {
 	TransferLock string
 	// OpenSession returns a session that needs no lock.
 	OpenSession func() (*mirror.Session, error)
+	// ListTracked returns the heads that the repository has seen on the remote.
+	ListTracked func() ([]remote.Head, error)
 }
 
 // getName returns the name of the Runner's lock and of its file.

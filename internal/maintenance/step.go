@@ -7,19 +7,42 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/repair"
 )
 
-// RunComplete writes a checkpoint, completes the object index and rolls back abandoned pushes. It ignores
-// the lease.
-func RunComplete(ctx context.Context, session *mirror.Session) error {
-	if err := session.BeginMaintenance(ctx); err != nil {
+// RunComplete writes a checkpoint, completes the object index, rolls back abandoned pushes, and runs the
+// repair step without a time limit. It ignores the lease.
+func (r *Runner) RunComplete(ctx context.Context, session *mirror.Session) error {
+	maintainServers := func() error {
+		if err := session.BeginMaintenance(ctx); err != nil {
+			return err
+		}
+		return session.Maintain(ctx, remote.MaintenanceScope{IsComplete: true, MayWait: true})
+	}
+	err := maintainServers()
+	if (err != nil && !session.HasRepairableLoss()) || session.IsReadOnly() {
 		return err
 	}
-	return session.Maintain(ctx, remote.MaintenanceScope{IsComplete: true, MayWait: true})
+	if _, repairErr := r.runRepairStep(ctx, session, 0); repairErr != nil || err == nil {
+		return repairErr
+	}
+	return maintainServers() // this includes a server that has returned to service
+}
+
+func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, duration time.Duration) (hasMore bool, err error) {
+	tracked, err := r.ListTracked()
+	if err != nil {
+		return false, err
+	}
+	return repair.RunStep(ctx, session, repair.Options{Duration: duration, Tracked: tracked})
 }
 
 // runStep runs one step, and reports whether another should follow at once.
@@ -37,10 +60,10 @@ func (r *Runner) runStep(ctx context.Context, session *mirror.Session, scope rem
 	if session.IsReadOnly() {
 		return false, nil
 	}
-	if !hasLease {
+	if !hasLease || errors.Is(err, failure.ErrUnreachable) {
 		return false, err
 	}
 
-	// Self-healing belongs here: under the lease, and whether or not the servers are in service.
-	return false, err
+	hasMore, repairErr := r.runRepairStep(ctx, session, scope.Duration)
+	return hasMore, cmp.Or(err, repairErr)
 }

@@ -28,7 +28,7 @@ func (s *Session) IsLeftToLaterPush(ctx context.Context) bool {
 
 // BeginMaintenance reads the state of every server. It fails if none is usable, unless a repair is due.
 func (s *Session) BeginMaintenance(ctx context.Context) error {
-	if err := s.load(ctx, lengthlog.Selection{}); err != nil && !s.hasRepairableLoss() {
+	if err := s.load(ctx, lengthlog.Selection{}); err != nil && !s.HasRepairableLoss() {
 		return err
 	}
 	return context.Cause(ctx)
@@ -57,7 +57,7 @@ func (s *Session) Maintain(ctx context.Context, scope remote.MaintenanceScope) e
 		return m.getError() != nil && (scope.IsComplete || !isExpected)
 	}
 	switch hasFailure := slices.ContainsFunc(s.members, isReported); {
-	case len(s.listUsable()) == 0 && (hasFailure || !s.hasRepairableLoss()):
+	case len(s.listUsable()) == 0 && (hasFailure || !s.HasRepairableLoss()):
 		return s.getFailure(ctx)
 	case hasFailure:
 		return failure.Errorf(failure.ErrPartial, "maintenance was done on one server only: %s", s.getFailure(ctx).Error())

@@ -16,11 +16,12 @@ type MaintenanceNeed struct {
 	IsContended bool
 }
 
-// TakeMaintenanceNeed returns what the operations since the last call have found.
+// TakeMaintenanceNeed returns what the operations since the last call have found. A session that has only
+// read starts no maintenance, so that clone, fetch and pull never write to a server.
 func (s *Session) TakeMaintenanceNeed() MaintenanceNeed {
 	need := s.maintenanceNeed
 	s.maintenanceNeed = MaintenanceNeed{}
-	need.IsDue = need.IsDue || s.hasRepairableLoss()
+	need.IsDue = s.hasPushed && (need.IsDue || s.HasRepairableLoss())
 	return need
 }
 
@@ -30,9 +31,9 @@ func (m *member) hasAnswered() bool {
 	return m.getError() == nil || errors.As(m.getError(), &loss)
 }
 
-// hasRepairableLoss reports whether a server has lost data, and maintenance can restore it from the
+// HasRepairableLoss reports whether a server has lost data, and maintenance can restore it from the
 // other. An empty directory may be an unmounted volume, so it needs an administrator.
-func (s *Session) hasRepairableLoss() bool {
+func (s *Session) HasRepairableLoss() bool {
 	isUnavailable := func(m *member) bool { return !m.hasAnswered() || remote.IsUninitialized(m.getError()) }
 	return len(s.members) == 2 && len(s.listUsable()) < 2 && !slices.ContainsFunc(s.members, isUnavailable)
 }

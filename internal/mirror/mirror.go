@@ -38,6 +38,7 @@ type Session struct {
 	members []*member
 	// maintenanceNeed accumulates until TakeMaintenanceNeed.
 	maintenanceNeed MaintenanceNeed
+	hasPushed       bool
 }
 
 type member struct {

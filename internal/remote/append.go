@@ -62,6 +62,9 @@ func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry) ([]leng
 func (s *Server) appendEntryThen(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) ([]lengthlog.ID, error) {
 	var nonces []lengthlog.ID
 	for backoff := s.Client.StartBackoff(); ; {
+		if err := s.confirmFence(ctx, entry.Epoch); err != nil {
+			return nonces, err
+		}
 		sent, err := s.appendAttempts(ctx, entry)
 		if nonces = append(nonces, sent.nonces...); err != nil {
 			return nonces, err

@@ -87,8 +87,7 @@ func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
 		return err
 	}
 	s.view.format = format
-	entry := lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: s.getEpochNonce(epoch), Epoch: epoch}
-	if err := s.appendEpoch(ctx, entry); err != nil {
+	if err := s.appendEpoch(ctx, epoch, s.getEpochNonce(epoch)); err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(format)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -86,16 +87,12 @@ func (s *Server) findHighestEpoch(ctx context.Context, format Format) (int64, er
 	return epoch, err
 }
 
-// appendEpoch appends entries, of which the first starts an epoch, as one request, until the view has
-// that epoch or a later one. Every attempt has the same nonces.
-func (s *Server) appendEpoch(ctx context.Context, entries ...lengthlog.Entry) error {
-	var encoded []byte
-	for _, entry := range entries {
-		frames, err := entry.Encode()
-		if err != nil {
-			return err
-		}
-		encoded = append(encoded, frames...)
+// appendEpoch appends the entry that starts epoch, with the same nonce in every attempt, until the view has
+// that epoch or a later one.
+func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.ID) error {
+	encoded, err := (&lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: nonce, Epoch: epoch}).Encode()
+	if err != nil {
+		return err
 	}
 	send := func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, s.Client.Append(ctx, lengthsPath, encoded)
@@ -110,7 +107,7 @@ func (s *Server) appendEpoch(ctx context.Context, entries ...lengthlog.Entry) er
 		if errors.Is(err, errAnchorMismatch) {
 			err = s.replayRecord(ctx, lengthlog.Position{})
 		}
-		if err != nil || s.GetSummary().Position.Epoch >= entries[0].Epoch {
+		if err != nil || s.GetSummary().Position.Epoch >= epoch {
 			return err
 		}
 		if err := backoff.Wait(ctx, errTornEntry); err != nil {
@@ -122,33 +119,42 @@ func (s *Server) appendEpoch(ctx context.Context, entries ...lengthlog.Entry) er
 // Fence starts an epoch on a server that stays in service. Entries from before it, which may still be
 // in transit, then have no effect. Clients start new packs, and link only to the slices of current refs.
 func (s *Server) Fence(ctx context.Context) error {
-	position := s.GetDurableSummary().Position
-	position.Epoch++
-	start := lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: lengthlog.GetFenceNonce(position.Epoch), Epoch: position.Epoch}
-	// The first release takes every epoch's mark for the stale flag, so the same request clears it.
-	end := lengthlog.Entry{
-		Kind: lengthlog.KindRestored, Nonce: s.drawID(), Epoch: position.Epoch, Durable: position, Mark: start.Nonce,
-	}
+	epoch := s.GetDurableSummary().Position.Epoch + 1
 	if err := s.probeStorage(ctx); err != nil {
 		return err
 	}
-	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, start, end) }); err != nil {
+	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, epoch, lengthlog.GetFenceNonce(epoch)) }); err != nil {
 		return err
 	}
 	if err := s.appendBarrier(ctx); err != nil {
 		return err
 	}
-	if err := s.CompleteFence(ctx); err != nil {
-		return err
-	}
-	return s.WriteCheckpoint(ctx)
+	return s.CompleteFence(ctx)
 }
 
-// CompleteFence clears the mark of a fence whose request was cut short, if there is one.
+// confirmFence precedes the append of an entry of epoch. If a provisional fence has started that epoch, it
+// makes the fence durable: a power loss could otherwise keep the entry alone, which counts as corruption.
+func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
+	if s.GetSummary().Mark == lengthlog.GetFenceNonce(epoch) && s.GetDurableSummary().Position.Epoch < epoch {
+		if err := s.appendBarrier(ctx); err != nil {
+			return err
+		}
+	}
+	if s.GetSummary().Position.Epoch < epoch {
+		return errPackSealed
+	}
+	return nil
+}
+
+// CompleteFence clears the mark of a fence, if there is one. The first release takes that mark for the
+// stale flag, and afterwards replays the whole record unless the epoch has a checkpoint.
 func (s *Server) CompleteFence(ctx context.Context) error {
-	mark := s.GetSummary().Mark
-	if mark.IsZero() || s.IsStale() {
+	mark := s.GetDurableSummary().Mark
+	if mark.IsZero() || mark != s.GetSummary().Mark || s.IsStale() {
 		return nil
+	}
+	if err := s.WriteCheckpoint(ctx); err != nil && !errors.Is(err, transport.ErrNoSpace) {
+		return err
 	}
 	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark})
 }

@@ -171,6 +171,8 @@ func TestLateEndOfARepairDoesNotClearANewerMark(t *testing.T) {
 		backup := s.disk.copyFiles()
 		w.requireSuccess(p)
 		w.requireStatus(w.startPush(lab, 3), bkv.PushSaved)
+		w.runUntilIdle()
+		w.killsBackgroundSteps = true
 		s.replaceDisk(backup, 0)
 		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
 		w.deliverRequest(held, delivery{})

@@ -107,7 +107,7 @@ func TestPushesAloneRollBackIfFileTimesNeverAdvance(t *testing.T) {
 	})
 }
 
-func TestFetchMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
+func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 	scripts := map[string]func(*world, *client){
 		"intact": func(w *world, lab *client) { w.requireStatus(w.startPush(lab, 1), bkv.PushSaved) },
 		"lagging": func(w *world, lab *client) {
@@ -125,7 +125,9 @@ func TestFetchMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 			runDirected(t, 2, func(w *world, lab *client) {
 				reader := w.addClone(false)
 				script(w, lab)
-				count := w.countRequests(isLeaseClaim, func() { w.startCommand(reader, "fetch", fetchEverything) })
+				count := w.countRequests((*request).isWrite, func() { w.startCommand(w.addClient(), "clone") })
+				w.require(count == 0 || name == "restored", "a clone sent %d writes", count)
+				count = w.countRequests(isLeaseClaim, func() { w.startCommand(reader, "sync", syncBranch) })
 				w.require((count == 0) == (name == "intact"), "the lease was claimed %d times", count)
 			})
 		})

@@ -130,7 +130,9 @@ func (p *process) newOptions() bkv.Options {
 	}
 	options.Remote.StartUpkeep = func(_, _ string, delay time.Duration) error {
 		p.addCheck(func() {
-			w.scheduleEvent(delay.Truncate(time.Second), func() { w.startCommand(p.client, "upkeep", runUpkeepStep) })
+			if !w.killsBackgroundSteps {
+				w.scheduleEvent(delay.Truncate(time.Second), func() { w.startCommand(p.client, "upkeep", runUpkeepStep) })
+			}
 		})
 		return nil
 	}

@@ -118,7 +118,8 @@ func TestSealIsReadAgainAfterItsNote(t *testing.T) {
 		})
 		s.replaceDisk(backup, 0)
 		w.intercept = func(r *request) bool {
-			w.require(r.operation != operationTruncate, "%s, although the restore has removed the seal", r)
+			// The same command then repairs the server, and its epoch seals every pack.
+			w.require(r.operation != operationTruncate || hasNewEpoch(s), "%s, although the restore has removed the seal", r)
 			return false
 		}
 		w.deliverRequest(note, delivery{})

@@ -26,6 +26,9 @@ const maxWaitTime = time.Hour
 // world is one run. Its fields belong to the goroutine that calls runUntil, which handles one event
 // at a time while every simulated process is blocked. Processes only add to the inbox.
 type world struct {
+	// killsBackgroundSteps keeps maintenance from repairing what a directed test examines.
+	killsBackgroundSteps bool
+
 	random    *rand.Rand
 	startTime time.Time
 	events    eventQueue

@@ -207,7 +207,7 @@ func (w *pullWorkload) measureComparisons(ctx context.Context, prepare func(cont
 	if err := w.measureComparison(ctx, "compare equal servers", 0); err != nil {
 		return err
 	}
-	if err := errors.Join(w.setLink(ctx, bench.Link{}), w.commitValues(ctx, writer, pulledObjectCount, pulledValueSize)); err != nil {
+	if err := errors.Join(w.setLink(ctx, bench.Link{}), prepare(ctx), w.commitValues(ctx, writer, pulledObjectCount, pulledValueSize)); err != nil {
 		return err
 	}
 	w.servers[1].Stop()
@@ -215,10 +215,21 @@ func (w *pullWorkload) measureComparisons(ctx context.Context, prepare func(cont
 	if result, err := writer.Run(ctx, "--json", "push"); result.ExitCode != bench.ExitPartial || json.Unmarshal(result.Stdout, &partial) != nil {
 		return errors.Join(errors.New("a push with one server stopped is not partial"), err)
 	}
-	if err := errors.Join(w.environment.WaitForMaintenance(ctx), w.servers[1].Restart(ctx), prepare(ctx)); err != nil {
+	if err := errors.Join(w.environment.WaitForMaintenance(ctx), w.servers[1].Restart(ctx)); err != nil {
 		return err
 	}
 	if err := w.measureComparison(ctx, fmt.Sprintf("compare servers %d objects apart", partial.ObjectCount), partial.ObjectCount); err != nil {
+		return err
+	}
+	// Maintenance would copy the push to the second server if that were running.
+	w.servers[1].Stop()
+	if result, err := writer.Run(ctx, "maintain"); result.ExitCode != bench.ExitPartial {
+		return errors.Join(errors.New("maintenance with one server stopped is not partial"), err)
+	}
+	if err := w.servers[1].Restart(ctx); err != nil {
+		return err
+	}
+	if err := w.measureComparison(ctx, "the same, once they are indexed", partial.ObjectCount); err != nil {
 		return err
 	}
 	w.addedBytes.Add(partial.DataBytes)
