@@ -48,6 +48,9 @@ func (t *table) listOccurrences(key string) []string {
 	if !t.rows.hasElement(key) {
 		return nil
 	}
+	if t.repeatCounts[key] == len(t.rows.names) {
+		return t.rows.names
+	}
 	names := make([]string, max(1, t.repeatCounts[key]))
 	for index := range names {
 		names[index] = formatRowName(key, index+1)

@@ -39,6 +39,7 @@ func (m *tableMerger) selectColumnRenames(pair, other *tablePair) map[string]str
 		if decided, isDecided := m.resolver.findDecision(Location{Column: candidate.baseName}); isDecided {
 			return !decided.isRenameDeletion || decided.text == candidate.sideName
 		}
+		// An uncontended rename merges correctly as a deletion and an addition, and hashes depend on that order.
 		_, isEdited := getOtherEdits()[candidate.baseName]
 		isContended := isEdited || !other.side.columns.hasElement(candidate.baseName) || other.hasDeletedRows()
 		return isContended && isRenameApplied(candidate, &other.side.columns, other.columnRenames, probable)

@@ -67,18 +67,24 @@ func (m *unionMerger) hasDistinctLines() bool {
 	return true
 }
 
-// hasContendedMove reports whether side moved a line from or to a position that the other side edited. As a
-// deletion and an insertion, such a move could restore a deleted line or duplicate one.
+// hasContendedMove reports whether side moved a line from or to a position that the other side edited, or
+// while both added the same line. As a deletion and an insertion, such a move could restore or duplicate a line.
 func (m *unionMerger) hasContendedMove(side int) bool {
 	isMoved := func(text string) bool {
 		return text != "" && m.counts[text][baseIndex] > 0 && m.counts[text][side] > 0
 	}
+	hasCommonAddition := slices.ContainsFunc(m.lines[side].hunks, func(change hunk) bool {
+		return slices.ContainsFunc(m.lines[side].getInserted(change), func(text string) bool {
+			return m.counts[text] == versions[int32]{leftIndex: 1, rightIndex: 1}
+		})
+	})
 	otherHunks := m.lines[getOtherSide(side)].hunks
 	for _, change := range m.lines[side].hunks {
 		for len(otherHunks) > 0 && otherHunks[0].oldEnd < change.oldStart {
 			otherHunks = otherHunks[1:]
 		}
-		if len(otherHunks) == 0 || !change.touches(otherHunks[0]) {
+		isContended := hasCommonAddition || len(otherHunks) > 0 && change.touches(otherHunks[0])
+		if !isContended {
 			continue
 		}
 		deleted := m.lines[baseIndex].texts[change.oldStart:change.oldEnd]

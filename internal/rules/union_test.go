@@ -32,6 +32,8 @@ func TestUnionKeepsEveryEdit(t *testing.T) {
 		{"deleted copies", "x\na\nx\nb\nx\n", "a\nx\nb\nx\n", "x\na\nx\nb\n", "a\nx\nb\n"},
 		{"sorted and deleted", "d\nc\nb\na\n", "a\nb\nc\nd\n", "d\na\ne\n", "a\ne\nd\n"},
 		{"sorted twice", "c\nb\na\n", "a\nb\nc\nd\n", "a\nb\nc\ne\n", "a\nb\nc\nd\ne\n"},
+		{"sorted with the same addition", "b\na\nc\ne\nf\n", "a\nb\nc\nd\ne\nf\n", "b\na\nc\ne\nf\nd\n",
+			"a\nb\nc\nd\ne\nf\n"},
 		{"two moves", "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "b\na\nc\nd\nf\ne\n"},
 		{"legacy bytes", "25\xb0C\n", "20\xb0C\n25\xb0C\n", "25\xb0C\n5\xb5m\n", "20\xb0C\n25\xb0C\n5\xb5m\n"},
 	})
