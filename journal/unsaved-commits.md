@@ -41,3 +41,17 @@ the alternative, but old clients print that.
 The second server gets a tag only after the first has accepted it, so a new tag needs the first server. A push with a new tag is
 withheld from the second server as a whole, because a push is all or nothing on each server. A fetched tag stays replaceable until
 it has been seen on both.
+
+## Measured
+
+`clone --lazy` of a store of 100 MB in one push, over loopback HTTP through a proxy; one run each. The writer was this version. With the
+first release as the writer the bytes are within 1%, except in the fifth row, which has 5 KB.
+
+| state of the pair | downloaded |
+|---|---|
+| healthy, or second server down with nothing unsaved | 58 B |
+| second server down, after 61 partial pushes of 5 MB in all | 5.2 MB |
+| both up, not yet repaired | 5.2 MB |
+| repaired | 5 KB |
+| repaired, first server down | 57 KB |
+| repaired, second server down again | 5.3 MB: the first server's record does not show the repair of the second |

@@ -125,11 +125,15 @@ func (s *Server) addFileTimes(
 	if creationTime <= list.kept[1].ClientTime+timeline.MaxSkew {
 		list.kept[0].ClientTime = creationTime
 	}
-	readings := make([]timeline.Reading, len(list.kept))
-	for index, reading := range list.kept {
+	return list.listKept(), nil
+}
+
+func (l *readingList) listKept() []timeline.Reading {
+	readings := make([]timeline.Reading, len(l.kept))
+	for index, reading := range l.kept {
 		readings[index] = reading.Reading
 	}
-	return readings, nil
+	return readings
 }
 
 // getCreationTime returns when the directory with rootFiles was created or copied. A repair can replace the

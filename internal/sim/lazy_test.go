@@ -74,3 +74,25 @@ func TestPushReportsASecondServerThatFailsAfterTheFirstCommit(t *testing.T) {
 		w.requireStatus(w.startCommand(lazy, "sync", syncBranch), bkv.PushSaved)
 	})
 }
+
+// A lazy clone takes a commit that both servers have for saved, so no part with commits may overtake another part.
+func TestInterruptedUploadLeavesNoCommitWithoutItsValues(t *testing.T) {
+	runDirected(t, 2, func(w *world, author *client) {
+		w.sizes.Part = 300
+		lazy := w.addClone(true)
+		var steps []step
+		for range 40 {
+			steps = append(steps, w.commitKeys(1))
+		}
+		p := w.startCommand(author, "commit, push", append(steps, pushBranch)...)
+		isDataAppend := matchRequest(operationAppend, ".data")
+		stalled := w.holdRequest(p, func(r *request) bool { return r.server.index == 1 && isDataAppend(r) })
+		w.intercept = func(r *request) bool { return r.path == stalled.path }
+		w.waitForExit(p)
+		w.intercept = nil
+		w.require(p.status == bkv.PushPartial, "the status is %q (%v), expected partial", p.status, p.err)
+		w.runCommand(lazy, "pull, commit", pullBranches(""), w.commitKeys(1))
+		w.loseDiskAndRepair(w.servers[0])
+		w.requireStatus(w.startCommand(lazy, "sync", syncBranch), bkv.PushSaved)
+	})
+}

@@ -1,0 +1,59 @@
+package remote
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/timeline"
+)
+
+func TestAnnotationKeepsThePushNumber(t *testing.T) {
+	plain := lengthlog.ID{0xfe, 0xdc, 0xba, 0x98, 0x76, 0x54, 0x32, 0x11}
+	if decoded, found := decodeAnnotation(plain); found {
+		t.Errorf("a plain ID has the annotation %+v", decoded)
+	}
+	for _, expected := range []annotation{
+		{},
+		{flags: FlagSingleCopy, hasClockOffset: true},
+		{flags: FlagCatchUp, clockOffset: 2_000_000_000, hasClockOffset: true},
+		{flags: FlagSingleCopy | FlagCatchUp, clockOffset: -2_000_000_000, hasClockOffset: true},
+	} {
+		id := expected.annotateID(plain)
+		if actual, found := decodeAnnotation(id); !found || actual != expected || !isSamePush(id, plain) {
+			t.Errorf("ID %s has the annotation %+v, expected %+v in the push %s", id, actual, expected, plain)
+		}
+	}
+}
+
+// BenchmarkTimeline finds a head among a million pushes of 600 machines, of which every tenth moves the branch.
+// Ten machines have wrong clocks.
+func BenchmarkTimeline(b *testing.B) {
+	const startTime, pushCount, name = 1_800_000_000, 1_000_000, "heads/main"
+	authors := make([]string, 600)
+	for index := range authors {
+		authors[index] = fmt.Sprint("lab@machine", index)
+	}
+	for b.Loop() {
+		scan := newTimelineScan(name, true)
+		for index := range int64(pushCount) {
+			machine := index * 7 % int64(len(authors))
+			stamp := annotation{hasClockOffset: true, clockOffset: max(10-machine, 0) * 3600}
+			entry := lengthlog.Entry{
+				Kind: lengthlog.KindCommit, Push: stamp.annotateID(lengthlog.ID{}),
+				Time: startTime + 60*index - stamp.clockOffset, Author: authors[machine],
+			}
+			if index%10 == 0 {
+				entry.Updates = []lengthlog.Update{{Name: name}}
+				binary.BigEndian.PutUint64(entry.Updates[0].Head[:], uint64(index+1))
+			}
+			scan.addRecord(&lengthlog.Record{Entry: &entry})
+		}
+		records := []timeline.Record{{Readings: scan.readings.listKept(), Moves: scan.moves}}
+		candidates := timeline.FindCandidates(records, timeline.NewInstant(startTime+30*pushCount+30), nil)
+		if !candidates.IsCertain() {
+			b.Fatalf("candidates = %+v, expected one", candidates)
+		}
+	}
+}
