@@ -117,6 +117,10 @@ func (r *Repository) mergeIntoBranch(
 		}
 		computed, err := r.computeMerge(ctx, head.Commit, heads, options)
 		exclusionCandidates = computed.SelectExclusions()
+		movesBranch := computed.Status == MergeMerged || computed.Status == MergeFastForward
+		if err == nil && movesBranch && !options.DryRun {
+			err = r.downloadUnsaved(ctx, collectCommits(heads)...)
+		}
 		return computed, err
 	})
 	if result.Status == MergeConflict {
@@ -151,6 +155,7 @@ func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, o
 }
 
 // updateHead moves the current branch to the commit that compute returns for it, under the write lock.
+// In a lazy clone, compute must download the unsaved objects that the commit depends on.
 func (r *Repository) updateHead(
 	ctx context.Context, isDryRun bool, compute func(headState) (merge.Result, error),
 ) (MergeResult, error) {
@@ -178,7 +183,7 @@ func (r *Repository) updateHead(
 	case isDryRun:
 		result.Changes, result.ChangeCount, err = listPlannedChanges(ctx, computed, head)
 	case computed.Status != MergeUpToDate:
-		if err = r.moveHead(ctx, head, head.Branch, computed.Commit); err == nil {
+		if err = r.setHead(ctx, head, head.Branch, computed.Commit); err == nil {
 			r.indexCommits(ctx, computed.Commit)
 		}
 	}

@@ -163,6 +163,9 @@ func (r *Repository) commitChange(
 		if err == nil && result.Status == MergeUpToDate {
 			result.Commit = head.Commit
 		} else if err == nil && result.Status == MergeMerged && !options.DryRun {
+			if err := r.downloadCopied(ctx, target.Commit, result.Tree, head.tree); err != nil {
+				return result, err
+			}
 			result.Commit, err = r.writeCommit(ctx, result.Tree, head.Commit, message)
 		}
 		return result, err

@@ -162,3 +162,10 @@ func TestLazyCloneBuildsOnSavedHeadsOffline(t *testing.T) {
 		mustReturn(offline.Switch(t.Context(), "lab"))
 	})
 }
+
+func TestCherryPickOfASavedCommitDownloadsNoValue(t *testing.T) {
+	m, _, _ := startLazySource(t, false)
+	lazy := m.openClone(t, true)
+	mustReturn(lazy.CherryPick(t.Context(), "origin/lab", PickOptions{}))
+	expectNotDownloaded(t, lazy, getTestKey("lab", 99))
+}
