@@ -2,6 +2,8 @@ package bkv
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -93,4 +95,26 @@ func TestRepairedShortPackIsALossOnlyIfItShrinksAgain(t *testing.T) {
 	expectRepair(t, lab, RepairOptions{}, nil)
 	expectHealth(ServerHealthy)
 	servers.expectOnEachServer(lab, "main")
+}
+
+func TestStatusCountsExactlyTheMissingBytes(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			servers, random := startRepairRemote(t, 1), rand.New(rand.NewPCG(seed, 0))
+			lab := servers.cloneFrom()
+			commitRandomValues(t, lab, "first", 60, 2000)
+			expectPush(t, lab, PushSaved, nil)
+			var expectedBytes int64
+			for _, path := range servers.globFiles(0, "packs/*") {
+				size := mustReturn(os.Stat(path)).Size()
+				newSize := []int64{size, size, size, size + 100, size - 1, random.Int64N(size)}[random.IntN(6)]
+				mustSucceed(os.Truncate(path, newSize))
+				expectedBytes += max(size-newSize, 0)
+			}
+			status := mustReturn(GetRemoteStatus(t.Context(), servers.urls, servers.options.Remote))[0]
+			if status.MissingBytes != expectedBytes || (status.Health == ServerLost) != (expectedBytes > 0) {
+				t.Errorf("status = %+v, expected %d missing bytes", status, expectedBytes)
+			}
+		})
+	}
 }

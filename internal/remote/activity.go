@@ -80,7 +80,8 @@ func (s *Server) ListActivity(ctx context.Context, includesPacks bool) ([]*Activ
 			add(id, info)
 		}
 	}
-	return slices.SortedFunc(maps.Values(activities), func(a, b *Activity) int { return a.Pack.Compare(b.Pack) }), lengths.ModTime, nil
+	sorted := slices.SortedFunc(maps.Values(activities), func(a, b *Activity) int { return a.Pack.Compare(b.Pack) })
+	return sorted, lengths.ModTime, nil
 }
 
 // IsExpired reports whether progress is more than the lock timeout away from now. A time in the
@@ -92,7 +93,8 @@ func (s *Server) IsExpired(progress, now time.Time) bool {
 // statPack adds a pack's two files to its activity.
 func (s *Server) statPack(ctx context.Context, activity *Activity) error {
 	var mutex sync.Mutex
-	return forEach(ctx, []string{getDataPath(activity.Pack), getIndexPath(activity.Pack)}, func(ctx context.Context, path string) error {
+	paths := []string{getDataPath(activity.Pack), getIndexPath(activity.Pack)}
+	return forEach(ctx, paths, func(ctx context.Context, path string) error {
 		info, err := s.Client.Stat(ctx, path)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -1,5 +1,5 @@
 // Package remote implements the protocol with one file server: reading its state, push, fetch,
-// rollback and upkeep. docs/format.md describes the layout, and docs/architecture.md the invariants
+// rollback and maintenance. docs/format.md describes the layout, and docs/architecture.md the invariants
 // I1 to I9 that comments here refer to.
 package remote
 
@@ -74,7 +74,7 @@ type Sizes struct {
 	Part int
 	// Pack is the data length at which a client starts another pack.
 	Pack int64
-	// CheckpointInterval is the growth of the length record after which upkeep is due.
+	// CheckpointInterval is the growth of the length record after which maintenance is due.
 	CheckpointInterval int64
 	// EagerHistory is the history that a lazy fetch reads before it defers the rest. Each branch adds a twelfth.
 	EagerHistory int64

@@ -119,6 +119,14 @@ func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
 			w.servers[0].replaceDisk(backup, 0)
 		},
+		"both stale": func(w *world, lab *client) {
+			backups := []disk{w.servers[0].disk.copyFiles(), w.servers[1].disk.copyFiles()}
+			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+			for index, s := range w.servers {
+				s.replaceDisk(backups[index], 0)
+			}
+			w.requireCorruption(w.startCommand(lab, "list", listRemote))
+		},
 	}
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) {
@@ -129,6 +137,7 @@ func TestSyncMakesAStepDueOnlyIfAServerLacksData(t *testing.T) {
 				w.require(count == 0 || name == "restored", "a clone sent %d writes", count)
 				count = w.countRequests(isLeaseClaim, func() { w.startCommand(reader, "sync", syncBranch) })
 				w.require((count == 0) == (name == "intact"), "the lease was claimed %d times", count)
+				w.runCommand(lab, "repair", repairRemote(false)) // lab may have the only copy
 			})
 		})
 	}
