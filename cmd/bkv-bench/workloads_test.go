@@ -93,6 +93,12 @@ func TestHistoryOverSFTPWithConnectionFaults(t *testing.T) {
 	mustRunBench(t, shortHistory+flags, "violations=0", "\nconnection ")
 }
 
+func TestHistoryHealsWithoutRepair(t *testing.T) {
+	t.Parallel()
+	mustRunBench(t, shortHistory+"--duration 8s --disk-loss --self-heal --phases load,heal,audit",
+		"violations=0", "\nempty-disk ", "\nmaintain ")
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	mustRunBench(t, "demo", "byte for byte")
@@ -113,8 +119,9 @@ func writeDishonestBKV(t *testing.T, name string) string {
 func TestWorkloadsDetectLostPush(t *testing.T) {
 	// The scripts are written before any parallel test forks, which could make them busy.
 	for args, expected := range map[string]string{
-		smallStorm + "--bkv " + writeDishonestBKV(t, "3"):                                          "data loss",
-		shortHistory + "--duration 3s --phases load,audit --bkv " + writeDishonestBKV(t, "c[0-9]"): "saved        FAILED",
+		smallStorm + "--bkv " + writeDishonestBKV(t, "3"):                                              "data loss",
+		shortHistory + "--duration 3s --phases load,audit --old-bkv " + writeDishonestBKV(t, "c[0-9]"): "saved        FAILED",
+		shortHistory + "--duration 3s --phases load,audit --bkv " + writeDishonestBKV(t, "c[0-9]"):     "saved        FAILED",
 	} {
 		t.Run(strings.Fields(args)[0], func(t *testing.T) {
 			t.Parallel()

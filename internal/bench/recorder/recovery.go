@@ -35,11 +35,14 @@ func (c *client) runFromNewRepository(ctx context.Context, kind history.Kind, ar
 	if err := errors.Join(os.RemoveAll(c.Directory), c.initWithRemote(ctx)); err != nil {
 		return err
 	}
-	return bench.WaitUntil(ctx, setupTimeout, func() error {
-		operation := &history.Operation{Kind: kind, Servers: c.allServers, ExpectedExitCode: anyExitCode}
-		defer c.writer.Write(operation)
-		return c.execute(operation, c.newJSONCommand(ctx, args...)).Err()
-	})
+	return bench.WaitUntil(ctx, setupTimeout, func() error { return c.runOnRemote(ctx, kind, args...).Err() })
+}
+
+// runOnRemote records a command that uses all servers and moves no local branch.
+func (c *client) runOnRemote(ctx context.Context, kind history.Kind, args ...string) bench.Result {
+	operation := &history.Operation{Kind: kind, Servers: c.allServers}
+	defer c.writer.Write(operation)
+	return c.execute(operation, c.newJSONCommand(ctx, args...))
 }
 
 // runHeal ends the losses that no operator has repaired, with ordinary syncs and "bkv maintain" only.
@@ -63,11 +66,15 @@ func (r *recorder) runHeal(ctx context.Context) error {
 	return nil
 }
 
-// runMaintenance runs "bkv maintain" in a repository that has no data of its own to contribute.
+// runMaintenance runs "bkv maintain" once, in a repository that has no data of its own to contribute.
 func (r *recorder) runMaintenance(ctx context.Context) error {
 	if err := r.environment.WaitForMaintenance(ctx); err != nil {
 		return err
 	}
 	maintainer := r.newClient(r.environment.Root, r.generateName())
-	return maintainer.runFromNewRepository(ctx, history.KindMaintain, "maintain", "origin")
+	if err := maintainer.initWithRemote(ctx); err != nil {
+		return err
+	}
+	maintainer.runOnRemote(ctx, history.KindMaintain, "maintain", "origin") // The checker requires exit code 0.
+	return nil
 }
