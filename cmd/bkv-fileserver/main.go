@@ -110,6 +110,7 @@ func parseArguments(arguments []string, helpOutput io.Writer) (config fileserver
 	flags.Float64Var(&faults.StallRate, "stall-rate", 0, "with probability `P`, hold the operation before it or midway")
 	flags.DurationVar(&faults.Stall, "stall", 5*time.Second, "hold a stalled operation for `DURATION`")
 	flags.DurationVar(&faults.Latency, "latency", 0, "add the round-trip time `DURATION` to each request")
+	flags.DurationVar(&config.ConnectLatency, "connect-latency", 0, "add `DURATION` to each connection's first request")
 	bandwidth := flags.Float64("bandwidth", 0, "limit each client to `BYTES` per second in each direction")
 	flags.Int64Var(&faults.Seed, "seed", 0, "seed the faults with `N` (default random)")
 	printsVersion := flags.Bool("version", false, "print the version")

@@ -4,17 +4,17 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport/httpfile"
 )
 
 // readOptions builds the repository's options from the environment.
 func (a *app) readOptions() (bkv.Options, error) {
 	remote := bkv.RemoteOptions{
 		Token:          os.Getenv("BKV_TOKEN"),
-		TokenServers:   strings.Fields(strings.ReplaceAll(os.Getenv("BKV_TOKEN_SERVERS"), ",", " ")),
+		TokenServers:   httpfile.SplitTokenServers(os.Getenv("BKV_TOKEN_SERVERS")),
 		SSHKeyPath:     os.Getenv("BKV_SSH_KEY"),
 		KnownHostsPath: os.Getenv("BKV_KNOWN_HOSTS"),
 		OnWarning:      a.printWarning,

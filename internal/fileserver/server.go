@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -53,6 +54,8 @@ type Config struct {
 	AccessLog io.Writer
 	// ErrorLog, if not nil, receives storage and connection errors.
 	ErrorLog *log.Logger
+	// ConnectLatency is added to the first request of each connection, to simulate the TCP handshake.
+	ConnectLatency time.Duration
 	// Faults are injected until SetFaults changes them.
 	Faults Faults
 }
@@ -72,6 +75,9 @@ type Server struct {
 
 // Start listens on config.ListenAddress and serves requests in the background.
 func Start(config Config) (*Server, error) {
+	if config.ConnectLatency < 0 {
+		return nil, failure.Errorf(failure.ErrInvalid, "--connect-latency %v must not be negative", config.ConnectLatency)
+	}
 	handler, err := NewHandler(config)
 	if err != nil {
 		return nil, err
@@ -94,6 +100,9 @@ func Start(config Config) (*Server, error) {
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          handler.errorLog,
 	}}
+	if config.ConnectLatency > 0 {
+		delayFirstRequests(server.httpServer, handler, config.ConnectLatency)
+	}
 	listener = limitConnections(listener, server.httpServer, cmp.Or(config.MaxConnectionCount, getDefaultConnectionCount()))
 	go func() {
 		defer close(server.done)
@@ -102,6 +111,20 @@ func Start(config Config) (*Server, error) {
 		}
 	}()
 	return server, nil
+}
+
+// delayFirstRequests makes httpServer wait for latency before it passes a connection's first request to handler.
+func delayFirstRequests(httpServer *http.Server, handler *Handler, latency time.Duration) {
+	type onceKey struct{}
+	httpServer.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, onceKey{}, new(sync.Once))
+	}
+	httpServer.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Context().Value(onceKey{}).(*sync.Once).Do(func() {
+			_ = handler.sleepFor(latency) // ServeHTTP detects a stopped server too.
+		})
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 func openListener(config Config) (listener net.Listener, baseURL string, err error) {

@@ -273,6 +273,17 @@ func TestInvalidRequests(t *testing.T) {
 	}
 }
 
+func TestConnectLatencyHoldsTheFirstRequest(t *testing.T) {
+	server := mustStart(t, Config{ConnectLatency: time.Hour})
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	err := server.mustOpen(transport.Options{}).Append(ctx, "file", []byte("a"))
+	MustSucceed(t, server.Close())
+	if stored := server.readFile("file"); !errors.Is(err, context.DeadlineExceeded) || stored != nil {
+		t.Errorf("Append returned %v and stored %q, expected a timeout and no file", err, stored)
+	}
+}
+
 func TestNonLoopbackAddressNeedsAuthentication(t *testing.T) {
 	_, err := Start(Config{Root: t.TempDir(), ListenAddress: "0.0.0.0:0"})
 	ExpectError(t, err, failure.ErrInvalid, "--allow-unauthenticated")
