@@ -160,12 +160,14 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 	return result
 }
 
-// findSkippedServers returns those of servers that a command says it did not read.
+// findSkippedServers returns those of servers whose record a command says it did not read. A warning
+// that a server has lost data means the opposite: the command has compared it with the other server.
 func (c *client) findSkippedServers(servers []int, stderr string) []int {
 	return slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
+		warning := c.urls[server] + ": not used: "
+		isUnused := strings.Contains(stderr, warning) && !strings.Contains(stderr, warning+"the server has lost data")
 		peerURL := c.urls[(server+1)%len(c.urls)]
-		return !strings.Contains(stderr, c.urls[server]+": not used") &&
-			!strings.Contains(stderr, "read from "+peerURL+" only")
+		return !isUnused && !strings.Contains(stderr, "read from "+peerURL+" only")
 	})
 }
 
