@@ -25,6 +25,9 @@ conflicts each key has one writer, so a commit must hold the newest write among 
 |---|---|
 | `pull` exited 7 after the `sync` that would have created the branch was killed | Exit 7 is now a read of an absent branch, and is a violation if a push to it had been saved. |
 | Exit 2 from a client given only a server whose disk had been emptied | Permitted only for that server and until its repair ends: the client cannot tell it from a wrong URL. Exit 0 with no branches is still a violation. |
+| A read exited 0 after the warning that one server was "not used" | If the reason is lost data, the client has compared both records. The read then has no excuse for a missing push. |
+| After a disk loss, a fetch showed the client's own lost partial push, and a listing did not | A remote branch does not move back, so that fetch is left out of the server's register. It must still contain every saved push. |
+| Any push that overlapped a loss could be absent from that server. Without a manual repair, a loss lasts for the whole load | Only a push in progress at the moment of the loss is excused, and only until the next `maintain`. |
 
 ## What the workloads found
 

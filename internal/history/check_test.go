@@ -58,6 +58,17 @@ func (r *record) loseSaveInProgress() {
 	r.addDiskLoss(KindOldDisk, "push a")
 }
 
+// fetchLostHead makes server 0 lose the unsaved commit c, which client A has fetched. A fetch by client
+// then reports c, and a later listing does not.
+func (r *record) fetchLostHead(client string) {
+	fetch := Operation{Kind: KindFetch, Client: "A", Servers: server0, Branches: []string{"main"}, Received: onMain("c")}
+	r.add("fetch c", fetch)
+	r.add("loss", Operation{Kind: KindOldDisk, Servers: server0})
+	fetch.Client = client
+	r.add("fetch c again", fetch)
+	r.add("list merge", Operation{Kind: KindList, Servers: server0, Received: onMain("merge")})
+}
+
 // addTag saves tag v1 at commit a, and lists it on server 0.
 func (r *record) addTag() {
 	tagged := []Head{{TagPrefix + "v1", "a"}}
@@ -182,6 +193,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"unreadable head", PromiseReadable, func(r *record) { r.get("list c").Received = onMain("unknown") }},
 		{"missing parent", PromiseReadable, func(r *record) { r.get("commit x").Commits[0].Parents = []string{"unknown"} }},
 		{"unsaved head moves back", PromiseFastForward, func(r *record) { r.get("list c again").Received = onMain("merge") }},
+		{"lost head is served again", PromiseFastForward, func(r *record) { r.fetchLostHead("B") }},
 		{"push drops a commit", PromiseFastForward, func(r *record) {
 			r.get("push b").ExitCode, r.get("push b").Status, r.get("list a").Received = exitOK, "saved", onMain("b")
 		}},
@@ -246,6 +258,7 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().Legacy = true }},
 		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},
+		{"remote branch keeps a lost head", Options{}, func(r *record) { r.fetchLostHead("A") }},
 		{"new client of an empty disk", Options{}, func(r *record) {
 			r.get("list a").Received, r.get("list a").ExitCode = nil, exitInvalid
 			r.addDiskLoss(KindEmptyDisk, "list a")

@@ -92,9 +92,26 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 		}
 	}
 	for _, read := range c.reads {
-		if read.isOnlyOn(server) && read.coversBranch(branch) {
+		if read.isOnlyOn(server) && read.coversBranch(branch) && !c.mayKeepLostHead(read) {
 			addAccess(read, headAccess{commit: read.getReceived(branch)[0]})
 		}
 	}
 	return accesses
+}
+
+// mayKeepLostHead reports whether read is a fetch that left the remote branch at a head which the client
+// had recorded before the server lost its disk. A remote branch does not move back, so such a fetch
+// does not show the server's head.
+func (c *checker) mayKeepLostHead(read *Operation) bool {
+	if read.Kind != KindFetch || read.Legacy || len(read.Received) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(c.operations, func(earlier *Operation) bool {
+		if earlier.Client != read.Client || !slices.Equal(earlier.Servers, read.Servers) || !c.precedes(earlier, read) {
+			return false
+		}
+		interval := &Operation{Start: earlier.Start, End: read.Start}
+		return slices.Contains(slices.Concat(earlier.Sent, earlier.Received), read.Received[0]) &&
+			c.overlapsDiskLoss(interval, read.Servers, KindEmptyDisk, KindOldDisk)
+	})
 }
