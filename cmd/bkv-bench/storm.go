@@ -12,6 +12,7 @@ import (
 
 func init() {
 	registerCommand(newStormCommand)
+	registerCommand(newStormServerCommand)
 	registerCommand(newStormReportCommand)
 	registerCommand(newResumeCommand)
 	registerCommand(func() *cobra.Command {
@@ -29,15 +30,28 @@ func newStormCommand() *cobra.Command {
 	return command
 }
 
+func newStormServerCommand() *cobra.Command {
+	var options storm.ServerOptions
+	command := newWorkloadCommand("storm-server", "Run OpenSSH for the storms of other machines, and log the CPU time",
+		func(ctx context.Context, environment *bench.Environment) error {
+			return storm.RunServer(ctx, environment, options)
+		})
+	options.AddFlags(command.Flags())
+	return command
+}
+
 func newStormReportCommand() *cobra.Command {
-	return &cobra.Command{
+	var cpuLogPaths []string
+	command := &cobra.Command{
 		Use:   "storm-report FILE...",
 		Short: "Merge the --results files of storms that ran together on several machines",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return storm.MergeResults(command.OutOrStdout(), paths)
+			return storm.MergeResults(command.OutOrStdout(), paths, cpuLogPaths)
 		},
 	}
+	command.Flags().StringSliceVar(&cpuLogPaths, "cpu-logs", nil, "the --cpu-log file of each storm-server")
+	return command
 }
 
 func newResumeCommand() *cobra.Command {

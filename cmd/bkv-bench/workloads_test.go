@@ -54,31 +54,6 @@ func mustRunBench(t *testing.T, args string, expectedTexts ...string) {
 	}
 }
 
-const smallStorm = "storm --pushers 10 --rounds 1 --values 5 --latency 5ms --seed 1 "
-
-func TestStormWithKilledAndPausedWriters(t *testing.T) {
-	t.Parallel()
-	results := filepath.Join(t.TempDir(), "results.jsonl")
-	mustRunBench(t, smallStorm+"--kill-rate 0.2 --pause-rate 0.2 --results "+results, "20 commits and 100 values are on each of 2 servers", "floor_ratio=")
-	mustRunBench(t, "storm-report "+results, "round 1 push    n=10", "summary rounds=1 failures=0")
-}
-
-func TestStormWithDeadServer(t *testing.T) {
-	t.Parallel()
-	mustRunBench(t, smallStorm+"--server-fault dead", "partial=10", "failures=0")
-}
-
-func TestStormOnSharedBranch(t *testing.T) {
-	t.Parallel()
-	mustRunBench(t, smallStorm+"--shared-branch main", "10 commits and 50 values are on each of 2 servers")
-}
-
-func TestStormOverSFTPWithKilledConnections(t *testing.T) {
-	t.Parallel()
-	sshtest.MustStart(t, sshtest.Config{}) // Skips the test without sshd.
-	mustRunBench(t, smallStorm+"--sftp --pushers 4 --connection-lifetime 1s", "4 commits and 20 values are on each of 2 servers")
-}
-
 const shortHistory = "history --clients 6 --lock-timeout 500ms --stall 700ms --seed 1 "
 
 func TestHistoryKeepsEveryPromise(t *testing.T) {

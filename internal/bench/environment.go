@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cuvela/bkv/internal/sshtest"
 )
 
 // Options are the settings that all workloads share. The zero value is valid.
@@ -42,15 +44,17 @@ type Environment struct {
 
 	mutex    sync.Mutex
 	cleanups []func()
+	// firstSSHD shares its client key and its known_hosts file with every later sshd.
+	firstSSHD *sshtest.Server
 }
 
 // NewEnvironment locates the programs and creates the run's directory.
 func NewEnvironment(options Options) (*Environment, error) {
 	var err error
-	if options.BKVPath, err = findProgram("bkv", options.BKVPath); err != nil {
+	if options.BKVPath, err = FindProgram("bkv", options.BKVPath); err != nil {
 		return nil, err
 	}
-	if options.FileServerPath, err = findProgram("bkv-fileserver", options.FileServerPath); err != nil {
+	if options.FileServerPath, err = FindProgram("bkv-fileserver", options.FileServerPath); err != nil {
 		return nil, err
 	}
 	if options.Output == nil {
@@ -69,7 +73,8 @@ func NewEnvironment(options Options) (*Environment, error) {
 	return &Environment{Options: options, Root: root}, err
 }
 
-func findProgram(name, path string) (string, error) {
+// FindProgram returns the absolute form of path, which defaults to name beside the running executable.
+func FindProgram(name, path string) (string, error) {
 	if path == "" {
 		executable, err := os.Executable()
 		if err != nil {

@@ -120,6 +120,16 @@ func StartProcess(command *exec.Cmd) *Process {
 // Done is closed once the process has exited.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
+// HasExited reports whether Wait would return at once.
+func (p *Process) HasExited() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // Wait blocks until the process has exited. It may be called repeatedly.
 func (p *Process) Wait() Result {
 	<-p.done
@@ -128,6 +138,12 @@ func (p *Process) Wait() Result {
 
 // Kill sends SIGKILL. Like Pause and Resume, it returns an error if the process has exited.
 func (p *Process) Kill() error { return p.sendSignal(os.Kill) }
+
+// Stop kills the process, if it is running, and waits for its exit.
+func (p *Process) Stop() {
+	_ = p.Kill() // An error means that the process has already exited.
+	p.Wait()
+}
 
 // Pause sends SIGSTOP.
 func (p *Process) Pause() error { return p.sendSignal(pauseSignal) }

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -50,7 +49,7 @@ type ServerOptions struct {
 	AccessLogDirectory string
 }
 
-// Server is a bkv-fileserver process on a loopback port. Kill, Pause and Resume come from Process.
+// Server is a bkv-fileserver process on a loopback port. Stop, Pause and Resume come from Process.
 // Changes to ServerOptions take effect at Restart, which must not run concurrently with other methods.
 type Server struct {
 	*Process
@@ -87,7 +86,7 @@ func (e *Environment) StartServer(name string, options ServerOptions) (*Server, 
 	if err := s.start(); err != nil {
 		return nil, err
 	}
-	e.AddCleanup(s.Stop)
+	e.AddCleanup(func() { s.Stop() }) // Restart replaces the process.
 	return s, nil
 }
 
@@ -153,12 +152,6 @@ func (s *Server) start() error {
 // GetAddress returns the HOST:PORT on which the server listens.
 func (s *Server) GetAddress() string { return s.address }
 
-// Stop kills the server, if it is running, and waits for its exit.
-func (s *Server) Stop() {
-	_ = s.Kill() // An error means that the process has already exited.
-	s.Wait()
-}
-
 // Restart kills the server, if it is running, and starts it again on the same port with a new seed.
 func (s *Server) Restart(ctx context.Context) error {
 	s.Stop()
@@ -169,17 +162,9 @@ func (s *Server) Restart(ctx context.Context) error {
 
 // GetCPUTime returns the CPU time of the current server process. Without /proc it is 0 until exit.
 func (s *Server) GetCPUTime() time.Duration {
-	select {
-	case <-s.Done():
+	if s.HasExited() {
 		return s.result.CPUTime
-	default:
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", s.command.Process.Pid))
-	fields := strings.Fields(string(status[strings.LastIndexByte(string(status), ')')+1:]))
-	if len(fields) < 13 {
-		return 0
-	}
-	userTicks, _ := strconv.ParseInt(fields[11], 10, 64)
-	systemTicks, _ := strconv.ParseInt(fields[12], 10, 64)
-	return time.Duration(userTicks+systemTicks) * 10 * time.Millisecond
+	status, _ := ReadProcessStatus(s.command.Process.Pid)
+	return status.CPUTime
 }

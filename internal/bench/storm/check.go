@@ -11,17 +11,47 @@ import (
 	"github.com/cuvela/bkv/internal/bench"
 )
 
-// checkHeads requires that the server at url alone lists the head of each of labs. It runs after
-// every phase, because a later push would upload a lost commit again and hide the loss.
-func (s *storm) checkHeads(ctx context.Context, url string, labs []*lab) error {
-	if s.SharedBranch != "" {
-		return checkClone(ctx, s.environment.NewClient("check-shared"), url, labs, "", "--lazy")
+// checkAnswers requires that each saved push is on both servers, and each partial push on the server
+// that did not fail. It runs after every phase, because a later push would upload a lost commit again
+// and hide the loss.
+func (b *build) checkAnswers(ctx context.Context, samples []Sample) error {
+	return bench.RunParallel(ctx, len(b.urls), len(b.urls), func(ctx context.Context, serverIndex int) error {
+		var saved []*lab
+		for index, sample := range samples {
+			isPartial := sample.ExitCode == bench.ExitPartial && !sample.IsFalsePartial
+			isOnSurvivor := isPartial && b.ServerFault != "" && serverIndex != b.FaultyServer
+			if sample.ExitCode == bench.ExitOK || isOnSurvivor {
+				saved = append(saved, b.labs[index])
+			}
+		}
+		if len(saved) == 0 {
+			return nil
+		}
+		if b.ServerFault == faultExternal {
+			// The operator may not have restored the server yet.
+			err := bench.WaitUntil(ctx, completionTimeout, func() error {
+				_, err := b.listRefs(ctx, b.urls[serverIndex])
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return b.checkHeads(ctx, serverIndex, saved)
+	})
+}
+
+func (b *build) listRefs(ctx context.Context, url string) ([]bench.Report, error) {
+	return b.newClient(".").List(ctx, "ls-remote", url)
+}
+
+// checkHeads requires that one server alone lists the head of each of labs.
+func (b *build) checkHeads(ctx context.Context, serverIndex int, labs []*lab) error {
+	url := b.urls[serverIndex]
+	if b.SharedBranch != "" {
+		return checkClone(ctx, b.newClient(fmt.Sprint("check-", serverIndex)), url, labs, "", "--lazy")
 	}
-	result, err := s.environment.RunBKV(ctx, "--json", "ls-remote", url)
-	if err != nil {
-		return err
-	}
-	refs, err := bench.DecodeJSONLines[bench.Report](result.Stdout)
+	refs, err := b.listRefs(ctx, url)
 	if err != nil {
 		return err
 	}
@@ -37,25 +67,27 @@ func (s *storm) checkHeads(ctx context.Context, url string, labs []*lab) error {
 	return nil
 }
 
-// checkData clones every branch from each server alone, and compares every commit and value.
-func (s *storm) checkData(ctx context.Context) error {
+// finishRun clones every branch from each server alone, and compares every commit and value.
+func (b *build) finishRun(ctx context.Context) error {
 	groupSize := 1
-	if s.SharedBranch != "" {
-		groupSize = len(s.labs)
+	if b.SharedBranch != "" {
+		groupSize = len(b.labs)
 	}
-	err := bench.RunParallel(ctx, len(s.labs)/groupSize*len(s.urls), s.getConcurrency(), func(ctx context.Context, index int) error {
-		labs := s.labs[index/len(s.urls)*groupSize:][:groupSize]
-		return checkClone(ctx, s.environment.NewClient(fmt.Sprint("check-", index)), s.urls[index%len(s.urls)], labs, s.Prefix)
+	cloneCount := len(b.labs) / groupSize * len(b.urls)
+	err := bench.RunParallel(ctx, cloneCount, getConcurrency(), func(ctx context.Context, index int) error {
+		labs := b.labs[index/len(b.urls)*groupSize:][:groupSize]
+		return checkClone(ctx, b.newClient(fmt.Sprint("check-", index)), b.urls[index%len(b.urls)], labs, b.Prefix)
 	})
 	if err != nil {
 		return err
 	}
 	var commitCount, valueCount int
-	for _, lab := range s.labs {
+	for _, lab := range b.labs {
 		commitCount += len(lab.commits)
 		valueCount += len(lab.digests)
 	}
-	s.environment.Printf("check: %d commits and %d values are on each of %d servers, 0 lost\n", commitCount, valueCount, len(s.urls))
+	b.environment.Printf("check %s: %d commits and %d values are on each of %d servers, 0 lost\n",
+		b.phase, commitCount, valueCount, len(b.urls))
 	return nil
 }
 

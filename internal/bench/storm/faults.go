@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,28 +13,40 @@ import (
 
 // Values of Sample.Fault.
 const (
-	signalKilled = "killed"
-	signalPaused = "paused"
+	signalKilled         = "killed"
+	signalPaused         = "paused"
+	connectionReset      = "reset"
+	connectionBlackHoled = "black-holed"
 )
 
 // faultInjector applies the faults of Options to one phase. A nil faultInjector applies none.
 type faultInjector struct {
-	*storm
+	*build
 	// typicalDuration is the median duration of a push without these faults.
 	typicalDuration time.Duration
 	releasePort     func()
 }
 
 func (f *faultInjector) setStallRate(ctx context.Context, rate float64) error {
-	for _, server := range f.servers {
-		if server.Link.StallRate != rate {
-			server.Link.StallRate = rate
-			if err := server.Restart(ctx); err != nil {
+	for _, candidate := range f.servers {
+		httpServer, isHTTP := candidate.(*bench.Server)
+		if isHTTP && httpServer.Link.StallRate != rate {
+			httpServer.Link.StallRate = rate
+			if err := httpServer.Restart(ctx); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// getServerFault returns the server fault to apply.
+func (f *faultInjector) getServerFault() string {
+	if f.ServerFault == faultSilent && f.Warm {
+		// Stopping the server would reset the warm connections, which a silent server does not do.
+		return faultPaused
+	}
+	return f.ServerFault
 }
 
 // prepareServers applies the server faults that precede the release.
@@ -44,7 +57,7 @@ func (f *faultInjector) prepareServers(ctx context.Context) (err error) {
 	if err := f.setStallRate(ctx, f.Link.StallRate); err != nil {
 		return err
 	}
-	switch f.ServerFault {
+	switch f.getServerFault() {
 	case faultDead:
 		f.servers[f.FaultyServer].Stop()
 	case faultSilent:
@@ -56,6 +69,17 @@ func (f *faultInjector) prepareServers(ctx context.Context) (err error) {
 	return err
 }
 
+// failServerAtPeak applies the server faults that follow the release.
+func (f *faultInjector) failServerAtPeak() {
+	time.Sleep(f.typicalDuration / 2)
+	switch f.getServerFault() {
+	case faultDying:
+		f.servers[f.FaultyServer].Stop()
+	case faultSilentAtPeak:
+		_ = f.servers[f.FaultyServer].Pause() // It fails only if the server has exited, which Resume reports.
+	}
+}
+
 func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 	if f == nil {
 		return nil
@@ -63,10 +87,11 @@ func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 	if f.releasePort != nil {
 		f.releasePort()
 	}
-	if f.ServerFault == faultPaused {
+	switch f.getServerFault() {
+	case faultPaused, faultSilentAtPeak:
 		// The requests in its socket buffers are now applied, long after their senders exited.
 		err = f.servers[f.FaultyServer].Resume()
-	} else if f.failsOwnServer() {
+	case faultDead, faultSilent, faultDying:
 		err = f.servers[f.FaultyServer].Restart(ctx)
 	}
 	if err != nil {
@@ -75,46 +100,83 @@ func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 	return f.setStallRate(ctx, 0)
 }
 
-// injectSignals signals random processes during their push, and kills a dying server. It resumes
-// paused processes after all others have exited, and returns the signal that each process received.
-func (f *faultInjector) injectSignals(ctx context.Context, processes []*bench.Process) []string {
-	signals := make([]string, len(processes))
+// injectFaults applies the faults that follow the release of processes. It returns the value of
+// Sample.Fault for each process.
+func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Process) []string {
+	faults := make([]string, len(processes))
 	if f == nil {
-		return signals
+		return faults
 	}
 	var group sync.WaitGroup
-	if f.ServerFault == faultDying {
-		group.Go(func() {
-			time.Sleep(f.typicalDuration / 2)
-			f.servers[f.FaultyServer].Stop()
-		})
-	}
-	random := bench.NewRandom(f.Seed, fmt.Sprint("signals ", f.phaseCount))
-	killCount := int(math.Round(f.KillRate * float64(len(processes))))
-	victimCount := min(len(processes), killCount+int(math.Round(f.PauseRate*float64(len(processes)))))
-	for rank, index := range random.Perm(len(processes))[:victimCount] {
+	group.Go(f.failServerAtPeak)
+	random := bench.NewRandom(f.Seed, fmt.Sprint("faults ", f.Prefix, f.phaseCount))
+	for index, fault := range f.chooseFaults(random) {
+		if fault == "" {
+			continue
+		}
 		delay := time.Duration((0.1 + 0.8*random.Float64()) * float64(f.typicalDuration))
+		serverIndex := random.IntN(len(f.urls))
 		group.Go(func() {
 			time.Sleep(delay)
-			// A signal fails only if the push has already exited.
-			if rank < killCount && processes[index].Kill() == nil {
-				signals[index] = signalKilled
-			} else if rank >= killCount && processes[index].Pause() == nil {
-				signals[index] = signalPaused
+			if injectFault(fault, processes[index], f.labs[index], serverIndex) {
+				faults[index] = fault
 			}
 		})
 	}
 	group.Wait()
+	f.resumeProcesses(ctx, processes, faults)
+	return faults
+}
+
+// chooseFaults returns the intended fault of each lab, or "". A signal replaces a connection fault.
+func (f *faultInjector) chooseFaults(random *rand.Rand) []string {
+	faults := make([]string, len(f.labs))
+	connectionFaults := []string{connectionReset, connectionBlackHoled}
+	offset := random.IntN(len(connectionFaults))
+	for index := range f.getConnectionFaultCount() {
+		faults[index] = connectionFaults[(offset+index)%len(connectionFaults)]
+	}
+	killCount := int(math.Round(f.KillRate * float64(len(faults))))
+	pauseCount := int(math.Round(f.PauseRate * float64(len(faults))))
+	for rank, index := range random.Perm(len(faults)) {
+		if rank < killCount {
+			faults[index] = signalKilled
+		} else if rank < killCount+pauseCount {
+			faults[index] = signalPaused
+		}
+	}
+	return faults
+}
+
+// injectFault applies fault to the push of lab, and reports whether its process was still running.
+func injectFault(fault string, process *bench.Process, lab *lab, serverIndex int) bool {
+	if process.HasExited() {
+		return false
+	}
+	switch fault {
+	case signalKilled:
+		return process.Kill() == nil
+	case signalPaused:
+		return process.Pause() == nil
+	case connectionReset:
+		lab.proxies[serverIndex].KillConnections()
+	case connectionBlackHoled:
+		lab.proxies[serverIndex].DropTraffic()
+	}
+	return true
+}
+
+// resumeProcesses resumes the paused processes, Options.PauseDuration after all others have exited.
+func (f *faultInjector) resumeProcesses(ctx context.Context, processes []*bench.Process, faults []string) {
 	for index, process := range processes {
-		if signals[index] != signalPaused {
+		if faults[index] != signalPaused {
 			process.Wait()
 		}
 	}
 	_ = bench.Sleep(ctx, f.PauseDuration) // Cancellation kills the processes, and the caller reports it.
 	for index, process := range processes {
-		if signals[index] == signalPaused {
+		if faults[index] == signalPaused {
 			_ = process.Resume() // An error means that the process exited before the pause took effect.
 		}
 	}
-	return signals
 }

@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/transport"
@@ -21,34 +20,72 @@ const FloorCommand = "storm-floor"
 
 const floorTimeout = 2 * time.Minute
 
-// RunFloor is the whole of one floor process. args are a local file, a path on the servers, and the
-// servers' URLs. It appends the file to every server concurrently, and retries without delay.
+// The first argument of RunFloor.
+const (
+	floorCold = "cold"
+	floorWarm = "warm"
+)
+
+// RunFloor is the whole of one floor process. args are floorCold or floorWarm, a local file, a path on the
+// servers, and the servers' URLs. It appends the file to every server concurrently, and retries without
+// delay. A warm process first logs in, and then waits at the gate.
 func RunFloor(args []string) error {
-	if len(args) < 3 {
-		return fmt.Errorf("usage: %s FILE PATH URL", FloorCommand)
+	if len(args) < 4 {
+		return fmt.Errorf("usage: %s cold|warm FILE PATH URL", FloorCommand)
 	}
-	payload, err := os.ReadFile(args[0])
+	mode, payloadPath, remotePath, urls := args[0], args[1], args[2], args[3:]
+	servers, err := openTransports(urls, os.Getenv)
+	if err != nil {
+		return err
+	}
+	if mode == floorWarm {
+		err := sendToServers(context.Background(), servers, func(ctx context.Context, server transport.Transport) error {
+			_, err := server.Stat(ctx, path.Dir(remotePath))
+			return err
+		})
+		if err := errors.Join(err, waitAtGate()); err != nil {
+			return err
+		}
+	}
+	return appendPayload(servers, payloadPath, remotePath)
+}
+
+// appendPayload appends a local file to each of servers, and prints the counters as "bkv --json" does.
+func appendPayload(servers []transport.Transport, payloadPath, remotePath string) error {
+	payload, err := os.ReadFile(payloadPath)
 	if err != nil {
 		return err
 	}
 	var requestCount atomic.Int64
-	var group errgroup.Group
-	for _, serverURL := range args[2:] {
-		group.Go(func() error {
-			server, err := bench.OpenTransport(serverURL, os.Getenv)
-			if err != nil {
-				return err
-			}
-			return retryRequest(context.Background(), func(ctx context.Context) error {
-				requestCount.Add(1)
-				return server.Append(ctx, args[1], payload)
-			})
-		})
-	}
-	err = group.Wait()
-	serverCount := len(args) - 2
-	fmt.Printf("{\"request_count\":%d,\"retry_count\":%d,\"data_bytes\":%d}\n", requestCount.Load(), requestCount.Load()-int64(serverCount), len(payload)*serverCount)
+	err = sendToServers(context.Background(), servers, func(ctx context.Context, server transport.Transport) error {
+		requestCount.Add(1)
+		return server.Append(ctx, remotePath, payload)
+	})
+	fmt.Printf(`{"request_count":%d,"retry_count":%d,"data_bytes":%d}`+"\n",
+		requestCount.Load(), requestCount.Load()-int64(len(servers)), len(payload)*len(servers))
 	return err
+}
+
+// openTransports performs no I/O: each transport connects on first use.
+func openTransports(urls []string, getVariable func(name string) string) ([]transport.Transport, error) {
+	var servers []transport.Transport
+	for _, url := range urls {
+		server, err := bench.OpenTransport(url, getVariable)
+		if err != nil {
+			return nil, err
+		}
+		servers = append(servers, server)
+	}
+	return servers, nil
+}
+
+type serverRequest func(ctx context.Context, server transport.Transport) error
+
+// sendToServers sends request to all servers concurrently, with retries.
+func sendToServers(ctx context.Context, servers []transport.Transport, request serverRequest) error {
+	return bench.RunParallel(ctx, len(servers), len(servers), func(ctx context.Context, index int) error {
+		return retryRequest(ctx, func(ctx context.Context) error { return request(ctx, servers[index]) })
+	})
 }
 
 // retryRequest repeats request while its error is transient, for at most floorTimeout.
@@ -67,63 +104,99 @@ func retryRequest(ctx context.Context, request func(context.Context) error) erro
 	}
 }
 
-// getFloorDirectory returns the directory on the servers that receives this run's floor appends.
-func (s *storm) getFloorDirectory() string {
-	return fmt.Sprintf("floor-%x", bench.NewRandom(s.Seed, s.Prefix).Uint64())
+// floor is a program that sends the stored bytes of each push as one synced append, with no protocol.
+// Each pusher appends to its own file, as it does to its own pack.
+type floor struct {
+	*storm
+	executable string
 }
 
-func (s *storm) getFloorPath(round, index int) string {
-	return fmt.Sprintf("%s/%d-%d", s.getFloorDirectory(), round, index)
+// getRemoteDirectory returns the directory on the servers that receives this run's appends.
+func (f *floor) getRemoteDirectory() string {
+	return fmt.Sprintf("floor-%x", bench.NewRandom(f.Seed, f.Prefix).Uint64())
 }
 
-func (s *storm) newFloorCommands(ctx context.Context, round int) ([]*exec.Cmd, error) {
-	executable, err := os.Executable()
+func (f *floor) getRemotePath(index int) string {
+	return fmt.Sprintf("%s/%d", f.getRemoteDirectory(), index)
+}
+
+func (f *floor) getPayloadPath(index int) string {
+	return f.environment.GetPath(phaseFloor, fmt.Sprint(index))
+}
+
+// sendUntimed sends request to every server, on connections that it then closes.
+func (f *floor) sendUntimed(ctx context.Context, request serverRequest) error {
+	servers, err := openTransports(f.URLs, f.environment.GetVariable)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	commands := make([]*exec.Cmd, len(s.labs))
-	for index, lab := range s.labs {
-		args := append([]string{FloorCommand, lab.getPayloadPath(), s.getFloorPath(round, index)}, s.urls...)
-		commands[index] = s.environment.NewCommand(ctx, executable, args...)
+	for _, server := range servers {
+		defer server.Close()
 	}
-	return commands, nil
+	return sendToServers(ctx, servers, request)
 }
 
-// applyToServers sends request for each index below count to every server. An error that matches
-// ignored means that an earlier attempt was applied.
-func (s *storm) applyToServers(ctx context.Context, count int, ignored error, request func(context.Context, transport.Transport, int) error) error {
-	return bench.RunParallel(ctx, len(s.urls), len(s.urls), func(ctx context.Context, serverIndex int) error {
-		server, err := bench.OpenTransport(s.urls[serverIndex], s.environment.GetVariable)
+// ignoreError returns nil if err matches ignored, which means that an earlier attempt was applied.
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}
+
+func (f *floor) createClients(ctx context.Context) (err error) {
+	if f.executable, err = os.Executable(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(f.environment.GetPath(phaseFloor), 0o777); err != nil {
+		return err
+	}
+	return f.sendUntimed(ctx, func(ctx context.Context, server transport.Transport) error {
+		return ignoreError(server.Mkdir(ctx, f.getRemoteDirectory()), fs.ErrExist)
+	})
+}
+
+func (f *floor) runRound(ctx context.Context, round int) error {
+	err := f.runForEachPusher(ctx, func(_ context.Context, index int) error {
+		payload, err := os.Create(f.getPayloadPath(index))
 		if err != nil {
 			return err
 		}
-		defer server.Close()
-		return bench.RunParallel(ctx, count, 64, func(ctx context.Context, index int) error {
-			err := retryRequest(ctx, func(ctx context.Context) error { return request(ctx, server, index) })
-			if errors.Is(err, ignored) {
-				return nil
-			}
-			return err
-		})
-	})
-}
-
-func (s *storm) createFloorDirectory(ctx context.Context) error {
-	return s.applyToServers(ctx, 1, fs.ErrExist, func(ctx context.Context, server transport.Transport, _ int) error {
-		return server.Mkdir(ctx, s.getFloorDirectory())
-	})
-}
-
-// deleteFloorFiles deletes the appends of all rounds, and their directory. It runs after the last
-// round, because on some file systems a recent deletion slows the creation of files.
-func (s *storm) deleteFloorFiles(ctx context.Context) error {
-	err := s.applyToServers(ctx, s.RoundCount*len(s.labs), fs.ErrNotExist, func(ctx context.Context, server transport.Transport, index int) error {
-		return server.Delete(ctx, s.getFloorPath(1+index/len(s.labs), index%len(s.labs)))
+		_, err = f.getBatch(round, false).writeStoredValues(payload, f.getLabName(index))
+		return errors.Join(err, payload.Close())
 	})
 	if err != nil {
 		return err
 	}
-	return s.applyToServers(ctx, 1, fs.ErrNotExist, func(ctx context.Context, server transport.Transport, _ int) error {
-		return server.Delete(ctx, s.getFloorDirectory())
+	newCommand := func(index int) *exec.Cmd { return f.newAppendCommand(ctx, index) }
+	_, err = f.timePhase(ctx, phase{round: round, name: phaseFloor, newCommand: newCommand})
+	return err
+}
+
+func (f *floor) newAppendCommand(ctx context.Context, index int) *exec.Cmd {
+	newCommand := func(mode string) *exec.Cmd {
+		args := append([]string{FloorCommand, mode, f.getPayloadPath(index), f.getRemotePath(index)}, f.URLs...)
+		return f.environment.NewCommand(ctx, f.executable, args...)
+	}
+	if f.Warm {
+		return newCommand(floorWarm)
+	}
+	return addGateWait(newCommand(floorCold))
+}
+
+// finishRun deletes the appended files and their directory.
+func (f *floor) finishRun(ctx context.Context) error {
+	return f.sendUntimed(ctx, func(ctx context.Context, server transport.Transport) error {
+		deletePath := func(ctx context.Context, remotePath string) error {
+			err := retryRequest(ctx, func(ctx context.Context) error { return server.Delete(ctx, remotePath) })
+			return ignoreError(err, fs.ErrNotExist)
+		}
+		err := f.runForEachPusher(ctx, func(ctx context.Context, index int) error {
+			return deletePath(ctx, f.getRemotePath(index))
+		})
+		if err != nil {
+			return err
+		}
+		return deletePath(ctx, f.getRemoteDirectory())
 	})
 }

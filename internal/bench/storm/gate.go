@@ -1,7 +1,7 @@
 package storm
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,62 +12,87 @@ import (
 	"github.com/cuvela/bkv/internal/bench"
 )
 
-// gateScript reports readiness on descriptor 3, blocks until stdin is closed, then replaces itself
-// with its arguments. The fork is therefore outside the timed interval, and the exec is inside it.
-const gateScript = `echo >&3; read line; exec "$@" 3>&-`
+const shellPath = "/bin/sh"
 
-// releaseTogether creates one blocked process for each command, waits until startTime (which may be
-// zero), and releases all of them with one close of a pipe. It returns the time of the release.
-func releaseTogether(ctx context.Context, commands []*exec.Cmd, startTime time.Time) ([]*bench.Process, time.Time, error) {
-	shell, err := exec.LookPath("sh")
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	gateReader, gateWriter, err := os.Pipe()
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	defer gateReader.Close()
-	defer gateWriter.Close()
-	readyReader, readyWriter, err := os.Pipe()
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	defer readyReader.Close()
-
-	processes := make([]*bench.Process, len(commands))
-	for index, command := range commands {
-		command.Args = append([]string{"sh", "-c", gateScript, "sh", command.Path}, command.Args[1:]...)
-		command.Path, command.Stdin, command.ExtraFiles = shell, gateReader, []*os.File{readyWriter}
-		processes[index] = bench.StartProcess(command)
-	}
-	readyWriter.Close()
-	if err = waitUntilReady(ctx, processes, readyReader, startTime); err != nil {
-		for _, process := range processes {
-			_ = process.Kill() // An error means that the process is not running.
-			process.Wait()
-		}
-		return nil, time.Time{}, err
-	}
-	// The deferred close of gateWriter is the release.
-	return processes, time.Now(), nil
+// gate holds started processes until one close of a pipe releases them all. A process waits at the gate
+// by writing one byte to descriptor 3, closing that descriptor, and reading stdin to its end.
+type gate struct {
+	processes []*bench.Process
+	writer    *os.File
 }
 
-func waitUntilReady(ctx context.Context, processes []*bench.Process, ready io.Reader, startTime time.Time) error {
-	for _, process := range processes {
-		select {
-		case <-process.Done():
-			return fmt.Errorf("start %d processes: %w", len(processes), process.Wait().Err())
-		default:
-		}
+// addGateWait wraps command in a shell that waits at the gate. The fork is therefore outside the
+// timed interval, and the exec is inside it.
+func addGateWait(command *exec.Cmd) *exec.Cmd {
+	const script = `echo >&3; exec 3>&-; read line; exec "$@"`
+	command.Args = append([]string{"sh", "-c", script, "sh", command.Path}, command.Args[1:]...)
+	command.Path = shellPath
+	return command
+}
+
+// waitAtGate makes the current process wait at the gate of its parent.
+func waitAtGate() error {
+	ready := os.NewFile(3, "gate")
+	_, err := ready.WriteString("\n")
+	if err := errors.Join(err, ready.Close()); err != nil {
+		return err
 	}
-	if _, err := io.ReadFull(ready, make([]byte, len(processes))); err != nil {
-		return fmt.Errorf("start %d processes: %w", len(processes), err)
+	_, err = io.ReadAll(os.Stdin)
+	return err
+}
+
+// startAtGate starts commands, and returns once they all wait at the gate and the disks are synced.
+func startAtGate(commands []*exec.Cmd) (*gate, error) {
+	readyReader, readyWriter, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer readyReader.Close()
+	defer readyWriter.Close()
+	gateReader, gateWriter, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer gateReader.Close()
+
+	g := &gate{writer: gateWriter}
+	for _, command := range commands {
+		command.Stdin = gateReader
+		command.ExtraFiles = []*os.File{readyWriter}
+		g.processes = append(g.processes, bench.StartProcess(command))
+	}
+	readyWriter.Close()
+	if _, err := io.ReadFull(readyReader, make([]byte, len(commands))); err != nil {
+		err = errors.Join(err, checkRunning(g.processes...))
+		g.killProcesses()
+		return nil, fmt.Errorf("start %d processes: %w", len(commands), err)
 	}
 	bench.SyncDisks()
 	runtime.GC()
-	if !startTime.IsZero() && time.Now().After(startTime) {
-		return fmt.Errorf("ready %v after the scheduled start; increase --start-time or --phase-interval", time.Since(startTime).Round(time.Millisecond))
+	return g, nil
+}
+
+// releaseProcesses opens the gate, and returns the time at which it did.
+func (g *gate) releaseProcesses() time.Time {
+	start := time.Now()
+	g.writer.Close()
+	return start
+}
+
+func (g *gate) killProcesses() {
+	for _, process := range g.processes {
+		process.Stop()
 	}
-	return bench.Sleep(ctx, time.Until(startTime))
+	g.writer.Close()
+}
+
+// checkRunning returns an error that describes the first of processes that has exited.
+func checkRunning(processes ...*bench.Process) error {
+	for _, process := range processes {
+		if process.HasExited() {
+			result := process.Wait()
+			return fmt.Errorf("%v exited early, with code %d: %.500s", result.Args, result.ExitCode, result.Stderr)
+		}
+	}
+	return nil
 }

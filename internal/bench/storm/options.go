@@ -1,111 +1,197 @@
-// Package storm measures many bkv processes that push at the same moment, beside a floor that sends
-// the same bytes with no protocol, and then checks from each server alone that nothing was lost.
+// Package storm measures many bkv processes that push at the same moment, and then checks from each
+// server alone that nothing was lost. The same run can time another build of bkv, git, and a floor
+// that sends the same bytes with no protocol.
 package storm
 
 import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/sshtest"
 )
 
 // Values of Options.ServerFault.
 const (
-	faultDead     = "dead"
-	faultSilent   = "silent"
-	faultPaused   = "paused"
-	faultDying    = "dying"
-	faultExternal = "external"
+	faultDead         = "dead"
+	faultSilent       = "silent"
+	faultPaused       = "paused"
+	faultDying        = "dying"
+	faultSilentAtPeak = "silent-at-peak"
+	faultExternal     = "external"
+)
+
+var serverFaults = []string{faultDead, faultSilent, faultPaused, faultDying, faultSilentAtPeak, faultExternal}
+
+// The small push: smallValueCount new values whose sizes average smallValueSize bytes.
+const (
+	smallValueCount = 3
+	smallValueSize  = 2000
 )
 
 // Options configure a storm. AddFlags describes each field and sets its default.
 type Options struct {
 	PusherCount, RoundCount            int
 	CommitCount, ValueCount, ValueSize int
+	Small, Warm                        bool
+	SharedBranch                       string
+	Lazy                               bool
 	Seed                               uint64
-	Link                               bench.Link
-	SkipFloor                          bool
 
-	SharedBranch string
-	Lazy         bool
+	SkipFloor, Git bool
+	BaselinePath   string
 
-	KillRate, PauseRate float64
-	PauseDuration       time.Duration
-	ServerFault         string
-	FaultyServer        int
-
-	SFTP, Git          bool
-	ConnectionLifetime time.Duration
-	ServerRoots, URLs  []string
-	Prefix             string
-	StartTime          int64
-	PhaseInterval      time.Duration
+	HTTP, SFTP         bool
+	Link               bench.Link
+	ServerRoots        []string
 	AccessLogDirectory string
-	ResultsPath        string
+
+	KillRate, PauseRate, ConnectionFaultRate float64
+	PauseDuration, ConnectionLifetime        time.Duration
+	ServerFault                              string
+	FaultyServer                             int
+
+	URLs, BaselineURLs, GitURLs []string
+	Prefix                      string
+	StartTime                   int64
+	PhaseInterval               time.Duration
+	ResultsPath                 string
+
+	flags *pflag.FlagSet
 }
 
 // AddFlags defines the command-line flags, and sets every field to its default.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	o.flags = flags
+	o.addWorkloadFlags(flags)
+	o.addServerFlags(flags)
+	o.addFaultFlags(flags)
+	o.addDistributionFlags(flags)
+}
+
+func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.PusherCount, "pushers", 300, "number of processes that push at once")
 	flags.IntVar(&o.RoundCount, "rounds", 3, "number of rounds; each pushes new data from the same clones")
 	flags.IntVar(&o.CommitCount, "commits", 1, "commits in each push")
 	flags.IntVar(&o.ValueCount, "values", bench.StandardValueCount, "new values in each commit")
 	flags.IntVar(&o.ValueSize, "value-size", bench.StandardValueSize, "mean size of a value in bytes")
+	flags.BoolVar(&o.Small, "small", false, "push 3 values of 2 KB")
+	flags.BoolVar(&o.Warm, "warm", false, `log in before the timed phases; a build needs "bkv agent" for that`)
+	flags.StringVar(&o.SharedBranch, "shared-branch", "",
+		`run "bkv sync" on this one branch, instead of a push to a branch for each pusher`)
+	flags.BoolVar(&o.Lazy, "lazy", false, "use lazy clones")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the faults (0: random)")
+	flags.BoolVar(&o.SkipFloor, "no-floor", false, "do not measure the floor")
+	flags.BoolVar(&o.Git, "git", false, "also push the same values with git, to both servers concurrently")
+	flags.StringVar(&o.BaselinePath, "baseline", "", "path of another bkv, which is timed alternately with --bkv")
+}
+
+func (o *Options) addServerFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&o.SFTP, "sftp", false, "push to two OpenSSH servers (default where sshd is installed)")
+	flags.BoolVar(&o.HTTP, "http", false, "push to two bkv-fileserver processes")
 	o.Link = bench.GetStandardLink()
 	o.Link.AddFlags(flags)
-	flags.BoolVar(&o.SkipFloor, "no-floor", false, "do not measure the floor")
-	flags.StringVar(&o.SharedBranch, "shared-branch", "", "run \"bkv sync\" on this one branch, instead of a push to a branch for each pusher")
-	flags.BoolVar(&o.Lazy, "lazy", false, "use lazy clones")
+	flags.StringSliceVar(&o.ServerRoots, "server-roots", nil,
+		"serve the existing remote in these directories; the run adds its pushes to it")
+	flags.StringVar(&o.AccessLogDirectory, "access-log", "", "with --http, directory for the servers' access logs")
+}
+
+func (o *Options) addFaultFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.KillRate, "kill-rate", 0, "fraction of pushers that get SIGKILL during the push")
 	flags.Float64Var(&o.PauseRate, "pause-rate", 0, "fraction of pushers that get SIGSTOP during the push")
 	flags.DurationVar(&o.PauseDuration, "pause", 0, "how long paused pushers stay paused after the others have exited")
-	flags.StringVar(&o.ServerFault, "server-fault", "", "one server is dead, silent (drops packets), paused, dying (killed at the peak), or external (failed by the operator)")
+	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0,
+		"fraction of pushers that have one SSH connection reset or black-holed during the push")
+	flags.DurationVar(&o.ConnectionLifetime, "connection-lifetime", 0,
+		"reset each SSH connection after a random time with this mean")
+	flags.StringVar(&o.ServerFault, "server-fault", "", "failure of one server: "+strings.Join(serverFaults, ", "))
 	flags.IntVar(&o.FaultyServer, "faulty-server", 0, "index of the server that fails: 0 or 1")
-	flags.BoolVar(&o.SFTP, "sftp", false, "push to two OpenSSH servers, through a proxy that applies --latency and --bandwidth")
-	flags.BoolVar(&o.Git, "git", false, "with --sftp, also push the same values with git to the first sshd")
-	flags.DurationVar(&o.ConnectionLifetime, "connection-lifetime", 0, "with --sftp, reset each connection after a random time with this mean")
-	flags.StringSliceVar(&o.ServerRoots, "server-roots", nil, "serve the existing remote in these directories; the run adds its pushes to it")
+}
+
+func (o *Options) addDistributionFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.URLs, "urls", nil, "push to the existing remote at these URLs, and start no server")
+	flags.StringSliceVar(&o.BaselineURLs, "baseline-urls", nil, "with --urls, the existing remote for --baseline")
+	flags.StringSliceVar(&o.GitURLs, "git-urls", nil, "with --urls, the existing repositories for --git")
 	flags.StringVar(&o.Prefix, "prefix", "", "prefix of the pushers' branches and keys (default: lab/SEED-)")
-	flags.Int64Var(&o.StartTime, "start-time", 0, "Unix time of the first timed phase, to start together with other machines")
-	flags.DurationVar(&o.PhaseInterval, "phase-interval", 20*time.Second, "with --start-time, time between the starts of timed phases")
-	flags.StringVar(&o.AccessLogDirectory, "access-log", "", "directory for the servers' access logs")
+	flags.Int64Var(&o.StartTime, "start-time", 0,
+		"Unix time of the first timed phase, to start together with other machines")
+	flags.DurationVar(&o.PhaseInterval, "phase-interval", 20*time.Second,
+		"with --start-time, time between the starts of timed phases")
 	flags.StringVar(&o.ResultsPath, "results", "", "file that receives one JSON line for each timed process")
 }
 
-func (o *Options) validate() error {
-	hasOwnServers := len(o.URLs) == 0 && !o.SFTP
+// applyDefaults sets the fields whose values follow from other flags, or from the installed programs.
+func (o *Options) applyDefaults() {
+	if o.Small {
+		o.ValueCount, o.ValueSize = smallValueCount, smallValueSize
+	}
+	if len(o.URLs) == 0 && !o.HTTP && !o.SFTP {
+		_, err := sshtest.FindSSHD()
+		o.SFTP = err == nil
+		o.HTTP = !o.SFTP
+	}
+}
+
+func (o *Options) validateRanges() error {
+	rates := []float64{o.KillRate, o.PauseRate, o.ConnectionFaultRate}
 	switch {
 	case min(o.PusherCount, o.RoundCount, o.CommitCount, o.ValueCount, o.ValueSize) < 1:
 		return errors.New("--pushers, --rounds, --commits, --values and --value-size must be at least 1")
-	case min(o.KillRate, o.PauseRate) < 0 || o.KillRate+o.PauseRate >= 1:
-		return errors.New("--kill-rate and --pause-rate must be at least 0, and their sum below 1")
-	case !slices.Contains([]string{"", faultDead, faultSilent, faultPaused, faultDying, faultExternal}, o.ServerFault):
-		return fmt.Errorf("--server-fault is %q; expected dead, silent, paused, dying or external", o.ServerFault)
+	case slices.Min(rates) < 0 || slices.Max(rates) > 1:
+		return errors.New("--kill-rate, --pause-rate and --connection-fault-rate must be between 0 and 1")
+	case o.KillRate+o.PauseRate >= 1:
+		return errors.New("the sum of --kill-rate and --pause-rate must be below 1")
+	case o.ServerFault != "" && !slices.Contains(serverFaults, o.ServerFault):
+		return fmt.Errorf("--server-fault is %q; expected one of %s", o.ServerFault, strings.Join(serverFaults, ", "))
 	case o.FaultyServer != 0 && o.FaultyServer != 1:
 		return fmt.Errorf("--faulty-server is %d; expected 0 or 1", o.FaultyServer)
-	case len(o.URLs) > 2 || len(o.ServerRoots) > 2:
-		return errors.New("--urls and --server-roots take one or two values")
-	case !hasOwnServers && len(o.ServerRoots) > 0, o.SFTP && len(o.URLs) > 0:
-		return errors.New("--urls, --server-roots and --sftp exclude each other")
-	case !hasOwnServers && (o.Link.StallRate > 0 || o.failsOwnServer() || o.AccessLogDirectory != ""):
-		return errors.New("--stall-rate, --server-fault and --access-log cannot be applied with --urls or --sftp")
-	case o.failsOwnServer() && len(o.ServerRoots) == 1:
-		return errors.New("--server-fault requires two servers")
-	case !o.SFTP && (o.Git || o.ConnectionLifetime > 0):
-		return errors.New("--git and --connection-lifetime require --sftp")
+	case max(len(o.URLs), len(o.BaselineURLs), len(o.GitURLs), len(o.ServerRoots)) > 2:
+		return errors.New("--urls, --baseline-urls, --git-urls and --server-roots take one or two values")
 	}
 	return nil
 }
 
-func (o *Options) failsOwnServer() bool { return o.ServerFault != "" && o.ServerFault != faultExternal }
+func (o *Options) validateCombinations() error {
+	isExternal := len(o.URLs) > 0
+	hasAnyFlag := func(names ...string) bool { return slices.ContainsFunc(names, o.flags.Changed) }
+	switch {
+	case o.Small && hasAnyFlag("values", "value-size"):
+		return errors.New("--small excludes --values and --value-size")
+	case o.HTTP && o.SFTP:
+		return errors.New("--http excludes --sftp")
+	case isExternal && (o.HTTP || o.SFTP || len(o.ServerRoots) > 0 || o.ConnectionLifetime > 0):
+		return errors.New("--urls excludes --http, --sftp, --server-roots and --connection-lifetime")
+	case !o.HTTP && hasAnyFlag("abort-rate", "lost-reply-rate", "stall-rate", "access-log"):
+		return errors.New("--abort-rate, --lost-reply-rate, --stall-rate and --access-log require --http")
+	case o.HTTP && (o.Git || o.ConnectionLifetime > 0 || o.ConnectionFaultRate > 0):
+		return errors.New("--git, --connection-lifetime and --connection-fault-rate require --sftp")
+	case o.ServerFault != "" && isExternal != (o.ServerFault == faultExternal):
+		return errors.New("--server-fault external requires --urls, and the other server faults exclude it")
+	case o.ServerFault != "" && len(o.ServerRoots)+len(o.URLs) == 1:
+		return errors.New("--server-fault requires two servers")
+	case o.BaselinePath != "" && len(o.ServerRoots) > 0:
+		return errors.New("--baseline excludes --server-roots")
+	case (isExternal && o.BaselinePath != "") != (len(o.BaselineURLs) > 0):
+		return errors.New("pass --baseline-urls if and only if you pass --baseline and --urls")
+	case (isExternal && o.Git) != (len(o.GitURLs) > 0):
+		return errors.New("pass --git-urls if and only if you pass --git and --urls")
+	case o.Git && o.SharedBranch != "":
+		return errors.New("--git excludes --shared-branch")
+	}
+	return nil
+}
 
-// hasControl reports whether each round also times a push without the injected faults.
-func (o *Options) hasControl() bool {
-	return o.KillRate > 0 || o.PauseRate > 0 || o.Link.StallRate > 0 || o.failsOwnServer()
+// hasFaults reports whether the run injects faults. Each round then also times a control push without them.
+func (o *Options) hasFaults() bool {
+	return max(o.KillRate, o.PauseRate, o.ConnectionFaultRate, o.Link.StallRate) > 0 || o.ServerFault != ""
+}
+
+// failsServerBeforeRelease reports whether one server is known to be down for the whole of a faulty phase.
+func (o *Options) failsServerBeforeRelease() bool {
+	return slices.Contains([]string{faultDead, faultSilent, faultPaused}, o.ServerFault)
 }

@@ -14,10 +14,12 @@ import (
 
 // The timed phases of a round.
 const (
-	phaseFloor   = "floor"
-	phaseGit     = "git"
-	phaseControl = "control"
-	phasePush    = "push"
+	phaseFloor           = "floor"
+	phaseGit             = "git"
+	phaseControl         = "control"
+	phasePush            = "push"
+	phaseBaselineControl = "baseline_control"
+	phaseBaseline        = "baseline"
 )
 
 // Sample describes one timed process. A results file holds one for each line.
@@ -29,8 +31,11 @@ type Sample struct {
 	Start    time.Time `json:"start"`
 	Seconds  float64   `json:"seconds"`
 	ExitCode int       `json:"exit_code"`
-	// Fault is "killed" or "paused" if the process received that signal before its exit.
+	// Fault is "killed" or "paused" if the process received that signal before its exit, and "reset"
+	// or "black-holed" if that was done to its connection to one server.
 	Fault string `json:"fault,omitempty"`
+	// IsFalsePartial is set if the process reported a partial push although both servers were up.
+	IsFalsePartial bool `json:"is_false_partial,omitempty"`
 	// Error is set if the process failed.
 	Error        string  `json:"error,omitempty"`
 	CPUSeconds   float64 `json:"cpu_seconds"`
@@ -42,11 +47,24 @@ type Sample struct {
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
 }
 
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+// addServerCPUTime divides seconds equally among the samples of one phase.
+func addServerCPUTime(samples []Sample, seconds float64) {
+	for index := range samples {
+		samples[index].ServerCPUSeconds += seconds / float64(len(samples))
+	}
+}
+
 // phaseSummary aggregates the samples of one phase of one round.
 type phaseSummary struct {
-	total                                  Sample
-	seconds                                []float64 // of the processes that neither failed nor got a signal
-	failureCount, faultCount, partialCount int
+	total   Sample
+	seconds []float64 // of the processes that neither failed nor got a signal
+
+	failureCount, partialCount, falsePartialCount int
+	signalCount, connectionFaultCount             int
 }
 
 func summarizePhase(samples []Sample) (summary phaseSummary) {
@@ -54,12 +72,17 @@ func summarizePhase(samples []Sample) (summary phaseSummary) {
 		switch {
 		case sample.Error != "":
 			summary.failureCount++
-		case sample.Fault != "":
-			summary.faultCount++
+		case sample.Fault == signalKilled || sample.Fault == signalPaused:
+			summary.signalCount++
 		default:
 			summary.seconds = append(summary.seconds, sample.Seconds)
 		}
-		if sample.ExitCode == bench.ExitPartial {
+		if sample.Fault == connectionReset || sample.Fault == connectionBlackHoled {
+			summary.connectionFaultCount++
+		}
+		if sample.IsFalsePartial {
+			summary.falsePartialCount++
+		} else if sample.ExitCode == bench.ExitPartial {
 			summary.partialCount++
 		}
 		summary.total.CPUSeconds += sample.CPUSeconds
@@ -74,13 +97,19 @@ func summarizePhase(samples []Sample) (summary phaseSummary) {
 
 func formatPhase(samples []Sample) string {
 	summary := summarizePhase(samples)
-	line := fmt.Sprintf("round %d %-7s n=%d p50=%.3f p99=%.3f max=%.3f failures=%d retries=%d requests=%d data_mb=%.1f index_mb=%.1f client_cpu=%.1f server_cpu=%.1f",
-		samples[0].Round, samples[0].Phase, len(samples),
-		bench.GetPercentile(summary.seconds, 50), bench.GetPercentile(summary.seconds, 99), bench.GetPercentile(summary.seconds, 100),
-		summary.failureCount, summary.total.RetryCount, summary.total.RequestCount,
-		float64(summary.total.DataBytes)/1e6, float64(summary.total.IndexBytes)/1e6, summary.total.CPUSeconds, summary.total.ServerCPUSeconds)
-	if summary.faultCount > 0 {
-		line += fmt.Sprintf(" signalled=%d", summary.faultCount)
+	seconds, total := summary.seconds, summary.total
+	line := fmt.Sprintf("round %d %-8s n=%d", samples[0].Round, samples[0].Phase, len(samples))
+	line += fmt.Sprintf(" p50=%.3f p99=%.3f max=%.3f",
+		bench.GetPercentile(seconds, 50), bench.GetPercentile(seconds, 99), bench.GetPercentile(seconds, 100))
+	line += fmt.Sprintf(" failures=%d false_partials=%d", summary.failureCount, summary.falsePartialCount)
+	line += fmt.Sprintf(" retries=%d requests=%d", total.RetryCount, total.RequestCount)
+	line += fmt.Sprintf(" data_mb=%.1f index_mb=%.1f", float64(total.DataBytes)/1e6, float64(total.IndexBytes)/1e6)
+	line += fmt.Sprintf(" client_cpu=%.1f server_cpu=%.2f", total.CPUSeconds, total.ServerCPUSeconds)
+	if summary.signalCount > 0 {
+		line += fmt.Sprintf(" signalled=%d", summary.signalCount)
+	}
+	if summary.connectionFaultCount > 0 {
+		line += fmt.Sprintf(" connection_faults=%d", summary.connectionFaultCount)
 	}
 	if summary.partialCount > 0 {
 		line += fmt.Sprintf(" partial=%d", summary.partialCount)
@@ -116,7 +145,7 @@ func formatSummary(samples []Sample) (string, error) {
 	failureCount := summarizePhase(samples).failureCount
 	line := fmt.Sprintf("summary rounds=%d failures=%d max=%.3f worst_p99=%.3f median_p99=%.3f",
 		len(percentiles[phasePush]), failureCount, slowest, bench.GetPercentile(percentiles[phasePush], 100), median)
-	for _, phase := range []string{phaseControl, phaseGit, phaseFloor} {
+	for _, phase := range []string{phaseControl, phaseBaseline, phaseBaselineControl, phaseGit, phaseFloor} {
 		if reference := bench.GetPercentile(percentiles[phase], 50); reference > 0 {
 			line += fmt.Sprintf(" %s_p99=%.3f %s_ratio=%.2f", phase, reference, phase, median/reference)
 		}
@@ -127,27 +156,53 @@ func formatSummary(samples []Sample) (string, error) {
 	return line, nil
 }
 
-// MergeResults prints one report for the results files of runs that started together.
-func MergeResults(output io.Writer, paths []string) error {
+// readResults decodes a file of JSON Lines, which must not be empty.
+func readResults[T any](path string) ([]T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	results, err := bench.DecodeJSONLines[T](data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(results) == 0 {
+		return nil, fmt.Errorf("%s has no results", path)
+	}
+	return results, nil
+}
+
+// getPhaseTimes returns the first release, the last release and the last exit among samples.
+func getPhaseTimes(samples []Sample) (firstStart, lastStart, end time.Time) {
+	var starts, ends []time.Time
+	for _, sample := range samples {
+		starts = append(starts, sample.Start)
+		ends = append(ends, sample.Start.Add(convertSeconds(sample.Seconds)))
+	}
+	compare := time.Time.Compare
+	return slices.MinFunc(starts, compare), slices.MaxFunc(starts, compare), slices.MaxFunc(ends, compare)
+}
+
+// MergeResults prints one report for the results files of runs that started together. cpuLogPaths
+// names the CPU log of each server, and may be empty.
+func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
 	var samples []Sample
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
+		decoded, err := readResults[Sample](path)
 		if err != nil {
 			return err
 		}
-		decoded, err := bench.DecodeJSONLines[Sample](data)
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		if len(decoded) == 0 {
-			return fmt.Errorf("%s has no results", path)
-		}
 		samples = append(samples, decoded...)
 	}
-	for _, group := range groupByPhase(samples) {
-		compareStarts := func(left, right Sample) int { return left.Start.Compare(right.Start) }
-		spread := slices.MaxFunc(group, compareStarts).Start.Sub(slices.MinFunc(group, compareStarts).Start)
-		fmt.Fprintf(output, "%s start_spread=%.3f\n", formatPhase(group), spread.Seconds())
+	phases := groupByPhase(samples)
+	for _, path := range cpuLogPaths {
+		if err := applyCPULog(path, phases); err != nil {
+			return err
+		}
+	}
+	for _, group := range phases {
+		firstStart, lastStart, _ := getPhaseTimes(group)
+		fmt.Fprintf(output, "%s start_spread=%.3f\n", formatPhase(group), lastStart.Sub(firstStart).Seconds())
 	}
 	line, err := formatSummary(samples)
 	fmt.Fprintln(output, line)

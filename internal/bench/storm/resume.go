@@ -46,17 +46,22 @@ func RunResume(ctx context.Context, environment *bench.Environment, options Resu
 		return err
 	}
 	urls := bench.GetURLs(servers)
-	source := newLab(environment, 0, "lab", "main")
+	source := newLab(environment.NewClient("source"), "lab", "main")
 	if err := initOnBranch(ctx, source.Client, urls, source.branch); err != nil {
 		return err
 	}
 	valueCount := max(1, int(int64(options.Size)*1e6/int64(options.ValueSize)))
-	if err := source.commitBatch(ctx, batch{seed: seed, commitCount: 1, valueCount: valueCount, valueSize: options.ValueSize}, io.Discard); err != nil {
+	data := batch{seed: seed, commitCount: 1, valueCount: valueCount, valueSize: options.ValueSize}
+	if err := source.commitBatch(ctx, data); err != nil {
 		return err
 	}
-	environment.Printf("resume: %d values, %.1f MB stored; seed %d\n", valueCount, float64(source.storedBytes)/1e6, seed)
+	storedBytes, err := data.writeStoredValues(io.Discard, source.name)
+	if err != nil {
+		return err
+	}
+	environment.Printf("resume: %d values, %.1f MB stored; seed %d\n", valueCount, float64(storedBytes)/1e6, seed)
 
-	meter := &transferMeter{ResumeOptions: options, environment: environment, servers: servers, offsets: make([]int64, len(servers)), storedBytes: source.storedBytes}
+	meter := &transferMeter{ResumeOptions: options, environment: environment, servers: servers, offsets: make([]int64, len(servers)), storedBytes: storedBytes}
 	if err := meter.measureTransfer(ctx, "push", len(servers), func() *exec.Cmd { return source.NewCommand(ctx, "push", "origin") }); err != nil {
 		return err
 	}

@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// clockTick is the unit of the CPU times in /proc.
+const clockTick = 10 * time.Millisecond
+
+// ProcessStatus is part of /proc/PID/stat.
+type ProcessStatus struct {
+	ID, ParentID int
+	Name         string
+	// CPUTime includes that of the children for which the process has waited.
+	CPUTime time.Duration
+}
+
+// ReadProcessStatus describes a process. It requires Linux.
+func ReadProcessStatus(processID int) (ProcessStatus, error) {
+	path := fmt.Sprintf("/proc/%d/stat", processID)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return ProcessStatus{}, err
+	}
+	// The name is in parentheses, and may itself contain any character.
+	_, text, _ := strings.Cut(string(data), "(")
+	nameEnd := strings.LastIndexByte(text, ')')
+	fields := strings.Fields(text[nameEnd+1:])
+	if nameEnd < 0 || len(fields) < 15 {
+		return ProcessStatus{}, fmt.Errorf("%s has the unexpected content %q", path, data)
+	}
+	parentID, err := strconv.Atoi(fields[1])
+	cpuTime := sumClockTicks(fields[11:15]) // utime, stime, cutime and cstime
+	return ProcessStatus{ID: processID, ParentID: parentID, Name: text[:nameEnd], CPUTime: cpuTime}, err
+}
+
+// ReadMachineCPUTime returns the busy time of all processors since the boot. It requires Linux.
+func ReadMachineCPUTime() (time.Duration, error) {
+	data, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, err
+	}
+	line, _, _ := strings.Cut(string(data), "\n")
+	fields := strings.Fields(line) // cpu user nice system idle iowait irq softirq ...
+	if len(fields) < 8 {
+		return 0, fmt.Errorf("/proc/stat starts with the unexpected line %q", line)
+	}
+	return sumClockTicks(fields[1:4]) + sumClockTicks(fields[6:8]), nil
+}
+
+func sumClockTicks(fields []string) (total time.Duration) {
+	for _, field := range fields {
+		tickCount, _ := strconv.ParseInt(field, 10, 64) // The kernel writes only decimal numbers here.
+		total += time.Duration(tickCount) * clockTick
+	}
+	return total
+}

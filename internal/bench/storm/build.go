@@ -1,0 +1,176 @@
+package storm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+)
+
+const completionTimeout = 3 * time.Minute
+
+// build is a program that pushes with one bkv executable, from its own labs to its own remote.
+type build struct {
+	*storm
+	path                string
+	urls                []string
+	phase, controlPhase string
+	labs                []*lab
+	agents              []*bench.Process
+}
+
+func (b *build) newClient(name string) *bench.Client {
+	client := b.environment.NewClient(b.phase + "/" + name)
+	client.BKVPath = b.path
+	return client
+}
+
+func (b *build) createClients(ctx context.Context) error {
+	if err := os.Mkdir(b.environment.GetPath(b.phase), 0o777); err != nil {
+		return err
+	}
+	if b.SharedBranch != "" {
+		if err := b.createSharedBranch(ctx); err != nil {
+			return err
+		}
+	}
+	b.labs = make([]*lab, b.PusherCount)
+	if err := b.runForEachPusher(ctx, b.createLab); err != nil {
+		return err
+	}
+	if b.Warm {
+		b.startAgents(ctx)
+	}
+	return nil
+}
+
+// createSharedBranch saves the common ancestor of all labs, unless another machine already has.
+func (b *build) createSharedBranch(ctx context.Context) error {
+	client := b.newClient("base")
+	if err := initOnBranch(ctx, client, b.urls, b.SharedBranch); err != nil {
+		return err
+	}
+	if err := client.Commit(ctx, "base "+b.Prefix, bench.Record{Key: "README", Value: "shared branch"}); err != nil {
+		return err
+	}
+	if result, err := client.Run(ctx, "push", "origin"); result.ExitCode != bench.ExitRefused {
+		return err
+	}
+	return nil
+}
+
+// createLab creates a repository that has contacted the remote once, as a real lab has.
+func (b *build) createLab(ctx context.Context, index int) (err error) {
+	name := b.getLabName(index)
+	lab := newLab(b.newClient(fmt.Sprint(index)), name, name)
+	b.labs[index] = lab
+	urls := b.urls
+	if index < b.getConnectionFaultCount() {
+		if lab.proxies, urls, err = b.startFaultProxies(urls); err != nil {
+			return err
+		}
+	}
+	switch {
+	case b.SharedBranch != "":
+		lab.branch = b.SharedBranch
+		return b.cloneLab(ctx, lab, urls, []string{"--branch", lab.branch}, "switch", lab.branch)
+	case len(b.servers) > 0 && len(b.ServerRoots) == 0:
+		return b.cloneLab(ctx, lab, urls, nil, "switch", "-c", name)
+	}
+	// A clone of an existing remote would download every other branch.
+	if err := initOnBranch(ctx, lab.Client, urls, name); err != nil {
+		return err
+	}
+	if result, err := lab.Run(ctx, "fetch", "origin", name); result.ExitCode != bench.ExitNotFound {
+		return err
+	}
+	return nil
+}
+
+func (b *build) cloneLab(ctx context.Context, lab *lab, urls, cloneFlags []string, switchArgs ...string) error {
+	if b.Lazy {
+		cloneFlags = append(cloneFlags, "--lazy")
+	}
+	if _, err := lab.Clone(ctx, urls, cloneFlags...); err != nil {
+		return err
+	}
+	_, err := lab.Run(ctx, switchArgs...)
+	return err
+}
+
+// startAgents runs "bkv agent" in each repository until the end of the run, if the build has that command.
+func (b *build) startAgents(ctx context.Context) {
+	if _, err := b.labs[0].Run(ctx, "agent", "--help"); err != nil {
+		b.environment.Printf("%s: %s has no agent command, so each of its pushes logs in\n", b.phase, b.path)
+		return
+	}
+	for _, lab := range b.labs {
+		agent := bench.StartProcess(lab.NewCommand(ctx, "agent"))
+		b.environment.AddCleanup(agent.Stop)
+		b.agents = append(b.agents, agent)
+	}
+}
+
+func (b *build) runRound(ctx context.Context, round int) error {
+	if !b.hasFaults() {
+		_, err := b.runPushPhase(ctx, phase{round: round, name: b.phase})
+		return err
+	}
+	control, err := b.runPushPhase(ctx, phase{round: round, name: b.controlPhase})
+	if err != nil {
+		return err
+	}
+	medianSeconds := bench.GetPercentile(summarizePhase(control).seconds, 50)
+	faults := &faultInjector{build: b, typicalDuration: convertSeconds(medianSeconds)}
+	_, err = b.runPushPhase(ctx, phase{round: round, name: b.phase, faults: faults})
+	return err
+}
+
+func (b *build) newPushCommand(ctx context.Context, index int) *exec.Cmd {
+	if b.SharedBranch != "" {
+		return b.labs[index].NewCommand(ctx, "--json", "sync", "origin")
+	}
+	return b.labs[index].NewCommand(ctx, "--json", "push", "origin")
+}
+
+// runPushPhase commits in every lab, times the pushes, checks the heads, and then completes the
+// pushes that were not saved.
+func (b *build) runPushPhase(ctx context.Context, p phase) ([]Sample, error) {
+	err := b.runForEachPusher(ctx, func(ctx context.Context, index int) error {
+		return b.labs[index].commitBatch(ctx, b.getBatch(p.round, p.faults != nil))
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.newCommand = func(index int) *exec.Cmd { return addGateWait(b.newPushCommand(ctx, index)) }
+	samples, err := b.timePhase(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(checkRunning(b.agents...), b.checkAnswers(ctx, samples)); err != nil {
+		return nil, err
+	}
+	return samples, b.completePushes(ctx, samples)
+}
+
+// completePushes repeats, untimed, each push whose sample is not saved.
+func (b *build) completePushes(ctx context.Context, samples []Sample) error {
+	return b.runForEachPusher(ctx, func(ctx context.Context, index int) error {
+		if samples[index].ExitCode == bench.ExitOK {
+			return nil
+		}
+		// After an injected fault, one more push must suffice. A push that already counts as a failure
+		// is repeated for longer, so that the run still reaches the check of the data.
+		var timeout time.Duration
+		if b.ServerFault == faultExternal || samples[index].Error != "" {
+			timeout = completionTimeout
+		}
+		return bench.WaitUntil(ctx, timeout, func() error {
+			return bench.StartProcess(b.newPushCommand(ctx, index)).Wait().Err()
+		})
+	})
+}

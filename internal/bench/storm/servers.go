@@ -1,0 +1,174 @@
+package storm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/sshtest"
+)
+
+// The directories below a server's root.
+const (
+	remoteDirectory   = "bkv"
+	baselineDirectory = "baseline"
+	gitDirectory      = "git"
+)
+
+// server is one of the run's own servers: a *bench.Server or a *bench.SSHServer.
+type server interface {
+	GetAddress() string
+	Stop()
+	Restart(ctx context.Context) error
+	Pause() error
+	Resume() error
+}
+
+func (s *storm) describeServers() string {
+	switch {
+	case s.SFTP:
+		return "OpenSSH"
+	case s.HTTP:
+		return "HTTP"
+	}
+	return strings.Join(s.URLs, " and ")
+}
+
+// startServers starts the run's own servers, unless it uses existing ones. It creates their remotes,
+// and sets URLs, BaselineURLs and GitURLs.
+func (s *storm) startServers(ctx context.Context) (err error) {
+	if s.BaselinePath != "" {
+		if s.BaselinePath, err = bench.FindProgram("baseline", s.BaselinePath); err != nil {
+			return err
+		}
+	}
+	switch {
+	case s.SFTP:
+		err = s.startSSHServers(ctx)
+	case s.HTTP:
+		err = s.startHTTPServers()
+	default:
+		s.getServerCPUTime = func() time.Duration { return 0 }
+		return s.copyKnownHosts()
+	}
+	if err != nil || len(s.ServerRoots) > 0 {
+		return err
+	}
+	return s.createRemotes(ctx)
+}
+
+// createServerRoots returns the absolute path of the directory of each server.
+func (s *storm) createServerRoots() ([]string, error) {
+	roots := s.ServerRoots
+	if len(roots) == 0 {
+		roots = []string{s.environment.GetPath("server-0"), s.environment.GetPath("server-1")}
+	}
+	var absoluteRoots []string
+	for _, root := range roots {
+		absoluteRoot, err := createDirectory(root)
+		if err != nil {
+			return nil, err
+		}
+		absoluteRoots = append(absoluteRoots, absoluteRoot)
+	}
+	return absoluteRoots, nil
+}
+
+// createDirectory creates path if necessary, and returns its absolute form.
+func createDirectory(path string) (string, error) {
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+func (s *storm) startHTTPServers() error {
+	roots, err := s.createServerRoots()
+	if err != nil {
+		return err
+	}
+	var servers []*bench.Server
+	for index, root := range roots {
+		options := bench.ServerOptions{
+			Link: s.Link, Seed: s.Seed + uint64(index)<<32, Root: root, AccessLogDirectory: s.AccessLogDirectory,
+		}
+		options.Link.StallRate = 0 // Only the phases with faults have stalls.
+		started, err := s.environment.StartServer(fmt.Sprint("server-", index), options)
+		if err != nil {
+			return err
+		}
+		servers = append(servers, started)
+		s.servers = append(s.servers, started)
+	}
+	s.URLs = bench.GetURLs(servers)
+	s.getServerCPUTime = func() (total time.Duration) {
+		for _, started := range servers {
+			total += started.GetCPUTime()
+		}
+		return total
+	}
+	return nil
+}
+
+func (s *storm) startSSHServers(ctx context.Context) error {
+	roots, err := s.createServerRoots()
+	if err != nil {
+		return err
+	}
+	if s.getServerCPUTime, err = startSSHDAccounting(); err != nil {
+		return err
+	}
+	for index, root := range roots {
+		link := sshtest.ProxyConfig{
+			RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth,
+			MeanLifetime: s.ConnectionLifetime, Seed: s.Seed + uint64(index)<<32,
+		}
+		started, err := s.environment.StartSSHServer(getSFTPDirectives(), link)
+		if err != nil {
+			return err
+		}
+		s.servers = append(s.servers, started)
+		s.URLs = append(s.URLs, started.GetURL(root))
+		if s.Git {
+			if err := s.startGitServer(ctx, index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *storm) startGitServer(ctx context.Context, index int) error {
+	directory := s.environment.GetPath(fmt.Sprintf("server-%d.git", index))
+	if err := initGitRepository(ctx, directory); err != nil {
+		return err
+	}
+	link := sshtest.ProxyConfig{RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth}
+	started, err := s.environment.StartSSHServer(getGitDirectives(directory), link)
+	if err != nil {
+		return err
+	}
+	s.GitURLs = append(s.GitURLs, convertToGitURL(started.GetURL(directory)))
+	return nil
+}
+
+// createRemotes creates an empty remote for each build below the servers' roots, which URLs holds so far.
+func (s *storm) createRemotes(ctx context.Context) (err error) {
+	rootURLs := s.URLs
+	createRemote := func(program, directory string) (urls []string, err error) {
+		for _, rootURL := range rootURLs {
+			urls = append(urls, strings.TrimSuffix(rootURL, "/")+"/"+directory)
+		}
+		command := s.environment.NewCommand(ctx, program, append([]string{"remote", "init"}, urls...)...)
+		return urls, bench.StartProcess(command).Wait().Err()
+	}
+	s.URLs, err = createRemote(s.environment.BKVPath, remoteDirectory)
+	if err == nil && s.BaselinePath != "" {
+		s.BaselineURLs, err = createRemote(s.BaselinePath, baselineDirectory)
+	}
+	return err
+}

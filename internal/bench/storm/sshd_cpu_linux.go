@@ -1,0 +1,62 @@
+package storm
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cuvela/bkv/internal/bench"
+)
+
+// startSSHDAccounting returns a function that gives the cumulative CPU time of every sshd that this process
+// starts afterwards, with its descendants. A session's processes can outlive their parent, whose total
+// then omits them, so this process adopts orphans.
+func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return nil, fmt.Errorf("become a child subreaper: %w", err)
+	}
+	var reapedTime time.Duration
+	return func() time.Duration {
+		children := listProcessesByParent()
+		var runningTime time.Duration
+		for _, child := range children[os.Getpid()] {
+			if !strings.HasPrefix(child.Name, "sshd") {
+				continue
+			}
+			var usage unix.Rusage
+			if reapedID, _ := unix.Wait4(child.ID, nil, unix.WNOHANG, &usage); reapedID == child.ID {
+				reapedTime += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+			} else {
+				runningTime += sumTreeCPUTime(child, children)
+			}
+		}
+		return reapedTime + runningTime
+	}, nil
+}
+
+func listProcessesByParent() map[int][]bench.ProcessStatus {
+	children := map[int][]bench.ProcessStatus{}
+	entries, _ := os.ReadDir("/proc") // Without /proc, the CPU time is reported as 0.
+	for _, entry := range entries {
+		processID, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		if status, err := bench.ReadProcessStatus(processID); err == nil {
+			children[status.ParentID] = append(children[status.ParentID], status)
+		}
+	}
+	return children
+}
+
+func sumTreeCPUTime(root bench.ProcessStatus, children map[int][]bench.ProcessStatus) time.Duration {
+	total := root.CPUTime
+	for _, child := range children[root.ID] {
+		total += sumTreeCPUTime(child, children)
+	}
+	return total
+}

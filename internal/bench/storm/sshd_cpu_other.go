@@ -1,0 +1,10 @@
+//go:build !linux
+
+package storm
+
+import "time"
+
+// startSSHDAccounting returns a function that gives 0, because this system has no /proc.
+func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+	return func() time.Duration { return 0 }, nil
+}
