@@ -118,7 +118,8 @@ func GetURLs(servers []*Server) []string {
 func (s *Server) start() error {
 	args := []string{
 		"--root", s.Root, "--listen", s.address, "--seed", fmt.Sprint(s.Seed & (1<<63 - 1)),
-		"--latency", s.Link.Latency.String(), "--bandwidth", fmt.Sprint(s.Link.Bandwidth),
+		"--latency", s.Link.Latency.String(), "--connect-latency", s.Link.Latency.String(),
+		"--bandwidth", fmt.Sprint(s.Link.Bandwidth),
 		"--abort-rate", fmt.Sprint(s.Link.AbortRate), "--lost-reply-rate", fmt.Sprint(s.Link.LostReplyRate),
 	}
 	if s.Link.StallRate > 0 {
