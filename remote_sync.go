@@ -137,6 +137,7 @@ func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result Sync
 		return result, err
 	}
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+		t.AllowMaintenance()
 		return (&syncRun{transfer: t, branch: current.Name, options: options.Merge, result: &result}).run(ctx)
 	})
 	return result, err

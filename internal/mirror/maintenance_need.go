@@ -21,9 +21,13 @@ type MaintenanceNeed struct {
 func (s *Session) TakeMaintenanceNeed() MaintenanceNeed {
 	need := s.maintenanceNeed
 	s.maintenanceNeed = MaintenanceNeed{}
-	need.IsDue = s.hasPushed && (need.IsDue || s.HasRepairableLoss())
+	need.IsDue = s.mayMaintain && (need.IsDue || s.HasRepairableLoss())
 	return need
 }
+
+// AllowMaintenance lets the session start maintenance although it has not pushed. A sync needs that, as it
+// ends before its push if both servers are stale.
+func (s *Session) AllowMaintenance() { s.mayMaintain = true }
 
 // hasAnswered reports whether m is usable, or fails only because it has lost data.
 func (m *member) hasAnswered() bool {

@@ -38,7 +38,7 @@ type Session struct {
 	members []*member
 	// maintenanceNeed accumulates until TakeMaintenanceNeed.
 	maintenanceNeed MaintenanceNeed
-	hasPushed       bool
+	mayMaintain     bool
 }
 
 type member struct {

@@ -69,7 +69,7 @@ func (a *attempt) hasHeads() bool { return a.status == remote.Saved || a.status 
 // failure.ErrPartial for those results.
 func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, error) {
 	s.clearErrors()
-	s.hasPushed = true
+	s.mayMaintain = true
 	defer s.saveMemories()
 	return s.pushToUsable(ctx, request)
 }
