@@ -37,6 +37,15 @@ func TestOverdueMaintenanceRunsInThePush(t *testing.T) {
 type stallingTransport struct {
 	transport.Transport
 	onStall func()
+	// hasReleased is set by a request to delete a claim of the lease.
+	hasReleased *atomic.Bool
+}
+
+func (s stallingTransport) Delete(ctx context.Context, path string) error {
+	if strings.HasPrefix(path, "buckets/lease-") {
+		s.hasReleased.Store(true)
+	}
+	return s.Transport.Delete(ctx, path)
 }
 
 func (s stallingTransport) Replace(ctx context.Context, path string, data []byte) error {
@@ -53,6 +62,7 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 	servers := startTestRemote(t, 1)
 	stalled := make(chan struct{})
 	onStall := sync.OnceFunc(func() { close(stalled) })
+	var hasReleased atomic.Bool
 	var hasWarned atomic.Bool // a step that ran until its retry timeout would warn
 	options := Options{Remote: RemoteOptions{OnWarning: func(string) { hasWarned.Store(true) }}}
 	options.Remote.adjustEnvironment = func(environment *remote.Environment) {
@@ -60,7 +70,7 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 		environment.Sizes.CheckpointInterval = 200
 		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
 			server, err := dial(url, onReceive)
-			return stallingTransport{server, onStall}, err
+			return stallingTransport{server, onStall, &hasReleased}, err
 		}
 	}
 	lab, _, err := Clone(t.Context(), servers.urls, t.TempDir(), CloneOptions{Options: options})
@@ -72,7 +82,7 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 	if hasWarned.Load() {
 		t.Error("the step failed, expected Close to cancel it")
 	}
-	if claims := servers.globFiles(0, "buckets/lease-*"); len(claims) > 0 {
-		t.Errorf("the cancelled step left the claims %v", claims)
+	if !hasReleased.Load() {
+		t.Error("the cancelled step did not release its lease")
 	}
 }
