@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,4 +155,51 @@ func TestPreferredSidesAndCellsKeepEveryCleanEdit(t *testing.T) {
 			t.Errorf("table = %q, expected %q", actual, expected.encode())
 		}
 	})
+}
+
+func TestTakeIsRefusedExactlyIfItDiscardsCleanSide(t *testing.T) {
+	forEachConflictedScenario(t, func(t *testing.T, random *rand.Rand, scenario labScenario, _ MergeResult) {
+		taken := scenario.editingSides[random.IntN(len(scenario.editingSides))]
+		takenTable := readAllValues(t, scenario.repository, strings.Replace(taken, TakeOurs, "main", 1))["t.csv"]
+		isInConflict := map[string]bool{}
+		for _, editors := range scenario.editors {
+			for _, editor := range editors {
+				isInConflict[editor] = isInConflict[editor] || len(editors) > 1
+			}
+		}
+		var expected error
+		for _, side := range scenario.editingSides {
+			if !isInConflict[side] && !strings.Contains(takenTable, side) {
+				expected = ErrInvalid
+			}
+		}
+		if len(scenario.labs) == 2 && len(scenario.editingSides) == 2 {
+			return // one lab edits and one deletes, so the edit is in conflict
+		}
+		options := MergeOptions{Resolutions: []Resolution{{Key: "t.csv", Take: taken}}}
+		if _, err := scenario.repository.Merge(t.Context(), scenario.labs, options); !errors.Is(err, expected) {
+			t.Errorf("taking %s with the editors %v: %v, expected %v", taken, scenario.editors, err, expected)
+		}
+	})
+}
+
+func TestInapplicableMergeOptionsAreRefused(t *testing.T) {
+	clone, _ := startDivergedClones(t)
+	excluding := MergeOptions{Exclude: []string{"origin/main"}}
+	_, syncErr := clone.Sync(t.Context(), SyncOptions{Merge: excluding})
+	_, revertErr := clone.Revert(t.Context(), "main", PickOptions{MergeOptions: excluding})
+	_, pickErr := clone.CherryPick(t.Context(), "main", PickOptions{MergeOptions: MergeOptions{FastForwardOnly: true}})
+	for method, err := range map[string]error{"Sync": syncErr, "Revert": revertErr, "CherryPick": pickErr} {
+		if !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: error = %v, expected ErrInvalid", method, err)
+		}
+	}
+}
+
+func TestExclusionSelectsBothHeadsOfSplitBranch(t *testing.T) {
+	heads := []Ref{{Name: "origin/lab/2"}, {Name: "origin/lab/2" + splitSuffix}, {Name: "origin/lab/22"}}
+	kept, _, err := partitionHeads(heads, []string{"lab/2"}, "origin/")
+	if err != nil || !slices.Equal(kept, heads[2:]) {
+		t.Errorf("kept = %v, %v; expected only origin/lab/22", kept, err)
+	}
 }

@@ -141,17 +141,18 @@ func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptio
 
 // addPartialResolution combines resolution with the cells and preferred sides of the key's earlier one.
 func addPartialResolution(earlier merge.Resolution, resolution Resolution) (merge.Resolution, error) {
-	combined := merge.Resolution{Cells: earlier.Cells, ConflictID: resolution.ConflictID}
-	if earlier.IsPartial() && earlier.ConflictID != "" {
-		if cmp.Or(resolution.ConflictID, earlier.ConflictID) != earlier.ConflictID {
+	partial := &merge.PartialResolution{Prefer: slices.Concat([]string{resolution.Prefer}, resolution.ThenPrefer)}
+	partial.Prefer = slices.DeleteFunc(partial.Prefer, func(side string) bool { return side == "" })
+	combined := merge.Resolution{Partial: partial, ConflictID: resolution.ConflictID}
+	if earlier.Partial != nil {
+		partial.Prefer, partial.Cells = append(partial.Prefer, earlier.Partial.Prefer...), earlier.Partial.Cells
+		combined.ConflictID = cmp.Or(resolution.ConflictID, earlier.ConflictID)
+		if earlier.ConflictID != "" && earlier.ConflictID != combined.ConflictID {
 			return combined, failure.Errorf(ErrInvalid, "key %q is resolved with two conflict IDs", resolution.Key)
 		}
-		combined.ConflictID = earlier.ConflictID
 	}
-	combined.Prefer = slices.Concat([]string{resolution.Prefer}, resolution.ThenPrefer, earlier.Prefer)
-	combined.Prefer = slices.DeleteFunc(combined.Prefer, func(side string) bool { return side == "" })
 	for _, cell := range resolution.Cells {
-		combined.Cells = append(combined.Cells, merge.CellResolution{
+		partial.Cells = append(partial.Cells, merge.CellResolution{
 			Location: rules.Location(cell.CellLocation), Take: cell.Take, Value: cell.Value,
 		})
 	}

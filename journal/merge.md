@@ -79,8 +79,7 @@ of a headerless table would be read as a renamed column. A 32 MiB table of 2.2 m
 and 48 s, so a version is limited to 500,000 rows; at that limit a merge takes 412 MB and 4.7 s.
 
 Taking a whole side of a table discards the other side's clean cells, so a resolution can instead prefer
-a side in the conflicting cells only. That is limited to two heads: in a longer fold, the same choice would
-also decide conflicts between two other heads without anyone seeing them.
+a side in the conflicting cells only. [resolutions.md](resolutions.md) extends that to many heads.
 
 ## Many contended keys
 

@@ -158,7 +158,9 @@ func newPickCommand(a *app, name, summary string, pick func(*bkv.Repository, con
 		Short: summary,
 		Long: summary + ".\nA..B stands for all that B changed since its merge base with A.\n" +
 			"Rules, conflicts and resolutions work as in `bkv merge`.",
-		Example:           fmt.Sprintf("  bkv %s 3f9a1c2e\n  bkv %[1]s 7be04d11 --mainline v12\n  bkv %[1]s v12..lab/17", name),
+		Example: fmt.Sprintf(`  bkv %s 3f9a1c2e
+  bkv %[1]s 7be04d11 --mainline v12
+  bkv %[1]s v12..lab/17`, name),
 		Args:              acceptArguments(1, 1),
 		ValidArgsFunction: a.completeArguments(completeRevisions),
 	}

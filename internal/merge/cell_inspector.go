@@ -97,7 +97,7 @@ func (c *cellInspector) findAgreeingVersion(ctx context.Context, ref value.Ref, 
 }
 
 // chooseCells returns the choices that partial makes for the conflicts.
-func (c *cellInspector) chooseCells(ctx context.Context, partial *partialResolution) ([]rules.Choice, error) {
+func (c *cellInspector) chooseCells(ctx context.Context, partial *preparedResolution) ([]rules.Choice, error) {
 	preferredVersions, err := c.findPreferredVersions(ctx, partial.preferred)
 	if err != nil {
 		return nil, err

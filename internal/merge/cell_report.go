@@ -81,7 +81,7 @@ func (c *cellInspector) addSide(
 		if !ourChange.IsChanged {
 			continue
 		}
-		graph.getVertex(theirs.Head).conflictsWithOurs = true
+		graph.addConflict([][]Head{{theirs.Head}}, true)
 		if cell.Sides[0].Commit != c.merger.ours {
 			cell.Sides = slices.Insert(cell.Sides, 0, CellSide{Head{TakeOurs, c.merger.ours}, ourChange.New})
 		}

@@ -47,7 +47,7 @@ func (c *cellMerger) isListed(ref value.Ref, conflict rules.Conflict) bool {
 }
 
 // mergeVersions merges the versions, and settles their conflicts by partial, which may be nil.
-func (c *cellMerger) mergeVersions(ctx context.Context, partial *partialResolution) (rules.Outcome, error) {
+func (c *cellMerger) mergeVersions(ctx context.Context, partial *preparedResolution) (rules.Outcome, error) {
 	if partial == nil {
 		return c.runRule(ctx, rules.Resolution{})
 	}
@@ -62,7 +62,7 @@ func (c *cellMerger) mergeVersions(ctx context.Context, partial *partialResoluti
 
 // mergeWithChoices turns partial into a choice for each conflict. A run of the rule lists a limited
 // number of conflicts, so it is repeated until no choice is added.
-func (c *cellMerger) mergeWithChoices(ctx context.Context, partial *partialResolution) (rules.Outcome, error) {
+func (c *cellMerger) mergeWithChoices(ctx context.Context, partial *preparedResolution) (rules.Outcome, error) {
 	var choices []rules.Choice
 	isChosen := map[rules.LocationID]bool{}
 	for {
@@ -95,7 +95,7 @@ func listCellConflicts(outcome rules.Outcome) []rules.Conflict {
 // checkCellsUsed returns failure.ErrInvalid if a cell of partial matches no conflict. That is known only
 // if outcome lists every remaining conflict, and no unreadable version hides any.
 func (c *cellMerger) checkCellsUsed(
-	partial *partialResolution, isChosen map[rules.LocationID]bool, outcome rules.Outcome,
+	partial *preparedResolution, isChosen map[rules.LocationID]bool, outcome rules.Outcome,
 ) error {
 	if outcome.ConflictCount > len(listCellConflicts(outcome)) {
 		return nil

@@ -50,22 +50,32 @@ func (m *merger) checkTakenSides(ctx context.Context, folded *fold) error {
 	if err != nil {
 		return err
 	}
-	for index, entry := range taken {
-		names, err := m.listDiscardedSides(ctx, folded, entry, conflicts[index])
+	for start, end := range splitByRuleMemory(taken) {
+		names := make([][]string, end-start)
+		err := runConcurrently(ctx, end-start, func(ctx context.Context, offset int) (err error) {
+			names[offset], err = m.listDiscardedSides(ctx, folded, taken[start+offset], conflicts[start+offset])
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		if len(names) > maxNamedSideCount {
-			names = append(names[:maxNamedSideCount], fmt.Sprintf("and %d more", len(names)-maxNamedSideCount))
-		}
-		if len(names) > 0 {
-			return failure.Errorf(failure.ErrInvalid,
-				`key %q: taking %q would discard edits that are not in conflict, from %s; `+
-					`use "prefer" to decide only the conflicts, or add --discard-clean-edits`,
-				entry.key, m.options.Resolutions[entry.key].Take, strings.Join(names, ", "))
+		for offset, entry := range taken[start:end] {
+			if len(names[offset]) > 0 {
+				return m.newDiscardError(entry.key, names[offset])
+			}
 		}
 	}
 	return nil
+}
+
+func (m *merger) newDiscardError(key string, names []string) error {
+	if len(names) > maxNamedSideCount {
+		names = append(names[:maxNamedSideCount], fmt.Sprintf("and %d more", len(names)-maxNamedSideCount))
+	}
+	return failure.Errorf(failure.ErrInvalid,
+		`key %q: taking %q would discard edits that are not in conflict, from %s; `+
+			`use "prefer" to decide only the conflicts, or add --discard-clean-edits`,
+		key, m.options.Resolutions[key].Take, strings.Join(names, ", "))
 }
 
 // listDiscardedSides names the sides that are in no conflict on the key of entry, and have an edit that

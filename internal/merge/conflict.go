@@ -94,25 +94,40 @@ func (m *merger) reportConflicts(ctx context.Context, folded *fold, result *Resu
 	if err != nil {
 		return err
 	}
-	for index, entry := range open {
-		conflict := conflicts[index]
-		conflict.Key, conflict.Reason, conflict.ID = entry.key, entry.reason, entry.computeID()
-		conflict.Base, conflict.HasRule = entry.changes[0].base, entry.rule != nil
-		if isSentinel(conflict.Base) {
-			conflict.Base, conflict.HasBaseConflict = value.Ref{}, true
+	for start, end := range splitByRuleMemory(open) {
+		err := runConcurrently(ctx, end-start, func(ctx context.Context, offset int) error {
+			return m.describeConflict(ctx, folded, open[start+offset], &conflicts[start+offset], result)
+		})
+		if err != nil {
+			return err
 		}
-		// The rule runs again here, one key at a time, as the cells of a whole batch may not fit in memory.
-		if entry.rule != nil && !entry.hasDeletion() && (result.canListConflict() || len(conflict.Theirs) > 1) {
-			if _, err := m.describeCells(ctx, folded, entry, &conflict, &result.conflictGraph); err != nil {
-				return err
-			}
+		for _, conflict := range conflicts[start:end] {
+			result.addConflict(conflict)
 		}
-		if !slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.IsConflicting }) {
-			result.conflictGraph.addWholeValueConflict(entry, &conflict, func(ref value.Ref) bool {
-				return entry.rule != nil && entry.hasDeletion() && !ref.IsZero()
-			})
+		clear(conflicts[start:end])
+	}
+	return nil
+}
+
+// describeConflict completes conflict, which comes from findSides, and adds its heads to the graph of result.
+func (m *merger) describeConflict(
+	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, result *Result,
+) error {
+	conflict.Key, conflict.Reason, conflict.ID = entry.key, entry.reason, entry.computeID()
+	conflict.Base, conflict.HasRule = entry.changes[0].base, entry.rule != nil
+	if isSentinel(conflict.Base) {
+		conflict.Base, conflict.HasBaseConflict = value.Ref{}, true
+	}
+	// The rule runs again here, since the cells of a whole batch may not fit in memory.
+	if entry.rule != nil && !entry.hasDeletion() && (result.canListConflict() || len(conflict.Theirs) > 1) {
+		if _, err := m.describeCells(ctx, folded, entry, conflict, result.conflictGraph); err != nil {
+			return err
 		}
-		result.addConflict(conflict)
+	}
+	if !slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.IsConflicting }) {
+		result.conflictGraph.addWholeValueConflict(entry, conflict, func(ref value.Ref) bool {
+			return entry.rule != nil && entry.hasDeletion() && !ref.IsZero()
+		})
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -100,6 +101,28 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 		defer memory.Release(weight)
 		return m.mergeContents(ctx, mergeable[index])
 	})
+}
+
+// splitByRuleMemory yields the start and end indexes of consecutive groups of entries whose rules can
+// run concurrently within ruleMemoryLimit.
+func splitByRuleMemory(entries []*contendedKey) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		start, byteCount := 0, int64(0)
+		for index, entry := range entries {
+			if entry.rule == nil {
+				continue
+			}
+			size := entry.getLargestSize() * int64(len(entry.changes))
+			if byteCount > 0 && byteCount+size > ruleMemoryLimit {
+				if !yield(start, index) {
+					return
+				}
+				start, byteCount = index, 0
+			}
+			byteCount += size
+		}
+		yield(start, len(entries))
+	}
 }
 
 // prefetchRuleInputs downloads the values that the rules of entries read, in one batch.

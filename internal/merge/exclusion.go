@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/value"
@@ -14,7 +15,9 @@ import (
 
 // conflictGraph has a vertex for each head, other than ours, that takes part in a conflict, and an edge
 // between two heads that conflict with each other. Its size does not depend on the number of conflicts.
+// Conflicts may be added concurrently.
 type conflictGraph struct {
+	mutex    sync.Mutex
 	vertices []*conflictVertex
 	byCommit map[object.Hash]*conflictVertex
 }
@@ -29,6 +32,7 @@ type conflictVertex struct {
 	hasUnusableValue bool
 }
 
+// getVertex adds head if it is new. The caller holds g.mutex.
 func (g *conflictGraph) getVertex(head Head) *conflictVertex {
 	if g.byCommit == nil {
 		g.byCommit = map[object.Hash]*conflictVertex{}
@@ -45,6 +49,8 @@ func (g *conflictGraph) getVertex(head Head) *conflictVertex {
 // addConflict records that each head conflicts with the heads of the other groups, and also with ours
 // if conflictsWithOurs is set.
 func (g *conflictGraph) addConflict(groups [][]Head, conflictsWithOurs bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	var allHeads, otherHeads big.Int
 	for _, group := range groups {
 		for _, head := range group {
@@ -81,7 +87,7 @@ func (g *conflictGraph) addWholeValueConflict(
 			otherHeads[side.Value] = append(otherHeads[side.Value], side.Head)
 			side.IsConflicting = true
 			if entry.rule != nil || side.Value.IsZero() {
-				g.getVertex(side.Head).hasUnusableValue = true
+				g.markUnusableValue(side.Head)
 			}
 		case !hasOursChanged || !isMergeable(conflict.Ours):
 			mergeableHeads = append(mergeableHeads, side.Head)
@@ -90,6 +96,12 @@ func (g *conflictGraph) addWholeValueConflict(
 		}
 	}
 	g.addConflict(append(slices.Collect(maps.Values(otherHeads)), mergeableHeads), hasOursChanged)
+}
+
+func (g *conflictGraph) markUnusableValue(head Head) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.getVertex(head).hasUnusableValue = true
 }
 
 // computeCost ranks a head by the number of candidates that keeping it would exclude. Between equal
@@ -114,6 +126,9 @@ func (r *Result) ListConflictingCommits() []object.Hash {
 // each is necessary. That is a minimal vertex cover, found by keeping the head with the fewest
 // conflicts first. A merge of the other heads can still find conflicts that the reported ones hid.
 func (r *Result) SelectExclusions() []object.Hash {
+	if r.Status != StatusConflict {
+		return nil
+	}
 	excluded := slices.SortedFunc(maps.Keys(r.conflictGraph.byCommit), object.Hash.Compare)
 	candidates := slices.DeleteFunc(slices.Clone(r.conflictGraph.vertices), func(vertex *conflictVertex) bool {
 		return vertex.conflictsWithOurs

@@ -45,7 +45,7 @@ type contendedKey struct {
 	isResolved bool
 	source     object.Hash
 	// partial is set if a Resolution settles only the cells in conflict.
-	partial *partialResolution
+	partial *preparedResolution
 	// undeletedVersions, if not nil, replaces initial and changes for the rule. See ignoreDeletions.
 	undeletedVersions []change
 	// reason says why the key is not settled.

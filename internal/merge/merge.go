@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
@@ -69,7 +70,7 @@ type Result struct {
 	Objects object.Reader
 
 	conflictingCommits map[object.Hash]bool
-	conflictGraph      conflictGraph
+	conflictGraph      *conflictGraph
 	// conflictBytes is the estimated size of all conflicts, listed or not.
 	conflictBytes int64
 }
@@ -88,6 +89,8 @@ type merger struct {
 	foldCount    uint64
 	// baseTreesWithOurs caches the base tree of a head against ours.
 	baseTreesWithOurs map[object.Hash]object.Hash
+	// sideMutex serializes findSideTrees, the only user of these caches that runs concurrently.
+	sideMutex sync.Mutex
 }
 
 func newMerger(objects object.ReadWriter, ours object.Hash, others []Head, options Options) *merger {
@@ -173,11 +176,13 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 	}
 	if folded.isStreamed && folded.rulesEntry != nil {
 		// The first batch needs the rules, whichever batch has their key.
-		if err := m.applyResolutions(ctx, &fold{steps: steps, keys: []*contendedKey{folded.rulesEntry}}); err != nil {
+		rulesBatch := *folded
+		rulesBatch.keys = []*contendedKey{folded.rulesEntry}
+		if err := m.applyResolutions(ctx, &rulesBatch); err != nil {
 			return Result{}, nil, err
 		}
 	}
-	result := Result{Status: StatusConflict, Objects: m.objects}
+	result := Result{Status: StatusConflict, Objects: m.objects, conflictGraph: &conflictGraph{}}
 	root, unusedKeys := folded.root, m.listResolvedKeys()
 	var resolved resolutionList
 	err = m.visitBatches(ctx, folded, func() error {

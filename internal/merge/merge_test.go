@@ -310,7 +310,7 @@ func TestPartialResolutionKeepsOtherCells(t *testing.T) {
 	root := f.addCommit(contents{RulesKey: tableRules, "t.csv": "id,v,w\n1,0,0\n2,0,0\n", "k": "0"})
 	a, b := f.addCommit(contents{"t.csv": "id,v,w\n1,a,a\n2,0,0\n"}, root), f.addCommit(contents{"t.csv": "id,v,w\n1,b,0\n2,b,0\n"}, root)
 	prefer := func(key, side string) Options {
-		return Options{Resolutions: map[string]Resolution{key: {Prefer: []string{side}}}}
+		return Options{Resolutions: map[string]Resolution{key: {Partial: &PartialResolution{Prefer: []string{side}}}}}
 	}
 	for side, expected := range map[string]string{TakeOurs: "id,v,w\n1,a,a\n2,b,0\n", TakeTheirs: "id,v,w\n1,b,a\n2,b,0\n"} {
 		if actual := f.contents[f.mustMerge(prefer("t.csv", side), a, b)]["t.csv"]; actual != expected {

@@ -5,17 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"hash"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
-	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -26,14 +22,10 @@ const (
 	TakeBase   = "base"
 )
 
-// Resolution settles a contended key: as a whole, or with Prefer and Cells in the cells in conflict.
+// Resolution settles a contended key.
 type Resolution struct {
-	// Prefer lists sides. The first of them that changed a conflicting cell or field wins it, and the
-	// key's rule merges the rest.
-	Prefer []string
-	// Cells takes precedence over Prefer. For one location, the last entry counts.
-	Cells []CellResolution
-
+	// Partial, unless nil, settles only the cells in conflict. Take and Value then do not apply.
+	Partial *PartialResolution
 	// Take selects the side whose whole value is kept. If it is empty, Value is kept.
 	Take string
 	// Value must be stored already. A zero Value deletes the key.
@@ -41,6 +33,14 @@ type Resolution struct {
 	// ConflictID, if not empty, must equal Conflict.ID. Otherwise the key stays a conflict, since a
 	// head has changed it after the resolution was chosen.
 	ConflictID string
+}
+
+// PartialResolution settles conflicting cells or fields, and leaves the rest to the key's rule.
+type PartialResolution struct {
+	// Prefer lists sides. The first of them that takes part in a conflict wins it.
+	Prefer []string
+	// Cells takes precedence over Prefer. For one location, the last entry counts.
+	Cells []CellResolution
 }
 
 // CellResolution settles one conflicting cell, row, column or field.
@@ -51,8 +51,8 @@ type CellResolution struct {
 	Value *string
 }
 
-// partialResolution is Resolution.Prefer and Resolution.Cells, with each side's value of the key.
-type partialResolution struct {
+// preparedResolution is a PartialResolution with each side's value of the key.
+type preparedResolution struct {
 	preferred []change
 	cells     []resolvedCell
 }
@@ -62,12 +62,12 @@ type resolvedCell struct {
 	sideValue value.Ref
 }
 
-// IsPartial reports whether r settles only the cells in conflict.
-func (r Resolution) IsPartial() bool { return len(r.Prefer) > 0 || len(r.Cells) > 0 }
-
 func (r Resolution) mentionsTheirs() bool {
+	if r.Partial == nil {
+		return r.Take == TakeTheirs
+	}
 	takesTheirs := func(cell CellResolution) bool { return cell.Take == TakeTheirs }
-	return r.Take == TakeTheirs || slices.Contains(r.Prefer, TakeTheirs) || slices.ContainsFunc(r.Cells, takesTheirs)
+	return slices.Contains(r.Partial.Prefer, TakeTheirs) || slices.ContainsFunc(r.Partial.Cells, takesTheirs)
 }
 
 // computeID identifies the set of values in contention.
@@ -115,8 +115,8 @@ func (m *merger) applyResolutions(ctx context.Context, folded *fold) error {
 func (m *merger) applyResolution(ctx context.Context, folded *fold, entry *contendedKey, theirs []Side) error {
 	resolution := m.options.Resolutions[entry.key]
 	entry.isResolved = true
-	if resolution.IsPartial() {
-		return m.preparePartialResolution(ctx, folded, entry, resolution, theirs)
+	if resolution.Partial != nil {
+		return m.preparePartialResolution(ctx, folded, entry, resolution.Partial, theirs)
 	}
 	entry.isSettled, entry.result = true, resolution.Value
 	if resolution.Take == "" {
@@ -128,9 +128,9 @@ func (m *merger) applyResolution(ctx context.Context, folded *fold, entry *conte
 }
 
 func (m *merger) preparePartialResolution(
-	ctx context.Context, folded *fold, entry *contendedKey, resolution Resolution, theirs []Side,
+	ctx context.Context, folded *fold, entry *contendedKey, resolution *PartialResolution, theirs []Side,
 ) error {
-	entry.partial = &partialResolution{}
+	entry.partial = &preparedResolution{}
 	for _, name := range resolution.Prefer {
 		side, err := m.selectSide(ctx, folded, entry, name, theirs)
 		if err != nil {
@@ -151,57 +151,6 @@ func (m *merger) preparePartialResolution(
 		entry.partial.cells = append(entry.partial.cells, resolved)
 	}
 	return nil
-}
-
-// selectSide returns the side that name selects. The head of the base is zero.
-func (m *merger) selectSide(
-	ctx context.Context, folded *fold, entry *contendedKey, name string, theirs []Side,
-) (change, error) {
-	refuse := func(reason string) (change, error) {
-		return change{}, failure.Errorf(failure.ErrInvalid, "key %q: cannot take %q: %s", entry.key, name, reason)
-	}
-	index := slices.IndexFunc(m.others, func(head Head) bool { return head.Name == name })
-	if commit, err := object.ParseHash(name); err == nil {
-		index = slices.IndexFunc(m.others, func(head Head) bool { return head.Commit == commit })
-	}
-	switch {
-	case name == TakeTheirs:
-		differsFromFirst := func(side Side) bool { return side.Value != theirs[0].Value }
-		if len(theirs) == 0 || slices.ContainsFunc(theirs, differsFromFirst) {
-			return refuse(fmt.Sprintf("it is ambiguous, because %d branches changed the key; name one", len(theirs)))
-		}
-		first := slices.MinFunc(theirs, func(a, b Side) int { return a.Commit.Compare(b.Commit) })
-		return m.readSide(ctx, folded, entry, first.Commit)
-	case index >= 0 && (name == TakeOurs || name == TakeBase):
-		return refuse("it is ambiguous, because a merged revision has that name; merge that revision by its hash")
-	case name == TakeBase && isSentinel(entry.changes[0].base):
-		return refuse("the common ancestors conflict on the key")
-	case name == TakeBase:
-		return change{base: entry.changes[0].base, value: entry.changes[0].base}, nil
-	case index >= 0:
-		return m.readSide(ctx, folded, entry, m.others[index].Commit)
-	case name == TakeOurs || name == m.ours.String():
-		return m.readSide(ctx, folded, entry, m.ours)
-	}
-	return refuse("expected ours, theirs, base, or the name or full hash of a merged head")
-}
-
-// readSide returns what head has done to the key of entry since it diverged from ours.
-func (m *merger) readSide(ctx context.Context, folded *fold, entry *contendedKey, head object.Hash) (change, error) {
-	ref, err := m.readKey(ctx, head, entry.key)
-	side := change{head: head, base: entry.changes[0].base, value: ref}
-	if err != nil || m.ours.IsZero() || len(folded.steps) == 2 && folded.hasHead(m.ours) {
-		return side, err
-	}
-	baseTree, found := m.baseTreesWithOurs[head]
-	if !found {
-		if baseTree, err = m.findBaseTree(ctx, head, m.ours); err != nil {
-			return change{}, err
-		}
-		m.baseTreesWithOurs[head] = baseTree
-	}
-	side.base, _, err = tree.Get(ctx, m.objects, baseTree, []byte(entry.key))
-	return side, err
 }
 
 // listResolvedKeys returns the keys of Options.Resolutions, in order.
