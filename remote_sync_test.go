@@ -81,3 +81,11 @@ func TestConflictedSyncKeepsCommitMadeOnItsMerge(t *testing.T) {
 		t.Errorf("main = %s, expected %s", head, expected)
 	}
 }
+
+func TestNegativeTimeoutsAreRefused(t *testing.T) {
+	for _, options := range []RemoteOptions{{LockTimeout: -1}, {RetryTimeout: -1}} {
+		if err := InitRemote(t.Context(), []string{t.TempDir()}, options); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%+v: error = %v, expected ErrInvalid", options, err)
+		}
+	}
+}

@@ -72,6 +72,9 @@ func Open(config Config) (*Session, error) {
 	if count := len(config.URLs); count < 1 || count > 2 || (count == 2 && config.URLs[0] == config.URLs[1]) {
 		return nil, failure.Errorf(failure.ErrInvalid, "a remote has one URL, or two different ones")
 	}
+	if config.Environment.LockTimeout < 0 || config.Environment.RetryTimeout < 0 {
+		return nil, failure.Errorf(failure.ErrInvalid, "LockTimeout and RetryTimeout must not be negative")
+	}
 	s := &Session{config: config, local: config.Local}
 	s.local.SaveMemory = func(server *remote.Server) error {
 		return s.saveMemory(s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.Server == server })])
