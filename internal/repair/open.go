@@ -145,7 +145,11 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 					"this and %s are not the two servers of one pair; check the remote's URLs", peer.URL)
 			}
 		}
-		knownEpoch = max(knownEpoch, peer.GetSummary().PeerStaleEpoch, peer.GetSummary().Peer.Epoch)
+		var reservedEpoch int64
+		if _, err := peer.ReadCursor(ctx, reservedEpochName, &reservedEpoch); err != nil {
+			return fmt.Errorf("%s: %w", peer.URL, err)
+		}
+		knownEpoch = max(knownEpoch, reservedEpoch, peer.GetSummary().PeerStaleEpoch, peer.GetSummary().Peer.Epoch)
 	}
 	if format.IsZero() {
 		return failure.Errorf(failure.ErrCorrupt,

@@ -15,6 +15,11 @@ import (
 // maxTailIntervalCount is the number of checkpoint intervals that a step appends between two checkpoints.
 const maxTailIntervalCount = 4
 
+// reservedEpochName is the cursor file with the epoch of the other server's latest fence. It is written
+// before that fence, so that a repair after the loss of that server's disk chooses a later epoch than any
+// that a client has seen.
+const reservedEpochName = "reserved-epoch"
+
 // replica is one server during a step.
 type replica struct {
 	server *remote.Server
@@ -96,6 +101,12 @@ func (r *replica) hasIntactPeer() bool { return r.peer != nil && !r.peer.wasStal
 
 // fence starts an epoch on a server that stays in service, and records it on the other server.
 func (r *replica) fence(ctx context.Context) error {
+	if r.peer != nil {
+		err := r.peer.server.WriteCursor(ctx, reservedEpochName, r.server.GetDurableSummary().Position.Epoch+1)
+		if err := ignoreFullDisk(err); err != nil {
+			return err
+		}
+	}
 	if err := r.server.Fence(ctx); err != nil {
 		return err
 	}
