@@ -177,7 +177,7 @@ func (s *Server) readExtents(ctx context.Context, ranges []fileRange, store reco
 		}
 		ranges, damaged = damaged, nil
 	}
-	if ranges, err := s.readReplacements(ctx, ranges, store); err != nil || len(ranges) == 0 {
+	if ranges, err := s.readReplacements(ctx, ranges, store, onComplete); err != nil || len(ranges) == 0 {
 		return err
 	}
 	return damage

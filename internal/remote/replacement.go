@@ -36,9 +36,11 @@ func (s *Server) WritePointer(ctx context.Context, original, replacement lengthl
 	return s.replaceDerivedFile(ctx, getPointerPath(getDataRange(original, 0, 0)), replacement.Append(nil))
 }
 
-// readReplacements stores the records of the replacements of damaged extents, and returns the extents
-// that have no intact one.
-func (s *Server) readReplacements(ctx context.Context, damaged []fileRange, store recordFunc) ([]fileRange, error) {
+// readReplacements stores the records of the replacements of damaged extents, as readExtents would.
+// It returns the extents that have no intact one.
+func (s *Server) readReplacements(ctx context.Context, damaged []fileRange, store recordFunc,
+	onComplete func(fileRange) error,
+) ([]fileRange, error) {
 	remaining, indexes := slices.Clone(damaged), make([]int, len(damaged))
 	for index := range indexes {
 		indexes[index] = index
@@ -55,11 +57,15 @@ func (s *Server) readReplacements(ctx context.Context, damaged []fileRange, stor
 			return ignoreAbsence(err)
 		}
 		recordCount, isIntact, err := storeRecords(data, store)
-		if isIntact && int64(len(data)) == replacement.DataLength {
-			s.noteReceived(recordCount, replacement.DataLength)
-			remaining[index] = fileRange{}
+		if err != nil || !isIntact || int64(len(data)) != replacement.DataLength {
+			return err
 		}
-		return err
+		s.noteReceived(recordCount, replacement.DataLength)
+		remaining[index] = fileRange{}
+		if onComplete == nil {
+			return nil
+		}
+		return onComplete(damaged[index])
 	})
 	return slices.DeleteFunc(remaining, func(extent fileRange) bool { return extent.path == "" }), err
 }

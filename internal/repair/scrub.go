@@ -38,11 +38,11 @@ func (s *step) scrubServer(ctx context.Context, r *replica) error {
 		if cursor.IsComplete {
 			cursor.startPass(epoch)
 		}
-		return s.scrubUntil(ctx, r, time.Now().Add(routineScrubDuration))
+		return s.continuePass(ctx, r, true)
 	default:
 		return nil
 	}
-	return s.scrubUntil(ctx, r, time.Time{})
+	return s.continuePass(ctx, r, false)
 }
 
 // prepareStalePass begins a pass over a stale server, unless one that has begun in its epoch can continue.
@@ -73,8 +73,9 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 	return r.server.AcceptShortPacks(ctx)
 }
 
-// scrubUntil scrubs until the pass is complete, or until pauseTime unless that is zero.
-func (s *step) scrubUntil(ctx context.Context, r *replica, pauseTime time.Time) error {
+// continuePass scrubs until the pass is complete or, with isRoutine, until it has done one step's share.
+func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) error {
+	start := time.Now()
 	cursor := &r.scrub
 	isFromStart := cursor.Replayed.Position.Offset == 0
 	cursor.StepBytes = 0
@@ -98,10 +99,11 @@ func (s *step) scrubUntil(ctx context.Context, r *replica, pauseTime time.Time) 
 		if cursor.IsComplete {
 			break
 		}
-		if !pauseTime.IsZero() && time.Now().After(pauseTime) {
+		err = s.budget.checkTime()
+		hasDoneShare := time.Since(start) > routineScrubDuration && cursor.StepBytes >= routineScrubRate
+		if isRoutine && (err != nil || hasDoneShare) {
 			return nil
-		}
-		if err := s.budget.checkTime(); err != nil {
+		} else if err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// routineScrubRate is the mean number of bytes per second that all clients together hash on a server
 	// that is in service. A pass over 1.5 TB then takes 17 days.
 	routineScrubRate = 1 << 20
-	// routineScrubDuration limits one step's part of that.
+	// routineScrubDuration limits one step's share of that, beyond the bytes of one second.
 	routineScrubDuration = time.Second
 	// maxMissingCount bounds scrubCursor.Missing.
 	maxMissingCount = 1000

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -135,7 +134,7 @@ func (s *step) finishCommand(ctx context.Context, r *replica) error {
 	if !r.server.IsStale() {
 		if !s.options.IsQuick && !s.isHashed[r.server.URL] {
 			r.scrub.startPass(r.summary.Position.Epoch)
-			if err := s.scrubUntil(ctx, r, time.Time{}); err != nil {
+			if err := s.continuePass(ctx, r, false); err != nil {
 				return err
 			}
 			if err := s.returnToService(ctx, r); err != nil {
