@@ -99,11 +99,22 @@ type trackingChanges struct {
 	*transfer
 	state   store.State
 	updates []store.RefUpdate
+	// isHeld has the heads that are in pendingHeads or keptHeads in state.
+	isHeld map[remote.Head]bool
 }
 
 func (t *transfer) newTrackingChanges() (*trackingChanges, error) {
 	state, err := t.repository.store.GetState()
-	return &trackingChanges{transfer: t, state: state}, err
+	if err != nil {
+		return nil, err
+	}
+	changes := &trackingChanges{transfer: t, state: state, isHeld: map[remote.Head]bool{}}
+	for _, namespace := range []headNamespace{pendingHeads, keptHeads} {
+		for _, head := range namespace.listHeads(state, t.remote.Name) {
+			changes.isHeld[head] = true
+		}
+	}
+	return changes, nil
 }
 
 func (c *trackingChanges) addUpdate(update store.RefUpdate) {
@@ -121,6 +132,9 @@ func (c *trackingChanges) commitUpdates(options ...store.UpdateOption) error {
 
 // releaseHead deletes the refs that hold head, which the remote is known to contain.
 func (c *trackingChanges) releaseHead(head remote.Head) {
+	if !c.isHeld[head] {
+		return
+	}
 	c.addUpdate(pendingHeads.deleteHead(c.remote.Name, head))
 	c.addUpdate(keptHeads.deleteHead(c.remote.Name, head))
 }

@@ -20,26 +20,11 @@ type MissingHead struct {
 	WasSaved bool
 }
 
-// listSavedHeads returns the selected heads that were last seen on m, and that the other server, if the
-// remote has one, was seen to contain.
-func (s *Session) listSavedHeads(ctx context.Context, m *member, patterns Patterns) (heads []remote.Head) {
-	if m.Memory.Format.Count != len(s.members) {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
-		known := m.Memory.Refs[name]
-		head := remote.Head{Name: name, Commit: known.Head}
-		if known.Epoch != 0 && patterns.Matches(name) && s.wasOnPeer(ctx, m, head) {
-			heads = append(heads, head)
-		}
-	}
-	return heads
-}
-
+// wasOnPeer reports whether every server of the remote other than m was last seen to contain head.
 func (s *Session) wasOnPeer(ctx context.Context, m *member, head remote.Head) bool {
 	peer := s.getPeer(m)
 	if peer == nil {
-		return true
+		return m.Memory.Format.Count == 1
 	}
 	known := peer.Memory.Refs[head.Name]
 	if known.Epoch == 0 {
@@ -77,17 +62,26 @@ func (s *Session) checkRemainingServer(ctx context.Context, patterns Patterns, r
 func (s *Session) findMissingHeads(
 	ctx context.Context, patterns Patterns, refs serverRefs, tracked []remote.Head,
 ) (missing []MissingHead) {
+	usable := s.listUsable()
+	isCurrent := func(head remote.Head) bool {
+		return slices.ContainsFunc(usable, func(m *member) bool { return refs[m][head.Name].Head == head.Commit })
+	}
 	wasSaved := map[remote.Head]bool{}
 	for _, head := range tracked {
-		wasSaved[head] = false
+		if !isCurrent(head) {
+			wasSaved[head] = false
+		}
 	}
 	for _, m := range s.members {
-		for _, head := range s.listSavedHeads(ctx, m, patterns) {
-			wasSaved[head] = true
+		for name, known := range m.Memory.Refs {
+			head := remote.Head{Name: name, Commit: known.Head}
+			if known.Epoch != 0 && !isCurrent(head) && patterns.Matches(name) && s.wasOnPeer(ctx, m, head) {
+				wasSaved[head] = true
+			}
 		}
 	}
 	heads := slices.SortedFunc(maps.Keys(wasSaved), remote.Head.Compare)
-	for _, m := range s.listUsable() {
+	for _, m := range usable {
 		if len(heads) == 0 {
 			break
 		}

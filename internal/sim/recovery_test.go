@@ -21,7 +21,7 @@ func TestSyncCompletesOnTheIntactServerIfTheOtherIsEmptied(t *testing.T) {
 			w.deliverRequest(held, delivery{})
 		}
 		w.waitForExit(p)
-		w.require(p.err == nil || errors.Is(p.err, bkv.ErrPartial), "the sync ended with %v, expected ErrPartial", p.err)
+		w.require(p.err == nil || errors.Is(p.err, bkv.ErrPartial), "the sync ended with %v", p.err)
 	})
 }
 
