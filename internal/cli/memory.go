@@ -11,6 +11,8 @@ import (
 const (
 	// memoryLimit makes the garbage collector keep the heap below 512 MiB.
 	memoryLimit = 400 << 20
+	// stepMemoryLimit keeps a command that runs repair steps below 256 MiB.
+	stepMemoryLimit = 200 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.
@@ -45,24 +47,24 @@ func tuneRuntime(commandName string) {
 			setGCPercent(bulkGCPercent)
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(memoryLimit)
-			if commandName == "repair" || commandName == "verify" {
-				trackLiveHeap(0)
-			}
-			trackLiveHeap(memoryLimit * 7 / 8)
+			applyMemoryLimit(commandName)
 		}
 	})
 }
 
-// trackLiveHeap keeps the memory limit above a live heap of more than minLiveBytes, and never returns.
-// The slices of a large remote, or its record without a checkpoint, need more than memoryLimit, and
-// under that the collector would run without a pause.
-func trackLiveHeap(minLiveBytes int64) {
+// applyMemoryLimit sets the memory limit of the named command, and never returns. It raises the limit for
+// a live heap that comes close to it, as the collector would then run without a pause.
+func applyMemoryLimit(commandName string) {
+	limit := int64(memoryLimit)
+	if commandName == "repair" || commandName == "maintain" || commandName == "sync" {
+		limit = stepMemoryLimit
+	}
+	debug.SetMemoryLimit(limit)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {
 		metrics.Read(samples)
-		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > minLiveBytes {
-			debug.SetMemoryLimit(max(memoryLimit, liveBytes*8/5))
+		if liveBytes := int64(samples[0].Value.Uint64()); liveBytes > limit*7/8 {
+			debug.SetMemoryLimit(liveBytes * 8 / 5)
 		}
 	}
 }
