@@ -16,13 +16,14 @@ func init() {
 	registerCommand(newStormReportCommand)
 	registerCommand(newResumeCommand)
 	registerCommand(func() *cobra.Command {
-		return newWorkloadCommand("demo", "Show labs pushing to two unreliable servers, and an analyst merging their work", demo.Run)
+		return newWorkloadCommand("demo", "Show labs pushing to two unreliable servers, and an analyst merging their work",
+			demo.Run)
 	})
 }
 
 func newStormCommand() *cobra.Command {
 	var options storm.Options
-	command := newWorkloadCommand("storm", "Time many pushes that start at the same moment, and check that none is lost",
+	command := newWorkloadCommand("storm", "Time many simultaneous pushes, and check that none is lost",
 		func(ctx context.Context, environment *bench.Environment) error {
 			return storm.Run(ctx, environment, options)
 		})

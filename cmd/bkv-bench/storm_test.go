@@ -195,7 +195,7 @@ func TestStormsOnSeveralMachinesShareAServer(t *testing.T) {
 		mustRunBench(t, fmt.Sprintf("%s --prefix %s/ --results %s/%[2]s.jsonl", args, machine, directory))
 	}
 	output, err := runBench(t, args+"--prefix late/ --start-time 1")
-	if err == nil || !strings.Contains(output, "after the scheduled start") {
+	if err == nil || !strings.Contains(output, "late; increase --start-time") {
 		t.Errorf("error = %v; expected the failure of a machine that is late", err)
 	}
 	stopServer()

@@ -54,10 +54,9 @@ func (s *SSHServer) Stop() {
 	s.proxy.Close()
 }
 
-// Restart stops the server, if it is running, and starts it again on the same port with a new seed.
+// Restart stops the server, if it is running, and starts it again on the same port.
 func (s *SSHServer) Restart(ctx context.Context) error {
 	s.Stop()
-	s.Link.Seed++
 	s.Link.ListenAddress = s.proxy.Address
 	// An outgoing connection can occupy the port while the proxy is down.
 	return WaitUntil(ctx, 90*time.Second, func() error {

@@ -65,34 +65,21 @@ func (s httpServer) enableFaults(isEnabled bool) {
 	}
 }
 
-// sftpServer is an sshd that clients reach through a proxy. Stopping or pausing the proxy affects
-// the established sessions too, which are separate processes of sshd.
 type sftpServer struct {
-	sshd         *sshtest.Server
-	proxy        *sshtest.Proxy
+	*bench.SSHServer
 	faultyConfig sshtest.ProxyConfig
 	hasFaults    bool
 }
 
 func (r *recorder) startSFTPServers() error {
-	var peer *sshtest.Server
 	for index := range r.ServerCount {
-		sshd, err := sshtest.Start(sshtest.Config{Peer: peer, Directives: []string{"MaxStartups 1000"}})
+		started, err := r.environment.StartSSHServer([]string{"MaxStartups 1000"}, sshtest.ProxyConfig{})
 		if err != nil {
 			return err
 		}
-		r.environment.AddCleanup(func() { sshd.Close() })
-		proxy, err := sshd.StartProxy(sshtest.ProxyConfig{})
-		if err != nil {
-			return err
-		}
-		started := &sftpServer{sshd: sshd, proxy: proxy, faultyConfig: r.newProxyConfig(index)}
-		r.environment.AddCleanup(started.Stop)
-		r.servers = append(r.servers, started)
-		r.urls = append(r.urls, proxy.GetURL(r.getServerRoot(index)))
-		peer = sshd
+		r.servers = append(r.servers, &sftpServer{SSHServer: started, faultyConfig: r.newProxyConfig(index)})
+		r.urls = append(r.urls, started.GetURL(r.getServerRoot(index)))
 	}
-	r.environment.Variables = append(r.environment.Variables, peer.GetEnvironment()...)
 	return nil
 }
 
@@ -119,32 +106,11 @@ func (r *recorder) newProxyConfig(index int) sshtest.ProxyConfig {
 
 func (s *sftpServer) enableFaults(isEnabled bool) { s.hasFaults = isEnabled }
 
-func (s *sftpServer) Stop() { s.proxy.Close() }
-
 func (s *sftpServer) Restart(ctx context.Context) error {
-	s.Stop()
-	var config sshtest.ProxyConfig
+	s.Link = sshtest.ProxyConfig{}
 	if s.hasFaults {
 		s.faultyConfig.Seed++
-		config = s.faultyConfig
+		s.Link = s.faultyConfig
 	}
-	config.ListenAddress = s.proxy.Address
-	// An outgoing connection can occupy the port while the proxy is down.
-	return bench.WaitUntil(ctx, setupTimeout, func() error {
-		proxy, err := s.sshd.StartProxy(config)
-		if err == nil {
-			s.proxy = proxy
-		}
-		return err
-	})
-}
-
-func (s *sftpServer) Pause() error {
-	s.proxy.Pause()
-	return nil
-}
-
-func (s *sftpServer) Resume() error {
-	s.proxy.Resume()
-	return nil
+	return s.SSHServer.Restart(ctx)
 }

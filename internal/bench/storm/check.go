@@ -93,7 +93,9 @@ func (b *build) finishRun(ctx context.Context) error {
 
 // checkClone makes a temporary clone of the branch that labs share, and requires all their commits.
 // Unless keyPrefix is empty, the keys under it must be exactly those of labs.
-func checkClone(ctx context.Context, client *bench.Client, url string, labs []*lab, keyPrefix string, cloneFlags ...string) (err error) {
+func checkClone(
+	ctx context.Context, client *bench.Client, url string, labs []*lab, keyPrefix string, cloneFlags ...string,
+) (err error) {
 	if len(labs) == 0 {
 		return nil
 	}

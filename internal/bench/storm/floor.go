@@ -39,11 +39,11 @@ func RunFloor(args []string) error {
 		return err
 	}
 	if mode == floorWarm {
-		err := sendToServers(context.Background(), servers, func(ctx context.Context, server transport.Transport) error {
+		logIn := func(ctx context.Context, server transport.Transport) error {
 			_, err := server.Stat(ctx, path.Dir(remotePath))
 			return err
-		})
-		if err := errors.Join(err, waitAtGate()); err != nil {
+		}
+		if err := errors.Join(sendToServers(context.Background(), servers, logIn), waitAtGate()); err != nil {
 			return err
 		}
 	}
@@ -94,8 +94,8 @@ func retryRequest(ctx context.Context, request func(context.Context) error) erro
 	defer cancel()
 	for {
 		err := request(ctx)
-		if err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrRejected) || errors.Is(err, transport.ErrNoSpace) ||
-			errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrRejected) ||
+			errors.Is(err, transport.ErrNoSpace) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		if errors.Is(err, transport.ErrNoConnection) {

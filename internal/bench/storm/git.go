@@ -131,7 +131,9 @@ func (g *git) startControlMasters(ctx context.Context, index int) error {
 }
 
 func (g *git) runRound(ctx context.Context, round int) error {
-	err := g.runForEachPusher(ctx, func(ctx context.Context, index int) error { return g.commitBatch(ctx, index, round) })
+	err := g.runForEachPusher(ctx, func(ctx context.Context, index int) error {
+		return g.commitBatch(ctx, index, round)
+	})
 	if err != nil {
 		return err
 	}

@@ -113,10 +113,11 @@ func (s *storm) newSample(p phase, result bench.Result, start time.Time, fault s
 	delay := start.Sub(s.getNextStartTime()).Round(time.Millisecond)
 	switch {
 	case !s.isExpectedExitCode(result.ExitCode, fault, p.faults != nil && s.ServerFault != ""):
-		sample.Error = fmt.Sprintf("unexpected exit code %d: %.500s %.500s", result.ExitCode, result.Stderr, result.Stdout)
+		sample.Error = fmt.Sprintf("unexpected exit code %d: %.500s %.500s",
+			result.ExitCode, result.Stderr, result.Stdout)
 		sample.IsFalsePartial = result.ExitCode == bench.ExitPartial
 	case s.StartTime != 0 && delay > maxReleaseDelay:
-		sample.Error = fmt.Sprintf("released %v after the scheduled start; increase --start-time or --phase-interval", delay)
+		sample.Error = fmt.Sprintf("released %v late; increase --start-time or --phase-interval", delay)
 	}
 	return sample
 }

@@ -151,7 +151,9 @@ func formatSummary(samples []Sample) (string, error) {
 		}
 	}
 	if index := slices.IndexFunc(samples, func(sample Sample) bool { return sample.Error != "" }); index >= 0 {
-		return line, fmt.Errorf("%d processes failed; the first was %s: %s", failureCount, samples[index].Lab, samples[index].Error)
+		first := samples[index]
+		return line, fmt.Errorf("%d processes failed; the first was %s in phase %s: %s",
+			failureCount, first.Lab, first.Phase, first.Error)
 	}
 	return line, nil
 }

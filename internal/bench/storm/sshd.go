@@ -46,7 +46,7 @@ type ServerOptions struct {
 func (o *ServerOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Root, "root", "", "directory for the remotes and the git repository")
 	flags.StringVar(&o.ListenAddress, "listen", "", "HOST:PORT of the sshd that serves SFTP")
-	flags.StringVar(&o.GitListenAddress, "git-listen", "", "HOST:PORT of the sshd that receives git pushes (default: none)")
+	flags.StringVar(&o.GitListenAddress, "git-listen", "", "HOST:PORT of an optional sshd that receives git pushes")
 	flags.StringVar(&o.HostKeyPath, "host-key", "", "file with the private Ed25519 host key")
 	flags.StringVar(&o.AuthorizedKeysPath, "authorized-keys", "", "file with the clients' public keys")
 	flags.StringVar(&o.CPULogPath, "cpu-log", "", "file that receives this machine's CPU time, for storm-report")
