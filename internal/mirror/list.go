@@ -76,8 +76,8 @@ func (s *Session) loadRefs(ctx context.Context, patterns Patterns) (serverRefs, 
 	return refs, nil
 }
 
-// combineRefs returns the refs of the usable servers in name order, each with its newest head.
-func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *graph.Graph) ([]Ref, error) {
+// pairRefs returns the refs of the usable servers in name order, with a SplitHead wherever they differ.
+func (s *Session) pairRefs(refs serverRefs) []Ref {
 	byName := map[string]Ref{}
 	for _, m := range s.listUsable() {
 		for name, ref := range refs[m] {
@@ -88,7 +88,12 @@ func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *gra
 			}
 		}
 	}
-	combined := slices.SortedFunc(maps.Values(byName), func(a, b Ref) int { return strings.Compare(a.Name, b.Name) })
+	return slices.SortedFunc(maps.Values(byName), func(a, b Ref) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// combineRefs returns the refs of the usable servers in name order, each with its newest head.
+func (s *Session) combineRefs(ctx context.Context, refs serverRefs, history *graph.Graph) ([]Ref, error) {
+	combined := s.pairRefs(refs)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRefCount)
 	for index := range combined {

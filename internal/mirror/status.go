@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -62,7 +64,7 @@ func (s *Session) GetStatus(ctx context.Context, readProgress ProgressFunc) ([]S
 	refs, err := s.loadRefs(ctx, Patterns{"*"})
 	var combined []Ref
 	if err == nil {
-		combined, err = s.orderRefs(ctx, refs)
+		combined, err = s.orderReadableRefs(ctx, refs)
 	}
 	isNew := func(m *member) bool { return remote.IsUninitialized(m.getError()) && m.Memory.Format.IsZero() }
 	if err != nil && (len(s.listUsable()) > 0 || ctx.Err() != nil || !slices.ContainsFunc(s.members, func(m *member) bool { return !isNew(m) })) {
@@ -87,6 +89,31 @@ func (s *Session) GetStatus(ctx context.Context, readProgress ProgressFunc) ([]S
 		s.addRepairProgress(ctx, m, status, readProgress)
 	}
 	return statuses, context.Cause(ctx)
+}
+
+// orderReadableRefs is orderRefs, except that a ref whose history is corrupt counts as split.
+func (s *Session) orderReadableRefs(ctx context.Context, refs serverRefs) ([]Ref, error) {
+	combined, err := s.orderRefs(ctx, refs)
+	if !errors.Is(err, failure.ErrCorrupt) {
+		return combined, err
+	}
+	combined = s.pairRefs(refs)
+	for index, ref := range combined {
+		if ref.SplitHead.IsZero() {
+			continue
+		}
+		selected := serverRefs{}
+		for m := range refs {
+			selected[m] = map[string]lengthlog.Ref{ref.Name: refs[m][ref.Name]}
+		}
+		switch ordered, err := s.orderRefs(ctx, selected); {
+		case err == nil:
+			combined[index] = ordered[0]
+		case !errors.Is(err, failure.ErrCorrupt):
+			return nil, err
+		}
+	}
+	return combined, nil
 }
 
 func (s *ServerStatus) setHealth(err error) {
