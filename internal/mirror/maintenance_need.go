@@ -68,7 +68,9 @@ func (p *pairPush) recordMaintenanceNeed(m *member) {
 	current, need := p.attempts[m], &p.maintenanceNeed
 	// A server that lagged on a pushed ref has probably missed the pushes of other clients too.
 	hasLagged := current.Flags&remote.FlagCatchUp != 0 && p.isEveryServerUsable()
-	need.IsDue = need.IsDue || hasLagged || current.IsMaintenanceDue()
+	// The first release does not use a server whose fence a killed repair has left incomplete.
+	hasIncompleteFence := !m.GetSummary().Mark.IsZero()
+	need.IsDue = need.IsDue || hasLagged || hasIncompleteFence || current.IsMaintenanceDue()
 	need.IsOverdue = need.IsOverdue || current.IsMaintenanceOverdue()
 	need.IsContended = need.IsContended || current.ForeignCommitCount > 0 || current.status == remote.Refused
 }
