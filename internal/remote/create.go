@@ -74,14 +74,22 @@ func (s *Server) makeDirectory(ctx context.Context, path string) error {
 	return nil
 }
 
-// Create writes whatever the layout lacks, starts epoch unless the record has, and writes the format
-// file last.
-func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
+// MakeDirectories creates the directories that the layout of format lacks.
+func (s *Server) MakeDirectories(ctx context.Context, format Format) error {
 	claimPath := claimsDirectory + "/" + format.Repository.String()
 	for _, path := range []string{".", claimsDirectory, claimPath, packsDirectory, locksDirectory, bucketsDirectory} {
 		if err := s.makeDirectory(ctx, path); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Create writes whatever the layout lacks, starts epoch unless the record has, and writes the format
+// file last.
+func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
+	if err := s.MakeDirectories(ctx, format); err != nil {
+		return err
 	}
 	if err := s.writeReserve(ctx); err != nil {
 		return err

@@ -49,6 +49,10 @@ func (s *step) scrubServer(ctx context.Context, r *replica) error {
 // The pass restores the content of short packs, which from then on no longer count as a loss.
 func (r *replica) prepareStalePass(ctx context.Context) error {
 	cursor := &r.scrub
+	// A disk that was replaced during StartEpoch has only the files that it wrote last.
+	if err := r.server.MakeDirectories(ctx, r.server.GetFormat()); err != nil {
+		return err
+	}
 	sizeErr := r.server.CheckPackSizes(ctx)
 	if sizeErr != nil && !remote.IsLoss(sizeErr) {
 		return sizeErr
@@ -156,6 +160,12 @@ func (s *step) scrubRecords(ctx context.Context, r *replica, records []lengthlog
 	}
 	if err := s.scrubSlices(ctx, r, committed, headers); err != nil {
 		return err
+	}
+
+	if !cursor.IsRecordCorrupt {
+		if cursor.IsRecordCorrupt, err = r.refersToLostEntry(ctx, records, committed, headers); err != nil {
+			return err
+		}
 	}
 
 	// The heads of updates are restored too, although only links and current refs need them. Each copy
