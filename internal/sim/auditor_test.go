@@ -11,7 +11,10 @@ import (
 	"github.com/cuvela/bkv/internal/pack"
 )
 
-const lengthsPath = "lengths"
+const (
+	lengthsPath = "lengths"
+	formatPath  = "format"
+)
 
 func getDataPath(id lengthlog.ID) string  { return "packs/" + id.String() + ".data" }
 func getIndexPath(id lengthlog.ID) string { return "packs/" + id.String() + ".index" }
@@ -63,6 +66,8 @@ type auditor struct {
 	closures map[lengthlog.Slice]*objectSet
 	// accepted has the author of each accepted commit entry.
 	accepted map[string]bool
+	// isTracing is unset while restartAudit checks the entries that the trace already has.
+	isTracing bool
 }
 
 func newAuditor(s *server) *auditor {
@@ -76,6 +81,7 @@ func (a *auditor) restartAudit() {
 	if a != nil {
 		*a = auditor{server: a.server, visible: newLogState(), durable: newLogState(), closures: map[lengthlog.Slice]*objectSet{}, accepted: map[string]bool{}}
 		a.checkNewRecords()
+		a.isTracing = true
 	}
 }
 
@@ -92,14 +98,15 @@ func (a *auditor) checkNewRecords() {
 	if a == nil {
 		return
 	}
-	w := a.server.world
 	for _, record := range a.visible.extendTo(a.server.disk.getData(lengthsPath)) {
 		previousHeads := make([]object.Hash, len(record.Updates))
 		for index, update := range record.Updates {
 			previousHeads[index] = a.visible.tables.Refs[update.Name].Head
 		}
 		outcome := a.visible.tables.Apply(&record)
-		w.tracef("    entry of kind %d at %d by %q: outcome %d, %d slices, seals %v", record.Kind, record.End, record.Author, outcome, len(record.Slices), record.Packs)
+		if a.isTracing {
+			a.server.traceRecord(&record, outcome)
+		}
 		a.checkMarks(&record)
 		if outcome == lengthlog.Voided {
 			continue
@@ -112,6 +119,7 @@ func (a *auditor) checkNewRecords() {
 			}
 			if outcome == lengthlog.Accepted {
 				a.checkDescent(update, previousHeads[index])
+				a.checkTagOrder(update)
 				a.accepted[record.Author] = true
 			}
 		}
@@ -177,9 +185,6 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 		}
 		_, _ = w.history.objects.Write(kind, body) // a write to memory cannot fail
 		closure.SetBit(closure, w.history.getIndex(entry.Hash), 1)
-		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
-			w.checkMerge(entry.Hash, commit.Parents)
-		}
 	}
 	for _, dependency := range decodeDependencies(header) {
 		closure.Or(closure, a.getSliceClosure(dependency))
@@ -209,6 +214,7 @@ func (a *auditor) checkClosure(update lengthlog.Update) {
 	if needed, err := a.server.world.history.getClosure(update.Head); err != nil || !isSubset(needed, available) {
 		a.failf("I5: the slices of %s at %.8s lack part of its closure", update.Name, update.Head)
 	}
+	a.server.world.checkCommits(update.Head)
 }
 
 // checkDescent checks that a branch moves only to a descendant, and a tag never (promise 3).
@@ -216,8 +222,20 @@ func (a *auditor) checkDescent(update lengthlog.Update, previous object.Hash) {
 	if previous.IsZero() || previous == update.Head {
 		return
 	}
-	if strings.HasPrefix(update.Name, lengthlog.TagPrefix) || !a.server.world.history.containsCommit(update.Head, previous) {
+	if isTag(update.Name) || !a.server.world.history.containsCommit(update.Head, previous) {
 		a.failf("promise 3: %s moves from %.8s to %.8s, which drops a commit", update.Name, previous, update.Head)
+	}
+}
+
+// checkTagOrder checks that the second server gets a tag only once the first has it durably.
+func (a *auditor) checkTagOrder(update lengthlog.Update) {
+	w := a.server.world
+	first := w.servers[0]
+	if a.server == first || first.auditor == nil || w.hasFirstRelease || !isTag(update.Name) {
+		return
+	}
+	if first.getDurableHead(update.Name) != update.Head {
+		a.failf("promise 3: %s at %.8s, which server0 lacks, is created", update.Name, update.Head)
 	}
 }
 
@@ -226,7 +244,7 @@ func (a *auditor) checkTruncate(r *request, size int64) {
 	if a == nil {
 		return
 	}
-	if r.path == lengthsPath || r.path == "format" {
+	if r.path == lengthsPath || r.path == formatPath {
 		a.failf("I1: %s", r)
 	}
 	if strings.HasPrefix(r.path, "buckets/") {

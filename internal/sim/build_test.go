@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -57,14 +58,32 @@ func drawSelectIndex(count uint32) uint32 {
 // overlay maps absolute paths to the contents that a build sees instead of the files'.
 type overlay map[string]string
 
+// loadFile adds the file at path to o, unless o has it.
+func (o overlay) loadFile(path string) error {
+	if o[path] != "" {
+		return nil
+	}
+	content, err := os.ReadFile(path)
+	o[path] = string(content)
+	return err
+}
+
+// prependStatement makes statement the first of the named function or method in the file at path.
+func (o overlay) prependStatement(path, function, statement string) error {
+	if err := o.loadFile(path); err != nil {
+		return err
+	}
+	signature := regexp.MustCompile(`(?ms)^func (\([^)]*\) )?` + function + `\(.*?\{`).FindString(o[path])
+	if signature == "" {
+		return fmt.Errorf("%s has no function %s; update its name", path, function)
+	}
+	return o.replaceText(path, signature, signature+statement+";")
+}
+
 // replaceText replaces the first occurrence of anchor in the file at path.
 func (o overlay) replaceText(path, anchor, replacement string) error {
-	if o[path] == "" {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		o[path] = string(content)
+	if err := o.loadFile(path); err != nil {
+		return err
 	}
 	if !strings.Contains(o[path], anchor) {
 		return fmt.Errorf("%s does not contain %q; update the anchor", path, anchor)
@@ -93,9 +112,14 @@ func mustRunGo(t *testing.T, arguments ...string) string {
 func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 	root := mustRunGo(t, "env", "GOROOT")
 	if strings.HasPrefix(root, mustRunGo(t, "env", "GOMODCACHE")) {
-		t.Skipf("the go command accepts no overlay for the downloaded toolchain %s; install that version of Go", root)
+		report := t.Skipf
+		if os.Getenv("BKV_TEST_REQUIRE_SIMULATION") == "1" {
+			report = t.Fatalf
+		}
+		report("the go command accepts no overlay for the downloaded toolchain %s; install that version of Go", root)
 	}
 	sources[mustGetAbsolutePath(t, "seed_hook_test.go")] = seedHookSource
+	mustAddFirstRelease(t, sources)
 	for _, edit := range []struct{ fileName, anchor, replacement string }{
 		{"context/context.go", "children map[canceler]struct{}", "childCount int; children map[canceler]int"},
 		{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},

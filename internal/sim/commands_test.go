@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -53,7 +52,7 @@ func openOrClone(p *process, isCloned bool) (*bkv.Repository, error) {
 		// The previous clone was killed after its last write.
 		p.addCheck(func() { p.client.isCloned = true })
 		return bkv.Open(repositoryDirectory, p.options)
-	} else if err != nil {
+	} else if err := p.acceptPartial(err); err != nil {
 		return nil, err
 	}
 	p.addCheck(func() {
@@ -61,6 +60,18 @@ func openOrClone(p *process, isCloned bool) (*bkv.Repository, error) {
 		p.world.countEvent(fmt.Sprintf("command: clone (lazy: %t)", p.client.isLazy))
 	})
 	return repository, reportFetched(p, repository, "")
+}
+
+// acceptPartial returns err, the error of a read of heads, unless that only says that one server was not read.
+func (p *process) acceptPartial(err error) error {
+	p.partialURL = ""
+	var partial *bkv.PartialError
+	if !errors.As(err, &partial) {
+		return err
+	}
+	p.partialURL = partial.CompletedURL
+	p.addCheck(func() { p.world.countEvent("command: read (partial)") })
+	return nil
 }
 
 // reportFetched has the remote branches and tags whose full names begin with prefix checked.
@@ -77,8 +88,12 @@ func reportFetched(p *process, r *bkv.Repository, prefix string) error {
 			p.addCheck(func() { p.world.countEvent("protocol: split heads fetched") })
 		}
 	}
-	heads = append(heads, getHeads(lengthlog.TagPrefix, tags)...)
-	p.addCheck(func() { p.world.checkFetchedHeads(p, prefix, heads) })
+	read := readResult{prefix: prefix, partialURL: p.partialURL}
+	read.heads = slices.Concat(heads, getHeads(lengthlog.TagPrefix, tags))
+	p.addCheck(func() {
+		read.ownTags = p.client.ownTags
+		p.world.checkRead(p, read)
+	})
 	return nil
 }
 
@@ -103,44 +118,24 @@ func switchTo(branch string) step {
 	}
 }
 
-// commitKeys commits keyCount new keys on the current branch. Some of their values are ones that
-// other commits have too.
-func (w *world) commitKeys(keyCount int) step {
-	values := map[string][]byte{}
-	for range keyCount {
-		content := w.random.Uint32()
-		if w.drawBool(0.2) {
-			content %= 4
-		}
-		values[fmt.Sprintf("%08x", w.random.Uint32())] = []byte(strings.Repeat(fmt.Sprintf("%08x", content), 1+int(content%24)))
-	}
-	return func(p *process, r *bkv.Repository) error {
-		err := r.Update(p.ctx, func(batch *bkv.Batch) error {
-			for _, key := range slices.Sorted(maps.Keys(values)) {
-				if err := batch.PutBytes(key, values[key]); err != nil {
-					return err
-				}
-			}
-			_, err := batch.Commit(p.ctx, "add keys")
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		current, err := r.GetCurrentBranch()
-		if err == nil {
-			p.addCheck(func() {
-				w.history.committed = append(w.history.committed, savedHead{lengthlog.BranchPrefix + current.Name, current.Commit})
-				w.history.values[current.Commit] = values
-			})
-		}
-		return err
-	}
-}
-
 func createTag(p *process, r *bkv.Repository) error {
 	_, err := r.CreateTag(p.ctx, "by-"+p.name, "HEAD")
 	return err
+}
+
+// pushContestedTag gives the tag name to the current commit, unless c has that tag, and pushes only the tag.
+func pushContestedTag(c *client, name string) step {
+	c.ownTags = append(c.ownTags, lengthlog.TagPrefix+name)
+	return func(p *process, r *bkv.Repository) error {
+		_, err := r.Resolve(p.ctx, name)
+		if errors.Is(err, bkv.ErrNotFound) {
+			_, err = r.CreateTag(p.ctx, name, "HEAD")
+		}
+		if err != nil {
+			return err
+		}
+		return pushRefs(p, r, bkv.PushOptions{Branches: []string{name}})
+	}
 }
 
 func pushBranch(p *process, r *bkv.Repository) error { return pushRefs(p, r, bkv.PushOptions{}) }
@@ -156,12 +151,17 @@ func pushEverything(p *process, r *bkv.Repository) error {
 	return pushRefs(p, r, bkv.PushOptions{Branches: []string{"*"}, Tags: true})
 }
 
-func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) (err error) {
-	var tags []bkv.Ref
-	if options.Tags {
-		if tags, err = r.ListTags(); err != nil {
-			return err
-		}
+// listPushedTags returns the tags that a push with options selects.
+func listPushedTags(r *bkv.Repository, options bkv.PushOptions) ([]bkv.Ref, error) {
+	tags, err := r.ListTags()
+	isOmitted := func(tag bkv.Ref) bool { return !options.Tags && !slices.Contains(options.Branches, tag.Name) }
+	return slices.DeleteFunc(tags, isOmitted), err
+}
+
+func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) error {
+	tags, err := listPushedTags(r, options)
+	if err != nil {
+		return err
 	}
 	result, err := r.Push(p.ctx, options)
 	reportPushed(p, "push", result.Status, append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...))
@@ -184,17 +184,21 @@ func reportPushed(p *process, command string, status bkv.PushStatus, heads []sav
 		for _, head := range heads {
 			switch status {
 			case bkv.PushSaved, bkv.PushUpToDate:
-				w.requireHolders(head, w.countHolders(head), len(w.servers))
-				w.history.saved = append(w.history.saved, head)
+				w.requireHolders(head, w.countHolders(head, p.number), len(w.servers))
+				w.history.addSaved(p, head)
 			case bkv.PushPartial:
-				w.requireHolders(head, w.countHolders(head), 1)
+				w.requireHolders(head, w.countHolders(head, p.number), 1)
 			}
 		}
 	})
 }
 
 func syncBranch(p *process, r *bkv.Repository) error {
-	result, syncErr := r.Sync(p.ctx, bkv.SyncOptions{Merge: mergeOptions})
+	var result bkv.SyncResult
+	syncErr := mergeAndResolve(p, r, func(options bkv.MergeOptions) (_ bkv.MergeResult, err error) {
+		result, err = r.Sync(p.ctx, bkv.SyncOptions{Merge: options})
+		return result.Merge, err
+	})
 	current, err := r.GetCurrentBranch()
 	// After a failed pull, the status is that of a push of an earlier commit.
 	if err == nil && !current.Commit.IsZero() && (syncErr == nil || errors.Is(syncErr, bkv.ErrPartial)) {
@@ -204,18 +208,33 @@ func syncBranch(p *process, r *bkv.Repository) error {
 }
 
 func fetchEverything(p *process, r *bkv.Repository) error {
-	if _, err := r.Fetch(p.ctx, bkv.FetchOptions{}); err != nil {
+	result, err := r.Fetch(p.ctx, bkv.FetchOptions{})
+	if err := p.acceptPartial(err); err != nil {
 		return err
 	}
-	p.addCheck(func() { p.world.countEvent("command: fetch") })
+	p.addCheck(func() {
+		p.world.countEvent("command: fetch")
+		for _, branch := range result.Updated {
+			if !p.client.isLazy {
+				p.client.fetched = append(p.client.fetched, savedHead{lengthlog.BranchPrefix + branch.Name, branch.Commit})
+			}
+		}
+	})
 	return reportFetched(p, r, "")
 }
 
 // pullBranches merges the remote branches whose names begin with prefix into the current branch.
 func pullBranches(prefix string) step {
 	return func(p *process, r *bkv.Repository) error {
-		result, err := r.Pull(p.ctx, bkv.PullOptions{Branch: prefix + "*", Merge: mergeOptions})
-		if errors.Is(err, bkv.ErrNotFound) { // no branch matches, which is wrong if one is saved
+		var result bkv.PullResult
+		var hasResolutions bool
+		pullErr := mergeAndResolve(p, r, func(options bkv.MergeOptions) (_ bkv.MergeResult, err error) {
+			hasResolutions = len(options.Resolutions) > 0
+			result, err = r.Pull(p.ctx, bkv.PullOptions{Branch: prefix + "*", Merge: options})
+			return result.MergeResult, err
+		})
+		err := p.acceptPartial(pullErr)
+		if errors.Is(pullErr, bkv.ErrNotFound) { // no branch matches, which is wrong if one is saved
 			return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
 		}
 		if err != nil || result.Commit.IsZero() {
@@ -227,7 +246,11 @@ func pullBranches(prefix string) step {
 		}
 		p.addCheck(func() {
 			p.world.countEvent(fmt.Sprintf("command: pull (%s)", result.Status))
-			p.world.checkMerge(merged.Hash, merged.Parents)
+			if _, err := p.world.history.getClosure(merged.Hash); err == nil {
+				p.world.checkCommits(merged.Hash)
+			} else if result.Status != bkv.MergeUpToDate && !hasResolutions {
+				p.world.checkMerge(merged.Hash, merged.Parents)
+			}
 		})
 		return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
 	}
@@ -235,7 +258,7 @@ func pullBranches(prefix string) step {
 
 func listRemote(p *process, r *bkv.Repository) error {
 	listing, err := r.ListRemote(p.ctx, "")
-	if err != nil {
+	if err := p.acceptPartial(err); err != nil {
 		return err
 	}
 	var heads []savedHead
@@ -246,7 +269,8 @@ func listRemote(p *process, r *bkv.Repository) error {
 			}
 		}
 	}
-	p.addCheck(func() { p.world.checkFetchedHeads(p, "", heads) })
+	read := readResult{heads: heads, partialURL: p.partialURL}
+	p.addCheck(func() { p.world.checkRead(p, read) })
 	return nil
 }
 
@@ -302,9 +326,11 @@ func runCompleteUpkeep(p *process, r *bkv.Repository) error {
 	return err
 }
 
-func repairRemote(isQuick bool) step {
+func repairRemote(isQuick bool) step { return runRepair(bkv.RepairOptions{Quick: isQuick}) }
+
+func runRepair(options bkv.RepairOptions) step {
 	return func(p *process, r *bkv.Repository) error {
-		_, err := r.Repair(p.ctx, bkv.RepairOptions{Quick: isQuick})
+		_, err := r.Repair(p.ctx, options)
 		return err
 	}
 }

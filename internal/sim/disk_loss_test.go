@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,99 +9,8 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// minRestoreTime is the least time for which a server is down while its disk is changed.
-const minRestoreTime = 2 * time.Second
-
-// planDiskLoss makes one server of the pair come back with an old, empty or rotted disk.
-func (l *workload) planDiskLoss() {
-	s := drawElement(l.world, l.servers...)
-	lossCount := 1 + l.random.IntN(l.remainingCount-1)
-	backup := s.disk.copyFiles()
-	l.actions = map[int]func(){
-		lossCount + 1 + l.random.IntN(l.remainingCount-lossCount): func() { backup = s.disk.copyFiles() },
-		lossCount: func() {
-			kind := drawElement(l.world, "old disk", "old disk", "empty disk", "bit rot")
-			if l.countEvent("fault: " + kind); kind == "empty disk" {
-				backup = newDisk()
-			} else if kind == "bit rot" {
-				backup = l.damageFiles(s.disk.copyFiles())
-			}
-			s.replaceDisk(backup.copyFiles(), l.drawDuration(minRestoreTime, 2*minRestoreTime))
-		},
-	}
-}
-
-// damageFiles changes a few ranges of the files that cannot be recomputed, and returns contents.
-func (w *world) damageFiles(contents disk) disk {
-	names := slices.DeleteFunc(contents.listPaths(), func(name string) bool {
-		return len(contents[name].data) == 0 || (name != lengthsPath && name != "format" && !strings.HasPrefix(name, "packs/"))
-	})
-	for range 1 + w.random.IntN(3) {
-		name := drawElement(w, names...)
-		data := contents[name].data
-		offset := w.random.IntN(len(data))
-		w.tracef("FAULT bit rot at %d of %s", offset, name)
-		if data[offset] ^= 1 << w.random.IntN(8); w.drawBool(0.5) {
-			clear(data[offset:min(offset+500, len(data))])
-		}
-	}
-	return contents
-}
-
-// checkRepair requires that work goes on against the intact server, and that repair puts the other
-// back in service (I8, I9). mayHaveLateRequests is set if requests from before the restore may still land.
-func (w *world) checkRepair(mayHaveLateRequests bool) {
-	repairer := w.addClient()
-	p := w.waitForExit(w.startCommand(repairer, "clone, read, push", readValues(3), switchTo(repairer.branch), w.commitKeys(1), pushBranch))
-	w.require(p.status == bkv.PushSaved || p.status == bkv.PushPartial, "liveness: %s failed although one server is intact: %v", p.name, p.err)
-	clones := slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return !c.isCloned })
-	runRepair := func() {
-		if p := w.waitForExit(w.startCommand(repairer, "repair", repairRemote(false))); p.err != nil {
-			// The damaged server had the only copy of a partial push, apart from its author's.
-			w.requireCorruption(p)
-			w.countEvent("protocol: repair needed another clone")
-			for _, c := range clones {
-				w.waitForExit(w.startCommand(c, "repair", repairRemote(false)))
-			}
-			w.runCommand(repairer, "repair", repairRemote(false))
-		}
-	}
-	runRepair()
-
-	for round, isSynced := 0, false; !isSynced && round <= len(clones); round++ {
-		isSynced = true
-		for _, c := range clones {
-			wasNoticed := slices.ContainsFunc(w.servers, hasNewEpoch)
-			p := w.waitForExit(w.startCommand(c, "sync all branches", syncAllBranches))
-			if p.err == nil {
-				continue
-			}
-			w.require(!wasNoticed, "liveness: %s cannot sync after the repair: %v", p.name, p.err)
-			// Neither server's record showed the loss, so the repair only caught up. This clone knows more.
-			w.countEvent("protocol: loss noticed after a repair")
-			isSynced = false
-			runRepair()
-		}
-	}
-	if w.runUntilIdle(); mayHaveLateRequests && !slices.ContainsFunc(w.servers, hasNewEpoch) {
-		// Only a new epoch voids the requests from before the restore. Those that have landed since the
-		// repair can show the loss for the first time.
-		runRepair()
-	}
-	for _, s := range w.servers {
-		s.hasLostData = false
-	}
-}
-
 func hasNewEpoch(s *server) bool {
 	return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Position.Epoch > 1
-}
-
-// checkRepairedServer checks that s alone serves everything that was ever saved.
-func (w *world) checkRepairedServer(s *server) {
-	reader := w.addClient()
-	reader.urls = []string{s.url}
-	w.runCommand(reader, "clone one server, read, verify", readValues(1), verifyClone, verifyRemote)
 }
 
 func TestLateWritesFromBeforeARestoreDamageNothingAfterTheRepair(t *testing.T) {
@@ -154,7 +61,6 @@ func TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore(t *testing.T) {
 		w.runUntilIdle()
 		s.hasLostData = false
 		w.checkRepairedServer(s)
-		w.clients = w.clients[:len(w.clients)-1] // the reader has only one URL, so it cannot sync
 	})
 }
 
@@ -223,7 +129,7 @@ func TestDiskThatIsEmptiedDuringACommandIsReportedAsALoss(t *testing.T) {
 			}
 			p := w.startCommand(lab, "command", steps...)
 			if held := hold(p); held != nil {
-				held.server.replaceDisk(newDisk(), minRestoreTime)
+				held.server.replaceDisk(newDisk(), 2*time.Second)
 				w.deliverRequest(held, delivery{})
 			}
 			w.waitForExit(p) // which checks the class of its error

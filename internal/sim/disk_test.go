@@ -21,6 +21,11 @@ type file struct {
 	modTime       time.Time
 }
 
+// copyFile returns a durable copy of f.
+func (f *file) copyFile() *file {
+	return &file{data: bytes.Clone(f.data), durableLength: len(f.data), isDirectory: f.isDirectory, modTime: f.modTime}
+}
+
 // disk maps paths to files. Every change but an append is atomic and durable at once.
 type disk map[string]*file
 
@@ -89,7 +94,7 @@ func (d disk) setEntry(name string, f *file, now time.Time) error {
 func (d disk) copyFiles() disk {
 	backup := disk{}
 	for name, f := range d {
-		backup[name] = &file{data: bytes.Clone(f.data), durableLength: len(f.data), isDirectory: f.isDirectory, modTime: f.modTime}
+		backup[name] = f.copyFile()
 	}
 	return backup
 }

@@ -66,7 +66,10 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 	drawLongDelay := func() time.Duration {
 		return w.drawDuration(r.server.latency, drawElement(w, time.Second, 10*time.Second, 5*time.Minute))
 	}
-	rates := &w.rates
+	rates := w.rates
+	if r.server.isSerial { // each of these faults also affects the requests that follow
+		rates.late, rates.dropped, rates.lostReply = rates.late/4, rates.dropped/4, rates.lostReply/4
+	}
 	if isCommitAppend(r) && drawFault("commit entry left unsynced", rates.unsyncedCommit/2) {
 		w.scheduleEvent(r.server.latency, func() { w.killProcess(r.process) })
 		if w.drawBool(0.7) {
@@ -90,8 +93,11 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 			plan.syncDelay = drawLongDelay()
 		}
 	}
-	// Two damaged replies for one file cannot be told from a damaged file.
-	if p := r.process; r.operation == operationRead && !p.zeroedPaths[r.path] && drawFault("zeroed reply", rates.zeroedReply) {
+	// Two damaged replies for one file cannot be told from a damaged file, and the probe rightly refuses
+	// a server for one.
+	p := r.process
+	mayBeZeroed := r.operation == operationRead && !p.zeroedPaths[r.path] && !strings.HasPrefix(r.path, ".bkv-probe")
+	if mayBeZeroed && drawFault("zeroed reply", rates.zeroedReply) {
 		if plan.isReplyZeroed = true; p.zeroedPaths == nil {
 			p.zeroedPaths = map[string]bool{}
 		}
@@ -156,9 +162,7 @@ func (w *world) startPartition(c *client, s *server, duration time.Duration) {
 
 // damageDerivedFiles deletes, shortens or changes one checkpoint or index file, or all of them (I7).
 func (w *world) damageDerivedFiles(s *server) {
-	names := slices.DeleteFunc(s.disk.listPaths(), func(name string) bool {
-		return !strings.HasPrefix(name, "buckets/") || len(s.disk[name].data) == 0
-	})
+	names := s.disk.listNonemptyFiles("buckets/")
 	if len(names) == 0 {
 		return
 	}

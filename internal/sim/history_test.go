@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -37,17 +38,43 @@ type history struct {
 
 	// saved are the heads that a push has reported as saved, in that order.
 	saved []savedHead
-	// committed are the local commits that have been acknowledged, and values their keys.
+	// The first exemptCount of saved, and the pushes of processes up to the number lastExemptProcess,
+	// precede a moment at which every server had lost data. Until the recovery, only clones may have them.
+	exemptCount, lastExemptProcess int
+	// committed are the local commits that have been acknowledged, and authors the clients that made them.
 	committed []savedHead
-	values    map[object.Hash]map[string][]byte
+	authors   map[object.Hash]*client
+	values    *valueModel
 }
 
 func newHistory() *history {
 	return &history{
 		indexes: map[object.Hash]int{}, closures: map[object.Hash]*objectSet{},
-		merges: map[string]object.Hash{}, values: map[object.Hash]map[string][]byte{},
+		merges: map[string]object.Hash{}, authors: map[object.Hash]*client{}, values: newValueModel(),
 	}
 }
+
+// addCommit records that author has committed the head of branch.
+func (h *history) addCommit(author *client, branch bkv.Ref) {
+	h.committed = append(h.committed, savedHead{lengthlog.BranchPrefix + branch.Name, branch.Commit})
+	h.authors[branch.Commit] = author
+}
+
+// addSaved records that p has reported head as saved.
+func (h *history) addSaved(p *process, head savedHead) {
+	if p.number > h.lastExemptProcess {
+		h.saved = append(h.saved, head)
+	}
+}
+
+// endExemptions follows the syncs of the recovery, which have saved every branch again. A sync pushes no tag.
+func (h *history) endExemptions() {
+	isOfTag := func(head savedHead) bool { return isTag(head.name) }
+	branches := slices.DeleteFunc(slices.Clone(h.saved[:h.exemptCount]), isOfTag)
+	h.saved, h.exemptCount = append(branches, h.saved[h.exemptCount:]...), 0
+}
+
+func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
 
 func (h *history) getIndex(hash object.Hash) int {
 	index, found := h.indexes[hash]
@@ -103,7 +130,15 @@ func (h *history) containsCommit(head, commit object.Hash) bool {
 	return err == nil && closure.Bit(h.getIndex(commit)) == 1
 }
 
-// checkMerge checks that a merge commit is the only one with its parents (promise 5).
+// includesHead reports whether the ref of head includes it while that ref is at current.
+func (h *history) includesHead(current object.Hash, head savedHead) bool {
+	if isTag(head.name) {
+		return current == head.commit
+	}
+	return h.containsCommit(current, head.commit)
+}
+
+// checkMerge checks that a merge without resolutions is the only one with its parents (promise 5).
 func (w *world) checkMerge(commit object.Hash, parents []object.Hash) {
 	if len(parents) < 2 {
 		return
@@ -115,14 +150,24 @@ func (w *world) checkMerge(commit object.Hash, parents []object.Hash) {
 	w.history.merges[key] = commit
 }
 
-// countHolders returns the number of servers that durably hold head, or that have lost data.
-func (w *world) countHolders(head savedHead) (holderCount int) {
+// countHolders returns the number of servers that durably hold head, or that may have lost it since the
+// process with processNumber pushed it.
+func (w *world) countHolders(head savedHead, processNumber int) (holderCount int) {
 	for _, s := range w.servers {
-		if s.hasLostData || s.holdsHead(head) {
+		if (s.hasLostData && processNumber <= s.lastExemptProcess) || s.holdsHead(head) || s.hasReusedTag(head) {
 			holderCount++
 		}
 	}
 	return holderCount
+}
+
+// hasReusedTag reports whether s has lost data, and has given the name of the tag head to another commit.
+// While the other server is unreachable, no client can know that the name was taken.
+func (s *server) hasReusedTag(head savedHead) bool {
+	if s.auditor != nil || !isTag(head.name) {
+		return false
+	}
+	return slices.ContainsFunc(s.rivalTags, func(tag savedHead) bool { return tag.name == head.name && tag != head })
 }
 
 // requireHolders checks a head that was reported as being on expectedCount servers (promise 1, I4, I8).
@@ -134,49 +179,55 @@ func (w *world) requireHolders(head savedHead, holderCount, expectedCount int) {
 
 // checkSavedHeads checks that every server still holds every head that was reported as saved.
 func (w *world) checkSavedHeads() {
-	for _, head := range w.history.saved {
-		w.requireHolders(head, w.countHolders(head), len(w.servers))
+	for _, head := range w.history.saved[w.history.exemptCount:] {
+		w.requireHolders(head, w.countHolders(head, 0), len(w.servers))
 	}
 }
 
-// checkFetchedHeads checks that heads, which p has read for the refs that begin with prefix, contain
-// whatever was saved before p started (promise 1).
-func (w *world) checkFetchedHeads(p *process, prefix string, heads []savedHead) {
-	for _, head := range heads {
-		if _, err := w.history.getClosure(head.commit); err != nil && strings.HasPrefix(head.name, lengthlog.BranchPrefix) {
+// readResult is what a successful read of heads has returned.
+type readResult struct {
+	// heads are those of the refs whose full names begin with prefix.
+	prefix string
+	heads  []savedHead
+	// partialURL is the only server that was read, if the read returned ErrPartial.
+	partialURL string
+	// ownTags are the tags that the reader may have created itself, and that a fetch does not change.
+	ownTags []string
+}
+
+// checkRead checks that a read by p contains whatever was saved before p started (promise 1), and that it
+// has compared every server unless it said otherwise.
+func (w *world) checkRead(p *process, read readResult) {
+	for _, head := range read.heads {
+		if _, err := w.history.getClosure(head.commit); err != nil && !isTag(head.name) {
 			w.failf("promise 2: %s read %s at %.8s, which no server has had in full: %v", p.name, head.name, head.commit, err)
 		}
 	}
-	if w.hasLostData() && !w.hasUsedIntactServer(p) {
-		return // two faults at once: only a silently restored server was reachable
+	if p.client.forbidsPartial && read.partialURL == "" {
+		w.require(!slices.Contains(p.hasReadRecord[:len(w.servers)], false),
+			"promise 1: the read of %s succeeded without the length record of every server", p.name)
+	} else if w.hasLostData() && !w.hasUsedIntactServer(p, read.partialURL) {
+		return
 	}
-	for _, saved := range w.history.saved[:p.savedCount] {
-		if strings.HasPrefix(saved.name, prefix) && !slices.ContainsFunc(heads, func(head savedHead) bool {
-			return head.name == saved.name && w.history.containsCommit(head.commit, saved.commit)
-		}) {
+	for _, saved := range w.history.saved[min(w.history.exemptCount, p.savedCount):p.savedCount] {
+		if !strings.HasPrefix(saved.name, read.prefix) || slices.Contains(read.ownTags, saved.name) {
+			continue
+		}
+		isSeen := slices.ContainsFunc(read.heads, func(head savedHead) bool {
+			return head.name == saved.name && w.history.includesHead(head.commit, saved)
+		})
+		if !isSeen && !slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasReusedTag(saved) }) {
 			w.failf("promise 1: %s did not see %s at %.8s, which was saved before it started", p.name, saved.name, saved.commit)
 		}
 	}
 }
 
-func (w *world) hasUsedIntactServer(p *process) bool {
+func (w *world) hasUsedIntactServer(p *process, partialURL string) bool {
+	if partialURL != "" {
+		return !w.getServer(partialURL).hasLostData
+	}
 	return slices.ContainsFunc(w.servers, func(s *server) bool {
 		return !s.hasLostData && slices.Contains(p.client.urls, s.url) &&
 			!slices.ContainsFunc(p.warnings, func(warning string) bool { return strings.HasPrefix(warning, s.url+": not used") })
 	})
-}
-
-// checkValues checks what p has read at head against the commits that head contains (promise 2).
-// values has every listed key, with a nil value if that was not read.
-func (w *world) checkValues(p *process, head object.Hash, values map[string][]byte) {
-	for _, committed := range w.history.committed {
-		if !w.history.containsCommit(head, committed.commit) {
-			continue
-		}
-		for key, expected := range w.history.values[committed.commit] {
-			if value, found := values[key]; !found || (value != nil && !slices.Equal(value, expected)) {
-				w.failf("promise 2: %s read a wrong or no value for a key of commit %.8s at %.8s", p.name, committed.commit, head)
-			}
-		}
-	}
 }

@@ -34,11 +34,14 @@ type request struct {
 	ctx             context.Context
 	process         *process
 	server          *server
+	connection      *connection
 	operation, path string
 	offset, length  int64
 	data            []byte
 	replies         chan reply
 
+	// session is nil unless the server is serial.
+	session *serialSession
 	// number counts the requests of the process from 1.
 	number int
 	// The state of an append that has begun to land.
@@ -107,19 +110,25 @@ func (w *world) drawLatency(s *server) time.Duration { return w.drawDuration(s.l
 
 // deliverRequest sends r to its server.
 func (w *world) deliverRequest(r *request, plan delivery) {
-	s := r.server
-	w.scheduleEvent(plan.delay+w.drawLatency(s), func() {
-		switch {
-		case s.isDown() || plan.isRefused:
-			w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
-		case plan.isDropped:
-			w.sendReply(r, plan, reply{err: errConnectionReset})
-		case r.operation == operationAppend:
-			w.continueAppend(r, plan)
-		default:
-			w.sendReply(r, plan, s.applyRequest(r))
-		}
-	})
+	if r.server.isSerial {
+		w.enqueueRequest(r, plan)
+		return
+	}
+	w.scheduleEvent(plan.delay+w.drawLatency(r.server), func() { w.landRequest(r, plan) })
+}
+
+// landRequest handles the arrival of r at its server.
+func (w *world) landRequest(r *request, plan delivery) {
+	switch s := r.server; {
+	case s.isDown() || plan.isRefused:
+		w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
+	case plan.isDropped:
+		w.sendReply(r, plan, reply{err: errConnectionReset})
+	case r.operation == operationAppend:
+		w.continueAppend(r, plan)
+	default:
+		w.sendReply(r, plan, s.applyRequest(r))
+	}
 }
 
 // continueAppend lands the next piece of an append, and arranges for what follows it.
@@ -144,6 +153,9 @@ func (w *world) continueAppend(r *request, plan delivery) {
 }
 
 func (w *world) sendReply(r *request, plan delivery, result reply) {
+	if r.session != nil {
+		plan = w.finishFirstRequest(r.session, plan, result)
+	}
 	switch size := len(result.data); {
 	case plan.isReplyLost:
 		w.tracef("  %s: reply lost (%v)", r, result.err)
@@ -162,9 +174,19 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 			return
 		}
 		w.tracef("  %s: reply of %d bytes, %d entries, error %v", r, len(result.data), len(result.entries), result.err)
+		if r.operation == operationRead && r.path == lengthsPath && (result.err == nil || len(result.data) > 0) {
+			r.process.hasReadRecord[r.server.index] = true
+		}
+		if r.session != nil && r.ctx.Err() != nil && result.err == nil {
+			r.connection.onReceive(len(result.data)) // a serial connection also receives the replies that nobody awaits
+		}
 		r.replies <- result
 	}
-	w.scheduleEvent(w.drawLatency(r.server), receiveReply)
+	replyTime := w.getElapsed() + w.drawLatency(r.server)
+	if r.session != nil {
+		replyTime = r.session.orderReply(replyTime)
+	}
+	w.scheduleEvent(replyTime-w.getElapsed(), receiveReply)
 }
 
 // connection is a process's transport.Transport to one server.
@@ -172,6 +194,8 @@ type connection struct {
 	process   *process
 	server    *server
 	onReceive func(byteCount int)
+	// session belongs to the scheduler.
+	session *serialSession
 }
 
 var _ transport.Transport = (*connection)(nil)
@@ -179,6 +203,7 @@ var _ transport.Transport = (*connection)(nil)
 func (c *connection) exchange(ctx context.Context, r *request) reply {
 	w := c.server.world
 	r.ctx, r.process, r.server, r.replies = ctx, c.process, c.server, make(chan reply, 1)
+	r.connection = c
 	w.inboxMutex.Lock()
 	w.requests = append(w.requests, r)
 	w.inboxMutex.Unlock()

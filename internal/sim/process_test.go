@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -30,6 +32,17 @@ type client struct {
 	urls             []string
 	isLazy, isCloned bool
 	clockOffset      time.Duration
+	// forbidsPartial turns RemoteOptions.AllowPartial off.
+	forbidsPartial bool
+	// isFirstRelease has an effect only in the simulator. See first_release_test.go.
+	isFirstRelease bool
+	// hasCorruptFile is set once a local file has been corrupted, and hasCorruptObjects while that may
+	// make commands fail.
+	hasCorruptFile, hasCorruptObjects bool
+	// ownTags are the full names of the contested tags that the client may have created itself.
+	ownTags []string
+	// fetched are the heads of branches that a full clone has fetched.
+	fetched []savedHead
 	// hasFailed is set if the last command of the workload did.
 	hasFailed bool
 	// partitions holds, by server index, the fault of the link to that server.
@@ -52,6 +65,9 @@ func (w *world) copyClient(original *client) *client {
 	c := w.addClient()
 	w.tracef("FAULT %s is a copy of %s", c.name, original.name)
 	c.branch, c.disk, c.urls, c.isLazy, c.isCloned = original.branch, original.disk.Clone(), original.urls, original.isLazy, original.isCloned
+	c.forbidsPartial, c.isFirstRelease = original.forbidsPartial, original.isFirstRelease
+	c.hasCorruptFile, c.hasCorruptObjects = original.hasCorruptFile, original.hasCorruptObjects
+	c.ownTags = slices.Clone(original.ownTags)
 	return c
 }
 
@@ -68,6 +84,8 @@ type process struct {
 	options    bkv.Options
 	isKilled   atomic.Bool
 	exited     chan struct{}
+	// isFirstRelease is that of the client when the process started.
+	isFirstRelease bool
 	// onExit, if not nil, is called by the scheduler after the process's checks have run.
 	onExit func()
 
@@ -75,6 +93,8 @@ type process struct {
 	requestCount int
 	pausedUntil  time.Duration
 	zeroedPaths  map[string]bool
+	// hasReadRecord is set, by server index, once a read of the length record has been answered.
+	hasReadRecord [2]bool
 	// savedCount is the length of history.saved when the process started.
 	savedCount int
 	isFinished bool
@@ -84,6 +104,10 @@ type process struct {
 	status bkv.PushStatus
 	mutex  sync.Mutex
 	random *rand.ChaCha8
+	// partialURL is the only server that the last read of heads has used, if that returned ErrPartial.
+	partialURL      string
+	leavesConflicts bool
+	resolutionCount int
 	// checks are run by the scheduler when the process has exited.
 	checks   []func()
 	warnings []string
@@ -95,13 +119,14 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	p := &process{
 		world: w, client: c, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
+		isFirstRelease: c.isFirstRelease,
 	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
 	p.random = rand.NewChaCha8(seed)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.options = p.newOptions()
-	w.tracef("START %s %s (lazy: %t)", p.name, command, c.isLazy)
+	w.tracef("START %s %s (lazy: %t, first release: %t)", p.name, command, c.isLazy, c.isFirstRelease)
 	w.processes = append(w.processes, p)
 	// The start is an event, so that the caller can still set up faults.
 	started := make(chan struct{})
@@ -122,7 +147,7 @@ func (p *process) newOptions() bkv.Options {
 	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
 	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
 	options.Remote.LockTimeout, options.Remote.RetryTimeout = w.lockTimeout, w.retryTimeout
-	options.Remote.AllowPartial = true
+	options.Remote.AllowPartial = !p.client.forbidsPartial
 	options.Remote.OnWarning = func(message string) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -138,7 +163,14 @@ func (p *process) newOptions() bkv.Options {
 	}
 	setUnexportedField(&options, "fileSystem", p.fileSystem)
 	setUnexportedField(&options.Remote, "adjustEnvironment", func(environment *remote.Environment) {
-		environment.Dial, environment.GetProbe, environment.Random, environment.Sizes = p.dialServer, nil, p, sizes
+		environment.Dial, environment.Random, environment.Sizes = p.dialServer, p, sizes
+		environment.IsSerial = func(url string) bool { return w.getServer(url).isSerial }
+		environment.GetProbe = func(url string) remote.Probe {
+			if w.getServer(url).isSerial {
+				return dial.Probe
+			}
+			return nil
+		}
 		environment.Now = options.GetTime
 	})
 	return options
@@ -158,8 +190,11 @@ func (p *process) Read(buffer []byte) (int, error) {
 }
 
 func (p *process) dialServer(url string, onReceive func(int)) (transport.Transport, error) {
-	index := slices.IndexFunc(p.world.servers, func(s *server) bool { return s.url == url })
-	return &connection{process: p, server: p.world.servers[index], onReceive: onReceive}, nil
+	return &connection{process: p, server: p.world.getServer(url), onReceive: onReceive}, nil
+}
+
+func (w *world) getServer(url string) *server {
+	return w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.url == url })]
 }
 
 // addCheck reports something that the process has seen or done. A killed process reports nothing.
@@ -221,13 +256,13 @@ func (w *world) finishProcess(p *process) {
 		w.countEvent("fault: process killed")
 	}
 	w.tracef("EXIT %s %s failed=%t", p.name, p.status, p.err != nil)
-	if w.traceOutput != nil && (p.err != nil || len(p.warnings) > 0) {
+	if w.traceOutput != nil && !p.isKilled.Load() && (p.err != nil || len(p.warnings) > 0) {
 		fmt.Fprintf(w.traceOutput, "\terror: %v\n\twarnings: %q\n", p.err, p.warnings)
 	}
 	for _, check := range p.checks {
 		check()
 	}
-	if !w.isExpectedError(p.err) {
+	if !w.hasExpectedResult(p) {
 		w.failf("unexpected error: %s: %v", p.name, p.err)
 	}
 	if p.onExit != nil {
@@ -235,17 +270,32 @@ func (w *world) finishProcess(p *process) {
 	}
 }
 
-// isExpectedError reports whether the faults of the run can explain err.
-func (w *world) isExpectedError(err error) bool {
+// hasExpectedResult reports whether the faults of the run can explain the error of p, if it has one.
+func (w *world) hasExpectedResult(p *process) bool {
+	err := p.err
 	matches := func(class error) bool { return errors.Is(err, class) }
 	if matches(bkv.ErrCorrupt) {
-		return w.hasLostData()
+		// The first release does not use a server while a repair starts an epoch on it.
+		mayHaveMetFence := p.isFirstRelease && slices.ContainsFunc(w.servers, hasNewEpoch)
+		isFenced := mayHaveMetFence && strings.Contains(err.Error(), "is being repaired")
+		return w.hasLostData() || p.client.hasCorruptObjects || isFenced
+	}
+	if w.hasLostData() && err != nil && strings.Contains(err.Error(), "probe the storage") {
+		return true // a restore has removed what the probe wrote
+	}
+	if matches(bkv.ErrConflict) {
+		return p.leavesConflicts
 	}
 	return err == nil || slices.ContainsFunc([]error{errProcessKilled, bkv.ErrUnreachable, bkv.ErrPartial, bkv.ErrRefused, transport.ErrNoSpace}, matches)
 }
 
 func (w *world) hasLostData() bool {
 	return slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasLostData })
+}
+
+// isIdle reports whether no process runs on c.
+func (w *world) isIdle(c *client) bool {
+	return !slices.ContainsFunc(w.processes, func(p *process) bool { return p.client == c })
 }
 
 // waitForExit runs the world until p has exited, and returns p.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -97,4 +98,30 @@ func TestPowerLossOfTheOnlyReachableServerIsNoLossOfData(t *testing.T) {
 			w.require(err == nil || errors.Is(err, bkv.ErrPartial), "the fetch ended with %v", err)
 		})
 	}
+}
+
+func TestStatusReportsAPairWhoseHeadsCannotBeCompared(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		reader := w.addClone(false)
+		w.corruptPartialPush(lab)
+		w.runCommand(reader, "remote status", func(p *process, r *bkv.Repository) error {
+			statuses, err := r.GetRemoteStatus(p.ctx, "")
+			if err == nil && statuses[0].Health != bkv.ServerSplit {
+				return fmt.Errorf("the health is %q, expected %q", statuses[0].Health, bkv.ServerSplit)
+			}
+			return err
+		})
+	})
+}
+
+// corruptPartialPush makes c push to the first server only, and zeroes the objects of that push there.
+func (w *world) corruptPartialPush(c *client) {
+	s := w.servers[0]
+	reconnect := w.refuseConnections(c, w.servers[1])
+	w.requireStatus(w.startPush(c, 3), bkv.PushPartial)
+	w.runUntilIdle()
+	reconnect()
+	slice := s.getDurableRefs()[w.getLastCommit().name].Slice
+	s.replaceDisk(s.disk, 0)
+	clear(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset:])
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -24,52 +23,84 @@ func runSchedule(w *world) {
 		Reserve:            1000,
 		EagerHistory:       drawElement[int64](w, 1, 2000, 0),
 	}
-	w.createRemote(1 + w.random.IntN(2))
+	w.createRemote(drawElement(w, 1, 2, 2))
+	serialRate := drawElement(w, 0, 0, 0.5, 1)
 	for _, s := range w.servers {
-		s.latency, s.syncLatency = w.drawDuration(time.Millisecond, 100*time.Millisecond), w.drawDuration(time.Millisecond, 100*time.Millisecond)
-		s.clockResolution = drawElement(w, 0, time.Second)
+		s.latency = w.drawDuration(time.Millisecond, 100*time.Millisecond)
+		s.syncLatency = w.drawDuration(time.Millisecond, 100*time.Millisecond)
+		s.clockResolution, s.isSerial = drawElement(w, 0, time.Second), w.drawBool(serialRate)
 	}
+	w.hasFirstRelease, w.hasOnlyFullClones = w.drawBool(0.25), w.drawBool(0.15)
+	w.tagRate = drawElement(w, 0, 0, 0.3)
 	for range 2 + w.random.IntN(2) {
-		c := w.addClient()
-		c.isLazy, c.clockOffset = w.drawBool(0.3), drawElement[time.Duration](w, -1, 0, 1)*w.drawDuration(time.Second, 24*time.Hour)
-		if c.urls = slices.Clone(c.urls); w.drawBool(0.3) {
-			slices.Reverse(c.urls)
-		}
+		w.addRandomClient()
 	}
-	if w.drawBool(0.5) {
+	if w.drawBool(0.5) || w.hasOnlyFullClones {
 		w.runCommand(w.clients[0], "first push", w.commitKeys(3), pushBranch)
 	}
 
-	if len(w.servers) == 2 && w.drawBool(0.25) {
-		// The clients reach different servers, which splits the shared branch.
-		for index, c := range w.clients {
-			c.partitions[index%2] = partition{until: w.getElapsed() + w.drawDuration(time.Second, 10*time.Second), plan: delivery{isRefused: true}}
-		}
+	// A second round has faults on servers that have been repaired, and restores from before that repair.
+	clientCount := len(w.clients)
+	for range drawElement(w, 1, 1, 1, 1, 2) {
+		w.runWorkload(w.clients[:clientCount])
+		w.checkRecovery()
 	}
-
-	w.rates, w.triggerBudget = w.drawRates(), 1+w.random.IntN(12)
-	load := &workload{world: w, remainingCount: 4 + w.random.IntN(8), sharedRate: w.random.Float64(), maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout)}
-	if w.drawBool(0.02) {
-		load.remainingCount *= 4 // enough for merges of the object index, and for superseded checkpoints
-	}
-	if len(w.servers) == 2 && w.drawBool(0.35) {
-		load.planDiskLoss()
-	}
-	for _, c := range w.clients {
-		load.scheduleCommand(c)
-	}
-	w.runUntil("the workload to end", func() bool { return load.remainingCount == 0 && load.activeCount == 0 })
-
-	w.rates = faultRates{}
-	if first, last := w.servers[0], w.servers[len(w.servers)-1]; w.haveDiverged(first.getDurableHead(sharedRef), last.getDurableHead(sharedRef)) {
-		w.countEvent("protocol: split pair left for the recovery")
-	}
-	w.checkRecovery()
 	w.countRecords()
 }
 
-func (w *world) haveDiverged(first, second object.Hash) bool {
-	return !first.IsZero() && !second.IsZero() && !w.history.containsCommit(first, second) && !w.history.containsCommit(second, first)
+func (w *world) addRandomClient() {
+	c := w.addClient()
+	c.isLazy = !w.hasOnlyFullClones && w.drawBool(0.3)
+	c.clockOffset = drawElement[time.Duration](w, -1, 0, 1) * w.drawDuration(time.Second, 24*time.Hour)
+	c.isFirstRelease = w.hasFirstRelease && w.drawBool(0.6)
+	c.forbidsPartial = !c.isFirstRelease && w.drawBool(0.9)
+	if c.isFirstRelease {
+		w.countEvent("fault: client of the first release")
+	}
+	if w.drawBool(0.3) {
+		slices.Reverse(c.urls)
+	}
+}
+
+// runWorkload runs random commands on clients under random faults.
+func (w *world) runWorkload(clients []*client) {
+	if len(w.servers) == 2 && w.drawBool(0.25) {
+		// The clients reach different servers, which splits the shared branch.
+		for index, c := range clients {
+			endTime := w.getElapsed() + w.drawDuration(time.Second, 30*time.Second)
+			c.partitions[index%2] = partition{until: endTime, plan: delivery{isRefused: true}}
+		}
+	}
+	w.isRecovering, w.rates, w.triggerBudget = false, w.drawRates(), 1+w.random.IntN(12)
+	load := w.drawWorkload()
+	if w.hasOnlyFullClones || (len(w.servers) == 2 && w.drawBool(0.5)) {
+		load.planLosses(w.hasOnlyFullClones)
+	}
+	for _, c := range clients {
+		load.scheduleCommand(c)
+	}
+	w.runUntil("the workload to end", func() bool { return load.remainingCount == 0 && load.activeCount == 0 })
+	w.rates = faultRates{}
+	if w.isSplit(sharedRef) {
+		w.countEvent("protocol: split pair left for the recovery")
+	}
+}
+
+func (w *world) drawWorkload() *workload {
+	load := &workload{
+		world: w, remainingCount: 4 + w.random.IntN(10), sharedRate: w.random.Float64(),
+		maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout), actions: map[int][]func(){},
+		localCorruptionRate: drawElement(w, 0, 0, 0, 0.3),
+	}
+	if w.drawBool(0.02) {
+		load.remainingCount *= 4 // enough for merges of the object index, and for superseded checkpoints
+	}
+	for _, key := range []string{contestedPrefix + "a", contestedPrefix + "b", documentKey, tableKey, logKey} {
+		if w.drawBool(0.3) {
+			load.contestedKeys = append(load.contestedKeys, key)
+		}
+	}
+	return load
 }
 
 // createRemote adds serverCount servers, and initializes them as one remote.
@@ -90,15 +121,23 @@ type workload struct {
 	// sharedRate is the probability that a command works on the shared branch.
 	sharedRate float64
 	maxDelay   time.Duration
+	// localCorruptionRate is the probability that a file of a clone is corrupted before a command.
+	localCorruptionRate float64
+	// contestedKeys are the keys that commits overwrite and delete.
+	contestedKeys []string
 	// actions holds, by remainingCount, what happens soon after that command is scheduled.
-	actions map[int]func()
+	actions map[int][]func()
+}
+
+func (l *workload) addAction(remainingCount int, action func()) {
+	l.actions[remainingCount] = append(l.actions[remainingCount], action)
 }
 
 func (l *workload) scheduleCommand(c *client) {
 	if l.remainingCount == 0 {
 		return
 	}
-	if action := l.actions[l.remainingCount]; action != nil {
+	for _, action := range l.actions[l.remainingCount] {
 		l.activeCount++
 		l.scheduleEvent(l.drawDuration(time.Millisecond, time.Second), func() {
 			action()
@@ -110,7 +149,11 @@ func (l *workload) scheduleCommand(c *client) {
 		if c.isCloned && len(l.clients) < 4 && l.drawBool(0.08) {
 			l.scheduleCommand(l.copyClient(c))
 		}
-		if c.isCloned && l.drawBool(0.05) {
+		if c.isCloned && l.isIdle(c) && !c.hasCorruptFile && l.drawBool(l.localCorruptionRate) {
+			l.corruptLocalFile(c, !l.hasOnlyFullClones)
+		}
+		// A concurrent fetch could replace a contested tag between a push and the listing of what it pushed.
+		if c.isCloned && l.tagRate == 0 && l.drawBool(0.08) {
 			l.startCommand(c, "concurrent fetch", fetchEverything)
 		}
 		p := l.startRandomCommand(c)
@@ -134,11 +177,18 @@ func (l *workload) startRandomCommand(c *client) *process {
 		branch = sharedBranch
 	}
 	start := func(name string, steps ...step) *process {
+		if l.drawBool(0.3) {
+			steps = slices.Insert(steps, 0, leaveConflicts)
+		}
 		return l.startCommand(c, name+" on "+branch, append([]step{switchTo(branch)}, steps...)...)
 	}
-	commit := l.commitKeys(drawElement(l.world, 1, 1, 1, 2, 3, 6, 20))
+	commit := l.drawCommit()
 	switch choice := l.random.IntN(22); {
-	case choice == 21 || (l.hasLostData() && l.drawBool(0.3)):
+	case l.drawBool(l.tagRate):
+		return start("commit, push a contested tag", commit, pushContestedTag(c, fmt.Sprint(disputedTag, l.random.IntN(2))))
+	case l.hasLostData() && l.drawBool(0.15):
+		return l.startCommand(c, "maintenance step", runUpkeepStep)
+	case !c.isFirstRelease && (choice == 21 || (l.hasLostData() && l.drawBool(0.15))):
 		return l.startCommand(c, "repair", repairRemote(l.drawBool(0.3)))
 	case c.hasFailed && l.drawBool(0.4):
 		return l.startCommand(c, "push again", drawElement(l.world, pushIfCommitted, syncBranch))
@@ -163,12 +213,21 @@ func (l *workload) startRandomCommand(c *client) *process {
 	}
 }
 
+func (l *workload) drawCommit() step {
+	changes := l.drawNewKeys(drawElement(l.world, 1, 1, 1, 2, 3, 6, 20))
+	for _, key := range l.contestedKeys {
+		if l.drawBool(0.6) {
+			l.addContestedEdit(changes, key)
+		}
+	}
+	return l.commitEdits(changes)
+}
+
 // checkRecovery requires that, without further faults and without a manual step, every commit gets
 // saved and the servers become clean.
 func (w *world) checkRecovery() {
 	w.intercept = nil
-	isIdle := w.drawBool(0.5)
-	if isIdle {
+	if w.drawBool(0.5) {
 		w.runUntilIdle() // otherwise late requests land during the recovery
 	}
 	w.runFor(time.Second)
@@ -180,22 +239,36 @@ func (w *world) checkRecovery() {
 	}
 	w.tracef("RECOVERY")
 	w.isRecovering = true
-	if w.hasLostData() {
-		w.checkRepair(!isIdle)
+	if w.hasLostData() || (len(w.servers) == 2 && w.drawBool(0.3)) {
+		w.checkHealing()
+	} else if w.hasFirstRelease {
+		w.finishEpochs()
 	}
-	for _, c := range w.clients {
-		if c.isCloned {
-			w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
+	for _, c := range w.listClones() {
+		if c.hasCorruptObjects {
+			w.runUntilIdle()
+			w.repairClone(c)
+		} else if c.hasCorruptFile {
+			w.runCommand(c, "maintain", runCompleteUpkeep) // restores a file of the manifest
 		}
 	}
+	for _, c := range w.listClones() {
+		w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
+	}
 	for _, head := range w.history.committed {
-		w.requireHolders(head, w.countHolders(head), len(w.servers))
+		w.requireHolders(head, w.countHolders(head, 0), len(w.servers))
+	}
+	for _, c := range w.listClones() {
+		if len(c.fetched) > 0 || w.tagRate > 0 {
+			w.runCommand(c, "fetch", fetchEverything)
+		}
 	}
 
 	w.runUntilIdle()
+	w.history.endExemptions()
 	w.runFor(3 * maxClockOffset)
 	reader := w.addClient()
-	reader.isLazy = w.drawBool(0.5)
+	reader.isLazy, reader.forbidsPartial = w.drawBool(0.5) && !w.hasOnlyFullClones, true
 	stride := 1
 	if reader.isLazy {
 		stride = 5
@@ -208,6 +281,7 @@ func (w *world) checkRecovery() {
 		w.runUntilIdle()
 	}
 	w.checkSavedHeads()
+	w.checkFetchedHeadsAreKept()
 	for _, s := range w.servers {
 		s.auditor.restartAudit()
 		if leftover := findLeftover(s); leftover != "" {
@@ -260,27 +334,33 @@ func findLeftover(s *server) string {
 
 // countRecords adds the entries of the servers' length records to the coverage.
 func (w *world) countRecords() {
-	kindNames := map[lengthlog.Kind]string{
-		lengthlog.KindBarrier: "barrier", lengthlog.KindSeal: "seal", lengthlog.KindStale: "stale mark",
-		lengthlog.KindPeerStale: "stale mark for the other server", lengthlog.KindRestored: "repair finished",
-	}
-	outcomeNames := map[lengthlog.Outcome]string{lengthlog.Voided: "voided", lengthlog.Refused: "refused", lengthlog.Accepted: "accepted"}
 	for _, s := range w.servers {
 		state := newLogState()
 		for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
-			name, outcome := kindNames[record.Kind], state.tables.Apply(&record)
-			switch {
-			case record.Kind != lengthlog.KindCommit:
-			case len(record.Updates) == 0 && outcome == lengthlog.Accepted:
-				name = "commit of lengths only"
-			case record.Mergeable && outcome == lengthlog.Refused:
-				name = "commit offered for merging"
-			default:
-				name = "commit " + outcomeNames[outcome]
-			}
-			if name != "" {
-				w.countEvent("entry: " + name)
-			}
+			w.countEvent("entry: " + describeRecord(&record, state.tables.Apply(&record)))
 		}
 	}
+}
+
+var (
+	kindNames = map[lengthlog.Kind]string{
+		lengthlog.KindBarrier: "barrier", lengthlog.KindSeal: "seal", lengthlog.KindStale: "stale mark",
+		lengthlog.KindPeerStale: "stale mark for the other server", lengthlog.KindRestored: "repair finished",
+		lengthlog.KindEpoch: "epoch",
+	}
+	outcomeNames = map[lengthlog.Outcome]string{
+		lengthlog.Voided: "voided", lengthlog.Refused: "refused", lengthlog.Accepted: "accepted",
+	}
+)
+
+func describeRecord(record *lengthlog.Record, outcome lengthlog.Outcome) string {
+	switch {
+	case record.Kind != lengthlog.KindCommit:
+		return kindNames[record.Kind]
+	case len(record.Updates) == 0 && outcome == lengthlog.Accepted:
+		return "commit of lengths only"
+	case record.Mergeable && outcome == lengthlog.Refused:
+		return "commit offered for merging"
+	}
+	return "commit " + outcomeNames[outcome]
 }

@@ -30,7 +30,7 @@ var (
 )
 
 // seedsPerWorker is the most seeds that one worker process runs.
-const seedsPerWorker = 200
+const seedsPerWorker = 50
 
 func TestMain(m *testing.M) {
 	// The process-wide compressor's channels must be created outside any synctest bubble.
@@ -144,6 +144,10 @@ var requiredCoverage = []string{
 	"command: push (partial)", "command: push (unknown)", "command: clone (lazy: true)",
 	"fault: unsynced bytes lost", "fault: interleaved append", "fault: derived files damaged", "fault: copied repository",
 	"fault: old disk", "fault: empty disk", "fault: bit rot", "entry: repair finished",
+	"fault: " + lossCopiedFiles, "fault: " + lossMissingPack, "fault: " + lossShortPack, "fault: repeated loss",
+	"fault: restore under open connections", "fault: no server intact", "fault: local file corrupted",
+	"fault: serial connection dead", "fault: client of the first release", "command: read (partial)",
+	"merge: conflict", "merge: by the rule for " + logKey, "recovery: healed by a new clone",
 }
 
 // TestTrace replays the seed of -seed, and prints every event.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -24,6 +25,8 @@ type server struct {
 	// holdsHead reports whether the durable bytes have a head. It depends on the layout.
 	holdsHead func(savedHead) bool
 
+	// isSerial makes the server behave like OpenSSH. Clients then also probe it.
+	isSerial             bool
 	latency, syncLatency time.Duration
 	capacity             int
 	clockOffset          time.Duration
@@ -34,6 +37,17 @@ type server struct {
 	bootCount int
 	// hasLostData is set from a change of disk until the end of the repair. The auditor stays nil.
 	hasLostData bool
+	// lastExemptProcess is the number of the last process whose saved pushes the changed disk may lack.
+	lastExemptProcess int
+	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
+	hasHadBitRot bool
+	// replayed caches the replay of replayedRecord while there is no auditor.
+	replayed       *logState
+	replayedRecord []byte
+	// rivalTags are the contested tags that the server has accepted since it first lost data.
+	rivalTags []savedHead
+	// backups are earlier contents of disk.
+	backups []disk
 	// unauditedAppends are the appends to data files whose objects the history may lack.
 	unauditedAppends [][]byte
 }
@@ -44,7 +58,7 @@ func (w *world) addServer() *server {
 		latency: 10 * time.Millisecond, syncLatency: 5 * time.Millisecond, capacity: math.MaxInt,
 	}
 	s.auditor = newAuditor(s)
-	s.holdsHead = func(head savedHead) bool { return w.history.containsCommit(s.getDurableHead(head.name), head.commit) }
+	s.holdsHead = func(head savedHead) bool { return w.history.includesHead(s.getDurableHead(head.name), head) }
 	w.servers = append(w.servers, s)
 	return s
 }
@@ -132,8 +146,46 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	}
 	if r.path == lengthsPath {
 		s.auditor.checkNewRecords()
+		s.recordEntries(r, len(r.file.data)-byteCount)
 	}
 	return err
+}
+
+// recordEntries traces the entries that r has added after offset, and records their contested tags, if
+// the server has no auditor.
+func (s *server) recordEntries(r *request, offset int) {
+	if s.auditor != nil || (s.world.traceOutput == nil && !bytes.Contains(r.data, []byte(disputedTag))) {
+		return
+	}
+	state := newLogState()
+	for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
+		outcome := state.tables.Apply(&record)
+		if record.End <= int64(offset) {
+			continue
+		}
+		s.traceRecord(&record, outcome)
+		for _, update := range record.Updates {
+			if outcome == lengthlog.Accepted && strings.HasPrefix(update.Name, lengthlog.TagPrefix+disputedTag) {
+				s.rivalTags = append(s.rivalTags, savedHead{update.Name, update.Head})
+			}
+		}
+	}
+}
+
+func (s *server) traceRecord(record *lengthlog.Record, outcome lengthlog.Outcome) {
+	output := s.world.traceOutput
+	if output == nil {
+		return
+	}
+	fmt.Fprintf(output, "\tENTRY server%d at %d in epoch %d: %s by %q, seals %v",
+		s.index, record.End, record.Epoch, describeRecord(record, outcome), record.Author, record.Packs)
+	for _, slice := range record.Slices {
+		fmt.Fprintf(output, ", slice %s@%d", slice.Pack, slice.DataOffset)
+	}
+	for _, update := range record.Updates {
+		fmt.Fprintf(output, ", %s=%.8s in %s@%d", update.Name, update.Head, update.Slice.Pack, update.Slice.DataOffset)
+	}
+	fmt.Fprintln(output)
 }
 
 // recordObjects keeps the history's objects complete once the server has no auditor.
@@ -156,11 +208,17 @@ func (s *server) syncAppend(r *request) error {
 }
 
 // getDurableHead returns the head that the ref name would have after a power loss.
-func (s *server) getDurableHead(name string) object.Hash {
-	if s.auditor == nil {
-		return newLogState().applyPrefix(s.disk.getDurableData(lengthsPath)).tables.Refs[name].Head
+func (s *server) getDurableHead(name string) object.Hash { return s.getDurableRefs()[name].Head }
+
+func (s *server) getDurableRefs() map[string]lengthlog.Ref {
+	if s.auditor != nil {
+		return s.auditor.getDurableState().tables.Refs
 	}
-	return s.auditor.getDurableState().tables.Refs[name].Head
+	record := s.disk.getDurableData(lengthsPath)
+	if s.replayed == nil || !bytes.Equal(record, s.replayedRecord) {
+		s.replayed, s.replayedRecord = newLogState().applyPrefix(record), bytes.Clone(record)
+	}
+	return s.replayed.tables.Refs
 }
 
 // losePower restarts the server after downtime. random is the argument of disk.loseUnsynced.
@@ -178,6 +236,7 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
 	s.disk, s.hasLostData, s.auditor = replacement, true, nil
+	s.lastExemptProcess = math.MaxInt
 	s.recordObjects()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }

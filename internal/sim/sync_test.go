@@ -12,17 +12,7 @@ import (
 // commitValue commits one key. The simulation's checks of values do not cover it.
 func commitValue(key, value string) step {
 	return func(p *process, r *bkv.Repository) error {
-		return r.Update(p.ctx, func(batch *bkv.Batch) error {
-			if value == "" {
-				if err := batch.Delete(key); err != nil {
-					return err
-				}
-			} else if err := batch.PutBytes(key, []byte(value)); err != nil {
-				return err
-			}
-			_, err := batch.Commit(p.ctx, "set "+key)
-			return err
-		})
+		return commitValues(p, r, map[string][]byte{key: []byte(value)}, "set "+key)
 	}
 }
 

@@ -104,7 +104,8 @@ func runTextbookSchedule(w *world, rates faultRates) {
 			time.Sleep(time.Duration(index) * w.lockTimeout / 3)
 			ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
 			defer cancel()
-			writer := &textbookWriter{ctx: ctx, server: &connection{p, s, func(int) {}}, name: p.name, lockTimeout: w.lockTimeout}
+			server := &connection{process: p, server: s, onReceive: func(int) {}}
+			writer := &textbookWriter{ctx: ctx, server: server, name: p.name, lockTimeout: w.lockTimeout}
 			head := savedHead{p.name, object.ComputeHash(object.KindBlob, []byte(p.name))}
 			// A push that fails promises nothing.
 			_ = writer.pushRecord(head.commit[:], func() { p.addCheck(func() { w.history.saved = append(w.history.saved, head) }) })

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -47,6 +48,12 @@ type world struct {
 	rates faultRates
 	// triggerBudget is the number of faults that requests can still trigger.
 	triggerBudget int
+	// hasFirstRelease is set if some clients act like the first release.
+	hasFirstRelease bool
+	// hasOnlyFullClones is set if every server may lose data, so that the clones must have all objects.
+	hasOnlyFullClones bool
+	// tagRate is the probability that a command pushes a tag whose name other clients use too.
+	tagRate float64
 	// isRecovering is set once no further fault may start.
 	isRecovering bool
 
@@ -75,7 +82,8 @@ type violation string
 
 // runWorld runs script in a new world. traceOutput, if not nil, receives every event.
 func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*world)) (result outcome) {
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cryptotest.SetGlobalRandom(t, seed) // the probe draws its file names from crypto/rand
 		if seedRuntime != nil {
 			seedRuntime(seed)
 		}

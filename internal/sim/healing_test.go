@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// maxHealingRoundCount bounds the rounds of runHealing. Each has twice the maintenance steps of the one
+// before, as a step scrubs for only a second.
+const maxHealingRoundCount = 8
+
+// checkHealing requires that work goes on against an intact server, and that the servers come to hold
+// verified copies of everything, also after the requests from before a restore have landed (I8, I9).
+func (w *world) checkHealing() {
+	var healers []*client
+	if w.hasIntactServer() {
+		healers = []*client{w.addHealer(w.drawBool(0.3) && !w.hasOnlyFullClones)}
+	}
+	w.healServers(healers)
+
+	// A late request, or a clone that has seen what the servers now lack, may show a loss for the first time.
+	w.runUntilIdle()
+	if w.hasLostData() {
+		for _, c := range w.listClones() {
+			w.waitForExit(w.startCommand(c, "fetch", fetchEverything))
+		}
+		w.runUntilIdle()
+	}
+	w.healServers(healers)
+	for _, s := range w.servers {
+		s.hasLostData = false
+	}
+}
+
+// addHealer returns a new clone, which knows nothing of what was lost, after it has pushed.
+func (w *world) addHealer(isLazy bool) *client {
+	c := w.addClient()
+	// A lazy clone fails if the head that it checks out is unsaved, and its only copy is corrupt.
+	isHeadSaved := w.servers[0].getDurableHead(sharedRef) == w.servers[1].getDurableHead(sharedRef)
+	c.isLazy, c.forbidsPartial = isLazy && isHeadSaved, true
+	steps := []step{switchTo(c.branch), w.commitKeys(1), pushBranch}
+	if !c.isLazy {
+		steps = slices.Insert(steps, 0, readValues(3))
+	}
+	p := w.waitForExit(w.startCommand(c, "clone, read, push", steps...))
+	isPushed := p.status == bkv.PushSaved || p.status == bkv.PushPartial
+	w.require(isPushed, "liveness: %s failed although one server is intact: %v", p.name, p.err)
+	return c
+}
+
+// healServers lets healers, and if necessary all clones, sync and run maintenance until the servers are whole.
+func (w *world) healServers(healers []*client) {
+	if len(w.servers) == 1 {
+		w.repairManually() // only its clones can tell what a single server has lost
+		return
+	}
+	if len(healers) > 0 && w.runHealing(healers) {
+		w.countEvent("recovery: healed by a new clone")
+		return
+	}
+	for _, c := range w.clients {
+		c.isFirstRelease = false
+	}
+	if w.runHealing(w.listClones()) {
+		w.countEvent("recovery: healed with the objects of other clones")
+		return
+	}
+	hasCorruptClone := slices.ContainsFunc(w.clients, func(c *client) bool { return c.hasCorruptObjects })
+	w.require(hasCorruptClone || !w.hasIntactServer(),
+		"liveness: a server lacks commits, although the other server and every clone are intact")
+	w.repairManually()
+}
+
+func (w *world) listClones() []*client {
+	return slices.DeleteFunc(slices.Clone(w.clients), func(c *client) bool { return !c.isCloned })
+}
+
+// runHealing reports whether the syncs and maintenance steps of healers make the pair whole. They may fail
+// only because a server needs commits that neither they nor the other server have.
+func (w *world) runHealing(healers []*client) bool {
+	var defect error
+	for round := range maxHealingRoundCount {
+		if slices.ContainsFunc(w.servers, func(s *server) bool { return s.disk[formatPath] == nil }) {
+			w.countEvent("recovery: empty disk admitted")
+			w.runCommand(healers[0], "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		}
+		for _, c := range healers {
+			w.waitForExit(w.startCommand(c, "sync", syncBranch))
+			w.runUntil("background maintenance", func() bool { return w.isIdle(c) })
+			for range 1 << round {
+				w.waitForExit(w.startCommand(c, "maintenance step", runUpkeepStep))
+			}
+		}
+		if defect = w.findDefect(healers[0]); defect == nil {
+			return true
+		}
+		if round >= len(healers) && w.lacksCommits(healers[0]) {
+			return false
+		}
+	}
+	w.require(w.lacksCommits(healers[0]), "liveness: the pair has not healed: %v", defect)
+	return false
+}
+
+// findDefect returns why the servers are not verified copies of each other, or nil. Only a sync of its
+// branch merges a split, so that is no defect.
+func (w *world) findDefect(verifier *client) error {
+	if err := w.waitForExit(w.startCommand(verifier, "verify", verifyRemote)).err; err != nil {
+		return err
+	}
+	first, last := w.servers[0].getDurableRefs(), w.servers[len(w.servers)-1].getDurableRefs()
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(first)), slices.Sorted(maps.Keys(last))) {
+		if first[name].Head != last[name].Head && !w.isSplit(name) {
+			return fmt.Errorf("%s is at %.8s on server0 and at %.8s on server1", name, first[name].Head, last[name].Head)
+		}
+	}
+	return nil
+}
+
+// isSplit reports whether both servers have the ref name, and neither can move it to the other's head.
+func (w *world) isSplit(name string) bool {
+	first, last := w.servers[0].getDurableHead(name), w.servers[len(w.servers)-1].getDurableHead(name)
+	if first.IsZero() || last.IsZero() {
+		return false
+	}
+	return !w.history.includesHead(first, savedHead{name, last}) && !w.history.includesHead(last, savedHead{name, first})
+}
+
+// lacksCommits reports whether the remote's status, as c reads it, shows commits that could not be restored.
+func (w *world) lacksCommits(c *client) (isLacking bool) {
+	w.runCommand(c, "remote status", func(p *process, r *bkv.Repository) error {
+		statuses, err := r.GetRemoteStatus(p.ctx, "")
+		for _, status := range statuses {
+			isLacking = isLacking || status.MissingCommitCount > 0
+		}
+		return err
+	})
+	return isLacking
+}
+
+// repairManually follows the manual for a remote without a whole copy: a repair in each clone, and then
+// one that accepts the loss of what none of them has.
+func (w *world) repairManually() {
+	w.countEvent("recovery: manual repair")
+	clones := w.listClones()
+	var err error
+	for _, c := range clones {
+		c.isFirstRelease = false
+		err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err
+	}
+	if err != nil {
+		w.countEvent("recovery: loss accepted")
+		w.waitForExit(w.startCommand(clones[0], "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
+	}
+	err = w.findDefect(clones[0])
+	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)
+}
+
+// checkFetchedHeadsAreKept checks that the servers have every head that a full clone has ever fetched.
+func (w *world) checkFetchedHeadsAreKept() {
+	for _, c := range w.clients {
+		for _, head := range c.fetched {
+			hasHead := func(s *server) bool { return s.holdsHead(head) || s.hasRecovered(head) }
+			w.require(slices.ContainsFunc(w.servers, hasHead),
+				"promise 1: %s has fetched %s at %.8s, and has not pushed it back", c.name, head.name, head.commit)
+		}
+	}
+}
+
+// hasRecovered reports whether a branch of s below recovered/ contains head.
+func (s *server) hasRecovered(head savedHead) bool {
+	for name, ref := range s.getDurableRefs() {
+		isRecovered := strings.HasPrefix(name, lengthlog.BranchPrefix+"recovered/")
+		if isRecovered && s.world.history.containsCommit(ref.Head, head.commit) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRepairedServer checks that s alone serves everything that was ever saved.
+func (w *world) checkRepairedServer(s *server) {
+	reader := w.addClient()
+	reader.urls = []string{s.url}
+	w.runCommand(reader, "clone one server, read, verify", readValues(1), verifyClone, verifyRemote)
+	w.clients = w.clients[:len(w.clients)-1] // with one URL, it cannot sync
+}
+
+// hasUnfinishedEpoch reports whether the first release would take some server for stale.
+func (w *world) hasUnfinishedEpoch() bool {
+	return slices.ContainsFunc(w.servers, func(s *server) bool {
+		return !newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Mark.IsZero()
+	})
+}
+
+// finishEpochs lets a current client push if a killed repair has left a server unusable for the first release.
+func (w *world) finishEpochs() {
+	w.runUntilIdle()
+	if w.hasUnfinishedEpoch() {
+		w.countEvent("recovery: epoch finished for the first release")
+		w.pushOwnBranch(w.addClient())
+		w.runUntilIdle()
+	}
+}

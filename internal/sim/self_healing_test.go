@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// The entry that builds on the lost one is in a later batch of the scrub than the position that it reports.
+func TestHealingRestoresTheCommitOfALostEntry(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.sizes.Part, w.sizes.Pack = 1000, 1
+		s, other := w.servers[0], w.addClient()
+		start := len(s.disk.getData(lengthsPath))
+		reconnect := w.refuseConnections(lab, w.servers[1])
+		w.runCommand(lab, "switch", switchTo(lab.branch))
+		w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+		reconnect()
+		end := len(s.disk.getData(lengthsPath))
+
+		p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
+		commit := w.holdRequest(p, func(r *request) bool { return isCommitAppend(r) && hasUpdate(r) })
+		w.killsBackgroundSteps = true
+		w.refuseConnections(lab, s)
+		w.requireStatus(p, bkv.PushPartial)
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(lengthsPath)[start : end-lengthlog.AnchorSize])
+		delete(s.disk, "buckets/witness")
+		w.refuseConnections(other, w.servers[1])
+		for range 3 {
+			w.requireStatus(w.startPush(other, 20), bkv.PushPartial)
+		}
+		w.deliverRequest(commit, delivery{})
+		w.runUntilIdle()
+	})
+}
+
+// hasUpdate reports whether r, an append to the length record, names a ref.
+func hasUpdate(r *request) bool {
+	isUpdate := func(record lengthlog.Record) bool { return len(record.Updates) > 0 }
+	return slices.ContainsFunc(newLogState().extendTo(r.data), isUpdate)
+}
+
+func TestHealingFollowsADiskThatIsEmptiedDuringItsAdmission(t *testing.T) {
+	isFirstWrite := func(r *request) bool { return r.isWrite() && r.server.index == 0 }
+	forEachRequest(t, 2, isFirstWrite, func(w *world, lab *client, hold func(*process) *request) {
+		w.servers[0].replaceDisk(newDisk(), 0)
+		p := w.startCommand(lab, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		if held := hold(p); held != nil {
+			held.server.replaceDisk(newDisk(), 0)
+			w.deliverRequest(held, delivery{})
+		}
+		w.waitForExit(p)
+	})
+}
+
+// The first release does not use a server until then.
+func TestPushCompletesTheEpochOfAKilledRepair(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		runDirected(t, serverCount, func(w *world, lab *client) {
+			p := w.startCommand(w.addClone(false), "repair", repairRemote(true))
+			w.runUntil("an epoch", w.hasUnfinishedEpoch)
+			w.killProcess(p)
+			w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+			w.runUntilIdle()
+			w.require(!w.hasUnfinishedEpoch(), "a server still has the mark of the repair")
+		})
+	}
+}

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The ways in which a server loses data.
+const (
+	lossOldDisk     = "old disk"
+	lossCopiedFiles = "backup copied file by file"
+	lossMissingPack = "missing pack file"
+	lossShortPack   = "short pack file"
+	lossEmptyDisk   = "empty disk"
+	lossBitRot      = "bit rot"
+)
+
+// planLosses makes one server lose data up to three times. With includesAll, every server does.
+func (l *workload) planLosses(includesAll bool) {
+	kinds := []string{lossOldDisk, lossOldDisk, lossCopiedFiles, lossCopiedFiles, lossMissingPack, lossShortPack}
+	servers := l.servers
+	if !includesAll {
+		kinds = append(kinds, lossEmptyDisk, lossBitRot, lossBitRot)
+		servers = []*server{drawElement(l.world, l.servers...)}
+	}
+	for _, s := range servers {
+		for range drawElement(l.world, 1, 1, 1, 2, 3) {
+			l.planLoss(s, drawElement(l.world, kinds...))
+		}
+	}
+}
+
+func (l *workload) planLoss(s *server, kind string) {
+	lossCount := 1 + l.random.IntN(l.remainingCount-1)
+	backupCount := lossCount + 1 + l.random.IntN(l.remainingCount-lossCount)
+	s.backups = append(s.backups, s.disk.copyFiles())
+	backup := drawElement(l.world, s.backups...)
+	l.addAction(backupCount, func() {
+		if kind == lossCopiedFiles {
+			l.startFileCopy(s, func(copied disk) { backup = copied })
+		} else if l.drawBool(0.8) {
+			backup = s.disk.copyFiles()
+		}
+	})
+	l.addAction(lossCount, func() {
+		l.countEvent("fault: " + kind)
+		s.backups = append(s.backups, backup)
+		switch kind {
+		case lossOldDisk, lossCopiedFiles:
+			l.restoreServer(s, backup.copyFiles())
+		case lossEmptyDisk:
+			l.restoreServer(s, newDisk())
+		case lossBitRot:
+			s.hasHadBitRot = true
+			l.restoreServer(s, l.corruptFiles(s.disk.copyFiles()))
+		default:
+			l.restoreServer(s, l.shortenPackFile(s.disk.copyFiles(), kind == lossMissingPack))
+		}
+	})
+}
+
+// startFileCopy copies the files of s one at a time while it runs, as rsync or tar would. It lists each
+// directory when it gets there, and passes the result to onFinish.
+func (w *world) startFileCopy(s *server, onFinish func(disk)) {
+	backup, pending := disk{}, []string{"."}
+	maxGap := drawElement(w, 10*time.Millisecond, 100*time.Millisecond, time.Second)
+	var copyNext func()
+	copyNext = func() {
+		name := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		if f := s.disk[name]; f != nil {
+			backup[name] = f.copyFile()
+		}
+		entries := s.disk.listDirectory(name)
+		for _, index := range w.random.Perm(len(entries)) {
+			pending = append(pending, path.Join(name, entries[index].Name))
+		}
+		if len(pending) == 0 {
+			onFinish(backup)
+		} else {
+			w.scheduleEvent(w.drawDuration(time.Millisecond, maxGap), copyNext)
+		}
+	}
+	copyNext()
+}
+
+// restoreServer gives s other contents: after some downtime, at once, or under its open connections.
+func (w *world) restoreServer(s *server, contents disk) {
+	if s.auditor == nil {
+		w.countEvent("fault: repeated loss")
+	}
+	for name, ref := range s.getDurableRefs() {
+		if isTag(name) && w.hasOnlyFullClones { // clones keep a saved tag even if every server reuses its name
+			s.rivalTags = append(s.rivalTags, savedHead{name, ref.Head})
+		}
+	}
+	if s.hasHadBitRot && len(contents.listDirectory("claims")) == 0 {
+		delete(contents, formatPath) // a repair rightly refuses a corrupt one if nothing identifies the directory
+	}
+	bootCount := s.bootCount
+	downtime := drawElement(w, 0, w.drawDuration(time.Millisecond, 4*time.Second))
+	s.replaceDisk(contents, downtime)
+	if downtime == 0 && w.drawBool(0.5) {
+		// An append in progress continues in the replaced file, and is acknowledged.
+		w.tracef("FAULT server%d keeps its connections", s.index)
+		w.countEvent("fault: restore under open connections")
+		s.bootCount = bootCount
+	}
+	if !s.hasHadBitRot {
+		s.lastExemptProcess = w.processCount
+	}
+	if !w.hasIntactServer() {
+		w.countEvent("fault: no server intact")
+		w.history.exemptCount, w.history.lastExemptProcess = len(w.history.saved), w.processCount
+	}
+}
+
+func (w *world) hasIntactServer() bool {
+	return slices.ContainsFunc(w.servers, func(s *server) bool { return !s.hasLostData })
+}
+
+// listNonemptyFiles returns the paths of the files of d that have content and one of prefixes.
+func (d disk) listNonemptyFiles(prefixes ...string) []string {
+	return slices.DeleteFunc(d.listPaths(), func(name string) bool {
+		isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		return len(d[name].data) == 0 || !slices.ContainsFunc(prefixes, isPrefix)
+	})
+}
+
+// corruptFiles changes a few ranges of the files that cannot be recomputed, and returns contents.
+func (w *world) corruptFiles(contents disk) disk {
+	names := contents.listNonemptyFiles(lengthsPath, formatPath, "packs/")
+	for range min(1+w.random.IntN(3), len(names)) {
+		name := drawElement(w, names...)
+		data := contents[name].data
+		offset := w.random.IntN(len(data))
+		w.tracef("FAULT bit rot at %d of %s", offset, name)
+		data[offset] ^= 1 << w.random.IntN(8)
+		if w.drawBool(0.5) {
+			clear(data[offset:min(offset+500, len(data))])
+		}
+	}
+	return contents
+}
+
+// shortenPackFile truncates or deletes one pack file, if there is any, and returns contents.
+func (w *world) shortenPackFile(contents disk, isDeleted bool) disk {
+	names := contents.listNonemptyFiles("packs/")
+	if len(names) == 0 {
+		return contents
+	}
+	name := drawElement(w, names...)
+	f := contents[name]
+	f.durableLength = w.random.IntN(len(f.data))
+	f.data = f.data[:f.durableLength]
+	w.tracef("FAULT %s is cut to %d bytes (deleted: %t)", name, f.durableLength, isDeleted)
+	if isDeleted {
+		delete(contents, name)
+	}
+	return contents
+}
