@@ -124,6 +124,7 @@ bkv commit -m "Recalibrate"
 bkv push`)
 
 	useSecondServer("replacement")
+	shell.environment = append(shell.environment, "DIRECTORY="+filepath.Join(shell.directory, "replacement"))
 	shell.runPage("docs/repair.md", ".")
 	shell.environment = append(shell.environment, "OLD=main@{"+old.Format(time.RFC3339)+"}")
 	shell.runScript(`bkv -C admin remote set-url origin "$STORE1" "$STORE2"`)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/cuvela/bkv"
 )
 
@@ -62,7 +64,8 @@ type app struct {
 
 // Main runs the command in os.Args and returns its exit code.
 func Main() int {
-	debug.SetTraceback("crash") // Go's default exit code for a crash is exitInvalid; this raises SIGABRT instead.
+	debug.SetTraceback("crash")  // Go's default exit code for a crash is exitInvalid; this raises SIGABRT instead.
+	cobra.MousetrapHelpText = "" // cobra would exit if Windows Explorer, as for a Startup shortcut, started the program
 	a := &app{stdin: os.Stdin, stdout: bufio.NewWriterSize(os.Stdout, 64<<10), stderr: os.Stderr, stdoutIsTerminal: isTerminal(os.Stdout)}
 	root := newRootCommand(a, os.Args[1:])
 	command, err := root.ExecuteContextC(context.Background())
