@@ -12,7 +12,7 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 	return &maintenance.Runner{
 		Store:        r.store,
 		TransferLock: getRemoteLock(remoteName),
-		OpenSession:  func() (*mirror.Session, error) { return r.openReadOnlySession(remoteName) },
+		OpenSession:  func() (*mirror.Session, error) { return r.openBackgroundSession(remoteName) },
 		ListTracked: func() ([]remote.Head, error) {
 			target, err := r.GetRemote(remoteName)
 			if err != nil {
@@ -110,7 +110,7 @@ func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters 
 	}
 	r.indexRefs(ctx)
 	for _, target := range remotes {
-		session, err := r.openReadOnlySession(target.Name)
+		session, err := r.openBackgroundSession(target.Name)
 		if err != nil {
 			return counters, err
 		}

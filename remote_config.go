@@ -112,7 +112,7 @@ func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, e
 		}
 		normalized = append(normalized, url)
 	}
-	session, err := mirror.Open(mirror.Config{URLs: normalized, Environment: options.getEnvironment("")})
+	session, err := mirror.Open(mirror.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
 	if err != nil {
 		return nil, err
 	}

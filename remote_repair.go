@@ -56,7 +56,7 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 	if err != nil {
 		return result, err
 	}
-	session, err := r.openReadOnlySession(target.Name)
+	session, err := r.openBackgroundSession(target.Name)
 	if err != nil {
 		return result, err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -65,13 +66,17 @@ func (o RemoteOptions) warn(message string) {
 // maxAuthorLength bounds the author in each entry of a server's audit log.
 const maxAuthorLength = 64
 
-func (o RemoteOptions) getEnvironment(author string) remote.Environment {
+func (o RemoteOptions) getTransportOptions(onReceive func(int)) transport.Options {
+	return transport.Options{
+		Token: o.Token, TokenServers: o.TokenServers,
+		SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive,
+	}
+}
+
+func (o RemoteOptions) getEnvironment(author string, open dial.Opener) remote.Environment {
 	environment := remote.Environment{
 		Dial: func(url string, onReceive func(int)) (transport.Transport, error) {
-			return dial.Open(url, transport.Options{
-				Token: o.Token, TokenServers: o.TokenServers,
-				SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive,
-			})
+			return open(url, o.getTransportOptions(onReceive))
 		},
 		GetProbe: func(url string) remote.Probe {
 			if dial.NeedsProbe(url) {
@@ -105,14 +110,14 @@ func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
 		return nil, err
 	}
 	return mirror.Open(mirror.Config{
-		URLs: urls, Environment: options.getEnvironment(""), AllowPartial: options.AllowPartial,
+		URLs: urls, Environment: options.getEnvironment("", dial.Open), AllowPartial: options.AllowPartial,
 	})
 }
 
 // openSession returns a session with a remote. files is the store, for a caller that holds the
 // remote's lock, or else a read-only view of it.
-func (r *Repository) openSession(target Remote, files mirror.Files) (*mirror.Session, error) {
-	environment := r.options.Remote.getEnvironment(r.getAuthor())
+func (r *Repository) openSession(target Remote, files mirror.Files, class agent.Class) (*mirror.Session, error) {
+	environment := r.options.Remote.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
 	return mirror.Open(mirror.Config{
 		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
 		AllowPartial: r.options.Remote.AllowPartial,
@@ -122,11 +127,20 @@ func (r *Repository) openSession(target Remote, files mirror.Files) (*mirror.Ses
 
 // openReadOnlySession returns a session that waits for no other, and stores nothing about the servers.
 func (r *Repository) openReadOnlySession(remoteName string) (*mirror.Session, error) {
+	return r.openReadOnlySessionInClass(remoteName, agent.Foreground)
+}
+
+// openBackgroundSession is openReadOnlySession for bulk work, which must not occupy the connections of a push.
+func (r *Repository) openBackgroundSession(remoteName string) (*mirror.Session, error) {
+	return r.openReadOnlySessionInClass(remoteName, agent.Background)
+}
+
+func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.Class) (*mirror.Session, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store})
+	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
 }
 
 func getRemoteLock(remoteName string) string {
@@ -157,7 +171,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	if target, err = r.GetRemote(target.Name); err != nil { // it may have changed during the wait
 		return TransferCounters{}, err
 	}
-	session, err := r.openSession(target, r.store)
+	session, err := r.openSession(target, r.store, agent.Foreground)
 	if err != nil {
 		return TransferCounters{}, err
 	}

@@ -44,7 +44,7 @@ var errWalkStopped = errors.New("the walk was stopped")
 // VerifyRemote is the function VerifyRemote for the named remote. It also checks that the servers still
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
-	session, err := r.openReadOnlySession(remoteName)
+	session, err := r.openBackgroundSession(remoteName)
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/graph"
@@ -49,6 +50,8 @@ type Repository struct {
 	objects   object.ReadWriter
 	options   Options
 	scheduler *maintenance.Scheduler
+	// connections outlive the operations that opened them.
+	connections *agent.Pool
 }
 
 func getStoreDirectory(directory string) string {
@@ -83,6 +86,7 @@ func Open(directory string, options Options) (*Repository, error) {
 		options.GetTime = time.Now
 	}
 	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
+	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newObjectAccess()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
 	return r, nil
@@ -112,6 +116,7 @@ func (r *Repository) Directory() string { return r.directory }
 func (r *Repository) Close() error {
 	r.scheduler.Close()
 	err := r.closeRemotes()
+	r.connections.Close()
 	r.graph.Close()
 	return errors.Join(err, r.store.Close())
 }

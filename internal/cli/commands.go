@@ -59,6 +59,7 @@ func listCommandGroups() []commandGroup {
 			{"fetch", newFetchCommand},
 			{"pull", newPullCommand},
 			{"sync", newSyncCommand},
+			{"agent", newAgentCommand},
 			{"reflog", newReflogCommand},
 		}},
 		{"Check and maintain:", []commandEntry{

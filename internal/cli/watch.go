@@ -83,7 +83,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		return err
 	}
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
-	defer w.startMaintenance(ctx)()
+	defer w.startBackgroundTasks(ctx)()
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
 		head, _ := w.repository.GetCurrentBranch() // Sync reports an error of the store

@@ -10,6 +10,9 @@ import (
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 )
 
+// An Opener is Open, or a function like it whose transports reuse connections.
+type Opener func(location string, options transport.Options) (transport.Transport, error)
+
 // Open returns the transport for a location in any form that ParseLocation accepts. It performs
 // no I/O: the transport connects on first use. A malformed location is failure.ErrInvalid.
 func Open(location string, options transport.Options) (transport.Transport, error) {

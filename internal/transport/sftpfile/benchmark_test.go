@@ -24,7 +24,10 @@ func BenchmarkRoundTrips(b *testing.B) {
 	client, filePath := mustOpen(b, proxy.Endpoint, directory, nil), filepath.Join(directory, "file")
 	transporttest.MustSucceed(b, client.Append(ctx, "file", data))
 	connectPeer := func() *sftp.Client {
-		connection, err := sshconn.Dial(ctx, client.target, client.options, func() {})
+		route, err := sshconn.ResolveRoute(ctx, client.target, client.options)
+		transporttest.MustSucceed(b, err)
+		defer route.Close()
+		connection, err := route.Dial(ctx, func() {})
 		transporttest.MustSucceed(b, err)
 		peer, err := sftp.NewClient(connection.(*ssh.Client), sftp.MaxPacketUnchecked(maxPacketDataSize), sftp.UseConcurrentWrites(true))
 		transporttest.MustSucceed(b, err)

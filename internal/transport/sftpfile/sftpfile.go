@@ -29,6 +29,7 @@ type Transport struct {
 	target   sshconn.Target
 	basePath string
 	options  transport.Options
+	connect  Connector
 	entries  entryCache
 
 	mutex    sync.Mutex
@@ -67,8 +68,14 @@ func New(location *url.URL, options transport.Options) (*Transport, error) {
 	if options.OnReceive == nil {
 		options.OnReceive = func(int) {}
 	}
-	return &Transport{target: target, basePath: basePath, options: options}, nil
+	return &Transport{target: target, basePath: basePath, options: options, connect: newDirectConnector(options)}, nil
 }
+
+// GetTarget returns the server.
+func (t *Transport) GetTarget() sshconn.Target { return t.target }
+
+// SetConnector makes t get its channels from connect, instead of logging in. It precedes the first operation.
+func (t *Transport) SetConnector(connect Connector) { t.connect = connect }
 
 func (t *Transport) getServerPath(name string) string { return path.Join(t.basePath, name) }
 
@@ -83,7 +90,7 @@ func (t *Transport) runOperation(ctx context.Context, operation, name string, ac
 		return net.ErrClosed
 	}
 	if t.session == nil || !t.session.checkHealth() {
-		t.session = startSession(t.target, t.options)
+		t.session = t.startSession()
 	}
 	s := t.session
 	s.activeCount.Add(1)

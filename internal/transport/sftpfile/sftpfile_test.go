@@ -17,8 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/crypto/ssh"
-
 	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/remotepath"
@@ -69,13 +67,11 @@ type batchRecorder struct {
 func TestRoundTripsAndSyncsOfEachOperation(t *testing.T) {
 	ctx, directory := t.Context(), t.TempDir()
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, directory, nil)
-	connection, err := sshconn.Dial(ctx, client.target, client.options, func() {})
-	MustSucceed(t, err)
 	recorder := &batchRecorder{}
-	client.session = newSession(client.options)
-	MustSucceed(t, client.session.startSubsystem(recordingConnection{connection, recorder}))
-	close(client.session.ready)
-	recorder.batchCount.Store(0)
+	client.SetConnector(func(ctx context.Context, target sshconn.Target, onReceive func()) (Channel, error) {
+		channel, err := newDirectConnector(client.options)(ctx, target, onReceive)
+		return Channel{recordingChannel{channel, recorder}, channel.Features}, err
+	})
 
 	expectCounts := func(err error, expectedBatches, expectedSyncs int64) {
 		t.Helper()
@@ -108,13 +104,8 @@ func TestRoundTripsAndSyncsOfEachOperation(t *testing.T) {
 	expectCounts(client.Append(ctx, "b/file", data), 1, 3)
 }
 
-type recordingConnection struct {
-	ssh.Conn
-	recorder *batchRecorder
-}
-
 type recordingChannel struct {
-	ssh.Channel
+	Channel
 	recorder *batchRecorder
 }
 
@@ -122,11 +113,6 @@ func (c recordingChannel) Write(encoded []byte) (int, error) {
 	c.recorder.batchCount.Add(1)
 	c.recorder.syncCount.Add(int64(bytes.Count(encoded, []byte(fsyncExtension))))
 	return c.Channel.Write(encoded)
-}
-
-func (c recordingConnection) OpenChannel(name string, data []byte) (ssh.Channel, <-chan *ssh.Request, error) {
-	channel, requests, err := c.Conn.OpenChannel(name, data)
-	return recordingChannel{channel, c.recorder}, requests, err
 }
 
 func TestFailedOpenNeverWritesToAnotherFile(t *testing.T) {

@@ -62,6 +62,6 @@ func TestBlockedAddressIsNamedAndCountsAsNoResponse(t *testing.T) {
 		}
 	}()
 	_, f.target.Port, _ = net.SplitHostPort(listener.Addr().String())
-	_, err = Dial(t.Context(), f.target, f.GetOptions(), func() { t.Error("onReceive was called") })
+	err = dialTarget(t.Context(), f.target, f.GetOptions(), func() { t.Error("onReceive was called") })
 	ExpectError(t, err, nil, "PerSourcePenalties", "MaxStartups")
 }

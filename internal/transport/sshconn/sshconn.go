@@ -19,9 +19,6 @@ import (
 	"github.com/cuvela/bkv/internal/transport/tcp"
 )
 
-// maxJumpCount bounds a ProxyJump chain, which could be a cycle.
-const maxJumpCount = 8
-
 // Target names a server. Host may be an alias from ~/.ssh/config, and User and Port may be empty.
 type Target struct {
 	User, Host, Port string
@@ -32,78 +29,61 @@ func NewTarget(location *url.URL) Target {
 	return Target{User: location.User.Username(), Host: location.Hostname(), Port: location.Port()}
 }
 
+// String returns [USER@]HOST[:PORT].
+func (t Target) String() string {
+	text := t.Host
+	if t.Port != "" {
+		text = net.JoinHostPort(t.Host, t.Port)
+	}
+	return strings.TrimPrefix(t.User+"@"+text, "@")
+}
+
 // Dial connects and authenticates. The connection stays open until ctx is done, and the caller must
 // cancel ctx even after an error. onReceive is called whenever bytes or a reset arrive from a server
-// that has started the handshake. A wrong key, host key or configuration is transport.ErrRejected.
+// that has started the handshake. A wrong key or host key is transport.ErrRejected.
 // A rejected login fails again without a connection until a delay has passed; see loginBackoff.
-func Dial(ctx context.Context, target Target, options transport.Options, onReceive func()) (ssh.Conn, error) {
-	d := dialer{options: options, onReceive: onReceive}
-	return d.dialHost(ctx, target, "")
+func (r *Route) Dial(ctx context.Context, onReceive func()) (ssh.Conn, error) {
+	return r.server.dialHost(ctx, onReceive)
 }
 
-type dialer struct {
-	options   transport.Options
-	onReceive func()
-	jumpCount int
-}
-
-// dialHost connects to target through jumpHosts or, if that is empty, as the configuration says.
-func (d *dialer) dialHost(ctx context.Context, target Target, jumpHosts string) (*ssh.Client, error) {
-	config, err := resolveHostConfig(ctx, target, d.options)
-	if err != nil {
+func (h *hop) dialHost(ctx context.Context, onReceive func()) (*ssh.Client, error) {
+	clientConfig := &ssh.ClientConfig{User: h.config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(h.signers...)}}
+	if err := configureHostKeys(ctx, clientConfig, h.config); err != nil {
 		return nil, err
 	}
-	if jumpHosts != "" {
-		config.jumpHosts = jumpHosts
-	}
-	agentContext, closeAgent := context.WithCancel(ctx)
-	defer closeAgent()
-	signers, err := loadSigners(agentContext, config)
-	if err != nil {
+	if err := rejectedLogins.checkLogin(h.login); err != nil {
 		return nil, err
 	}
-	clientConfig := &ssh.ClientConfig{User: config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(signers...)}}
-	if err := configureHostKeys(ctx, clientConfig, config); err != nil {
-		return nil, err
-	}
-	address := net.JoinHostPort(config.hostName, config.port)
-	attempt := newLogin(config, address, signers)
-	if err := rejectedLogins.checkLogin(attempt); err != nil {
-		return nil, err
-	}
-	socket, err := d.openSocket(ctx, address, config.jumpHosts)
+	socket, err := h.openSocket(ctx, onReceive)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	observed := &observedSocket{Conn: socket, onReceive: d.onReceive}
-	connection, channels, requests, err := ssh.NewClientConn(observed, address, clientConfig)
+	observed := &observedSocket{Conn: socket, onReceive: onReceive}
+	connection, channels, requests, err := ssh.NewClientConn(observed, h.login.address, clientConfig)
 	if err != nil {
-		err = classifyHandshakeError(err, config, len(signers), observed.hasVersion.Load())
+		err = classifyHandshakeError(err, h.config, len(h.signers), observed.hasVersion.Load())
 	}
-	rejectedLogins.recordResult(attempt, err)
+	rejectedLogins.recordResult(h.login, err)
 	if err != nil {
 		return nil, err
 	}
 	return ssh.NewClient(connection, channels, requests), nil
 }
 
-func (d *dialer) openSocket(ctx context.Context, address, jumpHosts string) (net.Conn, error) {
-	if jumpHosts == "" {
+func (h *hop) openSocket(ctx context.Context, onReceive func()) (net.Conn, error) {
+	address := h.login.address
+	if h.jumpHost == nil {
 		return tcp.Dial(ctx, address)
 	}
-	separatorIndex := strings.LastIndex(jumpHosts, ",")
-	location, err := url.Parse("ssh://" + strings.TrimPrefix(jumpHosts[separatorIndex+1:], "ssh://"))
-	if d.jumpCount++; err != nil || d.jumpCount > maxJumpCount {
-		return nil, failure.Errorf(transport.ErrRejected, "ProxyJump %q is malformed, or has more than %d hops", jumpHosts, maxJumpCount)
-	}
-	jumpClient, err := d.dialHost(ctx, NewTarget(location), jumpHosts[:max(0, separatorIndex)])
+	jumpClient, err := h.jumpHost.dialHost(ctx, onReceive)
 	if err != nil {
-		return nil, fmt.Errorf("jump host %s: %w", location.Host, err)
+		return nil, fmt.Errorf("jump host %s: %w", h.jumpHostName, err)
 	}
 	socket, err := jumpClient.DialContext(ctx, "tcp", address)
 	if refusal := new(ssh.OpenChannelError); errors.As(err, &refusal) {
-		return nil, failure.Errorf(transport.ErrNoConnection, "jump host %s cannot connect to %s: %w", location.Host, address, err)
+		return nil, failure.Errorf(transport.ErrNoConnection, "jump host %s cannot connect to %s: %w",
+			h.jumpHostName, address, err)
 	}
 	return socket, err
 }

@@ -52,7 +52,16 @@ func (f *fixture) writeFile(name, text string) {
 func (f *fixture) connectTo(target Target, options transport.Options) error {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
-	_, err := Dial(ctx, target, options, func() {})
+	return dialTarget(ctx, target, options, func() {})
+}
+
+func dialTarget(ctx context.Context, target Target, options transport.Options, onReceive func()) error {
+	route, err := ResolveRoute(ctx, target, options)
+	if err != nil {
+		return err
+	}
+	defer route.Close()
+	_, err = route.Dial(ctx, onReceive)
 	return err
 }
 

@@ -1,0 +1,154 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+	"github.com/cuvela/bkv/internal/transport/sftpfile"
+	"github.com/cuvela/bkv/internal/transport/sshconn"
+)
+
+// maxLoginDelay bounds the mean time between the agent's attempts to reach a server.
+const maxLoginDelay = 30 * time.Second
+
+// Config holds the parameters of RunAgent. All are required, and the functions are called concurrently.
+type Config struct {
+	// ListURLs returns the URLs of the repository's servers. It is called periodically.
+	ListURLs func() ([]string, error)
+	// OnConnection is called after the first login to a server, and whenever logins start or stop failing.
+	OnConnection func(server string, err error)
+	// OnReady is called once, when each server's first login has succeeded or failed.
+	OnReady func()
+}
+
+// RunAgent keeps a connection to each SFTP server, and lends connections to other processes, until ctx
+// is done. The caller holds the lock GetLockName. RunAgent fails only at the start.
+func (p *Pool) RunAgent(ctx context.Context, config Config) error {
+	urls, err := config.ListURLs()
+	if err != nil {
+		return err
+	}
+	listener, err := p.socket.listenOnSocket()
+	if err != nil {
+		return err
+	}
+	defer p.socket.removeSocket()
+	p.setLending(true)
+	defer p.setLending(false)
+
+	k := &keeper{pool: p, config: config, cancels: map[sshconn.Target]context.CancelFunc{}}
+	defer k.goroutines.Wait()
+	firstLogins := k.updateTargets(ctx, urls)
+	k.goroutines.Go(func() { p.lendConnections(ctx, listener) })
+	firstLogins.Wait()
+	if ctx.Err() == nil {
+		config.OnReady()
+	}
+	for reliable.Sleep(ctx, 2*p.limits.checkInterval) == nil {
+		if urls, err := config.ListURLs(); err == nil { // Commands report an error of the store.
+			k.updateTargets(ctx, urls)
+		}
+	}
+	return nil
+}
+
+func (p *Pool) setLending(isLending bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isLending, p.keptTargets = isLending, nil
+}
+
+// keeper runs one goroutine for each server, which replaces its connection when necessary.
+type keeper struct {
+	pool       *Pool
+	config     Config
+	goroutines sync.WaitGroup
+	cancels    map[sshconn.Target]context.CancelFunc
+}
+
+// updateTargets makes the SFTP servers among urls the kept ones. The result waits for the first logins to
+// the new ones.
+func (k *keeper) updateTargets(ctx context.Context, urls []string) *sync.WaitGroup {
+	targets := map[sshconn.Target]bool{}
+	for _, url := range urls {
+		opened, _ := dial.Open(url, k.pool.options) // It does not connect. Commands report a malformed URL.
+		if sftpTransport, isSFTP := opened.(*sftpfile.Transport); isSFTP {
+			targets[sftpTransport.GetTarget()] = true
+		}
+	}
+	k.pool.mutex.Lock()
+	k.pool.keptTargets = targets
+	k.pool.mutex.Unlock()
+	for target, cancel := range k.cancels {
+		if !targets[target] {
+			cancel()
+			delete(k.cancels, target)
+		}
+	}
+	var firstLogins sync.WaitGroup
+	for target := range targets {
+		if k.cancels[target] == nil {
+			targetContext, cancel := context.WithCancel(ctx)
+			k.cancels[target] = cancel
+			firstLogins.Add(1)
+			k.goroutines.Go(func() { k.keepConnection(targetContext, target, sync.OnceFunc(firstLogins.Done)) })
+		}
+	}
+	return &firstLogins
+}
+
+// keepConnection calls onAttempt after each check of the connection to target, until ctx is done.
+func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAttempt func()) {
+	delay := k.pool.limits.checkInterval
+	var lastErr error
+	for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
+		wasConnected, err := k.pool.ensureConnection(ctx, target)
+		if ctx.Err() == nil && (isFirst || (err == nil) != (lastErr == nil)) {
+			k.config.OnConnection(target.String(), err)
+		}
+		lastErr = err
+		onAttempt()
+		// The delay also grows if logins succeed, but their connections do not last.
+		delay = min(2*delay, maxLoginDelay)
+		if wasConnected {
+			delay = 2 * k.pool.limits.checkInterval
+		}
+		// The jitter spreads the logins of all machines after a restart of the server.
+		_ = reliable.Sleep(ctx, delay/2+rand.N(delay))
+	}
+}
+
+// ensureConnection logs in to target, unless a connection will be available for the next push.
+func (p *Pool) ensureConnection(ctx context.Context, target sshconn.Target) (wasConnected bool, _ error) {
+	c := p.findLastingConnection(target)
+	if c == nil {
+		route, err := sshconn.ResolveRoute(ctx, target, p.options)
+		if err != nil {
+			return false, err
+		}
+		c = p.startConnection(poolKey{Target: target, Identity: route.GetIdentity(), Class: Foreground}, route, nil)
+	} else if c.isReady() {
+		return true, nil
+	}
+	return false, c.waitUntilReady(ctx)
+}
+
+// findLastingConnection returns a foreground connection to target that is neither about to retire nor in
+// a long lease, or nil.
+func (p *Pool) findLastingConnection(target sshconn.Target) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, c := range slices.Backward(p.connections) {
+		isRetiring := getElapsedTime(c.startTime) >= c.retirementAge-p.limits.renewalMargin
+		hasLongLease := c.lease != nil && getElapsedTime(c.lastLeaseChange) >= p.limits.renewalMargin
+		if c.key.Target == target && c.key.Class == Foreground && c.lifetime.Err() == nil && !isRetiring && !hasLongLease {
+			return c
+		}
+	}
+	return nil
+}

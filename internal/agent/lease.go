@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport/sftpfile"
+)
+
+// lease is the exclusive use of a connection's byte stream, until lifetime is done.
+type lease struct {
+	lifetime    context.Context
+	onReceive   func()
+	replyReader *io.PipeReader
+	replyWriter *io.PipeWriter
+	connection  *connection // set by attachLease
+}
+
+func newLease(lifetime context.Context, onReceive func()) *lease {
+	l := &lease{lifetime: lifetime, onReceive: onReceive}
+	l.replyReader, l.replyWriter = io.Pipe()
+	return l
+}
+
+func (l *lease) waitForChannel() (sftpfile.Channel, error) {
+	if err := l.connection.waitUntilReady(l.lifetime); err != nil {
+		return sftpfile.Channel{}, err
+	}
+	return sftpfile.Channel{ReadWriter: l, Features: l.connection.channel.Features}, nil
+}
+
+// Read implements io.Reader.
+func (l *lease) Read(buffer []byte) (int, error) { return l.replyReader.Read(buffer) }
+
+// Write implements io.Writer. A large write stops soon after the end of the lease.
+func (l *lease) Write(data []byte) (writtenCount int, _ error) {
+	l.connection.writeMutex.Lock()
+	defer l.connection.writeMutex.Unlock()
+	for chunk := range slices.Chunk(data, chunkSize) {
+		if err := l.recordWrite(chunk); err != nil {
+			return writtenCount, err
+		}
+		byteCount, err := l.connection.channel.Write(chunk)
+		writtenCount += byteCount
+		if err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+// recordWrite records that chunk is about to be sent, or returns why it must not be.
+func (l *lease) recordWrite(chunk []byte) error {
+	c := l.connection
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	if err := cmp.Or(context.Cause(l.lifetime), context.Cause(c.lifetime)); err != nil {
+		return err
+	}
+	// After a suspend, this write can precede the periodic check.
+	if err := c.checkLimits(); err != nil {
+		c.closeWithError(err)
+		return err
+	}
+	if !c.tracker.ExpectsReply() {
+		c.waitStart = time.Now()
+	}
+	c.tracker.RecordSent(chunk)
+	return nil
+}

@@ -1,0 +1,171 @@
+// Package agent keeps a repository's connections open between operations, and lends its SSH connections
+// to the repository's other processes through a Unix socket.
+//
+// The unit of reuse is an initialized SFTP channel, which one transport at a time leases as a byte
+// stream. So a transport behaves as it does on a connection of its own, and a failure of the pool or
+// of the agent looks like a failure of the network. journal/agent.md compares the alternatives.
+package agent
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/transport/sftpfile"
+	"github.com/cuvela/bkv/internal/transport/sshconn"
+)
+
+// Class partitions the connections, so that bulk work never occupies one that a push would have used.
+type Class int
+
+// Foreground is for transfers and lazy reads. Background is for maintenance, repair and verification.
+const (
+	Foreground Class = iota
+	Background
+)
+
+// releaseTimeout is how long a request waits for a leased connection before it logs in. The end of a
+// lease is asynchronous, so the next operation can arrive just before it.
+const releaseTimeout = 20 * time.Millisecond
+
+// poolKey says which connections are interchangeable.
+type poolKey struct {
+	Target sshconn.Target
+	// Identity is the result of sshconn.Route.GetIdentity.
+	Identity string
+	Class    Class
+}
+
+// Pool holds the connections of one repository in one process. It is safe for concurrent use.
+type Pool struct {
+	socket   socketPath
+	options  transport.Options
+	limits   limits
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+
+	mutex       sync.Mutex
+	connections []*connection // oldest first
+	// released is closed and replaced whenever a connection may have become available.
+	released chan struct{}
+	// keptTargets are the servers whose newest foreground connection has no idle timeout.
+	keptTargets map[sshconn.Target]bool
+	// The pool does not borrow while it is the agent, or before nextBorrowTime.
+	isLending      bool
+	nextBorrowTime time.Time
+}
+
+// NewPool returns the pool of the repository whose store is storeDirectory. It performs no I/O.
+func NewPool(storeDirectory string, options transport.Options) *Pool {
+	p := &Pool{
+		socket: getSocketPath(storeDirectory), options: options, limits: getDefaultLimits(),
+		released: make(chan struct{}),
+	}
+	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
+	return p
+}
+
+// Close closes every connection, without waiting for the servers.
+func (p *Pool) Close() { p.cancel(net.ErrClosed) }
+
+// NewOpener returns an Opener whose transports use the connections of class. Its options must have the
+// credentials that NewPool was given.
+func (p *Pool) NewOpener(class Class) dial.Opener {
+	connect := func(ctx context.Context, target sshconn.Target, onReceive func()) (sftpfile.Channel, error) {
+		return p.connect(ctx, target, class, onReceive)
+	}
+	return func(location string, options transport.Options) (transport.Transport, error) {
+		opened, err := dial.Open(location, options)
+		if sftpTransport, isSFTP := opened.(*sftpfile.Transport); isSFTP {
+			sftpTransport.SetConnector(connect)
+		}
+		return opened, err
+	}
+}
+
+// connect returns a channel of this pool or of the agent, or else logs in.
+func (p *Pool) connect(
+	ctx context.Context, target sshconn.Target, class Class, onReceive func(),
+) (sftpfile.Channel, error) {
+	route, err := sshconn.ResolveRoute(ctx, target, p.options)
+	if err != nil {
+		return sftpfile.Channel{}, err
+	}
+	key := poolKey{Target: target, Identity: route.GetIdentity(), Class: class}
+	l := newLease(ctx, onReceive)
+	if p.leaseExisting(key, l) {
+		route.Close()
+		return l.waitForChannel()
+	}
+	if channel, err := p.borrowChannel(ctx, key, onReceive); err == nil || ctx.Err() != nil {
+		route.Close()
+		return channel, err
+	}
+	p.startConnection(key, route, l)
+	return l.waitForChannel()
+}
+
+// leaseExisting attaches l to an available connection, and reports whether there was one.
+func (p *Pool) leaseExisting(key poolKey, l *lease) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	timeout := time.After(releaseTimeout)
+	for hasTimedOut := false; ; {
+		if available := p.findAvailable(key); available != nil {
+			available.attachLease(l)
+			return true
+		}
+		if hasTimedOut || len(p.listConnections(key)) == 0 {
+			return false
+		}
+		released := p.released
+		p.mutex.Unlock()
+		select {
+		case <-released:
+		case <-timeout:
+			hasTimedOut = true
+		}
+		p.mutex.Lock()
+	}
+}
+
+// listConnections returns the open connections of key, newest first. The caller holds p.mutex.
+func (p *Pool) listConnections(key poolKey) (matches []*connection) {
+	for _, c := range slices.Backward(p.connections) {
+		if c.key == key && c.lifetime.Err() == nil {
+			matches = append(matches, c)
+		}
+	}
+	return matches
+}
+
+// findAvailable returns the newest connection that can be leased, or nil. The caller holds p.mutex.
+//
+// Connections to one server usually die together, as when a router restarts. So if one has stalled, the
+// others that have not responded since are closed, and its replacement is a new login.
+func (p *Pool) findAvailable(key poolKey) *connection {
+	candidates := p.listConnections(key)
+	for _, c := range candidates {
+		if !c.isAvailable() {
+			continue
+		}
+		if !slices.ContainsFunc(candidates, func(other *connection) bool { return other.hasStalledAfter(c.lastReceipt) }) {
+			return c
+		}
+		if c.isReady() { // sshd penalizes an abandoned login.
+			c.closeWithError(errors.New("another connection to the server has stalled"))
+		}
+	}
+	return nil
+}
+
+// notifyRelease wakes the callers of leaseExisting. The caller holds p.mutex.
+func (p *Pool) notifyRelease() {
+	close(p.released)
+	p.released = make(chan struct{})
+}

@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+)
+
+// One connection to the socket is one lease:
+//
+//  1. The command sends a leaseRequest as a message: JSON in a frame, which is a uint32 length and content.
+//  2. The agent sends the byte protocolVersion at once. To refuse, here or later, it closes the socket.
+//  3. The agent sends sftpfile.Features as a message, once it has a connection.
+//  4. The command sends SFTP requests as they are, and the agent sends the replies in frames.
+//
+// From step 3 on, an empty frame means that the server has shown that it is running.
+//
+// Any change to this, to sftpfile.Features or to the meaning of an identity needs a new protocolVersion.
+const (
+	protocolVersion = 1
+	maxMessageSize  = 1 << 20
+)
+
+type leaseRequest struct {
+	Version int
+	Key     poolKey
+}
+
+// writeFrame is one write, so concurrent calls on a socket are not interleaved.
+func writeFrame(socket net.Conn, content []byte) error {
+	frame := net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(content))), content}
+	_, err := frame.WriteTo(socket)
+	return err
+}
+
+// frameWriter sends each write as a frame.
+type frameWriter struct{ socket net.Conn }
+
+// Write implements io.Writer.
+func (w frameWriter) Write(data []byte) (int, error) {
+	if err := writeFrame(w.socket, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// writeMessage sends message as JSON in one frame.
+func writeMessage(socket net.Conn, message any) error {
+	encoded, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return writeFrame(socket, encoded)
+}
+
+// frameReader reads frames, and calls onReceive for each that is not a message.
+type frameReader struct {
+	source         *bufio.Reader
+	onReceive      func()
+	remainingBytes int // of the current frame
+}
+
+// readLength skips empty frames, and returns the length of the next one.
+func (r *frameReader) readLength() (int, error) {
+	for {
+		var header [4]byte
+		if _, err := io.ReadFull(r.source, header[:]); err != nil {
+			return 0, err
+		}
+		switch length := binary.BigEndian.Uint32(header[:]); {
+		case length > maxMessageSize:
+			return 0, fmt.Errorf("a frame on the agent's socket has %d bytes; the limit is %d", length, maxMessageSize)
+		case length > 0:
+			return int(length), nil
+		}
+		r.onReceive()
+	}
+}
+
+func (r *frameReader) readMessage(message any) error {
+	length, err := r.readLength()
+	if err != nil {
+		return err
+	}
+	encoded := make([]byte, length)
+	if _, err := io.ReadFull(r.source, encoded); err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, message)
+}
+
+// Read implements io.Reader for the content of the frames.
+func (r *frameReader) Read(buffer []byte) (byteCount int, err error) {
+	if r.remainingBytes == 0 {
+		if r.remainingBytes, err = r.readLength(); err != nil {
+			return 0, err
+		}
+		r.onReceive()
+	}
+	byteCount, err = r.source.Read(buffer[:min(len(buffer), r.remainingBytes)])
+	r.remainingBytes -= byteCount
+	return byteCount, err
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"sync"
+)
+
+// startBackgroundTasks runs the agent and the remote's maintenance concurrently with the syncs, until
+// stop is called.
+func (w *watcher) startBackgroundTasks(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { w.runAgent(ctx) })
+	tasks.Go(func() { w.runMaintenance(ctx) })
+	return func() {
+		cancel()
+		tasks.Wait()
+	}
+}
+
+// runAgent tries again at each interval, so that it takes over from another agent that has ended. The
+// watcher's own syncs reuse their connections in any case.
+func (w *watcher) runAgent(ctx context.Context) {
+	options := newAgentOptions(w.logger)
+	if err := w.repository.RunAgent(ctx, options); err != nil {
+		w.logger.Info("agent not started", "error", err.Error())
+	}
+	for sleep(ctx, w.interval) == nil {
+		_ = w.repository.RunAgent(ctx, options) // The first error has been logged.
+	}
+}
+
+func (w *watcher) runMaintenance(ctx context.Context) {
+	logFailure := func(err error) { w.logger.Warn("upkeep failed", "error", err.Error()) }
+	if err := w.repository.RunMaintenance(ctx, w.options.Remote, logFailure); err != nil {
+		logFailure(err)
+	}
+}
