@@ -104,7 +104,8 @@ func (s *Server) runCopyUpload(ctx context.Context, local Local, write func(*upl
 		}
 		writer.lock.stop()
 	}
-	return err
+	// The append that found a pack short may have given it its committed size again.
+	return s.FlagLoss(ctx, err)
 }
 
 // MoveRefs appends updates, whose slices must be durably committed, in entries by author. It leaves out

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,13 +155,23 @@ func (s *Server) GetHighestEpoch() int64 {
 	return max(s.GetSummary().Position.Epoch, s.Memory.Durable.Epoch, s.Memory.Witnessed.Epoch)
 }
 
-// MarkStale tells every later client that this server has lost data, unless its record says so.
+// MarkStale tells every later client that this server has lost data, unless its record says so. During a
+// repair it replaces the flag that StartEpoch has set, so that only a repair in a later epoch can clear it.
 func (s *Server) MarkStale(ctx context.Context) error {
 	summary := s.GetSummary()
-	if s.view.format.IsZero() || summary.IsStale() || summary.Position.Epoch == 0 {
+	if s.view.format.IsZero() || s.isOutOfService() || summary.Position.Epoch == 0 {
 		return nil
 	}
 	_, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindStale, Epoch: summary.Position.Epoch})
+	return err
+}
+
+// FlagLoss calls MarkStale if err is a loss that no Load would show, and returns err.
+func (s *Server) FlagLoss(ctx context.Context, err error) error {
+	var loss *LossError
+	if errors.As(err, &loss) && !loss.IsEvident {
+		return cmp.Or(s.MarkStale(ctx), err)
+	}
 	return err
 }
 

@@ -84,7 +84,7 @@ func (s *Server) ReadRecordWindow(ctx context.Context, from lengthlog.Summary, e
 // HasPosition reports whether the record has a prefix that ends like position's. It is safe for concurrent use.
 func (s *Server) HasPosition(ctx context.Context, position lengthlog.Position) (bool, error) {
 	if position.Offset < lengthlog.AnchorSize {
-		return position.Offset == 0, nil
+		return position == lengthlog.Position{}, nil
 	}
 	return s.readAnchor(ctx, position)
 }

@@ -27,8 +27,8 @@ const (
 
 // SliceIndex finds a server's slices by their content. A slice has one of three kinds of key:
 //
-//   - The last slice of an upload is the holder of the commits in it and in its parts. Its keys are the
-//     GetCommitID of each. With its dependencies, it has their closures.
+//   - The last slice of an upload is the holder of that upload's commits, which are in it or in its
+//     parts. Its keys are the GetCommitID of each. With its dependencies, it has their closures.
 //   - A part has the key that ReadPartKeys returns.
 //   - A replacement has the GetSliceID of its original.
 //
@@ -251,8 +251,8 @@ func (s *Server) readKeyedSlices(ctx context.Context, from lengthlog.Position, e
 		case info.Header.IsReplacement():
 			keyed = append(keyed, keyedSlice{info.Slice, GetSliceID(info.Header.Skips[0].Slice), record})
 		case len(info.Header.ListCommitLinks()) > 0 || slices.ContainsFunc(record.Updates, isHeadSlice):
-			for _, commit := range info.Commits {
-				keyed = append(keyed, keyedSlice{info.Slice, GetCommitID(commit), record})
+			for _, commit := range info.listHeldCommits(record.Updates) {
+				keyed = append(keyed, keyedSlice{info.Slice, commit, record})
 			}
 		case len(info.Header.Dependencies) == 0:
 			parts = append(parts, info.Slice)

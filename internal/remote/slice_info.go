@@ -15,13 +15,61 @@ type SliceInfo struct {
 	lengthlog.Slice
 	// Header is nil if it is corrupt.
 	Header *Header
-	// Commits are the commits that could be read. Parents are their parents outside the slice.
-	Commits, Parents []object.Hash
+	// commits are those that could be read, in order of their hashes.
+	commits []sliceCommit
 }
 
-// Contains reports whether commit, a hash prefix as in a Link, is among Commits.
+type sliceCommit struct {
+	hash     object.Hash
+	parents  []object.Hash
+	isInPart bool
+}
+
+func (i *SliceInfo) findCommit(id lengthlog.ID) (index int, found bool) {
+	return slices.BinarySearchFunc(i.commits, id, func(commit sliceCommit, id lengthlog.ID) int {
+		return GetCommitID(commit.hash).Compare(id)
+	})
+}
+
+// Contains reports whether commit, a hash prefix as in a Link, is in the slice or in one of its parts.
 func (i *SliceInfo) Contains(commit lengthlog.ID) bool {
-	return slices.ContainsFunc(i.Commits, func(hash object.Hash) bool { return GetCommitID(hash) == commit })
+	_, found := i.findCommit(commit)
+	return found
+}
+
+// ListOuterParents returns those parents of the slice's commits that are not among them.
+func (i *SliceInfo) ListOuterParents() (parents []object.Hash) {
+	for _, commit := range i.commits {
+		parents = append(parents, commit.parents...)
+	}
+	return slices.DeleteFunc(parents, func(parent object.Hash) bool { return i.Contains(GetCommitID(parent)) })
+}
+
+// listHeldCommits returns the commits of which the slice is a holder: those in its own extent, the heads
+// that updates give it, and their ancestors in its parts. A part that was reused from an interrupted push
+// may also have later commits, whose closures the slice does not lead to.
+func (i *SliceInfo) listHeldCommits(updates []lengthlog.Update) (held []lengthlog.ID) {
+	var pending []object.Hash
+	for _, commit := range i.commits {
+		if !commit.isInPart {
+			pending = append(pending, commit.hash)
+		}
+	}
+	for _, update := range updates {
+		if update.Slice == i.Slice {
+			pending = append(pending, update.Head)
+		}
+	}
+	isHeld := make([]bool, len(i.commits))
+	for ; len(pending) > 0; pending = pending[1:] {
+		id := GetCommitID(pending[0])
+		if index, found := i.findCommit(id); found && !isHeld[index] {
+			isHeld[index] = true
+			held = append(held, id)
+			pending = append(pending, i.commits[index].parents...)
+		}
+	}
+	return held
 }
 
 // ListParts returns the dependencies that are parts of a large upload.
@@ -64,7 +112,7 @@ func (s *Server) ReadSliceInfos(ctx context.Context, selected []lengthlog.Slice)
 			continue
 		}
 		if header.Span == 0 && len(header.Commits) > 0 {
-			infos[index].addCommits(header.Commits)
+			infos[index].addCommits(header.Commits, false)
 			continue
 		}
 		extents = append(extents, getDataRange(selected[index], header.CommitLength, index))
@@ -89,31 +137,23 @@ func (s *Server) ReadSliceInfos(ctx context.Context, selected []lengthlog.Slice)
 	err = s.readRanges(ctx, extents, maxObjectGap, func(extent fileRange, data []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		infos[extent.index].addCommits(data)
+		info := infos[extent.index]
+		info.addCommits(data, extent != getDataRange(info.Slice, info.Header.CommitLength, extent.index))
 		return nil
 	})
 	for _, info := range infos {
-		info.removeInnerParents()
+		slices.SortFunc(info.commits, func(a, b sliceCommit) int { return a.hash.Compare(b.hash) })
 	}
 	return infos, err
 }
 
-func (i *SliceInfo) addCommits(records []byte) {
+func (i *SliceInfo) addCommits(records []byte, isInPart bool) {
 	for entry := range scanRecords(records) {
 		kind, body, _ := pack.DecodeRecord(records[entry.Offset:][:entry.Length])
 		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
-			i.Commits = append(i.Commits, entry.Hash)
-			i.Parents = append(i.Parents, commit.Parents...)
+			i.commits = append(i.commits, sliceCommit{entry.Hash, commit.Parents, isInPart})
 		}
 	}
-}
-
-func (i *SliceInfo) removeInnerParents() {
-	slices.SortFunc(i.Commits, object.Hash.Compare)
-	i.Parents = slices.Clone(slices.DeleteFunc(i.Parents, func(parent object.Hash) bool {
-		_, isInner := slices.BinarySearchFunc(i.Commits, parent, object.Hash.Compare)
-		return isInner
-	}))
 }
 
 // ReadPartKeys returns the digest of the object table of each of parts. Parts with equal digests hold the

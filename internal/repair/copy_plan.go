@@ -113,8 +113,8 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 
 // listReferences returns the commits that the slice of info, which is on server, depends on.
 func listReferences(server *replica, info *remote.SliceInfo) (references []reference) {
-	parents := make(map[lengthlog.ID]object.Hash, len(info.Parents))
-	for _, parent := range info.Parents {
+	parents := map[lengthlog.ID]object.Hash{}
+	for _, parent := range info.ListOuterParents() {
 		parents[remote.GetCommitID(parent)] = parent
 	}
 	for _, link := range info.Header.ListCommitLinks() {

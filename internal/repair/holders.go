@@ -114,7 +114,7 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 
 func (r *replica) isUncopyable(slice lengthlog.Slice) bool { return r.uncopyable[slice] }
 
-// isUnreadable reports whether slice has been found to lack objects that no replacement has.
+// isUnreadable reports whether slice has been found to lack its header, or objects that no replacement has.
 func (r *replica) isUnreadable(slice lengthlog.Slice) bool {
 	isReadable, isChecked := r.isReadable[slice]
 	return isChecked && !isReadable
@@ -126,6 +126,10 @@ func (r *replica) checkSuspectSlices(ctx context.Context, selected []lengthlog.S
 		_, isChecked := r.isReadable[slice]
 		return isChecked || !r.scrub.SuspectPacks[slice.Pack]
 	})
+	headers, err := r.server.ReadHeaders(ctx, selected)
+	if err != nil {
+		return err
+	}
 	corrupt, err := listCorruptSlices(ctx, r.server, selected, nil)
 	if err != nil {
 		return err
@@ -134,11 +138,13 @@ func (r *replica) checkSuspectSlices(ctx context.Context, selected []lengthlog.S
 	if err != nil {
 		return err
 	}
-	for _, slice := range selected {
-		r.isReadable[slice] = true
+	for index, slice := range selected {
+		r.isReadable[slice] = headers[index] != nil
 	}
 	for _, slice := range corrupt {
-		_, r.isReadable[slice] = replacements[slice]
+		if _, isReplaced := replacements[slice]; !isReplaced {
+			r.isReadable[slice] = false
+		}
 	}
 	return nil
 }

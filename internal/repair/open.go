@@ -145,8 +145,8 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 					"this and %s are not the two servers of one pair; check the remote's URLs", peer.URL)
 			}
 		}
-		var reservedEpoch int64
-		if _, err := peer.ReadCursor(ctx, reservedEpochName, &reservedEpoch); err != nil {
+		reservedEpoch, err := readReservedEpoch(ctx, peer)
+		if err != nil {
 			return fmt.Errorf("%s: %w", peer.URL, err)
 		}
 		knownEpoch = max(knownEpoch, reservedEpoch, peer.GetSummary().PeerStaleEpoch, peer.GetSummary().Peer.Epoch)

@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +19,13 @@ const maxTailIntervalCount = 4
 // that a client has seen.
 const reservedEpochName = "reserved-epoch"
 
+// readReservedEpoch returns the epoch that server has reserved for the other one, or 0 if it has no valid one.
+func readReservedEpoch(ctx context.Context, server *remote.Server) (int64, error) {
+	var epoch int32 // a larger number is not valid, so that every later epoch can be encoded
+	_, err := server.ReadCursor(ctx, reservedEpochName, &epoch)
+	return int64(epoch), err
+}
+
 // replica is one server during a step.
 type replica struct {
 	server *remote.Server
@@ -35,7 +41,7 @@ type replica struct {
 	wasStale bool
 	// needsEpoch is set if the record is corrupt before its checkpoint, and the other server was stale.
 	needsEpoch bool
-	// isReadable caches the results of checkSuspectSlices.
+	// isReadable caches the results of checkSuspectSlices, and of the last call of scrubSlices.
 	isReadable map[lengthlog.Slice]bool
 	// uncopyable holds the slices with an object of which no intact copy was found.
 	uncopyable map[lengthlog.Slice]bool
@@ -161,20 +167,10 @@ func (r *replica) moveRefs(ctx context.Context, updates map[string]lengthlog.Upd
 	return movedCount == len(updates), r.finishWrite(ctx)
 }
 
-// flagLoss sets the stale flag if err is a loss, and returns err. The restart of the step then finds a
-// loss that no Load would show.
-func (r *replica) flagLoss(ctx context.Context, err error) error {
-	var loss *remote.LossError
-	if errors.As(err, &loss) && !loss.IsEvident {
-		return cmp.Or(r.server.MarkStale(ctx), err)
-	}
-	return err
-}
-
 func (r *replica) rollBackAbandoned(ctx context.Context) error {
 	err := r.server.RollBackAbandoned(ctx, true)
 	if err == nil {
 		err = r.server.RollBackUndecided(ctx)
 	}
-	return r.flagLoss(ctx, err)
+	return r.server.FlagLoss(ctx, err)
 }

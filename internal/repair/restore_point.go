@@ -24,12 +24,19 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 	}
 	cursor = cmp.Or(cursor, &replicationCursor{})
 	offset = cursor.Target.Offset
+	// The repair that began an epoch with commits has dealt with the restores before it.
+	var minEpoch int64
+	for _, pack := range r.tables.Packs {
+		if pack.Epoch < r.summary.Position.Epoch {
+			minEpoch = max(minEpoch, pack.Epoch)
+		}
+	}
 	for from := cursor.Source; ; {
 		records, err := r.peer.server.ReadRecordWindow(ctx, from, r.peer.summary.Position.Offset, maxWindowSize)
 		if err != nil || len(records) == 0 {
 			return 0, false, err
 		}
-		quotes := listRisingQuotes(records, offset)
+		quotes := listRisingQuotes(records, minEpoch, offset)
 		keptCount := sort.Search(len(quotes), func(index int) bool {
 			isKept, readErr := r.server.HasPosition(ctx, quotes[index])
 			err = cmp.Or(err, readErr)
@@ -46,9 +53,10 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 }
 
 // listRisingQuotes returns the positions of the other server in records that exceed offset and all before them.
-func listRisingQuotes(records []lengthlog.Record, offset int64) (quotes []lengthlog.Position) {
+// It leaves out those of epochs before minEpoch.
+func listRisingQuotes(records []lengthlog.Record, minEpoch, offset int64) (quotes []lengthlog.Position) {
 	for _, record := range records {
-		if record.Peer.Offset > offset {
+		if record.Peer.Epoch >= minEpoch && record.Peer.Offset > offset {
 			quotes = append(quotes, record.Peer)
 			offset = record.Peer.Offset
 		}

@@ -13,11 +13,9 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// scrubServer continues the pass over r's slices. A stale server needs one whole pass in its epoch, and a
-// repair command that is not quick makes one of its own. Any other server gets a short, paced step.
+// scrubServer runs a whole pass over r's slices, if r needs one. A stale server needs one in its epoch,
+// and a repair command that is not quick makes one of its own.
 func (s *step) scrubServer(ctx context.Context, r *replica) error {
-	cursor := &r.scrub
-	epoch := r.summary.Position.Epoch
 	if err := s.retryMissing(ctx, r); err != nil {
 		return err
 	}
@@ -26,23 +24,25 @@ func (s *step) scrubServer(ctx context.Context, r *replica) error {
 		if err := r.prepareStalePass(ctx); err != nil {
 			return err
 		}
-	case s.isCommand && s.options.IsQuick:
+	case !s.isCommand || s.options.IsQuick:
 		return nil
-	case s.isCommand && r.peer != nil && r.peer.server.IsStale():
+	case r.peer != nil && r.peer.server.IsStale():
 		return nil // the second copy is more urgent
-	case s.isCommand:
-		if !s.isHashed[r.server.URL] {
-			cursor.startPass(epoch)
-		}
-	case cursor.isRoutineStepDue():
-		if cursor.IsComplete {
-			cursor.startPass(epoch)
-		}
-		return s.continuePass(ctx, r, true)
-	default:
-		return nil
+	case !s.isHashed[r.server.URL]:
+		r.scrub.startPass(r.summary.Position.Epoch)
 	}
 	return s.continuePass(ctx, r, false)
+}
+
+// scrubRoutinely does one step's share of the cyclic pass over a server that has been in service.
+func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
+	if s.isCommand || r.wasStale || !r.scrub.isRoutineStepDue() {
+		return nil
+	}
+	if r.scrub.IsComplete {
+		r.scrub.startPass(r.summary.Position.Epoch)
+	}
+	return s.continuePass(ctx, r, true)
 }
 
 // prepareStalePass begins a pass over a stale server, unless one that has begun in its epoch can continue.
@@ -57,8 +57,13 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 	if sizeErr != nil && !remote.IsLoss(sizeErr) {
 		return sizeErr
 	}
+	hasBegun := cursor.Epoch == r.summary.Position.Epoch
+	if hasBegun && sizeErr != nil {
+		// Another client may have completed the pass, and must not return the server to service.
+		return r.server.FlagLoss(ctx, sizeErr)
+	}
 	hasUnlistedMissing := cursor.HasMoreMissing && len(cursor.Missing) == 0
-	if cursor.Epoch == r.summary.Position.Epoch && sizeErr == nil && !hasUnlistedMissing {
+	if hasBegun && !hasUnlistedMissing {
 		return nil
 	}
 	if cursor.RestoreEpoch != r.summary.Position.Epoch {
@@ -71,10 +76,10 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 		}
 	}
 	cursor.startPass(r.summary.Position.Epoch)
-	if err := r.server.WriteCursor(ctx, scrubCursorName, cursor); err != nil {
+	if err := r.server.AcceptShortPacks(ctx); err != nil {
 		return err
 	}
-	return r.server.AcceptShortPacks(ctx)
+	return r.server.WriteCursor(ctx, scrubCursorName, cursor)
 }
 
 // continuePass scrubs until the pass is complete or, with isRoutine, until it has done one step's share.
@@ -197,6 +202,7 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, committed []lengthlo
 	if err != nil {
 		return err
 	}
+	clear(r.isReadable)
 	var byteCount int64
 	for index, slice := range committed {
 		byteCount += getSize(slice)
@@ -296,6 +302,11 @@ func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 // restartRecord starts an epoch on the state that a replay of r's record gives. It returns a
 // *remote.LossError, so that the step restarts.
 func (s *step) restartRecord(ctx context.Context, r *replica) error {
+	if r.hasIntactPeer() { // the replay may lack heads that only r has
+		if err := s.replicateHeads(ctx, r.peer); err != nil {
+			return err
+		}
+	}
 	loss := &remote.LossError{Cause: errors.New("its length record is damaged before its checkpoint")}
 	if err := r.server.ReplayFromStart(ctx); !remote.IsLoss(err) {
 		return err // without an error, only the cursor was wrong

@@ -17,6 +17,8 @@ const (
 	routineScrubRate = 1 << 20
 	// routineScrubDuration limits one step's share of that, beyond the bytes of one second.
 	routineScrubDuration = time.Second
+	// maxScrubInterval bounds the time for which one step's bytes defer the next step.
+	maxScrubInterval = 24 * time.Hour
 	// maxMissingCount bounds scrubCursor.Missing.
 	maxMissingCount = 1000
 )
@@ -72,6 +74,9 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 	if err != nil {
 		return cursor, err
 	}
+	if cursor.RestoreEpoch > server.GetSummary().Position.Epoch {
+		cursor.RestoreEpoch = 0 // otherwise a pass would distrust its own copies, and never end
+	}
 	hasPosition, err := server.HasPosition(ctx, cursor.Replayed.Position)
 	if !hasPosition {
 		cursor.startPass(0)
@@ -87,7 +92,8 @@ func (c *scrubCursor) startPass(epoch int64) {
 // isRoutineStepDue reports whether the last step's bytes are within routineScrubRate. If two clients'
 // clocks differ, a step runs early.
 func (c *scrubCursor) isRoutineStepDue() bool {
-	return time.Since(c.StepTime).Abs() >= time.Duration(c.StepBytes/routineScrubRate)*time.Second
+	elapsed := time.Since(c.StepTime).Abs()
+	return elapsed >= maxScrubInterval || int64(elapsed.Seconds()) >= c.StepBytes/routineScrubRate
 }
 
 // isSuspect reports whether a link to slice must be checked.

@@ -55,6 +55,8 @@ func (s *step) run(ctx context.Context) error {
 		s.restoreEarlierHeads,
 		// Clear the stale flag if nothing is missing any more.
 		s.returnToService,
+		// Look for bit rot. This comes after the copies, so that its failure cannot prevent them.
+		s.scrubRoutinely,
 		// Complete a repair command that has continued another client's pass.
 		s.finishCommand,
 	}
