@@ -60,8 +60,12 @@ func (r *testRemote) cloneFrom(urls ...string) *Repository {
 		urls = r.urls
 	}
 	repository, _, err := Clone(r.t.Context(), urls, r.t.TempDir(), CloneOptions{Options: r.options})
-	if err != nil && !errors.Is(err, ErrPartial) {
-		r.t.Fatalf("clone %v: %v", urls, err)
+	var expectedErr error
+	if len(urls) < len(r.urls) {
+		expectedErr = ErrPartial
+	}
+	if !errors.Is(err, expectedErr) {
+		r.t.Fatalf("clone %v: %v, expected %v", urls, err, expectedErr)
 	}
 	r.t.Cleanup(func() { mustSucceed(repository.Close()) })
 	return repository

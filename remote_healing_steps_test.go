@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -56,38 +55,6 @@ func (r *testRemote) listSlices(index int) (named []lengthlog.Slice) {
 
 func (r *testRemote) getCommittedBytes(index int) int64 {
 	return mustReturn(GetRemoteStatus(r.t.Context(), r.urls, r.options.Remote))[index].CommittedBytes
-}
-
-// An appendHook runs before each append. If it returns an error, the append is not sent.
-type appendHook func(path string, data []byte) error
-
-type hookedTransport struct {
-	transport.Transport
-	beforeAppend appendHook
-}
-
-func (h hookedTransport) Append(ctx context.Context, path string, data []byte) error {
-	if err := h.beforeAppend(path, data); err != nil {
-		return err
-	}
-	return h.Transport.Append(ctx, path, data)
-}
-
-// withAppendHook returns a copy of r whose clones call hook for the server at index.
-func (r *testRemote) withAppendHook(index int, hook appendHook) *testRemote {
-	hooked := *r
-	hooked.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
-		r.options.Remote.adjustEnvironment(environment)
-		dial := environment.Dial
-		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
-			opened, err := dial(url, onReceive)
-			if err == nil && url == r.urls[index] {
-				opened = hookedTransport{opened, hook}
-			}
-			return opened, err
-		}
-	}
-	return &hooked
 }
 
 func TestShortestStepsSurviveRandomLosses(t *testing.T) {

@@ -103,17 +103,34 @@ func TestConcurrentRepairsBesidePushes(t *testing.T) {
 	servers.expectIntact(lab)
 }
 
-// interceptedTransport calls beforeCommit before it appends an entry that is longer than a barrier.
 type interceptedTransport struct {
 	transport.Transport
-	beforeCommit func()
+	beforeAppend func(path string, data []byte) error
 }
 
 func (i interceptedTransport) Append(ctx context.Context, path string, data []byte) error {
-	if path == "lengths" && len(data) > 100 {
-		i.beforeCommit()
+	if err := i.beforeAppend(path, data); err != nil {
+		return err
 	}
 	return i.Transport.Append(ctx, path, data)
+}
+
+// withAppendHook returns a copy of r whose clones call hook before each append to the server at index. If
+// hook returns an error, the append is not sent.
+func (r *testRemote) withAppendHook(index int, hook func(path string, data []byte) error) *testRemote {
+	hooked := *r
+	hooked.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
+		r.options.Remote.adjustEnvironment(environment)
+		dial := environment.Dial
+		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
+			opened, err := dial(url, onReceive)
+			if err == nil && url == r.urls[index] {
+				opened = interceptedTransport{opened, hook}
+			}
+			return opened, err
+		}
+	}
+	return &hooked
 }
 
 func TestPushThatSpansALossAndItsRepairIsNotSaved(t *testing.T) {
@@ -125,18 +142,12 @@ func TestPushThatSpansALossAndItsRepairIsNotSaved(t *testing.T) {
 			t.Errorf("repair: %v", err)
 		}
 	})
-	paused := *servers
-	paused.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
-		dial := environment.Dial
-		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
-			opened, err := dial(url, onReceive)
-			if err == nil && url == servers.urls[1] {
-				opened = interceptedTransport{opened, loseAndRepair}
-			}
-			return opened, err
+	lab := servers.withAppendHook(1, func(path string, data []byte) error {
+		if path == "lengths" && len(data) > 100 { // longer than a barrier
+			loseAndRepair()
 		}
-	}
-	lab := paused.cloneFrom()
+		return nil
+	}).cloneFrom()
 	commitRandomValues(t, lab, "spanning", 1, 10)
 	expectPush(t, lab, PushPartial, ErrPartial)
 	expectPush(t, lab, PushSaved, nil)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/remote"
@@ -63,8 +65,11 @@ func (r *testRemote) backUp(index int) string {
 
 func (r *testRemote) cloneLazily() *Repository {
 	repository, _, err := Clone(r.t.Context(), r.urls, r.t.TempDir(), CloneOptions{Options: r.options, Lazy: true})
-	if !errors.Is(err, ErrPartial) {
+	var partial *PartialError
+	if !errors.As(err, &partial) {
 		mustSucceed(err)
+	} else if !errors.Is(errors.Join(slices.Collect(maps.Values(partial.Causes))...), ErrCorrupt) {
+		r.t.Fatalf("the clone is partial, although no server has lost data: %v", err)
 	}
 	r.t.Cleanup(func() { mustSucceed(repository.Close()) })
 	return repository

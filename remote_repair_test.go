@@ -108,6 +108,9 @@ func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
 		t.Errorf("problem = %+v, expected an object in %s", problem, path)
 	}
 	repaired := expectRepair(t, servers.cloneLazily(), RepairOptions{}, nil)
+	if epoch := mustReturn(lab.GetRemoteStatus(t.Context(), ""))[1].Epoch; epoch != 2 {
+		t.Errorf("epoch = %d, expected the one that every repair starts", epoch)
+	}
 	if repaired.DataBytes > 20<<10 || repaired.Servers[1].Loss != "" {
 		t.Errorf("the repair sent %d bytes or took the server out of service, expected one part", repaired.DataBytes)
 	}
@@ -160,7 +163,9 @@ func TestRepairCatchesUpBothWaysAndLeavesASplit(t *testing.T) {
 		t.Errorf("splits = %v after %d bytes, expected main after a few commits", result.Splits, result.DataBytes)
 	}
 	for index, status := range mustReturn(lab.GetRemoteStatus(ctx, "")) {
-		if head := mustReturn(servers.cloneFrom(status.URL).Resolve(ctx, "main")); len(status.BehindRefs) > 0 || result.Servers[index].Loss != "" || head != splitHeads[index] {
+		head := mustReturn(servers.cloneFrom(status.URL).Resolve(ctx, "main"))
+		hadLoss := status.Epoch != 2 || result.Servers[index].Loss != "" // every repair starts one epoch
+		if len(status.BehindRefs) > 0 || hadLoss || head != splitHeads[index] {
 			t.Errorf("status = %+v with main at %s, expected no lag, no loss and %s", status, head, splitHeads[index])
 		}
 	}

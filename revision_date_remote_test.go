@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -308,7 +309,15 @@ func (d *datedRemote) runRandomEvent(random *rand.Rand, clone *skewedClone, rest
 
 func TestDatesAreRightOrAmbiguousUnderRandomFaults(t *testing.T) {
 	offsets := []time.Duration{0, 0, 0, -1000 * day, -3 * time.Hour, -45 * time.Minute, 45 * time.Minute, day}
-	for seed := range uint64(40) {
+	const seedCount = 40
+	var queryCount, answerCount atomic.Int64
+	t.Cleanup(func() {
+		hasRunManySeeds := queryCount.Load() > 5*seedCount
+		if hasRunManySeeds && answerCount.Load() < queryCount.Load()/3 {
+			t.Errorf("%d of %d dates were resolved, expected at least a third", answerCount.Load(), queryCount.Load())
+		}
+	})
+	for seed := range uint64(seedCount) {
 		runDatedRemote(t, fmt.Sprint("seed ", seed), 1+int(seed%2), func(t *testing.T, d *datedRemote) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var clones []*skewedClone
@@ -325,8 +334,11 @@ func TestDatesAreRightOrAmbiguousUnderRandomFaults(t *testing.T) {
 			}
 			reader := d.openSkewedClone(offsets[random.IntN(len(offsets))])
 			for _, sample := range d.samples {
-				// An ambiguity is a valid result here.
-				_ = reader.checkRevision(t, sample.formatAbsolute(), sample.head)
+				queryCount.Add(1)
+				if reader.checkRevision(t, sample.formatAbsolute(), sample.head) == nil {
+					answerCount.Add(1)
+				}
+				// The reader's own clock may be wrong, so an ambiguity is a valid result here.
 				_ = reader.checkRevision(t, sample.formatRelative(), sample.head)
 			}
 			mustSucceed(reader.checkRevision(t, "main@{now}", d.samples[len(d.samples)-1].head))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -63,6 +64,9 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 		} else if err == nil || remote.IsLoss(err) {
 			err = a.confirmFindings(ctx, summary.Position, cmp.Or(err, a.compareState(summary, state.Refs)))
 		}
+	}
+	if !remote.IsLoss(err) && errors.Is(err, fs.ErrNotExist) && remote.IsLoss(a.server.Refresh(ctx)) {
+		return errRecordChanged // its disk was replaced meanwhile
 	}
 	if err != nil && loaded.Err == nil {
 		return fmt.Errorf("%s: %w", a.server.URL, err)
