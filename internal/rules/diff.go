@@ -69,8 +69,8 @@ type diffSide struct {
 
 // diffSequences returns the hunks that turn oldElements into newElements, in order. It uses Myers's
 // algorithm in linear space.
-func diffSequences(oldElements, newElements []string) ([]hunk, error) {
-	ids := make(map[string]int32, len(oldElements))
+func diffSequences[T comparable](oldElements, newElements []T) ([]hunk, error) {
+	ids := make(map[T]int32, len(oldElements))
 	oldSide, newSide := newDiffSide(oldElements, ids), newDiffSide(newElements, ids)
 
 	whole := trimCommonEnds(oldSide.ids, newSide.ids, hunk{0, len(oldElements), 0, len(newElements)})
@@ -94,7 +94,7 @@ func diffSequences(oldElements, newElements []string) ([]hunk, error) {
 	return listHunks(oldSide, newSide), nil
 }
 
-func newDiffSide(elements []string, ids map[string]int32) diffSide {
+func newDiffSide[T comparable](elements []T, ids map[T]int32) diffSide {
 	side := diffSide{make([]int32, len(elements)), make([]bool, len(elements))}
 	for index, element := range elements {
 		id, isKnown := ids[element]

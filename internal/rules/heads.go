@@ -121,6 +121,7 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 			inputs, currentIndex = versions[[]byte]{base, value, current}, rightIndex
 		}
 		m.resolver.history.mergedSide = currentIndex
+		m.resolver.history.isLastStep = head == m.headCount-1
 		merged, mergeErr := m.mergeHead(head, inputs)
 		if isCausedBy(mergeErr, currentIndex) {
 			if err := m.rejectMergedHead(mergedHeads, base, value); err != nil {

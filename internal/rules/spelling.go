@@ -15,38 +15,64 @@ const (
 )
 
 func isDigits(text string) bool {
-	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+	_, rest := cutDigits(text)
+	return rest == ""
 }
 
-// normalizeNumber returns one spelling for all decimal numbers of exactly the same value. It does not
-// convert to floating point, which would make different long numbers equal.
+// cutDigits splits text after its leading decimal digits.
+func cutDigits(text string) (digits, rest string) {
+	length := 0
+	for length < len(text) && '0' <= text[length] && text[length] <= '9' {
+		length++
+	}
+	return text[:length], text[length:]
+}
+
+// decimalNumber is a number as its digits. Floating point would make different long numbers equal.
+type decimalNumber struct {
+	isNegative      bool
+	whole, fraction string
+	exponent        int64
+}
+
+func parseNumber(text string, decimalSeparator byte) (number decimalNumber, isNumber bool) {
+	rest := strings.TrimSpace(text)
+	if rest, number.isNegative = strings.CutPrefix(rest, "-"); !number.isNegative {
+		rest = strings.TrimPrefix(rest, "+")
+	}
+	number.whole, rest = cutDigits(rest)
+	if rest != "" && rest[0] == decimalSeparator {
+		number.fraction, rest = cutDigits(rest[1:])
+	}
+	if number.whole == "" && number.fraction == "" {
+		return number, false
+	}
+	if rest == "" || rest[0] != 'e' && rest[0] != 'E' {
+		return number, rest == ""
+	}
+	var err error
+	number.exponent, err = strconv.ParseInt(rest[1:], 10, 16)
+	return number, err == nil
+}
+
+// normalizeNumber returns one spelling for all decimal numbers of exactly the same value.
 func normalizeNumber(text string, decimalSeparator byte) (normalized string, isNumber bool) {
-	mantissa, isNegative := strings.CutPrefix(strings.TrimSpace(text), "-")
-	if !isNegative {
-		mantissa = strings.TrimPrefix(mantissa, "+")
-	}
-	exponentText := "0"
-	if index := strings.IndexAny(mantissa, "eE"); index >= 0 {
-		mantissa, exponentText = mantissa[:index], mantissa[index+1:]
-	}
-	whole, fraction, _ := strings.Cut(mantissa, string(decimalSeparator))
-	if whole == "" && fraction == "" || !isDigits(whole) || !isDigits(fraction) {
+	number, isNumber := parseNumber(text, decimalSeparator)
+	if !isNumber {
 		return text, false
 	}
-	exponent, err := strconv.ParseInt(exponentText, 10, 16)
-	if err != nil {
-		return text, false
-	}
-	digits := strings.TrimRight(whole+fraction, "0")
-	exponent += int64(len(whole) - len(digits))
+	digits := strings.TrimRight(number.whole+number.fraction, "0")
+	exponent := number.exponent + int64(len(number.whole)-len(digits))
 	digits = strings.TrimLeft(digits, "0")
 	if digits == "" {
 		return "0", true
 	}
-	if isNegative {
-		digits = "-" + digits
+	spelling := make([]byte, 0, 32)
+	if number.isNegative {
+		spelling = append(spelling, '-')
 	}
-	return digits + "e" + strconv.FormatInt(exponent, 10), true
+	spelling = append(append(spelling, digits...), 'e')
+	return string(strconv.AppendInt(spelling, exponent, 10)), true
 }
 
 // thousandsPattern matches a number whose comma may separate either thousands or decimals.
@@ -73,7 +99,7 @@ func findDecimalSeparator(value string) byte {
 		grouping = "."
 	}
 	ungrouped := strings.TrimSuffix(strings.ReplaceAll(value, grouping, ""), "%")
-	if _, isNumber := normalizeNumber(ungrouped, separator); !isNumber {
+	if _, isNumber := parseNumber(ungrouped, separator); !isNumber {
 		return 0
 	}
 	return separator
@@ -104,8 +130,9 @@ type date struct {
 }
 
 func parseDate(value string) (parsed date, isDate bool) {
-	const shortestDate = "1/1/26"
-	if len(value) < len(shortestDate) || findDecimalSeparator(value) != 0 {
+	// Most cells are not dates, and datePattern is slow.
+	digits, rest := cutDigits(strings.TrimSpace(value))
+	if digits == "" || rest == "" || strings.IndexByte(rest[1:], rest[0]) < 0 {
 		return date{}, false
 	}
 	match := datePattern.FindStringSubmatch(strings.TrimSpace(value))
@@ -172,6 +199,11 @@ func isRespelled(first, second string) bool {
 	}
 	// Within one format, an exchanged day and month are another date.
 	return slices.Equal(digitsPattern.FindAllString(first, 2), digitsPattern.FindAllString(second, 2))
+}
+
+// hasExchangedDayAndMonth reports whether two dates of one format differ only in the order of day and month.
+func hasExchangedDayAndMonth(first, second string) bool {
+	return first != second && getFingerprint(first) == getFingerprint(second) && !isRespelled(first, second)
 }
 
 // describeRespelling returns a remark for a conflict if one of values only respells baseValue, or "".

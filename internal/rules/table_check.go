@@ -20,7 +20,11 @@ func checkSide(pair, other *tablePair, written, otherWritten notations) error {
 		pair.checkReplacements(other),
 		pair.checkDecimalSeparators(other, written, otherWritten),
 		pair.checkDateFormats(written, otherWritten),
+		pair.checkDateOrder(written, otherWritten),
 		pair.checkRespelledKeys(other),
+		pair.checkNumericKeys(other),
+		pair.checkRenumberedRows(other),
+		pair.checkSections(other),
 	)
 }
 

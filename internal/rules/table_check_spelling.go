@@ -2,8 +2,10 @@ package rules
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A spreadsheet rewrites every number and date in its own locale. This file refuses a merge that would mix
@@ -21,13 +23,21 @@ type notations struct {
 	// dates holds a date of each format by column name, and reformattedDates a cell whose format changed.
 	dates            map[string][]string
 	reformattedDates map[string]cellChange
+	// exchangedDates holds, by column name, up to two dates whose day and month were exchanged.
+	exchangedDates map[string][]cellChange
 	// dropsFraction is set if a number such as 1.00 became 1.
 	dropsFraction bool
 }
 
 // findNotations examines the cells that the side added or changed.
 func (p *tablePair) findNotations() notations {
-	found := notations{map[notationKey]string{}, map[string][]string{}, map[string]cellChange{}, false}
+	found := notations{
+		numbers: map[notationKey]string{}, dates: map[string][]string{},
+		reformattedDates: map[string]cellChange{}, exchangedDates: map[string][]cellChange{},
+	}
+	getBaseRowNames := sync.OnceValue(func() map[string]string {
+		return p.rowRenames.selectNames(func(candidate rename) bool { return candidate.confidence < certain })
+	})
 	for change := range p.iterateChanges(p.side.rows.names...) {
 		value, name := change.after.text, change.columnName
 		if separator := findDecimalSeparator(value); separator != 0 {
@@ -49,6 +59,13 @@ func (p *tablePair) findNotations() notations {
 		}
 		if _, isKnown := found.reformattedDates[name]; !isKnown && hasOtherDateFormat(change.before.text, value) {
 			found.reformattedDates[name] = change
+		}
+		if baseName, isRenamed := getBaseRowNames()[change.rowName]; isRenamed {
+			baseCells := p.base.splitCells(p.base.rows.elements[baseName])
+			change.before = p.base.getValue(baseCells, p.base.columns.elements[name])
+		}
+		if len(found.exchangedDates[name]) < 2 && hasExchangedDayAndMonth(change.before.text, value) {
+			found.exchangedDates[name] = append(found.exchangedDates[name], change)
 		}
 	}
 	return found
@@ -105,6 +122,20 @@ func (p *tablePair) checkDateFormats(written, otherWritten notations) error {
 	return nil
 }
 
+// checkDateOrder refuses a side that exchanged day and month in a column to which the other side wrote dates,
+// or in a key column, where one key can then mean another row. One exchanged date may be a correction.
+func (p *tablePair) checkDateOrder(written, otherWritten notations) error {
+	for index, name := range p.side.columns.names {
+		changes := written.exchangedDates[name]
+		isContended := len(otherWritten.dates[name]) > 0 || slices.Contains(p.side.keyIndexes, index)
+		if len(changes) > 1 && len(otherWritten.exchangedDates[name]) < 2 && isContended {
+			return fmt.Errorf("one side exchanged day and month in column %.80q (%.40q as %.40q); "+
+				"save both with the same date format", name, changes[0].before.text, changes[0].after.text)
+		}
+	}
+	return nil
+}
+
 // checkRespelledKeys refuses a side that respelled row keys, if the other side added a row whose key it
 // would respell too: one with leading zeros, or one that the side has in another spelling.
 func (p *tablePair) checkRespelledKeys(other *tablePair) error {
@@ -119,21 +150,49 @@ func (p *tablePair) checkRespelledKeys(other *tablePair) error {
 	}
 	example := p.rowRenames[p.base.rows.names[index]]
 	stripsZeros := hasLeadingZero(example.baseName) && !hasLeadingZero(example.sideName) && !p.side.rule.IsNumeric
-	_, unshared := listGaps(&other.side.rows, &p.side.rows)
-	namesByFingerprint := map[string]string{}
-	for _, name := range unshared.sideNames {
-		namesByFingerprint[getKeyFingerprint(name)] = name
-	}
-	for _, name := range unshared.baseNames {
-		twin, hasTwin := namesByFingerprint[getKeyFingerprint(name)]
-		isAffected := hasTwin && isKeyRespelled(name, twin) || stripsZeros && hasLeadingZero(name)
-		if isAffected && !p.base.rows.hasElement(name) {
+	for name, twin := range p.iterateOtherAdditions(other) {
+		if twin != "" || stripsZeros && hasLeadingZero(name) {
 			return fmt.Errorf("one side rewrote the row keys (%.80q as %.80q), as a spreadsheet does, "+
 				"and the other added row %.80q",
 				formatRowKey(example.baseName), formatRowKey(example.sideName), formatRowKey(name))
 		}
 	}
 	return nil
+}
+
+// checkNumericKeys refuses two new rows whose keys are equal under compare = "numeric", but not as text.
+func (p *tablePair) checkNumericKeys(other *tablePair) error {
+	if !p.side.rule.IsNumeric {
+		return nil
+	}
+	for name, twin := range p.iterateOtherAdditions(other) {
+		if twin != "" && getRowKey(twin) != getRowKey(name) && !p.base.rows.hasElement(twin) {
+			return fmt.Errorf("the sides added one row key in two spellings, %.80q and %.80q",
+				formatRowKey(twin), formatRowKey(name))
+		}
+	}
+	return nil
+}
+
+// iterateOtherAdditions yields each row that only the other side added, with the row of the side that has
+// its key in another spelling, or "".
+func (p *tablePair) iterateOtherAdditions(other *tablePair) iter.Seq2[string, string] {
+	_, unshared := listGaps(&other.side.rows, &p.side.rows)
+	namesByFingerprint := map[string]string{}
+	for _, name := range unshared.sideNames {
+		namesByFingerprint[getKeyFingerprint(name)] = name
+	}
+	return func(yield func(name, twin string) bool) {
+		for _, name := range unshared.baseNames {
+			twin := namesByFingerprint[getKeyFingerprint(name)]
+			if twin != "" && !isKeyRespelled(name, twin) {
+				twin = ""
+			}
+			if !p.base.rows.hasElement(name) && !yield(name, twin) {
+				return
+			}
+		}
+	}
 }
 
 func hasLeadingZero(rowName string) bool {

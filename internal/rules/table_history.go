@@ -10,13 +10,18 @@ type tableHistory struct {
 	deletedRows, deletedColumns map[string]bool
 	// columnRenames holds the certain renames.
 	columnRenames renameSet
+	// isLastStep is set if no later head needs to know what the current one did.
+	isLastStep bool
 }
 
 func newTableHistory() tableHistory {
-	return tableHistory{leftIndex, map[string]bool{}, map[string]bool{}, renameSet{}}
+	return tableHistory{leftIndex, map[string]bool{}, map[string]bool{}, renameSet{}, false}
 }
 
 func (h tableHistory) recordSide(pair *tablePair) {
+	if h.isLastStep {
+		return
+	}
 	recordDeletions(h.deletedRows, &pair.base.rows, &pair.side.rows, pair.rowRenames)
 	recordDeletions(h.deletedColumns, &pair.base.columns, &pair.side.columns, pair.columnRenames)
 	for baseName, candidate := range pair.columnRenames {

@@ -68,18 +68,25 @@ type gap struct{ baseNames, sideNames []string }
 // listGaps returns the gaps between two sequences, and their concatenation.
 func listGaps[T any](base, side *sequence[T]) (gaps []*gap, all gap) {
 	gapsByPredecessor := map[content]*gap{}
+	findGap := func(predecessor content) *gap {
+		if gapsByPredecessor[predecessor] == nil {
+			gapsByPredecessor[predecessor] = &gap{}
+			gaps = append(gaps, gapsByPredecessor[predecessor])
+		}
+		return gapsByPredecessor[predecessor]
+	}
 	visitUnshared := func(from, other *sequence[T], getNames func(*gap) *[]string) {
 		var predecessor content
+		var current *gap
 		for _, name := range from.names {
 			if other.hasElement(name) {
-				predecessor = content{name, true}
+				predecessor, current = content{name, true}, nil
 				continue
 			}
-			if gapsByPredecessor[predecessor] == nil {
-				gapsByPredecessor[predecessor] = &gap{}
-				gaps = append(gaps, gapsByPredecessor[predecessor])
+			if current == nil {
+				current = findGap(predecessor)
 			}
-			for _, names := range []*[]string{getNames(gapsByPredecessor[predecessor]), getNames(&all)} {
+			for _, names := range []*[]string{getNames(current), getNames(&all)} {
 				*names = append(*names, name)
 			}
 		}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"hash/fnv"
 	"maps"
 	"slices"
 	"strconv"
@@ -39,6 +40,18 @@ func (r rowReader) readValues(rowName string) []string {
 
 func (r rowReader) readJoinedValues(rowName string) string {
 	return strings.Join(r.readValues(rowName), rowKeySeparator)
+}
+
+func (r rowReader) hashValues(rowName string) uint64 { return hashCells(r.readValues(rowName)) }
+
+// hashCells returns a hash that is the same on every machine, since merge results depend on it.
+func hashCells(values []string) uint64 {
+	hash := fnv.New64a()
+	for _, value := range values {
+		hash.Write([]byte(value))
+		hash.Write([]byte(rowKeySeparator))
+	}
+	return hash.Sum64()
 }
 
 func (r rowReader) readText(rowName string) string { return r.table.rows.elements[rowName].text }

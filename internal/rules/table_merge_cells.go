@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -9,6 +10,9 @@ import (
 func (m *tableMerger) mergeRecord(
 	location Location, records versions[*record], cells versions[[]string],
 ) (string, error) {
+	if err := m.checkAlignedCells(location, records, cells); err != nil {
+		return "", err
+	}
 	isRowRestored := m.resolver.isRestored(location)
 	merged := make([]string, len(m.columns))
 	for position, column := range m.columns {
@@ -38,6 +42,27 @@ func (m *tableMerger) mergeRecord(
 		}
 	}
 	return strings.Join(merged, getSeparator(m.delimiter)) + suffix, nil
+}
+
+// checkAlignedCells refuses a row of aligned columns in which one side emptied or filled a cell before the last,
+// if the other side changed that row too. The later cells would be taken for those of other columns.
+func (m *tableMerger) checkAlignedCells(location Location, records versions[*record], cells versions[[]string]) error {
+	if m.delimiter != whitespaceDelimiter || slices.Contains(records[:], nil) {
+		return nil
+	}
+	if _, isChangedOnce := selectVersion(mapVersions(records, (*record).getContent)); isChangedOnce {
+		return nil
+	}
+	countMissing := func(index int) int { return len(m.tables[index].columns.names) - len(cells[index]) }
+	for _, side := range sideIndexes {
+		sharedCount := min(len(cells[baseIndex]), len(cells[side]))
+		if countMissing(side) != countMissing(baseIndex) && len(cells[side]) != len(cells[baseIndex]) &&
+			!slices.Equal(cells[side][:sharedCount], cells[baseIndex][:sharedCount]) {
+			return versionError{fmt.Errorf("one side emptied or filled a cell of %s, "+
+				"and columns separated by white space do not show which", location), side}
+		}
+	}
+	return nil
 }
 
 // mergeCell returns the text of a merged cell. texts holds the exact text of each of values.

@@ -231,7 +231,9 @@ func (t *table) addColumns(headerCells []string) {
 
 // parseRows reads the records of rest, which is the end of text.
 func (t *table) parseRows(text, rest string, headerCellCount int) (err error) {
-	t.rows.elements = make(map[string]*record, min(countLineBreaks(rest), maxElementCount))
+	expectedCount := min(countLineBreaks(rest)+1, maxElementCount)
+	t.rows = sequence[record]{make([]string, 0, expectedCount), make(map[string]*record, expectedCount)}
+	records := make([]record, 0, expectedCount) // one allocation for all rows
 	var cells []string
 	longestRowStart := 0
 	for blankStart := len(text) - len(rest); rest != ""; {
@@ -254,7 +256,8 @@ func (t *table) parseRows(text, rest string, headerCellCount int) (err error) {
 		t.isRagged = t.isRagged || len(cells) != headerCellCount
 		row.blankLines, t.trailer = t.trailer, ""
 		blankStart = end
-		t.addRow(&row, cells)
+		records = append(records, row)
+		t.addRow(&records[len(records)-1], cells)
 	}
 	if t.extraColumnCount > 0 {
 		t.longRowError = newLineError(text[:longestRowStart], fmt.Errorf(

@@ -1,112 +1,188 @@
 package rules
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
 )
 
+// maxShortGapLength is the number of replaced rows up to which equal values in two of them are no coincidence.
+const maxShortGapLength = 8
+
+// renameCandidate is a row that only the base has, or only the side.
+type renameCandidate struct {
+	name string
+	// keyHash and valuesHash are equal for all spellings of the row's key and of its other cells.
+	keyHash, valuesHash uint64
+	isPaired            bool
+}
+
+func (c *renameCandidate) getKeyHash() uint64    { return c.keyHash }
+func (c *renameCandidate) getValuesHash() uint64 { return c.valuesHash }
+
+func (r rowReader) listCandidates(names []string) []*renameCandidate {
+	return mapSlice(names, func(name string) *renameCandidate {
+		keyHash := hashCells([]string{getKeyFingerprint(name)})
+		return &renameCandidate{name: name, keyHash: keyHash, valuesHash: r.hashValues(name)}
+	})
+}
+
+// candidateGap is a gap of rows.
+type candidateGap struct{ base, side []*renameCandidate }
+
+func (g candidateGap) getShorterLength() int { return min(len(g.base), len(g.side)) }
+
+func (g candidateGap) listUnpaired() candidateGap {
+	filterRows := func(rows []*renameCandidate) []*renameCandidate {
+		return slices.DeleteFunc(slices.Clone(rows), func(row *renameCandidate) bool { return row.isPaired })
+	}
+	return candidateGap{filterRows(g.base), filterRows(g.side)}
+}
+
+// isCoincidence reports whether pairs are too few to show that the rows of g got other keys.
+func (g candidateGap) isCoincidence(pairs []candidatePair) bool {
+	return g.getShorterLength() > max(maxShortGapLength, 2*len(pairs))
+}
+
+type candidatePair struct{ base, side *renameCandidate }
+
+func (p candidatePair) hasSimilarKey() bool   { return hasSimilarKey(p.base.name, p.side.name) }
+func (p candidatePair) hasRespelledKey() bool { return isKeyRespelled(p.base.name, p.side.name) }
+
 // rowRenameFinder pairs the rows that a side deleted with those that it added under another key.
 type rowRenameFinder struct {
 	base, side rowReader
 	renames    renameSet
-	// isPaired holds the base and side names in renames. No name is in both tables.
-	isPaired map[string]bool
 }
 
 func (p *tablePair) findRowRenames() error {
-	gaps, all := listGaps(&p.base.rows, &p.side.rows)
-	if !all.isReplacement() || len(p.base.keyIndexes) == 0 {
+	gaps, unshared := listGaps(&p.base.rows, &p.side.rows)
+	if !unshared.isReplacement() || len(p.base.keyIndexes) == 0 {
 		return nil
 	}
-	finder := rowRenameFinder{renames: p.rowRenames, isPaired: map[string]bool{}}
+	finder := rowRenameFinder{renames: p.rowRenames}
 	finder.base, finder.side = p.newRowReaders(getFingerprint)
-	finder.pairUnique(all, getKeyFingerprint, getKeyFingerprint, isKeyRespelled)
-	for _, between := range gaps {
-		if err := finder.pairInPosition(finder.listUnpaired(*between)); err != nil {
+	candidateGaps := mapSlice(gaps, func(names *gap) candidateGap {
+		return candidateGap{finder.base.listCandidates(names.baseNames), finder.side.listCandidates(names.sideNames)}
+	})
+	var all candidateGap
+	for _, rows := range candidateGaps {
+		all.base, all.side = append(all.base, rows.base...), append(all.side, rows.side...)
+	}
+	finder.pairUnique(all, (*renameCandidate).getKeyHash, candidatePair.hasRespelledKey)
+	for _, rows := range candidateGaps {
+		if err := finder.pairInPosition(rows.listUnpaired()); err != nil {
 			return err
 		}
 	}
-	finder.pairUnique(finder.listUnpaired(all), finder.base.readJoinedValues, finder.side.readJoinedValues,
-		finder.isMovedRename)
+	finder.pairUnique(all.listUnpaired(), (*renameCandidate).getValuesHash, finder.isMovedRename)
 	return nil
 }
 
-func (f *rowRenameFinder) addRename(baseName, sideName string) {
-	if getRowKey(baseName) == getRowKey(sideName) {
-		return // matchRepeatedRows found that these are different rows
+// addRenames records pairs, which were found among rows. Of a coincidence, it records only the similar keys.
+func (f *rowRenameFinder) addRenames(rows candidateGap, pairs []candidatePair) {
+	for _, pair := range pairs {
+		if getRowKey(pair.base.name) == getRowKey(pair.side.name) {
+			continue // matchRepeatedRows found that these are different rows
+		}
+		found := rename{pair.base.name, pair.side.name, probable}
+		if pair.hasRespelledKey() {
+			found.confidence = certain
+		} else if rows.isCoincidence(pairs) && !pair.hasSimilarKey() {
+			continue
+		}
+		f.renames[found.baseName] = found
+		pair.base.isPaired, pair.side.isPaired = true, true
 	}
-	found := rename{baseName, sideName, probable}
-	if isKeyRespelled(baseName, sideName) {
-		found.confidence = certain
-	}
-	f.renames[baseName] = found
-	f.isPaired[baseName], f.isPaired[sideName] = true, true
 }
 
-func (f *rowRenameFinder) listUnpaired(rows gap) gap {
-	filterNames := func(names []string) []string {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return f.isPaired[name] })
-	}
-	return gap{filterNames(rows.baseNames), filterNames(rows.sideNames)}
-}
-
-// pairUnique pairs, at any position, a base row and a side row that are the only ones with some property.
+// pairUnique pairs, at any position, a base row and a side row that are the only ones with some hash.
 func (f *rowRenameFinder) pairUnique(
-	rows gap, getBaseProperty, getSideProperty func(string) string, isRename func(baseName, sideName string) bool,
+	rows candidateGap, getHash func(*renameCandidate) uint64, isRename func(candidatePair) bool,
 ) {
-	if !rows.isReplacement() {
-		return
-	}
-	groupNames := func(names []string, getProperty func(string) string) map[string][]string {
-		groups := make(map[string][]string, len(names))
-		for _, name := range names {
-			property := getProperty(name)
-			groups[property] = append(groups[property], name)
+	var pairs []candidatePair
+	for oldIndex, newIndex := range iterateUniquePairs(mapSlice(rows.base, getHash), mapSlice(rows.side, getHash)) {
+		if pair := (candidatePair{rows.base[oldIndex], rows.side[newIndex]}); isRename(pair) {
+			pairs = append(pairs, pair)
 		}
-		return groups
 	}
-	sideGroups := groupNames(rows.sideNames, getSideProperty)
-	for property, baseNames := range groupNames(rows.baseNames, getBaseProperty) {
-		sideNames := sideGroups[property]
-		if len(baseNames) == 1 && len(sideNames) == 1 && isRename(baseNames[0], sideNames[0]) {
-			f.addRename(baseNames[0], sideNames[0])
+	f.addRenames(rows, pairs)
+}
+
+// iterateUniquePairs yields the two indexes of each hash that oldHashes and newHashes both have exactly once.
+func iterateUniquePairs(oldHashes, newHashes []uint64) iter.Seq2[int, int] {
+	type occurrences struct{ oldIndex, oldCount, newCount int32 }
+	return func(yield func(oldIndex, newIndex int) bool) {
+		occurrencesByHash := make(map[uint64]occurrences, len(oldHashes))
+		for index, hash := range oldHashes {
+			occurrencesByHash[hash] = occurrences{int32(index), occurrencesByHash[hash].oldCount + 1, 0}
+		}
+		var sharedIndexes []int
+		for index, hash := range newHashes {
+			if found := occurrencesByHash[hash]; found.oldCount == 1 {
+				found.newCount++
+				occurrencesByHash[hash] = found
+				sharedIndexes = append(sharedIndexes, index)
+			}
+		}
+		for _, index := range sharedIndexes {
+			if found := occurrencesByHash[newHashes[index]]; found.newCount == 1 && !yield(int(found.oldIndex), index) {
+				return
+			}
 		}
 	}
 }
 
-// pairInPosition pairs the rows of one gap that have equal values, and then similar rows between those.
-func (f *rowRenameFinder) pairInPosition(rows gap) error {
-	if !rows.isReplacement() {
+// pairInPosition pairs the rows of one gap. It skips a long gap whose rows are unrelated at both ends.
+func (f *rowRenameFinder) pairInPosition(rows candidateGap) error {
+	if rows.getShorterLength() == 0 {
 		return nil
 	}
-	hunks, err := diffSequences(
-		mapSlice(rows.baseNames, f.base.readJoinedValues), mapSlice(rows.sideNames, f.side.readJoinedValues))
-	if err != nil {
-		return err
+	if rows.getShorterLength() > sampleLineCount {
+		isUnrelated := func(sample candidateGap) bool {
+			pairs, err := f.listPairsInPosition(sample)
+			return err == nil && sample.isCoincidence(pairs)
+		}
+		first := candidateGap{rows.base[:sampleLineCount], rows.side[:sampleLineCount]}
+		last := candidateGap{rows.base[len(rows.base)-sampleLineCount:], rows.side[len(rows.side)-sampleLineCount:]}
+		if isUnrelated(first) && isUnrelated(last) {
+			return nil
+		}
 	}
-	previousCount := len(f.renames)
-	pairRanges := func(ranges []hunk, isRewritten bool) {
+	pairs, err := f.listPairsInPosition(rows)
+	f.addRenames(rows, pairs)
+	return err
+}
+
+// listPairsInPosition pairs the rows that have equal values, and then similar rows between those.
+func (f *rowRenameFinder) listPairsInPosition(rows candidateGap) (pairs []candidatePair, _ error) {
+	getHash := (*renameCandidate).getValuesHash
+	hunks, err := diffSequences(mapSlice(rows.base, getHash), mapSlice(rows.side, getHash))
+	if err != nil {
+		return nil, err
+	}
+	pairRanges := func(ranges []hunk, acceptsAll bool) {
 		for _, paired := range ranges {
 			for offset := range min(paired.getOldCount(), paired.getNewCount()) {
-				baseName, sideName := rows.baseNames[paired.oldStart+offset], rows.sideNames[paired.newStart+offset]
-				if isRewritten || f.hasSimilarValues(baseName, sideName) || hasSimilarKey(baseName, sideName) {
-					f.addRename(baseName, sideName)
+				pair := candidatePair{rows.base[paired.oldStart+offset], rows.side[paired.newStart+offset]}
+				if acceptsAll || f.hasSimilarValues(pair.base.name, pair.side.name) || pair.hasSimilarKey() {
+					pairs = append(pairs, pair)
 				}
 			}
 		}
 	}
-	pairRanges(listMatches(hunks, len(rows.baseNames), len(rows.sideNames)), false)
+	pairRanges(listMatches(hunks, len(rows.base), len(rows.side)), false)
 	// If half of the rows only got another key, then so did the edited rows between them.
-	pairRanges(hunks, 2*(len(f.renames)-previousCount) >= len(rows.baseNames))
-	return nil
+	pairRanges(hunks, 2*len(pairs) >= len(rows.base))
+	return pairs, nil
 }
 
 // isMovedRename reports whether two rows with equal values at different positions are one row. With numbers or
 // times as keys, they are more likely an expired sample and a new one.
-func (f *rowRenameFinder) isMovedRename(baseName, sideName string) bool {
-	isSerial := isMeasurement(getRowKey(baseName)) && isMeasurement(getRowKey(sideName))
-	return hasSimilarKey(baseName, sideName) || !isSerial && countNames(f.base.readValues(baseName)) > 0
+func (f *rowRenameFinder) isMovedRename(pair candidatePair) bool {
+	isSerial := isMeasurement(getRowKey(pair.base.name)) && isMeasurement(getRowKey(pair.side.name))
+	return pair.hasSimilarKey() || !isSerial && countNames(f.base.readValues(pair.base.name)) > 0
 }
 
 // hasSimilarValues reports whether the side row keeps most of the values of the base row.
@@ -118,6 +194,9 @@ func (f *rowRenameFinder) hasSimilarValues(baseName, sideName string) bool {
 func splitRowKey(name string) []string { return strings.Split(getRowKey(name), rowKeySeparator) }
 
 func getKeyFingerprint(name string) string {
+	if !strings.Contains(name, rowKeySeparator) {
+		return getFingerprint(name)
+	}
 	return strings.Join(mapSlice(splitRowKey(name), getFingerprint), rowKeySeparator)
 }
 

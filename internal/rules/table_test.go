@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,6 +59,14 @@ func TestMergeTablesFromSpreadsheets(t *testing.T) {
 			"id,day,v\n1,01.03.2026,5\n2,02.03.2026,7\n"},
 		{"dates and new row", dated, germanDated, dated + "3,2026-03-04,4\n", "conflict: rewrote the dates"},
 		{"dates and deletion", dated, germanDated, "id,day,v\n1,2026-03-01,1\n", "conflict: rewrote the date"},
+		{"day and month exchanged", "id,d\n1,13/01/2026\n2,14/01/2026\n", "id,d\n1,1/13/2026\n2,1/14/2026\n",
+			"id,d\n1,13/01/2026\n2,14/01/2026\n3,02/03/2026\n", "conflict: exchanged day and month"},
+		{"one date corrected", "id,d\n1,02/01/2026\n", "id,d\n1,01/02/2026\n", "id,d\n1,02/01/2026\n2,03/02/2026\n",
+			"id,d\n1,01/02/2026\n2,03/02/2026\n"},
+		{"day and month exchanged in keys", "id,v\n1/3/26,1\n2/3/26,2\n", "id,v\n3/1/26,1\n3/2/26,2\n",
+			"id,v\n1/3/26,1\n2/3/26,2\n4/3/26,4\n", "conflict: exchanged day and month"},
+		{"date keys that become each other", "id,v,w\n1/2/26,1,a\n2/1/26,2,a\n", "id,v,w\n2/1/26,1,a\n1/2/26,2,a\n",
+			"id,v,w\n1/2/26,1,X\n2/1/26,2,a\n", "conflict: each other's keys"},
 		{"respelled number", gains, strings.ReplaceAll(gains, "1.00", "1.0"), strings.Replace(gains, "1.00", "2", 1),
 			`conflict: compare = "numeric"`},
 	})
@@ -69,6 +80,7 @@ func TestMergeNumerically(t *testing.T) {
 		{"deletion", base, rewritten, "id,v\n02,0.50\n", "id,v\n2,0.7\n"},
 		{"same edit", "id,v\n1,1\n", "id,v\n1,2.0\n", "id,v\n1,2.00\n", "id,v\n1,2.0\n"},
 		{"different edits", base, rewritten, "id,v\n01,1.00\n02,0.6\n03,1000\n", "conflict: changed to both"},
+		{"one new key", "id,v\n1,1\n", "id,v\n1,1\n3.0,7\n", "id,v\n1,1\n3,8\n", "conflict: two spellings"},
 		{"beyond float64", "id,v\n1,9007199254740992\n", "id,v\n1,9007199254740993\n", "id,v\n1,5\n",
 			"conflict: changed to both"},
 		{"decimal comma", "id;v\n1;1,50\n", "id;v\n1;1,5\n", "id;v\n1;2,5\n", "id;v\n1;2,5\n"},
@@ -155,6 +167,9 @@ func TestMergeTableLayouts(t *testing.T) {
 			"id   a   b\n 1 200  30\n"},
 		{"left-aligned", "id a   b\n1  2   3\n", "id a   b\n1  200 3\n", "id a   b\n1  2   30\n",
 			"id a   b\n1  200 30\n"},
+		{"emptied cell", "id a b c\n1  0 0 0\n", "id a b c\n1    0 0\n", "id a b c\n1  0 7 0\n",
+			`conflict: emptied or filled a cell of row "1"`},
+		{"filled last cell", "id a b\n1  0\n", "id a b\n1  0 5\n", "id a b\n1  7\n", "id a b\n1  7 5\n"},
 		{"empty cell", "id b\n1 3\n", "id a b\n1 2 3\n", "id b\n1 3\n2 4\n", "conflict: would be empty"},
 	})
 }
@@ -181,4 +196,46 @@ func TestMergeRowsWithoutUniqueKeys(t *testing.T) {
 		{"two appends", samples, samples + "4,8\n", samples + "4,9\n", `conflict: row "4", column "b"`},
 		{"shifted and rescaled", samples, "a,b\n2,60\n3,70\n4,80\n", "a,b\n0,5\n2,6\n3,7\n", "conflict: deleted"},
 	})
+}
+
+func TestMergeRowsWhoseKeysChangeMeaning(t *testing.T) {
+	const indexed = ",name,v\n0,a,1\n1,b,1\n2,c,1\n"
+	const reindexed = ",name,v\n0,b,1\n1,c,1\n"
+	runMergeCases(t, mustParseRule(t, "merge='csv'", "key=''"), []mergeCase{
+		{"index reset and edit", indexed, reindexed, ",name,v\n0,a,1\n1,b,9\n2,c,1\n", `conflict: row "1" became "0"`},
+		{"index reset and new row", indexed, reindexed, indexed + "3,d,1\n", reindexed + "3,d,1\n"},
+	})
+	const numbered = "id,name,v\n1,a,0\n2,b,0\n3,c,0\n"
+	const sections = "id,v\n1,1\n\nid,v\n1,3\n"
+	runMergeCases(t, newTableRule("id"), []mergeCase{
+		{"renumbered after an insertion", numbered, "id,name,v\n1,new,0\n2,a,0\n3,b,0\n4,c,0\n",
+			"id,name,v\n1,a,0\n2,b,9\n3,c,0\n", "conflict: each other's keys"},
+		{"two values exchanged", numbered, "id,name,v\n1,b,0\n2,a,0\n3,c,0\n", "id,name,v\n1,a,9\n2,b,0\n3,c,0\n",
+			"id,name,v\n1,b,9\n2,a,0\n3,c,0\n"},
+		{"one key in two sections", sections, "id,v\n1,1\n2,0\n\nid,v\n1,3\n", sections + "2,0\n",
+			"conflict: different repetitions of the header"},
+		{"one key in one section", sections, sections + "2,0\n3,0\n", sections + "2,0\n", sections + "2,0\n3,0\n"},
+	})
+}
+
+// Among many new samples, some have the values of expired ones by chance.
+func TestMergeDistinguishesReplacedRowsFromRenamedRows(t *testing.T) {
+	for _, rowCount := range []int{200, 3 * sampleLineCount} {
+		for _, keyFormat := range []string{"%d", "run-%d"} {
+			formatRows := func(firstKey int, seed uint64) (rows []string) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for index := range rowCount {
+					rows = append(rows, fmt.Sprintf(keyFormat+",%d\n", firstKey+index, random.IntN(2*rowCount)))
+				}
+				return rows
+			}
+			formatTable := func(rows ...[]string) string { return "id,v\n" + strings.Join(slices.Concat(rows...), "") }
+			base, left, right := formatRows(10_000, 1), formatRows(20_000, 2), formatRows(30_000, 3)
+			runMergeCases(t, newTableRule("id"), []mergeCase{
+				{"replaced", formatTable(base), formatTable(left), formatTable(right), formatTable(left, right)},
+				{"renamed", formatTable(base), formatTable(formatRows(20_000, 1)), formatTable(base[:99], base[100:]),
+					"conflict: rewrote its row key"},
+			})
+		}
+	}
 }

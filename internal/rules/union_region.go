@@ -1,6 +1,10 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
 
 // This file orders the lines that two sides inserted at overlapping or adjacent positions.
 
@@ -42,7 +46,7 @@ func (m *unionMerger) listInserted(changed region, side int) (lines []insertedLi
 }
 
 // writeRegion writes the lines that the sides inserted in a region. A run of lines that both inserted is
-// written once, unless it consists of repeated lines, such as the common ending of two different records.
+// written once, unless it is a common part of two different records.
 func (m *unionMerger) writeRegion(changed region) error {
 	left, leftTexts := m.listInserted(changed, leftIndex)
 	right, rightTexts := m.listInserted(changed, rightIndex)
@@ -56,8 +60,11 @@ func (m *unionMerger) writeRegion(changed region) error {
 			continue
 		}
 		leftRun, rightRun := left[common.oldStart:common.oldEnd], right[common.newStart:common.newEnd]
-		hasUniqueLine := slices.ContainsFunc(leftTexts[common.oldStart:common.oldEnd], m.isUnique)
-		if isSameEdit(leftRun, rightRun, hasUniqueLine) {
+		runTexts := leftTexts[common.oldStart:common.oldEnd]
+		isInRecords := m.continuesRecord(leftTexts[written.oldEnd:common.oldStart], runTexts[0]) &&
+			m.continuesRecord(rightTexts[written.newEnd:common.newStart], runTexts[0])
+		isIdentified := !isInRecords && slices.ContainsFunc(runTexts, m.isUnique)
+		if isSameEdit(leftRun, rightRun, isIdentified) {
 			m.writeInterleaved(left[written.oldEnd:common.oldStart], right[written.newEnd:common.newStart])
 			m.writeInterleaved(leftRun, nil)
 			written = common
@@ -67,18 +74,35 @@ func (m *unionMerger) writeRegion(changed region) error {
 	return nil
 }
 
-// isSameEdit reports whether two equal runs of lines are one edit that both sides made. Without a unique line,
-// one of them must be all that its side inserted at that position.
-func isSameEdit(left, right []insertedLine, hasUniqueLine bool) bool {
+// continuesRecord reports whether line belongs to the lines that one side inserted before it. In a text without
+// repeated lines, each is an item of its own, unless one of them is marked differently, as a heading is.
+func (m *unionMerger) continuesRecord(preceding []string, line string) bool {
+	const maxRecordLength = 100
+	return slices.ContainsFunc(preceding[max(0, len(preceding)-maxRecordLength):], func(other string) bool {
+		return !m.isList || getLineMarker(other) != getLineMarker(line)
+	})
+}
+
+// getLineMarker returns the indentation and punctuation with which line starts.
+func getLineMarker(line string) string {
+	rest := strings.TrimLeftFunc(line, func(character rune) bool {
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character)
+	})
+	return line[:len(line)-len(rest)]
+}
+
+// isSameEdit reports whether two equal runs of lines are one edit that both sides made. Unless their text
+// identifies them, one of them must be all that its side inserted at that position.
+func isSameEdit(left, right []insertedLine, isIdentified bool) bool {
 	isComplete := func(run []insertedLine) bool {
 		first, last := run[0], run[len(run)-1]
 		return first.index == first.change.newStart && last.index == last.change.newEnd-1
 	}
 	if left[0].change.overlaps(*right[0].change) {
-		return hasUniqueLine || isComplete(left) || isComplete(right)
+		return isIdentified || isComplete(left) || isComplete(right)
 	}
 	// Equal replacements of two different lines are two edits.
-	return hasUniqueLine && min(left[0].change.getOldCount(), right[0].change.getOldCount()) == 0
+	return isIdentified && min(left[0].change.getOldCount(), right[0].change.getOldCount()) == 0
 }
 
 // writeInterleaved writes lines in the order of their positions in the base, and left first at one position.
