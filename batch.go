@@ -217,7 +217,7 @@ func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixe
 		if revision == Staged {
 			source.root = batch.after.stagedTree
 		} else if revision != "HEAD" { // HEAD is the empty tree on a branch without commits
-			if sourceCommit, err = r.ReadCommit(ctx, revision); err != nil {
+			if sourceCommit, err = r.readSourceCommit(ctx, revision); err != nil {
 				return err
 			}
 			source.root = sourceCommit.Tree

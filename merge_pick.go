@@ -68,7 +68,7 @@ func (r *Repository) readPickedChange(ctx context.Context, revision, mainline st
 		}
 		return r.readPickedRange(ctx, revision)
 	}
-	commit, err := r.ReadCommit(ctx, revision)
+	commit, err := r.readSourceCommit(ctx, revision)
 	if err != nil {
 		return pickedChange{}, err
 	}
@@ -76,17 +76,21 @@ func (r *Repository) readPickedChange(ctx context.Context, revision, mainline st
 		return pickedChange{}, failure.Errorf(ErrInvalid, "%s is a merge; give --mainline the head that the "+
 			"branch had before it, which `bkv reflog` lists if it was pushed", revision)
 	}
-	ancestor, err := r.ResolveMainline(ctx, commit, mainline)
+	ancestor, err := r.resolveMainline(ctx, commit, mainline, false)
 	return pickedChange{ancestor, commit}, err
 }
 
 func (r *Repository) readPickedRange(ctx context.Context, revisionRange string) (pickedChange, error) {
 	included, excluded := splitRanges([]string{revisionRange})
-	commit, err := r.ReadCommit(ctx, included[0])
+	commit, err := r.readSourceCommit(ctx, included[0])
 	if err != nil {
 		return pickedChange{}, err
 	}
-	bases, err := r.FindMergeBases(ctx, excluded[0], commit.Hash.String())
+	start, err := r.readSourceCommit(ctx, excluded[0])
+	if err != nil {
+		return pickedChange{}, err
+	}
+	bases, err := r.FindMergeBases(ctx, start.Hash.String(), commit.Hash.String())
 	switch {
 	case err != nil:
 		return pickedChange{}, err
@@ -104,10 +108,20 @@ func (r *Repository) readPickedRange(ctx context.Context, revisionRange string) 
 // proper ancestor of commit. If mainline is empty, it returns the only parent, or for a merge the
 // ancestor from which all its parents diverged. That is zero if there is none.
 func (r *Repository) ResolveMainline(ctx context.Context, commit Commit, mainline string) (Hash, error) {
+	return r.resolveMainline(ctx, commit, mainline, true)
+}
+
+func (r *Repository) resolveMainline(
+	ctx context.Context, commit Commit, mainline string, followsMerges bool,
+) (Hash, error) {
 	if mainline == "" {
 		return r.findCommonAncestor(ctx, commit.Parents)
 	}
-	ancestor, err := r.Resolve(ctx, mainline)
+	// A number that is too short for a hash prefix is git's parent number.
+	if len(mainline) < minHashPrefixLength && strings.Trim(mainline, "0123456789") == "" {
+		return Hash{}, newParentNumberError(mainline)
+	}
+	ancestor, err := r.resolveRevision(ctx, mainline, followsMerges)
 	if err != nil || slices.Contains(commit.Parents, ancestor) {
 		return ancestor, err
 	}

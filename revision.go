@@ -32,6 +32,20 @@ const (
 
 // Resolve returns the commit that revision names, or ErrNotFound. The package comment describes revisions.
 func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error) {
+	return r.resolveRevision(ctx, revision, true)
+}
+
+// readSourceCommit is ReadCommit for a revision from which data is copied or undone. It returns ErrInvalid if
+// "~" or "^" selects a parent of a merge, since that is an arbitrary one of the merged heads.
+func (r *Repository) readSourceCommit(ctx context.Context, revision string) (Commit, error) {
+	hash, err := r.resolveRevision(ctx, revision, false)
+	if err != nil {
+		return Commit{}, err
+	}
+	return r.loadCommit(ctx, hash)
+}
+
+func (r *Repository) resolveRevision(ctx context.Context, revision string, followsMerges bool) (Hash, error) {
 	name, suffixes := splitAtOperator(revision)
 	commit, err := r.resolveName(ctx, name)
 	for start := commit; err == nil && suffixes != ""; {
@@ -45,7 +59,7 @@ func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error)
 			}
 		}
 		if operator == '^' && count > 0 {
-			commit, err = r.findParent(ctx, revision, commit, count-1)
+			commit, err = r.findParent(ctx, revision, commit, count-1, followsMerges)
 			continue
 		}
 		for ; count > 0 && err == nil; count-- {
@@ -53,7 +67,7 @@ func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error)
 				err = r.ensureHistoryIfAbsent(ctx, []Hash{commit}, []Hash{start})
 			}
 			if err == nil {
-				commit, err = r.findParent(ctx, revision, commit, 0)
+				commit, err = r.findParent(ctx, revision, commit, 0, followsMerges)
 			}
 		}
 	}
@@ -67,10 +81,15 @@ func splitAtOperator(text string) (before, rest string) {
 	return text, ""
 }
 
-func (r *Repository) findParent(ctx context.Context, revision string, hash Hash, index uint64) (Hash, error) {
+func (r *Repository) findParent(
+	ctx context.Context, revision string, hash Hash, index uint64, followsMerges bool,
+) (Hash, error) {
 	commit, err := object.ReadCommit(ctx, r.objects, hash)
 	if err != nil {
 		return Hash{}, err
+	}
+	if len(commit.Parents) > 1 && !followsMerges {
+		return Hash{}, newParentNumberError(revision)
 	}
 	if index >= uint64(len(commit.Parents)) {
 		return Hash{}, failure.Errorf(ErrNotFound, "revision %q not found: commit %.12s has %d parents", revision, hash, len(commit.Parents))
@@ -183,6 +202,11 @@ func (r *Repository) checkComplete(ctx context.Context, commit Hash) error {
 
 func newUnknownRevisionError(name string) error {
 	return failure.Errorf(ErrNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
+}
+
+func newParentNumberError(revision string) error {
+	return failure.Errorf(ErrInvalid, "revision %q: a number does not identify a side, because a merge's parents are "+
+		"in hash order; name the commit, such as the branch's earlier head that `bkv reflog` lists", revision)
 }
 
 func newAmbiguousPrefixError(prefix string) error {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -169,11 +168,6 @@ func newPickCommand(a *app, name, summary string, pick func(*bkv.Repository, con
 	command.Flags().StringVar(&pickOptions.Mainline, "mainline", "", "compare the commit with its ancestor `REV`")
 	command.Flags().StringVar(&pickOptions.Message, "message", "", "use `MESSAGE` for the new commit")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		// A hash prefix has at least 4 digits, so a shorter number is git's parent number.
-		if number := pickOptions.Mainline; number != "" && len(number) < 4 && strings.Trim(number, "0123456789") == "" {
-			return newUsageError("--mainline %s: a number does not identify a side, because a merge's parents are "+
-				"in hash order; name the head that the branch had before the merge", number)
-		}
 		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
 			pickOptions.MergeOptions = options
 			return pick(repository, ctx, args[0], pickOptions)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 )
@@ -28,6 +29,18 @@ func CheckArguments(flags *pflag.FlagSet, arguments []string, emptyAllowedNames 
 			return fmt.Errorf("--%s takes one value, but is given two different ones", flag.Name)
 		}
 		values[flag.Name] = value
-		return nil
+		return checkNumber(flag, value)
 	})
+}
+
+// checkNumber refuses a negative duration, and an integer that pflag would not read as a decimal one.
+func checkNumber(flag *pflag.Flag, value string) error {
+	typeName := flag.Value.Type()
+	switch {
+	case typeName == "duration" && strings.HasPrefix(value, "-"):
+		return fmt.Errorf("the value of --%s, %s, is negative", flag.Name, value)
+	case strings.Contains(typeName, "int") && len(value) > 1 && value[0] == '0':
+		return fmt.Errorf("the value of --%s is %s; expected a decimal number without a leading zero", flag.Name, value)
+	}
+	return nil
 }
