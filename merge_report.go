@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -61,11 +62,30 @@ type CellConflict struct {
 	Sides []CellSide `json:"sides"`
 }
 
+// MarshalJSON implements json.Marshaler. It adds a base64 member for each text that is not UTF-8.
+func (c CellConflict) MarshalJSON() ([]byte, error) {
+	type members CellConflict
+	return rules.MarshalReport(struct {
+		members
+		rules.LegacyNames
+		BaseBytes []byte `json:"base_base64,omitzero"`
+	}{members(c), rules.Location(c.CellLocation).GetLegacyNames(), rules.GetLegacyBytes(c.Base)})
+}
+
 // CellSide is one head's version of a CellConflict.
 type CellSide struct {
 	Ref
 	// Value is nil if the head deleted the part.
 	Value *string `json:"value"`
+}
+
+// MarshalJSON implements json.Marshaler. It adds a base64 member for a Value that is not UTF-8.
+func (s CellSide) MarshalJSON() ([]byte, error) {
+	type members CellSide
+	return rules.MarshalReport(struct {
+		members
+		ValueBytes []byte `json:"value_base64,omitzero"`
+	}{members(s), rules.GetLegacyBytes(s.Value)})
 }
 
 // ConflictSide is one merged revision's version of a conflicting key.

@@ -50,6 +50,7 @@ type choiceRecord struct {
 	Column     string     `json:"column,omitzero"`
 	Field      *string    `json:"field,omitzero"`
 	Lines      []int      `json:"lines,omitzero"`
+	rules.LegacyNames
 
 	Take   *string `json:"take,omitzero"`
 	Value  *string `json:"value,omitzero"`
@@ -71,12 +72,14 @@ type resolveRecord struct {
 }
 
 func (r choiceRecord) getLocation() rules.Location {
-	return rules.Location{Row: r.Row, Occurrence: r.Occurrence, Column: r.Column, Field: r.Field, Lines: r.Lines}
+	location := rules.Location{Row: r.Row, Occurrence: r.Occurrence, Column: r.Column, Field: r.Field, Lines: r.Lines}
+	return location.ReplaceNames(r.LegacyNames)
 }
 
 // hasLocation is also true for an empty row list, so that such a record never decides a whole value.
 func (r choiceRecord) hasLocation() bool {
-	return r.Row != nil || r.Occurrence != 0 || r.Column != "" || r.Field != nil || r.Lines != nil
+	hasLegacyName := r.RowBytes != nil || r.ColumnBytes != nil || r.FieldBytes != nil
+	return hasLegacyName || r.Row != nil || r.Occurrence != 0 || r.Column != "" || r.Field != nil || r.Lines != nil
 }
 
 func (r choiceRecord) getTake() string { return *cmp.Or(r.Take, new("")) }

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/rules"
 )
 
 // newTemplateRecord returns the line for conflict, in which nothing is chosen yet.
@@ -32,7 +33,7 @@ func newTemplateRecord(conflict bkv.Conflict) resolveRecord {
 		}
 		record.Cells = append(record.Cells, choiceRecord{
 			Row: cell.Row, Occurrence: cell.Occurrence, Column: cell.Column, Field: cell.Field, Lines: cell.Lines,
-			Take: new(""), Choices: choices,
+			LegacyNames: rules.Location(cell.CellLocation).GetLegacyNames(), Take: new(""), Choices: choices,
 		})
 	}
 	// Against a deletion, "prefer" merges the edits of several heads. It cannot settle an unreadable value.
