@@ -33,7 +33,7 @@ func (c *cellInspector) inspectChange(ctx context.Context, base, changed value.R
 	if base == changed || len(c.conflicts) == 0 || !isReadable {
 		return make([]rules.ElementChange, len(c.conflicts)), nil
 	}
-	baseContent, changedContent, err := c.merger.readChange(ctx, change{base: base, value: changed})
+	baseContent, changedContent, err := c.readChange(ctx, change{base: base, value: changed})
 	if err != nil {
 		return nil, err
 	}

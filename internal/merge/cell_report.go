@@ -13,11 +13,11 @@ import (
 // heads changed one table and two of them the same cell, only those two get IsConflicting.
 func (m *merger) describeCells(
 	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, graph *conflictGraph,
-) (hasConflict bool, err error) {
+) error {
 	cells := m.newCellMerger(entry)
 	outcome, err := cells.mergeVersions(ctx, entry.partial)
 	if err != nil {
-		return false, err
+		return err
 	}
 	inspector := cells.newCellInspector(listCellConflicts(outcome))
 	conflict.CellCount = outcome.ConflictCount
@@ -34,10 +34,10 @@ func (m *merger) describeCells(
 	for index := 0; index < len(conflict.Theirs) && len(conflict.Cells) > 0; index++ {
 		side, err := m.readSide(ctx, folded, entry, conflict.Theirs[index].Commit)
 		if err != nil {
-			return false, err
+			return err
 		}
 		if err := inspector.addSide(ctx, conflict, &conflict.Theirs[index], side, graph); err != nil {
-			return false, err
+			return err
 		}
 	}
 	for _, cell := range conflict.Cells {
@@ -50,7 +50,7 @@ func (m *merger) describeCells(
 		}
 		graph.addConflict(slices.Collect(maps.Values(groups)), false)
 	}
-	return outcome.ConflictCount > 0, nil
+	return nil
 }
 
 // addSide adds theirs, whose change is side, to the cells of conflict in which it takes part. It also adds

@@ -18,15 +18,41 @@ type cellMerger struct {
 	rule   *rules.Rule
 	// versions are in step order. Their indexes are the head indexes of package rules.
 	versions []change
+	// contents caches small values, which a conflict report reads several times. cachedBytes is their size.
+	contents    map[value.Ref][]byte
+	cachedBytes int64
 }
 
 func (m *merger) newCellMerger(entry *contendedKey) *cellMerger {
-	return &cellMerger{m, entry.key, entry.rule, entry.listVersions()}
+	return &cellMerger{
+		merger: m, key: entry.key, rule: entry.rule, versions: entry.listVersions(), contents: map[value.Ref][]byte{},
+	}
+}
+
+func (c *cellMerger) readValue(ctx context.Context, ref value.Ref) ([]byte, error) {
+	const maxCachedBytes = 256 << 10
+	if content, isCached := c.contents[ref]; isCached || ref.IsZero() {
+		return content, nil
+	}
+	content, err := value.ReadAll(ctx, c.merger.objects, ref, rules.MaxValueSize)
+	if err == nil && c.cachedBytes+ref.Size <= maxCachedBytes {
+		c.contents[ref] = content
+		c.cachedBytes += ref.Size
+	}
+	return content, err
+}
+
+func (c *cellMerger) readChange(ctx context.Context, version change) (base, content []byte, err error) {
+	if base, err = c.readValue(ctx, version.base); err != nil {
+		return nil, nil, err
+	}
+	content, err = c.readValue(ctx, version.value)
+	return base, content, err
 }
 
 func (c *cellMerger) runRule(ctx context.Context, resolution rules.Resolution) (rules.Outcome, error) {
 	readHead := func(index int) (base, content []byte, err error) {
-		return c.merger.readChange(ctx, c.versions[index])
+		return c.readChange(ctx, c.versions[index])
 	}
 	outcome, err := c.rule.MergeHeads(len(c.versions), readHead, resolution)
 	if err != nil {
@@ -44,6 +70,14 @@ func (c *cellMerger) findVersion(ref value.Ref) int {
 func (c *cellMerger) isListed(ref value.Ref, conflict rules.Conflict) bool {
 	hasValue := func(head rules.HeadValue) bool { return c.versions[head.Head].value == ref }
 	return slices.ContainsFunc(conflict.Heads, hasValue)
+}
+
+// mergeWithoutReport is mergeVersions for a caller that needs only the reasons of conflicts, not their values.
+func (c *cellMerger) mergeWithoutReport(ctx context.Context, partial *preparedResolution) (rules.Outcome, error) {
+	if partial == nil {
+		return c.runRule(ctx, rules.Resolution{OmitsValues: true})
+	}
+	return c.mergeVersions(ctx, partial)
 }
 
 // mergeVersions merges the versions, and settles their conflicts by partial, which may be nil.

@@ -88,7 +88,7 @@ func (m *merger) listDiscardedSides(
 		return nil, err
 	}
 	for _, side := range cleanSides {
-		isKept, err := m.containsChange(ctx, entry.rule, entry.result, side)
+		isKept, err := m.newCellMerger(entry).containsChange(ctx, entry.result, side)
 		switch {
 		case err != nil:
 			return nil, err
@@ -106,11 +106,7 @@ func (m *merger) listDiscardedSides(
 func (m *merger) listCleanSides(
 	ctx context.Context, folded *fold, entry *contendedKey, conflict Conflict,
 ) ([]change, error) {
-	hasConflict, err := m.describeCells(ctx, folded, entry, &conflict, &conflictGraph{})
-	if err != nil {
-		return nil, err
-	}
-	var cleanSides []change
+	var sides []change
 	// The edits of ours that are at stake are those since it diverged from the taken side.
 	ours, hasOursChanged := change{head: m.ours, base: entry.result, value: conflict.Ours}, false
 	for _, theirs := range conflict.Theirs {
@@ -122,14 +118,23 @@ func (m *merger) listCleanSides(
 		if side.value == entry.result {
 			ours.base = side.base
 		}
-		if !theirs.IsConflicting && !side.value.IsZero() {
-			cleanSides = append(cleanSides, side)
+		sides = append(sides, side)
+	}
+	// Of two sides, both take part in any conflict, also one over a deletion or an unreadable value.
+	if len(sides) == 1 || len(sides) == 2 && !hasOursChanged {
+		outcome, err := m.newCellMerger(entry).mergeWithoutReport(ctx, entry.partial)
+		if err != nil || outcome.ConflictCount > 0 || entry.undeletedVersions != nil {
+			return nil, err
 		}
 	}
-	// Of two sides, both take part in a conflict over a deletion or an unreadable value.
-	hasTwoSides := len(conflict.Theirs) == 1 || len(conflict.Theirs) == 2 && !hasOursChanged
-	if hasTwoSides && (hasConflict || entry.undeletedVersions != nil) {
-		return nil, nil
+	if err := m.describeCells(ctx, folded, entry, &conflict, &conflictGraph{}); err != nil {
+		return nil, err
+	}
+	var cleanSides []change
+	for index, side := range sides {
+		if !conflict.Theirs[index].IsConflicting && !side.value.IsZero() {
+			cleanSides = append(cleanSides, side)
+		}
 	}
 	involvesOurs := func(cell CellConflict) bool { return len(cell.Sides) > 0 && cell.Sides[0].Commit == m.ours }
 	if hasOursChanged && !ours.value.IsZero() && !slices.ContainsFunc(conflict.Cells, involvesOurs) {
@@ -139,21 +144,21 @@ func (m *merger) listCleanSides(
 }
 
 // containsChange reports whether merging version into the value ref leaves that as it is.
-func (m *merger) containsChange(ctx context.Context, rule *rules.Rule, ref value.Ref, version change) (bool, error) {
+func (c *cellMerger) containsChange(ctx context.Context, ref value.Ref, version change) (bool, error) {
 	if version.value == ref || version.value == version.base {
 		return true, nil
 	}
 	if isSentinel(version.base) || max(ref.Size, version.base.Size, version.value.Size) > rules.MaxValueSize {
 		return false, nil
 	}
-	base, changed, err := m.readChange(ctx, version)
+	base, changed, err := c.readChange(ctx, version)
 	if err != nil {
 		return false, err
 	}
-	content, err := m.readValue(ctx, ref)
+	content, err := c.readValue(ctx, ref)
 	if err != nil {
 		return false, err
 	}
-	merged, conflictErr := rule.Merge(base, content, changed)
+	merged, conflictErr := c.rule.Merge(base, content, changed)
 	return conflictErr == nil && bytes.Equal(merged, content), nil
 }

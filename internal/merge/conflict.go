@@ -120,7 +120,7 @@ func (m *merger) describeConflict(
 	}
 	// The rule runs again here, since the cells of a whole batch may not fit in memory.
 	if entry.rule != nil && !entry.hasDeletion() && (result.canListConflict() || len(conflict.Theirs) > 1) {
-		if _, err := m.describeCells(ctx, folded, entry, conflict, result.conflictGraph); err != nil {
+		if err := m.describeCells(ctx, folded, entry, conflict, result.conflictGraph); err != nil {
 			return err
 		}
 	}

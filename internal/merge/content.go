@@ -205,7 +205,7 @@ func (k *contendedKey) findObstacle(rule *rules.Rule) string {
 
 // mergeContents merges the versions of entry under its rule and its partial resolution.
 func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
-	outcome, err := m.newCellMerger(entry).mergeVersions(ctx, entry.partial)
+	outcome, err := m.newCellMerger(entry).mergeWithoutReport(ctx, entry.partial)
 	if err != nil {
 		return err
 	}
@@ -219,19 +219,4 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 	entry.isSettled = true
 	entry.result, err = value.WriteBytes(m.objects, outcome.Value)
 	return err
-}
-
-func (m *merger) readValue(ctx context.Context, ref value.Ref) ([]byte, error) {
-	if ref.IsZero() {
-		return nil, nil
-	}
-	return value.ReadAll(ctx, m.objects, ref, rules.MaxValueSize)
-}
-
-func (m *merger) readChange(ctx context.Context, version change) (base, content []byte, err error) {
-	if base, err = m.readValue(ctx, version.base); err != nil {
-		return nil, nil, err
-	}
-	content, err = m.readValue(ctx, version.value)
-	return base, content, err
 }

@@ -48,7 +48,7 @@ func (o Outcome) DescribeConflicts() string {
 func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
 	values := [][]byte{left, right}
 	readHead := func(index int) ([]byte, []byte, error) { return base, values[index], nil }
-	outcome, err := r.MergeHeads(len(values), readHead, Resolution{})
+	outcome, err := r.MergeHeads(len(values), readHead, Resolution{OmitsValues: true})
 	if outcome.ConflictCount > 0 {
 		return nil, errors.New(outcome.DescribeConflicts())
 	}
@@ -194,8 +194,10 @@ func (m *headMerger) buildOutcome(merged []byte) (Outcome, error) {
 		return outcome, nil
 	}
 	elementConflicts := m.resolver.conflicts[:min(len(m.resolver.conflicts), MaxConflictCount)]
-	if err := m.addHeadValues(elementConflicts); err != nil {
-		return Outcome{}, err
+	if !m.resolution.OmitsValues {
+		if err := m.addHeadValues(elementConflicts); err != nil {
+			return Outcome{}, err
+		}
 	}
 	conflicts = append(conflicts, elementConflicts...)
 	outcome.Conflicts = conflicts[:min(len(conflicts), MaxConflictCount)]

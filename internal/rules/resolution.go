@@ -19,6 +19,9 @@ type Resolution struct {
 	Preferred []int
 	// Choices take precedence over Preferred. The last one for a location counts.
 	Choices []Choice
+	// OmitsValues leaves out the Base and Heads of the elements that remain in conflict, which saves parsing
+	// every head again.
+	OmitsValues bool
 }
 
 // Choice decides the conflict at one Location.
