@@ -70,11 +70,9 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 		return FetchResult{}, err
 	}
 	downloader := s.NewDownloader(s.local.Store)
-	for _, m := range s.getFetchOrder(refs) {
-		s.runOn(ctx, []*member{m}, func(ctx context.Context, m *member) error {
-			return s.fetchFrom(ctx, m, patterns, refs, downloader)
-		})
-	}
+	s.runInFetchOrder(ctx, s.getFetchOrder(refs), func(ctx context.Context, m *member) error {
+		return s.fetchFrom(ctx, m, patterns, refs, downloader)
+	})
 	missing := s.findMissingHeads(ctx, patterns, refs, tracked)
 	s.markLosses(ctx)
 	usable := s.listUsable()
@@ -102,6 +100,25 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 	return FetchResult{
 		Refs: combined, Missing: missing, IsComplete: s.isEveryServerUsable(), IsCompared: s.isEveryServerCompared(),
 	}, err
+}
+
+// runInFetchOrder runs fetch on each server of order in turn. If the first proves much slower than the
+// second, it stops there and comes last instead.
+func (s *Session) runInFetchOrder(ctx context.Context, order []*member, fetch func(context.Context, *member) error) {
+	if len(order) == 2 {
+		order[0].Alternative = order[1].Server
+	}
+	for ; len(order) > 0; order = order[1:] {
+		s.runOn(ctx, order[:1], func(ctx context.Context, m *member) error {
+			err := fetch(ctx, m)
+			m.Alternative = nil
+			if errors.Is(err, remote.ErrSlowerServer) {
+				order = append(order, m)
+				return nil
+			}
+			return err
+		})
+	}
 }
 
 // getFetchOrder puts first the server that supplies the objects that both have.

@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,14 +27,50 @@ type sliceContent struct {
 	dependencies []Link
 }
 
+// newSliceContent returns empty content with room for size bytes and a last large record.
+func newSliceContent(size int) *sliceContent {
+	return &sliceContent{data: make([]byte, markerSize, markerSize+size+size/4)}
+}
+
 func (c *sliceContent) getSize() int { return len(c.data) + len(c.commits) }
 
 // encode returns the two appends of the slice, each with room for a marker.
 func (c *sliceContent) encode(header []byte) (data, index []byte) {
+	entries := slices.Clone(c.entries)
 	for _, entryIndex := range c.commitIndexes {
-		c.entries[entryIndex].Offset += int64(len(c.data) - markerSize)
+		entries[entryIndex].Offset += int64(len(c.data) - markerSize)
 	}
-	return append(c.data, c.commits...), slices.Concat(make([]byte, markerSize), header, pack.EncodeTable(c.entries))
+	return append(c.data, c.commits...), slices.Concat(make([]byte, markerSize), header, pack.EncodeTable(entries))
+}
+
+// getSplittableSize returns the size of all records but the last. A limit below it splits c.
+func (c *sliceContent) getSplittableSize() int {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return c.getSize() - markerSize - c.entries[len(c.entries)-1].Length
+}
+
+// An addFunc adds an object, whose record appendRecord appends to a buffer.
+type addFunc func(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) error
+
+func (add addFunc) addRecord(hash object.Hash, record []byte) error {
+	appendRecord := func(buffer []byte) ([]byte, error) { return append(buffer, record...), nil }
+	return add(hash, pack.GetRecordKind(record), appendRecord)
+}
+
+// copyRecords passes the records of c to add, in their order.
+func (c *sliceContent) copyRecords(add addFunc) error {
+	for index, entry := range c.entries {
+		buffer := c.data[markerSize:]
+		if _, isCommit := slices.BinarySearch(c.commitIndexes, index); isCommit {
+			buffer = c.commits
+		}
+		if err := add.addRecord(entry.Hash, buffer[entry.Offset:][:entry.Length]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *sliceContent) getPartLink(slice lengthlog.Slice) Link {
@@ -45,8 +83,11 @@ type chainWriter struct {
 	upload  *upload
 	content *sliceContent
 	group   *errgroup.Group
-	parts   []*Link
 	ctx     context.Context
+	// parts has the links of each call of startPart, which are complete once group has ended.
+	parts []*[]Link
+	// isSplit is set once the records are known to need more than one slice.
+	isSplit bool
 }
 
 // A recordSource passes records to chainWriter.add. The context ends when a part fails.
@@ -54,54 +95,93 @@ type recordSource func(ctx context.Context, chain *chainWriter) error
 
 // writeChain writes the records of source. getHeader is called after source, and returns the header
 // of the last slice without the links to its parts. The slices are proved, but not committed.
-func (u *upload) writeChain(ctx context.Context, source recordSource, getHeader func() Header) (lengthlog.Slice, []byte, error) {
+func (u *upload) writeChain(
+	ctx context.Context, source recordSource, getHeader func() Header,
+) (lengthlog.Slice, []byte, error) {
 	chain := &chainWriter{upload: u}
-	chain.group, chain.ctx = errgroup.WithContext(ctx)
-	chain.startContent()
-	err := source(chain.ctx, chain)
-	// The failure of a part is the cause of the source's error, not its effect.
-	if partErr := chain.group.Wait(); partErr != nil {
-		err = partErr
-	}
+	parts, err := chain.writeParts(ctx, source)
 	if err != nil {
 		return lengthlog.Slice{}, nil, err
 	}
 	header := getHeader()
-	header.CommitLength = int64(len(chain.content.commits))
-	for _, part := range chain.parts {
-		header.Dependencies = append(header.Dependencies, *part)
+	for {
+		header.Dependencies = append(header.Dependencies, parts...)
+		last := chain.content
+		slice, encoded, err := u.writeLastSlice(ctx, last, header)
+		if !errors.Is(err, errTooLarge) {
+			return slice, encoded, err
+		}
+		chain.isSplit = true
+		parts, err = chain.writeParts(ctx, func(context.Context, *chainWriter) error {
+			return last.copyRecords(chain.add)
+		})
+		if err != nil {
+			return lengthlog.Slice{}, nil, err
+		}
 	}
-	chain.content.dependencies = header.Dependencies
-	encoded := header.encode()
-	if len(encoded) > lengthlog.MaxHeaderLength {
-		return lengthlog.Slice{}, nil, failure.Errorf(failure.ErrInvalid,
-			"a push of %d parts exceeds the slice header limit of %d bytes; push an earlier commit first", len(chain.parts), lengthlog.MaxHeaderLength)
+}
+
+// writeParts writes the records of source as parts, except for the last ones, which stay in w.content.
+func (w *chainWriter) writeParts(ctx context.Context, source recordSource) (parts []Link, err error) {
+	w.group, w.ctx = errgroup.WithContext(ctx)
+	w.parts = nil
+	w.startContent()
+	sourceErr := source(w.ctx, w)
+	// The failure of a part is the cause of the source's error, not its effect.
+	if err := cmp.Or(w.group.Wait(), sourceErr); err != nil {
+		return nil, err
+	}
+	for _, links := range w.parts {
+		parts = append(parts, *links...)
+	}
+	return parts, nil
+}
+
+func (u *upload) writeLastSlice(
+	ctx context.Context, content *sliceContent, header Header,
+) (slice lengthlog.Slice, encodedHeader []byte, err error) {
+	header.CommitLength = int64(len(content.commits))
+	content.dependencies = header.Dependencies
+	encodedHeader = header.encode()
+	if len(encodedHeader) > lengthlog.MaxHeaderLength {
+		return slice, nil, failure.Errorf(failure.ErrInvalid,
+			"a push of %d parts exceeds the slice header limit of %d bytes; push an earlier commit first",
+			len(header.ListParts()), lengthlog.MaxHeaderLength)
 	}
 	lane, err := u.acquireLane(ctx)
 	if err != nil {
-		return lengthlog.Slice{}, nil, err
+		return slice, nil, err
 	}
-	u.announce(chain.content)
-	slice, err := u.writeSlice(ctx, lane, chain.content, encoded)
-	return slice, encoded, err
+	defer u.releaseLane(lane)
+	slice, err = u.writeSlice(ctx, lane, content, encodedHeader)
+	return slice, encodedHeader, err
 }
 
-// announce adds content to the planned bytes.
+// announce adds content to the planned bytes, as far as it does not repeat a slice that was too large.
 func (u *upload) announce(content *sliceContent) {
+	size := content.getSize() - markerSize
+	u.mutex.Lock()
+	repeatedSize := min(size, u.withdrawnBytes)
+	u.withdrawnBytes -= repeatedSize
+	u.mutex.Unlock()
 	if !u.isAnnounced {
-		u.server.environment.OnProgress(0, u.planned.add(int64(content.getSize()-markerSize), 0))
+		u.server.environment.OnProgress(0, u.planned.add(int64(size-repeatedSize), 0))
 	}
 }
 
-func (w *chainWriter) startContent() {
-	// Pages that are never written cost nothing, so the buffer has room for a last large record.
-	size := w.getSizeLimit()
-	w.content = &sliceContent{data: make([]byte, markerSize, markerSize+size+size/4)}
-}
+func (w *chainWriter) startContent() { w.content = newSliceContent(w.getSizeLimit()) }
 
-// add adds an object, whose record appendRecord appends to a buffer.
-func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
-	if len(w.content.entries) > 0 && w.content.getSize() >= w.getSizeLimit() {
+// add is an addFunc.
+func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) error {
+	if w.isFull() && !w.isSplit {
+		unsplit := w.content
+		w.isSplit = true
+		w.startContent()
+		if err := unsplit.copyRecords(w.add); err != nil {
+			return err
+		}
+	}
+	if w.isFull() {
 		if err := w.startPart(); err != nil {
 			return err
 		}
@@ -109,18 +189,40 @@ func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func(
 	return w.content.add(hash, kind, appendRecord)
 }
 
-// getSizeLimit returns the size at which the current slice becomes a part. The first is larger, as a
-// push that fits in it takes a third of the requests. The next two are smaller, so that the lanes do
-// not all wait at the same time.
+func (w *chainWriter) isFull() bool { return w.content.hasReached(w.getSizeLimit()) }
+
+func (c *sliceContent) hasReached(size int) bool { return len(c.entries) > 0 && c.getSize() >= size }
+
+// getSizeLimit returns the size at which the current slice is full. That of an only slice is larger, as it
+// takes the fewest requests. Two parts of the second round are smaller, so that the lanes do not all wait
+// at the same time.
 func (w *chainWriter) getSizeLimit() int {
-	size := w.upload.server.environment.Sizes.Part
-	switch count := len(w.parts); count {
-	case 0:
-		return 2 * size
-	case 1, 2:
-		return size * count / laneCount
+	sizer := &w.upload.sizer
+	if !w.isSplit {
+		return 2 * sizer.getInterruptionLimit()
 	}
-	return size
+	if position := len(w.parts) - laneCount; position == 1 || position == 2 {
+		return sizer.getSize() * position / laneCount
+	}
+	return sizer.getSize()
+}
+
+// waitForLanes waits for one free lane, or for all if the next part has commits. Then a server that has a
+// commit also has its closure, even after an interrupted upload.
+func (w *chainWriter) waitForLanes() error {
+	count := 1
+	if len(w.content.commits) > 0 {
+		count = laneCount
+	}
+	lanes := w.upload.freeLanes
+	for range count {
+		select {
+		case lanes <- struct{}{}:
+			defer func() { <-lanes }()
+		case <-w.ctx.Done():
+		}
+	}
+	return context.Cause(w.ctx)
 }
 
 func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
@@ -137,26 +239,67 @@ func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func
 	return nil
 }
 
+// startPart starts to write w.content, unless the part that releases a lane for it raises the size limit.
 func (w *chainWriter) startPart() error {
+	if err := w.waitForLanes(); err != nil || !w.isFull() {
+		return err
+	}
 	lane, err := w.upload.acquireLane(w.ctx)
 	if err != nil {
 		return err
 	}
-	content, link := w.content, &Link{}
-	content.isPart, w.parts = true, append(w.parts, link)
-	w.upload.announce(content)
-	w.group.Go(func() error {
-		header := Header{CommitLength: int64(len(content.commits))}
-		slice, err := w.upload.writeSlice(w.ctx, lane, content, header.encode())
-		if err != nil {
-			return err
+	content, links := w.content, new([]Link)
+	w.parts = append(w.parts, links)
+	w.group.Go(func() (err error) {
+		// After a failure the lane stays taken, so that no part with commits follows.
+		if *links, err = w.writePart(lane, content); err == nil {
+			w.upload.releaseLane(lane)
 		}
-		*link = content.getPartLink(slice)
-		if err := w.upload.commitIfDue(w.ctx); !errors.Is(err, errUploadStopped) {
+		return err
+	})
+	w.startContent()
+	return nil
+}
+
+// writePart writes content on l, as several parts if it proves too large for the link.
+func (w *chainWriter) writePart(l *lane, content *sliceContent) ([]Link, error) {
+	u, start := w.upload, time.Now()
+	content.isPart = true
+	header := Header{CommitLength: int64(len(content.commits))}
+	slice, err := u.writeSlice(w.ctx, l, content, header.encode())
+	if errors.Is(err, errTooLarge) {
+		return w.splitPart(l, content)
+	} else if err != nil {
+		return nil, err
+	}
+	u.sizer.recordDuration(content.getSize(), time.Since(start), u.server.getPartDuration(u.startTime))
+	w.group.Go(func() error {
+		if err := u.commitIfDue(w.ctx); !errors.Is(err, errUploadStopped) {
 			return err
 		}
 		return nil
 	})
-	w.startContent()
-	return nil
+	return []Link{content.getPartLink(slice)}, nil
+}
+
+func (w *chainWriter) splitPart(l *lane, content *sliceContent) (links []Link, err error) {
+	limit := w.upload.sizer.getInterruptionLimit()
+	pieces := []*sliceContent{newSliceContent(limit)}
+	addToPiece := func(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) error {
+		if pieces[len(pieces)-1].hasReached(limit) {
+			pieces = append(pieces, newSliceContent(limit))
+		}
+		return pieces[len(pieces)-1].add(hash, kind, appendRecord)
+	}
+	if err := content.copyRecords(addToPiece); err != nil {
+		return nil, err
+	}
+	for _, piece := range pieces {
+		pieceLinks, err := w.writePart(l, piece)
+		if err != nil {
+			return nil, err
+		}
+		links = append(links, pieceLinks...)
+	}
+	return links, nil
 }

@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,25 +24,94 @@ type copyBatch struct {
 	tables        [][]byte
 }
 
-// writeData appends the data extents, several in each append of about the size of a part.
+// writeData appends the data extents. It regroups, and splits, those that prove too large for the link.
 func (b *copyBatch) writeData(ctx context.Context) error {
 	b.commitLengths = make([]int64, len(b.copies))
 	b.tables = make([][]byte, len(b.copies))
+	for {
+		var unsent []int
+		for index := range b.copies {
+			if !b.written[index].Pack.IsZero() {
+				continue
+			}
+			unsent = append(unsent, index)
+			if err := b.splitIfTooLarge(ctx, &b.copies[index]); err != nil {
+				return err
+			}
+		}
+		if err := b.sendCopies(ctx, unsent); !errors.Is(err, errTooLarge) {
+			return err
+		}
+	}
+}
+
+// getSplittableSize returns the size of the records that splitIfTooLarge can move to parts.
+func (c *SliceCopy) getSplittableSize() (size int) {
+	if c.OnSplit == nil {
+		return 0
+	}
+	lastSize := 0
+	for _, next := range c.Records {
+		if !isCommitRecord(next) {
+			size += lastSize
+			lastSize = len(next.Record)
+		}
+	}
+	return size
+}
+
+func isCommitRecord(record ObjectRecord) bool {
+	return pack.GetRecordKind(record.Record) == object.KindCommit
+}
+
+// splitIfTooLarge writes the first records of a slice that is too large as parts. Its commits stay in it.
+func (b *copyBatch) splitIfTooLarge(ctx context.Context, slice *SliceCopy) error {
+	if !b.upload.sizer.isTooLarge(slice.getSplittableSize()) {
+		return nil
+	}
+	var commits, others []ObjectRecord
+	for _, next := range slice.Records {
+		if isCommitRecord(next) {
+			commits = append(commits, next)
+		} else {
+			others = append(others, next)
+		}
+	}
+	chain := &chainWriter{upload: b.upload, isSplit: true}
+	parts, err := chain.writeParts(ctx, func(context.Context, *chainWriter) error {
+		for _, next := range others {
+			if err := addFunc(chain.add).addRecord(next.Hash, next.Record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slice.Records = append(others[len(others)-len(chain.content.entries):], commits...)
+	slice.OnSplit(parts)
+	return nil
+}
+
+// sendCopies appends the extents of the copies at indexes, several in each append of about the size of a part.
+func (b *copyBatch) sendCopies(ctx context.Context, indexes []int) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for next := 0; next < len(b.copies); {
+	for len(indexes) > 0 {
 		lane, err := b.upload.acquireLane(groupContext)
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		first := next
 		var data []byte
-		for ; next < len(b.copies) && len(data) < b.upload.server.environment.Sizes.Part; next++ {
-			data = b.appendExtent(data, next)
+		count := 0
+		for ; count < len(indexes) && len(data) < b.upload.sizer.getInterruptionLimit(); count++ {
+			data = b.appendExtent(data, indexes[count])
 		}
-		end := next
+		members := indexes[:count]
+		indexes = indexes[count:]
 		group.Go(func() error {
 			defer b.upload.releaseLane(lane)
-			return b.sendExtents(groupContext, b.upload.getWriter(lane, false), data, first, end)
+			return b.sendExtents(groupContext, b.upload.getWriter(lane, false), data, members)
 		})
 	}
 	return group.Wait()
@@ -54,7 +124,7 @@ func (b *copyBatch) appendExtent(data []byte, index int) []byte {
 	var entries []pack.Entry
 	appendRecords := func(isCommit bool) {
 		for _, next := range b.copies[index].Records {
-			if (pack.GetRecordKind(next.Record) == object.KindCommit) == isCommit {
+			if isCommitRecord(next) == isCommit {
 				entries = append(entries, pack.Entry{Hash: next.Hash, Offset: int64(len(data) - start), Length: len(next.Record)})
 				data = append(data, next.Record...)
 			}
@@ -69,17 +139,22 @@ func (b *copyBatch) appendExtent(data []byte, index int) []byte {
 	return data
 }
 
-// sendExtents appends data, which holds the slices from first up to end, and makes their offsets absolute.
-func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []byte, first, end int) error {
+// sendExtents appends data, which holds the copies at indexes, and makes their offsets absolute.
+func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []byte, indexes []int) error {
 	s := b.upload.server
 	writer.hasUnproved = true
-	offset, err := s.appendProved(ctx, getDataPath(writer.id), writer.committed.Data, writer.proved.Data, data)
+	last := indexes[len(indexes)-1]
+	offset, err := writer.appendData(ctx, data, func(int) bool {
+		sizer := &b.upload.sizer
+		earlierSize := int(b.written[last].DataOffset) - markerSize
+		return sizer.isTooLarge(earlierSize) || sizer.isTooLarge(b.copies[last].getSplittableSize())
+	})
 	if err != nil {
 		return err
 	}
 	start := offset - markerSize
 	writer.proved.Data = start + int64(len(data))
-	for index := first; index < end; index++ {
+	for _, index := range indexes {
 		slice := &b.written[index]
 		slice.Pack = writer.id
 		slice.DataOffset += start
@@ -99,7 +174,7 @@ func (b *copyBatch) writeIndexes(ctx context.Context) error {
 		var isDisplaced atomic.Bool
 		err := forEach(ctx, b.upload.writers, func(ctx context.Context, writer *packWriter) error {
 			buffer := buffers[writer.id]
-			offset, err := s.appendProved(ctx, getIndexPath(writer.id), writer.committed.Index, writer.proved.Index, buffer)
+			offset, err := writer.appendIndex(ctx, buffer, nil)
 			if err != nil {
 				return err
 			}
@@ -175,11 +250,4 @@ func (h *Header) getSpanStart(span int64) lengthlog.ID {
 		}
 	}
 	return lengthlog.ID{}
-}
-
-func (u *upload) releaseLane(l *lane) {
-	u.mutex.Lock()
-	l.isBusy = false
-	u.mutex.Unlock()
-	<-u.freeLanes
 }

@@ -36,13 +36,16 @@ type SliceCopy struct {
 	GetHeader HeaderFunc
 	// Commit, if not zero, is a commit of which the slice is a holder.
 	Commit lengthlog.ID
+	// OnSplit, if not nil, permits moving records to new parts if the slice is too large for the link. It is
+	// called, maybe repeatedly, before any GetHeader. The holder that needs the slice must link to the parts.
+	OnSplit func(parts []Link)
 }
 
 // WriteCopies writes and commits a batch of slices, each of which may depend on those before it. The
 // batch takes a few round trips however many slices it has. No ref moves.
 func (s *Server) WriteCopies(ctx context.Context, copies []SliceCopy) (written []lengthlog.Slice, err error) {
 	err = s.runCopyUpload(ctx, Local{}, func(u *upload) (labels []Link, err error) {
-		batch := &copyBatch{upload: u, copies: copies, written: make([]lengthlog.Slice, len(copies))}
+		batch := &copyBatch{upload: u, copies: slices.Clone(copies), written: make([]lengthlog.Slice, len(copies))}
 		if err := batch.writeData(ctx); err != nil {
 			return nil, err
 		}
@@ -50,7 +53,7 @@ func (s *Server) WriteCopies(ctx context.Context, copies []SliceCopy) (written [
 			return nil, err
 		}
 		written = batch.written
-		u.uncommitted = slices.Clone(written)
+		u.uncommitted = append(u.uncommitted, written...)
 		for index, next := range copies {
 			if !next.Commit.IsZero() {
 				labels = append(labels, Link{Slice: written[index], Commit: next.Commit})

@@ -3,8 +3,10 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -46,7 +48,7 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 		},
 		onDamage: addSlice,
 	}
-	progress := fetchProgress{server: s, local: local, saveSlot: make(chan struct{}, 1)}
+	progress := fetchProgress{server: s, local: local, startTime: time.Now(), lastSave: time.Now()}
 	var damage error
 	for len(roots) > 0 {
 		needed = nil
@@ -55,7 +57,7 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 		}
 		corrupt, extentErr := progress.storeSlices(ctx, needed)
 		if err := ignoreDamage(extentErr); err != nil {
-			return err
+			return cmp.Or(progress.saveSlices(), err)
 		}
 		substitutes, remaining, err := s.findSubstitutes(ctx, &walk, corrupt)
 		if err != nil {
@@ -72,17 +74,24 @@ func (s *Server) FetchSlices(ctx context.Context, local Local, roots []Link) err
 // storeSlices stores the objects of needed, and returns the slices that it could not store whole.
 func (p *fetchProgress) storeSlices(ctx context.Context, needed []lengthlog.Slice) (corrupt []lengthlog.Slice, err error) {
 	ranges := make([]fileRange, len(needed))
+	var totalBytes int64
 	for index, slice := range needed {
 		ranges[index] = getDataRange(slice, slice.DataLength, index)
+		totalBytes += slice.DataLength
 	}
 	isStored := make([]bool, len(needed))
-	err = p.server.readExtents(ctx, ranges, p.local.Store.WriteRecord, func(extent fileRange) error {
-		isStored[extent.index] = true
-		return p.noteStored(needed[extent.index])
+	err = p.server.runUnlessSlower(ctx, totalBytes, func(ctx context.Context) error {
+		return p.server.readExtents(ctx, ranges, p.local.Store.WriteRecord, func(extent fileRange) error {
+			isStored[extent.index] = true
+			return p.noteStored(needed[extent.index])
+		})
 	})
 	for index, slice := range needed {
 		if !isStored[index] && err != nil {
 			corrupt = append(corrupt, slice)
+		}
+		if !isStored[index] && errors.Is(err, ErrSlowerServer) {
+			p.server.environment.OnProgress(0, -slice.DataLength) // The other server plans its own slices.
 		}
 	}
 	return corrupt, err
@@ -105,32 +114,43 @@ func GetSliceID(slice lengthlog.Slice) lengthlog.ID {
 // fetchProgress records stored slices in Memory, so that a killed fetch loses at most 2% of what it
 // had stored, or a few parts.
 type fetchProgress struct {
-	server   *Server
-	local    Local
-	saveSlot chan struct{}
+	server    *Server
+	local     Local
+	startTime time.Time
+	saveMutex sync.Mutex
 
 	mutex                    sync.Mutex
 	unsaved                  []lengthlog.ID
 	unsavedBytes, totalBytes int64
+	lastSave                 time.Time
 }
 
 func (p *fetchProgress) noteStored(slice lengthlog.Slice) error {
+	interval := p.server.getPartDuration(p.startTime)
 	p.mutex.Lock()
 	p.unsaved = append(p.unsaved, GetSliceID(slice))
-	p.unsavedBytes, p.totalBytes = p.unsavedBytes+slice.DataLength, p.totalBytes+slice.DataLength
-	var stored []lengthlog.ID
-	if p.unsavedBytes >= max(2*int64(p.server.environment.Sizes.Part), p.totalBytes/50) {
-		select {
-		case p.saveSlot <- struct{}{}:
-			stored, p.unsaved, p.unsavedBytes = p.unsaved, nil, 0
-		default:
-		}
+	p.unsavedBytes += slice.DataLength
+	p.totalBytes += slice.DataLength
+	isDue := p.unsavedBytes >= max(2*int64(p.server.environment.Sizes.Part), p.totalBytes/lossDivisor) ||
+		time.Since(p.lastSave) > interval
+	p.mutex.Unlock()
+	if !isDue || !p.saveMutex.TryLock() {
+		return nil
 	}
+	defer p.saveMutex.Unlock()
+	return p.saveSlices()
+}
+
+// saveSlices records the slices stored so far. Calls must not overlap.
+func (p *fetchProgress) saveSlices() error {
+	p.mutex.Lock()
+	stored := p.unsaved
+	p.unsaved, p.unsavedBytes = nil, 0
+	p.lastSave = time.Now()
 	p.mutex.Unlock()
 	if stored == nil {
 		return nil
 	}
-	defer func() { <-p.saveSlot }()
 	if err := p.local.Store.Flush(); err != nil {
 		return err
 	}

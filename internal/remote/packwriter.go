@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // markerSize is the length of the nonce with which every append to a pack begins.
@@ -21,14 +22,22 @@ const markerSize = 8
 // maxDisplacementCount is the number of unproved appends after which a pack counts as shared.
 const maxDisplacementCount = 2
 
+// minMeasuredAppendSize exceeds the append of an ordinary push.
+const minMeasuredAppendSize = 1536 << 10
+
 var (
 	errDisplaced  = errors.New("other bytes landed in or after the append")
 	errSharedPack = errors.New("another client is appending to the pack")
+	errTooLarge   = errors.New("the append is too large for the link")
 )
+
+// A splitTest reports whether to split an append that has been interrupted failureCount times.
+type splitTest func(failureCount int) bool
 
 // packWriter appends slices to one pack, one at a time.
 type packWriter struct {
 	server *Server
+	sizer  *partSizer
 	id     lengthlog.ID
 	lock   *packLock
 	// committed are the lengths before this upload, below which no rollback in epoch truncates (I2).
@@ -46,7 +55,9 @@ type packWriter struct {
 
 // writeSlice appends and proves a slice. data and index begin with markerSize spare bytes, and the
 // first headerLength bytes after those in index are the header.
-func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerLength int) (lengthlog.Slice, error) {
+func (w *packWriter) writeSlice(
+	ctx context.Context, data, index []byte, headerLength int, isTooLarge splitTest,
+) (lengthlog.Slice, error) {
 	slice := lengthlog.Slice{
 		Pack:         w.id,
 		HeaderDigest: lengthlog.ComputeDigest(index[markerSize:][:headerLength]),
@@ -54,14 +65,19 @@ func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerL
 		TableLength:  int64(len(index) - markerSize - headerLength),
 		DataLength:   int64(len(data) - markerSize),
 	}
+	// The failure of a small index append says nothing about the slice's size.
+	var isIndexTooLarge splitTest
+	if len(index) > len(data)/2 {
+		isIndexTooLarge = isTooLarge
+	}
 	w.hasUnproved = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		slice.IndexOffset, err = w.server.appendProved(ctx, getIndexPath(w.id), w.committed.Index, w.proved.Index, index)
+		slice.IndexOffset, err = w.appendIndex(ctx, index, isIndexTooLarge)
 		return err
 	})
 	group.Go(func() (err error) {
-		slice.DataOffset, err = w.server.appendProved(ctx, getDataPath(w.id), w.committed.Data, w.proved.Data, data)
+		slice.DataOffset, err = w.appendData(ctx, data, isTooLarge)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -75,17 +91,29 @@ func (w *packWriter) writeSlice(ctx context.Context, data, index []byte, headerL
 	return slice, nil
 }
 
+func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (int64, error) {
+	return w.appendProved(ctx, getDataPath(w.id), w.committed.Data, w.proved.Data, buffer, isTooLarge)
+}
+
+func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge splitTest) (int64, error) {
+	return w.appendProved(ctx, getIndexPath(w.id), w.committed.Index, w.proved.Index, buffer, isTooLarge)
+}
+
 // appendProved appends buffer until its content after the marker is proved to be durable and
 // contiguous (I3), and returns the offset of that content. durable is an offset known to be durable.
+// It returns errTooLarge if isTooLarge, which may be nil, returns true after an interruption.
 //
 // Once an append of n bytes is acknowledged, a size of durable + n proves it. So does any size S
 // together with its fresh marker at S - n: the marker is durable, and all that follows it is the
 // append. The remains of earlier attempts stay in the file, where nothing refers to them.
-func (s *Server) appendProved(ctx context.Context, path string, committed, durable int64, buffer []byte) (int64, error) {
+func (w *packWriter) appendProved(
+	ctx context.Context, path string, committed, durable int64, buffer []byte, isTooLarge splitTest,
+) (int64, error) {
+	s := w.server
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
 	expected.Store(durable)
-	for attemptCount, backoff := 0, s.Client.StartBackoff(); ; attemptCount++ {
+	for attemptCount, backoff := 0, s.Client.StartRequestBackoff(); ; attemptCount++ {
 		marker := s.drawID()
 		copy(buffer, marker[:])
 
@@ -103,7 +131,9 @@ func (s *Server) appendProved(ctx context.Context, path string, committed, durab
 		cancelCheck()
 		sizeCheck.Wait()
 
+		isInterrupted := reliable.IsInterruption(err)
 		if err == nil {
+			w.sizer.recordSuccess(length)
 			var start int64
 			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
 				if start < committed {
@@ -125,7 +155,24 @@ func (s *Server) appendProved(ctx context.Context, path string, committed, durab
 		if err := backoff.Wait(ctx, err); err != nil {
 			return 0, fmt.Errorf("upload to %s: %w", path, err)
 		}
+		if isInterrupted && isTooLarge != nil {
+			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
+			if isTooLarge(attemptCount + 1) {
+				return 0, errTooLarge
+			}
+		}
 	}
+}
+
+// estimateArrivedBytes returns how much of an interrupted append of length bytes, which probably began at
+// start, has arrived. Only a large one is worth a size check.
+func (w *packWriter) estimateArrivedBytes(ctx context.Context, path string, start, length int64) int64 {
+	if length > minMeasuredAppendSize {
+		if info, err := w.server.Client.Stat(ctx, path); err == nil && info.Size > start {
+			return min(info.Size-start, length)
+		}
+	}
+	return length / 2
 }
 
 // locateAppend returns the offset of an acknowledged append, which probably began at expected. The offset

@@ -286,7 +286,6 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 // commitSlices commits the proved slices of the current transfer with entry, and releases its locks.
 func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitResult, error) {
 	s, t := p.server, p.current
-	isFirstCommit := len(t.uncommitted) > 0
 	t.pushID = annotation{flags: p.Flags}.annotateID(p.id)
 	p.impliesSecondCopy = p.Flags&FlagSingleCopy == 0
 	result, err := t.commit(ctx, entry, func() {
@@ -315,10 +314,11 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 		hasUpdate := slices.ContainsFunc(entry.Updates, func(update lengthlog.Update) bool { return update.Name == step.Name })
 		if result.outcome == lengthlog.Accepted && hasUpdate {
 			s.rememberRef(step.Name, ref, step.result.Header)
-		} else if isFirstCommit && len(step.commits) > 0 && step.result.Header != nil {
+		} else if !t.isRemembered && len(step.commits) > 0 && step.result.Header != nil {
 			s.rememberRef("", ref, nil)
 		}
 	}
+	t.isRemembered = true
 	return result, nil
 }
 

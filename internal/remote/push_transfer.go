@@ -14,9 +14,13 @@ type transfer struct {
 	*upload
 	plan        *plan
 	isConfirmed bool
-	cancel      context.CancelFunc
-	done        chan struct{}
-	err         error
+	// isRemembered is set once Memory has the heads that the upload holds.
+	isRemembered bool
+	cancel       context.CancelFunc
+	done         chan struct{}
+	err          error
+	// markAwaited ends commitWhileWaiting.
+	markAwaited context.CancelFunc
 }
 
 // startEarly starts the upload from Memory alone, and reports whether it will need a barrier.
@@ -53,17 +57,37 @@ func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(p.background)
+	idleContext, markAwaited := context.WithCancel(ctx)
+	t.markAwaited = markAwaited
 	parts := slices.Clone(p.server.Memory.Parts)
 	go func() {
 		defer close(t.done)
 		if t.err = reliable.Sleep(ctx, delay); t.err == nil {
 			t.err = t.sendPlan(ctx, plan, parts)
 		}
+		if t.err == nil {
+			t.err = t.commitWhileWaiting(ctx, idleContext)
+		}
 	}()
 	p.current = t
 }
 
+// commitWhileWaiting commits the slices of a finished upload unless idleContext ends soon. The other server's
+// upload may take longer than the lock timeout, after which uncommitted slices would be rolled back.
+func (t *transfer) commitWhileWaiting(ctx, idleContext context.Context) error {
+	if t.waitForPermit(idleContext) != nil {
+		return nil
+	}
+	select {
+	case <-idleContext.Done():
+		return nil
+	case <-time.After(t.server.environment.LockTimeout / 2):
+		return t.commitIfDue(ctx)
+	}
+}
+
 func (t *transfer) wait(ctx context.Context) error {
+	t.markAwaited()
 	select {
 	case <-t.done:
 		return t.err

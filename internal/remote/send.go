@@ -130,9 +130,6 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		}
 		for index, hash := range hashes {
 			appendRecord := func(buffer []byte) ([]byte, error) { return local.Store.AppendRecord(buffer, hash) }
-			if err := chain.waitBeforeCommitPart(ctx); err != nil {
-				return err
-			}
 			if err := chain.add(hash, kinds[index], appendRecord); err != nil {
 				return err
 			}
@@ -150,23 +147,6 @@ func (s *sender) addObjects(ctx context.Context, chain *chainWriter, commits []o
 		return err
 	}
 	return flush()
-}
-
-// waitBeforeCommitPart waits for all parts in progress if the next add starts a part with commits. Then a
-// server that has a commit also has its closure, even after an interrupted upload.
-func (w *chainWriter) waitBeforeCommitPart(ctx context.Context) error {
-	if len(w.content.commits) == 0 || w.content.getSize() < w.getSizeLimit() {
-		return nil
-	}
-	lanes := w.upload.freeLanes
-	for range cap(lanes) {
-		select {
-		case lanes <- struct{}{}:
-			defer func() { <-lanes }()
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
 }
 
 // walkUnsent visits the objects of addObjects, except those in resumed parts, which it notes in usedParts.

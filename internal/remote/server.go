@@ -115,6 +115,8 @@ type Server struct {
 	Client *reliable.Client
 	// NoteOnPeer, if not nil, calls NotePeerPosition on the other server of the pair.
 	NoteOnPeer func(ctx context.Context, position lengthlog.Position) error
+	// Alternative, if not nil, is the other server of the pair, and lets FetchSlices fail with ErrSlowerServer.
+	Alternative *Server
 
 	environment Environment
 	view        view

@@ -14,8 +14,11 @@ const (
 	// laneCount is the number of packs that a large upload fills at once. A pack takes one append at
 	// a time, so with fewer the link would idle while an append is being proved.
 	laneCount = 3
-	// partsPerCommit is the least number of parts between two commits of lengths.
+	// partsPerCommit is the least number of parts between two commits of lengths on a fast link.
 	partsPerCommit = 4
+	// An interrupted last slice is repeated whole up to maxRepeatCount times, for up to maxRepeatTime.
+	maxRepeatCount = 3
+	maxRepeatTime  = 4 * time.Second
 )
 
 var (
@@ -37,6 +40,8 @@ type upload struct {
 	// isAnnounced is set if the caller has reported the planned bytes of the whole upload.
 	isAnnounced bool
 	planned     plannedBytes
+	sizer       partSizer
+	startTime   time.Time
 
 	decided    chan struct{}
 	isStopped  bool
@@ -53,7 +58,10 @@ type upload struct {
 	// newParts are the parts among uncommitted.
 	newParts       []Link
 	committedCount int
-	lastCommit     time.Time
+	// startTimes holds the time at which the writing of each uncommitted slice began.
+	startTimes map[lengthlog.Slice]time.Time
+	// withdrawnBytes were announced for slices that proved too large, and have not been sent again.
+	withdrawnBytes int
 	// dependencies holds the links in the header of each uncommitted slice.
 	dependencies map[lengthlog.Slice][]Link
 }
@@ -76,8 +84,10 @@ func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID
 		decided:    make(chan struct{}),
 		freeLanes:  make(chan struct{}, laneCount),
 		commitSlot: make(chan struct{}, 1),
-		lastCommit: time.Now(),
+		sizer:      partSizer{maxSize: s.environment.Sizes.Part},
+		startTime:  time.Now(),
 
+		startTimes:   map[lengthlog.Slice]time.Time{},
 		dependencies: map[lengthlog.Slice][]Link{},
 	}
 	for index, pack := range s.Memory.Packs[:min(len(s.Memory.Packs), laneCount)] {
@@ -130,6 +140,13 @@ func (u *upload) acquireLane(ctx context.Context) (*lane, error) {
 	return free, nil
 }
 
+func (u *upload) releaseLane(l *lane) {
+	u.mutex.Lock()
+	l.isBusy = false
+	u.mutex.Unlock()
+	<-u.freeLanes
+}
+
 // getWriter returns the writer of a lane's pack. It starts a new pack if that is full or has been
 // idle for the lock timeout, or if isReplaced.
 func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
@@ -147,46 +164,68 @@ func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
 		stored := u.rollback
 		stored.Lengths = l.pack.Lengths
 		lock := u.server.startLock(u.lockContext, l.pack.ID, stored)
-		l.writer = &packWriter{server: u.server, id: l.pack.ID, lock: lock, epoch: u.epoch, committed: l.pack.Lengths, proved: l.pack.Lengths}
-		l.writer.lastProgress = time.Now()
+		l.writer = &packWriter{
+			server: u.server, sizer: &u.sizer, id: l.pack.ID, lock: lock, epoch: u.epoch,
+			committed: l.pack.Lengths, proved: l.pack.Lengths, lastProgress: time.Now(),
+		}
 		u.writers = append(u.writers, l.writer)
 	}
 	return l.writer
 }
 
-// writeSlice writes content on a lane from acquireLane, and releases the lane.
+// writeSlice writes content on a lane from acquireLane. After errTooLarge, the caller must split content.
 func (u *upload) writeSlice(ctx context.Context, l *lane, content *sliceContent, header []byte) (lengthlog.Slice, error) {
+	u.announce(content)
+	start := time.Now()
 	data, index := content.encode(header)
-	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header))
+	isTooLarge := func(failureCount int) bool {
+		// One fault in an ordinary push says little about the link, and splitting takes more round trips.
+		isCheap := !content.isPart && len(data) <= u.sizer.maxSize && time.Since(start) < maxRepeatTime
+		return (!isCheap || failureCount > maxRepeatCount) && u.sizer.isTooLarge(content.getSplittableSize())
+	}
+	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header), isTooLarge)
 	if errors.Is(err, errSharedPack) {
-		slice, err = u.getWriter(l, true).writeSlice(ctx, data, index, len(header))
+		slice, err = u.getWriter(l, true).writeSlice(ctx, data, index, len(header), isTooLarge)
 	}
-	u.mutex.Lock()
-	if l.isBusy = false; err == nil {
-		u.uncommitted = append(u.uncommitted, slice)
-		u.dependencies[slice] = content.dependencies
-		if content.isPart {
-			u.newParts = append(u.newParts, content.getPartLink(slice))
-		}
-		u.server.objectCount.Add(int64(len(content.entries)))
-		u.server.dataBytes.Add(slice.DataLength)
+	if err != nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.withdrawnBytes += int(slice.DataLength)
+		return slice, err
 	}
-	u.mutex.Unlock()
-	<-u.freeLanes
-	if err == nil {
-		u.server.environment.OnProgress(slice.DataLength, 0)
-	}
-	return slice, err
+	u.addUncommitted(slice, content, start)
+	u.server.objectCount.Add(int64(len(content.entries)))
+	u.server.dataBytes.Add(slice.DataLength)
+	u.server.environment.OnProgress(slice.DataLength, 0)
+	return slice, nil
 }
 
-// commitIfDue commits the lengths of the proved slices if a crash would otherwise lose too much:
-// 2% of the upload so far, at least partsPerCommit parts, or half the lock timeout of work.
-func (u *upload) commitIfDue(ctx context.Context) error {
+func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, start time.Time) {
 	u.mutex.Lock()
-	isDue := len(u.uncommitted) >= max(partsPerCommit, min(u.committedCount/50, 1000)) ||
-		(len(u.uncommitted) > 0 && time.Since(u.lastCommit) > u.server.environment.LockTimeout/2)
-	u.mutex.Unlock()
-	if !isDue {
+	defer u.mutex.Unlock()
+	u.uncommitted = append(u.uncommitted, slice)
+	u.startTimes[slice] = start
+	u.dependencies[slice] = content.dependencies
+	if content.isPart {
+		u.newParts = append(u.newParts, content.getPartLink(slice))
+	}
+}
+
+// isCommitDue reports whether a crash would lose too many proved slices: 2% of the upload so far and at least
+// partsPerCommit, or the work of half a part's duration.
+func (u *upload) isCommitDue() bool {
+	maxAge := u.server.getPartDuration(u.startTime) / 2
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(u.uncommitted) >= max(partsPerCommit, min(u.committedCount/lossDivisor, 1000)) {
+		return true
+	}
+	return len(u.uncommitted) > 0 && time.Since(u.startTimes[u.uncommitted[0]]) > maxAge
+}
+
+// commitIfDue commits the lengths of the proved slices for as long as that is due, unless another call does.
+func (u *upload) commitIfDue(ctx context.Context) error {
+	if !u.isCommitDue() {
 		return nil
 	}
 	if err := u.waitForPermit(ctx); err != nil {
@@ -198,10 +237,15 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 	default:
 		return nil
 	}
-	if _, err := u.commit(ctx, lengthlog.Entry{}, func() {}); err != nil {
-		return err
+	for u.isCommitDue() {
+		if _, err := u.commit(ctx, lengthlog.Entry{}, func() {}); err != nil {
+			return err
+		}
+		if err := u.local.SaveMemory(u.server); err != nil {
+			return err
+		}
 	}
-	return u.local.SaveMemory(u.server)
+	return nil
 }
 
 // commit appends entry with the proved slices. It fails with errPackSealed if that had no effect.
@@ -239,8 +283,9 @@ func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledg
 	u.uncommitted, u.newParts = u.uncommitted[len(entry.Slices):], u.newParts[len(parts):]
 	for _, slice := range entry.Slices {
 		delete(u.dependencies, slice)
+		delete(u.startTimes, slice)
 	}
-	u.committedCount, u.lastCommit = u.committedCount+len(entry.Slices), time.Now()
+	u.committedCount += len(entry.Slices)
 	s.Memory.Parts, s.Memory.Packs = append(s.Memory.Parts, parts...), nil
 	for index := range u.lanes {
 		pack := &u.lanes[index].pack

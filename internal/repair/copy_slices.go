@@ -27,7 +27,9 @@ type sliceCopier struct {
 	step *step
 	plan *copyPlan
 	// parts maps the parts of the plan's nodes to equal ones on the target.
-	parts      map[sourceSlice]lengthlog.Slice
+	parts map[sourceSlice]lengthlog.Slice
+	// splitParts maps a slice that was too large for the link to the parts with the records that its copy lacks.
+	splitParts map[sourceSlice][]remote.Link
 	sliceCount int
 }
 
@@ -38,6 +40,7 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 	if err != nil {
 		return err
 	}
+	c.splitParts = map[sourceSlice][]remote.Link{}
 	budget := &c.step.budget
 	// The next step makes the plan again, so this one copies for at least as long as that has taken.
 	earliestEnd := time.Now().Add(time.Since(c.plan.startTime))
@@ -183,6 +186,9 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 	copies := make([]remote.SliceCopy, len(batch))
 	for index, item := range batch {
 		copies[index].Records = item.records
+		copies[index].OnSplit = func(parts []remote.Link) {
+			c.splitParts[item.sourceSlice] = append(c.splitParts[item.sourceSlice], parts...)
+		}
 		copies[index].GetHeader = func(earlier []lengthlog.Slice) *remote.Header {
 			if index > 0 {
 				setCopy(batch[index-1], earlier[index-1])
@@ -215,5 +221,9 @@ func (c *sliceCopier) translateHeader(node *planNode) *remote.Header {
 		found := c.plan.getHolder(link.Commit)
 		return found.slice, found.header
 	})
-	return node.copied.header
+	header := node.copied.header
+	for _, slice := range append(node.info.Header.ListParts(), node.info.Slice) {
+		header.Dependencies = append(header.Dependencies, c.splitParts[sourceSlice{node.source, slice}]...)
+	}
+	return header
 }

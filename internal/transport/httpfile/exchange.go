@@ -46,6 +46,11 @@ func (t *Transport) sendRequest(ctx context.Context, r request) ([]byte, error) 
 	if err == nil {
 		var isReusable bool
 		stopCancellation := context.AfterFunc(ctx, func() { c.socket.Close() })
+		if onProgress := transport.GetUploadObserver(ctx); onProgress != nil {
+			watchContext, stopWatch := context.WithCancel(ctx)
+			defer stopWatch()
+			go tcp.WatchUpload(watchContext, c.socket, onProgress)
+		}
 		body, isReusable, err = t.exchangeMessages(c, r)
 		t.pool.releaseConnection(c, stopCancellation() && isReusable)
 	}

@@ -33,7 +33,9 @@ func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, 
 	err := sendAppend(ctx, path, data)
 	c.releaseConnection(ctx, used, err)
 	c.noteResult(start, true, len(data), err)
-	if err != nil && ctx.Err() != nil {
+	if err == nil {
+		c.transferCount.Add(1)
+	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	cancel(nil)

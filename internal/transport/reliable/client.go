@@ -42,6 +42,10 @@ type Client struct {
 	config Config
 
 	requests, retries, receivedBytes atomic.Int64
+	// transferCount counts the appends to packs, and the whole or partial immutable reads, that have succeeded.
+	transferCount atomic.Int64
+	// failingCount is the number of operations that a Monitor has cancelled, and that have not yet returned.
+	failingCount atomic.Int64
 	// readSlots bounds the reads in progress, if each needs a file descriptor. Otherwise it is nil.
 	readSlots chan struct{}
 
@@ -81,6 +85,9 @@ type Timing struct {
 // HasReplied reports whether the server has answered a small request.
 func (t Timing) HasReplied() bool { return t.FirstLatency > 0 || t.WriteLatency > 0 }
 
+// GetRoundTripTime returns the shortest known time of a request, or 0.
+func (t Timing) GetRoundTripTime() time.Duration { return cmp.Or(t.MinLatency, t.ExpectedLatency) }
+
 const (
 	defaultLatency = 250 * time.Millisecond
 	// smallSize is the size up to which a request's time is dominated by the round trip.
@@ -118,6 +125,7 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 		}
 		return
 	}
+	c.timing.LastSign = time.Now() // Not every transport calls onReceive.
 	if size > smallSize {
 		return
 	}
@@ -154,6 +162,12 @@ func IsDefinite(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) ||
 		errors.Is(err, transport.ErrNoSpace) || errors.Is(err, transport.ErrRejected) ||
 		errors.Is(err, transport.ErrSyncFailed)
+}
+
+// IsInterruption reports whether err means that a connection failed or stalled during a request.
+func IsInterruption(err error) bool {
+	return err != nil && !IsDefinite(err) &&
+		!errors.Is(err, transport.ErrNoConnection) && !errors.Is(err, transport.ErrWriteFailed)
 }
 
 func (c *Client) statOnce(ctx context.Context, path string) (info transport.FileInfo, err error) {
@@ -244,6 +258,9 @@ func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length 
 			}
 			return reply{data, false}, err
 		})
+		if len(next.data) > 0 {
+			c.transferCount.Add(1)
+		}
 		if data == nil {
 			data = next.data
 		} else {

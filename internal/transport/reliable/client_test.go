@@ -22,6 +22,8 @@ type scriptedServer struct {
 	read   func(ctx context.Context, offset, length int64) ([]byte, error)
 	append func(ctx context.Context) error
 	size   atomic.Int64
+	// statErr, if not nil, is the result of every Stat.
+	statErr error
 }
 
 func (s *scriptedServer) Read(ctx context.Context, _ string, offset, length int64) ([]byte, error) {
@@ -31,7 +33,7 @@ func (s *scriptedServer) Read(ctx context.Context, _ string, offset, length int6
 func (s *scriptedServer) Append(ctx context.Context, _ string, _ []byte) error { return s.append(ctx) }
 
 func (s *scriptedServer) Stat(ctx context.Context, _ string) (transport.FileInfo, error) {
-	return transport.FileInfo{Size: s.size.Load()}, Sleep(ctx, testLatency)
+	return transport.FileInfo{Size: s.size.Load()}, errors.Join(s.statErr, Sleep(ctx, testLatency))
 }
 
 func newTestClient(t *testing.T, server *scriptedServer) *Client {

@@ -1,7 +1,6 @@
 package reliable
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -45,7 +44,7 @@ func (c *Client) getCurrentConnection() *connection { return c.connections[len(c
 // c.mutex.
 func (c *Client) getResponseTimeout() time.Duration {
 	// The smoothed latencies are not used, as they include the time spent behind other requests.
-	latency := cmp.Or(c.timing.MinLatency, c.timing.ExpectedLatency)
+	latency := c.timing.GetRoundTripTime()
 	return min(max(minResponseTimeout+2*latency, 2*c.longestWait), c.config.RetryTimeout/2)
 }
 
@@ -72,6 +71,17 @@ func (c *Client) acquireConnection() *connection {
 		current.waitStart = time.Now()
 	}
 	return current
+}
+
+// DiscardReplies replaces a serial connection, so that new requests do not wait for the replies to
+// cancelled ones.
+func (c *Client) DiscardReplies() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := c.getCurrentConnection()
+	if c.config.IsSerial && !c.isClosed && c.openConnection() == nil {
+		c.closeIfUnused(current)
+	}
 }
 
 // releaseConnection ends a request from acquireConnection, which ran under ctx and returned err.

@@ -186,8 +186,9 @@ func TestFailedSerialServerIsDetected(t *testing.T) {
 
 func TestFailureNamesTheLastTransientError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := &scriptedServer{read: func(context.Context, int64, int64) ([]byte, error) {
-			return nil, errors.New("closed before the handshake")
+		handshakeErr := errors.New("closed before the handshake")
+		server := &scriptedServer{statErr: handshakeErr, read: func(context.Context, int64, int64) ([]byte, error) {
+			return nil, handshakeErr
 		}}
 		client := newTestClient(t, server)
 		monitor := newTestMonitor(t, client)

@@ -44,9 +44,17 @@ type Monitor struct {
 func (m Monitor) Run(ctx context.Context, operation func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var goroutines sync.WaitGroup
+	hasReturned := make(chan struct{})
 	defer goroutines.Wait()
+	defer close(hasReturned)
 	defer cancel(nil)
-	goroutines.Go(func() { cancel(m.waitForFailure(ctx, &goroutines)) })
+	goroutines.Go(func() {
+		if err := m.waitForFailure(ctx, &goroutines); err != nil {
+			cancel(err)
+			<-hasReturned
+			m.Server.failingCount.Add(-1)
+		}
+	})
 	err := operation(ctx)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -90,13 +98,24 @@ func (c *Client) startIdlePeriod(start time.Time) *idlePeriod {
 	return period
 }
 
-// waitForFailure returns the error that describes Server's failure, or ctx's cause.
+// claimFailure increments Server.failingCount and returns true, unless Peer is being given up. Of two
+// concurrent calls for the two servers, at most one succeeds.
+func (m Monitor) claimFailure() bool {
+	m.Server.failingCount.Add(1)
+	if m.Peer.failingCount.Load() > 0 || m.HasPeerFailed() {
+		m.Server.failingCount.Add(-1)
+		return false
+	}
+	return true
+}
+
+// waitForFailure returns the error that describes Server's failure after claimFailure, or nil once ctx is done.
 func (m Monitor) waitForFailure(ctx context.Context, pings *sync.WaitGroup) error {
 	period := m.Server.startIdlePeriod(time.Now())
 	var isPingingPeer atomic.Bool
 	for {
-		if err := Sleep(ctx, min(m.getTimeout()/8, maxMonitorStep)); err != nil {
-			return err
+		if Sleep(ctx, min(m.getTimeout()/8, maxMonitorStep)) != nil {
+			return nil
 		}
 		timing, timeout := m.Server.GetTiming(), m.getTimeout()
 		if timing.LastSign.After(period.start) {
@@ -109,7 +128,7 @@ func (m Monitor) waitForFailure(ctx context.Context, pings *sync.WaitGroup) erro
 		if timing.RefusalCount == 0 {
 			timeout += period.replacementDelay
 		}
-		if idleTime >= timeout && period.peerReplyCount.Load() >= minPeerReplyCount {
+		if idleTime >= timeout && period.peerReplyCount.Load() >= minPeerReplyCount && m.claimFailure() {
 			return m.Server.newFailureError(idleTime)
 		}
 		// One ping of Peer at a time, and one of Server for each of its replies: if both are overloaded,

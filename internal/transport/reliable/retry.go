@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -22,6 +23,8 @@ const (
 	maxIdleStep = 500 * time.Millisecond
 	// slowRate, in bytes per second, is assumed for a write whose progress cannot be observed.
 	slowRate = 20 << 10
+	// minObservedSize is the size above which the progress of a write is observed.
+	minObservedSize = 4 << 10
 	// minQuotaFailureTime is how long every attempt must fail with transport.ErrWriteFailed before that
 	// counts as transport.ErrNoSpace.
 	minQuotaFailureTime = time.Second
@@ -38,10 +41,19 @@ type Backoff struct {
 	// writeFailureCount consecutive attempts, since firstWriteFailure, ended with transport.ErrWriteFailed.
 	writeFailureCount int
 	firstWriteFailure time.Time
+	// isForRequest is set by StartRequestBackoff, and transferCount is the last value of Client.transferCount.
+	isForRequest  bool
+	transferCount int64
 }
 
 // StartBackoff returns a Backoff whose timeout runs from now.
 func (c *Client) StartBackoff() *Backoff { return &Backoff{client: c, lastFailure: time.Now()} }
+
+// StartRequestBackoff returns the Backoff of one request. Its timeout starts again whenever another request
+// has moved bulk data, since short-lived connections may serve the requests one after another.
+func (c *Client) StartRequestBackoff() *Backoff {
+	return &Backoff{client: c, lastFailure: time.Now(), isForRequest: true, transferCount: c.transferCount.Load()}
+}
 
 // Wait records a failure and sleeps until the next attempt is due. It returns an error, which wraps
 // cause, if there must be no further attempt.
@@ -61,6 +73,10 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 	b.elapsed += min(time.Since(b.lastFailure), timeout/2)
 	b.lastFailure = time.Now()
 	b.failureCount++
+	if count := b.client.transferCount.Load(); b.isForRequest && count != b.transferCount && IsInterruption(cause) {
+		b.transferCount = count
+		b.elapsed, b.failureCount = 0, 1
+	}
 	if b.elapsed >= timeout && b.failureCount > immediateRetryCount {
 		return b.client.newTimeoutError(cause)
 	}
@@ -183,10 +199,18 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 	defer cancel()
 
 	transferTime := time.Duration(request.Size/slowRate) * time.Second
-	backoff, idle := c.StartBackoff(), c.StartIdleTimer(transferTime)
+	backoff, idle := c.StartRequestBackoff(), c.StartIdleTimer(transferTime)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	var used []*connection
+	var lastUpload atomic.Pointer[time.Time]
+	lastUpload.Store(&time.Time{})
+	if request.Size > minObservedSize {
+		ctx = transport.WithUploadObserver(ctx, func() { lastUpload.Store(new(time.Now())) })
+	}
+	getIdleTime := func() time.Duration {
+		return min(time.Since(c.getLastProgress(used...)), time.Since(*lastUpload.Load()))
+	}
 	for hedgeCount := 0; ; {
 		current := c.acquireConnection()
 		used = slices.Compact(append(used, current))
@@ -201,7 +225,11 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 		})
 		for isRetryDue := false; !isRetryDue; {
 			hedgeDelay := (c.GetHedgeDelay(request.IsWrite) + transferTime/8) << min(hedgeCount, 10)
-			remaining := hedgeDelay - min(time.Since(lastStart), time.Since(c.getLastProgress(used...)))
+			if !lastUpload.Load().IsZero() {
+				// The link is slow, and buffers on the path hide some of its progress.
+				hedgeDelay += min(transferTime, c.config.RetryTimeout/3)
+			}
+			remaining := hedgeDelay - min(time.Since(lastStart), getIdleTime())
 			if remaining <= 0 {
 				remaining = c.reserveHedge()
 			}
@@ -216,7 +244,7 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 			case <-ctx.Done():
 				return zero, context.Cause(ctx)
 			case <-timer.C:
-				if err := idle.Add(step, time.Since(c.getLastProgress(used...)) < step); err != nil {
+				if err := idle.Add(step, getIdleTime() < step); err != nil {
 					return zero, err
 				}
 			case first := <-results:

@@ -61,14 +61,14 @@ func TestPiecesAreSmallUntilTheRateIsMeasured(t *testing.T) {
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
 	MustSucceed(t, client.Append(ctx, "file", data))
 	const otherRequestCount = 4 // open, fstat, fsync and close
-	for rate, expectedCount := range map[int64]uint32{0: 32, 40 * minPieceSize: 8} {
-		client.session.uploadRate.Store(rate)
+	for rate, expectedCount := range map[float64]uint32{0: 32, 40 * minPieceSize: 8} {
+		client.session.pacer = uploadPacer{bytesPerSecond: rate}
 		firstID := client.session.nextID
 		MustSucceed(t, client.AppendInPieces(ctx, "file", data))
 		if count := client.session.nextID - firstID - otherRequestCount; count != expectedCount {
-			t.Errorf("%d writes at rate %d, expected %d", count, rate, expectedCount)
+			t.Errorf("%d writes at rate %g, expected %d", count, rate, expectedCount)
 		}
-		if client.session.uploadRate.Load() == rate {
+		if client.session.pacer.bytesPerSecond == rate {
 			t.Error("the append did not measure the rate")
 		}
 	}

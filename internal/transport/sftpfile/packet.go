@@ -91,6 +91,11 @@ type reply struct {
 // readPacket returns the next packet and its ID, which is the protocol version in a version packet.
 // With an error, it returns the part of the payload that has arrived.
 func readPacket(reader io.Reader) (reply, uint32, error) {
+	return readCountedPacket(reader, func(int) {})
+}
+
+// readCountedPacket is readPacket, and reports the bytes of a file or listing to onReceive as they arrive.
+func readCountedPacket(reader io.Reader, onReceive func(byteCount int)) (reply, uint32, error) {
 	var header [9]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return reply{}, 0, err
@@ -100,7 +105,18 @@ func readPacket(reader io.Reader) (reply, uint32, error) {
 		return reply{}, 0, errMalformedPacket
 	}
 	packet := reply{packetType: header[4], payload: make([]byte, size-5)}
-	byteCount, err := io.ReadFull(reader, packet.payload)
+	const countFieldSize, stepSize = 4, 16 << 10
+	var err error
+	byteCount, reportedCount := 0, countFieldSize
+	for byteCount < len(packet.payload) && err == nil {
+		var stepCount int
+		stepCount, err = io.ReadAtLeast(reader, packet.payload[byteCount:], min(len(packet.payload)-byteCount, stepSize))
+		byteCount += stepCount
+		if byteCount > reportedCount && (packet.packetType == typeData || packet.packetType == typeName) {
+			onReceive(byteCount - reportedCount)
+			reportedCount = byteCount
+		}
+	}
 	packet.payload = packet.payload[:byteCount]
 	return packet, binary.BigEndian.Uint32(header[5:]), err
 }

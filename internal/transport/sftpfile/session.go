@@ -18,8 +18,7 @@ type session struct {
 	onReceive      func(byteCount int)
 	startTime      time.Time
 	lastReceipt    atomic.Int64 // a time.Duration since startTime
-	// uploadRate is a lower bound from the last large write, in bytes per second, and 0 before that.
-	uploadRate atomic.Int64
+	pacer          uploadPacer
 	// hasLeakedHandle is set when a stepwise batch ends early.
 	hasLeakedHandle atomic.Bool
 	activeCount     atomic.Int64 // operations in progress
@@ -81,11 +80,13 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	}
 
 	var err error
+	start := time.Now()
 	for outgoing := s.outgoing; err == nil; {
 		select {
 		case outgoing <- encoded:
 			outgoing = nil
 		case <-c.done:
+			s.pacer.recordExchange(time.Since(start))
 			return c.replies, nil
 		case <-s.lifetime.Done():
 			err = context.Cause(s.lifetime)
@@ -120,7 +121,7 @@ func (s *session) sendBatches(channel io.Writer) {
 
 func (s *session) receiveReplies(channel io.Reader) {
 	for {
-		packet, id, err := readPacket(channel)
+		packet, id, err := readCountedPacket(channel, s.onReceive)
 		if err == nil {
 			s.deliverReply(id, packet)
 			continue
@@ -135,10 +136,6 @@ func (s *session) receiveReplies(channel io.Reader) {
 }
 
 func (s *session) deliverReply(id uint32, packet reply) {
-	switch packet.packetType {
-	case typeData, typeName:
-		s.onReceive(max(0, len(packet.payload)-4)) // without the length or count field
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	waiter, isPending := s.pending[id]

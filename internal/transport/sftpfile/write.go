@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -14,27 +13,6 @@ import (
 )
 
 const appendFlags = openWrite | openAppend | openCreate
-
-const (
-	// The server replies to each write packet, which is how a client sees that a slow upload progresses.
-	// A piece takes about pieceInterval at the measured rate, and has minPieceSize until that is known.
-	pieceInterval = 100 * time.Millisecond
-	minPieceSize  = 4 << 10
-	// minMeasuredSize is the size below which a write's time says little about the rate.
-	minMeasuredSize = 64 << 10
-)
-
-func (s *session) getPieceSize() int {
-	size := s.uploadRate.Load() / int64(time.Second/pieceInterval)
-	return int(min(max(size, minPieceSize), int64(s.packetDataSize)))
-}
-
-// recordUpload measures the rate of a write of byteCount bytes, which began at start and has completed.
-func (s *session) recordUpload(byteCount int, start time.Time) {
-	if byteCount >= minMeasuredSize {
-		s.uploadRate.Store(int64(float64(byteCount) / max(time.Since(start), time.Millisecond).Seconds()))
-	}
-}
 
 // runWithEntrySyncs runs requests, followed in the same batch by the directory syncs for name. The
 // caller checks the replies to its requests before syncErr.
@@ -66,13 +44,31 @@ func (t *Transport) Append(ctx context.Context, name string, data []byte) error 
 // AppendInPieces implements transport.PieceAppender.
 func (t *Transport) AppendInPieces(ctx context.Context, name string, data []byte) error {
 	return t.runWrite(ctx, "append", name, func(s *session) error {
-		start := time.Now()
-		err := t.appendPackets(ctx, s, name, data, s.getPieceSize())
-		if err == nil {
-			s.recordUpload(len(data), start)
-		}
-		return err
+		return s.sendSegments(data, func(segment []byte, _ int64, isLast bool) error {
+			if isLast {
+				return t.appendPackets(ctx, s, name, segment, s.getPieceSize())
+			}
+			return t.appendUnsynced(ctx, s, name, segment)
+		})
 	})
+}
+
+// appendUnsynced appends a segment, which a later appendPackets makes durable.
+func (t *Transport) appendUnsynced(ctx context.Context, s *session, name string, segment []byte) error {
+	var requests batch
+	requests.addOpen(1, t.getServerPath(name), appendFlags)
+	statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	requests.addWrites(1, 0, segment, s.getPieceSize())
+	requests.addClose(1)
+	replies, err := s.runBatch(ctx, requests)
+	if err = getBatchError(requests, replies, err); err != nil {
+		t.entries.removeEntry(name)
+		return err
+	}
+	if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
+		t.entries.removeEntry(name)
+	}
+	return nil
 }
 
 func (t *Transport) appendPackets(ctx context.Context, s *session, name string, data []byte, packetSize int) error {
@@ -102,12 +98,9 @@ func (t *Transport) appendPackets(ctx context.Context, s *session, name string, 
 func (t *Transport) Replace(ctx context.Context, name string, data []byte) error {
 	return t.runWrite(ctx, "replace", name, func(s *session) error {
 		temporaryPath := t.getServerPath(remotepath.NewTemporary(name))
-		var writes, rename, cleanup batch
-		writes.addOpen(1, temporaryPath, openWrite|openCreate|openExclusive)
-		writes.addWrites(1, 0, data, s.getPieceSize())
-		writes.addSyncAndClose()
-		replies, err := s.runBatch(ctx, writes)
-		if err = cmp.Or(err, getFirstError(writes, replies)); err == nil {
+		var rename, cleanup batch
+		err := s.writeNewFile(ctx, temporaryPath, data)
+		if err == nil {
 			rename.addRename(temporaryPath, t.getServerPath(name))
 			err = t.writeDurably(ctx, s, rename, name)
 		}
@@ -121,6 +114,26 @@ func (t *Transport) Replace(ctx context.Context, name string, data []byte) error
 			_, _ = s.runBatch(ctx, cleanup) // A remaining temporary file is omitted from listings.
 		}
 		return err
+	})
+}
+
+// writeNewFile creates and syncs the file serverPath, which must not exist.
+func (s *session) writeNewFile(ctx context.Context, serverPath string, data []byte) error {
+	return s.sendSegments(data, func(segment []byte, offset int64, isLast bool) error {
+		var requests batch
+		if offset == 0 {
+			requests.addOpen(1, serverPath, openWrite|openCreate|openExclusive)
+		} else {
+			requests.addOpen(1, serverPath, openWrite)
+		}
+		requests.addWrites(1, offset, segment, s.getPieceSize())
+		if isLast {
+			requests.addSyncAndClose()
+		} else {
+			requests.addClose(1)
+		}
+		replies, err := s.runBatch(ctx, requests)
+		return cmp.Or(err, getFirstError(requests, replies))
 	})
 }
 

@@ -1,0 +1,96 @@
+package remote
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// initialPartSize applies until a part has been timed, and minTimedPartSize is the least afterwards: the
+	// requests that prove and commit a part take about 2 KB.
+	initialPartSize  = 32 << 10
+	minTimedPartSize = 128 << 10
+	// A part should take minPartDuration plus partRoundTripCount round trips, two of which prove it.
+	minPartDuration    = 400 * time.Millisecond
+	partRoundTripCount = 6
+	// lossDivisor is the ratio of a long transfer's work to the work that a kill may lose.
+	lossDivisor = 50
+
+	// partsPerInterval parts fit between two interruptions, each of which wastes half a part on each lane.
+	partsPerInterval = 8
+	// intervalCount is the number of intervals between interruptions of which the longest counts. So
+	// failures that are independent of an append's size do not shrink the parts further and further.
+	intervalCount = 8
+	// maxShrinkFactor is the ratio of the largest part to the smallest.
+	maxShrinkFactor = 256
+)
+
+// partSizer chooses the size of parts from the rate of the link, and from how many bytes it moves between
+// interruptions. It is safe for concurrent use.
+type partSizer struct {
+	maxSize int
+
+	mutex sync.Mutex
+	// timedSize is 0 until a part has been timed.
+	timedSize int
+	// intervals are the bytes that were sent before each recent interruption, and sentBytes those since.
+	intervals []int64
+	sentBytes int64
+}
+
+// getSize returns the size of the next part.
+func (p *partSizer) getSize() int {
+	limit := p.getInterruptionLimit()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(max(p.timedSize, initialPartSize), limit)
+}
+
+// getInterruptionLimit returns the size up to which an append is rarely interrupted.
+func (p *partSizer) getInterruptionLimit() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.intervals) == 0 {
+		return p.maxSize
+	}
+	limit := min(max(slices.Max(p.intervals), p.sentBytes)/partsPerInterval, int64(p.maxSize))
+	return max(int(limit), p.maxSize/maxShrinkFactor, 1)
+}
+
+// isTooLarge reports whether an interrupted append of size bytes should be split.
+func (p *partSizer) isTooLarge(size int) bool {
+	limit := p.getInterruptionLimit()
+	return limit < p.maxSize && size > 2*limit
+}
+
+// recordDuration notes that a part of size bytes took elapsed, and that the next should take target.
+func (p *partSizer) recordDuration(size int, elapsed, target time.Duration) {
+	scaledSize := float64(size) * target.Seconds() / max(elapsed, time.Microsecond).Seconds()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.timedSize = int(max(min(scaledSize, float64(p.maxSize)), minTimedPartSize))
+}
+
+// recordSuccess notes that an append of length bytes was acknowledged.
+func (p *partSizer) recordSuccess(length int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sentBytes += length
+}
+
+// recordInterruption notes that an append was interrupted after arrivedBytes.
+func (p *partSizer) recordInterruption(arrivedBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.intervals = append(p.intervals, p.sentBytes+arrivedBytes)
+	p.intervals = p.intervals[max(len(p.intervals)-intervalCount, 0):]
+	p.sentBytes = 0
+}
+
+// getPartDuration returns how much work a kill may lose of a transfer that began at startTime.
+func (s *Server) getPartDuration(startTime time.Time) time.Duration {
+	roundTripTime := s.Client.GetTiming().GetRoundTripTime()
+	duration := max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(startTime)/lossDivisor)
+	return min(duration, s.environment.LockTimeout/4)
+}

@@ -1,0 +1,52 @@
+package sftpfile
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvela/bkv/internal/sshtest"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+// listSegmentDurations returns the simulated time of each segment of a write on a new session.
+func listSegmentDurations(t *testing.T, size, bytesPerSecond int) (durations []time.Duration) {
+	const roundTripTime = 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		s := &session{hasPredictableHandles: true}
+		s.pacer.recordExchange(roundTripTime)
+		MustSucceed(t, s.sendSegments(make([]byte, size), func(segment []byte, _ int64, _ bool) error {
+			duration := roundTripTime + time.Duration(len(segment))*time.Second/time.Duration(bytesPerSecond)
+			durations = append(durations, duration)
+			time.Sleep(duration)
+			return nil
+		}))
+	})
+	return durations
+}
+
+func TestSegmentsFollowTheRateOfTheLink(t *testing.T) {
+	if count := len(listSegmentDurations(t, 850_000, 12_500_000)); count != 1 {
+		t.Errorf("an ordinary write has %d segments, expected 1", count)
+	}
+	if count := len(listSegmentDurations(t, 4<<20, 12_500_000)); count > 4 {
+		t.Errorf("a large write on a fast link has %d segments, expected at most 4", count)
+	}
+	if longest := slices.Max(listSegmentDurations(t, 4<<20, 30_000)[1:]); longest > time.Second {
+		t.Errorf("a measured segment on a slow link delays other requests for %s", longest)
+	}
+}
+
+func TestSegmentedWritesStoreTheirData(t *testing.T) {
+	ctx, data := t.Context(), GenerateBytes(1, maxUnsplitSize+1)
+	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
+	MustSucceed(t, client.Replace(ctx, "file", data))
+	client.session.pacer = uploadPacer{}
+	MustSucceed(t, client.AppendInPieces(ctx, "file", data))
+	actual, err := client.Read(ctx, "file", 0, 3*maxUnsplitSize)
+	if err != nil || !bytes.Equal(actual, bytes.Repeat(data, 2)) {
+		t.Errorf("Read = %d bytes, %v; expected two copies of the data", len(actual), err)
+	}
+}
