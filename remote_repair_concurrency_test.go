@@ -61,7 +61,9 @@ func TestSecondLossDuringRepair(t *testing.T) {
 		t.Run(fmt.Sprint("server ", lostIndex), func(t *testing.T) {
 			servers := startRepairRemote(t, 2)
 			lab := servers.pushHistory("lab")
-			operator := servers.openInterrupting(60<<10, func() {
+			// The source must be lost before the repair has read its last batch, which it does ahead of the writes.
+			lossOffsets := []int64{60 << 10, 20 << 10}
+			operator := servers.openInterrupting(lossOffsets[lostIndex], func() {
 				// A rename is atomic, as the loss of a disk is.
 				for _, name := range []string{"format", "lengths", "packs"} {
 					mustSucceed(os.Rename(filepath.Join(servers.roots[lostIndex], name), filepath.Join(t.TempDir(), name)))
