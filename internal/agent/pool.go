@@ -16,6 +16,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
+	"github.com/cuvela/bkv/internal/transport/httpfile"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
 )
@@ -48,6 +49,8 @@ type Pool struct {
 	limits   limits
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
+	// httpCache is not lent: an HTTP connection costs no login.
+	httpCache httpfile.Cache
 
 	mutex       sync.Mutex
 	connections []*connection // oldest first
@@ -71,7 +74,10 @@ func NewPool(storeDirectory string, options transport.Options) *Pool {
 }
 
 // Close closes every connection, without waiting for the servers.
-func (p *Pool) Close() { p.cancel(net.ErrClosed) }
+func (p *Pool) Close() {
+	p.cancel(net.ErrClosed)
+	p.httpCache.Close()
+}
 
 // NewOpener returns an Opener whose transports use the connections of class. Its options must have the
 // credentials that NewPool was given.
@@ -81,8 +87,11 @@ func (p *Pool) NewOpener(class Class) dial.Opener {
 	}
 	return func(location string, options transport.Options) (transport.Transport, error) {
 		opened, err := dial.Open(location, options)
-		if sftpTransport, isSFTP := opened.(*sftpfile.Transport); isSFTP {
-			sftpTransport.SetConnector(connect)
+		switch opened := opened.(type) {
+		case *sftpfile.Transport:
+			opened.SetConnector(connect)
+		case *httpfile.Transport:
+			opened.SetCache(&p.httpCache)
 		}
 		return opened, err
 	}

@@ -66,6 +66,7 @@ func New(location *url.URL, options transport.Options) (*Transport, error) {
 		t.pool.tlsConfig = &tls.Config{ServerName: location.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(1)}
 	}
 	t.pool.address = getAddress(location)
+	t.pool.cacheClient.origin = getOrigin(location)
 	return t, nil
 }
 

@@ -32,6 +32,8 @@ type connection struct {
 	limiter   io.LimitedReader // bounds the response header
 	reader    *bufio.Reader
 	idleSince time.Time
+	// isFromCache is set if an earlier transport opened the connection.
+	isFromCache bool
 }
 
 // isUsable reports whether an idle connection is recent, or has not been closed by the server.
@@ -55,36 +57,50 @@ type pool struct {
 
 	firstConnection sync.Once
 
-	mutex    sync.Mutex
-	idle     []*connection
-	open     map[*connection]struct{}
-	isClosed bool
+	mutex       sync.Mutex
+	idle        []*connection
+	open        map[*connection]struct{}
+	isClosed    bool
+	cacheClient cacheClient
 }
 
 func (p *pool) acquireConnection(ctx context.Context) (*connection, error) {
 	for {
-		p.mutex.Lock()
-		if len(p.idle) == 0 {
-			p.mutex.Unlock()
+		c := p.takeIdleConnection()
+		if c == nil {
 			return p.openConnection(ctx)
 		}
-		c := p.idle[len(p.idle)-1]
-		p.idle = p.idle[:len(p.idle)-1]
-		p.mutex.Unlock()
 		if c.isUsable() {
+			p.reportConnection()
 			return c, nil
 		}
 		p.releaseConnection(c, false)
 	}
 }
 
+// takeIdleConnection returns a connection of this pool or of its cache, or nil.
+func (p *pool) takeIdleConnection() (c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) > 0 {
+		c, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+	} else if !p.isClosed {
+		if c = p.cacheClient.takeConnection(); c != nil {
+			p.open[c] = struct{}{}
+		}
+	}
+	return c
+}
+
+// reportConnection counts only the first connection as a sign: the kernel accepts them for a server that hangs, too.
+func (p *pool) reportConnection() { p.firstConnection.Do(func() { p.onReceive(0) }) }
+
 func (p *pool) openConnection(ctx context.Context) (*connection, error) {
 	socket, err := tcp.Dial(ctx, p.address)
 	if err != nil {
 		return nil, err
 	}
-	// Only the first connection is a sign: the kernel accepts them for a server that hangs, too.
-	p.firstConnection.Do(func() { p.onReceive(0) })
+	p.reportConnection()
 	c := &connection{socket: socket, stream: socket}
 	p.mutex.Lock()
 	isClosed := p.isClosed
@@ -127,6 +143,7 @@ func (p *pool) releaseConnection(c *connection, isReusable bool) {
 	isReusable = isReusable && !p.isClosed && len(p.idle) < maxIdleConnections
 	if isReusable {
 		c.idleSince = time.Now()
+		p.cacheClient.isConfirmed = p.cacheClient.isConfirmed || c.isFromCache
 		p.idle = append(p.idle, c)
 	} else {
 		delete(p.open, c)
@@ -140,6 +157,10 @@ func (p *pool) releaseConnection(c *connection, isReusable bool) {
 func (p *pool) closeConnections() {
 	p.mutex.Lock()
 	open := p.open
+	for _, c := range p.idle {
+		delete(open, c)
+	}
+	p.cacheClient.returnConnections(p.idle)
 	p.open, p.idle, p.isClosed = nil, nil, true
 	p.mutex.Unlock()
 	for c := range open {

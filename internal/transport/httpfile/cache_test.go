@@ -1,0 +1,68 @@
+package httpfile
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/httpwire"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+func TestCachedConnectionsAreReusedUntilOneStalls(t *testing.T) {
+	const connectionCount = 4
+	var (
+		cache         Cache
+		firstRequests sync.WaitGroup
+		oldAddresses  sync.Map
+	)
+	defer cache.Close()
+	firstRequests.Add(connectionCount)
+	_, server := mustServe(t, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(httpwire.ProtocolHeader, httpwire.ProtocolVersion)
+		_, isOld := oldAddresses.Load(request.RemoteAddr)
+		switch path := request.URL.Path; {
+		case path == "/first":
+			oldAddresses.Store(request.RemoteAddr, true)
+			firstRequests.Done()
+			firstRequests.Wait()
+		case path == "/stall":
+			<-request.Context().Done()
+		case isOld != (path == "/old"):
+			t.Errorf("the request for %s used a cached connection: %t", path, isOld)
+		}
+	})
+	openClient := func() *Transport {
+		client := mustOpen(t, server.URL, transport.Options{})
+		client.SetCache(&cache)
+		return client
+	}
+
+	client := openClient()
+	var requests sync.WaitGroup
+	for range connectionCount {
+		requests.Go(func() {
+			if err := client.Mkdir(t.Context(), "first"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	requests.Wait()
+	client.Close()
+
+	client = openClient()
+	MustSucceed(t, client.Mkdir(t.Context(), "old"))
+	client.Close()
+
+	client = openClient()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*trialDuration)
+	defer cancel()
+	ExpectError(t, client.Mkdir(ctx, "stall"), context.DeadlineExceeded)
+	MustSucceed(t, client.Mkdir(t.Context(), "new"))
+	client.Close()
+	if count := len(cache.connections[server.URL]); count != 1 {
+		t.Errorf("the cache has %d connections, expected only the new one", count)
+	}
+}
