@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// commitPollInterval is how often the current branch is checked for a new commit.
-	commitPollInterval = 500 * time.Millisecond
+	// commitPollInterval bounds the delay for a commit that causes no notification, such as another
+	// host's on a network file system.
+	commitPollInterval = time.Second
 	// firstRetryDelay doubles with each consecutive failure, up to the interval.
 	firstRetryDelay = time.Second
 )
@@ -44,6 +45,8 @@ type watcher struct {
 	hasSynced    bool // at least once
 	// isRejected is set while no server accepts the credentials. A new commit does not start a sync then.
 	isRejected bool
+	// storeChanges is the result of watchStoreChanges.
+	storeChanges <-chan struct{}
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -83,6 +86,9 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		return err
 	}
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
+	if w.storeChanges, err = watchStoreChanges(ctx, w.repository.Directory()); err != nil {
+		w.logger.Warn("warning", "detail", "a commit may wait for a second, as file notifications fail: "+err.Error())
+	}
 	defer w.startBackgroundTasks(ctx)()
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
@@ -129,11 +135,17 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 
 // waitForCommit returns after delay, or once the current branch is no longer head.
 func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Duration) {
-	deadline := time.Now().Add(delay)
-	for sleep(ctx, min(time.Until(deadline), commitPollInterval)) == nil {
-		current, err := w.repository.GetCurrentBranch()
-		hasNewCommit := err == nil && current != head
-		if (hasNewCommit && !w.isRejected) || !time.Now().Before(deadline) {
+	timeout := time.After(delay)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timeout:
+			return
+		case <-w.storeChanges:
+		case <-time.After(commitPollInterval):
+		}
+		if current, err := w.repository.GetCurrentBranch(); err == nil && current != head && !w.isRejected {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
-// watchProcess is a running `bkv sync --watch --json`.
+// watchProcess is a running `bkv sync --watch --json` or `bkv agent --json`.
 type watchProcess struct {
 	t       *testing.T
 	command *exec.Cmd
@@ -28,8 +29,11 @@ type watchEvent struct {
 }
 
 func (s *testShell) startWatchProcess(directory string, interval time.Duration) *watchProcess {
-	script := fmt.Sprintf("ulimit -c 0; exec bkv -C %s sync --watch --json --interval %s", directory, interval)
-	command := exec.CommandContext(s.Context(), "sh", "-c", script)
+	return s.startLoggingProcess(fmt.Sprintf("-C %s sync --watch --interval %s", directory, interval))
+}
+
+func (s *testShell) startLoggingProcess(arguments string) *watchProcess {
+	command := exec.CommandContext(s.Context(), "sh", "-c", "ulimit -c 0; exec bkv --json "+arguments)
 	command.Dir = s.directory
 	command.Env = append(os.Environ(), s.environment...)
 	stdout, err := command.StdoutPipe()
@@ -43,15 +47,15 @@ func (s *testShell) startWatchProcess(directory string, interval time.Duration) 
 	return &watchProcess{t: s.T, command: command, events: json.NewDecoder(stdout)}
 }
 
-// readEvent returns the next event with the given message.
-func (p *watchProcess) readEvent(message string) watchEvent {
+// readEvent returns the next event with one of messages.
+func (p *watchProcess) readEvent(messages ...string) watchEvent {
 	p.t.Helper()
 	for {
 		var event watchEvent
 		if err := p.events.Decode(&event); err != nil {
-			p.t.Fatalf("wait for %q: %v", message, err)
+			p.t.Fatalf("wait for %q: %v", messages, err)
 		}
-		if event.Msg == message {
+		if slices.Contains(messages, event.Msg) {
 			return event
 		}
 	}

@@ -100,6 +100,14 @@ func TestAgentAndEncryptedKey(t *testing.T) {
 	t.Setenv("SSH_AUTH_SOCK", listener.Addr().String())
 	MustSucceed(t, f.connectTo(f.target, encryptedOptions))
 	MustSucceed(t, f.connectTo(f.target, transport.Options{}))
+
+	_, err = sshtest.WriteKey(filepath.Join(f.sshDirectory, "id_ed25519"))
+	MustSucceed(t, err)
+	identityWithAgent := f.getIdentity()
+	t.Setenv("SSH_AUTH_SOCK", "")
+	if f.getIdentity() == identityWithAgent {
+		t.Error("the identity does not depend on the keys of ssh-agent")
+	}
 }
 
 func TestHostKeysAreStrict(t *testing.T) {
