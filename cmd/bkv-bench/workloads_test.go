@@ -68,6 +68,12 @@ func TestHistoryOverSFTPWithConnectionFaults(t *testing.T) {
 	mustRunBench(t, shortHistory+flags, "violations=0", "\nconnection ")
 }
 
+func TestHistoryWithKilledAndPausedAgents(t *testing.T) {
+	t.Parallel()
+	sshtest.MustStart(t, sshtest.Config{}) // Skips the test without sshd.
+	mustRunBench(t, shortHistory+"--duration 3s --sftp --agents --phases load,drain,audit", "violations=0", "\nagent ")
+}
+
 func TestHistoryHealsWithoutRepair(t *testing.T) {
 	t.Parallel()
 	mustRunBench(t, shortHistory+"--duration 8s --disk-loss --self-heal --phases load,heal,audit",

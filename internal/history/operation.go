@@ -43,6 +43,8 @@ const (
 	KindOutage Kind = "outage"
 	// KindConnection is a fault of one connection to a server.
 	KindConnection Kind = "connection"
+	// KindAgent is a client's "bkv agent" that was killed or paused. It excuses nothing.
+	KindAgent Kind = "agent"
 	// KindEmptyDisk and KindOldDisk run from a server's data loss to the end of its repair or maintenance.
 	KindEmptyDisk Kind = "empty-disk"
 	KindOldDisk   Kind = "old-disk"

@@ -45,7 +45,7 @@ func printOutcomes(output io.Writer, operations []*Operation) {
 		}
 		if operation.End.IsZero() {
 			counts[operation.Kind]["unfinished"]++
-		} else if operation.ExitCode != exitKilled && operation.Kind != KindConnection {
+		} else if operation.ExitCode != exitKilled && operation.Kind != KindConnection && operation.Kind != KindAgent {
 			counts[operation.Kind][fmt.Sprint("exit", operation.ExitCode)]++
 		}
 	}

@@ -29,7 +29,7 @@ type Options struct {
 	KillRate, PauseRate       float64
 	DiskLoss, BitRot          bool
 	SelfHeal                  bool
-	SFTP                      bool
+	SFTP, Agents              bool
 	ConnectionFaultRate       float64
 	OldBKVPath                string
 	Link                      bench.Link
@@ -56,6 +56,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
 	flags.BoolVar(&o.SFTP, "sftp", false, "use OpenSSH servers, behind proxies that inject connection faults")
+	flags.BoolVar(&o.Agents, "agents", false, `run "bkv agent" for each client, and kill and pause it during the load`)
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
 		"with --sftp, fraction of TCP segments at which a connection is reset, half-closed, held or black-holed")
 	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of release c79c3ca, for half of the clients")
@@ -93,6 +94,8 @@ func (o *Options) validate() error {
 		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:
 		return errors.New("--self-heal requires --disk-loss or --bit-rot")
+	case o.Agents && !o.SFTP && len(o.URLs) == 0:
+		return errors.New("--agents requires --sftp or --urls, because an agent keeps only SSH connections")
 	case o.SFTP && len(o.URLs) > 0:
 		return errors.New("--sftp starts servers, and cannot be applied with --urls")
 	case len(o.URLs) > 0 && o.OutputPath == "":

@@ -25,6 +25,7 @@ type recorder struct {
 	allServers  []int
 	servers     []server // empty with external servers
 	clients     []*client
+	agents      []*agent
 	// runID distinguishes the names of this run from those of earlier runs with the same Name.
 	runID     string
 	nameCount atomic.Int64
@@ -112,6 +113,9 @@ func (r *recorder) runLoad(ctx context.Context) error {
 	deadline := time.Now().Add(r.Duration)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.injectServerFaults(groupContext, deadline) })
+	for _, agent := range r.agents {
+		group.Go(func() error { return agent.injectFaults(groupContext, deadline) })
+	}
 	for _, client := range r.clients {
 		group.Go(func() error {
 			client.receivesSignals = true
@@ -181,7 +185,13 @@ func (r *recorder) openClients(ctx context.Context) error {
 			return err
 		}
 	}
-	return bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error { return r.clients[index].open(ctx) })
+	err := bench.RunParallel(ctx, len(r.clients), len(r.clients), func(ctx context.Context, index int) error {
+		return r.clients[index].open(ctx)
+	})
+	if err == nil && r.Agents {
+		r.startAgents(ctx)
+	}
+	return err
 }
 
 // createSharedBranch saves the root commit, unless another machine already has.

@@ -1,0 +1,72 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
+)
+
+// agent is the "bkv agent" of one client's repository. Its methods must not be called concurrently.
+type agent struct {
+	// client has the repository's directory, but a name and a random source of its own.
+	*client
+	lifetime context.Context
+	process  *bench.Process
+}
+
+// startAgents runs an agent for each client whose build has one, until the end of the run.
+func (r *recorder) startAgents(ctx context.Context) {
+	for _, owner := range r.clients {
+		if owner.isLegacy {
+			continue
+		}
+		a := &agent{client: r.newClient(r.RepositoryDirectory, owner.name+"-agent"), lifetime: ctx}
+		a.Directory = owner.Directory
+		a.startProcess()
+		r.environment.AddCleanup(func() { a.process.Stop() })
+		r.agents = append(r.agents, a)
+	}
+}
+
+func (a *agent) startProcess() { a.process = bench.StartProcess(a.NewCommand(a.lifetime, "agent")) }
+
+func (a *agent) checkRunning() error {
+	if a.process.HasExited() {
+		result := a.process.Wait()
+		return fmt.Errorf("%s has exited by itself, with code %d: %s", a.name, result.ExitCode, result.Stderr)
+	}
+	return nil
+}
+
+// injectFaults kills and pauses the agent at random until deadline, and leaves it running.
+func (a *agent) injectFaults(ctx context.Context, deadline time.Time) error {
+	for {
+		err := errors.Join(a.sleepRandomly(ctx, 2*a.LockTimeout), a.checkRunning())
+		if err != nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := a.injectFault(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// injectFault kills the agent for a while, or pauses it. Most pauses exceed the lock timeout, so that the
+// agent then forwards the writes of a push that has ended, or has been rolled back.
+func (a *agent) injectFault(ctx context.Context) error {
+	fault := &history.Operation{Kind: history.KindAgent}
+	a.begin(fault)
+	defer a.endFault(fault)
+	if a.random.IntN(2) == 0 {
+		fault.Fault = history.FaultPaused
+		return errors.Join(a.process.Pause(), a.sleepRandomly(ctx, 3*a.LockTimeout/2), a.process.Resume())
+	}
+	fault.Fault = history.FaultKilled
+	a.process.Stop()
+	defer a.startProcess()
+	return a.sleepRandomly(ctx, a.LockTimeout/4)
+}
