@@ -46,7 +46,7 @@ func (l *lease) Write(data []byte) (writtenCount int, _ error) {
 		byteCount, err := l.connection.channel.Write(chunk)
 		writtenCount += byteCount
 		if err != nil {
-			return writtenCount, err
+			return writtenCount, cmp.Or(context.Cause(l.connection.lifetime), err)
 		}
 	}
 	return writtenCount, nil

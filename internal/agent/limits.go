@@ -23,7 +23,9 @@ type limits struct {
 	stallTimeout time.Duration
 	// drainTimeout is how long an idle connection may wait for a reply and still be reused.
 	drainTimeout time.Duration
-	// idleTimeout closes a connection that is not leased, or that gets no response to a pending request.
+	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
+	requestTimeout time.Duration
+	// idleTimeout closes a connection that is not leased.
 	idleTimeout time.Duration
 	// maxAge bounds the use of a withdrawn key. Connections retire at a random 1/2 to 5/6 of it.
 	maxAge time.Duration
@@ -41,6 +43,7 @@ func getDefaultLimits() limits {
 		keepaliveInterval: 20 * time.Second,
 		stallTimeout:      500 * time.Millisecond,
 		drainTimeout:      4 * time.Second,
+		requestTimeout:    5 * time.Minute,
 		idleTimeout:       5 * time.Minute,
 		maxAge:            30 * time.Minute,
 		renewalMargin:     time.Minute,
@@ -77,8 +80,8 @@ func (c *connection) enforceLimits(client ssh.Conn) {
 func (c *connection) checkLimits() error {
 	limits, isBusy := c.pool.limits, !c.tracker.IsReusable()
 	ageLimit, responseTimeout := c.retirementAge, 2*limits.keepaliveInterval
-	if isBusy { // Package reliable decides when a request has failed.
-		ageLimit, responseTimeout = limits.maxAge, limits.idleTimeout
+	if isBusy {
+		ageLimit, responseTimeout = limits.maxAge, limits.requestTimeout
 	}
 	idleTime := getElapsedTime(c.lastLeaseChange)
 	switch {

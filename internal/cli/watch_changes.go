@@ -26,7 +26,7 @@ func watchStoreChanges(ctx context.Context, directory string) (<-chan struct{}, 
 		for {
 			select {
 			case <-notifier.Events:
-			case <-notifier.Errors: // Events may have been lost.
+			case <-notifier.Errors: //nolint:errcheck // Events may have been lost, so any error counts as a change.
 			case <-ctx.Done():
 				return
 			}
