@@ -108,10 +108,11 @@ func TestStormAlternatesProgramsOverOpenSSH(t *testing.T) {
 func TestWarmStormRunsAnAgentInEachRepository(t *testing.T) {
 	log := filepath.Join(t.TempDir(), "agents")
 	wrapper := writeBKVWrapper(t, `*\ agent*`, `[ "$4" = --help ] || { echo "$2" >> '`+log+`'; exec sleep 600; }`)
+	baseline := writeBKVWrapper(t, `*\ agent*`, "exit 2")
 	t.Parallel()
 	skipWithoutSSHD(t)
-	mustRunBench(t, smallSSHStorm+"--warm --git --bkv "+wrapper+" --baseline "+getBKVPath(),
-		"baseline: "+getBKVPath()+" has no agent command")
+	mustRunBench(t, smallSSHStorm+"--warm --git --bkv "+wrapper+" --baseline "+baseline,
+		"baseline: "+baseline+" has no agent command")
 	content, err := os.ReadFile(log)
 	repositories := slices.Compact(slices.Sorted(strings.Lines(string(content))))
 	if err != nil || len(repositories) != 4 {
