@@ -60,8 +60,10 @@ func addServerCPUTime(samples []Sample, seconds float64) {
 
 // phaseSummary aggregates the samples of one phase of one round.
 type phaseSummary struct {
-	total   Sample
-	seconds []float64 // of the processes that neither failed nor got a signal
+	total Sample
+	// seconds omits the processes that got a signal. It includes those that failed, since a build
+	// would otherwise improve its percentiles by giving up.
+	seconds []float64
 
 	failureCount, partialCount, falsePartialCount int
 	signalCount, connectionFaultCount             int
@@ -69,12 +71,12 @@ type phaseSummary struct {
 
 func summarizePhase(samples []Sample) (summary phaseSummary) {
 	for _, sample := range samples {
-		switch {
-		case sample.Error != "":
+		if sample.Error != "" {
 			summary.failureCount++
-		case sample.Fault == signalKilled || sample.Fault == signalPaused:
+		}
+		if sample.Fault == signalKilled || sample.Fault == signalPaused {
 			summary.signalCount++
-		default:
+		} else {
 			summary.seconds = append(summary.seconds, sample.Seconds)
 		}
 		if sample.Fault == connectionReset || sample.Fault == connectionBlackHoled {
