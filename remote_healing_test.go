@@ -331,3 +331,26 @@ func TestPushWritesAgainWhatAReadFoundCorrupt(t *testing.T) {
 		t.Error("the first server alone has other values")
 	}
 }
+
+func TestCommitsAfterAnAcceptedLostValueGetTwoCopies(t *testing.T) {
+	servers := startRepairRemote(t, 2)
+	ctx, lab := t.Context(), servers.pushHistory("lab")
+	expected, operator := readAllValues(t, lab, "main"), servers.cloneLazily()
+	damageValue(t, servers.globFiles(0, "packs/*.data"), expected["labbase/7"])
+	servers.replaceDisk(1, "")
+
+	expectRepair(t, operator, RepairOptions{}, ErrCorrupt)
+	expectRepair(t, operator, RepairOptions{AcceptLoss: true}, nil)
+	if again := expectRepair(t, operator, RepairOptions{}, nil); again.DataBytes > 0 {
+		t.Errorf("a further repair sent %d bytes, expected none", again.DataBytes)
+	}
+	commitRandomValues(t, operator, "later", 1, 10)
+	expectPush(t, operator, PushSaved, nil)
+	servers.servers[0].Close()
+	for key, value := range expected {
+		actual, err := operator.Get(ctx, "main", key)
+		if isLost := key == "labbase/7"; errors.Is(err, ErrUnreachable) != isLost || (!isLost && string(actual) != value) {
+			t.Errorf("get %s from the second server = %v, expected only the lost value to fail", key, err)
+		}
+	}
+}

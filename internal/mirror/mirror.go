@@ -7,13 +7,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // Config describes a session.
@@ -138,7 +138,7 @@ func (s *Session) runOn(ctx context.Context, members []*member, step func(contex
 	for _, m := range members {
 		group.Go(func() {
 			err := s.runMonitored(ctx, m, step)
-			if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, failure.ErrCorrupt) && !m.GetFormat().IsZero() {
+			if errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, failure.ErrCorrupt) && !m.GetFormat().IsZero() {
 				err = &remote.LossError{Cause: err, IsEvident: true} // its disk was replaced during the step
 			}
 			m.setError(err)

@@ -136,7 +136,7 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 			}
 		}
 		err := source.server.CheckSlices(ctx, selected, func(index int, checked *remote.CheckedSlice) (err error) {
-			items[index].records, err = c.step.completeRecords(ctx, checked)
+			items[index].records, err = c.step.completeRecords(ctx, source, checked)
 			return err
 		})
 		if err != nil {
@@ -153,22 +153,35 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 	return err
 }
 
-// completeRecords returns the records of checked, with intact copies from a server or from the clone in
-// place of the corrupt ones. It returns nil if some object has no intact copy.
-func (s *step) completeRecords(ctx context.Context, checked *remote.CheckedSlice) ([]remote.ObjectRecord, error) {
+// completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
+// the clone in place of the corrupt ones. It returns nil if some object has no intact copy, unless that
+// loss has been accepted.
+func (s *step) completeRecords(ctx context.Context, r *replica, checked *remote.CheckedSlice,
+) ([]remote.ObjectRecord, error) {
 	if !checked.IsListed {
 		return nil, nil
 	}
-	err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt())
-	for index := 0; index < len(checked.Records) && err == nil; index++ {
-		if next := &checked.Records[index]; next.Record == nil {
-			next.Record, err = s.local.Store.AppendRecord(nil, next.Hash)
+	if err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt()); err != nil && !remote.IsUnavailable(err) {
+		return nil, err
+	}
+	for index, next := range checked.Records {
+		if next.Record != nil {
+			continue
+		}
+		record, err := s.local.Store.AppendRecord(nil, next.Hash)
+		if err == nil {
+			checked.Records[index].Record = record
+		} else if !remote.IsUnavailable(err) {
+			return nil, err
 		}
 	}
-	if remote.IsUnavailable(err) {
-		return nil, nil
+	switch {
+	case len(checked.ListCorrupt()) == 0:
+		return checked.Records, nil
+	case s.isLossAccepted:
+		return dropLostObjects(ctx, r, checked)
 	}
-	return checked.Records, err
+	return nil, nil
 }
 
 func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {

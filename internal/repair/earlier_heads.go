@@ -13,7 +13,7 @@ import (
 // restoreEarlierHeads restores the heads that no server's refs show any more. While a server is intact it
 // has every saved head (I8), so maintenance looks for them only if both have lost data.
 func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
-	if !s.isCommand && s.hadIntactServer {
+	if s.isLossAccepted || (!s.isCommand && s.hadIntactServer) {
 		return nil
 	}
 	var candidates []candidate

@@ -69,12 +69,65 @@ func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
 	return len(slices.DeleteFunc(heads, isHeld)) == 0 && !slices.ContainsFunc(missing, isHeld), err
 }
 
-// acceptLoss gives up problems. Each ref whose head r lacks moves back to an earlier one.
-func (s *step) acceptLoss(ctx context.Context, r *replica, problems []remote.Problem) error {
+// acceptLoss follows a step that has left problems. Each ref whose head is lost moves back to an earlier
+// one. The step then runs again, and copies slices without their lost objects, so that the commits after
+// them get two copies.
+func (s *step) acceptLoss(ctx context.Context) error {
+	for _, r := range s.replicas {
+		for _, head := range r.listLostHeads() {
+			if r.peer == nil || r.peer.tables.Refs[head.Name].Head != head.Commit {
+				r.server.Warnf("given up: commit %s of %s", head.Commit, head.Name)
+				s.result.Superseded = append(s.result.Superseded, head)
+			}
+		}
+		if err := s.moveRefsBack(ctx, r); err != nil {
+			return fmt.Errorf("repair %s: %w", r.server.URL, err)
+		}
+	}
+	s.isLossAccepted = true
+	return s.runWithRestarts(ctx)
+}
+
+// dropProblems gives up what r still lacks.
+func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.Problem) error {
 	for _, problem := range problems {
 		r.server.Warnf("given up: %s", problem.Message)
 	}
 	s.result.Superseded = append(s.result.Superseded, r.listLostHeads()...)
+	clear(r.lostHeads)
+	r.scrub.Missing, r.scrub.HasMoreMissing = nil, false
+	return r.writeScrubCursor(ctx)
+}
+
+// dropLostObjects returns the records of checked, a slice of r, without those of which no copy is left.
+// It returns nil if one of those is a commit, as the slice would then not hold it.
+func dropLostObjects(ctx context.Context, r *replica, checked *remote.CheckedSlice) ([]remote.ObjectRecord, error) {
+	headers, err := r.server.ReadHeaders(ctx, []lengthlog.Slice{checked.Slice})
+	if err != nil || headers[0] == nil {
+		return nil, err
+	}
+	var records []remote.ObjectRecord
+	var commitLength int64
+	for _, next := range checked.Records {
+		if next.Record == nil {
+			continue
+		}
+		records = append(records, next)
+		if pack.GetRecordKind(next.Record) == object.KindCommit {
+			commitLength += int64(len(next.Record))
+		}
+	}
+	if commitLength != headers[0].CommitLength || len(records) == 0 {
+		return nil, nil
+	}
+	for _, hash := range checked.ListCorrupt() {
+		r.server.Warnf("given up: object %s", hash)
+	}
+	return records, nil
+}
+
+// moveRefsBack moves each ref whose head r lacks to its newest readable head.
+func (s *step) moveRefsBack(ctx context.Context, r *replica) error {
 	updates := map[string]lengthlog.Update{}
 	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
 		ref := r.tables.Refs[name]
@@ -92,12 +145,8 @@ func (s *step) acceptLoss(ctx context.Context, r *replica, problems []remote.Pro
 			updates[name] = lengthlog.Update{Name: name, Expected: ref.Token, Head: earlier.Head, Slice: earlier.Slice}
 		}
 	}
-	if _, err := r.moveRefs(ctx, updates, lossAuthor); err != nil {
-		return err
-	}
-	clear(r.lostHeads)
-	r.scrub.Missing, r.scrub.HasMoreMissing = nil, false
-	return r.writeScrubCursor(ctx)
+	_, err := r.moveRefs(ctx, updates, lossAuthor)
+	return err
 }
 
 // findReadableHead returns the newest of the last maxBatchCount heads of the ref name that r still holds.

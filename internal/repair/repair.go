@@ -10,13 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // maxAttemptCount bounds the restarts of Run after a further loss, or after another client's epoch.
@@ -81,6 +81,7 @@ func (r *Result) getReport(url string) *ServerRepair {
 // RunStep runs one step as maintenance, and reports whether it stopped with a server still lacking data
 // that a further step can supply. It admits no empty directory, and restores no server without a mirror.
 func RunStep(ctx context.Context, session *mirror.Session, options Options) (hasMore bool, err error) {
+	defer beginRepair(session)()
 	s := newStep(session, Options{Duration: options.Duration, Tracked: options.Tracked})
 	err = s.runWithRestarts(ctx)
 	if errors.Is(err, errOutOfTime) {
@@ -94,22 +95,37 @@ func RunStep(ctx context.Context, session *mirror.Session, options Options) (has
 // remain, and failure.ErrPartial if one server of a pair was unreachable.
 func Run(ctx context.Context, session *mirror.Session, options Options) (Result, error) {
 	options.Duration = 0
+	defer beginRepair(session)()
 	s := newStep(session, options)
 	s.isCommand = true
-	if err := s.runWithRestarts(ctx); err != nil {
+	err := s.runWithRestarts(ctx)
+	if err == nil && options.AcceptsLoss && len(s.result.Problems) > 0 {
+		err = s.acceptLoss(ctx)
+	}
+	if err != nil {
 		return s.result, err
 	}
 	return s.result, s.getOutcome()
 }
 
+// beginRepair calls BeginRepair on each server of session.
+func beginRepair(session *mirror.Session) (end func()) {
+	var ends []func()
+	for _, server := range session.ListServers() {
+		ends = append(ends, server.BeginRepair())
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
 // runWithRestarts runs the step again whenever the state that it has read turns out to be outdated.
 func (s *step) runWithRestarts(ctx context.Context) error {
-	for _, server := range s.session.ListServers() {
-		defer server.BeginRepair()()
-	}
 	for attemptCount := 1; ; attemptCount++ {
 		err := s.run(ctx)
-		isOutdated := remote.IsLoss(err) || errors.Is(err, fs.ErrNotExist) || remote.IsPackLost(err)
+		isOutdated := remote.IsLoss(err) || errors.Is(err, reliable.ErrAbsentOnServer) || remote.IsPackLost(err)
 		if !isOutdated || errors.Is(err, errNoIntactPeer) || attemptCount == maxAttemptCount {
 			return err
 		}

@@ -51,7 +51,7 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	contents := make([][]remote.ObjectRecord, len(originals))
 	err := r.server.CheckSlices(ctx, originals, func(index int, checked *remote.CheckedSlice) (err error) {
 		if !checked.IsShort {
-			contents[index], err = s.completeRecords(ctx, checked)
+			contents[index], err = s.completeRecords(ctx, r, checked)
 		}
 		return err
 	})

@@ -16,7 +16,9 @@ type step struct {
 	options Options
 	// isCommand is set by Run.
 	isCommand bool
-	budget    budget
+	// isLossAccepted is set by acceptLoss.
+	isLossAccepted bool
+	budget         budget
 	// local is the clone, with a reader that downloads from either server.
 	local   remote.Local
 	servers []mirror.LoadedServer
@@ -108,8 +110,8 @@ func (s *step) returnToService(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
-	if s.options.AcceptsLoss && len(problems) > 0 {
-		if err := s.acceptLoss(ctx, r, problems); err != nil {
+	if s.isLossAccepted && len(problems) > 0 {
+		if err := s.dropProblems(ctx, r, problems); err != nil {
 			return err
 		}
 		problems = nil

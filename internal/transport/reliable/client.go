@@ -15,6 +15,9 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
+// ErrAbsentOnServer accompanies each fs.ErrNotExist of a request, which distinguishes it from that of a local file.
+var ErrAbsentOnServer = errors.New("the path does not exist on the server")
+
 // Config holds the parameters of a Client.
 type Config struct {
 	// Dial opens the underlying transport, which must call onReceive as transport.Options describes.

@@ -3,9 +3,11 @@ package reliable
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -155,6 +157,9 @@ func (c *Client) UseTransport(ctx context.Context, send func(transport.Transport
 	used := c.acquireConnection()
 	err := send(used.transport)
 	c.releaseConnection(ctx, used, err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return failure.Errorf(ErrAbsentOnServer, "%w", err)
+	}
 	return err
 }
 
