@@ -17,6 +17,8 @@ const (
 	chunkSize = 64 << 10
 	// maxDiscardedBytes bounds the replies to an ended lease, beyond which a new login is cheaper.
 	maxDiscardedBytes = 64 << 10
+	// maxIdleCount, for each poolKey, bounds what a burst of concurrent commands leaves open on a server.
+	maxIdleCount = 4
 )
 
 // connection is one SSH connection with one SFTP channel.
@@ -132,6 +134,10 @@ func (c *connection) attachLease(l *lease) {
 		defer c.pool.mutex.Unlock()
 		c.lease, c.lastLeaseChange = nil, time.Now()
 		c.checkReusability()
+		isLeased := func(other *connection) bool { return other.lease != nil }
+		if c.isReady() && len(slices.DeleteFunc(c.pool.listConnections(c.key), isLeased)) > maxIdleCount {
+			c.closeWithError(errors.New("the pool has enough idle connections"))
+		}
 	})
 }
 

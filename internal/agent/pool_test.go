@@ -37,6 +37,22 @@ func TestOnlyOneConnectionOfTheAgentOutlastsTheIdleTimeout(t *testing.T) {
 	f.expectLoginCount(3)
 }
 
+func TestIdleConnectionsAreBounded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	pool := f.newPool(f.proxy.GetOptions())
+	transports := make([]transport.Transport, maxIdleCount+2)
+	for index := range transports {
+		transports[index] = f.openTransport(pool, Foreground)
+		_, err := transports[index].Stat(t.Context(), ".")
+		MustSucceed(t, err)
+	}
+	for _, opened := range transports {
+		opened.Close()
+	}
+	f.waitUntilIdle(pool, maxIdleCount)
+}
+
 func TestStalledConnectionIsReplacedByANewLogin(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
