@@ -77,6 +77,15 @@ func (r *record) addTag() {
 	r.add("list tags", Operation{Kind: KindList, Servers: server0, ListsTags: true, Received: tagged})
 }
 
+// listRecoveredHead lists commit as a recovered head of main, after a data loss if hasLoss is set.
+func (r *record) listRecoveredHead(commit string, hasLoss bool) {
+	if hasLoss {
+		r.add("loss", Operation{Kind: KindOldDisk, Servers: server0})
+	}
+	recovered := Head{"recovered/main-" + commit, commit}
+	r.add("list recovered", Operation{Kind: KindList, Servers: server0, Received: append(onMain("c"), recovered)})
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -210,6 +219,8 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"refusal without cause", PromiseRefusal, func(r *record) { r.get("push root").ExitCode = exitRefused }},
 		{"refused head published", PromiseRefusal, func(r *record) { r.get("list a").Received = []Head{{"main", "a"}, {"side", "b"}} }},
 		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
+		{"head recovered without a loss", PromiseRefusal, func(r *record) { r.listRecoveredHead("c", false) }},
+		{"unsent head recovered", PromiseRefusal, func(r *record) { r.listRecoveredHead("x", true) }},
 		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
 		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
 		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
@@ -255,6 +266,7 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.get("list a").Received = onMain("root")
 			r.addDiskLoss(KindOldDisk, "list a")
 		}},
+		{"lost head is recovered", Options{}, func(r *record) { r.listRecoveredHead("c", true) }},
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().Legacy = true }},
 		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},

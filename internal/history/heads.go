@@ -1,9 +1,11 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 )
 
 // checkSavedHeads requires that each read, pull and sync contains every head saved before its start.
@@ -95,7 +97,7 @@ func (c *checker) checkProvenance() {
 		}
 		unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), merges)
 		wasSent := false
-		for _, submission := range c.submissions[head.Branch] {
+		for _, submission := range c.submissions[c.getSourceBranch(head, read)] {
 			if c.precedes(read, submission.Operation) || submission.Kind == KindPush && submission.hasExited(exitRefused) {
 				continue
 			}
@@ -106,6 +108,19 @@ func (c *checker) checkProvenance() {
 		c.require(PromiseRefusal, wasSent && unexplained.BitLen() == 0, read,
 			"%s is at %s, which is or contains a commit that was refused or not sent to that branch", head.Branch, head.Commit)
 	}
+}
+
+// getSourceBranch returns the branch to which head, which read received, must have been sent. After a
+// loss, a clone pushes a lost head of BRANCH back as recovered/BRANCH-HASH.
+func (c *checker) getSourceBranch(head Head, read *Operation) string {
+	name, isRecovered := strings.CutPrefix(head.Branch, "recovered/")
+	source, hasHash := strings.CutSuffix(name, fmt.Sprintf("-%.8s", head.Commit))
+	followsLoss := c.PowerLoss ||
+		slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool { return !c.precedes(read, loss) })
+	if isRecovered && hasHash && followsLoss {
+		return source
+	}
+	return head.Branch
 }
 
 func (c *checker) checkPushes() {
