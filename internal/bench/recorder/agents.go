@@ -50,7 +50,7 @@ func (a *agent) injectFaults(ctx context.Context, deadline time.Time) error {
 			return err
 		}
 		if err := a.injectFault(ctx); err != nil {
-			return err
+			return fmt.Errorf("signal %s: %w", a.name, err)
 		}
 	}
 }
