@@ -45,10 +45,15 @@ func (s *storm) getReleaseDelay() time.Duration {
 	return delay
 }
 
-// waitForOtherMachines delays untimed work until the last two fifths of the phase interval, so that it
-// does not compete with the timed processes of slower machines.
+// waitForOtherMachines delays untimed work, so that it does not compete with the timed processes of slower
+// machines. That work gets the last two fifths of the phase interval, not counting a warm run's idle time.
 func (s *storm) waitForOtherMachines(ctx context.Context) error {
-	return bench.Sleep(ctx, time.Until(s.getNextStartTime().Add(-s.PhaseInterval*2/5)))
+	interval := s.PhaseInterval
+	if s.Warm {
+		interval -= warmIdleDuration
+	}
+	lastStartTime := s.getNextStartTime().Add(-s.PhaseInterval)
+	return bench.Sleep(ctx, time.Until(lastStartTime.Add(interval*3/5)))
 }
 
 // timePhase releases the commands of p, waits for all of them, and reports their samples.
