@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -136,6 +137,41 @@ func TestPackThatIsLostWhileARepairWritesItIsCopiedAgain(t *testing.T) {
 			servers.expectIntact(servers.cloneFrom())
 		})
 	}
+}
+
+// The first repair has completed its pass before the loss. The second then accepts the short pack, and
+// stops before it has restored the content.
+func TestRepairDoesNotReturnAServerThatAnotherHasFoundShort(t *testing.T) {
+	servers := startRepairRemote(t, 2)
+	lab := servers.pushHistory("lab")
+	second := servers.withAppendHook(1, func(path string, _ []byte) error {
+		if strings.HasSuffix(path, ".data") {
+			return transport.ErrRejected
+		}
+		return nil
+	}).cloneLazily()
+	lostPath := servers.globFiles(1, fmt.Sprintf("packs/%s.data", servers.listSlices(1)[0].Pack))[0]
+	losePack := sync.OnceFunc(func() {
+		mustSucceed(os.Remove(lostPath))
+		if _, err := second.Repair(t.Context(), RepairOptions{Quick: true}); !errors.Is(err, transport.ErrRejected) {
+			t.Errorf("the second repair gave %v, expected the injected error", err)
+		}
+	})
+	first := servers.withAppendHook(1, func(path string, _ []byte) error {
+		if strings.HasSuffix(path, ".data") {
+			losePack()
+		}
+		return nil
+	}).cloneLazily()
+
+	backup := servers.backUp(1)
+	for index := range 2 {
+		commitRandomValues(t, lab, fmt.Sprint("later", index), 1, 10)
+		expectPush(t, lab, PushSaved, nil)
+	}
+	servers.replaceDisk(1, backup)
+	expectRepair(t, first, RepairOptions{Quick: true}, nil)
+	servers.expectIntact(lab)
 }
 
 // A push links to each part of an interrupted push from which it needs an object. Such a part may also

@@ -8,8 +8,17 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/objectindex"
 )
+
+// requireOutOfService checks that a new client refuses s, even without the other server's evidence.
+func (w *world) requireOutOfService(s *server) {
+	reader := w.addClient()
+	reconnect := w.refuseConnections(reader, w.servers[1-s.index])
+	w.requireCorruption(w.startCommand(reader, "clone"))
+	reconnect()
+}
 
 // The restore brings back the token that the entry expects, and removes the bytes that it commits.
 func TestLateCommitEntryHasNoEffectAfterAnUnnoticedRestoreAndARepair(t *testing.T) {
@@ -49,12 +58,30 @@ func TestLateFenceDoesNotReturnARestoredServerToService(t *testing.T) {
 		w.runCommand(lab, "fetch", fetchEverything) // sets the stale flag
 		w.deliverRequest(late, delivery{})
 		w.runUntilIdle()
-
-		reader := w.addClient()
-		reconnect := w.refuseConnections(reader, w.servers[0])
-		w.requireCorruption(w.startCommand(reader, "clone"))
-		reconnect()
+		w.requireOutOfService(s)
 		w.killsBackgroundSteps = false
+	})
+}
+
+// A power loss could otherwise keep the push's entry without the fence, which counts as corruption.
+func TestPushMakesAFenceDurableBeforeItCommitsInItsEpoch(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		p := w.startCommand(w.addClone(true), "repair", repairRemote(true))
+		fence := w.holdRequest(p, func(r *request) bool {
+			isEntry := matchRequest(operationAppend, lengthsPath)(r)
+			return isEntry && newLogState().extendTo(r.data)[0].Kind == lengthlog.KindEpoch
+		})
+		w.killProcess(p)
+		w.runUntilIdle()
+		w.landUnsynced(fence)
+		fenceEnd := len(fence.server.disk.getData(lengthsPath))
+
+		p = w.startPush(lab, 1)
+		commit := w.holdRequest(p, isCommitAppend)
+		durableLength := len(fence.server.disk.getDurableData(lengthsPath))
+		w.require(durableLength >= fenceEnd, "%d bytes are durable, expected %d", durableLength, fenceEnd)
+		w.deliverRequest(commit, delivery{})
+		w.requireStatus(p, bkv.PushSaved)
 	})
 }
 
