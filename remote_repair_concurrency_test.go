@@ -120,19 +120,26 @@ func (i interceptedTransport) Append(ctx context.Context, path string, data []by
 // withAppendHook returns a copy of r whose clones call hook before each append to the server at index. If
 // hook returns an error, the append is not sent.
 func (r *testRemote) withAppendHook(index int, hook func(path string, data []byte) error) *testRemote {
-	hooked := *r
-	hooked.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
+	return r.withTransport(index, func(server transport.Transport) transport.Transport {
+		return interceptedTransport{server, hook}
+	})
+}
+
+// withTransport returns a copy of r whose clones reach the server at index through the result of wrap.
+func (r *testRemote) withTransport(index int, wrap func(transport.Transport) transport.Transport) *testRemote {
+	wrapped := *r
+	wrapped.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
 		r.options.Remote.adjustEnvironment(environment)
 		dial := environment.Dial
 		environment.Dial = func(url string, onReceive func(int)) (transport.Transport, error) {
 			opened, err := dial(url, onReceive)
 			if err == nil && url == r.urls[index] {
-				opened = interceptedTransport{opened, hook}
+				opened = wrap(opened)
 			}
 			return opened, err
 		}
 	}
-	return &hooked
+	return &wrapped
 }
 
 func TestPushThatSpansALossAndItsRepairIsNotSaved(t *testing.T) {

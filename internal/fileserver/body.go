@@ -134,10 +134,13 @@ func (e *exchange) sendPieces(body io.Reader, download *transfer, endOffset int6
 	defer releaseBuffer()
 	for e.record.Bytes < endOffset {
 		piece := buffer[:min(download.getPieceSize(), endOffset-e.record.Bytes)]
-		// This fails if the file was truncated after its size was sent, and the client then retries.
-		if _, err := io.ReadFull(body, piece); err != nil {
+		// This fails at a bad sector, or if the file was truncated after its size was sent. The client
+		// receives the bytes before that, and retries.
+		byteCount, err := io.ReadFull(body, piece)
+		if byteCount == 0 {
 			return err
 		}
+		piece = piece[:byteCount]
 		if err := e.waitForLink(download, len(piece)); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/httpwire"
 	"github.com/cuvela/bkv/internal/transport/local"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 var errInjectedFault = errors.New("injected fault")
@@ -96,7 +98,7 @@ func (e *exchange) applyOperation() (local.Range, error) {
 	var err error
 	switch e.operation {
 	case httpwire.Read:
-		return storage.OpenRange(ctx, name, e.record.Offset, e.length)
+		return checkFirstByte(storage.OpenRange(ctx, name, e.record.Offset, e.length))
 	case httpwire.Append, httpwire.Replace:
 		return local.Range{}, e.storeBody(ctx)
 	case httpwire.Mkdir:
@@ -117,6 +119,19 @@ func (e *exchange) applyOperation() (local.Range, error) {
 	}
 	listing := httpwire.EncodeListing(entries)
 	return local.Range{SectionReader: io.NewSectionReader(bytes.NewReader(listing), 0, int64(len(listing)))}, nil
+}
+
+// checkFirstByte passes on the results of OpenRange, unless the range begins in a bad sector. A later bad
+// sector can only end the response, and the client then requests the rest.
+func checkFirstByte(opened local.Range, openErr error) (local.Range, error) {
+	if openErr != nil {
+		return opened, openErr
+	}
+	if _, err := opened.ReadAt(make([]byte, 1), 0); vfs.IsMediaError(err) {
+		opened.Close()
+		return local.Range{}, fmt.Errorf("%w: %w", transport.ErrUnreadable, err)
+	}
+	return opened, nil
 }
 
 func (e *exchange) setStatus(body local.Range, operationErr error) {

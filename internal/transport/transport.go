@@ -28,6 +28,10 @@ var (
 // If it persists, the cause is usually a quota.
 var ErrWriteFailed = errors.New("the server could not write")
 
+// ErrUnreadable is a transient error: the server has opened the file, but its disk did not return the bytes.
+// If it persists, the cause is usually a bad sector.
+var ErrUnreadable = errors.New("the server could not read")
+
 // FileInfo describes a file or directory. ModTime is on the server's clock, and may be rounded down
 // to whole seconds.
 type FileInfo struct {

@@ -47,14 +47,19 @@ func (o Operation) Method() string {
 	return ""
 }
 
-// statusSyncFailed is an unassigned server error, so a client that does not know it treats it as 500.
-const statusSyncFailed = 512
+// These are unassigned server errors, so a client that does not know them treats them as 500.
+const (
+	statusSyncFailed = 512
+	statusUnreadable = 513
+)
 
 // GetErrorStatus returns the status code for a transport error.
 func GetErrorStatus(err error) int {
 	switch {
 	case errors.Is(err, transport.ErrSyncFailed):
 		return statusSyncFailed
+	case errors.Is(err, transport.ErrUnreadable):
+		return statusUnreadable
 	case errors.Is(err, transport.ErrRejected):
 		return http.StatusForbidden
 	case errors.Is(err, transport.ErrNoSpace):
@@ -68,7 +73,7 @@ func GetErrorStatus(err error) int {
 }
 
 // GetErrorClass returns the transport error class for the status code of a failed request, or nil
-// if the failure is transient.
+// for a transient failure of no particular class.
 func GetErrorClass(status int) error {
 	switch {
 	case status == http.StatusNotFound:
@@ -79,6 +84,8 @@ func GetErrorClass(status int) error {
 		return transport.ErrNoSpace
 	case status == statusSyncFailed:
 		return transport.ErrSyncFailed
+	case status == statusUnreadable:
+		return transport.ErrUnreadable
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
 		return nil
 	}

@@ -10,7 +10,10 @@ import (
 )
 
 func TestErrorClassesSurviveTheStatusCode(t *testing.T) {
-	classes := []error{transport.ErrSyncFailed, transport.ErrNoSpace, transport.ErrRejected, fs.ErrNotExist, fs.ErrExist}
+	classes := []error{
+		transport.ErrSyncFailed, transport.ErrUnreadable, transport.ErrNoSpace, transport.ErrRejected,
+		fs.ErrNotExist, fs.ErrExist,
+	}
 	for _, expected := range classes {
 		if class := GetErrorClass(GetErrorStatus(fmt.Errorf("append: %w", expected))); !errors.Is(class, expected) {
 			t.Errorf("class is %v, expected %v", class, expected)

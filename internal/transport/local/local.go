@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/remotepath"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // Transport is a local directory. It is safe for concurrent use.
@@ -96,6 +97,8 @@ func classifyError(operation, name string, err error) error {
 	case errors.Is(err, ErrSyncFailed), errors.Is(err, fs.ErrClosed):
 	case isDiskFull(err):
 		class, err = transport.ErrNoSpace, fmt.Errorf("%w; free space on the server, or raise the quota", err)
+	case operation == "read" && vfs.IsMediaError(err):
+		class = transport.ErrUnreadable
 	case errors.Is(err, syscall.ENOTDIR):
 		class = fs.ErrNotExist
 	case errors.Is(err, fs.ErrPermission):

@@ -245,7 +245,12 @@ func (c *Client) Read(ctx context.Context, path string, offset, length int64) ([
 	return runRead(ctx, c, func(ctx context.Context) ([]byte, error) { return c.readOnce(ctx, path, offset, length) })
 }
 
-// ReadImmutable is Read for bytes that never change: an interrupted reply is continued, not repeated.
+// maxUnreadableCount is the number of attempts that must fail with transport.ErrUnreadable before the cause
+// counts as a bad sector. The later ones follow a backoff.
+const maxUnreadableCount = 7
+
+// ReadImmutable is Read for bytes that never change: an interrupted reply is continued, not repeated. The
+// result ends before a bad sector as it does at the end of the file, so that the caller finds it corrupt.
 func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length int64) ([]byte, error) {
 	type reply struct {
 		data      []byte
@@ -254,10 +259,14 @@ func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length 
 	var data []byte
 	for {
 		received := int64(len(data))
+		var unreadableCount atomic.Int32
 		next, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
 			data, err := c.readOnce(ctx, path, offset+received, length-received)
 			if err != nil && len(data) > 0 && ctx.Err() == nil {
 				return reply{data, true}, nil
+			}
+			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= maxUnreadableCount {
+				return reply{}, nil
 			}
 			return reply{data, false}, err
 		})

@@ -170,5 +170,8 @@ func (s *session) readRange(ctx context.Context, serverPath string, offset, leng
 			break
 		}
 	}
+	if errors.Is(err, errGenericFailure) {
+		err = failure.Errorf(transport.ErrUnreadable, "%w", err)
+	}
 	return bytes.Join(pieces, nil), info.Size, cmp.Or(batchErr, err)
 }

@@ -1,0 +1,33 @@
+package sftpfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/transport"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+func TestFailedReadOfAnOpenFileIsUnreadable(t *testing.T) {
+	s := newSession(transport.Options{OnReceive: func(int) {}})
+	s.hasPredictableHandles = true
+	var stream []byte
+	for id, next := range []request{
+		{packetType: typeHandle, data: appendString(nil, predictedHandles[1])},
+		{packetType: typeAttributes, data: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, hasSize), 10)},
+		{packetType: typeStatus, data: binary.BigEndian.AppendUint32(nil, statusFailure)},
+		{packetType: typeStatus, data: binary.BigEndian.AppendUint32(nil, statusOK)},
+	} {
+		stream = appendRequest(stream, next, uint32(id), "")
+	}
+	idleConnection, _ := io.Pipe()
+	defer idleConnection.Close()
+	go func() {
+		<-s.outgoing
+		s.receiveReplies(io.MultiReader(bytes.NewReader(stream), idleConnection))
+	}()
+	_, _, err := s.readRange(t.Context(), "file", 0, 10)
+	ExpectError(t, err, transport.ErrUnreadable)
+}
