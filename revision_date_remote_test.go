@@ -140,11 +140,14 @@ func formatShort(sample headSample) string { return fmt.Sprintf("%.12s", sample.
 
 func TestBackdatedCommitDoesNotChangeDates(t *testing.T) {
 	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
-		lab := d.openSkewedClone(0)
-		d.pushVersion(lab)
-		lab.options.GetTime = func() time.Time { return time.Now().Add(-1000 * day) }
-		d.pushVersion(lab)
-		lab.expectAnswers(t, d.samples...)
+		d.pushVersion(d.openSkewedClone(0))
+		d.options.GetTime = func() time.Time { return time.Now().Add(-1000 * day) }
+		importer := &skewedClone{Repository: d.openClone(false)} // with the default clock for its sessions
+		d.pushVersion(importer)
+		importer.expectAnswers(t, d.samples...)
+		for _, sample := range d.samples {
+			mustSucceed(importer.checkRevision(t, sample.formatRelative(), sample.head))
+		}
 	})
 }
 

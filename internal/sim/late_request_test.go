@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/objectindex"
 )
 
@@ -64,23 +63,31 @@ func TestLateFenceDoesNotReturnARestoredServerToService(t *testing.T) {
 }
 
 // A power loss could otherwise keep the push's entry without the fence, which counts as corruption.
-func TestPushMakesAFenceDurableBeforeItCommitsInItsEpoch(t *testing.T) {
-	runDirected(t, 1, func(w *world, lab *client) {
+func TestPushMakesAFenceDurableBeforeItAppendsInItsEpoch(t *testing.T) {
+	isOfNewEpoch := func(r *request) bool {
+		return matchRequest(operationAppend, lengthsPath)(r) && newLogState().extendTo(r.data)[0].Epoch > 1
+	}
+	forEachRequest(t, 1, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
+		s, dead := w.servers[0], w.addClone(false)
+		w.abandonPush(dead) // so that the push also appends a seal
 		p := w.startCommand(w.addClone(true), "repair", repairRemote(true))
-		fence := w.holdRequest(p, func(r *request) bool {
-			isEntry := matchRequest(operationAppend, lengthsPath)(r)
-			return isEntry && newLogState().extendTo(r.data)[0].Kind == lengthlog.KindEpoch
-		})
+		fence := w.holdRequest(p, isOfNewEpoch)
 		w.killProcess(p)
-		w.runUntilIdle()
-		w.landUnsynced(fence)
-		fenceEnd := len(fence.server.disk.getData(lengthsPath))
+		w.expireLocks()
 
 		p = w.startPush(lab, 1)
-		commit := w.holdRequest(p, isCommitAppend)
-		durableLength := len(fence.server.disk.getDurableData(lengthsPath))
-		w.require(durableLength >= fenceEnd, "%d bytes are durable, expected %d", durableLength, fenceEnd)
-		w.deliverRequest(commit, delivery{})
+		held := hold(p)
+		if held == nil {
+			return
+		}
+		w.landUnsynced(fence)
+		fenceEnd := len(s.disk.getData(lengthsPath))
+		w.intercept = func(r *request) bool {
+			isFenceDurable := len(s.disk.getDurableData(lengthsPath)) >= fenceEnd
+			w.require(isFenceDurable || !isOfNewEpoch(r), "%s, although the fence is not durable", r)
+			return false
+		}
+		w.deliverRequest(held, delivery{})
 		w.requireStatus(p, bkv.PushSaved)
 	})
 }
