@@ -1,0 +1,146 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// detectArray guesses, from samples, the layout of value and the offset of its first record. It
+// finds none if the frame would clearly be longer than sizeLimit.
+func detectArray(value []byte, sizeLimit int) (best arrayLayout, start int, isFound bool) {
+	headerSize := measureTextHeader(value)
+	body := value[headerSize:]
+	// Random words differ in 32 bits. A small sample rejects most random data, and a larger one the rest:
+	// the limits are 3.7 and 4.9 standard deviations below 32.
+	if findPeriod(body, 24, 29) == 0 {
+		return arrayLayout{}, 0, false
+	}
+	period := findPeriod(body, 96, 30)
+	if period == 0 {
+		return arrayLayout{}, 0, false
+	}
+
+	bestEstimate := layoutEstimate{cost: math.Inf(1)}
+	for _, elementSize := range []int{1, 2, 3, 4, 8} {
+		if period%elementSize != 0 {
+			continue
+		}
+		for offset := range elementSize {
+			for _, isBigEndian := range []bool{false, true} {
+				layout := arrayLayout{elementSize, period / elementSize, isBigEndian}
+				if estimate := layout.estimateSize(body, offset, period); estimate.cost < bestEstimate.cost {
+					best, start, bestEstimate = layout, offset, estimate
+				}
+			}
+		}
+	}
+	// Floats on a grid take far less than their differences do.
+	if !bestEstimate.isFloat && bestEstimate.ratio*float64(len(value)) > 1.3*float64(sizeLimit) {
+		return arrayLayout{}, 0, false
+	}
+
+	// The period may be a multiple of the record size, by chance or because the signal oscillates.
+	maxRatio := 1.08 * bestEstimate.ratio
+	for channelCount := 1; channelCount < best.channelCount; channelCount++ {
+		layout := arrayLayout{best.elementSize, channelCount, best.isBigEndian}
+		if best.channelCount%channelCount == 0 && layout.estimateSize(body, start, period).ratio < maxRatio {
+			best = layout
+		}
+	}
+	return best, headerSize + start, true
+}
+
+// measureTextHeader returns the size of the lines of text with which many binary formats start.
+func measureTextHeader(value []byte) int {
+	// A few other bytes are allowed for a magic number and a length.
+	const maxBinaryCount, minHeaderSize = 6, 32
+	var size, binaryCount int
+	for index, character := range value[:len(value)/2] {
+		binaryCount += convertBool(character >= 0x80 || characterClasses[character]&classControl != 0)
+		if binaryCount > maxBinaryCount {
+			break
+		}
+		if character == '\n' && index >= minHeaderSize {
+			size = index + 1
+		}
+	}
+	return size
+}
+
+// getSampleOffset spreads samples over the offsets below limit, without any period of their own.
+func getSampleOffset(sample, limit int) int {
+	offset, _ := bits.Mul64(uint64(sample+1)*hashMultiplier, uint64(limit))
+	return int(offset)
+}
+
+// findPeriod returns the distance in bytes at which the bits of data agree most, or 0 if the sampled
+// 64-bit words differ in a mean of at least bitLimit bits at every distance.
+func findPeriod(data []byte, sampleCount, bitLimit int) int {
+	maxPeriod := min(maxRecordSize, max(len(data)/64, 32))
+	var differenceCounts [maxRecordSize + 1]int
+	for sample := range sampleCount {
+		window := data[getSampleOffset(sample, len(data)-maxPeriod-8):]
+		word := binary.LittleEndian.Uint64(window)
+		for period := 1; period <= maxPeriod; period++ {
+			differenceCounts[period] += bits.OnesCount64(word ^ binary.LittleEndian.Uint64(window[period:period+8]))
+		}
+	}
+	bestPeriod, bestCount := 0, bitLimit*sampleCount
+	for period := 1; period <= maxPeriod; period++ {
+		if differenceCounts[period] < bestCount {
+			bestPeriod, bestCount = period, differenceCounts[period]
+		}
+	}
+	return bestPeriod
+}
+
+type layoutEstimate struct {
+	// ratio is the size of the differences between consecutive records, over that of the records.
+	ratio float64
+	// cost ranks layouts. It is ratio, reduced for floats.
+	cost    float64
+	isFloat bool
+}
+
+// estimateSize samples the records that begin at data[start]. For one period, all layouts are
+// sampled in the same windows.
+func (l arrayLayout) estimateSize(data []byte, start, period int) layoutEstimate {
+	// windowSize is a multiple of every element size.
+	const windowSize = 24
+	windowCount := min(max(len(data)/1024, 8), 32)
+	// The sign bit of a float says nothing about the size of a difference.
+	ignoredBits := (l.getUnusedBits() + uint(min(l.getFloatPrecision(), 1))) & 63
+	var bitCount, trailingZeroCount, floatCount, elementCount int
+	for window := range windowCount {
+		first := start + windowSize*getSampleOffset(window, (len(data)-period-16)/windowSize)
+		for offset := first; offset < first+windowSize; offset += l.elementSize {
+			element := l.loadElement(data, offset)
+			difference := l.loadElement(data, offset+l.getRecordSize()) - element
+			code := encodeZigzag(difference << ignoredBits >> ignoredBits)
+			bitCount += 1 + convertBool(difference != 0) + bits.Len64(code)
+			trailingZeroCount += bits.TrailingZeros64(uint64(difference)) % 64
+			floatCount += convertBool(element != 0 && l.isPlausibleFloat(element))
+			elementCount += convertBool(element != 0)
+		}
+	}
+	sampleBits := float64(8 * windowSize * windowCount)
+	ratio := float64(bitCount) / sampleBits
+	if floatCount <= elementCount*7/8 {
+		return layoutEstimate{ratio: ratio, cost: ratio}
+	}
+	// Unused mantissa bits are free, and other data is unlikely to resemble floats, above all long ones.
+	cost := float64(bitCount-trailingZeroCount) / sampleBits * (1 - 0.04*float64(l.elementSize))
+	return layoutEstimate{ratio: ratio, cost: cost, isFloat: true}
+}
+
+// isPlausibleFloat reports whether element, as a float, is zero or has the magnitude of a measurement.
+func (l arrayLayout) isPlausibleFloat(element int64) bool {
+	switch l.elementSize {
+	case 4:
+		return element<<33 == 0 || getMagnitude(element>>23&0xff-127) < 44
+	case 8:
+		return element<<1 == 0 || getMagnitude(element>>52&0x7ff-1023) < 80
+	}
+	return false
+}

@@ -1,0 +1,218 @@
+package columnar
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// An adaptive Rice code stores code>>width in unary, and then the low width bits of code. The width
+// follows a moving sum of the preceding codes, so no table is stored.
+const (
+	// escapeQuotient zero bits announce a code that is stored with an explicit length.
+	escapeQuotient = 8
+	// escapeLengthBits is the size of that length.
+	escapeLengthBits = 6
+	// The moving sum is about the mean code times 1<<windowBits.
+	windowBits = 3
+	// batchLength codes share a width.
+	batchLength = 4
+	// maxWidth keeps the moving sum below 1<<64.
+	maxWidth = 56
+	// maxFastWidth is the greatest width at which a code without escape fits in one 64-bit access.
+	maxFastWidth = 56 - escapeQuotient
+	// maxCodeSize is the greatest size of one code, in bytes.
+	maxCodeSize = 11
+	// paddingSize lets the last batch of a buffer be accessed in 64-bit words.
+	paddingSize = batchLength*maxCodeSize + 16
+)
+
+func encodeZigzag(value int64) uint64 { return uint64(value<<1 ^ value>>63) }
+
+func decodeZigzag(code uint64) int64 { return int64(code>>1) ^ -int64(code&1) }
+
+func getInitialSum(width int) uint64 { return 3 << (windowBits - 1) << width }
+
+func getWidth(sum uint64) uint { return min(uint(bits.Len64(sum>>windowBits|1))-1, maxWidth) & 63 }
+
+// updateSum adds a batch of codes to the moving sum.
+func updateSum(sum, batchSum uint64) uint64 { return sum - sum/(1<<windowBits/batchLength) + batchSum }
+
+// bitWriter appends bits, least significant first.
+type bitWriter struct {
+	buffer   []byte
+	position uint
+	// pending holds the bits of the last, incomplete byte.
+	pending uint64
+}
+
+func (w *bitWriter) reset() { w.position, w.pending = 0, 0 }
+
+func (w *bitWriter) getBytes() []byte { return w.buffer[:(w.position+7)/8] }
+
+// storeBits writes a value of count bits, at most 56.
+func (w *bitWriter) storeBits(value uint64, count uint) {
+	position := w.position
+	word := w.pending | value<<(position&7)
+	binary.LittleEndian.PutUint64(w.buffer[position/8:position/8+8:position/8+8], word)
+	w.position, w.pending = position+count, word>>((position&7+count)&56)
+}
+
+// writeBits writes the low count bits of value.
+func (w *bitWriter) writeBits(value uint64, count uint) {
+	for count > 0 {
+		partCount := min(count, 32)
+		w.storeBits(value&(1<<partCount-1), partCount)
+		value >>= partCount
+		count -= partCount
+	}
+}
+
+func (w *bitWriter) writeRice(values []int64, center int64, initialWidth int) {
+	w.reserveCodes(len(values))
+	sum := getInitialSum(initialWidth)
+	for batch := range slices.Chunk(values, batchLength) {
+		sum = updateSum(sum, w.writeBatch(batch, center, getWidth(sum)))
+	}
+}
+
+// writeBatch returns the sum of the codes, in which an escaped one counts as the least such code.
+func (w *bitWriter) writeBatch(values []int64, center int64, width uint) (sum uint64) {
+	width &= 63
+	for _, value := range values {
+		code := encodeZigzag(value - center)
+		if quotient := code >> width; quotient < escapeQuotient && width <= maxFastWidth {
+			w.storeBits((code&(1<<width-1)<<1|1)<<quotient, uint(quotient)+1+width)
+			sum += code
+		} else {
+			w.writeLongCode(code, width)
+			sum += min(code, escapeQuotient<<width)
+		}
+	}
+	return sum
+}
+
+func (w *bitWriter) writeLongCode(code uint64, width uint) {
+	if quotient := code >> width; quotient < escapeQuotient {
+		w.writeBits(1<<quotient, uint(quotient)+1)
+		w.writeBits(code, width)
+		return
+	}
+	length := uint(bits.Len64(code)) - 1
+	w.writeBits(uint64(length)<<escapeQuotient, escapeQuotient+escapeLengthBits)
+	w.writeBits(code, length)
+}
+
+// bitReader reads what bitWriter wrote.
+type bitReader struct {
+	// buffer is a copy of the stream, followed by paddingSize zero bytes.
+	buffer   []byte
+	position uint
+	bitCount uint
+}
+
+func (r *bitReader) reset(stream []byte) {
+	r.buffer = append(append(r.buffer[:0], stream...), make([]byte, paddingSize)...)
+	r.position = 0
+	r.bitCount = 8 * uint(len(stream))
+}
+
+// isAtEnd reports whether the last bit read was in the last byte of the stream.
+func (r *bitReader) isAtEnd() bool { return (r.position+7)&^7 == r.bitCount }
+
+// loadBits returns at least 57 bits, starting at position.
+func loadBits(buffer []byte, position uint) uint64 {
+	return binary.LittleEndian.Uint64(buffer[position/8:position/8+8:position/8+8]) >> (position & 7)
+}
+
+func (r *bitReader) readBits(count uint) uint64 {
+	value := loadBits(r.buffer, r.position) | loadBits(r.buffer, r.position+32)<<32
+	r.position += count
+	return value & (1<<count - 1)
+}
+
+// readRice fills values, and reports false if it starts a batch beyond the end of the stream.
+func (r *bitReader) readRice(values []int64, center int64, initialWidth int) bool {
+	sum := getInitialSum(initialWidth)
+	for batch := range slices.Chunk(values, batchLength) {
+		if r.position >= r.bitCount {
+			return false
+		}
+		sum = updateSum(sum, r.readBatch(batch, center, getWidth(sum)))
+	}
+	return true
+}
+
+// readBatch returns the same sum as writeBatch.
+func (r *bitReader) readBatch(values []int64, center int64, width uint) (sum uint64) {
+	width &= 63
+	position := r.position
+	for index := range values {
+		word := loadBits(r.buffer, position)
+		if word&(1<<escapeQuotient-1) == 0 || width > maxFastWidth {
+			r.position = position
+			return sum + r.readLongCodes(values[index:], center, width)
+		}
+		quotient := uint(bits.TrailingZeros64(word)) & 63
+		code := uint64(quotient)<<width | word>>quotient>>1&(1<<width-1)
+		position += quotient + 1 + width
+		sum += code
+		values[index] = center + decodeZigzag(code)
+	}
+	r.position = position
+	return sum
+}
+
+// readLongCodes is readBatch for codes of any length.
+func (r *bitReader) readLongCodes(values []int64, center int64, width uint) (sum uint64) {
+	for index := range values {
+		var code uint64
+		if quotient := uint(bits.TrailingZeros64(loadBits(r.buffer, r.position))); quotient < escapeQuotient {
+			r.position += quotient + 1
+			code = uint64(quotient)<<width | r.readBits(width)
+		} else {
+			r.position += escapeQuotient
+			length := uint(r.readBits(escapeLengthBits))
+			code = 1<<length | r.readBits(length)
+		}
+		sum += min(code, escapeQuotient<<width)
+		values[index] = center + decodeZigzag(code)
+	}
+	return sum
+}
+
+// writeUnsigned writes value in an Elias delta code: its bit length plus 1 in a gamma code, and then
+// its bits below the highest.
+func (w *bitWriter) writeUnsigned(value uint64) {
+	w.reserveCodes(1)
+	length := uint(bits.Len64(value))
+	zeroCount := uint(bits.Len(length+1)) - 1
+	w.writeBits((uint64(length+1)<<1|1)<<zeroCount, 2*zeroCount+1)
+	w.writeBits(value, max(length, 1)-1)
+}
+
+// writeCounts writes each of values, which are not negative.
+func (w *bitWriter) writeCounts(values ...int) {
+	for _, value := range values {
+		w.writeUnsigned(uint64(value))
+	}
+}
+
+// reserveCodes grows the buffer to hold count more codes.
+func (w *bitWriter) reserveCodes(count int) {
+	buffer := slices.Grow(w.getBytes(), count*maxCodeSize+paddingSize)
+	w.buffer = buffer[:cap(buffer)]
+}
+
+func (r *bitReader) readUnsigned() (value uint64, isValid bool) {
+	if r.position >= r.bitCount {
+		return 0, false
+	}
+	zeroCount := uint(bits.TrailingZeros64(loadBits(r.buffer, r.position) | 1<<7))
+	r.position += zeroCount + 1
+	length := uint(1<<zeroCount|r.readBits(zeroCount)) - 1
+	if length == 0 || length > 64 {
+		return 0, length == 0
+	}
+	return 1<<(length-1) | r.readBits(length-1), true
+}
