@@ -109,6 +109,7 @@ func (l linkTransport) Replace(ctx context.Context, path string, data []byte) er
 type linkedRemote struct {
 	t          *testing.T
 	roots      []string
+	sizes      remote.Sizes
 	cloneCount int
 }
 
@@ -135,6 +136,7 @@ func (r *linkedRemote) newOptions(links ...*simulatedLink) Options {
 	options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	options.Remote.adjustEnvironment = func(environment *remote.Environment) {
 		environment.GetProbe = nil
+		environment.Sizes = r.sizes
 		environment.Dial = func(root string, onReceive func(int)) (transport.Transport, error) {
 			link := links[slices.Index(r.roots, root)%len(links)]
 			return linkTransport{local.NewUnsynced(root, transport.Options{}), link, onReceive}, nil

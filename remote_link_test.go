@@ -181,3 +181,20 @@ func TestRemoteIsCreatedOnASlowLink(t *testing.T) {
 		expectBytes(t, link, 2*reserveSize, 1.05)
 	})
 }
+
+func TestLongPushLeavesMaintenanceToTheBackground(t *testing.T) {
+	runOnLinkedRemote(t, func(t *testing.T, r *linkedRemote) {
+		r.sizes.CheckpointInterval = 500
+		lab := r.cloneThrough(&simulatedLink{bytesPerSecond: 125_000, roundTripTime: 40 * time.Millisecond})
+		startCount := 0
+		lab.options.Remote.StartUpkeep = func(string, string, time.Duration) error {
+			startCount++
+			return nil
+		}
+		commitBytes(t, lab, 5_000_000)
+		mustReturn(lab.Push(t.Context(), PushOptions{}))
+		if startCount != 1 {
+			t.Errorf("the push started %d background steps, expected 1", startCount)
+		}
+	})
+}

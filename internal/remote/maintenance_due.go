@@ -44,10 +44,17 @@ func (p *Push) IsMaintenanceDue() bool {
 // burst of pushes skips steps on purpose, so under contention the checkpoint must also be old.
 func (p *Push) IsMaintenanceOverdue() bool {
 	s := p.server
-	if s.getTailLength() < overdueIntervalCount*s.environment.Sizes.CheckpointInterval || !p.IsMaintenanceDue() {
+	records := s.view.replay.Records
+	tailLength := s.getTailLength()
+	for _, record := range records {
+		// No step is due for the entries that save the progress of a long upload.
+		if record.Kind == lengthlog.KindCommit && len(record.Updates) == 0 {
+			tailLength -= record.End - record.Start
+		}
+	}
+	if tailLength < overdueIntervalCount*s.environment.Sizes.CheckpointInterval || !p.IsMaintenanceDue() {
 		return false
 	}
-	records := s.view.replay.Records
 	first := slices.IndexFunc(records, func(record lengthlog.Record) bool { return record.Kind == lengthlog.KindCommit })
 	return p.ForeignCommitCount == 0 || (first >= 0 && s.isOld(&records[first]))
 }

@@ -12,7 +12,7 @@ const (
 	initialPartSize  = 32 << 10
 	minTimedPartSize = 128 << 10
 	// A part should take minPartDuration plus partRoundTripCount round trips, two of which prove it.
-	minPartDuration    = 400 * time.Millisecond
+	minPartDuration    = 200 * time.Millisecond
 	partRoundTripCount = 6
 	// lossDivisor is the ratio of a long transfer's work to the work that a kill may lose.
 	lossDivisor = 50

@@ -14,8 +14,10 @@ const (
 	// laneCount is the number of packs that a large upload fills at once. A pack takes one append at
 	// a time, so with fewer the link would idle while an append is being proved.
 	laneCount = 3
-	// partsPerCommit is the least number of parts between two commits of lengths on a fast link.
-	partsPerCommit = 4
+	// partsPerCommit is the usual number of parts between two commits of lengths. Slow parts are committed
+	// sooner, once they exceed the committed ones divided by earlyLossDivisor.
+	partsPerCommit   = 4
+	earlyLossDivisor = 16
 	// An interrupted last slice is repeated whole up to maxRepeatCount times, for up to maxRepeatTime.
 	maxRepeatCount = 3
 	maxRepeatTime  = 4 * time.Second
@@ -211,16 +213,18 @@ func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, st
 	}
 }
 
-// isCommitDue reports whether a crash would lose too many proved slices: 2% of the upload so far and at least
-// partsPerCommit, or the work of half a part's duration.
+// isCommitDue reports whether a kill would lose too many proved slices, or a rollback could soon remove them.
 func (u *upload) isCommitDue() bool {
-	maxAge := u.server.getPartDuration(u.startTime) / 2
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if len(u.uncommitted) >= max(partsPerCommit, min(u.committedCount/lossDivisor, 1000)) {
-		return true
+	count := len(u.uncommitted)
+	if count == 0 {
+		return false
 	}
-	return len(u.uncommitted) > 0 && time.Since(u.startTimes[u.uncommitted[0]]) > maxAge
+	age := time.Since(u.startTimes[u.uncommitted[0]])
+	isLargeShare := count > u.committedCount/earlyLossDivisor && age > u.server.getPartDuration(u.startTime)/2
+	return isLargeShare || age > u.server.environment.LockTimeout/4 ||
+		count >= max(partsPerCommit, min(u.committedCount/lossDivisor, 1000))
 }
 
 // commitIfDue commits the lengths of the proved slices for as long as that is due, unless another call does.

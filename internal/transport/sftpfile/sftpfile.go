@@ -3,7 +3,7 @@
 // With OpenSSH, an operation is one batch of pipelined requests and takes one round trip; a replace
 // takes two. Other servers get one request at a time. All operations share one connection, which is
 // reopened by the first operation after it has failed. The server executes batches one after
-// another, so a large transfer delays the operations behind it. A connection that only stops responding
+// another, so a large write is split into short ones. A connection that only stops responding
 // is replaced by package reliable.
 package sftpfile
 
