@@ -153,7 +153,7 @@ func (r *linkedRemote) cloneThrough(links ...*simulatedLink) *Repository {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.t.Cleanup(func() { _ = repository.Close() }) // It fails after a simulated kill.
+	r.t.Cleanup(func() { mustSucceed(repository.Close()) })
 	return repository
 }
 

@@ -112,25 +112,51 @@ func TestRepairSplitsSlicesThatNoConnectionOutlasts(t *testing.T) {
 	}
 }
 
+// killAndReopen runs command until link has moved byteCount bytes, and opens what lab's disk holds then.
+func (r *linkedRemote) killAndReopen(
+	lab *Repository, link *simulatedLink, byteCount int64, command func(context.Context),
+) *Repository {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { command(ctx) })
+	for link.byteCount.Load() < byteCount {
+		time.Sleep(10 * time.Millisecond)
+	}
+	options := r.newOptions(link)
+	options.fileSystem = lab.options.fileSystem.(*vfs.Memory).Clone()
+	cancel()
+	running.Wait()
+	reopened := mustReturn(Open(lab.Directory(), options))
+	r.t.Cleanup(func() { mustSucceed(reopened.Close()) })
+	return reopened
+}
+
+func TestKilledSlowFetchKeepsItsCompleteSlices(t *testing.T) {
+	runOnLinkedRemote(t, func(t *testing.T, r *linkedRemote) {
+		link := &simulatedLink{bytesPerSecond: 125_000, roundTripTime: 40 * time.Millisecond}
+		lab, reader := r.cloneThrough(newFastLink()), r.cloneThrough(link)
+		for _, valueCount := range []int{50, 150} { // slices of 1 and 3 MB
+			commitRandomValues(t, lab, fmt.Sprint(valueCount), valueCount, 20_000)
+			mustReturn(lab.Push(t.Context(), PushOptions{}))
+		}
+		restarted := r.killAndReopen(reader, link, 3_000_000, func(ctx context.Context) {
+			_, _ = reader.Fetch(ctx, FetchOptions{})
+		})
+		if result := mustReturn(restarted.Fetch(t.Context(), FetchOptions{})); result.DataBytes > 3_100_000 {
+			t.Errorf("the second fetch read %d bytes, expected only the second slice", result.DataBytes)
+		}
+	})
+}
+
 func TestKilledPushResendsLittle(t *testing.T) {
 	runOnLinkedRemote(t, func(t *testing.T, r *linkedRemote) {
 		const size = 24_000_000
 		link := &simulatedLink{bytesPerSecond: 6_000_000, roundTripTime: 40 * time.Millisecond}
 		lab := r.cloneThrough(link)
 		commitBytes(t, lab, size)
-		ctx, cancel := context.WithCancel(t.Context())
-		var push sync.WaitGroup
-		push.Go(func() { _, _ = lab.Push(ctx, PushOptions{}) })
-		for link.byteCount.Load() < 2*size*6/10 {
-			time.Sleep(10 * time.Millisecond)
-		}
-		options := r.newOptions(link)
-		options.fileSystem = lab.options.fileSystem.(*vfs.Memory).Clone()
-		cancel()
-		push.Wait()
-
-		restarted := mustReturn(Open(lab.Directory(), options))
-		defer restarted.Close()
+		restarted := r.killAndReopen(lab, link, 2*size*6/10, func(ctx context.Context) {
+			_, _ = lab.Push(ctx, PushOptions{})
+		})
 		mustReturn(restarted.Push(t.Context(), PushOptions{}))
 		expectBytes(t, link, 2*size, 1.15)
 		r.expectSaved(restarted)

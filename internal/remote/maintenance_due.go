@@ -49,7 +49,7 @@ func (p *Push) IsMaintenanceOverdue() bool {
 	for _, record := range records {
 		// No step is due for the entries that save the progress of a long upload.
 		if record.Kind == lengthlog.KindCommit && len(record.Updates) == 0 {
-			tailLength -= record.End - record.Start
+			tailLength -= record.After.Position.Offset - record.Start
 		}
 	}
 	if tailLength < overdueIntervalCount*s.environment.Sizes.CheckpointInterval || !p.IsMaintenanceDue() {
