@@ -44,7 +44,7 @@ func (l *simulatedLink) transferBytes(ctx context.Context, size int, onPacket fu
 	}
 	resetCount := getResetCount()
 	err := reliable.Sleep(ctx, l.roundTripTime)
-	packetSize := min(l.bytesPerSecond/10, 32<<10)
+	packetSize := min(max(l.bytesPerSecond/100, 1500), 32<<10)
 	for start := 0; start < size && err == nil; start += packetSize {
 		end := min(start+packetSize, size)
 		l.mutex.Lock()
