@@ -68,3 +68,22 @@ Epochs from the clock would never repeat, but add 24 bytes to each entry.
 
 ## Cost
 
+`bkv-bench age --pushes 200000`, local directories, an idle 32-core machine, three alternating runs each:
+
+| | c79c3ca | 7634c54 |
+|---|---|---|
+| filling an empty server | 9.2 to 10.1 s, 575 to 595 MiB | 38.1 to 39.7 s, 198 to 201 MiB |
+| `repair --quick` with nothing to do | 1.2 to 1.4 s, 255 to 269 MiB | 0.1 s, 23 to 24 MiB |
+| `verify` | 22 to 25 s, 1,145 to 1,154 MiB | 23 to 24 s, 946 to 962 MiB |
+| `fetch` without `buckets/` | 235 to 264 MiB | 71 to 75 MiB |
+
+The fill's live heap peaks at 59 MiB; the rest is the collector's allowance. With nothing to do, it reads 72 KB
+instead of 67 MB.
+
+Filling is slower, which is the price of bounded, resumable steps. At 40 ms and 12.5 MB/s, one run each on a busy
+machine: 1.1 GB of standard pushes took 129 s against 111 s, and 20,000 pushes of 4 KB took 151 s against 46 s.
+Small pushes suffer most: they are no longer merged, and their headers and tables are read for the plan, the copy and
+both indexes. The index work of a batch does not overlap the next batch. Not tried: indexing a batch from memory.
+
+The code did not shrink. Repair and verification had 2,843 lines, and now have about 5,200: 3,700 in `internal/repair`
+and 1,500 in `internal/remote`. The slice index, the two cursors, pacing and the handling of accepted losses are new.
