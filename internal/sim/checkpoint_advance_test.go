@@ -90,3 +90,29 @@ func TestSlowPushDoesNotMoveToTheCheckpointOfARestoredDisk(t *testing.T) {
 		w.requireCorruption(p)
 	})
 }
+
+// Only the record is old, and the push creates its branch, so nothing else shows the loss of its base.
+func TestSlowPushDoesNotMoveToTheCheckpointOfARestoredRecord(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.sizes.CheckpointInterval, w.lockTimeout = advanceCheckpointInterval, 3*advancePauseTime
+		w.killsBackgroundSteps = true
+		s, other := w.servers[0], w.addClone(false)
+		backup := s.disk.copyFiles()
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+
+		p := w.startCommand(lab, "commit, push", switchTo(lab.branch), w.commitKeys(1), pushBranch)
+		upload := w.holdRequest(p, matchRequest(operationAppend, ".data"))
+		w.runFor(10 * s.latency) // the push reads the record meanwhile
+		w.pauseProcess(p, advancePauseTime)
+		w.deliverRequest(upload, delivery{})
+		w.runFor(time.Second)
+		for name, f := range s.disk {
+			if strings.HasPrefix(name, "packs/") || strings.HasPrefix(name, "locks/") {
+				backup[name] = f
+			}
+		}
+		s.replaceDisk(backup, 0)
+		w.writeDistantCheckpoint(other)
+		w.requireCorruption(p, "no longer has")
+	})
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+const checkpointMismatch = "does not give the state that its checkpoint has"
+
+// No other entry depends on the lost one, so the replay alone gives a consistent state.
+func TestVerifyReportsAnEntryThatOnlyTheCheckpointHas(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s := w.servers[0]
+		start := len(s.disk.getData(lengthsPath))
+		w.pushOwnBranch(lab)
+		end := len(s.disk.getData(lengthsPath))
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(lengthsPath)[start : end-lengthlog.AnchorSize])
+		w.requireCorruption(w.startCommand(w.addClone(false), "verify", verifyRemote), checkpointMismatch)
+	})
+}
+
+func TestVerifyReportsAValidCheckpointWithAWrongHead(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s := w.servers[0]
+		earlier := s.getDurableRefs()[sharedRef]
+		w.requireSuccess(w.startPush(lab, 1))
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		s.replaceDisk(s.disk, 0)
+		for _, name := range s.disk.listNonemptyFiles("buckets/checkpoint") {
+			checkpoint, err := lengthlog.DecodeCheckpoint(s.disk.getData(name))
+			w.require(err == nil, "decode %s: %v", name, err)
+			state := newLogState().applyPrefix(s.disk.getData(lengthsPath)[:checkpoint.Summary.Position.Offset])
+			state.tables.Refs[sharedRef] = earlier
+			s.disk[name].data, _ = lengthlog.EncodeCheckpoint(checkpoint.Server, checkpoint.Summary, state.tables)
+		}
+		w.requireCorruption(w.startCommand(w.addClone(false), "verify", verifyRemote), checkpointMismatch)
+	})
+}
