@@ -107,6 +107,9 @@ func (s *Server) checkExtent(ctx context.Context, slice lengthlog.Slice, entries
 	}
 	s.receivedDataBytes.Add(int64(len(data)))
 	checked := checkRecordHashes(slice, entries, data)
+	if checked.HasTable && checked.hasForeignTable(entries, data) {
+		checked = checkRecordHashes(slice, nil, data)
+	}
 	if checked.HasTable {
 		return checked, nil
 	}
@@ -130,6 +133,22 @@ func checkRecordHashes(slice lengthlog.Slice, entries []pack.Entry, data []byte)
 		checked.Records = append(checked.Records, ObjectRecord{entry.Hash, record})
 	}
 	return checked
+}
+
+// hasForeignTable reports whether entries, a valid table, describes another extent than data. No digest
+// ties a table to its slice, and an append to an index file that has lost its end can replace one.
+func (c *CheckedSlice) hasForeignTable(entries []pack.Entry, data []byte) bool {
+	var listedLength, decodedLength int64
+	for _, entry := range entries {
+		listedLength += int64(entry.Length)
+	}
+	for entry := range scanRecords(data) {
+		if !entry.Hash.IsZero() {
+			decodedLength += int64(entry.Length)
+		}
+	}
+	hasOnlyOtherRecords := decodedLength == c.DataLength && len(c.ListCorrupt()) == len(entries)
+	return listedLength != c.DataLength || hasOnlyOtherRecords
 }
 
 // matchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the
