@@ -146,7 +146,11 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 	if err := s.readRecords(ctx, &s.view.replay, keepEntries); err != nil {
 		return err
 	}
-	return s.restoreDurable(durable)
+	if s.restoreDurable(durable) != nil {
+		// A checkpoint from before a repair may include entries that the record has lost.
+		return s.replayRecord(ctx, durable)
+	}
+	return nil
 }
 
 // startCheckpointAdvance looks, beside the caller's append, for a checkpoint far beyond that of an old
