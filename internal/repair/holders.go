@@ -108,6 +108,9 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 	isUnnamed := map[lengthlog.Slice]bool{}
 	for index, part := range parts {
 		isUnnamed[part] = !slices.Contains(found[keys[index]], part)
+		if keys[index].IsZero() { // the table is corrupt, so only a replacement, which is named, makes it readable
+			isUnnamed[part] = !r.tables.Packs[part.Pack].Covers(part.GetLengths())
+		}
 	}
 	return isUnnamed, err
 }
