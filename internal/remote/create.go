@@ -74,8 +74,22 @@ func (s *Server) makeDirectory(ctx context.Context, path string) error {
 	return nil
 }
 
-// MakeDirectories creates the directories that the layout of format lacks.
-func (s *Server) MakeDirectories(ctx context.Context, format Format) error {
+// RestoreDirectories creates the directories that a loaded server lacks. A backup may omit empty ones, and a
+// disk that was replaced during Create has only what that wrote last.
+func (s *Server) RestoreDirectories(ctx context.Context) error {
+	entries, err := s.Client.List(ctx, ".")
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{claimsDirectory, packsDirectory, locksDirectory, bucketsDirectory} {
+		if !slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == name }) {
+			return s.makeDirectories(ctx, s.view.format)
+		}
+	}
+	return nil
+}
+
+func (s *Server) makeDirectories(ctx context.Context, format Format) error {
 	claimPath := claimsDirectory + "/" + format.Repository.String()
 	for _, path := range []string{".", claimsDirectory, claimPath, packsDirectory, locksDirectory, bucketsDirectory} {
 		if err := s.makeDirectory(ctx, path); err != nil {
@@ -88,7 +102,7 @@ func (s *Server) MakeDirectories(ctx context.Context, format Format) error {
 // Create writes whatever the layout lacks, starts epoch unless the record has, and writes the format
 // file last.
 func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
-	if err := s.MakeDirectories(ctx, format); err != nil {
+	if err := s.makeDirectories(ctx, format); err != nil {
 		return err
 	}
 	if err := s.writeReserve(ctx); err != nil {

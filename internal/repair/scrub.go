@@ -49,10 +49,6 @@ func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
 // The pass restores the content of short packs, which from then on no longer count as a loss.
 func (r *replica) prepareStalePass(ctx context.Context) error {
 	cursor := &r.scrub
-	// A disk that was replaced during StartEpoch has only the files that it wrote last.
-	if err := r.server.MakeDirectories(ctx, r.server.GetFormat()); err != nil {
-		return err
-	}
 	sizeErr := r.server.CheckPackSizes(ctx)
 	if sizeErr != nil && !remote.IsLoss(sizeErr) {
 		return sizeErr

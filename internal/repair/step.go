@@ -45,6 +45,8 @@ func (s *step) run(ctx context.Context) error {
 		return err
 	}
 	phases := []func(context.Context, *replica) error{
+		// Create the directories that a restore has left out.
+		restoreDirectories,
 		// Void the requests that may be in transit from before a restore that nobody has noticed.
 		s.fenceServer,
 		// Store the slice index, by which the later phases find what a server holds.
@@ -70,6 +72,10 @@ func (s *step) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func restoreDirectories(ctx context.Context, r *replica) error {
+	return ignoreFullDisk(r.server.RestoreDirectories(ctx))
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
