@@ -5,10 +5,15 @@ LDFLAGS = -X github.com/cuvela/bkv/internal/version.release=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
+RACE_PACKAGES = agent fileserver filetree graph maintenance objectindex pipeline remote repair staging store \
+	transport/... vfs
+# These are slow under the race detector, and other tests cover the concurrency of their code.
+SEQUENTIAL_TESTS = TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|MatchesModel|MatchModel
+
 SEEDS ?= 0:10000
 WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)
 
-.PHONY: build install dist test simulate lint demo
+.PHONY: build install dist test race simulate lint demo
 
 # Linux caches the linker's output in small pages, and a copy in large ones. The copy starts about
 # 1 ms sooner (journal/process-start.md).
@@ -36,6 +41,10 @@ test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
 	go test -timeout 30m ./...
+
+# Runs the packages that use goroutines under the race detector, which needs a C compiler.
+race:
+	CGO_ENABLED=1 go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' . $(addprefix ./internal/,$(RACE_PACKAGES))
 
 # Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).
 simulate:
