@@ -76,3 +76,26 @@ These failed on correct code, and the recovery check was changed:
   epoch on the operator's word would close it.
 - A lazy clone with read-only access cannot append the barrier, so bug 5 remains for it, until the
   author pushes again.
+
+## Restores, conflicts and self-healing
+
+The first million seeds had no conflict, no overwrite, only atomic restores of one server, and a manual
+`repair` at the end. With those gaps closed, the first 70,000 seeds found no wrong value and no lost saved
+commit, but seven faults in healing. Each has a test in `self_healing_test.go` or `recovery_test.go`.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| **One copy only.** Bit rot removed an entry. The entry that depended on it was in a later batch of the scrub, whose replay cannot check earlier positions, so the server returned to service without that commit. | 1 of 13,000 | Look up the links of such entries in the slice index |
+| **One copy only.** An index file was lost, and an append put another part's valid table at the same offset. The scrub wrote a replacement with that table's objects. | 3 of 30,000 | A table is corrupt if it does not describe its extent |
+| A server without `packs/` never healed. The first fix covered only stale servers. | 2 of 54,000 | Each step creates missing directories |
+| After the newest checkpoint was damaged, the fallback was one from before the repair, which contradicted the record. Every step failed. | 1 of 54,000 | Replay from offset 0 then |
+| With a corrupt record, a part without a table counted as lost, but copies reused it. The scrub copied its own copies without end. | 1 of 8,000 | Its committed length decides |
+| A killed `repair` left a fence that shut out the first release until a step happened to be due. | 7 of 10,000 | A push that sees the fence makes a step due |
+| `remote status` exited 8 if a partial push was corrupt. | 4 of 13,000 | That ref counts as split |
+
+The value model needed no merge of its own. Every write and every resolution has a value that no other has,
+so a commit's content is the writes among its ancestors that nothing supersedes. Resolutions that take a
+side were rejected on paper: two opposite ones let a three-way merge revive a superseded value.
+
+Compiling the first release into the simulator would be exact, but needs git history and a second copy of
+every step. An overlay makes six functions return early instead.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -64,8 +65,8 @@ type auditor struct {
 	visible, durable *logState
 	// closures has, for each committed slice, its objects and those of its transitive dependencies.
 	closures map[lengthlog.Slice]*objectSet
-	// accepted has the author of each accepted commit entry.
-	accepted map[string]bool
+	// accepted has the heads that each author has given a ref.
+	accepted map[string][]savedHead
 	// isTracing is unset while restartAudit checks the entries that the trace already has.
 	isTracing bool
 }
@@ -79,7 +80,10 @@ func newAuditor(s *server) *auditor {
 // restartAudit checks the whole length record again.
 func (a *auditor) restartAudit() {
 	if a != nil {
-		*a = auditor{server: a.server, visible: newLogState(), durable: newLogState(), closures: map[lengthlog.Slice]*objectSet{}, accepted: map[string]bool{}}
+		*a = auditor{
+			server: a.server, visible: newLogState(), durable: newLogState(),
+			closures: map[lengthlog.Slice]*objectSet{}, accepted: map[string][]savedHead{},
+		}
 		a.checkNewRecords()
 		a.isTracing = true
 	}
@@ -120,7 +124,7 @@ func (a *auditor) checkNewRecords() {
 			if outcome == lengthlog.Accepted {
 				a.checkDescent(update, previousHeads[index])
 				a.checkTagOrder(update)
-				a.accepted[record.Author] = true
+				a.accepted[record.Author] = append(a.accepted[record.Author], savedHead{update.Name, update.Head})
 			}
 		}
 	}
@@ -236,6 +240,15 @@ func (a *auditor) checkTagOrder(update lengthlog.Update) {
 	}
 	if first.getDurableHead(update.Name) != update.Head {
 		a.failf("promise 3: %s at %.8s, which server0 lacks, is created", update.Name, update.Head)
+	}
+}
+
+// checkRefusal checks that p, whose push of heads was refused, has moved no ref to one of them (promise 3).
+func (a *auditor) checkRefusal(p *process, heads []savedHead) {
+	for _, head := range heads {
+		if a != nil && slices.Contains(a.accepted[p.name], head) {
+			a.failf("promise 3: the push of %s was reported as refused, and has moved %s", p.name, head.name)
+		}
 	}
 }
 

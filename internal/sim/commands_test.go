@@ -164,11 +164,12 @@ func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) error {
 		return err
 	}
 	result, err := r.Push(p.ctx, options)
-	reportPushed(p, "push", result.Status, append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...))
+	heads := append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...)
+	reportPushed(p, "push", result.Status, heads)
 	if result.Status == bkv.PushRefused {
 		p.addCheck(func() {
-			if slices.ContainsFunc(p.world.servers, func(s *server) bool { return s.auditor != nil && s.auditor.accepted[p.name] }) {
-				p.world.failf("promise 3: the push of %s was reported as refused, and has moved a ref", p.name)
+			for _, s := range p.world.servers {
+				s.auditor.checkRefusal(p, heads)
 			}
 		})
 	}

@@ -146,7 +146,7 @@ func (w *world) lacksCommits(c *client) (isLacking bool) {
 // repairManually follows the manual for a remote without a whole copy: a repair in each clone, and then
 // one that accepts the loss of what none of them has.
 func (w *world) repairManually() {
-	w.countEvent("recovery: manual repair")
+	w.countEvent(fmt.Sprintf("recovery: manual repair of %d servers", len(w.servers)))
 	clones := w.listClones()
 	var err error
 	for _, c := range clones {
@@ -156,6 +156,7 @@ func (w *world) repairManually() {
 	if err != nil {
 		w.countEvent("recovery: loss accepted")
 		w.waitForExit(w.startCommand(clones[0], "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
+		w.waitForExit(w.startCommand(clones[0], "maintenance step", runUpkeepStep)) // copies the refs that have moved back
 	}
 	err = w.findDefect(clones[0])
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)

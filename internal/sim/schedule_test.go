@@ -44,6 +44,9 @@ func runSchedule(w *world) {
 	for range drawElement(w, 1, 1, 1, 1, 2) {
 		w.runWorkload(w.clients[:clientCount])
 		w.checkRecovery()
+		for _, s := range w.servers {
+			s.disk = s.disk.copyFiles() // the kernel has had many minutes to write unsynced bytes
+		}
 	}
 	w.countRecords()
 }

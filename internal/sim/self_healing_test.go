@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -68,4 +69,67 @@ func TestPushCompletesTheEpochOfAKilledRepair(t *testing.T) {
 			w.require(!w.hasUnfinishedEpoch(), "a server still has the mark of the repair")
 		})
 	}
+}
+
+func TestHealingRestoresMissingDirectories(t *testing.T) {
+	result := runWorld(t, 0, nil, func(w *world) {
+		w.createRemote(2)
+		s := w.servers[0]
+		s.replaceDisk(s.disk, 0)
+		for _, name := range []string{"packs", "locks", "buckets"} { // some backup programs omit empty directories
+			delete(s.disk, name)
+		}
+		w.checkRecovery()
+	})
+	if result.Violation != "" {
+		t.Fatal(result.Violation)
+	}
+}
+
+// An append to an index file that has lost its end can put another slice's valid table in the same range.
+func TestHealingDoesNotTrustTheTableOfAnotherSlice(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[0]
+		var tables [][]byte
+		for _, content := range []string{"1", "2"} {
+			w.runCommand(lab, "commit, push", commitValue("key", strings.Repeat(content, 500)), pushBranch)
+			slice := s.getDurableRefs()[sharedRef].Slice
+			tables = append(tables, s.disk.getData(getIndexPath(slice.Pack))[slice.GetTableOffset():])
+		}
+		w.require(len(tables[0]) == len(tables[1]), "the tables have %d and %d bytes", len(tables[0]), len(tables[1]))
+		s.replaceDisk(s.disk, 0)
+		copy(tables[1], tables[0])
+	})
+}
+
+func TestHealingIgnoresACheckpointThatContradictsTheNewEpoch(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.corruptCheckpointedEntry(lab, s)
+		p := w.startCommand(lab, "repair", repairRemote(false))
+		w.runUntil("a checkpoint of the stale server", func() bool {
+			checkpoint, err := lengthlog.DecodeCheckpoint(s.disk.getData("buckets/checkpoint"))
+			return err == nil && checkpoint.Summary.IsStale()
+		})
+		w.killProcess(p)
+		newest := s.disk.getData(slices.Max(s.disk.listNonemptyFiles("buckets/checkpoint-")))
+		newest[len(newest)-1] ^= 1
+	})
+}
+
+// The slice index still has the part's key, which its table no longer gives.
+func TestHealingOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
+		w.requireSuccess(w.startPush(lab, 20))
+		slice := s.getDurableRefs()[sharedRef].Slice
+		header := s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:slice.GetTableOffset()]
+		part := decodeDependencies(header)[2]
+		w.runUntilIdle()
+		w.killsBackgroundSteps = true
+		w.corruptCheckpointedEntry(lab, s)
+		s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset()] ^= 1
+		w.runCommand(lab, "repair", repairRemote(false))
+	})
 }

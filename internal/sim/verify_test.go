@@ -8,16 +8,20 @@ import (
 
 const checkpointMismatch = "does not give the state that its checkpoint has"
 
+// corruptCheckpointedEntry makes c push and write a checkpoint, and then zeroes the push's entry on s.
+func (w *world) corruptCheckpointedEntry(c *client, s *server) {
+	start := len(s.disk.getData(lengthsPath))
+	w.pushOwnBranch(c)
+	end := len(s.disk.getData(lengthsPath))
+	w.runCommand(c, "maintain", runCompleteUpkeep)
+	s.replaceDisk(s.disk, 0)
+	clear(s.disk.getData(lengthsPath)[start : end-lengthlog.AnchorSize])
+}
+
 // No other entry depends on the lost one, so the replay alone gives a consistent state.
 func TestVerifyReportsAnEntryThatOnlyTheCheckpointHas(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
-		s := w.servers[0]
-		start := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
-		end := len(s.disk.getData(lengthsPath))
-		w.runCommand(lab, "maintain", runCompleteUpkeep)
-		s.replaceDisk(s.disk, 0)
-		clear(s.disk.getData(lengthsPath)[start : end-lengthlog.AnchorSize])
+		w.corruptCheckpointedEntry(lab, w.servers[0])
 		w.requireCorruption(w.startCommand(w.addClone(false), "verify", verifyRemote), checkpointMismatch)
 	})
 }
