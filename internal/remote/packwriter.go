@@ -82,7 +82,8 @@ func (w *packWriter) writeSlice(
 	})
 	if err := group.Wait(); err != nil {
 		if loss := (*LossError)(nil); errors.As(err, &loss) {
-			loss.Epoch = w.epoch
+			// The writers of other packs may have the same error, as the cause of their cancellation.
+			return slice, &LossError{Cause: loss.Cause, Epoch: w.epoch, IsEvident: loss.IsEvident}
 		}
 		return slice, err
 	}
