@@ -128,8 +128,13 @@ func TestHealingOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
 		part := decodeDependencies(header)[2]
 		w.runUntilIdle()
 		w.killsBackgroundSteps = true
-		w.corruptCheckpointedEntry(lab, s)
+		start := len(s.disk.getData(lengthsPath))
+		w.pushOwnBranch(lab)
+		end := len(s.disk.getData(lengthsPath))
+		w.pushOwnBranch(lab)
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData(lengthsPath)[start:end])
 		s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset()] ^= 1
-		w.runCommand(lab, "repair", repairRemote(false))
+		w.runCommand(lab, "repair twice", repairRemote(false), repairRemote(false))
 	})
 }
