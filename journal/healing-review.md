@@ -22,6 +22,9 @@ fix only what that test confirmed. A `*` marks a case that was also reproduced w
 For EIO, two other fixes were rejected on paper. To call any read that keeps failing corrupt would make a bad link
 copy intact data. To let the file server return zeros would hide entries of the length record during a transient error.
 
+The first version failed its own test in some runs. A clone repeated a coalesced read, and so warned of intact slices
+behind the bad sector. The second attempt now reads each slice by itself.
+
 Wrong guesses: `--accept-loss` with both servers stale works in one command. Steps that stop as early as they can
 still finish, in 60 seeds of three losses each. A header cannot cause a panic: its lengths are bounded, and it has a digest.
 

@@ -172,9 +172,10 @@ func (s *Server) readExtents(ctx context.Context, ranges []fileRange, store reco
 		damaged []fileRange
 		damage  error
 	)
-	for range 2 {
-		// Consecutive slices of one pack are a marker apart.
-		err := s.readRanges(ctx, ranges, markerSize, func(extent fileRange, data []byte) error {
+	// Consecutive slices of one pack are a marker apart. The second attempt reads each by itself, since a
+	// bad sector also cuts off the ranges that follow it in a request.
+	for _, maxGap := range []int64{markerSize, 0} {
+		err := s.readRanges(ctx, ranges, maxGap, func(extent fileRange, data []byte) error {
 			recordCount, isIntact, err := storeRecords(data, store)
 			if err != nil {
 				return err
