@@ -49,7 +49,7 @@ func (p *Push) startClockMeasurement(ctx context.Context) (wait func()) {
 	movesRef := func(head Head) bool { return s.Memory.Refs[head.Name].Head != head.Commit }
 	hasNoUpload := p.current != nil && !slices.ContainsFunc(p.current.plan.steps, hasCommits)
 	var measurement sync.WaitGroup
-	if hasNoUpload && slices.ContainsFunc(p.heads, movesRef) {
+	if hasNoUpload && s.clockOffset.Load() == nil && slices.ContainsFunc(p.heads, movesRef) {
 		measurement.Go(func() {
 			_, _ = s.measureClock(ctx) // the entry then states only the client's time
 		})
