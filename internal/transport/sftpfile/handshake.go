@@ -2,14 +2,13 @@ package sftpfile
 
 import (
 	"context"
-	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 func newSession(options transport.Options) *session {
 	s := &session{
-		onReceive: options.OnReceive, startTime: time.Now(), ready: make(chan struct{}),
+		onReceive: options.OnReceive, ready: make(chan struct{}),
 		outgoing: make(chan []byte), pending: map[uint32]pendingRequest{},
 		extensions: map[string]bool{}, packetDataSize: minPacketDataSize,
 	}
@@ -22,7 +21,7 @@ func newSession(options transport.Options) *session {
 func (t *Transport) startSession() *session {
 	s := newSession(t.options)
 	go func() {
-		channel, err := t.connect(s.lifetime, t.target, s.recordReceipt)
+		channel, err := t.connect(s.lifetime, t.target, func() { s.onReceive(0) })
 		if err != nil {
 			s.closeWithError(err)
 			return

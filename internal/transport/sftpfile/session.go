@@ -16,8 +16,6 @@ type session struct {
 	lifetime       context.Context
 	closeWithError context.CancelCauseFunc
 	onReceive      func(byteCount int)
-	startTime      time.Time
-	lastReceipt    atomic.Int64 // a time.Duration since startTime
 	pacer          uploadPacer
 	// hasLeakedHandle is set when a stepwise batch ends early.
 	hasLeakedHandle atomic.Bool
@@ -45,11 +43,6 @@ type call struct {
 type pendingRequest struct {
 	call       *call
 	replyIndex int
-}
-
-func (s *session) recordReceipt() {
-	s.lastReceipt.Store(int64(time.Since(s.startTime)))
-	s.onReceive(0)
 }
 
 // checkHealth closes an idle session that has leaked a handle, and reports whether it is open.
