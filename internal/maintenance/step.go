@@ -37,7 +37,8 @@ func (r *Runner) RunComplete(ctx context.Context, session *mirror.Session) error
 	return maintainServers() // this includes a server that has returned to service
 }
 
-func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, duration time.Duration) (hasMore bool, err error) {
+func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, duration time.Duration,
+) (hasMore bool, err error) {
 	tracked, err := r.ListTracked()
 	if err != nil {
 		return false, err

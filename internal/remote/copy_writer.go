@@ -67,7 +67,8 @@ func (s *Server) WriteCopies(ctx context.Context, copies []SliceCopy) (written [
 // WriteCommits writes and commits a holder of commits, which are in order with parents first, object by
 // object. dependencies lead to the holders of their other parents. local.Reader must download what
 // local.Store lacks. No ref moves.
-func (s *Server) WriteCommits(ctx context.Context, local Local, commits []object.Hash, dependencies []lengthlog.Ref) error {
+func (s *Server) WriteCommits(ctx context.Context, local Local, commits []object.Hash, dependencies []lengthlog.Ref,
+) error {
 	head := commits[len(commits)-1]
 	step := &planStep{Head: Head{Name: labelName, Commit: head}, commits: commits, result: &holder{}}
 	for _, ref := range dependencies {

@@ -66,7 +66,8 @@ func NewHeaderProblem(slice lengthlog.Slice) Problem {
 
 // CheckSlices hashes every record of selected, and calls visit concurrently with the index and the
 // content of each slice. It holds all of their tables in memory. It is safe for concurrent use.
-func (s *Server) CheckSlices(ctx context.Context, selected []lengthlog.Slice, visit func(int, *CheckedSlice) error) error {
+func (s *Server) CheckSlices(ctx context.Context, selected []lengthlog.Slice, visit func(int, *CheckedSlice) error,
+) error {
 	tables := make([][]pack.Entry, len(selected))
 	ranges := make([]fileRange, len(selected))
 	for index, slice := range selected {

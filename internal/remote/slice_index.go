@@ -180,7 +180,8 @@ func (x *SliceIndex) lookUpStored(ctx context.Context, keys []lengthlog.ID,
 }
 
 // readEntries returns, by offset, the entries at locations that are still intact.
-func (s *Server) readEntries(ctx context.Context, locations []objectindex.Location) (map[int64]*lengthlog.Record, error) {
+func (s *Server) readEntries(ctx context.Context, locations []objectindex.Location,
+) (map[int64]*lengthlog.Record, error) {
 	ranges := map[fileRange]bool{}
 	for _, location := range locations {
 		ranges[fileRange{path: lengthsPath, offset: location.Offset, length: int64(location.Length)}] = true

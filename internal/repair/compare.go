@@ -24,7 +24,8 @@ type Comparison struct {
 }
 
 // compareObjects compares the object sets of the two servers, or else of the only one and the clone.
-func compareObjects(ctx context.Context, servers []*remote.Server, localHashes iter.Seq2[object.Hash, error]) (*Comparison, error) {
+func compareObjects(ctx context.Context, servers []*remote.Server, localHashes iter.Seq2[object.Hash, error],
+) (*Comparison, error) {
 	if len(servers) == 1 && localHashes == nil {
 		return nil, nil
 	}
@@ -71,7 +72,8 @@ func haveEqualParts(ctx context.Context, objects []*remote.ObjectSet) bool {
 }
 
 // mapServers calls a method on each server's receiver at once.
-func mapServers[In, Out any](ctx context.Context, receivers []In, method func(In, context.Context) (Out, error)) ([]Out, error) {
+func mapServers[In, Out any](ctx context.Context, receivers []In, method func(In, context.Context) (Out, error),
+) ([]Out, error) {
 	results := make([]Out, len(receivers))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, receiver := range receivers {

@@ -66,7 +66,8 @@ func (r *replica) findHolders(ctx context.Context, commits []lengthlog.ID) (map[
 }
 
 // readUsableHeaders returns the headers of the candidates that are readable with all of their parts.
-func (r *replica) readUsableHeaders(ctx context.Context, candidates []lengthlog.Slice) (map[lengthlog.Slice]*remote.Header, error) {
+func (r *replica) readUsableHeaders(ctx context.Context, candidates []lengthlog.Slice,
+) (map[lengthlog.Slice]*remote.Header, error) {
 	headers, err := r.server.ReadHeaders(ctx, candidates)
 	if err != nil {
 		return nil, err
@@ -153,7 +154,8 @@ func (r *replica) checkSuspectSlices(ctx context.Context, selected []lengthlog.S
 }
 
 // findReplacements returns an intact replacement for each of originals that has one.
-func (r *replica) findReplacements(ctx context.Context, originals []lengthlog.Slice) (map[lengthlog.Slice]lengthlog.Slice, error) {
+func (r *replica) findReplacements(ctx context.Context, originals []lengthlog.Slice,
+) (map[lengthlog.Slice]lengthlog.Slice, error) {
 	keys := make([]lengthlog.ID, len(originals))
 	for index, original := range originals {
 		keys[index] = remote.GetSliceID(original)

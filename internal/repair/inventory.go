@@ -123,7 +123,8 @@ func (r commitReader) checkPresence(hash object.Hash, _ object.Kind) error {
 
 // checkClosures returns, in hash order, the missing or malformed objects that heads lead to.
 // It also returns the commits that they lead to, by GetCommitID.
-func (i *inventory) checkClosures(ctx context.Context, heads []object.Hash) (gaps []remote.Problem, commits map[lengthlog.ID]bool, err error) {
+func (i *inventory) checkClosures(ctx context.Context, heads []object.Hash,
+) (gaps []remote.Problem, commits map[lengthlog.ID]bool, err error) {
 	commits = map[lengthlog.ID]bool{}
 	check := &closureCheck{inventory: i, gaps: map[object.Hash]remote.Problem{}}
 	walks, walkContext := errgroup.WithContext(ctx)

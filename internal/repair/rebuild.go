@@ -69,7 +69,8 @@ func (s *step) listLackedCommits(ctx context.Context, target *replica, head obje
 
 // lookUpAncestors adds to holders the target's holder, or the zero value, for one batch of commits: the
 // start of queue, and then those of its ancestors that the clone has.
-func (s *step) lookUpAncestors(ctx context.Context, target *replica, queue []object.Hash, holders map[object.Hash]holder) error {
+func (s *step) lookUpAncestors(ctx context.Context, target *replica, queue []object.Hash, holders map[object.Hash]holder,
+) error {
 	var batch []object.Hash
 	var keys []lengthlog.ID
 	for pending := slices.Clone(queue); len(pending) > 0 && len(batch) < rebuildBatchSize; pending = pending[1:] {

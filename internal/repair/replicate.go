@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -41,8 +42,8 @@ func (s *step) replicateHeads(ctx context.Context, target *replica) error {
 			return err
 		}
 		err = s.replicateFrom(ctx, target, cursor, end, heads)
-		if errors.Is(err, errPlanTooLarge) { // the target has lost commits from before the cursor
-			err = s.replicateFrom(ctx, target, newReplicationCursor(lengthlog.Summary{}, nil), end, heads)
+		if errors.Is(err, errPlanTooLarge) {
+			err = s.replicateFromStart(ctx, target, end, heads)
 		}
 		if err != nil {
 			return err
@@ -95,7 +96,8 @@ func waitForPushes(ctx context.Context, server *remote.Server) error {
 }
 
 // chooseCursor returns the position in the other server's record from which target is brought up to heads.
-func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *replicationCursor) (*replicationCursor, error) {
+func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *replicationCursor,
+) (*replicationCursor, error) {
 	cursor, err := readReplicationCursor(ctx, target)
 	if cursor != nil || err != nil {
 		return cursor, err
@@ -108,7 +110,31 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 	return newReplicationCursor(lengthlog.Summary{}, nil), err
 }
 
-func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *replicationCursor, heads []candidate) error {
+// replicateFromStart is for a target that lacks many commits from before its cursor. It deletes the
+// cursors, so that later steps continue this copy.
+func (s *step) replicateFromStart(ctx context.Context, target *replica, end *replicationCursor, heads []candidate,
+) error {
+	if source := target.peer; len(source.scrub.Missing) > 0 && !s.isLossAccepted {
+		// The commits probably descend from one of which no copy is left, so another pass would fail too.
+		for _, head := range heads {
+			target.lostHeads[head.getHead()] = fmt.Errorf("%s lacks a part of its history", source.server.URL)
+		}
+		return nil
+	}
+	offsets, err := listCursorOffsets(ctx, target.server)
+	if err != nil {
+		return err
+	}
+	for _, offset := range offsets {
+		if err := target.server.DeleteCursor(ctx, getCursorName(offset)); err != nil {
+			return err
+		}
+	}
+	return s.replicateFrom(ctx, target, newReplicationCursor(lengthlog.Summary{}, nil), end, heads)
+}
+
+func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *replicationCursor, heads []candidate,
+) error {
 	isSelected := make(map[string]bool, len(heads))
 	for _, head := range heads {
 		isSelected[head.name] = true
