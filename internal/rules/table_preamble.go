@@ -58,6 +58,9 @@ func (m *tableMerger) writePreambleRegion(lines versions[*lineList], changed reg
 	}
 	location := Location{Lines: []int{changed.start + 1, changed.end}}
 	source, isClean := selectVersion(values)
+	if !isClean {
+		source, isClean = selectVersion(m.trimPadding(values))
+	}
 	decided, isDecided := m.resolver.findDecision(location)
 	if isDecided && (!isClean || slices.Contains(values[leftIndex:], decided.content)) {
 		if decided.isPresent {
@@ -75,6 +78,14 @@ func (m *tableMerger) writePreambleRegion(lines versions[*lineList], changed reg
 		start, end = findRange(start, end, changed.hunks[source])
 	}
 	m.writer.writeRange(lines[source], start, end)
+}
+
+// trimPadding removes the delimiters with which a spreadsheet pads a title line to the width of the table.
+func (m *tableMerger) trimPadding(lines versions[content]) versions[content] {
+	for index, t := range m.tables {
+		lines[index].text = strings.TrimRight(lines[index].text, getSeparator(t.delimiter))
+	}
+	return lines
 }
 
 func newPreambleInspector(baseText, text string) (inspector, error) {

@@ -143,6 +143,8 @@ func TestMergeTableLayouts(t *testing.T) {
 			"id,R,Unit,I,Unit,U,Unit\n1,50,Ohm,0.1,mA,5,V\n"},
 		{"title lines", titled, edit(titled, "A", "B"), edit(titled, "revision 1", "revision 2", "N", "S"),
 			edit(titled, "A", "B", "revision 1", "revision 2", "N", "S")},
+		{"padded title lines", "Run 1\nby A\nid,v\n1,1\n", "Run 1,\nby A,\nid,v\n1,5\n", "Run 2\nby A\nid,v\n1,1\n",
+			"Run 2\nby A,\nid,v\n1,5\n"},
 		{"one title line", titled, edit(titled, "N", "E"), edit(titled, "N", "S"), "conflict: line 2 above the header"},
 		{"too many title lines", titled, formatRange("# %d\n", maxPreambleLineCount) + titled, titled + "2,2\n",
 			"conflict: at most 10000 title lines"},
