@@ -46,7 +46,23 @@ func addMatchFlag(command *cobra.Command, patterns *[]string) {
 		"select only the keys that match `GLOB`, in which * also matches /; repeatable")
 }
 
+// warnAboutPatterns warns of each of prefixes that looks like a pattern, and starts no key.
+func (a *app) warnAboutPatterns(ctx context.Context, snapshot *bkv.Snapshot, prefixes []string) {
+	hasKey := func(prefix string) bool {
+		for range snapshot.List(ctx, prefix) {
+			return true // or an error, which the command reports
+		}
+		return false
+	}
+	for _, prefix := range prefixes {
+		if strings.ContainsAny(prefix, "*?") && !hasKey(prefix) {
+			a.printWarning(fmt.Sprintf("no key starts with %q; to select keys by a pattern, use --match", prefix))
+		}
+	}
+}
+
 func (a *app) runExport(ctx context.Context, snapshot *bkv.Snapshot, path string, options bkv.ExportOptions) error {
+	a.warnAboutPatterns(ctx, snapshot, options.Prefixes)
 	if path != "-" || !a.stdoutIsTerminal {
 		defer a.trackProgress(ctx, "Exporting", func(ctx context.Context) int64 {
 			totalBytes, _ := snapshot.MeasureExport(ctx, options) // the export reports the error

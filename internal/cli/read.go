@@ -107,6 +107,7 @@ func newListCommand(a *app) *cobra.Command {
 	markTextOnly(command, "null")
 	addMatchFlag(command, &patterns)
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
+		a.warnAboutPatterns(ctx, snapshot, args)
 		terminator := string(getKeyTerminator(endWithNull))
 		entries := snapshot.ListMatching(ctx, getArgument(args, 0, ""), patterns...)
 		if a.json && !a.stdoutIsTerminal {
