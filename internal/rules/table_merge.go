@@ -58,17 +58,17 @@ func (r *Rule) mergeTables(texts versions[string], resolver *resolver) (string, 
 }
 
 // matchSides gives each row and column one name in all three tables, and checks that they can be merged.
-func (m *tableMerger) matchSides() error {
-	var errs versions[error]
-	m.runForSides(func(side int) { m.pairs[side], errs[side] = matchTables(m.tables[baseIndex], m.tables[side]) })
-	for side, err := range errs {
-		if err != nil {
+func (m *tableMerger) matchSides() (err error) {
+	for _, side := range sideIndexes {
+		if m.pairs[side], err = matchTables(m.tables[baseIndex], m.tables[side]); err != nil {
 			return newTableError(side, err)
 		}
 	}
 	m.applyRenames()
 	var written versions[notations]
-	m.runForSides(func(side int) { written[side] = m.pairs[side].findNotations() })
+	for _, side := range sideIndexes {
+		written[side] = m.pairs[side].findNotations()
+	}
 	for _, side := range sideIndexes {
 		other := getOtherSide(side)
 		if err := checkSide(m.pairs[side], m.pairs[other], written[side], written[other]); err != nil {
@@ -76,19 +76,6 @@ func (m *tableMerger) matchSides() error {
 		}
 	}
 	return nil
-}
-
-// runForSides calls run for both sides, concurrently if the table is large.
-func (m *tableMerger) runForSides(run func(side int)) {
-	const minConcurrentRowCount = 1000
-	var group sync.WaitGroup
-	if len(m.tables[leftIndex].rows.names) >= minConcurrentRowCount {
-		group.Go(func() { run(leftIndex) })
-	} else {
-		run(leftIndex)
-	}
-	run(rightIndex)
-	group.Wait()
 }
 
 func (m *tableMerger) mergeLayout() {

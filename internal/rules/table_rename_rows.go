@@ -22,10 +22,13 @@ func (c *renameCandidate) getKeyHash() uint64    { return c.keyHash }
 func (c *renameCandidate) getValuesHash() uint64 { return c.valuesHash }
 
 func (r rowReader) listCandidates(names []string) []*renameCandidate {
-	return mapSlice(names, func(name string) *renameCandidate {
+	candidates, pointers := make([]renameCandidate, len(names)), make([]*renameCandidate, len(names))
+	for index, name := range names {
 		keyHash := hashCells([]string{getKeyFingerprint(name)})
-		return &renameCandidate{name: name, keyHash: keyHash, valuesHash: r.hashValues(name)}
-	})
+		candidates[index] = renameCandidate{name: name, keyHash: keyHash, valuesHash: r.hashValues(name)}
+		pointers[index] = &candidates[index]
+	}
+	return pointers
 }
 
 // candidateGap is a gap of rows.
@@ -112,26 +115,37 @@ func (f *rowRenameFinder) pairUnique(
 
 // iterateUniquePairs yields the two indexes of each hash that oldHashes and newHashes both have exactly once.
 func iterateUniquePairs(oldHashes, newHashes []uint64) iter.Seq2[int, int] {
-	type occurrences struct{ oldIndex, oldCount, newCount int32 }
+	// Sorting needs less time and memory than a map of all hashes.
+	newUnique, oldIndexes := listUniqueHashes(newHashes), map[uint64]int{}
+	for _, hash := range listUniqueHashes(oldHashes) {
+		if _, isShared := slices.BinarySearch(newUnique, hash); isShared {
+			oldIndexes[hash] = 0
+		}
+	}
+	for index, hash := range oldHashes {
+		if _, isShared := oldIndexes[hash]; isShared {
+			oldIndexes[hash] = index
+		}
+	}
 	return func(yield func(oldIndex, newIndex int) bool) {
-		occurrencesByHash := make(map[uint64]occurrences, len(oldHashes))
-		for index, hash := range oldHashes {
-			occurrencesByHash[hash] = occurrences{int32(index), occurrencesByHash[hash].oldCount + 1, 0}
-		}
-		var sharedIndexes []int
-		for index, hash := range newHashes {
-			if found := occurrencesByHash[hash]; found.oldCount == 1 {
-				found.newCount++
-				occurrencesByHash[hash] = found
-				sharedIndexes = append(sharedIndexes, index)
-			}
-		}
-		for _, index := range sharedIndexes {
-			if found := occurrencesByHash[newHashes[index]]; found.newCount == 1 && !yield(int(found.oldIndex), index) {
+		for newIndex, hash := range newHashes {
+			if oldIndex, isShared := oldIndexes[hash]; isShared && !yield(oldIndex, newIndex) {
 				return
 			}
 		}
 	}
+}
+
+// listUniqueHashes returns those of hashes that occur once, in ascending order.
+func listUniqueHashes(hashes []uint64) []uint64 {
+	sorted, unique := slices.Clone(hashes), make([]uint64, 0, len(hashes))
+	slices.Sort(sorted)
+	for index, hash := range sorted {
+		if (index == 0 || sorted[index-1] != hash) && (index == len(sorted)-1 || sorted[index+1] != hash) {
+			unique = append(unique, hash)
+		}
+	}
+	return unique
 }
 
 // pairInPosition pairs the rows of one gap. It skips a long gap whose rows are unrelated at both ends.
