@@ -49,14 +49,14 @@ func addMatchFlag(command *cobra.Command, patterns *[]string) {
 // warnAboutPatterns warns of each of prefixes that looks like a pattern, and starts no key.
 func (a *app) warnAboutPatterns(ctx context.Context, snapshot *bkv.Snapshot, prefixes []string) {
 	hasKey := func(prefix string) bool {
-		for range snapshot.List(ctx, prefix) {
-			return true // or an error, which the command reports
+		for _, err := range snapshot.List(ctx, prefix) {
+			return err == nil
 		}
 		return false
 	}
 	for _, prefix := range prefixes {
 		if strings.ContainsAny(prefix, "*?") && !hasKey(prefix) {
-			a.printWarning(fmt.Sprintf("no key starts with %q; to select keys by a pattern, use --match", prefix))
+			a.printWarning(fmt.Sprintf("found no key that starts with %q; for a pattern, use --match", prefix))
 		}
 	}
 }

@@ -66,7 +66,8 @@ func (d *Destination) deleteFiles(ctx context.Context, paths iter.Seq2[string, e
 }
 
 // listFiles yields the relative paths of the regular files and the temporary directories of d. It enters the
-// directories for whose paths, which end in "/", shouldEnter returns true, unless they are reserved or access is denied.
+// directories for whose paths, which end in "/", shouldEnter returns true, unless they are reserved or
+// access is denied.
 func (d *Destination) listFiles(shouldEnter func(directory string) bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		err := filepath.WalkDir(d.directory, func(fullPath string, entry fs.DirEntry, err error) error {

@@ -8,11 +8,40 @@ import (
 
 // This file finds tables in which one row key does not mean the same row on both sides.
 
-// minRenumberedRowCount is the number of rows that must have each other's values to rule out a coincidence.
-const minRenumberedRowCount = 3
+// Edits can give a row another's values by chance. That is ruled out for this many adjacent or scattered rows.
+const minAdjacentMoveCount, minScatteredMoveCount = 3, 8
 
 // rowMove says that the side's row target has the values that the base has in the row source.
 type rowMove struct{ source, target string }
+
+// hasAdjacentMoves reports whether minAdjacentMoveCount of moves are consecutive in both tables.
+func (p *tablePair) hasAdjacentMoves(moves []rowMove) bool {
+	sources := map[string]string{}
+	for _, move := range moves {
+		sources[move.target] = move.source
+	}
+	sideIndexes := map[string]int{}
+	for index, name := range p.side.rows.names {
+		if source, isMoved := sources[name]; isMoved {
+			sideIndexes[source] = index
+		}
+	}
+	runLength, previousIndex := 0, 0
+	for _, name := range p.base.rows.names {
+		index, isMoved := sideIndexes[name]
+		if !isMoved || index != previousIndex+1 {
+			runLength = 0
+		}
+		if isMoved {
+			runLength++
+		}
+		if runLength == minAdjacentMoveCount {
+			return true
+		}
+		previousIndex = index
+	}
+	return false
+}
 
 // isRowChanged reports whether the side deleted the base's row name, or changed its text.
 func (p *tablePair) isRowChanged(name string) bool {
@@ -66,7 +95,8 @@ func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 	}
 	moves, editedCount := p.listRowMoves()
 	isIndex := p.base.columns.elements[p.base.columns.names[p.base.keyIndexes[0]]].getTitle().text == ""
-	isRenumbered := 2*len(moves) > editedCount && (isIndex || len(moves) >= minRenumberedRowCount)
+	isRenumbered := 2*len(moves) > editedCount &&
+		(isIndex || len(moves) >= minScatteredMoveCount || p.hasAdjacentMoves(moves))
 	isChangedByOther := func(name string) bool {
 		_, isEdited := other.findRowEdit(name)
 		sideRow, otherRow := p.side.rows.elements[name], other.side.rows.elements[name]

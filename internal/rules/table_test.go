@@ -214,6 +214,8 @@ func TestMergeRowsWhoseKeysChangeMeaning(t *testing.T) {
 			"id,name,v\n1,a,0\n2,b,9\n3,c,0\n", "conflict: each other's keys"},
 		{"two values exchanged", numbered, "id,name,v\n1,b,0\n2,a,0\n3,c,0\n", "id,name,v\n1,a,9\n2,b,0\n3,c,0\n",
 			"id,name,v\n1,b,9\n2,a,0\n3,c,0\n"},
+		{"three values rotated", numbered, "id,name,v\n1,b,0\n2,c,0\n3,a,0\n", "id,name,v\n1,a,9\n2,b,0\n3,c,0\n",
+			"id,name,v\n1,b,9\n2,c,0\n3,a,0\n"},
 		{"one key in two sections", sections, "id,v\n1,1\n2,0\n\nid,v\n1,3\n", sections + "2,0\n",
 			"conflict: different repetitions of the header"},
 		{"one key in one section", sections, sections + "2,0\n3,0\n", sections + "2,0\n", sections + "2,0\n3,0\n"},
