@@ -33,7 +33,7 @@ type Destination struct {
 	// lockName names the lock file of this export, and starts the names of its temporary files.
 	lockName string
 	unlock   func()
-	// createdCount counts the temporary files, and pendingCount the temporary files and directories that exist.
+	// createdCount counts the temporary files, and pendingCount those that still exist.
 	createdCount, pendingCount atomic.Int64
 }
 

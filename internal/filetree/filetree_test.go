@@ -2,7 +2,6 @@ package filetree
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -164,21 +163,19 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 		parent, err := openSubdirectory(destination.root, "runs")
 		mustSucceed(t, err)
 		defer parent.Close()
-		temporary, err := destination.writeTemporary(parent, "", nil, func(io.Writer) error { return nil })
+		temporary, err := destination.writeTemporary(parent, nil, func(io.Writer) error { return nil })
 		mustSucceed(t, err)
 		return destination, filepath.Join("runs", temporary.name)
 	}
 	running, runningPath := startExport()
 	killed, killedPath := startExport()
-	killedDirectory, err := killed.createTemporaryDirectory(killed.root)
-	mustSucceed(t, err, killed.root.WriteFile(killedDirectory+"/file", nil, 0o666))
 	killed.unlock()
 	if contents, skipped := readFiles(t, directory); len(contents)+len(skipped) > 0 {
 		t.Errorf("an import read %q and skipped %q, expected it to ignore temporary files", contents, skipped)
 	}
 	writeKeys(t, directory, []string{"a"})
 	for path, isExpected := range map[string]bool{
-		runningPath: true, running.lockName: true, killedPath: false, killed.lockName: false, killedDirectory: false,
+		runningPath: true, running.lockName: true, killedPath: false, killed.lockName: false,
 	} {
 		if _, err := os.Stat(filepath.Join(directory, path)); (err == nil) != isExpected {
 			t.Errorf("stat %s: %v; expected it to exist: %t", path, err, isExpected)
@@ -199,20 +196,5 @@ func TestFileIsAbsentUntilComplete(t *testing.T) {
 	})
 	if entries, _ := os.ReadDir(directory); !errors.Is(err, io.ErrUnexpectedEOF) || len(entries) > 0 {
 		t.Errorf("WriteFile = %v and left %v, expected the error and no file", err, entries)
-	}
-}
-
-func TestWriteOfLargeDirectoryLeavesNoTemporaryDirectory(t *testing.T) {
-	directory, expected := t.TempDir(), map[string]string{}
-	for index := range 2 * writeGroupSize / fileOverhead {
-		key := fmt.Sprintf("runs/%04d", index)
-		expected[key] = key
-	}
-	writeKeys(t, directory, slices.Collect(maps.Keys(expected)))
-	if actual, _ := readFiles(t, directory); !maps.Equal(actual, expected) {
-		t.Errorf("the %d files differ from the %d keys", len(actual), len(expected))
-	}
-	if entries, err := os.ReadDir(filepath.Join(directory, "runs")); err != nil || len(entries) != len(expected) {
-		t.Errorf("the directory has %d entries, %v; expected %d", len(entries), err, len(expected))
 	}
 }

@@ -20,9 +20,8 @@ import (
 // minSeparateSyncSize is the size from which a file is always synced by itself.
 const minSeparateSyncSize = 1 << 20
 
-// temporaryFile is a complete file that is not yet under its final name.
+// temporaryFile is a complete file in the directory of its final name.
 type temporaryFile struct {
-	// name is relative to the directory of the final name.
 	name string
 	size int64
 	// handle is the open file, which needs syncAndClose. If it is nil, the file is closed, and
@@ -34,22 +33,12 @@ func (t temporaryFile) syncAndClose() error {
 	return errors.Join(t.handle.Sync(), t.handle.Close())
 }
 
-// createTemporaryDirectory creates a directory for temporary files in parent, and returns its name.
-func (d *Destination) createTemporaryDirectory(parent *os.Root) (string, error) {
-	name := d.lockName + "." + rand.Text()
-	if err := parent.Mkdir(name, 0o777); err != nil {
-		return "", err
-	}
-	d.pendingCount.Add(1)
-	return name, nil
-}
-
-// writeTemporary creates a file with the output of writeContent in parent, or in its subdirectory unless that
-// is empty. Unless replaced is nil, the file gets its permissions and owner.
-func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, replaced fs.FileInfo,
+// writeTemporary creates a file in parent with the output of writeContent. Unless replaced is nil, the
+// file gets its permissions and owner.
+func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo,
 	writeContent func(io.Writer) error) (temporaryFile, error) {
 	number := d.createdCount.Add(1)
-	temporary := temporaryFile{name: path.Join(subdirectory, d.lockName+"."+strconv.FormatInt(number, 10))}
+	temporary := temporaryFile{name: d.lockName + "." + strconv.FormatInt(number, 10)}
 	mode := fs.FileMode(0o666)
 	if replaced != nil {
 		mode = replaced.Mode().Perm()
@@ -67,7 +56,7 @@ func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, repla
 	info, statErr := file.Stat()
 	if err := cmp.Or(writeErr, statErr); err != nil {
 		file.Close()
-		_ = d.removeTemporary(parent, temporary.name) // Destination.Close tries again
+		_ = d.removeTemporary(parent, temporary) // Destination.Close tries again
 		return temporary, err
 	}
 	temporary.size = info.Size()
@@ -86,8 +75,8 @@ func (d *Destination) renameTemporary(parent *os.Root, temporary temporaryFile, 
 	return nil
 }
 
-func (d *Destination) removeTemporary(parent *os.Root, name string) error {
-	if err := parent.Remove(name); err != nil {
+func (d *Destination) removeTemporary(parent *os.Root, temporary temporaryFile) error {
+	if err := parent.Remove(temporary.name); err != nil {
 		return err
 	}
 	d.pendingCount.Add(-1)
@@ -139,10 +128,10 @@ func (d *Destination) cleanKilledExports() {
 	}
 }
 
-// deleteTemporaryFiles deletes all temporary files and directories of the export with lockName.
+// deleteTemporaryFiles deletes the temporary files of the export with lockName, in all directories.
 func (d *Destination) deleteTemporaryFiles(lockName string) error {
 	isTemporary := func(filePath string) bool { return strings.HasPrefix(path.Base(filePath), lockName+".") }
 	paths := pipeline.Filter(d.listFiles(func(string) bool { return true }), isTemporary)
-	_, err := d.deleteFiles(context.Background(), paths, d.root.RemoveAll)
+	_, err := d.deleteFiles(context.Background(), paths, d.root.Remove)
 	return err
 }

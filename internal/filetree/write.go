@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,8 +73,6 @@ type directoryWriter struct {
 type pendingFile struct {
 	entry     tree.Entry
 	temporary temporaryFile
-	// isLastInSubdirectory is set if renaming the file leaves its temporary directory empty.
-	isLastInSubdirectory bool
 }
 
 func getDiskUsage(entry tree.Entry) int64 { return fileOverhead + entry.Value.Size }
@@ -147,21 +144,20 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 	if err := staging.PrefetchValues(ctx, w.reader, changed); err != nil {
 		return nil, err
 	}
-	subdirectory := w.createGroupDirectory(cursor, changed)
 	files := make([]pendingFile, 0, len(changed))
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncCount)
 	for index, entry := range changed {
 		copyValue := func(output io.Writer) error { return value.Copy(ctx, output, w.reader, entry.Value) }
 		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, _ string) error {
-			temporary, err := w.destination.writeTemporary(parent, subdirectory, replaced[index], copyValue)
+			temporary, err := w.destination.writeTemporary(parent, replaced[index], copyValue)
 			if err != nil {
 				return err
 			}
 			if temporary.handle != nil {
 				syncs.Go(temporary.syncAndClose)
 			}
-			files = append(files, pendingFile{entry, temporary, subdirectory != "" && index == len(changed)-1})
+			files = append(files, pendingFile{entry, temporary})
 			return nil
 		})
 		if err != nil {
@@ -170,26 +166,6 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 		w.options.AddProgress(entry.Value.Size)
 	}
 	return files, syncs.Wait()
-}
-
-// createGroupDirectory returns the name of a new temporary directory if entries are many files of one directory,
-// and otherwise "". The kernel serializes the creation of files in one directory, which takes longer than a rename.
-func (w *directoryWriter) createGroupDirectory(cursor *directoryCursor, entries []tree.Entry) string {
-	const minFileCount = 128
-	getDirectory := func(entry tree.Entry) string {
-		directory, _ := path.Split(w.getPath(entry))
-		return directory
-	}
-	isElsewhere := func(entry tree.Entry) bool { return getDirectory(entry) != getDirectory(entries[0]) }
-	if len(entries) < minFileCount || slices.ContainsFunc(entries, isElsewhere) {
-		return ""
-	}
-	parent, err := cursor.openDirectory(getDirectory(entries[0]))
-	if err != nil {
-		return "" // writing the first file reports the cause
-	}
-	name, _ := w.destination.createTemporaryDirectory(parent) // without it, the files are created in parent
-	return name
 }
 
 // selectChanged returns the entries of group whose files differ from their values. For each, replaced
@@ -259,14 +235,11 @@ func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) 
 	defer cursor.close()
 	for _, file := range files {
 		err := w.runInParent(ctx, cursor, file.entry, func(parent *os.Root, name string) error {
-			if err := w.destination.renameTemporary(parent, file.temporary, name); err != nil {
-				return err
+			err := w.destination.renameTemporary(parent, file.temporary, name)
+			if err == nil {
+				w.writtenCount.Add(1)
 			}
-			w.writtenCount.Add(1)
-			if file.isLastInSubdirectory {
-				_ = w.destination.removeTemporary(parent, path.Dir(file.temporary.name)) // Close tries again
-			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return err
@@ -287,7 +260,7 @@ func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer
 	if err != nil {
 		return err
 	}
-	temporary, err := d.writeTemporary(d.root, "", replaced, writeContent)
+	temporary, err := d.writeTemporary(d.root, replaced, writeContent)
 	if err != nil {
 		return err
 	}
@@ -296,7 +269,7 @@ func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer
 	}
 	if replaced != nil && replaced.Size() == temporary.size {
 		if old := hashFile(ctx, d.root, name); !old.IsZero() && old == hashFile(ctx, d.root, temporary.name) {
-			return d.removeTemporary(d.root, temporary.name)
+			return d.removeTemporary(d.root, temporary)
 		}
 	}
 	if err := d.renameTemporary(d.root, temporary, name); err != nil {
