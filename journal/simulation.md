@@ -80,13 +80,13 @@ These failed on correct code, and the recovery check was changed:
 ## Restores, conflicts and self-healing
 
 The first million seeds had no conflict, no overwrite, only atomic restores of one server, and a manual
-`repair` at the end. With those gaps closed, the first 70,000 seeds found no wrong value and no lost saved
+`repair` at the end. With those gaps closed, the first 100,000 seeds found no wrong value and no lost saved
 commit, but seven faults in healing. Each has a test in `self_healing_test.go` or `recovery_test.go`.
 
 | Bug | Seeds | Fix |
 |---|---|---|
 | **One copy only.** Bit rot removed an entry. The entry that depended on it was in a later batch of the scrub, whose replay cannot check earlier positions, so the server returned to service without that commit. | 1 of 13,000 | Look up the links of such entries in the slice index |
-| **One copy only.** An index file was lost, and an append put another part's valid table at the same offset. The scrub wrote a replacement with that table's objects. | 3 of 30,000 | A table is corrupt if it does not describe its extent |
+| **One copy only.** An index file was lost, and an append put another part's valid table at the same offset. The scrub wrote a replacement with that table's objects, and a copy took the part for the other one. | 4 of 60,000 | A table is corrupt if it does not describe its extent. Equal parts also need equal lengths and last bytes |
 | A server without `packs/` never healed. The first fix covered only stale servers. | 2 of 54,000 | Each step creates missing directories |
 | After the newest checkpoint was damaged, the fallback was one from before the repair, which contradicted the record. Every step failed. | 1 of 54,000 | Replay from offset 0 then |
 | With a corrupt record, a part without a table counted as lost, but copies reused it. The scrub copied its own copies without end. | 1 of 8,000 | Its committed length decides |

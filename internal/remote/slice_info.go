@@ -175,3 +175,19 @@ func (s *Server) ReadPartKeys(ctx context.Context, parts []lengthlog.Slice) ([]l
 		return err
 	})
 }
+
+// dataSuffixLength is the number of bytes that ReadDataSuffixes returns for a slice that has as many.
+const dataSuffixLength = 64
+
+// ReadDataSuffixes returns the last bytes of the data extent of each of selected.
+func (s *Server) ReadDataSuffixes(ctx context.Context, selected []lengthlog.Slice) ([]string, error) {
+	suffixes := make([]string, len(selected))
+	ranges := make([]fileRange, len(selected))
+	for index, slice := range selected {
+		ranges[index] = getDataRange(slice, min(slice.DataLength, dataSuffixLength), index)
+	}
+	return suffixes, s.readRanges(ctx, ranges, maxBucketGap, func(suffix fileRange, data []byte) error {
+		suffixes[suffix.index] = string(data)
+		return nil
+	})
+}

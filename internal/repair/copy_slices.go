@@ -116,12 +116,29 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 		return err
 	}
 	found, err := c.plan.target.findHolders(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var originals, candidates []lengthlog.Slice
 	for index, part := range parts {
-		if equal, isFound := found[keys[index]]; isFound {
-			c.parts[sourceSlice{source, part}] = equal.slice
+		if candidate, isFound := found[keys[index]]; isFound && candidate.slice.DataLength == part.DataLength {
+			originals = append(originals, part)
+			candidates = append(candidates, candidate.slice)
 		}
 	}
-	return err
+
+	// Equal tables do not suffice, as an append to a short index file can give a part the table of another.
+	expected, sourceErr := source.server.ReadDataSuffixes(ctx, originals)
+	actual, targetErr := c.plan.target.server.ReadDataSuffixes(ctx, candidates)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
+	}
+	for index, part := range originals {
+		if actual[index] == expected[index] {
+			c.parts[sourceSlice{source, part}] = candidates[index]
+		}
+	}
+	return nil
 }
 
 // readBatch sets the records of batch, all of them verified.

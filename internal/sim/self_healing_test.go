@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/pack"
 )
 
 // The entry that builds on the lost one is in a later batch of the scrub than the position that it reports.
@@ -123,9 +124,7 @@ func TestHealingOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
 		s := w.servers[0]
 		w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
 		w.requireSuccess(w.startPush(lab, 20))
-		slice := s.getDurableRefs()[sharedRef].Slice
-		header := s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:slice.GetTableOffset()]
-		part := decodeDependencies(header)[2]
+		part := s.listDependencies(sharedRef)[2]
 		w.runUntilIdle()
 		w.killsBackgroundSteps = true
 		start := len(s.disk.getData(lengthsPath))
@@ -137,4 +136,35 @@ func TestHealingOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
 		s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset()] ^= 1
 		w.runCommand(lab, "repair twice", repairRemote(false), repairRemote(false))
 	})
+}
+
+func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.sizes.Part = 300
+		w.refuseConnections(lab, w.servers[1])
+		changes := edits{}
+		for range 30 {
+			key := register{key: w.drawName()}
+			for len(changes[key]) < 2*w.sizes.Part { // each value fills one part
+				changes[key] += w.drawName()
+			}
+		}
+		w.requireStatus(w.startCommand(lab, "commit, push", w.commitEdits(changes), pushBranch), bkv.PushPartial)
+		w.runUntilIdle()
+		s.replaceDisk(s.disk, 0)
+		var tables [][]byte
+		for _, part := range s.listDependencies(sharedRef)[1:] {
+			if part.TableLength == pack.GetTableSize(1) {
+				tables = append(tables, s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset():][:part.TableLength])
+			}
+		}
+		copy(tables[len(tables)-1], tables[0])
+	})
+}
+
+// listDependencies returns the slices that the slice of the ref name depends on.
+func (s *server) listDependencies(name string) []lengthlog.Slice {
+	slice := s.getDurableRefs()[name].Slice
+	return decodeDependencies(s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:slice.GetTableOffset()])
 }
