@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 	"strings"
 	"time"
 
@@ -109,6 +110,8 @@ type importer struct {
 	result  ImportResult
 	// skippedCounts is the number of skipped files for each cause.
 	skippedCounts map[SkipCause]int64
+	// hiddenCount is the number of imported files for which isHiddenFile is true.
+	hiddenCount int64
 }
 
 func (r *Repository) runImport(ctx context.Context, options ImportOptions,
@@ -165,6 +168,9 @@ func (i *importer) readDirectory(ctx context.Context, directory string) error {
 			return err
 		}
 		i.result.KeyCount++
+		if isHiddenFile(strings.TrimPrefix(string(entry.Key), i.options.Prefix)) {
+			i.hiddenCount++
+		}
 	}
 	return i.applyEdits(ctx, source.IsMissing)
 }
@@ -210,10 +216,16 @@ func (i *importer) applyEdits(ctx context.Context, isMissing func(key string) bo
 	return i.checkDeletions()
 }
 
+// isHiddenFile reports whether file managers hide relativePath. They leave such files in empty directories.
+func isHiddenFile(relativePath string) bool {
+	name := strings.ToLower(path.Base(relativePath))
+	return strings.Contains("/"+relativePath, "/.") || name == "thumbs.db" || name == "desktop.ini"
+}
+
 func (i *importer) checkDeletions() error {
 	deletedCount := i.result.DeletedCount
-	if deletedCount > 0 && i.result.KeyCount == 0 {
-		return failure.Errorf(ErrInvalid, "the input is empty, as an unmounted disk is, or all of it was skipped; "+
+	if deletedCount > 0 && i.result.KeyCount == i.hiddenCount {
+		return failure.Errorf(ErrInvalid, "the input is empty, as an unmounted disk is, or all of it is hidden or skipped; "+
 			"refusing to delete %d of the keys under the prefix %q, which `bkv rm --prefix` can do",
 			deletedCount, i.options.Prefix)
 	}

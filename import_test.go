@@ -257,3 +257,18 @@ func addRandomFiles(random *rand.Rand, files map[string]string, prefix string, d
 		}
 	}
 }
+
+func TestImportOfOnlyHiddenFilesDeletesNothing(t *testing.T) {
+	repository := mustReturn(Init(t.TempDir(), Options{}))
+	defer repository.Close()
+	commitRandomValues(t, repository, "lab", 3, 10)
+	for _, name := range []string{".DS_Store", "Thumbs.db", ".Trashes/501/old.csv"} {
+		directory := t.TempDir()
+		mustSucceed(os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o777))
+		mustSucceed(os.WriteFile(filepath.Join(directory, name), nil, 0o666))
+		_, err := repository.ImportDirectory(t.Context(), directory, ImportOptions{Prefix: "lab/", DeleteMissing: true})
+		if !errors.Is(err, ErrInvalid) {
+			t.Errorf("import of only %s = %v, expected ErrInvalid", name, err)
+		}
+	}
+}
