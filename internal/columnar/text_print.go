@@ -1,6 +1,9 @@
 package columnar
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // style describes how a number is printed. It is a set of bit fields.
 type style uint32
@@ -80,7 +83,30 @@ func (p *numberPrinter) formatNumber(output *numberBuffer, rank int64, s style, 
 	if rankExponent > 255 {
 		return 0
 	}
-	return p.formatDecimal(output, rank < 0, mantissa, c.scale+int(rankExponent), s)
+	scale := c.scale + int(rankExponent)
+	minIntegerDigits, minFractionDigits := s.getField(integerDigitsShift, 5), s.getField(fractionDigitsShift, 5)
+	point := 8 + scale
+	if mantissa >= 1e8 || point < max(minIntegerDigits, 1) || -scale < minFractionDigits ||
+		s.getField(exponentDigitsShift, 2) > 0 {
+		return p.formatDecimal(output, rank < 0, mantissa, scale, s)
+	}
+
+	// Most numbers have at most 8 digits and no exponent, and are faster to print from one register.
+	digits := convertEightDigits(mantissa)
+	integerDigits := max(point-bits.TrailingZeros64(digits^asciiZeros)/8, minIntegerDigits)
+	fractionDigits := max(-scale-bits.LeadingZeros64(digits^asciiZeros)/8, minFractionDigits)
+	length := integerDigits + fractionDigits + min(fractionDigits, 1)
+	if length == 0 {
+		return 0
+	}
+	output[0] = '-'
+	position := convertBool(rank < 0)
+	if s>>paddingShift != 0 { // The style has more than digit counts.
+		position = formatPrefix(output, rank < 0, length, s)
+	}
+	binary.LittleEndian.PutUint64(output[position:], digits>>(8*(point-integerDigits)&63))
+	binary.LittleEndian.PutUint64(output[position+integerDigits:], digits>>(8*point&63)<<8|uint64(p.decimalPoint))
+	return position + length
 }
 
 // formatPrefix prints the padding and the sign of a number of unsignedLength bytes, and returns their length.
