@@ -11,12 +11,7 @@ import (
 func detectArray(value []byte, sizeLimit int) (best arrayLayout, start int, isFound bool) {
 	headerSize := measureTextHeader(value)
 	body := value[headerSize:]
-	// Random words differ in 32 bits. A small sample rejects most random data, and a larger one the rest:
-	// the limits are 3.7 and 4.9 standard deviations below 32.
-	if findPeriod(body, 24, 29) == 0 {
-		return arrayLayout{}, 0, false
-	}
-	period := findPeriod(body, 96, 30)
+	period := findPeriod(body)
 	if period == 0 {
 		return arrayLayout{}, 0, false
 	}
@@ -74,9 +69,10 @@ func getSampleOffset(sample, limit int) int {
 	return int(offset)
 }
 
-// findPeriod returns the distance in bytes at which the bits of data agree most, or 0 if the sampled
-// 64-bit words differ in a mean of at least bitLimit bits at every distance.
-func findPeriod(data []byte, sampleCount, bitLimit int) int {
+// findPeriod returns the distance in bytes at which the bits of data agree most, or 0 if they agree
+// no more than random bits do.
+func findPeriod(data []byte) int {
+	const sampleCount = 96
 	maxPeriod := min(maxRecordSize, max(len(data)/64, 32))
 	var differenceCounts [maxRecordSize + 1]int
 	for sample := range sampleCount {
@@ -86,7 +82,8 @@ func findPeriod(data []byte, sampleCount, bitLimit int) int {
 			differenceCounts[period] += bits.OnesCount64(word ^ binary.LittleEndian.Uint64(window[period:period+8]))
 		}
 	}
-	bestPeriod, bestCount := 0, bitLimit*sampleCount
+	// Random words differ in 32 bits. A mean of 30 is five standard deviations below that.
+	bestPeriod, bestCount := 0, 30*sampleCount
 	for period := 1; period <= maxPeriod; period++ {
 		if differenceCounts[period] < bestCount {
 			bestPeriod, bestCount = period, differenceCounts[period]
