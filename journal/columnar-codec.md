@@ -1,0 +1,122 @@
+# The columnar codec
+
+## Problem
+
+On real sensor data a server grew by 1.065 times git's thin packs, and on a slow link a push takes as long as its
+bytes do. A prototype with an arithmetic coder reached 0.60, at 35 MB/s to encode and 70 to decode. The targets were 0.5,
+100 MB/s including the verifying decode, and 250 MB/s.
+
+Sizes below are geometric means of projected server growth over git's thin packs, unless they say otherwise.
+`bkv-bench codec` reproduces the earlier 1.065 for zstd records.
+
+## Result
+
+| data | zstd records | prototype | this codec |
+|---|---|---|---|
+| all eight sets of new files | 1.065 | 0.602 | **0.453** |
+| solar logger, held out: first measurement; final | 1.021 | 0.58 | 0.620; 0.593 |
+| network analyzer, held out: first measurement; final | 1.031 | 0.42 | 0.419; 0.419 |
+| ten other real sets, measured after the format was final | 1.071 | not measured | **0.436** (0.18 to 0.91) |
+
+On the two held-out sets the codec is no better than the prototype: their columns are mostly noise. I looked at them after the
+first measurement, so only that one is held out. The ten others are the last version of co2-daily, the two full battery-append
+logs, and eight files of vega-datasets 3.2.1 chosen by name before measuring: annual-precip, co2-concentration, earthquakes,
+seattle-weather-hourly-normals, sp500-2000, volcano, weather and windvectors. All ten are text. **No real binary array was held out.**
+
+Pieces cut at arbitrary bytes take 0.69 of their zstd records at 2 KB, 0.43 at 37 KB and 0.37 at 256 KiB.
+
+**The speed targets are missed.** In MB per CPU second, at a load average of about 100 on 32 cores, over three runs of the eight sets:
+
+| | encode | decode |
+|---|---|---|
+| zstd record (190 and 620 when the targets were set) | 139 to 145 | 487 to 509 |
+| columnar | 49 to 53 | 178 to 181 |
+| columnar, the ten other sets | 41 | 134 |
+| columnar, 2 KB pieces | 27 to 29 | 120 to 131 |
+| columnar, fastest of 60 passes over each set | 66 to 78 | 249 to 278 |
+
+A writer also pays for the zstd record that it compares with. No idle machine was measured. The profile of encoding is flat: verification
+28%, planning 32%, parsing 16%, Rice codes 5%. The cost is per number, so text with short numbers is slowest. Roughly 100 instructions to print
+a number of 6 bytes limit this design to a few hundred MB/s.
+
+Rejecting prose takes 1 µs. Random data takes 5 µs at 2 KB and 36 µs from 37 KB up. The Go source tree, which has many
+digits, went through at 56 MB/s for a gain of 1.4%, before texts with more than one field for two tokens were rejected after parsing.
+
+The worst of four hostile frames, built to exhaust the limits, cost 97 ms and 93 MiB of allocations in a new decoder.
+
+## Design
+
+- **Rice codes, not an arithmetic coder.** Columns have 10 to 1,500 rows, too few to repay a table or to train many contexts.
+  Transforms handle the distributions that Rice codes fit badly. The prototype is the measured alternative; I built no second one.
+- **Fields with predicted successors, not a template.** The parser compares the expected literal instead of searching, and zstd sees each literal once.
+- **One recursive sequence format** holds values, styles and structure, so the decoder has one small function for each method.
+- **Plans are compared by sampled estimates,** and only the best is written.
+
+## What each technique gains
+
+Each was switched off alone, on the six tuning sets (0.444 with all), and on 25 derived sets (0.400 of zstd). These are
+the ECG and IMU data filtered and rewritten as float arrays, `%e`, `%g`, JSON and so on.
+
+| without | tuning | derived | largest effect |
+|---|---|---|---|
+| quantized grids | 0.549 | 0.443 | vibration 0.31 to 0.84; IMU 0.45 to 0.55 |
+| blocks where the grid changes | 0.518 | 0.400 | vibration only, 0.31 to 0.79 |
+| fitted predictors | 0.493 | 0.524 | antenna 0.34 to 0.43 |
+| dictionaries | 0.469 | 0.426 | vibration 0.31 to 0.42 |
+| significant-digit ranks | 0.464 | 0.409 | IMU 0.45 to 0.60 |
+| sparse | 0.459 | 0.407 | GNSS 0.88 to 0.96 |
+| matches | 0.458 | 0.403 | GNSS 0.88 to 1.01 |
+| grouping | 0.451 | 0.409 | GNSS 0.88 to 0.96 |
+| common divisor | 0.449 | 0.401 | battery and ECG, 3% each |
+| an arbitrary grid for other floats | 0.443 | 0.412 | smooth float32, about 20%; it cost IMU 1% |
+
+The mean depends on the vibration set: without blocks, which help only arrays that store one channel after the other, the eight sets would give about 0.51.
+
+Smaller changes that were kept:
+
+| change | gain |
+|---|---|
+| parameters in Elias codes, not zstd-compressed varints (with styles inherited, and entropy coding of all literals) | 0.520 to 0.511 |
+| a key includes the previous row's | GNSS 0.94 to 0.87 |
+| decimal commas | that derived set, 0.36 to 0.21 |
+| identifiers stay literals | JSON with UUIDs, 1.00 to 0.71 |
+| backward elimination instead of forward selection | 0.444 to 0.441 |
+| Rice window of 8 instead of 16; escape at 8 instead of 12 | 0.3%; 0.2% |
+| also planning ranks directly if corrections are large | solar 0.615 to 0.593 |
+| printing short numbers from one register | decoding 200 to 228 MB/s (medians of five, on eight text sets, four of them among the ten others) |
+
+## Dropped
+
+| attempt | gain |
+|---|---|
+| dictionaries ordered by frequency | 0.4% |
+| corrections ordered by magnitude | 0.2% (0.5% on the derived sets) |
+| a grid's step taken from its farthest point | 0.2%, and a loss on the derived sets |
+| predicting the exceptions of a sparse sequence | 0.1% |
+| trying matches before sparse | 0.3% |
+| three levels of residual transforms instead of two | 0.2% |
+| four reference columns instead of three; two lagged instead of one | none |
+| samples of 256 values; a higher zstd level for literals | 0.3%; 0.1% |
+| limiting a code's contribution to the Rice sum to 32 steps instead of 12 | a loss of 0.5% |
+| rejecting random data from a first sample of 24 words | 12 µs instead of 36, but float arrays were rejected too: 37 KB pieces 0.428 to 0.439 |
+
+## Wrong guesses
+
+- The period at which bits agree most is not the record size. A time axis of float64 repeats its low bits every 25 rows, and
+  half of the vibration values fell back to zstd (0.69). Trying the period's divisors gave 0.30.
+- An odd sample stride is not enough. A stride of 15 saw one of three interleaved sensors, and estimated 218 bytes for 2,456.
+- I blamed forward selection when three dependent channels compressed worse after a cut. In fact the cut moves one channel to the next
+  record, where no term reaches it. That remains.
+- I first removed the short-number path as noise. It showed only on sets with short numbers, in runs made side by side.
+
+## Checks
+
+A second decoder, written in Python from the specification by the same author, decodes all 16 golden frames, which use every method. It
+is not kept. The encoder's unverified frames decoded exactly for 240 MB of other files: both corpora, and Go's sources and programs.
+
+## Not tried
+
+- Times of day as one number, and dictionaries for strings. JSON with many strings stays near 0.9 of git.
+- Numbers of 19 digits (`%.18e`), which reach only 0.93 of zstd.
+- Prediction from the row above in a flat list that holds a grid.
+- Skipping the zstd record when a frame is clearly smaller, which would give up the guarantee never to be larger.
