@@ -1,0 +1,67 @@
+# Transfers on slow links and short-lived connections
+
+## Problem
+
+c79c3ca sent parts of 2 to 4 MiB, and repeated a part whole after a failure. If no connection lasted that long, a push
+never finished. Over SFTP, three parts and all small requests shared one queue, so on a slow link packs looked idle
+and other labs rolled them back. A clone chose its server at random.
+
+Figures are from OpenSSH behind a rate-limiting proxy, on a machine with a load of 60 to 140.
+
+## An interrupted append
+
+| option | outcome |
+|---|---|
+| Continue it from the file's size | Not built. It would waste almost nothing, but the prefix was never acknowledged, so I3 would need another proof: reading it back. |
+| Halve the size after a failure, and grow it after a success | Rejected by calculation. With 30% of requests aborted regardless of size, parts shrink to the minimum. |
+| **An eighth of the longest of the last eight intervals between failures** | Chosen. |
+
+The first version assumed that an append failed halfway. For a first slice of 4 MiB that was far too high: with
+connections of 150 KB, a push of 4 MB sent 1.55x its bytes. A size check after a large append made it 1.38x.
+An ordinary push is repeated whole up to three times, since splitting it costs round trips.
+
+A repair copies slices one to one. A part cannot link to parts, so the pieces of a split part are linked from its
+holder. A replacement of a corrupt extent must stay one slice, and is never split.
+
+## Small requests behind bulk data
+
+| option | outcome |
+|---|---|
+| A second connection for bulk data | Not built. A login costs the server 40 ms of CPU. |
+| Only smaller parts | Not enough: at 6 KB/s, three parts with one 256 KiB object each queue for two minutes. |
+| **Each large write as a sequence of short batches, one in progress at a time** | Chosen. The lanes interleave, so every pack keeps growing. |
+
+A lone write of up to 2 MiB is still one batch, because the rate is unknown and a standard push must take one round trip.
+
+With unequal servers, the second one's finished upload waited uncommitted for the first, and was rolled back (1.51x).
+It now commits its lengths after half the lock timeout. That alone did not help: the slow server's state was
+queued behind the first 2 MiB, so nothing could be committed. Larger writes now start with 64 KiB (1.01x).
+
+## The duration of a part
+
+A push of 24 MiB over SFTP, at 3 MB/s to each server and 40 ms, killed at 60%:
+
+| part duration | bytes | 40 MB at 100 Mbit/s, not killed |
+|---|---|---|
+| fixed size | 1.61x | 7.6 to 7.8 s |
+| 400 ms and 6 round trips | 1.15 to 1.16x | 7.8 to 8.0 s |
+| **200 ms and 6 round trips** | 1.09 to 1.11x | 7.8 to 8.3 s |
+
+**The trade-off:** a push of more than 4 MiB takes about 0.4 s longer, for its small first parts and its last commit of
+lengths. `bkv-bench resume` went from 0.847 to 0.837 of the link at 2 GB, and from 0.83 to 0.77 at 400 MB.
+
+Committing after nearly every part first gave 0.62 there. The suspect was the part size, but the cause was the extra
+entries: they made the checkpoint look overdue, so the push ran maintenance itself. They no longer count.
+
+## The faster server
+
+The servers have different slices, so one download cannot use both. One that stays below 4 MiB/s reads a sample of the
+other server's `reserve`, and starts again there if that is 1.5 times quicker. Sampling before every download was
+rejected, as it would add bytes to every pull. The sample is at most an eighth of the download.
+
+## A large replace over HTTP
+
+The server answers only at the end, and its temporary file is hidden. Interim responses would change the protocol, and
+depend on each reverse proxy. The client watches its socket's send queue instead, on Linux and macOS. At 12 KB/s,
+`remote init` then finished but sent 2.5x its bytes, because the queue drains in bursts and the gaps caused hedges.
+A write that has been seen to be slow now waits up to 10 s longer before a hedge (1.01x).
