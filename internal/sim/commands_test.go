@@ -235,8 +235,11 @@ func pullBranches(prefix string) step {
 			return result.MergeResult, err
 		})
 		err := p.acceptPartial(pullErr)
-		if errors.Is(pullErr, bkv.ErrNotFound) { // no branch matches, which is wrong if one is saved
-			return reportFetched(p, r, lengthlog.BranchPrefix+prefix)
+		if errors.Is(pullErr, bkv.ErrNotFound) {
+			// The pull has reported that no branch matches, whatever the remote branches of the clone are.
+			absence := readResult{prefix: lengthlog.BranchPrefix + prefix, partialURL: p.partialURL}
+			p.addCheck(func() { p.world.checkRead(p, absence) })
+			return nil
 		}
 		if err != nil || result.Commit.IsZero() {
 			return err
