@@ -119,6 +119,7 @@ func Check(operations []*Operation, options Options) Verdict {
 	c.checkMerges()
 	c.checkLocalBranches()
 	c.checkExitCodes()
+	c.checkStaleServers()
 	c.checkAudit()
 	return c.Verdict
 }

@@ -69,6 +69,22 @@ func (r *record) fetchLostHead(client string) {
 	r.add("list merge", Operation{Kind: KindList, Servers: server0, Received: onMain("merge")})
 }
 
+// fetchBehindServer makes client A fetch the lost head c once more, after server 0 has served its child d.
+func (r *record) fetchBehindServer() {
+	r.fetchLostHead("A")
+	r.add("list d", Operation{Kind: KindList, Servers: server0, Received: onMain("d")})
+	r.add("fetch c after d", *r.get("fetch c"))
+}
+
+// reportStaleServer makes a fetch from the pair report server as stale, during a loss of kind on server 0.
+func (r *record) reportStaleServer(server int, kind Kind) *Operation {
+	fetch := r.get("fetch merge")
+	fetch.StaleServers = []int{server}
+	r.addDiskLoss(kind, fetch.ID)
+	r.get("loss").Start = fetch.Start.Add(-time.Second)
+	return fetch
+}
+
 // addTag saves tag v1 at commit a, and lists it on server 0.
 func (r *record) addTag() {
 	tagged := []Head{{TagPrefix + "v1", "a"}}
@@ -203,6 +219,21 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"missing parent", PromiseReadable, func(r *record) { r.get("commit x").Commits[0].Parents = []string{"unknown"} }},
 		{"unsaved head moves back", PromiseFastForward, func(r *record) { r.get("list c again").Received = onMain("merge") }},
 		{"lost head is served again", PromiseFastForward, func(r *record) { r.fetchLostHead("B") }},
+		{"lost head hides a newer one", PromiseFastForward, (*record).fetchBehindServer},
+		{"lost head was only listed", PromiseFastForward, func(r *record) {
+			r.fetchLostHead("A")
+			r.get("fetch c").Kind = KindList
+		}},
+		{"lost head lacks a saved commit", PromiseSaved, func(r *record) {
+			r.fetchLostHead("A")
+			r.add("save d", Operation{Kind: KindPush, Servers: pair, Sent: onMain("d"), Status: "saved"})
+			r.add("fetch c after d", *r.get("fetch c"))
+		}},
+		{"intact server reported as stale", PromiseExitCode, func(r *record) { r.reportStaleServer(1, KindOldDisk) }},
+		{"empty server counted as compared", PromisePair, func(r *record) { r.reportStaleServer(0, KindEmptyDisk) }},
+		{"old head beside a stale server", PromiseSaved, func(r *record) {
+			r.reportStaleServer(0, KindOldDisk).Received = onMain("a")
+		}},
 		{"push drops a commit", PromiseFastForward, func(r *record) {
 			r.get("push b").ExitCode, r.get("push b").Status, r.get("list a").Received = exitOK, "saved", onMain("b")
 		}},
@@ -221,6 +252,15 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"head published before it was sent", PromiseRefusal, func(r *record) { r.get("list c again").Received = onMain("d") }},
 		{"head recovered without a loss", PromiseRefusal, func(r *record) { r.listRecoveredHead("c", false) }},
 		{"unsent head recovered", PromiseRefusal, func(r *record) { r.listRecoveredHead("x", true) }},
+		{"refused head recovered", PromiseRefusal, func(r *record) { r.listRecoveredHead("b", true) }},
+		{"recovered branch names another commit", PromiseRefusal, func(r *record) {
+			r.listRecoveredHead("c", true)
+			r.get("list recovered").Received[1].Commit = "a"
+		}},
+		{"saved head is only on a recovered branch", PromiseSaved, func(r *record) {
+			r.listRecoveredHead("merge", true)
+			r.get("list recovered").Received[0].Commit = "a"
+		}},
 		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
 		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
 		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
@@ -271,6 +311,11 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().Legacy = true }},
 		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},
 		{"remote branch keeps a lost head", Options{}, func(r *record) { r.fetchLostHead("A") }},
+		{"stale server is compared", Options{}, func(r *record) { r.reportStaleServer(0, KindOldDisk) }},
+		{"admitted server is compared", Options{}, func(r *record) {
+			fetch := r.reportStaleServer(0, KindEmptyDisk)
+			r.add("admit", Operation{Kind: KindAdmit, Servers: pair}).Start = fetch.Start
+		}},
 		{"new client of an empty disk", Options{}, func(r *record) {
 			r.get("list a").Received, r.get("list a").ExitCode = nil, exitInvalid
 			r.addDiskLoss(KindEmptyDisk, "list a")

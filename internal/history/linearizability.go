@@ -15,9 +15,11 @@ const linearizabilityTimeout = time.Minute
 // A push whose outcome is unknown may land at any later time, so it has no access of its own: the
 // model lets the head advance between accesses, and checkProvenance tests what it advanced to.
 type headAccess struct {
-	// isWrite means that the head contains commit from now on. Otherwise the head was exactly commit.
+	// isWrite means that the head contains commit from now on. Otherwise the access is a read of commit.
 	isWrite bool
-	commit  string
+	// isUpperBound means that the durable head was commit or an ancestor of it, so the read binds no later one.
+	isUpperBound bool
+	commit       string
 }
 
 // newHeadModel returns a register that only advances. Its state is the sorted, space-separated
@@ -34,7 +36,7 @@ func (c *checker) newHeadModel() porcupine.Model {
 			switch {
 			case access.isWrite:
 				return true, strings.Join(slices.Sorted(slices.Values(append(missing, access.commit))), " ")
-			case c.PowerLoss:
+			case access.isUpperBound:
 				return len(missing) == 0, state
 			default:
 				return len(missing) == 0, access.commit
@@ -78,7 +80,7 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 		// Narrowing those intervals keeps the search from trying every subset of concurrent accesses.
 		if access.isWrite {
 			interval.Call = interval.Return
-		} else if c.PowerLoss {
+		} else if access.isUpperBound {
 			interval.Return = interval.Call
 		}
 		accesses[lossCount] = append(accesses[lossCount], interval)
@@ -92,8 +94,9 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 		}
 	}
 	for _, read := range c.reads {
-		if read.isOnlyOn(server) && read.coversBranch(branch) && !c.mayKeepLostHead(read) {
-			addAccess(read, headAccess{commit: read.getReceived(branch)[0]})
+		if read.isOnlyOn(server) && read.coversBranch(branch) {
+			isUpperBound := c.PowerLoss || c.mayKeepLostHead(read)
+			addAccess(read, headAccess{isUpperBound: isUpperBound, commit: read.getReceived(branch)[0]})
 		}
 	}
 	return accesses
@@ -101,13 +104,16 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 
 // mayKeepLostHead reports whether read is a fetch that left the remote branch at a head which the client
 // had recorded before the server lost its disk. A remote branch does not move back, so such a fetch
-// does not show the server's head.
+// shows only a commit that contains the server's head.
 func (c *checker) mayKeepLostHead(read *Operation) bool {
 	if read.Kind != KindFetch || read.Legacy || len(read.Received) == 0 {
 		return false
 	}
 	return slices.ContainsFunc(c.operations, func(earlier *Operation) bool {
 		if earlier.Client != read.Client || !slices.Equal(earlier.Servers, read.Servers) || !c.precedes(earlier, read) {
+			return false
+		}
+		if earlier.Kind == KindList || earlier.hasExited(exitRefused) { // Neither moves a remote branch.
 			return false
 		}
 		interval := &Operation{Start: earlier.Start, End: read.Start}

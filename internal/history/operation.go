@@ -90,6 +90,8 @@ type Operation struct {
 	AllowsPartial bool `json:"allows_partial,omitempty"`
 	// SkippedServers lists those of Servers that the command reported as not read.
 	SkippedServers []int `json:"skipped_servers,omitempty"`
+	// StaleServers lists those of Servers that the command reported as having lost data.
+	StaleServers []int `json:"stale_servers,omitempty"`
 
 	// Sent holds the heads given to a push or sync.
 	Sent []Head `json:"sent,omitempty"`

@@ -75,6 +75,37 @@ func (c *checker) checkExitCodes() {
 	}
 }
 
+// checkStaleServers compares each report of a stale server with the faults, since such a server counts as read.
+func (c *checker) checkStaleServers() {
+	for _, operation := range c.operations {
+		for _, server := range operation.StaleServers {
+			lossServers := []int{server}
+			if operation.Legacy { // It also refuses the intact server while a repair starts an epoch there.
+				lossServers = []int{0, 1}
+			}
+			hasLoss := c.overlapsDiskLoss(operation, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot)
+			c.require(PromiseExitCode, hasLoss, operation, "reports a data loss on the intact server %d", server)
+			if operation.isRead() && !operation.acceptsPartialRead() && operation.hasExited(exitOK) {
+				c.require(PromisePair, !c.isEmptyThroughout(operation, server), operation,
+					"exit code 0 although server %d was empty", server)
+			}
+		}
+	}
+}
+
+// isEmptyThroughout reports whether server was emptied before operation, and no repair began until its end.
+func (c *checker) isEmptyThroughout(operation *Operation, server int) bool {
+	return slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool {
+		if loss.Kind != KindEmptyDisk || !loss.isOnlyOn(server) || !loss.Start.Before(operation.Start) {
+			return false
+		}
+		return !slices.ContainsFunc(c.operations, func(repair *Operation) bool {
+			isRepair := repair.Kind == KindRepair || repair.Kind == KindAdmit
+			return isRepair && repair.Start.After(loss.Start) && !c.precedes(operation, repair)
+		})
+	})
+}
+
 // checkAudit rejects a record in which a lost push could have gone unnoticed.
 func (c *checker) checkAudit() {
 	var lastWrite *Operation

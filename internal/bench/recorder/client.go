@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -156,19 +155,24 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 		operation.ConflictKeys = append(operation.ConflictKeys, conflict.Key)
 	}
 	operation.Diagnostics = strings.TrimSpace(fmt.Sprintf("%.600s %.600s", report.Error, result.Stderr))
-	operation.SkippedServers = c.findSkippedServers(operation.Servers, string(result.Stderr))
+	c.classifyServers(operation, string(result.Stderr))
 	return result
 }
 
-// findSkippedServers returns those of servers whose record a command says it did not read. A warning
-// that a server has lost data means the opposite: the command has compared it with the other server.
-func (c *client) findSkippedServers(servers []int, stderr string) []int {
-	return slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
+// classifyServers sets SkippedServers and StaleServers of operation from the command's stderr. A stale server
+// is skipped only if the read says so: otherwise the command has compared it with the other server.
+func (c *client) classifyServers(operation *history.Operation, stderr string) {
+	for _, server := range operation.Servers {
 		warning := c.urls[server] + ": not used: "
-		isUnused := strings.Contains(stderr, warning) && !strings.Contains(stderr, warning+"the server has lost data")
+		isStale := strings.Contains(stderr, warning+"the server has lost data")
+		if isStale {
+			operation.StaleServers = append(operation.StaleServers, server)
+		}
 		peerURL := c.urls[(server+1)%len(c.urls)]
-		return !isUnused && !strings.Contains(stderr, "read from "+peerURL+" only")
-	})
+		if strings.Contains(stderr, warning) && !isStale || strings.Contains(stderr, "read from "+peerURL+" only") {
+			operation.SkippedServers = append(operation.SkippedServers, server)
+		}
+	}
 }
 
 // injectSignal may kill or pause process at a random time within its typical duration.
