@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -157,10 +158,17 @@ func (s *Server) checkFormat(format Format) error {
 		format.Repository, expected.Repository)
 }
 
-// Refresh reads the records after the durable prefix again.
+// Refresh reads the records after the durable prefix again. If a request fails, the view stays as it was,
+// so that a caller that continues does not take its durable prefix for the server's state.
 func (s *Server) Refresh(ctx context.Context) error {
+	previous, provisional := s.view, slices.Clone(s.view.replay.Records[s.view.durableCount:])
 	s.view.replay.Rewind(s.view.durableCount)
-	return s.checkRecords(ctx, s.readRecords(ctx, &s.view.replay, keepEntries))
+	err := s.checkRecords(ctx, s.readRecords(ctx, &s.view.replay, keepEntries))
+	if err != nil && !IsLoss(err) {
+		copy(previous.replay.Records[previous.durableCount:], provisional)
+		s.view = previous
+	}
+	return err
 }
 
 // advanceDurable extends the durable prefix to the entry with the given nonce, whose append was

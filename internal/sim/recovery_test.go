@@ -125,3 +125,22 @@ func (w *world) corruptPartialPush(c *client) {
 	s.replaceDisk(s.disk, 0)
 	clear(s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset:])
 }
+
+func TestReadKeepsItsHeadsIfItCannotFlagTheOtherServer(t *testing.T) {
+	for _, read := range []step{listRemote, fetchEverything} {
+		runDirected(t, 2, func(w *world, lab *client) {
+			first, backup := w.servers[0], w.servers[1].disk.copyFiles()
+			reader := w.addClone(false)
+			reader.forbidsPartial = true
+			for range 2 { // the second push reports the first one's position on the other server
+				w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+			}
+			w.servers[1].replaceDisk(backup, 0)
+			p := w.startCommand(reader, "read", read)
+			flag := w.holdRequest(p, func(r *request) bool { return r.server == first && r.isWrite() })
+			w.intercept = func(r *request) bool { return r.server == first && r.path == lengthsPath } // no read-back
+			w.deliverRequest(flag, delivery{})
+			w.requireSuccess(p)
+		})
+	}
+}
