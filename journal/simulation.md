@@ -80,11 +80,12 @@ These failed on correct code, and the recovery check was changed:
 ## Restores, conflicts and self-healing
 
 The first million seeds had no conflict, no overwrite, only atomic restores of one server, and a manual
-`repair` at the end. With those gaps closed, the first 100,000 seeds found no wrong value and no lost saved
-commit, but seven faults in healing. Each has a test in `self_healing_test.go` or `recovery_test.go`.
+`repair` at the end. With those gaps closed, the first 117,000 seeds found no wrong value and no lost saved
+commit, but these faults. Each has a directed test.
 
 | Bug | Seeds | Fix |
 |---|---|---|
+| **Old heads with exit 0.** A read flagged the other server, and ignored a failed read-back. That had already discarded the provisional entries from its view. | 2 of 117,000 | A failed refresh leaves the view as it was |
 | **One copy only.** Bit rot removed an entry. The entry that depended on it was in a later batch of the scrub, whose replay cannot check earlier positions, so the server returned to service without that commit. | 1 of 13,000 | Look up the links of such entries in the slice index |
 | **One copy only.** An index file was lost, and an append put another part's valid table at the same offset. The scrub wrote a replacement with that table's objects, and a copy took the part for the other one. | 4 of 60,000 | A table is corrupt if it does not describe its extent. Equal parts also need equal lengths and last bytes |
 | A server without `packs/` never healed. The first fix covered only stale servers. | 2 of 54,000 | Each step creates missing directories |
@@ -92,6 +93,8 @@ commit, but seven faults in healing. Each has a test in `self_healing_test.go` o
 | With a corrupt record, a part without a table counted as lost, but copies reused it. The scrub copied its own copies without end. | 1 of 8,000 | Its committed length decides |
 | A killed `repair` left a fence that shut out the first release until a step happened to be due. | 7 of 10,000 | A push that sees the fence makes a step due |
 | `remote status` exited 8 if a partial push was corrupt. | 4 of 13,000 | That ref counts as split |
+| `verify` reported a loss when a power loss cut the second copy of the last entry. | 1 of 117,000 | That counts as a changed record |
+| A checkpoint that overlapped a fence reported corruption. | 1 of 117,000 | An empty durable prefix needs no checkpoint |
 
 The value model needed no merge of its own. Every write and every resolution has a value that no other has,
 so a commit's content is the writes among its ancestors that nothing supersedes. Resolutions that take a

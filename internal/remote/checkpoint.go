@@ -244,7 +244,10 @@ func (s *Server) WriteCheckpoint(ctx context.Context) error {
 		return err
 	}
 	summary := s.view.getDurableSummary()
-	if summary.Position.Offset == 0 || summary.DamageOffset != 0 {
+	if summary.Position.Offset == 0 {
+		return nil // the view was read again after another client had started an epoch
+	}
+	if summary.DamageOffset != 0 {
 		return failure.Errorf(failure.ErrCorrupt, "%q has no intact durable prefix to checkpoint", lengthsPath)
 	}
 	file, rootLength := lengthlog.EncodeCheckpoint(s.view.format.Server, summary, state.Tables)

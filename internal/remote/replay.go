@@ -108,5 +108,8 @@ func (s *Server) ResolveDurable(ctx context.Context) (lengthlog.Tables, error) {
 func (s *Server) RefreshAndFind(ctx context.Context, position lengthlog.Position) (bool, error) {
 	err := s.Refresh(ctx)
 	position.Epoch = s.GetSummary().Position.Epoch
-	return s.view.replay.CheckPosition(position) == lengthlog.Matched, err
+	replay := &s.view.replay
+	// The hash also matches if the last entry has lost its second copy.
+	hasLastByte := replay.GetSummaryAfter(replay.CountRecordsBefore(position.Offset)).Position.Offset >= position.Offset
+	return hasLastByte && replay.CheckPosition(position) == lengthlog.Matched, err
 }

@@ -155,3 +155,20 @@ func TestNextTransferWarnsOfAFailedStep(t *testing.T) {
 		w.require(len(warnings) == 0, "the second fetch warned again: %q", warnings)
 	})
 }
+
+func TestCheckpointThatOverlapsAFenceReportsNoCorruption(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s, repairer := w.servers[0], w.addClone(false)
+		w.runCommand(lab, "maintain", runCompleteUpkeep)
+		w.requireSuccess(w.startPush(lab, 1))
+		p := w.startCommand(lab, "maintain", runCompleteUpkeep)
+		read := w.holdRequest(p, matchRequest(operationRead, "buckets/checkpoint-"))
+		w.pauseProcess(p, w.lockTimeout)
+		w.runCommand(repairer, "repair", repairRemote(true))
+		for _, name := range s.disk.listNonemptyFiles("buckets/checkpoint") {
+			delete(s.disk, name)
+		}
+		w.deliverRequest(read, delivery{})
+		w.requireSuccess(p)
+	})
+}

@@ -160,6 +160,11 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 			}
 		}
 		copy(tables[len(tables)-1], tables[0])
+		// Each attempt copies the parts before the one that it cannot read.
+		healer := w.addClone(false)
+		for range 2 {
+			w.waitForExit(w.startCommand(healer, "quick repair", repairRemote(true)))
+		}
 	})
 }
 

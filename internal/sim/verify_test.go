@@ -43,3 +43,22 @@ func TestVerifyReportsAValidCheckpointWithAWrongHead(t *testing.T) {
 		w.requireCorruption(w.startCommand(w.addClone(false), "verify", verifyRemote), checkpointMismatch)
 	})
 }
+
+func TestVerifyAcceptsAPowerLossThatShortensTheLastEntry(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		verifier, writer := w.addClone(false), w.startPush(lab, 1)
+		entry := w.holdRequest(writer, isCommitAppend)
+		w.killProcess(writer)
+		w.landUnsynced(entry)
+		p := w.startCommand(verifier, "verify", verifyRemote)
+		isAuditRead := func(r *request) bool { return r.path == lengthsPath && r.offset+r.length == int64(entry.endOffset) }
+		read := w.holdRequest(p, isAuditRead)
+		entry.file.durableLength = entry.endOffset - 1
+		entry.server.losePower(nil, 0)
+		w.deliverRequest(read, delivery{})
+		refresh := w.holdRequest(p, func(r *request) bool { return r.path == lengthsPath && !isAuditRead(r) })
+		entry.file.data = append(entry.file.data, entry.data[:10]...) // the start of another append
+		w.deliverRequest(refresh, delivery{})
+		w.requireSuccess(p)
+	})
+}
