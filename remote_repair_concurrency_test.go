@@ -57,20 +57,28 @@ func TestInterruptedRepairContinues(t *testing.T) {
 }
 
 func TestSecondLossDuringRepair(t *testing.T) {
-	for lostIndex, expectedErr := range []error{nil, ErrCorrupt} {
-		t.Run(fmt.Sprint("server ", lostIndex), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostIndex   int
+		lossOffset  int64
+		expectedErr error
+	}{
+		"target":                       {0, 60 << 10, nil},
+		"source before its last batch": {1, 20 << 10, ErrCorrupt},
+		// The repair reads ahead of its writes, so it completes the target and then restores the source.
+		"source after its last batch": {1, 60 << 10, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
 			servers := startRepairRemote(t, 2)
 			lab := servers.pushHistory("lab")
-			// The source must be lost before the repair has read its last batch, which it does ahead of the writes.
-			lossOffsets := []int64{60 << 10, 20 << 10}
-			operator := servers.openInterrupting(lossOffsets[lostIndex], func() {
+			operator := servers.openInterrupting(test.lossOffset, func() {
 				// A rename is atomic, as the loss of a disk is.
 				for _, name := range []string{"format", "lengths", "packs"} {
-					mustSucceed(os.Rename(filepath.Join(servers.roots[lostIndex], name), filepath.Join(t.TempDir(), name)))
+					path := filepath.Join(servers.roots[test.lostIndex], name)
+					mustSucceed(os.Rename(path, filepath.Join(t.TempDir(), name)))
 				}
 			})
 			servers.replaceDisk(0, "")
-			if expectRepair(t, operator, RepairOptions{}, expectedErr); expectedErr != nil {
+			if expectRepair(t, operator, RepairOptions{}, test.expectedErr); test.expectedErr != nil {
 				if _, err := ListRemote(t.Context(), servers.urls, servers.options.Remote); !errors.Is(err, ErrCorrupt) {
 					t.Errorf("listing gave %v, expected ErrCorrupt", err)
 				}
