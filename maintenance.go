@@ -43,7 +43,7 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 		}
 	}
 	switch {
-	case runner.RecordRequest() || need.IsOverdue:
+	case runner.RecordRequest(need.MissedCount):
 		// A container, a oneshot unit or Close ends a background step together with its command.
 		reportFailure(ctx, runner.RunInline(ctx))
 	case options.StartUpkeep != nil:

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
@@ -84,5 +85,29 @@ func TestCloseCancelsBackgroundMaintenance(t *testing.T) {
 	}
 	if !hasReleased.Load() {
 		t.Error("the cancelled step did not release its lease")
+	}
+}
+
+func TestPushAfterABurstLeavesMaintenanceToTheBackground(t *testing.T) {
+	t.Parallel()
+	servers := startTestRemote(t, 2)
+	lab := servers.cloneFrom()
+	for index := range 6 {
+		commitRandomValues(t, lab, fmt.Sprint("burst", index), 1, 10)
+		expectPush(t, lab, PushSaved, nil)
+	}
+	startCount := 0
+	servers.options.Remote.StartUpkeep = func(string, string, time.Duration) error {
+		startCount++
+		return nil
+	}
+	servers.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
+		environment.Sizes.CheckpointInterval = 200 // the remote is then about ten steps behind
+	}
+	next := servers.cloneFrom()
+	commitRandomValues(t, next, "next", 1, 10)
+	expectPush(t, next, PushSaved, nil)
+	if startCount != 1 {
+		t.Errorf("the push started %d background steps, expected 1", startCount)
 	}
 }

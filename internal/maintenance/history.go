@@ -6,6 +6,13 @@ import "encoding/json"
 // background steps are killed or never start.
 const maxUnservedCount = 8
 
+// A remote that is minMissedCount steps behind is overdue for a clone whose last step did not end, and one
+// that is maxMissedCount behind for any clone, such as one that lasts for a single push.
+const (
+	minMissedCount = 3
+	maxMissedCount = 64
+)
+
 // history is what a repository stores about a remote's background steps, which have no terminal and may
 // be killed. It is only a hint, so errors and lost updates are ignored.
 type history struct {
@@ -29,10 +36,13 @@ func (r *Runner) updateHistory(update func(*history)) (previous history) {
 	return previous
 }
 
-// RecordRequest counts a request for a step, and reports whether so many have gone unserved that the
-// caller should use RunInline.
-func (r *Runner) RecordRequest() (isOverdue bool) {
-	return r.updateHistory(func(h *history) { h.UnservedCount++ }).UnservedCount >= maxUnservedCount
+// RecordRequest counts a request for a step, and reports whether the caller should use RunInline.
+// missedCount is the number of steps by which the remote is behind. That alone is no reason, as a burst
+// of pushes leaves a remote behind too.
+func (r *Runner) RecordRequest(missedCount int64) (isOverdue bool) {
+	unservedCount := r.updateHistory(func(h *history) { h.UnservedCount++ }).UnservedCount
+	hasMissedOwnStep := unservedCount > 0 && missedCount >= minMissedCount
+	return hasMissedOwnStep || unservedCount >= maxUnservedCount || missedCount >= maxMissedCount
 }
 
 // RecordFailure stores the error of a background step for TakeFailure.

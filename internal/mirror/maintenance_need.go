@@ -10,8 +10,8 @@ import (
 // MaintenanceNeed says whether the operations of a session call for a maintenance step.
 type MaintenanceNeed struct {
 	IsDue bool
-	// IsOverdue is set, with IsDue, if the steps that were due earlier have not run.
-	IsOverdue bool
+	// MissedCount is the number of steps that were due earlier, for any client, and have not run.
+	MissedCount int64
 	// IsContended is set if other clients pushed at the same time.
 	IsContended bool
 }
@@ -71,6 +71,6 @@ func (p *pairPush) recordMaintenanceNeed(m *member) {
 	// The first release does not use a server whose fence a killed repair has left incomplete.
 	hasIncompleteFence := !m.GetSummary().Mark.IsZero()
 	need.IsDue = need.IsDue || hasLagged || hasIncompleteFence || current.IsMaintenanceDue()
-	need.IsOverdue = need.IsOverdue || current.IsMaintenanceOverdue()
+	need.MissedCount = max(need.MissedCount, current.CountMissedSteps())
 	need.IsContended = need.IsContended || current.ForeignCommitCount > 0 || current.status == remote.Refused
 }

@@ -9,11 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-const (
-	// overdueIntervalCount is the number of checkpoint intervals after which a checkpoint is overdue.
-	overdueIntervalCount = 3
-	busySampleTime       = 250 * time.Millisecond
-)
+const busySampleTime = 250 * time.Millisecond
 
 // IsMaintenanceDue reports whether this client should run a maintenance step. It is due for the push
 // whose commit entry is the first to pass a multiple of the checkpoint interval, so under contention a
@@ -40,9 +36,9 @@ func (p *Push) IsMaintenanceDue() bool {
 	return false
 }
 
-// IsMaintenanceOverdue reports whether a step is due, and the earlier ones have evidently not run. A
-// burst of pushes skips steps on purpose, so under contention the checkpoint must also be old.
-func (p *Push) IsMaintenanceOverdue() bool {
+// CountMissedSteps returns the number of earlier steps that have evidently not run, if a step is due. A
+// burst of pushes skips steps on purpose, so under contention they count only if the checkpoint is old.
+func (p *Push) CountMissedSteps() int64 {
 	s := p.server
 	records := s.view.replay.Records
 	tailLength := s.getTailLength()
@@ -52,11 +48,12 @@ func (p *Push) IsMaintenanceOverdue() bool {
 			tailLength -= record.After.Position.Offset - record.Start
 		}
 	}
-	if tailLength < overdueIntervalCount*s.environment.Sizes.CheckpointInterval || !p.IsMaintenanceDue() {
-		return false
-	}
 	first := slices.IndexFunc(records, func(record lengthlog.Record) bool { return record.Kind == lengthlog.KindCommit })
-	return p.ForeignCommitCount == 0 || (first >= 0 && s.isOld(&records[first]))
+	isBurst := p.ForeignCommitCount > 0 && (first < 0 || !s.isOld(&records[first]))
+	if isBurst || !p.IsMaintenanceDue() {
+		return 0
+	}
+	return tailLength / s.environment.Sizes.CheckpointInterval
 }
 
 // isOld reports whether a commit entry is older than the lock timeout, by its author's clock and this client's.
