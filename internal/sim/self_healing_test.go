@@ -142,7 +142,6 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.sizes.Part = 300
-		w.refuseConnections(lab, w.servers[1])
 		changes := edits{}
 		for range 30 {
 			key := register{key: w.drawName()}
@@ -150,7 +149,9 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 				changes[key] += w.drawName()
 			}
 		}
-		w.requireStatus(w.startCommand(lab, "commit, push", w.commitEdits(changes), pushBranch), bkv.PushPartial)
+		p := w.startCommand(lab, "commit, push", w.commitEdits(changes), pushBranch)
+		w.holdRequest(p, func(r *request) bool { return r.server != s && isCommitAppend(r) && hasUpdate(r) })
+		w.killProcess(p) // the second server has only the first parts
 		w.runUntilIdle()
 		s.replaceDisk(s.disk, 0)
 		var tables [][]byte
@@ -159,12 +160,11 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 				tables = append(tables, s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset():][:part.TableLength])
 			}
 		}
-		copy(tables[len(tables)-1], tables[0])
-		// Each attempt copies the parts before the one that it cannot read.
-		healer := w.addClone(false)
-		for range 2 {
-			w.waitForExit(w.startCommand(healer, "quick repair", repairRemote(true)))
+		for index := range len(tables) / 2 {
+			copy(tables[len(tables)-1-index], tables[index])
 		}
+		w.waitForExit(w.startCommand(lab, "copy before any scrub", repairRemote(true)))
+		w.checkRepairedServer(w.servers[1])
 	})
 }
 
