@@ -52,7 +52,7 @@ func TestSlowPushIsNotRolledBack(t *testing.T) {
 		lab := r.cloneThrough(link)
 		commitBytes(t, lab, size)
 		r.pushBesideOtherLab(lab)
-		expectBytes(t, link, 2*size, 1.1)
+		expectBytes(t, link, 2*size, 1.05)
 		r.expectSaved(lab)
 	})
 }
@@ -73,7 +73,7 @@ func TestTransfersFinishOnShortLivedConnections(t *testing.T) {
 	for _, test := range []struct {
 		size, bytesPerSecond int
 		resetInterval        int64
-	}{{10_000_000, 12_500_000, 2_000_000}, {6_000_000, 125_000, 1_000_000}, {4_000_000, 125_000, 600_000}} {
+	}{{10_000_000, 12_500_000, 2_000_000}, {6_000_000, 125_000, 1_000_000}, {4_000_000, 125_000, 400_000}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			runOnLinkedRemote(t, func(t *testing.T, r *linkedRemote) {
 				link := newFastLink()
@@ -85,7 +85,7 @@ func TestTransfersFinishOnShortLivedConnections(t *testing.T) {
 				expectBytes(t, link, 2*test.size, 1.5)
 				link.byteCount.Store(0)
 				r.expectSaved(r.cloneThrough(link))
-				expectBytes(t, link, test.size, 1.5)
+				expectBytes(t, link, test.size, 1.2)
 			})
 		})
 	}

@@ -18,7 +18,7 @@ const (
 	lossDivisor = 50
 
 	// partsPerInterval parts fit between two interruptions, each of which wastes half a part on each lane.
-	partsPerInterval = 8
+	partsPerInterval = 12
 	// intervalCount is the number of intervals between interruptions of which the longest counts. So
 	// failures that are independent of an append's size do not shrink the parts further and further.
 	intervalCount = 8
