@@ -21,7 +21,7 @@ const (
 	partsPerInterval = 12
 	// intervalCount is the number of intervals between interruptions of which the longest counts. So
 	// failures that are independent of an append's size do not shrink the parts further and further.
-	intervalCount = 8
+	intervalCount = 32
 	// maxShrinkFactor is the ratio of the largest part to the smallest.
 	maxShrinkFactor = 256
 )
