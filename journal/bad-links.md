@@ -14,11 +14,22 @@ Figures are from OpenSSH behind a rate-limiting proxy, on a machine with a load 
 |---|---|
 | Continue it from the file's size | Not built. It would waste almost nothing, but the prefix was never acknowledged, so I3 would need another proof: reading it back. |
 | Halve the size after a failure, and grow it after a success | Rejected by calculation. With 30% of requests aborted regardless of size, parts shrink to the minimum. |
-| **An eighth of the longest of the last eight intervals between failures** | Chosen. |
+| **A twelfth of the longest of the last 32 intervals between failures** | Chosen, but it shares that fault; see below. |
 
 The first version assumed that an append failed halfway. For a first slice of 4 MiB that was far too high: with
 connections of 150 KB, a push of 4 MB sent 1.55x its bytes. A size check after a large append made it 1.38x.
 An ordinary push is repeated whole up to three times, since splitting it costs round trips.
+
+| fraction; intervals | worst simulated push, with a reset every 400 KB | 200 MB with 30% of requests aborted |
+|---|---|---|
+| c79c3ca | | 13.5 s |
+| 1/8; 8 | 1.53x | 77 s |
+| 1/12; 8 | 1.32x | 183 s |
+| **1/12; 32** | 1.46x | 88 s |
+
+The test of the 400 KB case was at first relaxed to 600 KB, wrongly; its values are restored. The longest interval was
+expected to keep size-independent failures from shrinking the parts. That was measured late, and it does not: **this
+regression is open**. An untried fix is to shrink only while large appends fail more often than the small index appends.
 
 A repair copies slices one to one. A part cannot link to parts, so the pieces of a split part are linked from its
 holder. A replacement of a corrupt extent must stay one slice, and is never split.
