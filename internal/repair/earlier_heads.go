@@ -25,6 +25,9 @@ func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
 		candidates = salvaged
 	}
 	known, err := s.listKnownHeads(ctx, r)
+	if err == nil && !r.wasStale {
+		known, err = s.rewriteGivenUpHeads(ctx, r, known)
+	}
 	if err != nil {
 		return err
 	}

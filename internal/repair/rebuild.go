@@ -15,9 +15,9 @@ const rebuildBatchSize = 1024
 
 // rebuildCommit writes a holder of head and of those of its ancestors that target lacks. It takes each
 // object from the clone, or by hash from either server, so it needs no intact slice. That takes several
-// round trips for each commit that the clone lacks.
-func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.Hash) error {
-	commits, dependencies, err := s.listLackedCommits(ctx, target, head)
+// round trips for each commit that the clone lacks. The commits in untrusted are written even if they have holders.
+func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.Hash, untrusted ...object.Hash) error {
+	commits, dependencies, err := s.listLackedCommits(ctx, target, head, untrusted)
 	if err != nil || len(commits) == 0 {
 		return err
 	}
@@ -35,9 +35,12 @@ func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.H
 
 // listLackedCommits returns the ancestors of head, inclusive, that target lacks, with parents first. It
 // also returns their other parents, each with its holder.
-func (s *step) listLackedCommits(ctx context.Context, target *replica, head object.Hash,
+func (s *step) listLackedCommits(ctx context.Context, target *replica, head object.Hash, untrusted []object.Hash,
 ) (commits []object.Hash, dependencies []lengthlog.Ref, err error) {
 	holders := map[object.Hash]holder{}
+	for _, hash := range untrusted {
+		holders[hash] = holder{}
+	}
 	generations := map[object.Hash]int64{head: 0}
 	for queue := []object.Hash{head}; len(queue) > 0; queue = queue[1:] {
 		hash := queue[0]

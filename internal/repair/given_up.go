@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// rewriteGivenUpHeads returns those of candidates that r, which is in service, can restore with their closures.
+// An accepted loss moves a ref back, and may leave holders of its later commits that lack the lost objects. A
+// ref must not move to such a holder (I5), so these commits are written again.
+func (s *step) rewriteGivenUpHeads(ctx context.Context, r *replica, candidates []candidate,
+) (restorable []candidate, err error) {
+	history := s.newHistory()
+	for _, next := range candidates {
+		err := s.rewriteUnreferencedCommits(ctx, history, next.getHead())
+		if remote.IsUnavailable(err) {
+			r.server.Warnf("%s is not restored to the lost commit %s: %v", next.name, next.hash, err)
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		restorable = append(restorable, next)
+	}
+	return restorable, nil
+}
+
+// rewriteUnreferencedCommits writes a new holder of head on each server that holds some of its unreferenced commits.
+func (s *step) rewriteUnreferencedCommits(ctx context.Context, history history, head remote.Head) error {
+	commits, err := s.listUnreferencedCommits(ctx, history, head)
+	if err != nil {
+		return err
+	}
+	keys := make([]lengthlog.ID, len(commits))
+	for index, commit := range commits {
+		keys[index] = remote.GetCommitID(commit)
+	}
+	for _, r := range s.replicas {
+		holders, err := r.findHolders(ctx, keys)
+		if err == nil && len(holders) > 0 {
+			err = s.rebuildCommit(ctx, r, head.Commit, commits...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnreferencedCommits returns the ancestors of head, inclusive, that neither its ref nor a fetched
+// head includes. It returns none if no server has that ref, since an accepted loss deletes no ref.
+func (s *step) listUnreferencedCommits(ctx context.Context, history history, head remote.Head,
+) (commits []object.Hash, err error) {
+	var currentHeads []object.Hash
+	for _, r := range s.replicas {
+		refs := r.tables.Refs
+		if current := cmp.Or(refs[remote.GetRecoveredName(head)].Head, refs[head.Name].Head); !current.IsZero() {
+			currentHeads = append(currentHeads, current)
+		}
+	}
+	if len(currentHeads) == 0 || slices.Contains(currentHeads, head.Commit) {
+		return nil, nil
+	}
+	currentHeads = removeDuplicates(append(currentHeads, s.listFetchedHeads()...))
+	isVisited := map[object.Hash]bool{}
+	for queue := []object.Hash{head.Commit}; len(queue) > 0; queue = queue[1:] {
+		hash := queue[0]
+		if isVisited[hash] {
+			continue
+		}
+		isVisited[hash] = true
+		if isReachable, err := history.isReachable(ctx, hash, currentHeads); err != nil {
+			return nil, err
+		} else if isReachable {
+			continue
+		}
+		commits = append(commits, hash)
+		if commit, err := object.ReadCommit(ctx, s.local.Reader, hash); err == nil {
+			queue = append(queue, commit.Parents...)
+		} else if !remote.IsUnavailable(err) {
+			return nil, err
+		}
+	}
+	return commits, nil
+}
+
+// listFetchedHeads returns the heads of the servers' refs that the clone's graph has.
+func (s *step) listFetchedHeads() (heads []object.Hash) {
+	for _, r := range s.replicas {
+		for _, ref := range r.tables.Refs {
+			if s.local.Graph.Contains(ref.Head) {
+				heads = append(heads, ref.Head)
+			}
+		}
+	}
+	slices.SortFunc(heads, object.Hash.Compare)
+	return heads
+}
+
+// isReachable reports whether commit is one of heads, or an ancestor of one.
+func (h history) isReachable(ctx context.Context, commit object.Hash, heads []object.Hash) (bool, error) {
+	for _, head := range heads {
+		if isIncluded, err := h.includes(ctx, lengthlog.BranchPrefix, head, commit); err != nil || isIncluded {
+			return isIncluded, err
+		}
+	}
+	return false, nil
+}
