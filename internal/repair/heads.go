@@ -91,7 +91,13 @@ func (s *step) planUpdate(ctx context.Context, history history, target *replica,
 	if err != nil {
 		return err
 	}
-	if isFastForward {
+	replacesTag := !isFastForward && target.hasLostTag(head)
+	if replacesTag {
+		if err := target.keepReplacedTag(ctx, remote.Head{Name: head.Name, Commit: current}, updates); err != nil {
+			return err
+		}
+	}
+	if isFastForward || replacesTag {
 		token := target.tables.Refs[head.Name].Token
 		updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: slice}
 		return nil
@@ -105,11 +111,34 @@ func (s *step) planUpdate(ctx context.Context, history history, target *replica,
 	} else {
 		s.result.Superseded = append(s.result.Superseded, head)
 	}
-	if name := remote.GetRecoveredName(head); target.tables.Refs[name].Head.IsZero() {
-		updates[name] = lengthlog.Update{Name: name, Head: head.Commit, Slice: slice}
-		target.server.Warnf("%s has diverged from its earlier head %s, which is kept as %s; merge that", head.Name, head.Commit, name)
-	}
+	target.planRecoveredBranch(head, slice, updates)
 	return nil
+}
+
+// planRecoveredBranch adds to updates a branch that keeps head, whose holder is slice, unless r has that branch.
+func (r *replica) planRecoveredBranch(head remote.Head, slice lengthlog.Slice, updates map[string]lengthlog.Update) {
+	if name := remote.GetRecoveredName(head); r.tables.Refs[name].Head.IsZero() {
+		updates[name] = lengthlog.Update{Name: name, Head: head.Commit, Slice: slice}
+		r.server.Warnf("%s has diverged from its earlier head %s, which is kept as %s; merge that",
+			head.Name, head.Commit, name)
+	}
+}
+
+// hasLostTag reports whether r is a stale first server, and the intact second one has tag. Another commit that r
+// has under that name was then never saved, as the second server would have it too (I8).
+func (r *replica) hasLostTag(tag remote.Head) bool {
+	return strings.HasPrefix(tag.Name, lengthlog.TagPrefix) && r.server.IsStale() && r.server.GetFormat().Index == 0 &&
+		r.hasIntactPeer() && r.peer.tables.Refs[tag.Name].Head == tag.Commit
+}
+
+// keepReplacedTag adds to updates a branch for the commit of tag, if r still holds it.
+func (r *replica) keepReplacedTag(ctx context.Context, tag remote.Head, updates map[string]lengthlog.Update) error {
+	commit := remote.GetCommitID(tag.Commit)
+	holders, err := r.findHolders(ctx, []lengthlog.ID{commit})
+	if found, isHeld := holders[commit]; err == nil && isHeld {
+		r.planRecoveredBranch(tag, found.slice, updates)
+	}
+	return err
 }
 
 // history answers ancestry queries from the clone's graph, and from commits that it downloads into memory.
