@@ -50,7 +50,8 @@ func (p shortPack) getMarkerPath() string {
 	return fmt.Sprintf("%s/%s%s%d-%d", packsDirectory, p.id, shortMarkerInfix, p.sizes.Data, p.sizes.Index)
 }
 
-// isAcceptedBy reports whether entry is a marker of p whose sizes the files still reach.
+// isAcceptedBy reports whether entry is a marker of p whose sizes the files still reach. Only the bytes
+// within p.committed are compared, since a push checks a prefix of the pack.
 func (p shortPack) isAcceptedBy(entry transport.FileInfo) bool {
 	suffix, isMarker := strings.CutPrefix(entry.Name, p.id.String()+shortMarkerInfix)
 	if !isMarker {
@@ -58,7 +59,7 @@ func (p shortPack) isAcceptedBy(entry transport.FileInfo) bool {
 	}
 	var accepted lengthlog.Lengths
 	_, err := fmt.Sscanf(suffix, "%d-%d", &accepted.Data, &accepted.Index)
-	return err == nil && p.sizes.Covers(accepted)
+	return err == nil && p.sizes.Covers(limitLengths(accepted, p.committed))
 }
 
 // newShortPackError returns a *LossError that describes packs, or nil if there are none.
