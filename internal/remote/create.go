@@ -146,7 +146,7 @@ func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
 }
 
 // requireOwnDirectory fails if a directory without a valid format holds anything that the server with
-// the given format would not have left in it.
+// the given format would not have left in it. On success, the view is a replay of the whole record.
 func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 	refuse := func(name string) error {
 		return failure.Errorf(failure.ErrInvalid, "the directory has no valid %q file and holds %q, which is not part of this remote; "+
@@ -177,6 +177,10 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 	}
 	if !isClaimed && len(claims) > 0 {
 		return refuse(claimsDirectory + "/" + claims[0].Name)
+	}
+	// Create writes the record before the format file, so the record is read after the listing.
+	if err := s.replayRecord(ctx, lengthlog.Position{}); err != nil {
+		return err
 	}
 	if !isClaimed && hasFormat && s.GetSummary().Position.Offset == 0 {
 		return refuse(formatPath)

@@ -60,9 +60,6 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 
 // admitDirectory prepares a directory without a valid format file to become the server of format.
 func (s *Server) admitDirectory(ctx context.Context, format Format) error {
-	if err := s.replayRecord(ctx, lengthlog.Position{}); err != nil {
-		return err
-	}
 	if err := s.requireOwnDirectory(ctx, format); err != nil {
 		return err
 	}

@@ -114,6 +114,11 @@ func (p *plan) needsBarrier(durable lengthlog.Position) bool {
 // confirmPlan reports whether every slice that p relies on is durably committed (I4, I5). If not, it
 // corrects Memory, so that another plan gets further.
 func (s *Server) confirmPlan(ctx context.Context, local Local, p *plan) (bool, error) {
+	if lost, err := s.listLostHolders(ctx, p); err != nil {
+		return false, err
+	} else if len(lost) > 0 {
+		return false, s.replaceHolders(ctx, local, lost)
+	}
 	// The durable prefix may be empty, or end in an earlier epoch.
 	epoch := s.GetSummary().Position.Epoch
 	if p.needsBarrier(lengthlog.Position{Epoch: epoch, Offset: s.view.getDurableSummary().Position.Offset}) {
@@ -153,6 +158,28 @@ func (s *Server) confirmPlan(ctx context.Context, local Local, p *plan) (bool, e
 		}
 	}
 	return len(unconfirmed) == 0, s.replaceHolders(ctx, local, unconfirmed)
+}
+
+// listLostHolders returns the durable, unreferenced holders of p whose slices are no longer committed. If
+// the entry of a refused push is corrupted before a checkpoint includes it, no ref shows that loss.
+func (s *Server) listLostHolders(ctx context.Context, p *plan) ([]*holder, error) {
+	var holders []*holder
+	var selection lengthlog.Selection
+	for _, relied := range p.relied {
+		if relied.name == "" && relied.IsDurable() {
+			holders = append(holders, relied)
+			selection.Packs = append(selection.Packs, relied.Slice.Pack)
+		}
+	}
+	if len(holders) == 0 {
+		return nil, nil
+	}
+	state, err := s.Resolve(ctx, selection)
+	if err != nil {
+		return nil, err
+	}
+	isCommitted := func(h *holder) bool { return state.Packs[h.Slice.Pack].Covers(h.Slice.GetLengths()) }
+	return slices.DeleteFunc(holders, isCommitted), nil
 }
 
 // replaceHolders replaces unconfirmed holders in Memory by what the server's refs hold now.

@@ -24,9 +24,8 @@ func (s *step) openReplicas(ctx context.Context) error {
 		return err
 	}
 	for index, loaded := range servers {
-		// For maintenance, the sweep of abandoned pushes checks the sizes.
-		if s.isCommand && isIntact(loaded) {
-			servers[index].Err = loaded.Server.CheckPackSizes(ctx)
+		if loaded.Err == nil {
+			servers[index].Err = s.checkState(ctx, loaded.Server, selection)
 			if err := servers[index].Err; err != nil && !remote.IsLoss(err) {
 				return fmt.Errorf("%s: %w", loaded.Server.URL, err)
 			}
@@ -68,6 +67,19 @@ func (s *step) openReplicas(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkState returns a *remote.LossError for the losses that a successful Load of server has not shown.
+func (s *step) checkState(ctx context.Context, server *remote.Server, selection lengthlog.Selection) error {
+	// If a checkpoint bucket is unusable, this replays the record before the checkpoint, which may be corrupt.
+	if _, err := server.Resolve(ctx, selection); err != nil {
+		return err
+	}
+	// For maintenance, the sweep of abandoned pushes checks the sizes.
+	if !s.isCommand || server.IsStale() {
+		return nil
+	}
+	return server.CheckPackSizes(ctx)
 }
 
 func (s *step) addReplica(ctx context.Context, server *remote.Server) error {
