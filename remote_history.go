@@ -94,7 +94,12 @@ func (t *transfer) ensurePushHistory(ctx context.Context, heads []remote.Head) e
 	if !errors.Is(err, object.ErrMissing) {
 		return err
 	}
-	return r.ensureHistory(ctx, append(commits, known...)...)
+	err = r.ensureHistory(ctx, append(commits, known...)...)
+	if errors.Is(err, ErrCorrupt) {
+		// The history of known only shortens the upload, so corruption on another branch must not fail the push.
+		return r.ensureHistory(ctx, commits...)
+	}
+	return err
 }
 
 // downloadCommit returns the commit with a full hash from the remotes of a lazy clone, or none.
