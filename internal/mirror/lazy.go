@@ -24,7 +24,11 @@ func (s *Session) storeHeadsLazily(ctx context.Context, m *member, refs serverRe
 			provisional = append(provisional, ref)
 		}
 	}
-	if err := m.KeepProvisional(ctx, s.local, provisional); err != nil {
+	required, err := m.KeepProvisional(ctx, s.local, provisional)
+	if err != nil {
+		return err
+	}
+	if err := downloader.Prefetch(ctx, required); err != nil {
 		return err
 	}
 	return s.storeCommits(ctx, m, refs[m], downloader)

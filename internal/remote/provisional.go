@@ -1,12 +1,16 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -28,19 +32,30 @@ func (s *Server) IsReportedDurable(ref lengthlog.Ref, peer lengthlog.Position) b
 // their slices would be rolled back (I4). It downloads those slices; their dependencies are durable (I5).
 // If they are large and the server accepts a write, it makes the entries durable instead. The error matches
 // failure.ErrCorrupt if a power loss came first.
-func (s *Server) KeepProvisional(ctx context.Context, local Local, refs []lengthlog.Ref) error {
+//
+// It returns the hashes in the object tables of the downloaded slices. The caller must download those that
+// local still lacks, since a corrupt record can decode to another object.
+func (s *Server) KeepProvisional(ctx context.Context, local Local, refs []lengthlog.Ref) ([]object.Hash, error) {
+	provisional := s.listEntrySlices(refs)
 	var extents []fileRange
 	var size int64
-	for _, slice := range s.listEntrySlices(refs) {
+	for _, slice := range provisional {
 		extents = append(extents, getDataRange(slice, slice.DataLength, 0))
 		size += slice.DataLength
 	}
 	if size > maxProvisionalDownloadSize {
 		if err := s.makeDurable(ctx, refs); !isWriteRefused(err) {
-			return err
+			return nil, err
 		}
 	}
-	return s.readExtents(ctx, extents, local.Store.WriteRecord, nil)
+	var group errgroup.Group
+	group.Go(func() error { return s.readExtents(ctx, extents, local.Store.WriteRecord, nil) })
+	entries, err := s.ReadTables(ctx, provisional)
+	hashes := make([]object.Hash, len(entries))
+	for index, entry := range entries {
+		hashes[index] = entry.Hash
+	}
+	return hashes, cmp.Or(group.Wait(), err)
 }
 
 // listEntrySlices returns the slices that the entries behind refs commit.

@@ -275,7 +275,8 @@ func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledg
 	if err != nil {
 		return result, err
 	}
-	if result.outcome == lengthlog.Voided {
+	// An entry proves nothing about a later epoch, whose repair may have accepted the loss of its slices.
+	if result.outcome == lengthlog.Voided || s.GetSummary().Position.Epoch != u.epoch {
 		return result, errPackSealed
 	}
 	if err := check.waitForResult(); err != nil {
