@@ -36,11 +36,15 @@ func (c *sliceContent) getSize() int { return len(c.data) + len(c.commits) }
 
 // encode returns the two appends of the slice, each with room for a marker.
 func (c *sliceContent) encode(header []byte) (data, index []byte) {
+	return append(c.data, c.commits...), slices.Concat(make([]byte, markerSize), header, c.encodeTable())
+}
+
+func (c *sliceContent) encodeTable() []byte {
 	entries := slices.Clone(c.entries)
 	for _, entryIndex := range c.commitIndexes {
 		entries[entryIndex].Offset += int64(len(c.data) - markerSize)
 	}
-	return append(c.data, c.commits...), slices.Concat(make([]byte, markerSize), header, pack.EncodeTable(entries))
+	return pack.EncodeTable(entries)
 }
 
 // getSplittableSize returns the size of all records but the last. A limit below it splits c.
@@ -265,7 +269,7 @@ func (w *chainWriter) startPart() error {
 func (w *chainWriter) writePart(l *lane, content *sliceContent) ([]Link, error) {
 	u, start := w.upload, time.Now()
 	content.isPart = true
-	header := Header{CommitLength: int64(len(content.commits))}
+	header := Header{CommitLength: int64(len(content.commits)), Depth: computeTableDigest(content.encodeTable())}
 	slice, err := u.writeSlice(w.ctx, l, content, header.encode())
 	if errors.Is(err, errTooLarge) {
 		return w.splitPart(l, content)

@@ -212,6 +212,9 @@ func (b *copyBatch) encodeIndexes() map[lengthlog.ID][]byte {
 		if next.GetHeader != nil {
 			header = next.GetHeader(b.written[:index])
 		}
+		if next.Commit.IsZero() && len(header.Dependencies)+len(header.Skips) == 0 { // a part
+			header.Depth = computeTableDigest(b.tables[index])
+		}
 		header.CommitLength = b.commitLengths[index]
 		encoded := header.encode()
 		slice := &b.written[index]

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -36,7 +37,8 @@ func GetCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:
 // Header describes a slice. The last CommitLength bytes of its data extent hold its commits.
 type Header struct {
 	CommitLength int64
-	// Depth is the number of earlier pushes in this branch's chain of slices.
+	// Depth is the number of earlier pushes in this branch's chain of slices. A part belongs to no
+	// chain, and has computeTableDigest here.
 	Depth int64
 	// Dependencies, transitively, hold the rest of the closure.
 	Dependencies []Link
@@ -46,6 +48,13 @@ type Header struct {
 	// 0 it holds every commit since that of the skip link to Depth - Span.
 	Commits []byte
 	Span    int64
+}
+
+// computeTableDigest returns 56 bits of the hash of a part's table. They make the header digests of parts
+// differ, so that a link does not match another part that is appended to the same range after a restore.
+func computeTableDigest(table []byte) int64 {
+	digest := lengthlog.ComputeDigest(table)
+	return int64(binary.BigEndian.Uint64(digest[:]) >> 8)
 }
 
 func (h *Header) encode() []byte {

@@ -40,7 +40,10 @@ func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
 		return nil
 	}
 	if r.scrub.IsComplete {
+		// The pass can take weeks to find the missing commits again, and clones must retry them meanwhile.
+		missing := r.scrub.Missing
 		r.scrub.startPass(r.summary.Position.Epoch)
+		r.scrub.Missing = missing
 	}
 	return s.continuePass(ctx, r, true)
 }

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -142,14 +144,7 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.sizes.Part = 300
-		changes := edits{}
-		for range 30 {
-			key := register{key: w.drawName()}
-			for len(changes[key]) < 2*w.sizes.Part { // each value fills one part
-				changes[key] += w.drawName()
-			}
-		}
-		p := w.startCommand(lab, "commit, push", w.commitEdits(changes), pushBranch)
+		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(30)), pushBranch)
 		w.holdRequest(p, func(r *request) bool { return r.server != s && isCommitAppend(r) && hasUpdate(r) })
 		w.killProcess(p) // the second server has only the first parts
 		w.runUntilIdle()
@@ -168,8 +163,64 @@ func TestHealingDoesNotIdentifyAPartByTheTableOfAnother(t *testing.T) {
 	})
 }
 
+// After a restore, another part of the same size can be appended to the range that a link names.
+func TestPartsAndTheirCopiesHaveDistinctHeaders(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.sizes.Part = 300
+		backup := w.servers[1].disk.copyFiles()
+		w.runCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(10)), pushBranch)
+		w.runUntilIdle()
+		w.servers[1].replaceDisk(backup, 0)
+		w.runCommand(lab, "repair", repairRemote(false))
+		for index, s := range w.servers {
+			parts, digests := s.listDependencies(sharedRef), map[lengthlog.ID]bool{}
+			for _, part := range parts {
+				digests[part.HeaderDigest] = true
+			}
+			w.require(len(parts) >= 10 && len(digests) == len(parts), "server%d has %d parts with %d digests", index, len(parts), len(digests))
+		}
+	})
+}
+
+func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s, operator := w.servers[0], w.addClone(false)
+		w.sizes.Part = 300 // a pass then takes several batches
+		for _, value := range []string{"1", "2", "3"} {
+			w.runCommand(lab, "commit, push", commitValue("key", value), pushBranch)
+		}
+		w.runUntilIdle()
+		slice := s.getDurableRefs()[sharedRef].Slice
+		s.replaceDisk(s.disk, 0)
+		s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+slice.DataLength-1] ^= 1
+		for range 2 {
+			w.runCommand(operator, "sleep", func(*process, *bkv.Repository) error { time.Sleep(time.Hour); return nil })
+			w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
+		}
+		w.require(w.lacksCommits(operator), "the scrub has not found the missing commit")
+		p := w.startCommand(operator, "maintenance step", runUpkeepStep)
+		w.runUntil("the start of a pass", func() bool {
+			return bytes.Contains(s.disk.getData("buckets/cursors/scrub"), []byte(`"IsComplete":false`))
+		})
+		w.killProcess(p)
+		w.require(w.lacksCommits(operator), "the missing commit is no longer listed")
+	})
+}
+
 // listDependencies returns the slices that the slice of the ref name depends on.
 func (s *server) listDependencies(name string) []lengthlog.Slice {
 	slice := s.getDurableRefs()[name].Slice
 	return decodeDependencies(s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:slice.GetTableOffset()])
+}
+
+// drawPartEdits returns edits of count keys, each of whose values fills one part.
+func (w *world) drawPartEdits(count int) edits {
+	changes := edits{}
+	for range count {
+		key := register{key: w.drawName()}
+		for len(changes[key]) < 2*w.sizes.Part {
+			changes[key] += w.drawName()
+		}
+	}
+	return changes
 }
