@@ -90,7 +90,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		}
 		result.Updated = updated
 		t.warnOfUnmatchedGlobs(origin.Branches, listing.Branches)
-		if err := r.checkOutClone(ctx, origin, listing.Branches); err != nil {
+		if err := t.checkOutClone(ctx, origin, listing.Branches); err != nil {
 			return err
 		}
 		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
@@ -102,7 +102,8 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 }
 
 // checkOutClone switches to the first branch that was asked for by name, or else to DefaultBranch.
-func (r *Repository) checkOutClone(ctx context.Context, origin Remote, branches []RemoteRef) error {
+func (t *transfer) checkOutClone(ctx context.Context, origin Remote, branches []RemoteRef) error {
+	r := t.repository
 	name := DefaultBranch
 	if index := slices.IndexFunc(origin.Branches, func(branch string) bool { return !refname.IsPattern(branch) }); index >= 0 {
 		name = origin.Branches[index]
@@ -121,5 +122,13 @@ func (r *Repository) checkOutClone(ctx context.Context, origin Remote, branches 
 	} else if name != DefaultBranch {
 		r.options.Remote.warn(fmt.Sprintf("the remote has no branch %s yet, so it starts empty", name))
 	}
-	return r.moveHead(ctx, head, name, commit)
+	err = r.moveHead(ctx, head, name, commit)
+	otherCommit, hasOtherHead := t.FindOtherHead(branchNamespace+name, commit)
+	if !errors.Is(err, ErrCorrupt) || !hasOtherHead || !r.isLazy() {
+		return err
+	}
+	// The fetch of a full clone would have found the corruption, and used only the other server.
+	r.options.Remote.warn(fmt.Sprintf("branch %s starts from the other server's head, "+
+		"because its unsaved commit %.12s cannot be read: %v", name, commit, err))
+	return r.moveHead(ctx, head, name, otherCommit)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -49,6 +50,17 @@ func (s *Session) GetLocal() remote.Local { return s.local }
 
 // FlagLosses sets the stale flag of each server that the last operation found to have lost data.
 func (s *Session) FlagLosses(ctx context.Context) { s.markLosses(ctx) }
+
+// FindOtherHead returns the head of the fetched ref name on a usable server where that is not commit. The
+// head is zero if that server lacks the ref.
+func (s *Session) FindOtherHead(name string, commit object.Hash) (head object.Hash, found bool) {
+	for _, m := range s.listUsable() {
+		if known := m.Memory.Refs[name]; known.Head != commit {
+			return known.Head, true
+		}
+	}
+	return object.Hash{}, false
+}
 
 // DeleteKnownHeads removes heads from Memory, so that a fetch no longer expects the servers to have them.
 func (s *Session) DeleteKnownHeads(heads []remote.Head) {

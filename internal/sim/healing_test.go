@@ -40,9 +40,7 @@ func (w *world) checkHealing() {
 // addHealer returns a new clone, which knows nothing of what was lost, after it has pushed.
 func (w *world) addHealer(isLazy bool) *client {
 	c := w.addClient()
-	// A lazy clone fails if the head that it checks out is unsaved, and its only copy is corrupt.
-	isHeadSaved := w.servers[0].getDurableHead(sharedRef) == w.servers[1].getDurableHead(sharedRef)
-	c.isLazy, c.forbidsPartial = isLazy && isHeadSaved, true
+	c.isLazy, c.forbidsPartial = isLazy, true
 	steps := []step{switchTo(c.branch), w.commitKeys(1), pushBranch}
 	if !c.isLazy {
 		steps = slices.Insert(steps, 0, readValues(3))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -58,4 +59,31 @@ func TestPushDoesNotRelyOnItsSliceFromAnEarlierEpoch(t *testing.T) {
 		w.requireStatus(p, bkv.PushRefused)
 		w.runCommand(writer, "sync, verify", syncBranch, verifyRemote)
 	})
+}
+
+func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
+	for _, isLazy := range []bool{false, true} {
+		runDirected(t, 2, func(w *world, lab *client) {
+			s, expected := w.servers[0], w.servers[1].getDurableHead(sharedRef)
+			reconnect := w.refuseConnections(lab, w.servers[1])
+			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
+			unsaved := s.getDurableRefs()[sharedRef].Slice
+			// A lazy fetch downloads the newest slice while it is provisional, so the corrupt one must be older.
+			w.requireStatus(w.startPush(lab, 1), bkv.PushPartial)
+			w.runUntilIdle()
+			reconnect()
+			s.replaceDisk(s.disk, 0)
+			s.disk.getData(getDataPath(unsaved.Pack))[unsaved.DataOffset+10] ^= 1
+
+			reader := w.addClient()
+			reader.isLazy = isLazy
+			w.runCommand(reader, "clone, read", readValues(1), func(p *process, r *bkv.Repository) error {
+				branches, err := r.ListBranches()
+				if err == nil && (len(branches) != 1 || branches[0].Commit != expected) {
+					return fmt.Errorf("the branches are %v, expected one at %s", branches, expected)
+				}
+				return err
+			})
+		})
+	}
 }
