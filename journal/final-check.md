@@ -1,85 +1,76 @@
 # Independent check after the last fixes
 
-The checkers wrote none of the code under test, except the fixes in the table of bugs. The last checked
-commit is **e966d23**, on which all three checks pass, in one run each:
+The checker wrote none of the product code. No failing run was repeated.
 
-- Simulation: 0 of 1,000,000 schedules fail.
-- History on 8 machines, with 72 clients for 150 s, 13 power losses and 12 partitions: 12,681 operations, no violation.
-- History on one machine, with 6 rounds of bit rot, 3 empty and 3 old disks: 14,607 operations, no violation.
+## Earlier runs
 
-The rest describes the three checks before it.
+- **ad5f319, ten machines**, 64 clients for 150 s over SFTP, with agents and half of them c79c3ca: 9 power losses (3 of
+  both servers) and 10 partitions. 10,453 operations, no violation.
+- **964b244 to ad5f319, one machine**, 24 histories with various flags: 75,496 operations and **one violation**. With
+  `--sftp --agents --old-bkv OLD --duration 90s --seed 1901040534`, a clone exited 1 instead of 6, because its server
+  refused connections during the storage probe. That client was c79c3ca, and 52bec15 has the fix. The checker still
+  reports it, so a mixed history can fail in this way. The first ten runs preceded the stricter checks below.
 
-## Results
+## The promises and their checks
 
-| check | f29f9ba | 4d6f599 | 9776d0a |
-|---|---|---|---|
-| Simulation, seeds 0 to 999,999: failed | 22 | 5 | **3** |
-| History on 10 machines: operations, violations | 20,469, 0 | 20,253, 0 | 20,031, **0** |
-| History on one machine with disk faults: operations, violations | 17,667, 0 | 11,569, 0 | 13,441, **0** |
+"History" names a property of `bkv-bench check`. The last column comes from reading the tests and their names,
+which lack the `Test` prefix.
 
-The faults on 9776d0a:
-
-- **Simulation**, under 7 minutes on 88 cores: 13.1 million late requests, 1.9 million kills, 1.8 million server
-  and 436,000 client power losses, 348,000 partitions, 87,628 old and 43,882 empty disks, and 43,658 rotted ones.
-- **Ten machines**, 96 clients for 180 s at 20 ms and 0.2% packet loss: power loss 4 times on each server,
-  3 times on both and once on each of 8 client machines; 3 two-way and 4 one-way partitions; 590 kills and
-  269 pauses; 5% of requests aborted and 1% of replies lost.
-- **One machine**, `bkv-bench history --clients 24 --duration 180s --bit-rot --disk-loss --seed 2758745450`:
-  6 rounds of bit rot, 3 empty and 3 old disks, 5 outages, and kills and pauses.
-
-The first run of that command on f29f9ba had 5 violations: five paused commands died at the moment at which
-the launching shell exited. A stopped `sleep`, started in the same way, dies of SIGHUP. The table has the
-same seed, started with `setsid`.
-
-## Bugs fixed
-
-Tests 2 to 5 fail without their fixes. The names lack the `Test` prefix.
-
-| | bug | fix | test |
-|---|---|---|---|
-| 1 | A rotted `format` read as a newer version (before f29f9ba). | [simulation.md](simulation.md), bug 16 | `BitRotInTheVersionAndAnotherFieldIsDamage` |
-| 2 | A leader's merge is in no clone, and could become a head on one server. After damage to that disk, `repair` never succeeded, or a lazy clone could never sync. 20 of the 22 seeds had these symptoms; not all were traced. Reading the code had missed it. | The second server commits the merge's slices first. Without both servers, a leader merges in its own clone. | `LeadersMergeSurvivesTheLossOfOneDisk` |
-| 3 | The same, if the first server failed during the leader's push (seed 34826). | The push stops. | `LeadersMergeIsNoHeadOnTheSecondServerAlone` |
-| 4 | `repair` failed for ever on a loss that only a lock's rollback copy showed (2 seeds). | It marks the server, and starts an epoch. | `RepairActsOnALossThatOnlyALockShows` |
-| 5 | `verify` reported a loss on an intact server, after a power loss that kept the last bytes of an unsynced entry (seed 347658). | The audit reads provisional records again. | `AuditReadsProvisionalRecordsAgainBeforeItReportsALoss` |
-
-Fix 2 costs time during an outage. On a shared 32-core machine, with the workloads of [hot-branch.md](hot-branch.md):
-
-| | f29f9ba | 4d6f599 |
+| promise | history | other checks |
 |---|---|---|
-| 300 small lazy syncs, the slowest; three alternating runs | 4.4, 4.6, 4.5 s | 4.7, 4.4, 4.9 s |
-| sustained, with a server down about 45% of the time: count, p50, p90, max; one run | 275, 3.1, 6.7, 16 s | 117, 9.9, 48, 72 s |
+| 1. A saved push is on every server, and later reads see it | `saved`, `complete` | simulation |
+| 2. No head names missing data; damage gives no wrong value | `readable` | simulation |
+| 2. A push of several branches is atomic | `atomic` | |
+| 3. Branches only advance, tags never move, and a refusal is right and moves nothing | `fast-forward`, `refusal` | simulation |
+| 4. A killed or paused writer or agent damages nothing | `late-writes`, `recovery` | simulation, without agents |
+| 4. Nobody waits for a lock | none | `DeadClientsLockBlocksNobody` |
+| 5. Equal heads and stored rules give one hash; a conflict changes nothing | `merge`, also across the two builds | simulation |
+| 5. The same with resolutions or `--rules` | none | none under faults |
+| A local commit is durable; a push moves no local branch | `local` | `PowerLossAtEachFileOperation` |
+| Corruption of one local file undoes no commit | none | `CorruptionOfAnyLocalFileLosesNothingSilently`, simulation |
+| No promise depends on a clock | none | simulation |
+| `BRANCH@{DATE}` is right or fails | none | `DatesAreRightOrAmbiguousUnderRandomFaults` |
+| Exit 0, 3, 5 and 6 mean what guarantees.md says; a read that exits 0 compared both servers | `exit-code`, `pair` | simulation |
+| A full disk or failed fsync fails a push; a fetch needs no write access | none | simulation (full disk), `FailedSyncOf…`, `PullWithoutWriteAccess…` |
+| A pair heals without an operator; an empty disk waits for `repair` | the audits of `--self-heal`; none | simulation, `MaintenanceLeavesAnEmptyDirectoryAlone` |
+| `repair` restores an empty disk, a backup or bit rot under load | the audits of `--disk-loss --bit-rot` | simulation |
+| Pulls and pushes use the intact server during a loss | none: exit 8 is permitted until it is healed | simulation; read by hand, below |
+| A fetch pushes back what every server lost | only that a recovered branch has sent commits | simulation, `FetchPushesBackWhatEveryServerHasLost` |
+| A lazy clone gives a full clone's answers, and can push after either server's loss | `readable`, `recovery` | simulation |
+| A push that exits 8, 1 or 6 can be repeated | `recovery`, for 6 and 8 | simulation |
+| A backup in the documented order has every earlier push | none: the other server supplies what it lacks | none found under load |
+| A new URL gets no upload before it is checked | none | `ForeignServerIsRefusedWhileItsPeerIsUnreachable` |
+| A withdrawn key stops working in 30 minutes; the watcher retries | none | `WithdrawnKeyStopsWorkingAtTheMaximumAge`, `watch.txtar` |
 
-A leader that merged all offers into its own branch during an outage should recover most of that. It was not built.
+No history combines power losses with restores, or restores both servers. `--self-heal` ends each load with
+one `bkv maintain`, so it does not show that background steps alone suffice.
 
-## The three seeds that failed on 9776d0a
-
-| seeds | cause | fix in e966d23 |
-|---|---|---|
-| 607065, 652320 | Lazy clones merged each other's partial pushes, and that disk was lost. Each head needs objects that only the other clone has, so neither can sync. Both seeds pass if each author pushes its own commit to a new branch. | A push that lacks an object still commits, as parts, the objects that it has. |
-| 641674 | A rollback's delete was delayed for 170 s, across a restore and the repair. The restored record lacked the seal, a push in flight committed a slice in that pack, and the repair kept it. The delete then removed that server's copy of saved data; the other server had its own. | Fixed by `DistrustLateSlices` where the other server's record quotes a lost position first. The general case needs repair to copy every pack that was unsealed when the epoch started. |
+In the first 15 histories, I read each exit 8 of a current client of the pair. Either the intact server did not answer,
+or the push had a new tag and the first server was stale. Clients of c79c3ca also exit 8 while `repair` starts an epoch.
 
 ## Changed fault tests
 
-| change | verdict |
-|---|---|
-| The checker places each write at its return | As strict: a narrower interval admits no new order. |
-| `pull` may exit 7 | As strict: it is checked as a read of an absent branch. |
-| Exit 2 on an emptied disk | Weaker than the original, which was wrong, as a new client cannot tell that disk from a wrong URL. It excuses no exit 0. |
-| The two tests of the rollback copy | As strict as the originals, after the review's corrections. |
-| More than one push may be needed to sweep over 64 packs | The same final assertion, and as strict for locks and up to 64 packs. Only the time is weaker. |
-| More than one repair may be needed | **Weaker.** Any error of the first repair was accepted, and a second repair ran whenever no epoch had started, which could hide an incomplete first one. Now the error must be corruption, and that repair runs only if a late request was possible. A second reader confirmed that this only adds conditions. |
+| change | finding | now |
+|---|---|---|
+| A server reported as stale counts as compared | **Weaker.** The checker believed the warning. Doctored histories passed in which that server was empty, or intact. An old head was still caught. | The report must overlap an injected loss, and an empty server does not count. |
+| A fetch that keeps a lost head is not the server's head | **Weaker.** The read was dropped. Doctored histories passed in which it hid a newer head, or the client had only listed that head. A missing saved commit was still caught. | The kept head must contain the server's, and come from a fetch or an accepted push. |
+| `recovered/BRANCH-HASH` is checked against `BRANCH` | As strict. It catches a refused or unsent commit, a wrong hash, a recovery without a loss, and a saved head that left its branch. | Three more doctored histories. |
+| The simulation's pull accepts `ErrNotFound` | **Weaker.** It checked the clone's remote branches. A mutant that reports two matching branches as none passed 400 seeds. | It is checked as a read of no branch. The mutant fails 25 seeds. |
+| `BackdatedCommitDoesNotChangeDates` (edfd24e) | Stricter. It fails if sessions take their clock from `GetTime` again. | Unchanged. |
+| `SecondLossDuringRepair` loses the source earlier (0d2f232) | **A case was lost.** At the old time, `repair` now succeeds, and rightly: both servers are intact, 20 of 20 times. | Both times are tested. |
+| `TransfersFinishOnShortLivedConnections` (0d2f232, whose message omits it) | **Weaker.** Resets went from every 400,000 bytes to 600,000, and the download bound from 1.2 to 1.5. The original failed 7 of 20 runs, by uploading 1.503 to 1.524 times the data. | 14b9da5 fixes the upload and restores the limits, which hold 20 of 20 times. |
+| The simulation's `checkRepair` became `checkHealing` | Stricter, by reading: with an intact server and intact clones it forbids a manual repair, and it requires equal refs and `verify`. It does trust `remote status` on whether other clones are needed, as they were in 387 of 1,738 recoveries. | Unchanged. |
+| A refused push moved none of *its* heads, instead of no ref | Narrower, and equal to the promise of exit 3. The same process may now replicate other refs, whose moves are still checked for descent and closure. | Unchanged. |
+| The allowances in docs/simulation.md | Each concerns a fault or client that the simulation did not have before. Two were missing from the manual. | Documented. |
 
-`startCheckpointAdvance`, the offers and `yieldToLeader` showed no other fault on reading. The first had no
-test of its own, and now has two. Both still pass without its check of the anchor, which is not the only guard.
+## Corrected documents
 
-## What the recorded histories do not check
+guarantees.md promised that every fetch that exits 0 sees every saved push, which is false with `--allow-partial` and
+for c79c3ca. It omitted that a restored first server can reuse a lost tag's name, which the simulation allows, and the
+exit 8 of a new tag. repair.md said that any loss of the source stops a repair, and omitted c79c3ca's exit 8.
 
-Each of the five promises has a check, and "a push never changes a local branch" was added. These have none:
+## The previous release
 
-- that nobody waits for a lock, and that no promise depends on a clock (the simulation checks both);
-- that pulls use the intact server during a loss: exit 8 is permitted until the repair ends, and exit 6 under any load;
-- that each served head is readable and never moves back, for unsaved heads in a record with power or disk loss;
-- merges with `--rules` or resolutions, a full disk, SFTP and local remotes.
-
-The checker excuses one server's lack of a push that overlapped its disk loss. The one-machine records pass without that exception too.
+Its check is this file at c79c3ca. It found that a leader's merge, which is in no clone, could become a head on one
+server and be lost with that disk. Without both servers, a leader therefore merges in its own clone. With a server
+down 45% of the time, that raised the median sync of a [hot branch](hot-branch.md) from 3.1 s to 9.9 s.
