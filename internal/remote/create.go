@@ -183,6 +183,9 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 		return err
 	}
 	if !isClaimed && hasFormat && s.GetSummary().Position.Offset == 0 {
+		if _, err := s.Client.Stat(ctx, formatPath); err != nil {
+			return ignoreAbsence(err) // the directory may have been emptied since the listing
+		}
 		return refuse(formatPath)
 	}
 	checkpoint, err := s.readLatestCheckpoint(ctx)

@@ -71,3 +71,16 @@ func TestSyncUploadsAgainARefusedPushWhoseEntryIsLost(t *testing.T) {
 		w.requireStatus(w.startCommand(author, "sync", syncBranch), bkv.PushSaved)
 	})
 }
+
+func TestRepairAdmitsADiskThatWasEmptiedAfterItsListing(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[1]
+		s.replaceDisk(s.disk, 0)
+		clear(s.disk.getData("format"))
+		p := w.startCommand(lab, "repair --start", runRepair(bkv.RepairOptions{Start: true}))
+		listing := w.holdRequest(p, matchRequest(operationList, "claims"))
+		s.replaceDisk(newDisk(), 0)
+		w.deliverRequest(listing, delivery{})
+		w.requireSuccess(p)
+	})
+}
