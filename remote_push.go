@@ -122,6 +122,11 @@ func (t *transfer) runPush(ctx context.Context, request mirror.PushRequest) (mir
 	if err != nil {
 		return mirror.PushResult{}, err
 	}
+	// A process that was killed before its fsync leaves a commit that is visible but not durable, and the
+	// clone must keep what it pushes. A clone whose disk fails must still be able to push.
+	if err := t.repository.store.Flush(); err != nil {
+		t.repository.options.Remote.warn("cannot make the local commits durable: " + err.Error())
+	}
 	request.Tracked = listTrackingHeads(state, t.remote.Name)
 	result, err := t.Push(ctx, request)
 	if result.Status == PushRefused || result.Status == PushUnknown {
