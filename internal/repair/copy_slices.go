@@ -195,7 +195,7 @@ func (s *step) completeRecords(ctx context.Context, r *replica, checked *remote.
 	switch {
 	case len(checked.ListCorrupt()) == 0:
 		return checked.Records, nil
-	case s.isLossAccepted:
+	case s.dropsLostObjects[r.server.URL]:
 		return dropLostObjects(ctx, r, checked)
 	}
 	return nil, nil

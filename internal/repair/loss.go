@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,10 +50,13 @@ func (r *replica) listLostHeads() []remote.Head {
 	})
 }
 
+// hasCompletePeer reports whether the other server is intact, and has no missing commits.
+func (r *replica) hasCompletePeer() bool { return r.hasIntactPeer() && len(r.peer.scrub.Missing) == 0 }
+
 // isCoveredByPeer reports whether the other server is intact, and holds all of r's heads and none of its
 // missing commits.
 func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
-	if !r.hasIntactPeer() || len(r.peer.scrub.Missing) > 0 {
+	if !r.hasCompletePeer() {
 		return false, nil
 	}
 	var heads, missing []lengthlog.ID
@@ -71,9 +75,12 @@ func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
 
 // acceptLoss follows a step that has left problems. Each ref whose head is lost moves back to an earlier
 // one. The step then runs again, and copies slices without their lost objects, so that the commits after
-// them get two copies.
+// them get two copies. What only one server has lost was never saved (I8), so there the commits after it are
+// given up too, and the other server keeps the whole closure of each head (I5).
 func (s *step) acceptLoss(ctx context.Context) error {
+	s.dropsLostObjects = map[string]bool{}
 	for _, r := range s.replicas {
+		s.dropsLostObjects[r.server.URL] = !r.hasCompletePeer()
 		for _, head := range r.listLostHeads() {
 			if r.peer == nil || r.peer.tables.Refs[head.Name].Head != head.Commit {
 				r.server.Warnf("given up: commit %s of %s", head.Commit, head.Name)
@@ -126,13 +133,19 @@ func dropLostObjects(ctx context.Context, r *replica, checked *remote.CheckedSli
 	return records, nil
 }
 
-// moveRefsBack moves each ref whose head r lacks to its newest readable head.
+// mayHaveLostHead reports whether r may lack head, or could not supply its closure to a complete peer.
+func (r *replica) mayHaveLostHead(head remote.Head) bool {
+	isHead := func(missing missingCommit) bool { return missing.Hash == head.Commit }
+	return r.scrub.HasMoreMissing || slices.ContainsFunc(r.scrub.Missing, isHead) ||
+		(r.hasCompletePeer() && r.peer.lostHeads[head] != nil)
+}
+
+// moveRefsBack moves each ref whose head r has lost to its newest readable head.
 func (s *step) moveRefsBack(ctx context.Context, r *replica) error {
 	updates := map[string]lengthlog.Update{}
 	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
 		ref := r.tables.Refs[name]
-		isHead := func(missing missingCommit) bool { return missing.Hash == ref.Head }
-		if !r.scrub.HasMoreMissing && !slices.ContainsFunc(r.scrub.Missing, isHead) {
+		if !r.mayHaveLostHead(remote.Head{Name: name, Commit: ref.Head}) {
 			continue
 		}
 		earlier, err := s.findReadableHead(ctx, r, name)
@@ -163,6 +176,11 @@ func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (l
 	if err != nil {
 		return lengthlog.Ref{}, err
 	}
+	if r.hasCompletePeer() {
+		if heads, err = s.selectCopyableHeads(ctx, r.peer, heads); err != nil {
+			return lengthlog.Ref{}, err
+		}
+	}
 	holders, err := r.findHolders(ctx, listCommitIDs(heads))
 	if err != nil {
 		return lengthlog.Ref{}, err
@@ -173,6 +191,16 @@ func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (l
 		}
 	}
 	return writeEmptyCommit(ctx, r)
+}
+
+// selectCopyableHeads copies the closures of heads to target, and returns the heads that target then holds.
+func (s *step) selectCopyableHeads(ctx context.Context, target *replica, heads []reference) ([]reference, error) {
+	// A plan is too large only if replicateHeads has left that many descendants of a lost commit.
+	if _, err := s.copyClosures(ctx, target, heads); err != nil && !errors.Is(err, errPlanTooLarge) {
+		return nil, err
+	}
+	holders, err := target.findHolders(ctx, listCommitIDs(heads))
+	return slices.DeleteFunc(heads, func(head reference) bool { return holders[head.Commit].header == nil }), err
 }
 
 func writeEmptyCommit(ctx context.Context, r *replica) (lengthlog.Ref, error) {

@@ -18,7 +18,9 @@ type step struct {
 	isCommand bool
 	// isLossAccepted is set by acceptLoss.
 	isLossAccepted bool
-	budget         budget
+	// dropsLostObjects has, by URL, the servers whose slices are then copied without their lost objects.
+	dropsLostObjects map[string]bool
+	budget           budget
 	// local is the clone, with a reader that downloads from either server.
 	local   remote.Local
 	servers []mirror.LoadedServer
