@@ -106,12 +106,21 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 		return nil, err
 	}
 	found, err := r.findSlices(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
 	isUnnamed := map[lengthlog.Slice]bool{}
+	var keylessParts []lengthlog.Slice
 	for index, part := range parts {
 		isUnnamed[part] = !slices.Contains(found[keys[index]], part)
-		if keys[index].IsZero() { // the table is corrupt, so only a replacement, which is named, makes it readable
-			isUnnamed[part] = !r.tables.Packs[part.Pack].Covers(part.GetLengths())
+		if keys[index].IsZero() && r.tables.Packs[part.Pack].Covers(part.GetLengths()) {
+			keylessParts = append(keylessParts, part)
 		}
+	}
+	// The table of such a part is corrupt, so only a replacement, which is named, makes it readable.
+	replacements, err := r.findReplacements(ctx, keylessParts)
+	for part := range replacements {
+		isUnnamed[part] = false
 	}
 	return isUnnamed, err
 }

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// A restore during a push removes parts with their entry. The push's last entry then commits pack lengths
+// that cover their ranges, which hold other bytes. No entry names those parts, so no scrub hashes them.
+func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[1]
+		w.sizes.Part = 300
+		w.runUntilIdle()
+		backup := s.disk.copyFiles()
+		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)
+		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) && hasUpdate(r) })
+		var parts []lengthlog.Slice
+		for _, record := range newLogState().extendTo(s.disk.getData(lengthsPath)) {
+			if record.Author == p.name {
+				parts = append(parts, record.Slices...)
+			}
+		}
+		lengths := map[lengthlog.ID]lengthlog.Lengths{}
+		for _, slice := range newLogState().extendTo(held.data)[0].Slices {
+			lengths[slice.Pack] = lengths[slice.Pack].Extend(slice.GetLengths())
+		}
+		s.replaceDisk(s.disk, 0)
+		s.disk[lengthsPath] = backup[lengthsPath]
+		w.require(len(parts) > 0, "%s has committed no part", p.name)
+		for _, part := range parts {
+			w.require(lengths[part.Pack].Covers(part.GetLengths()), "the last entry's lengths do not cover the part %v", part)
+			clear(s.disk.getData(getIndexPath(part.Pack))[part.IndexOffset:part.GetLengths().Index])
+		}
+		w.deliverRequest(held, delivery{})
+		w.waitForExit(p)
+	})
+}
