@@ -119,12 +119,20 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 	if err != nil {
 		return err
 	}
-	var originals, candidates []lengthlog.Slice
+	var originals, candidates, withCommits []lengthlog.Slice
 	for index, part := range parts {
 		if candidate, isFound := found[keys[index]]; isFound && candidate.slice.DataLength == part.DataLength {
 			originals = append(originals, part)
 			candidates = append(candidates, candidate.slice)
+			if candidate.header.CommitLength > 0 {
+				withCommits = append(withCommits, candidate.slice)
+			}
 		}
+	}
+	// The slice index finds a copy by the commits in its parts, and ignores their replacements.
+	corrupt, err := listCorruptSlices(ctx, c.plan.target.server, withCommits, nil)
+	if err != nil {
+		return err
 	}
 
 	// Equal tables do not suffice, as an append to a short index file can give a part the table of another.
@@ -134,7 +142,7 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 		return err
 	}
 	for index, part := range originals {
-		if actual[index] == expected[index] {
+		if actual[index] == expected[index] && !slices.Contains(corrupt, candidates[index]) {
 			c.parts[sourceSlice{source, part}] = candidates[index]
 		}
 	}

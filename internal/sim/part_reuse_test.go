@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// A copy whose commit is corrupt is not in the slice index, so a repair could make it again without end.
+func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		s := w.servers[1]
+		w.sizes.Part = 300
+		for range 12 {
+			w.runCommand(lab, "commit", w.commitKeys(1))
+		}
+		w.runCommand(lab, "push", pushBranch)
+		w.runUntilIdle()
+		s.replaceDisk(s.disk, 0)
+		// A header begins with the length of the slice's commits.
+		getHeader := func(slice lengthlog.Slice) []byte {
+			return s.disk.getData(getIndexPath(slice.Pack))[slice.IndexOffset:]
+		}
+		parts := s.listDependencies(sharedRef)
+		corrupt := parts[len(parts)-1]
+		w.require(getHeader(corrupt)[0] > 0, "the last part has no commits")
+		s.disk.getData(getDataPath(corrupt.Pack))[corrupt.DataOffset+corrupt.DataLength-70] ^= 1 // before the compared suffix
+		getHeader(s.getDurableRefs()[sharedRef].Slice)[0] ^= 1
+		w.runCommand(lab, "repair", repairRemote(false))
+		w.require(!slices.Contains(s.listDependencies(sharedRef), corrupt), "the copy of the head's slice depends on the corrupt part")
+	})
+}
