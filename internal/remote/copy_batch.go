@@ -144,7 +144,7 @@ func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []
 	s := b.upload.server
 	writer.hasUnproved = true
 	last := indexes[len(indexes)-1]
-	offset, err := writer.appendData(ctx, data, func(int) bool {
+	result, err := writer.appendData(ctx, data, func(int) bool {
 		sizer := &b.upload.sizer
 		earlierSize := int(b.written[last].DataOffset) - markerSize
 		return sizer.isTooLarge(earlierSize) || sizer.isTooLarge(b.copies[last].getSplittableSize())
@@ -152,7 +152,7 @@ func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []
 	if err != nil {
 		return err
 	}
-	start := offset - markerSize
+	start := result.offset - markerSize
 	writer.proved.Data = start + int64(len(data))
 	for _, index := range indexes {
 		slice := &b.written[index]
@@ -174,11 +174,11 @@ func (b *copyBatch) writeIndexes(ctx context.Context) error {
 		var isDisplaced atomic.Bool
 		err := forEach(ctx, b.upload.writers, func(ctx context.Context, writer *packWriter) error {
 			buffer := buffers[writer.id]
-			offset, err := writer.appendIndex(ctx, buffer, nil)
+			result, err := writer.appendIndex(ctx, buffer, nil)
 			if err != nil {
 				return err
 			}
-			start := offset - markerSize
+			start := result.offset - markerSize
 			isDisplaced.CompareAndSwap(false, start != writer.proved.Index)
 			writer.proved.Index = start + int64(len(buffer))
 			return nil

@@ -34,6 +34,13 @@ var (
 // A splitTest reports whether to split an append that has been interrupted failureCount times.
 type splitTest func(failureCount int) bool
 
+// appendResult describes a proved append.
+type appendResult struct {
+	// offset is that of the content after the marker.
+	offset     int64
+	retryCount int
+}
+
 // packWriter appends slices to one pack, one at a time.
 type packWriter struct {
 	server *Server
@@ -71,13 +78,14 @@ func (w *packWriter) writeSlice(
 		isIndexTooLarge = isTooLarge
 	}
 	w.hasUnproved = true
+	var indexResult, dataResult appendResult
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		slice.IndexOffset, err = w.appendIndex(ctx, index, isIndexTooLarge)
+		indexResult, err = w.appendIndex(ctx, index, isIndexTooLarge)
 		return err
 	})
 	group.Go(func() (err error) {
-		slice.DataOffset, err = w.appendData(ctx, data, isTooLarge)
+		dataResult, err = w.appendData(ctx, data, isTooLarge)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -87,21 +95,25 @@ func (w *packWriter) writeSlice(
 		}
 		return slice, err
 	}
+	if isIndexTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 {
+		w.sizer.recordSizeIndependentFailure()
+	}
+	slice.IndexOffset, slice.DataOffset = indexResult.offset, dataResult.offset
 	w.proved, w.hasUnproved = slice.GetLengths(), false
 	w.recordProgress()
 	return slice, nil
 }
 
-func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (int64, error) {
+func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
 	return w.appendProved(ctx, getDataPath(w.id), w.committed.Data, w.proved.Data, buffer, isTooLarge)
 }
 
-func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge splitTest) (int64, error) {
+func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
 	return w.appendProved(ctx, getIndexPath(w.id), w.committed.Index, w.proved.Index, buffer, isTooLarge)
 }
 
 // appendProved appends buffer until its content after the marker is proved to be durable and
-// contiguous (I3), and returns the offset of that content. durable is an offset known to be durable.
+// contiguous (I3). durable is an offset known to be durable.
 // It returns errTooLarge if isTooLarge, which may be nil, returns true after an interruption.
 //
 // Once an append of n bytes is acknowledged, a size of durable + n proves it. So does any size S
@@ -109,7 +121,7 @@ func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge 
 // append. The remains of earlier attempts stay in the file, where nothing refers to them.
 func (w *packWriter) appendProved(
 	ctx context.Context, path string, committed, durable int64, buffer []byte, isTooLarge splitTest,
-) (int64, error) {
+) (appendResult, error) {
 	s := w.server
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
@@ -138,28 +150,29 @@ func (w *packWriter) appendProved(
 			var start int64
 			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
 				if start < committed {
-					return 0, newLossError("%s had %d bytes, and %d are committed", path, start, committed)
+					return appendResult{}, newLossError("%s had %d bytes, and %d are committed", path, start, committed)
 				} else if start >= durable {
-					return start + markerSize, nil
+					return appendResult{offset: start + markerSize, retryCount: attemptCount}, nil
 				}
 				err = errDisplaced // the pack was rolled back during the upload
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {
-			return 0, &LossError{Cause: fmt.Errorf("the directory %q is missing", packsDirectory), IsEvident: true}
+			cause := fmt.Errorf("the directory %q is missing", packsDirectory)
+			return appendResult{}, &LossError{Cause: cause, IsEvident: true}
 		}
 		if errors.Is(err, errDisplaced) {
 			if displacementCount++; displacementCount == maxDisplacementCount {
-				return 0, errSharedPack
+				return appendResult{}, errSharedPack
 			}
 		}
 		if err := backoff.Wait(ctx, err); err != nil {
-			return 0, fmt.Errorf("upload to %s: %w", path, err)
+			return appendResult{}, fmt.Errorf("upload to %s: %w", path, err)
 		}
 		if isInterrupted && isTooLarge != nil {
 			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
 			if isTooLarge(attemptCount + 1) {
-				return 0, errTooLarge
+				return appendResult{}, errTooLarge
 			}
 		}
 	}

@@ -19,9 +19,11 @@ const (
 
 	// partsPerInterval parts fit between two interruptions, each of which wastes half a part on each lane.
 	partsPerInterval = 12
-	// intervalCount is the number of intervals between interruptions of which the longest counts. So
-	// failures that are independent of an append's size do not shrink the parts further and further.
+	// intervalCount is the number of intervals between interruptions of which the longest counts.
 	intervalCount = 32
+	// exemptInterruptionCount is the number of interruptions after a size-independent failure at which the
+	// intervals limit the part size again.
+	exemptInterruptionCount = 8
 	// maxShrinkFactor is the ratio of the largest part to the smallest.
 	maxShrinkFactor = 256
 )
@@ -37,6 +39,8 @@ type partSizer struct {
 	// intervals are the bytes that were sent before each recent interruption, and sentBytes those since.
 	intervals []int64
 	sentBytes int64
+	// remainingExemptCount counts down from exemptInterruptionCount. The intervals apply only while it is 0.
+	remainingExemptCount int
 }
 
 // getSize returns the size of the next part.
@@ -51,7 +55,7 @@ func (p *partSizer) getSize() int {
 func (p *partSizer) getInterruptionLimit() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.intervals) == 0 {
+	if len(p.intervals) == 0 || p.remainingExemptCount > 0 {
 		return p.maxSize
 	}
 	limit := min(max(slices.Max(p.intervals), p.sentBytes)/partsPerInterval, int64(p.maxSize))
@@ -86,6 +90,15 @@ func (p *partSizer) recordInterruption(arrivedBytes int64) {
 	p.intervals = append(p.intervals, p.sentBytes+arrivedBytes)
 	p.intervals = p.intervals[max(len(p.intervals)-intervalCount, 0):]
 	p.sentBytes = 0
+	p.remainingExemptCount = max(p.remainingExemptCount-1, 0)
+}
+
+// recordSizeIndependentFailure notes that a small append failed while a concurrent larger one succeeded.
+// Smaller parts do not prevent such failures, so it suspends the interruption limit.
+func (p *partSizer) recordSizeIndependentFailure() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.remainingExemptCount = exemptInterruptionCount
 }
 
 // getPartDuration returns how much work a kill may lose of a transfer that began at startTime.
