@@ -14,7 +14,7 @@ Figures are from OpenSSH behind a rate-limiting proxy, on a machine with a load 
 |---|---|
 | Continue it from the file's size | Not built. It would waste almost nothing, but the prefix was never acknowledged, so I3 would need another proof: reading it back. |
 | Halve the size after a failure, and grow it after a success | Rejected by calculation. With 30% of requests aborted regardless of size, parts shrink to the minimum. |
-| **A twelfth of the longest of the last 32 intervals between failures** | Chosen, but it shares that fault; see below. |
+| **A twelfth of the longest of the last 32 intervals between failures** | Chosen, with a correction for that fault; see below. |
 
 The first version assumed that an append failed halfway. For a first slice of 4 MiB that was far too high: with
 connections of 150 KB, a push of 4 MB sent 1.55x its bytes. A size check after a large append made it 1.38x.
@@ -28,8 +28,23 @@ An ordinary push is repeated whole up to three times, since splitting it costs r
 | **1/12; 32** | 1.46x | 88 s |
 
 The test of the 400 KB case was at first relaxed to 600 KB, wrongly; its values are restored. The longest interval was
-expected to keep size-independent failures from shrinking the parts. That was measured late, and it does not: **this
-regression is open**. An untried fix is to shrink only while large appends fail more often than the small index appends.
+expected to keep size-independent failures from shrinking the parts. That was measured late, and it does not.
+
+So an index append that fails while its larger data append succeeds now suspends the limit until the eighth
+interruption after it. A reset of a shared connection fails both appends, and suspends nothing. The table has the median
+fraction of the link for the push of `bkv-bench resume` (400, 400 and 200 MB), with the number of runs in parentheses.
+
+| option | 5% aborted | 15% | 30% |
+|---|---|---|---|
+| c79c3ca | 0.84 (12) | 0.75 (3) | 0.61 (3) |
+| Intervals only | 0.71 (10) | 0.44 (1) | 0.09 (1) |
+| **Suspend the limit** | 0.80 (12) | 0.71 (3) | 0.52 (3) |
+| Also ignore the duration of a retried part | 0.77 (3) | 0.72 (3) | 0.47 (3) |
+| Also suspend it for three interruptions after an uninterrupted first part | 0.80 (13) | 0.72 (4) | 0.50 (4) |
+
+Neither addition helped, so the cause of the remaining gap is unconfirmed; the trade-off under "The duration of a part"
+is of a similar size. The worst of 15 simulated pushes with a reset every 400 KB was 1.47x both before and after.
+Size-independent failures that close a whole SFTP connection still shrink the parts; that case was not measured.
 
 A repair copies slices one to one. A part cannot link to parts, so the pieces of a split part are linked from its
 holder. A replacement of a corrupt extent must stay one slice, and is never split.
