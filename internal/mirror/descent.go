@@ -99,9 +99,9 @@ func (s *Session) findMissingHeads(
 	return missing
 }
 
-// warnOfMissingHeads reports the saved heads in Memory that no usable server has.
-func (s *Session) warnOfMissingHeads(ctx context.Context, patterns Patterns, refs serverRefs) {
-	for _, head := range s.findMissingHeads(ctx, patterns, refs, nil) {
+// warnOfMissingHeads reports each head in missing for each usable server.
+func (s *Session) warnOfMissingHeads(missing []MissingHead) {
+	for _, head := range missing {
 		for _, m := range s.listUsable() {
 			m.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
 		}

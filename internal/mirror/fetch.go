@@ -73,6 +73,9 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 	s.runInFetchOrder(ctx, s.getFetchOrder(refs), func(ctx context.Context, m *member) error {
 		return s.fetchFrom(ctx, m, patterns, refs, downloader)
 	})
+	if err := s.excludeCorruptHistories(ctx, refs, s.local.Graph); err != nil {
+		return FetchResult{}, err
+	}
 	missing := s.findMissingHeads(ctx, patterns, refs, tracked)
 	s.markLosses(ctx)
 	usable := s.listUsable()

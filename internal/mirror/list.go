@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // maxParallelRefCount bounds the refs whose heads are read at once.
@@ -125,17 +126,64 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.warnOfMissingHeads(ctx, patterns, refs)
+		missing := s.findMissingHeads(ctx, patterns, refs, nil)
+		ordered, err := s.orderIntactRefs(ctx, refs)
+		// A power loss can remove a provisional head while its history is being read (I4).
+		if (errors.Is(err, failure.ErrCorrupt) || refs.hasCorruptServer()) && !maps.EqualFunc(refs, previous, maps.Equal) {
+			previous = refs
+			continue
+		}
 		if len(s.listUsable()) == 0 {
 			return nil, s.getFailure(ctx)
 		}
-		// A power loss can remove a provisional head while its history is being read (I4).
-		ordered, err := s.orderRefs(ctx, refs)
-		if !errors.Is(err, failure.ErrCorrupt) || maps.EqualFunc(refs, previous, maps.Equal) {
-			return ordered, err
-		}
-		previous = refs
+		s.warnOfMissingHeads(missing)
+		return ordered, err
 	}
+}
+
+// hasCorruptServer reports whether a server of r has failed on a corrupt or missing object.
+func (r serverRefs) hasCorruptServer() bool {
+	for m := range r {
+		if err := m.getError(); errors.Is(err, failure.ErrCorrupt) && !remote.IsLoss(err) {
+			return true
+		}
+	}
+	return false
+}
+
+// excludeCorruptHistories makes a server unusable if combineRefs cannot order one of its heads, because an
+// ancestor has no intact copy. The fetch of a full clone has already excluded such a server.
+func (s *Session) excludeCorruptHistories(ctx context.Context, refs serverRefs, history *graph.Graph) error {
+	if _, err := s.combineRefs(ctx, refs, history); !errors.Is(err, failure.ErrCorrupt) {
+		return err
+	}
+	paired := s.pairRefs(refs)
+	for _, m := range s.listUsable() {
+		var heads []object.Hash
+		for _, ref := range paired {
+			if !ref.SplitHead.IsZero() && !isTag(ref.Name) {
+				heads = append(heads, refs[m][ref.Name].Head)
+			}
+		}
+		if err := history.Add(ctx, heads...); errors.Is(err, failure.ErrCorrupt) {
+			m.setError(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// orderIntactRefs is orderRefs without the servers that excludeCorruptHistories makes unusable.
+func (s *Session) orderIntactRefs(ctx context.Context, refs serverRefs) ([]Ref, error) {
+	if ordered, err := s.orderRefs(ctx, refs); !errors.Is(err, failure.ErrCorrupt) {
+		return ordered, err
+	}
+	history := graph.New(s.NewQuietDownloader(NewMemoryCache(s.local.Store)))
+	if err := s.excludeCorruptHistories(ctx, refs, history); err != nil {
+		return nil, err
+	}
+	return s.combineRefs(ctx, refs, history)
 }
 
 // orderRefs is combineRefs with a history that it reads into memory.
