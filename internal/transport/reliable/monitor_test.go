@@ -40,7 +40,8 @@ func TestMonitorsNeverGiveUpBothServers(t *testing.T) {
 			monitor := Monitor{Server: clients[index], Peer: clients[1-index], HasPeerFailed: func() bool { return false }}
 			monitors.Go(func() {
 				results[index] = monitor.Run(t.Context(), func(ctx context.Context) error {
-					time.Sleep(time.Minute) // a system call that cannot be cancelled
+					// A system call that cannot be cancelled. Server 1's ends last, as HasPeerFailed applies after it.
+					time.Sleep(time.Minute + time.Duration(index)*time.Second)
 					return ctx.Err()
 				})
 			})

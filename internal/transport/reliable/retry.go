@@ -254,6 +254,10 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 				if err := backoff.Wait(ctx, first.err); err != nil {
 					return zero, err
 				}
+				// Wait restarts its timeout after another request's progress, which also ends the idle time.
+				if backoff.elapsed == 0 {
+					idle.idleTime = 0
+				}
 				isRetryDue = true
 			}
 		}
