@@ -42,6 +42,8 @@ type request struct {
 
 	// session is nil unless the server is serial.
 	session *serialSession
+	// hasFailed is set once the client has seen the reset of session before the server has finished the request.
+	hasFailed bool
 	// number counts the requests of the process from 1.
 	number int
 	// The state of an append that has begun to land.
@@ -167,8 +169,12 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 		clear(result.data[start:min(start+1+w.random.IntN(500), size)])
 		w.tracef("  %s: reply zeroed from %d", r, start)
 	}
+	isReset := r.session != nil && r.session.isReset
 	var receiveReply func()
 	receiveReply = func() {
+		if r.hasFailed {
+			return
+		}
 		if wait := r.process.pausedUntil - w.getElapsed(); wait > 0 {
 			w.scheduleEvent(wait, receiveReply)
 			return
@@ -181,6 +187,9 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 			r.connection.onReceive(len(result.data)) // a serial connection also receives the replies that nobody awaits
 		}
 		r.replies <- result
+		if isReset {
+			w.failQueuedRequests(r.session)
+		}
 	}
 	replyTime := w.getElapsed() + w.drawLatency(r.server)
 	if r.session != nil {

@@ -93,6 +93,18 @@ func (w *world) finishFirstRequest(session *serialSession, plan delivery, result
 	return plan
 }
 
+// failQueuedRequests fails the requests of a session whose reset the client has seen, as sftpfile does. They
+// stay queued, since the server may still run them.
+func (w *world) failQueuedRequests(session *serialSession) {
+	for _, queued := range session.queue {
+		if !queued.hasFailed {
+			queued.hasFailed = true
+			w.tracef("  %s: failed by the reset of its session", queued.request)
+			queued.replies <- reply{err: errConnectionReset}
+		}
+	}
+}
+
 // orderReply returns the time at which a reply arrives that would, by itself, arrive at replyTime.
 func (s *serialSession) orderReply(replyTime time.Duration) time.Duration {
 	s.lastReplyTime = max(s.lastReplyTime, replyTime)
