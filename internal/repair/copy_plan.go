@@ -173,6 +173,9 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 	if err != nil {
 		return nil, err
 	}
+	if err := source.excludeForeignParts(ctx, infos); err != nil {
+		return nil, err
+	}
 	for _, info := range infos {
 		if info.Header == nil || slices.ContainsFunc(append(info.Header.ListParts(), info.Slice), source.isUncopyable) {
 			continue
@@ -193,6 +196,39 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 		return nil, errPlanTooLarge
 	}
 	return added, nil
+}
+
+// excludeForeignParts marks as uncopyable the first part of each of infos that has lost both its header and
+// its original records. A copy would give the records of another slice a valid header.
+func (r *replica) excludeForeignParts(ctx context.Context, infos []*remote.SliceInfo) error {
+	var parts []lengthlog.Slice
+	var ownerIndexes []int
+	for index, info := range infos {
+		if info.Header == nil || slices.ContainsFunc(info.Header.ListParts(), r.isUncopyable) {
+			continue
+		}
+		for _, part := range info.Header.ListParts() {
+			parts, ownerIndexes = append(parts, part), append(ownerIndexes, index)
+		}
+	}
+	headers, err := r.server.ReadHeaders(ctx, parts)
+	if err != nil {
+		return err
+	}
+	isExcluded := make([]bool, len(infos))
+	for index, part := range parts {
+		if headers[index] != nil || isExcluded[ownerIndexes[index]] {
+			continue
+		}
+		isOriginal, err := r.server.HasOriginalRecords(ctx, part)
+		if err != nil {
+			return err
+		}
+		if !isOriginal {
+			r.uncopyable[part], isExcluded[ownerIndexes[index]] = true, true
+		}
+	}
+	return nil
 }
 
 // sortNodes returns the nodes that roots lead to, each after its dependencies. It leaves out those that
