@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // requireErrorIs also accepts a nil expected error.
@@ -85,7 +86,7 @@ func TestLockExcludesAndCanBeCanceled(t *testing.T) {
 		_, err = fsys.TryLock(path)
 		requireErrorIs(t, err, ErrLocked)
 		canceled, cancel := context.WithCancel(t.Context())
-		cancel()
+		time.AfterFunc(100*time.Millisecond, cancel) // while Lock waits
 		_, err = fsys.Lock(canceled, path)
 		requireErrorIs(t, err, context.Canceled)
 		go unlock()
