@@ -153,10 +153,11 @@ func (x *Index) selectRuns(ctx context.Context, listed []*run) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	isValid := map[Cursor]bool{}
+	isValid, isInManifest := map[Cursor]bool{}, map[Cursor]bool{}
 	if manifest != nil {
+		isValid[manifest.cursor] = true
 		for _, r := range manifest.runs {
-			isValid[r.to] = true
+			isInManifest[r.to] = true
 		}
 	}
 	candidates, err := x.excludeDamagedRuns(ctx, listed)
@@ -169,8 +170,16 @@ func (x *Index) selectRuns(ctx context.Context, listed []*run) (*view, error) {
 		if err != nil {
 			return nil, err
 		}
+		// Upkeep reads the record from these cursors, and it may have been damaged since the manifest was written.
+		delete(isInManifest, selected.cursor)
+		for _, gap := range selected.findGaps(bucket.Region{}, selected.cursor.Offset) {
+			delete(isInManifest, gap.From)
+		}
 		rejected := map[Cursor]bool{}
 		for _, r := range selected.runs {
+			if isInManifest[r.to] {
+				continue
+			}
 			if _, isKnown := isValid[r.to]; !isKnown {
 				if isValid[r.to], err = x.verifyCursor(ctx, r.to); err != nil {
 					return nil, err
