@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
@@ -43,8 +44,8 @@ type combiner struct {
 }
 
 // Combine follows WaitForMerge. It pushes merges of commit, the servers' heads and the other offers,
-// under the stored rules, until every usable server's head contains commit. It changes nothing
-// locally, and needs the whole history of commit. If it returns false without an error, as it does
+// under the stored rules, until every usable server's head contains commit. It moves no local
+// ref, and needs the whole history of commit. If it returns false without an error, as it does
 // after a conflict of commit, the caller merges for itself.
 func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, error) {
 	c := &combiner{
@@ -116,6 +117,9 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		merged, err := c.mergeOffers(ctx, heads, offers)
 		if err == nil {
 			err = c.local.Graph.Add(ctx, merged)
+		}
+		if err == nil && c.needsLocalCopy() {
+			err = c.overlay.base.Flush()
 		}
 		if err != nil {
 			return err
@@ -237,8 +241,22 @@ func (c *combiner) mergeCommits(ctx context.Context, commits []object.Hash) (mer
 	objects := struct {
 		object.Reader
 		object.Writer
-	}{c.downloader, c.overlay}
+	}{c.downloader, c}
 	return merge.Merge(ctx, objects, c.local.Graph, commits[0], others, merge.Options{AllowUnrelated: true, IsLazy: true})
+}
+
+// needsLocalCopy reports whether the leader's clone stores the objects of its merges. Later merges build on
+// a merge without fetching it, so a repair of a single server may find no other copy. A lazy clone stores
+// none, since it assumes that it has the history of each commit in its store.
+func (c *combiner) needsLocalCopy() bool { return len(c.members) == 1 && !c.queue.session.local.IsLazy }
+
+// Write implements object.Writer for the objects that a merge creates.
+func (c *combiner) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash, err := c.overlay.Write(kind, body)
+	if err == nil && c.needsLocalCopy() {
+		err = c.overlay.base.WriteRecord(hash, pack.AppendRecord(nil, kind, body))
+	}
+	return hash, err
 }
 
 // rememberHolders notes what each of servers holds, so that the push sends only the merge.
