@@ -51,7 +51,8 @@ type RepairProgress struct {
 	ScrubbedPercent int `json:"scrubbed_percent"`
 	// LastScrubTime is when a pass last ended, on the clock of the client that ended it.
 	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
-	// MissingCommitCount is the number of commits of which the pass has found no intact copy.
+	// MissingCommitCount is the number of commits of which the pass has found no intact copy, and of lost
+	// heads that keep the server out of service.
 	MissingCommitCount int `json:"missing_commit_count"`
 }
 

@@ -50,6 +50,22 @@ func (r *replica) listLostHeads() []remote.Head {
 	})
 }
 
+// storeLostHeadCount updates LostHeadCount on a stale server, so that its status shows why it stays stale.
+func (r *replica) storeLostHeadCount(ctx context.Context) error {
+	commits := map[lengthlog.ID]bool{}
+	for head := range r.lostHeads {
+		commits[remote.GetCommitID(head.Commit)] = true
+	}
+	for _, missing := range r.scrub.Missing {
+		delete(commits, missing.Link.Commit)
+	}
+	if !r.server.IsStale() || len(commits) == r.scrub.LostHeadCount {
+		return nil
+	}
+	r.scrub.LostHeadCount = len(commits)
+	return r.writeScrubCursor(ctx)
+}
+
 // hasCompletePeer reports whether the other server is intact, and has no missing commits.
 func (r *replica) hasCompletePeer() bool { return r.hasIntactPeer() && len(r.peer.scrub.Missing) == 0 }
 

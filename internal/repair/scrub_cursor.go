@@ -44,6 +44,9 @@ type scrubCursor struct {
 	// is set if there are more than maxMissingCount.
 	Missing        []missingCommit
 	HasMoreMissing bool
+	// LostHeadCount is the number of commits, other than Missing, that the last step could not restore as
+	// heads of a stale server. It is only reported: each step finds those heads again.
+	LostHeadCount int `json:",omitempty"`
 	// StepTime is when the last step ended, on its client's clock, and StepBytes is what it hashed.
 	StepTime  time.Time
 	StepBytes int64
@@ -86,7 +89,7 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 
 func (c *scrubCursor) startPass(epoch int64) {
 	c.Epoch, c.Replayed, c.IsComplete = epoch, lengthlog.Summary{}, false
-	c.Missing, c.HasMoreMissing = nil, false
+	c.Missing, c.HasMoreMissing, c.LostHeadCount = nil, false, 0
 }
 
 // isRoutineStepDue reports whether the last step's bytes are within routineScrubRate. If two clients'

@@ -16,6 +16,9 @@ func ReadProgress(ctx context.Context, server, peer *remote.Server) (progress mi
 		return progress, err
 	}
 	progress.LastScrubTime, progress.MissingCommitCount = cursor.PassTime.Truncate(time.Second), len(cursor.Missing)
+	if server.IsStale() {
+		progress.MissingCommitCount += cursor.LostHeadCount
+	}
 	switch position := server.GetSummary().Position; {
 	case server.IsStale() && cursor.Epoch != position.Epoch:
 	case cursor.IsComplete:

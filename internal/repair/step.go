@@ -124,6 +124,9 @@ func (s *step) returnToService(ctx context.Context, r *replica) error {
 		}
 		problems = nil
 	}
+	if err := r.storeLostHeadCount(ctx); err != nil {
+		return err
+	}
 	if r.server.IsStale() && len(problems) == 0 {
 		if err := r.clearStaleFlag(ctx); err != nil {
 			return err
