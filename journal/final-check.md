@@ -2,6 +2,36 @@
 
 The checker wrote none of the product code. No failing run was repeated.
 
+## The last runs
+
+**Two histories on 866b40f fail.** No run lost a saved push or returned a wrong value. Half of the clients are c79c3ca
+(`--old-bkv`) in each. Two fixes, 654644b and 660a110, came later, and only the last two short runs include them.
+
+| commit | `bkv-bench history` | seed | operations | violations |
+|---|---|---|---|---|
+| 866b40f | ten machines | | 9,115 | 0 |
+| 866b40f | `--sftp --disk-loss --bit-rot --self-heal --agents --duration 30s` | 1762193537 | 2,339 | 0 |
+| 866b40f | `--sftp --disk-loss --self-heal --duration 30s` | 1489192718 | 2,356 | 0 |
+| 866b40f | `--sftp --disk-loss --agents --duration 80s` | 2617656910 | 3,073 | 1 |
+| 866b40f | `--disk-loss --bit-rot --duration 80s` | 3592922971 | 5,136 | 15 |
+| 660a110 | `--sftp --servers 1 --agents --duration 25s` | 629286281 | 1,042 | 0 |
+| 660a110 | `--disk-loss --bit-rot --self-heal --duration 12s` | 778299359 | 1,635 | 0 |
+
+The ten machines were two OpenSSH servers, with 20 ms of delay and 0.2% packet loss, and eight that ran
+`history --urls URL0,URL1 --clients 8 --agents --duration 100s`, checked with `check --clock-skew 100ms --power-loss`.
+Power failed once on each server, once on both and 4 times on client machines. There were 2 two-way and 4 one-way
+partitions, 391 killed or paused commands, and 533 killed or paused agents.
+
+Both failures are open, and the checker still reports them:
+
+- **1 violation: a recovered tag.** A push put a tag on the first server only, which was then restored. A client of
+  c79c3ca gave that name to another commit on the second. Both exited 5. `repair` kept the first commit as the branch
+  `recovered/TAG-HASH`, which the checker calls unsent, because it knows only recovered branches. The checker
+  seems wrong here.
+- **15 violations: the intact server was reported as stale,** for about 2 s, just after `repair` had returned the other
+  one, whose `format` had rotted, to service. Current clients warned, or exited 5. The cause was not found. A guess is
+  the epoch that `repair` starts on the intact server, beside clients of c79c3ca. Only the check added below sees this.
+
 ## Earlier runs
 
 - **ad5f319, ten machines**, 64 clients for 150 s over SFTP, with agents and half of them c79c3ca: 9 power losses (3 of
@@ -62,6 +92,8 @@ or the push had a new tag and the first server was stale. Clients of c79c3ca als
 | The simulation's `checkRepair` became `checkHealing` | Stricter, by reading: with an intact server and intact clones it forbids a manual repair, and it requires equal refs and `verify`. It does trust `remote status` on whether other clones are needed, as they were in 387 of 1,738 recoveries. | Unchanged. |
 | A refused push moved none of *its* heads, instead of no ref | Narrower, and equal to the promise of exit 3. The same process may now replicate other refs, whose moves are still checked for descent and closure. | Unchanged. |
 | The allowances in docs/simulation.md | Each concerns a fault or client that the simulation did not have before. Two were missing from the manual. | Documented. |
+| A simulated SFTP reset fails every pending request (8e571ba) | As strict. The old model did what `sftpfile` cannot, a new test checks that, and those requests can still land late. | Unchanged. |
+| `MonitorsNeverGiveUpBothServers` ends one operation a second later (e9fa5ce) | The old test was wrong, as its `HasPeerFailed` never became true; it fails 351 of 3,000 runs. The new one still fails without the guard. It **does not cover** the moment between the return of `Monitor.Run` and the caller's `setError`, in which, by reading, both servers can be given up. | Open: exit 6 instead of 5, and no loss. |
 
 ## Corrected documents
 
