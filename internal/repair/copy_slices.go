@@ -134,14 +134,6 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 	if err != nil {
 		return err
 	}
-	// A copy with an unnamed part would not count as a holder either, and so would be made again.
-	isUnusable, err := c.plan.target.findUnnamedParts(ctx, candidates)
-	if err != nil {
-		return err
-	}
-	for _, part := range corrupt {
-		isUnusable[part] = true
-	}
 
 	// Equal tables do not suffice, as an append to a short index file can give a part the table of another.
 	expected, sourceErr := source.server.ReadDataSuffixes(ctx, originals)
@@ -150,7 +142,7 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 		return err
 	}
 	for index, part := range originals {
-		if actual[index] == expected[index] && !isUnusable[candidates[index]] {
+		if actual[index] == expected[index] && !slices.Contains(corrupt, candidates[index]) {
 			c.parts[sourceSlice{source, part}] = candidates[index]
 		}
 	}

@@ -82,7 +82,10 @@ func (r *replica) readUsableHeaders(ctx context.Context, candidates []lengthlog.
 	if err := r.checkSuspectSlices(ctx, append(content, parts...)); err != nil {
 		return nil, err
 	}
-	isUnnamed, err := r.findUnnamedParts(ctx, parts)
+	var isUnnamed map[lengthlog.Slice]bool
+	if r.scrub.IsRecordCorrupt {
+		isUnnamed, err = r.findUnnamedParts(ctx, parts)
+	}
 	isLost := func(slice lengthlog.Slice) bool {
 		return r.isUnreadable(slice) || isUnnamed[slice] || r.scrub.isUntrusted(slice)
 	}
@@ -98,10 +101,6 @@ func (r *replica) readUsableHeaders(ctx context.Context, candidates []lengthlog.
 // findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
 // such a part, and a new object index would lack it.
 func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
-	isUnnamed := map[lengthlog.Slice]bool{}
-	if !r.scrub.IsRecordCorrupt {
-		return isUnnamed, nil
-	}
 	keys, err := r.server.ReadPartKeys(ctx, parts)
 	if err != nil {
 		return nil, err
@@ -110,6 +109,7 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 	if err != nil {
 		return nil, err
 	}
+	isUnnamed := map[lengthlog.Slice]bool{}
 	var keylessParts []lengthlog.Slice
 	for index, part := range parts {
 		isUnnamed[part] = !slices.Contains(found[keys[index]], part)

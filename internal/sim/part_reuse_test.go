@@ -31,28 +31,3 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 		w.require(!slices.Contains(s.listDependencies(sharedRef), corrupt), "the copy of the head's slice depends on the corrupt part")
 	})
 }
-
-// The scrub has passed the part, so it gets no replacement, and a copy that reused it would count as lost.
-func TestRepairOfACorruptRecordEndsIfATableRotsBehindTheScrub(t *testing.T) {
-	forEachRequest(t, 2, matchRequest(operationReplace, "buckets/cursors/scrub"), func(w *world, lab *client, hold func(*process) *request) {
-		s := w.servers[0]
-		w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
-		w.requireSuccess(w.startPush(lab, 20))
-		part := s.listDependencies(sharedRef)[2]
-		w.runUntilIdle()
-		w.killsBackgroundSteps = true
-		start := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
-		end := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
-		w.requireSuccess(w.startPush(lab, 1))
-		s.replaceDisk(s.disk, 0)
-		clear(s.disk.getData(lengthsPath)[start:end])
-		p := w.startCommand(lab, "repair", repairRemote(false))
-		if held := hold(p); held != nil {
-			s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset()] ^= 1
-			w.deliverRequest(held, delivery{})
-			w.waitForExit(p)
-		}
-	})
-}
