@@ -32,6 +32,40 @@ Both failures are open, and the checker still reports them:
   one, whose `format` had rotted, to service. Current clients warned, or exited 5. The cause was not found. A guess is
   the epoch that `repair` starts on the intact server, beside clients of c79c3ca. Only the check added below sees this.
 
+## Open failures of the simulation
+
+The authors of the fixes ran these. No million has passed yet. A seed replays only at its commit.
+
+| commit | schedules | failing seeds |
+|---|---|---|
+| 866b40f | 1,000,020 | 8 |
+| 744edb0 | a million, stopped after about a third of its time | 5 |
+| 4fae190, since reverted | 1,000,020 | 20 |
+
+None of them reported a lost saved push or a wrong value.
+
+| commit | seeds | failure |
+|---|---|---|
+| 866b40f | 6632198 | `repair` never ends. The record is corrupt, and a part's table rots behind the scrub. Each copy reuses that part, and so counts as lost. |
+| 866b40f | 6515791, 6114138, 6116511, 6285507, 6299147 | A client of c79c3ca refuses a fenced server, which then loses power. Probably the allowance ends when that removes the fence. |
+| 866b40f | 6799760 | `repair` fails with "a pack was sealed during the upload". |
+| 866b40f, 744edb0 | 6413557, 8523212 | A corrupt object remains after the manual repair. |
+| 744edb0 | 8337101 | `repair` refuses a directory for its own `format` file. |
+| 744edb0 | 8988498 | A command fails on a corrupt object although one server is intact. |
+| 744edb0 | 8756321, 8973822 | Unexpected errors, not traced. |
+| 4fae190 | 10151234, 10755776 | A push finds a short pack after the recovery. |
+| 4fae190 | 10005524, 10222150, 10189560, 10048184 and 10 more | An object is missing on one server after healing. |
+| 41278a6 | 4466699 | With all checkpoints corrupt, a replay reports an old fence as having cleared a stale flag. |
+
+4fae190 fixed the endless repair, and has a directed test for it. It was reverted because the missing objects appeared only
+with it. The mechanism is unknown: those 14 seeds still fail if its extra reads are made and their result is ignored.
+
+Other known gaps:
+
+- Parts that c79c3ca wrote have no table digest in their headers, so a repair can take another slice's records for theirs.
+- On a single server, the merge of a leader with a lazy clone has one copy.
+- A maintenance lease is renewed without progress, so a stalled step blocks the other clients' background healing.
+
 ## Earlier runs
 
 - **ad5f319, ten machines**, 64 clients for 150 s over SFTP, with agents and half of them c79c3ca: 9 power losses (3 of
