@@ -140,6 +140,17 @@ func (w *world) abandonPush(c *client) {
 	w.runUntilIdle()
 }
 
+// abandonUnsyncedEntry kills a push of keyCount keys by c, lets its lock expire, and lands its commit entry
+// without an fsync. It returns the request that appended the entry.
+func (w *world) abandonUnsyncedEntry(c *client, keyCount int) *request {
+	writer := w.startPush(c, keyCount)
+	entry := w.holdRequest(writer, isCommitAppend)
+	w.killProcess(writer)
+	w.expireLocks()
+	w.landUnsynced(entry)
+	return entry
+}
+
 // expireLocks lets the lock timeout pass.
 func (w *world) expireLocks() { w.runFor(w.lockTimeout + w.lockTimeout/4) }
 

@@ -193,11 +193,7 @@ func forEachVanishingCommit(t *testing.T, isLazy bool, steps func(*world) []step
 		// After a push of its own, the reader needs no barrier for what it has cloned.
 		w.runCommand(reader, "commit, push", switchTo(reader.branch), w.commitKeys(1), pushBranch)
 		w.runCommand(reader, "switch", switchTo(sharedBranch))
-		writer := w.startPush(lab, 3)
-		entry := w.holdRequest(writer, isCommitAppend)
-		w.killProcess(writer)
-		w.expireLocks()
-		w.landUnsynced(entry)
+		entry := w.abandonUnsyncedEntry(lab, 3)
 		p := w.startCommand(reader, "read a provisional head", steps(w)...)
 		held := hold(p)
 		w.pauseProcess(p, time.Second)
@@ -230,11 +226,7 @@ func TestVerificationOfAnEntryThatVanishesFindsNoProblem(t *testing.T) {
 func TestListingOfAnEntryThatVanishesIsNoLoss(t *testing.T) {
 	forEachRequest(t, 2, isAnyRequest, func(w *world, lab *client, hold func(*process) *request) {
 		reader, recoverer := w.addClone(false), w.addClone(false)
-		writer := w.startPush(lab, 3)
-		entry := w.holdRequest(writer, isCommitAppend)
-		w.killProcess(writer)
-		w.expireLocks()
-		w.landUnsynced(entry)
+		entry := w.abandonUnsyncedEntry(lab, 3)
 		p := w.startCommand(reader, "list", listRemote)
 		if held := hold(p); held != nil {
 			w.pauseProcess(p, time.Second)

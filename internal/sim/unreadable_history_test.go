@@ -15,11 +15,7 @@ func TestListingRestartsIfAHeadVanishesDuringTheAncestryCheck(t *testing.T) {
 		// After a new epoch, only the history shows that the head descends from the one that reader knows.
 		reader := w.addClone(false)
 		w.runCommand(lab, "repair", runRepair(bkv.RepairOptions{}))
-		writer := w.startPush(lab, 1)
-		entry := w.holdRequest(writer, isCommitAppend)
-		w.killProcess(writer)
-		w.expireLocks()
-		w.landUnsynced(entry)
+		w.abandonUnsyncedEntry(lab, 1)
 		p := w.startCommand(reader, "list", listRemote)
 		if held := hold(p); held != nil {
 			w.pauseProcess(p, time.Second)
