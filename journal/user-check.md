@@ -23,6 +23,7 @@ ssh_config apart from `RevokedHostKeys`, were left to the project's tests.
 | Both replace 490,000 rows, of which a few have an old row's values by chance | 574 false conflicts, after 103 to 107 s | Merged, as by c79c3ca |
 | A spreadsheet pads a title line that the other side edits | A false conflict | Merged |
 | `revert --mainline REV^1`, `revert main~1..main`, `restore --at main~1` after a merge | An arbitrary lab | Exit 2 |
+| `import --delete` of a mount point that holds only `.DS_Store` | Not treated as empty | Refused |
 | `maintain --delay -1s`; `log -n 010`, which is octal | Accepted | Exit 2 |
 | Legacy bytes in `diff --json`, conflicts and `--write-resolve` | Only U+FFFD | Also `*_base64` |
 
@@ -56,7 +57,6 @@ nine runs took 8.4-17.0 s (median 11.8) against 10.3-15.8 s (12.8), so it was re
 - Keys that a spreadsheet rounds (`1.23457E+17`) or rewrites as 12-hour times conflict with an edit or deletion, but a
   row that the other side adds keeps its spelling, and may come first.
 - A table that is padded with NUL bytes conflicts, with that cause.
-- One stray file, such as `.DS_Store`, makes a mount point not empty for `import --delete`. Only `--max-delete` stops that.
 - A file that is appended to without a pause of 50 ms is never imported; each import exits 9.
 - `put`, `reset` and `maintain` leave the value on disk.
 - Outside `revert`, `cherry-pick` and `restore`, `~` and `^` still follow a merge's parents in hash order.
