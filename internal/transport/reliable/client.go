@@ -252,23 +252,29 @@ const maxUnreadableCount = 7
 // ReadImmutable is Read for bytes that never change: an interrupted reply is continued, not repeated. The
 // result ends before a bad sector as it does at the end of the file, so that the caller finds it corrupt.
 func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	data, _, err := c.ReadUntilBadSector(ctx, path, offset, length)
+	return data, err
+}
+
+// ReadUntilBadSector is ReadImmutable, and also reports whether transport.ErrUnreadable has ended the result.
+// A later read may then return more.
+func (c *Client) ReadUntilBadSector(ctx context.Context, path string, offset, length int64) (data []byte, isUnreadable bool, err error) {
 	type reply struct {
-		data      []byte
-		isPartial bool
+		data                    []byte
+		isPartial, isUnreadable bool
 	}
-	var data []byte
 	for {
 		received := int64(len(data))
 		var unreadableCount atomic.Int32
 		next, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
 			data, err := c.readOnce(ctx, path, offset+received, length-received)
 			if err != nil && len(data) > 0 && ctx.Err() == nil {
-				return reply{data, true}, nil
+				return reply{data: data, isPartial: true}, nil
 			}
 			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= maxUnreadableCount {
-				return reply{}, nil
+				return reply{isUnreadable: true}, nil
 			}
-			return reply{data, false}, err
+			return reply{data: data}, err
 		})
 		if len(next.data) > 0 {
 			c.transferCount.Add(1)
@@ -279,7 +285,7 @@ func (c *Client) ReadImmutable(ctx context.Context, path string, offset, length 
 			data = append(data, next.data...)
 		}
 		if err != nil || !next.isPartial || int64(len(data)) == length {
-			return data, err
+			return data, next.isUnreadable, err
 		}
 		c.retries.Add(1)
 	}
