@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -140,7 +141,8 @@ func (w *packWriter) appendProved(
 				}
 			})
 		}
-		err := s.Client.AppendMonitored(ctx, path, buffer, &expected, attemptCount)
+		request := transport.Request{Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true}
+		_, err := s.Client.AppendMonitored(ctx, []transport.Request{request}, &expected, attemptCount)
 		cancelCheck()
 		sizeCheck.Wait()
 

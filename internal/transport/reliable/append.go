@@ -15,10 +15,13 @@ var errStalled = errors.New("the append has stalled")
 // minSyncWait is how long an append whose bytes have all arrived may take to be acknowledged.
 const minSyncWait = 4 * time.Second
 
-// AppendMonitored sends one append, and abandons it if the file stops growing. The append may then
-// still be applied. startSize holds the file's probable size before the append. Each of the
+// AppendMonitored is SendPipeline for requests that begin with an append, which it abandons if the file stops
+// growing. The append may then still be applied.
+// startSize holds the file's probable size before the append. Each of the
 // caller's attemptCount earlier attempts doubles the time that counts as a stall, so a slow link succeeds.
-func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, startSize *atomic.Int64, attemptCount int) error {
+func (c *Client) AppendMonitored(ctx context.Context, requests []transport.Request, startSize *atomic.Int64, attemptCount int,
+) ([]transport.Reply, error) {
+	path, data := requests[0].Path, requests[0].Data
 	ctx, cancel := context.WithCancelCause(ctx)
 	used, start := c.acquireConnection(), time.Now()
 	monitorDone := make(chan struct{})
@@ -26,11 +29,7 @@ func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, 
 		defer close(monitorDone)
 		cancel(c.waitForStall(ctx, used, path, startSize, int64(len(data)), attemptCount))
 	}()
-	sendAppend := used.transport.Append
-	if appender, hasPieces := used.transport.(transport.PieceAppender); hasPieces {
-		sendAppend = appender.AppendInPieces
-	}
-	err := sendAppend(ctx, path, data)
+	replies, err := transport.SendPipeline(ctx, used.transport, requests)
 	c.releaseConnection(ctx, used, err)
 	c.noteResult(start, true, len(data), err)
 	if err == nil {
@@ -40,7 +39,7 @@ func (c *Client) AppendMonitored(ctx context.Context, path string, data []byte, 
 	}
 	cancel(nil)
 	<-monitorDone
-	return err
+	return replies, err
 }
 
 // waitForStall polls the size of path, and returns the reason to abandon the append on used.

@@ -106,10 +106,14 @@ func TestAppendIsAbandonedOnlyIfTheFileStopsGrowing(t *testing.T) {
 				}
 				return nil
 			}
-			err := newTestClient(t, server).AppendMonitored(t.Context(), "file", make([]byte, 1000), &atomic.Int64{}, 0)
+			_, err := newTestClient(t, server).AppendMonitored(t.Context(), newAppendPipeline(1000), &atomic.Int64{}, 0)
 			if isStalled := stalledAt <= 1000; isStalled != errors.Is(err, errStalled) || (!isStalled && err != nil) {
 				t.Errorf("stall at %d of 1000 bytes: %v", stalledAt, err)
 			}
 		})
 	}
+}
+
+func newAppendPipeline(byteCount int) []transport.Request {
+	return []transport.Request{{Operation: transport.OperationAppend, Path: "file", Data: make([]byte, byteCount)}}
 }

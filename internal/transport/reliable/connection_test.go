@@ -101,7 +101,7 @@ func appendUntilAcknowledged(ctx context.Context, client *Client, server *serial
 	for attemptCount := 0; ; attemptCount++ {
 		var startSize atomic.Int64
 		startSize.Store(server.fileSize.Load())
-		err := client.AppendMonitored(ctx, "file", make([]byte, 100), &startSize, attemptCount)
+		_, err := client.AppendMonitored(ctx, newAppendPipeline(100), &startSize, attemptCount)
 		if err == nil {
 			return nil
 		}

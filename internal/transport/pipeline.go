@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"context"
+	"time"
+)
+
+// Operation selects what a Request does.
+type Operation int
+
+// The operations that a pipeline can contain. Each is that of the Transport method of the same name, except that
+// OperationMkdir and OperationDeleteDirectory need not be durable.
+const (
+	OperationStat Operation = iota
+	OperationList
+	OperationRead
+	OperationAppend
+	OperationMkdir
+	OperationDeleteDirectory
+)
+
+// Request is one operation with its arguments.
+type Request struct {
+	Operation Operation
+	Path      string
+	// Offset and Length are the range of a read.
+	Offset, Length int64
+
+	// Data is the content of an append. The fields below are its options, which only a Pipeliner applies.
+	Data []byte
+	// MustExist makes the append fail with fs.ErrNotExist instead of creating the file.
+	MustExist bool
+	// HasDurableEntry states that the file's directory entry needs no fsync, unless the file is empty.
+	HasDurableEntry bool
+	// IsBulk divides Data into writes so short that the server replies at regular intervals. Otherwise it takes as
+	// few writes as possible, so that it is rarely interleaved with other appends.
+	IsBulk bool
+	// BytesPerSecond is the expected upload rate of a bulk append, or 0 if that is unknown.
+	BytesPerSecond int64
+}
+
+// NewStatRequest returns the Request for Transport.Stat.
+func NewStatRequest(path string) Request { return Request{Operation: OperationStat, Path: path} }
+
+// NewListRequest returns the Request for Transport.List.
+func NewListRequest(path string) Request { return Request{Operation: OperationList, Path: path} }
+
+// NewReadRequest returns the Request for Transport.Read.
+func NewReadRequest(path string, offset, length int64) Request {
+	return Request{Operation: OperationRead, Path: path, Offset: offset, Length: length}
+}
+
+// Reply is the result of a Request that has succeeded.
+type Reply struct {
+	// Info is the result of a stat. For an append of a Pipeliner, it is that of a stat directly before the append.
+	Info FileInfo
+	// Entries is the result of a list, and Data that of a read.
+	Entries []FileInfo
+	Data    []byte
+	// Duration is the time that an append has taken, without any login.
+	Duration time.Duration
+}
+
+// Pipeliner is a Transport whose server executes the requests of one connection in order.
+type Pipeliner interface {
+	// RunPipeline sends requests on one connection, if possible in one round trip. Only the first may be an append.
+	// It returns the replies that precede the first failure, and that failure. The server may still execute the
+	// requests after it.
+	RunPipeline(ctx context.Context, requests []Request) ([]Reply, error)
+}
+
+// SendPipeline returns the replies to one or more leading requests, or else the error of the first request.
+// A server that is no Pipeliner is sent only the first.
+func SendPipeline(ctx context.Context, server Transport, requests []Request) ([]Reply, error) {
+	if pipeliner, isPipeliner := server.(Pipeliner); isPipeliner {
+		replies, err := pipeliner.RunPipeline(ctx, requests)
+		if len(replies) == 0 {
+			return nil, err
+		}
+		return replies, nil
+	}
+	reply, err := SendRequest(ctx, server, requests[0])
+	if err != nil {
+		return nil, err
+	}
+	return []Reply{reply}, nil
+}
+
+// SendRequest calls the method of server that request selects.
+func SendRequest(ctx context.Context, server Transport, request Request) (reply Reply, err error) {
+	switch request.Operation {
+	case OperationStat:
+		reply.Info, err = server.Stat(ctx, request.Path)
+	case OperationList:
+		reply.Entries, err = server.List(ctx, request.Path)
+	case OperationRead:
+		reply.Data, err = server.Read(ctx, request.Path, request.Offset, request.Length)
+	case OperationAppend:
+		start := time.Now()
+		if appender, hasPieces := server.(PieceAppender); hasPieces && request.IsBulk {
+			return reply, appender.AppendInPieces(ctx, request.Path, request.Data)
+		}
+		err = server.Append(ctx, request.Path, request.Data)
+		reply.Duration = time.Since(start)
+	case OperationMkdir:
+		err = server.Mkdir(ctx, request.Path)
+	case OperationDeleteDirectory:
+		err = server.Delete(ctx, request.Path)
+	}
+	return reply, err
+}
