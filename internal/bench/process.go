@@ -117,6 +117,14 @@ func StartProcess(command *exec.Cmd) *Process {
 	return p
 }
 
+// GetID returns the process ID, or 0 if the process did not start.
+func (p *Process) GetID() int {
+	if p.command.Process == nil {
+		return 0
+	}
+	return p.command.Process.Pid
+}
+
 // Done is closed once the process has exited.
 func (p *Process) Done() <-chan struct{} { return p.done }
 

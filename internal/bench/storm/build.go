@@ -69,7 +69,7 @@ func (b *build) createLab(ctx context.Context, index int) (err error) {
 	lab := newLab(b.newClient(fmt.Sprint(index)), name, name)
 	b.labs[index] = lab
 	urls := b.urls
-	if index < b.getConnectionFaultCount() {
+	if b.PacketFaults == "" && index < b.getConnectionFaultCount() {
 		if lab.proxies, urls, err = b.startFaultProxies(urls); err != nil {
 			return err
 		}

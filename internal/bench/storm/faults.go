@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ type faultInjector struct {
 	// typicalDuration is the median duration of a push without these faults.
 	typicalDuration time.Duration
 	releasePort     func()
+	packetFaults    *packetFaults // nil without Options.PacketFaults
 }
 
 func (f *faultInjector) setStallRate(ctx context.Context, rate float64) error {
@@ -57,6 +59,11 @@ func (f *faultInjector) prepareServers(ctx context.Context) (err error) {
 	if err := f.setStallRate(ctx, f.Link.StallRate); err != nil {
 		return err
 	}
+	if f.firewall != nil {
+		if f.packetFaults, err = newPacketFaults(f.build); err != nil {
+			return err
+		}
+	}
 	switch f.getServerFault() {
 	case faultDead:
 		f.servers[f.FaultyServer].Stop()
@@ -84,6 +91,11 @@ func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 	if f == nil {
 		return nil
 	}
+	if f.firewall != nil {
+		if err := f.firewall.RemoveFaults(); err != nil {
+			return err
+		}
+	}
 	if f.releasePort != nil {
 		f.releasePort()
 	}
@@ -102,11 +114,12 @@ func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 
 // injectFaults applies the faults that follow the release of processes. It returns the value of
 // Sample.Fault for each process.
-func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Process) []string {
+func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Process) ([]string, error) {
 	faults := make([]string, len(processes))
 	if f == nil {
-		return faults
+		return faults, nil
 	}
+	errs := make([]error, len(processes))
 	var group sync.WaitGroup
 	group.Go(f.failServerAtPeak)
 	random := bench.NewRandom(f.Seed, fmt.Sprint("faults ", f.Prefix, f.phaseCount))
@@ -118,14 +131,15 @@ func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Pro
 		serverIndex := random.IntN(len(f.urls))
 		group.Go(func() {
 			time.Sleep(delay)
-			if injectFault(fault, processes[index], f.labs[index], serverIndex) {
+			var isInjected bool
+			if isInjected, errs[index] = f.injectFault(fault, processes[index], index, serverIndex); isInjected {
 				faults[index] = fault
 			}
 		})
 	}
 	group.Wait()
 	f.resumeProcesses(ctx, processes, faults)
-	return faults
+	return faults, errors.Join(errs...)
 }
 
 // chooseFaults returns the intended fault of each lab, or "". A signal replaces a connection fault.
@@ -148,22 +162,23 @@ func (f *faultInjector) chooseFaults(random *rand.Rand) []string {
 	return faults
 }
 
-// injectFault applies fault to the push of lab, and reports whether its process was still running.
-func injectFault(fault string, process *bench.Process, lab *lab, serverIndex int) bool {
-	if process.HasExited() {
-		return false
+// injectFault applies fault to the push of one lab, and reports whether its process was still running.
+func (f *faultInjector) injectFault(fault string, process *bench.Process, labIndex, serverIndex int) (bool, error) {
+	switch {
+	case process.HasExited():
+		return false, nil
+	case fault == signalKilled:
+		return process.Kill() == nil, nil
+	case fault == signalPaused:
+		return process.Pause() == nil, nil
+	case f.packetFaults != nil:
+		return f.packetFaults.injectFault(fault, process, labIndex, serverIndex)
+	case fault == connectionReset:
+		f.labs[labIndex].proxies[serverIndex].KillConnections()
+	case fault == connectionBlackHoled:
+		f.labs[labIndex].proxies[serverIndex].DropTraffic()
 	}
-	switch fault {
-	case signalKilled:
-		return process.Kill() == nil
-	case signalPaused:
-		return process.Pause() == nil
-	case connectionReset:
-		lab.proxies[serverIndex].KillConnections()
-	case connectionBlackHoled:
-		lab.proxies[serverIndex].DropTraffic()
-	}
-	return true
+	return true, nil
 }
 
 // resumeProcesses resumes the paused processes, Options.PauseDuration after all others have exited.

@@ -28,6 +28,12 @@ const (
 
 var serverFaults = []string{faultDead, faultSilent, faultPaused, faultDying, faultSilentAtPeak, faultExternal}
 
+// Values of Options.PacketFaults: which of a lab's connections to one server a connection fault affects.
+const (
+	packetFaultsBusiest = "busiest"
+	packetFaultsAll     = "all"
+)
+
 // The small push: smallValueCount new values whose sizes average smallValueSize bytes.
 const (
 	smallValueCount = 3
@@ -53,7 +59,7 @@ type Options struct {
 
 	KillRate, PauseRate, ConnectionFaultRate float64
 	PauseDuration, ConnectionLifetime        time.Duration
-	ServerFault                              string
+	ServerFault, PacketFaults                string
 	FaultyServer                             int
 
 	URLs, BaselineURLs, GitURLs []string
@@ -107,6 +113,8 @@ func (o *Options) addFaultFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.PauseDuration, "pause", 0, "how long paused pushers stay paused after the others have exited")
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0,
 		"fraction of pushers that have one SSH connection reset or black-holed during the push")
+	flags.StringVar(&o.PacketFaults, "packet-faults", "",
+		`apply connection faults with nftables, to the "busiest" or to "all" of a lab's connections to one server`)
 	flags.DurationVar(&o.ConnectionLifetime, "connection-lifetime", 0,
 		"reset each SSH connection after a random time with this mean")
 	flags.StringVar(&o.ServerFault, "server-fault", "", "failure of one server: "+strings.Join(serverFaults, ", "))
@@ -148,6 +156,8 @@ func (o *Options) validateRanges() error {
 		return errors.New("the sum of --kill-rate and --pause-rate must be below 1")
 	case o.ServerFault != "" && !slices.Contains(serverFaults, o.ServerFault):
 		return fmt.Errorf("--server-fault is %q; expected one of %s", o.ServerFault, strings.Join(serverFaults, ", "))
+	case !slices.Contains([]string{"", packetFaultsBusiest, packetFaultsAll}, o.PacketFaults):
+		return fmt.Errorf("--packet-faults is %q; expected %s or %s", o.PacketFaults, packetFaultsBusiest, packetFaultsAll)
 	case o.FaultyServer != 0 && o.FaultyServer != 1:
 		return fmt.Errorf("--faulty-server is %d; expected 0 or 1", o.FaultyServer)
 	case max(len(o.URLs), len(o.BaselineURLs), len(o.GitURLs), len(o.ServerRoots)) > 2:
@@ -162,6 +172,8 @@ func (o *Options) validateCombinations() error {
 	switch {
 	case o.Small && hasAnyFlag("values", "value-size"):
 		return errors.New("--small excludes --values and --value-size")
+	case o.PacketFaults != "" && o.ConnectionFaultRate == 0:
+		return errors.New("--packet-faults requires --connection-fault-rate")
 	case o.HTTP && o.SFTP:
 		return errors.New("--http excludes --sftp")
 	case isExternal && (o.HTTP || o.SFTP || len(o.ServerRoots) > 0 || o.ConnectionLifetime > 0):

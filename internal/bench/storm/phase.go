@@ -76,7 +76,7 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 
 	initialCPUTime := s.getServerCPUTime()
 	start := gate.releaseProcesses()
-	faults := p.faults.injectFaults(ctx, gate.processes)
+	faults, faultErr := p.faults.injectFaults(ctx, gate.processes)
 	samples := make([]Sample, len(commands))
 	for index, process := range gate.processes {
 		samples[index] = s.newSample(p, process.Wait(), start, faults[index])
@@ -85,7 +85,7 @@ func (s *storm) timePhase(ctx context.Context, p phase) ([]Sample, error) {
 	serverCPUTime := s.getServerCPUTime() - initialCPUTime
 	s.phaseCount++
 
-	if err := errors.Join(p.faults.restoreServers(ctx), ctx.Err()); err != nil {
+	if err := errors.Join(faultErr, p.faults.restoreServers(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
 	if err := s.reportPhase(samples, serverCPUTime); err != nil {

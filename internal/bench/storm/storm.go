@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetfault"
 )
 
 // program is one of the compared ways to push: a build of bkv, git or the floor.
@@ -30,7 +31,8 @@ type program interface {
 type storm struct {
 	Options
 	environment *bench.Environment
-	servers     []server // empty with Options.URLs
+	servers     []server              // empty with Options.URLs
+	firewall    *packetfault.Firewall // nil without Options.PacketFaults
 	// getServerCPUTime returns the cumulative CPU time of servers.
 	getServerCPUTime func() time.Duration
 	phaseCount       int
@@ -57,6 +59,14 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	}
 	environment.Printf("storm: %d pushers over %s, each with %d commits of %d values of mean size %d; seed %d\n",
 		s.PusherCount, s.describeServers(), s.CommitCount, s.ValueCount, s.ValueSize, s.Seed)
+	if s.PacketFaults != "" {
+		firewall, err := packetfault.NewFirewall()
+		if err != nil {
+			return err
+		}
+		defer firewall.Close()
+		s.firewall = firewall
+	}
 	if err := s.startServers(ctx); err != nil {
 		return err
 	}
