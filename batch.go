@@ -3,11 +3,9 @@ package bkv
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"iter"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
@@ -149,52 +147,6 @@ func (r *Repository) Delete(ctx context.Context, key string) error {
 	})
 }
 
-// DeletePrefix stages the deletion of every key that starts with prefix, and returns their number. If
-// there is none, it returns ErrNotFound.
-func (r *Repository) DeletePrefix(ctx context.Context, prefix string) (keyCount int64, err error) {
-	return r.DeletePrefixes(ctx, []string{prefix})
-}
-
-// DeletePrefixes is DeletePrefix for several prefixes in one step. If one of them selects no key, it
-// stages nothing.
-func (r *Repository) DeletePrefixes(ctx context.Context, prefixes []string) (keyCount int64, err error) {
-	convertToDeletion := func(entry tree.Entry) tree.Entry {
-		keyCount++
-		return tree.Entry{Key: entry.Key}
-	}
-	err = r.Update(ctx, func(batch *Batch) error {
-		if err := batch.lockHead(ctx); err != nil {
-			return err
-		}
-		if err := r.checkPrefixesExist(ctx, batch.after, prefixes); err != nil {
-			return err
-		}
-		for _, prefix := range tree.ReducePrefixes(prefixes) {
-			entries := r.newStagedSnapshot(batch.after).scanEntries(ctx, prefix)
-			if err := batch.applyEdits(ctx, pipeline.Convert(entries, convertToDeletion)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return keyCount, err
-}
-
-// checkPrefixesExist returns ErrNotFound if one of prefixes selects no key in the staged state of head.
-func (r *Repository) checkPrefixesExist(ctx context.Context, head headState, prefixes []string) error {
-	for _, prefix := range prefixes {
-		err := failure.Errorf(ErrNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
-		for _, scanErr := range r.newStagedSnapshot(head).scanEntries(ctx, prefix) {
-			err = scanErr
-			break
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Reset discards all staged changes.
 func (r *Repository) Reset(ctx context.Context) error {
 	return r.Update(ctx, func(batch *Batch) error {
@@ -202,57 +154,4 @@ func (r *Repository) Reset(ctx context.Context) error {
 		batch.after.stagedTree = batch.after.tree
 		return err
 	})
-}
-
-// Restore stages the changes that give the selected keys the state that they have at revision, and
-// returns the number of changes. It selects each of keys, and every key that starts with one of
-// prefixes. A key that exists neither at revision nor in the staged state is ErrNotFound.
-func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixes []string) (changeCount int64, err error) {
-	err = r.Update(ctx, func(batch *Batch) error {
-		if err := batch.lockHead(ctx); err != nil {
-			return err
-		}
-		source := &Snapshot{repository: r, root: batch.after.tree}
-		var sourceCommit Commit
-		if revision == Staged {
-			source.root = batch.after.stagedTree
-		} else if revision != "HEAD" { // HEAD is the empty tree on a branch without commits
-			if sourceCommit, err = r.readSourceCommit(ctx, revision); err != nil {
-				return err
-			}
-			source.root = sourceCommit.Tree
-		}
-		for _, key := range keys {
-			sourceRef, sourceErr := source.findValue(ctx, key)
-			stagedRef, stagedErr := r.newStagedSnapshot(batch.after).findValue(ctx, key)
-			for _, err := range []error{sourceErr, stagedErr} {
-				if err != nil && !errors.Is(err, ErrNotFound) {
-					return err
-				}
-			}
-			if sourceErr != nil && stagedErr != nil {
-				return failure.Errorf(ErrNotFound, "key %q exists neither at %s nor in the staged state", key, revision)
-			}
-			if sourceRef != stagedRef {
-				changeCount++
-				_ = batch.addEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error
-			}
-		}
-		for _, prefix := range tree.ReducePrefixes(prefixes) {
-			for change, err := range tree.Diff(ctx, r.objects, batch.after.stagedTree, source.root, []byte(prefix)) {
-				if err == nil {
-					err = batch.addEdit(tree.Entry{Key: change.Key, Value: change.New})
-				}
-				if err != nil {
-					return err
-				}
-				changeCount++
-			}
-		}
-		if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
-			return err
-		}
-		return r.downloadCopied(ctx, sourceCommit.Hash, batch.after.stagedTree, batch.before.stagedTree)
-	})
-	return changeCount, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path"
 	"strings"
 	"time"
 
@@ -26,9 +25,8 @@ type ImportOptions struct {
 	// MaxDeleteCount, if not nil, makes an import that would delete more keys fail with ErrInvalid.
 	MaxDeleteCount *int64
 
-	// Exclude skips each file and directory whose relative path matches one of these patterns, in which
-	// * matches any characters and ? one. A pattern without "/" also matches a name at any depth, and
-	// one that ends in "/" matches directories only. Exclude, MinAge and MaxSize require a directory.
+	// Exclude skips each file and directory whose relative path matches one of these patterns, which
+	// docs/files.md describes. Exclude, MinAge and MaxSize require a directory.
 	Exclude []string
 	// MinAge skips the files that were modified more recently.
 	MinAge time.Duration
@@ -110,7 +108,7 @@ type importer struct {
 	result  ImportResult
 	// skippedCounts is the number of skipped files for each cause.
 	skippedCounts map[SkipCause]int64
-	// hiddenCount is the number of imported files for which isHiddenFile is true.
+	// hiddenCount is the number of imported files for which filetree.IsHidden is true.
 	hiddenCount int64
 }
 
@@ -168,7 +166,7 @@ func (i *importer) readDirectory(ctx context.Context, directory string) error {
 			return err
 		}
 		i.result.KeyCount++
-		if isHiddenFile(strings.TrimPrefix(string(entry.Key), i.options.Prefix)) {
+		if filetree.IsHidden(strings.TrimPrefix(string(entry.Key), i.options.Prefix)) {
 			i.hiddenCount++
 		}
 	}
@@ -214,12 +212,6 @@ func (i *importer) applyEdits(ctx context.Context, isMissing func(key string) bo
 	i.result.ModifiedCount = i.batch.changeCounts.Modified.Load()
 	i.result.DeletedCount = i.batch.changeCounts.Deleted.Load()
 	return i.checkDeletions()
-}
-
-// isHiddenFile reports whether file managers hide relativePath. They leave such files in empty directories.
-func isHiddenFile(relativePath string) bool {
-	name := strings.ToLower(path.Base(relativePath))
-	return strings.Contains("/"+relativePath, "/.") || name == "thumbs.db" || name == "desktop.ini"
 }
 
 func (i *importer) checkDeletions() error {

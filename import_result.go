@@ -49,6 +49,8 @@ const (
 	SkipNotRegular = SkipCause(filetree.SkipNotRegular)
 	// SkipReserved marks the name ".git", which an export would not write.
 	SkipReserved = SkipCause(filetree.SkipReserved)
+	// SkipEmptyDirectory marks an empty subdirectory whose keys ImportOptions.DeleteMissing would delete.
+	SkipEmptyDirectory = SkipCause(filetree.SkipEmptyDirectory)
 	// SkipRemoved marks an entry that was removed or renamed after it was listed.
 	SkipRemoved = SkipCause(filetree.SkipRemoved)
 	// SkipChanging marks a file that changed during every attempt to read it.

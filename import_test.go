@@ -10,10 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-// oldFileTime is a modification time after which an import does not wait.
+// oldFileTime is the modification time of the files of createDirectory.
 var oldFileTime = time.Unix(1e9, 0)
 
 // createDirectory returns a new directory with files, which maps relative paths to contents.
@@ -62,7 +63,18 @@ func initWithValues(t *testing.T, values map[string]string) *Repository {
 	return repository
 }
 
-func TestImportKeepsKeysOfSkippedFiles(t *testing.T) {
+// runInFuture runs test with a fake clock that is two hours ahead, so that every file is that old.
+func runInFuture(t *testing.T, test func(*testing.T)) {
+	startTime := time.Now().Add(2 * time.Hour)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(startTime))
+		test(t)
+	})
+}
+
+func TestImportKeepsKeysOfSkippedFiles(t *testing.T) { runInFuture(t, checkKeysOfSkippedFiles) }
+
+func checkKeysOfSkippedFiles(t *testing.T) {
 	expected := map[string]string{}
 	for _, name := range strings.Fields("a.tmp absent.tmp cache/x large recent link linked/x .git/config .bkv/x") {
 		expected["lab/1/"+name] = "old"
@@ -85,7 +97,7 @@ func TestImportKeepsKeysOfSkippedFiles(t *testing.T) {
 		Prefix: "lab/1/", DeleteMissing: true, MaxDeleteCount: new(int64(1)),
 		Exclude: []string{"*.tmp", "cache/"}, MinAge: time.Hour, MaxSize: 4,
 	}))
-	expected["lab/1/a.csv"] = "1234"
+	expected["lab/1/a.csv"], expected["lab/1/future"] = "1234", "1234"
 	expectStaged(t, repository, expected)
 	causes := map[string]SkipCause{}
 	for _, skipped := range result.Skipped {
@@ -93,7 +105,7 @@ func TestImportKeepsKeysOfSkippedFiles(t *testing.T) {
 	}
 	expectedCauses := map[string]SkipCause{
 		"a.tmp": SkipExcluded, "cache": SkipExcluded, "large": SkipTooLarge, "recent": SkipTooRecent,
-		"future": SkipTooRecent, "link": SkipNotRegular, "linked": SkipNotRegular, ".git": SkipReserved,
+		"link": SkipNotRegular, "linked": SkipNotRegular, ".git": SkipReserved,
 	}
 	if !maps.Equal(causes, expectedCauses) || result.SkippedCount != int64(len(causes)) {
 		t.Errorf("skipped %d files: %q; expected %q", result.SkippedCount, causes, expectedCauses)

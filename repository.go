@@ -28,6 +28,10 @@ const DefaultBranch = "main"
 // Hash is the address of a commit or a value. It is printed and marshalled as 64 hexadecimal digits.
 type Hash = object.Hash
 
+// ErrReplaced marks a Repository whose directory was replaced after Open, as by the restore of a backup.
+// Close it, and open it again.
+var ErrReplaced = store.ErrReplaced
+
 // Options configures a Repository. The zero value is ready for use.
 type Options struct {
 	// Author is recorded in new commits. The default is USER@HOST.

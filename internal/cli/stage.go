@@ -143,15 +143,30 @@ func newRemoveCommand(a *app) *cobra.Command {
 		if len(args) == 1 {
 			return a.printResult(map[string]string{"key": args[0]}, repository.Delete(ctx, args[0]), nil)
 		}
-		keyCount, err := repository.DeletePrefixes(ctx, prefixes)
+		result, err := repository.StageDeletions(ctx, prefixes)
 		if err != nil {
 			return err
 		}
-		return a.printResult(map[string]int64{"key_count": keyCount}, nil, func() {
-			a.printSummary("Staged the deletion of %s", formatCount(keyCount, "key"))
+		return a.printResult(result, nil, func() {
+			a.printSummary("Staged the deletion of %s", formatCount(result.KeyCount, "key"))
+			a.printStageResult(result)
 		})
 	})
 	return command
+}
+
+// printStageResult lists the changes of result, unless --quiet is set.
+func (a *app) printStageResult(result bkv.StageResult) {
+	if a.quiet {
+		return
+	}
+	for _, change := range result.Changes {
+		a.printText("  ")
+		a.printChange(change)
+	}
+	if omittedCount := result.KeyCount - int64(len(result.Changes)); omittedCount > 0 {
+		a.printf("  and %d more\n", omittedCount)
+	}
 }
 
 func newRestoreCommand(a *app) *cobra.Command {
@@ -172,9 +187,10 @@ Without --at, this discards the staged changes to the selected keys.`,
 		if len(keys)+len(prefixes) == 0 {
 			return newUsageError("name a KEY or a --prefix; `bkv reset` discards all staged changes")
 		}
-		changeCount, err := repository.Restore(ctx, string(*revision), keys, prefixes)
-		return a.printResult(map[string]int64{"key_count": changeCount}, err, func() {
-			a.printSummary("Restored %s from %s", formatCount(changeCount, "key"), *revision)
+		result, err := repository.StageRestore(ctx, string(*revision), keys, prefixes)
+		return a.printResult(result, err, func() {
+			a.printSummary("Restored %s from %s", formatCount(result.KeyCount, "key"), *revision)
+			a.printStageResult(result)
 		})
 	})
 	return command

@@ -62,7 +62,7 @@ func (a *app) newLogger(isVerbose bool) *slog.Logger {
 	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
 
-// runWatch syncs until ctx is done. It fails only at the start, for a mistake in the arguments.
+// runWatch syncs until ctx is done. It fails only for a mistake in the arguments, and with bkv.ErrReplaced.
 func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags, mergeFlags *mergeFlags) error {
 	if flags.interval <= 0 {
 		return newUsageError("--interval is %s; expected a positive duration", flags.interval)
@@ -92,7 +92,11 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	defer w.startBackgroundTasks(ctx)()
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
-		head, _ := w.repository.GetCurrentBranch() // Sync reports an error of the store
+		head, err := w.repository.GetCurrentBranch()
+		if errors.Is(err, bkv.ErrReplaced) { // Sync reports any other error of the store
+			w.logger.Error("stopped", "error", err.Error())
+			return err
+		}
 		w.waitForCommit(ctx, head, w.syncOnce(ctx, head.Name))
 	}
 	w.logger.Info("stopped")
@@ -145,7 +149,8 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 		case <-w.storeChanges:
 		case <-time.After(commitPollInterval):
 		}
-		if current, err := w.repository.GetCurrentBranch(); err == nil && current != head && !w.isRejected {
+		current, err := w.repository.GetCurrentBranch()
+		if errors.Is(err, bkv.ErrReplaced) || (err == nil && current != head && !w.isRejected) {
 			return
 		}
 	}

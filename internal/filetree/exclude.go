@@ -1,55 +1,125 @@
 package filetree
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 
+	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
 )
 
-// excludePattern is a glob of refname.Match that is compared with an entry's relative path. As in
-// .gitignore, a pattern without "/" also matches an entry's name at any depth, a leading "/" prevents
+// maxPatternSize is the length in bytes of the longest exclude pattern.
+const maxPatternSize = 4096
+
+// excludePattern is a glob that is compared with an entry's relative path. As
+// in .gitignore, a pattern without "/" also matches an entry's name at any depth, a leading "/" prevents
 // that, and a trailing "/" matches directories only. Unicode normalization is ignored.
+//
+// A pattern with several interpretations excludes the matches of each, since an upload cannot be undone.
 type excludePattern struct {
 	text              string
-	glob              string
-	matchesName       bool
+	matchers          []func(entryPath string) bool
 	requiresDirectory bool
+	hasMatched        atomic.Bool
 }
 
-type excludeList []excludePattern
+type excludeList []*excludePattern
 
-func parseExcludeList(patterns []string) (excludeList, error) {
+// parseExcludeList parses the patterns for an import of directory.
+func parseExcludeList(directory string, patterns []string) (excludeList, error) {
 	list := make(excludeList, len(patterns))
 	for index, text := range patterns {
-		glob, requiresDirectory := strings.CutSuffix(norm.NFC.String(text), "/")
-		matchesName := !strings.Contains(glob, "/")
-		glob = strings.TrimPrefix(strings.TrimPrefix(glob, "./"), "/")
-		if glob == "" {
-			return nil, failure.Errorf(failure.ErrInvalid, "the exclude pattern %q contains no file name", text)
+		var err error
+		if list[index], err = parseExcludePattern(directory, text); err != nil {
+			return nil, failure.Errorf(failure.ErrInvalid, "the exclude pattern %.200q %w", text, err)
 		}
-		list[index] = excludePattern{text, glob, matchesName, requiresDirectory}
 	}
 	return list, nil
 }
 
+func parseExcludePattern(directory, text string) (*excludePattern, error) {
+	if len(text) > maxPatternSize {
+		return nil, fmt.Errorf("has %d bytes; the limit is %d", len(text), maxPatternSize)
+	}
+	expression, requiresDirectory := strings.CutSuffix(filepath.ToSlash(text), "/")
+	matchPath, err := compileGlob(strings.TrimPrefix(path.Clean(expression), "/"))
+	if err != nil {
+		return nil, err
+	}
+	pattern := &excludePattern{text: text, matchers: []func(string) bool{matchPath}, requiresDirectory: requiresDirectory}
+	if !strings.Contains(expression, "/") {
+		pattern.matchers = append(pattern.matchers, func(entryPath string) bool { return matchPath(path.Base(entryPath)) })
+	} else if relative, found := findRelativePath(directory, expression); found {
+		matchRelative, err := compileGlob(relative)
+		if err != nil {
+			return nil, err
+		}
+		pattern.matchers = append(pattern.matchers, matchRelative)
+	}
+	return pattern, nil
+}
+
+// compileGlob returns the matcher of expression. It also accepts the matches of refname.Match, in which *
+// includes "/", and brackets, braces and backslashes are literal, as in "run[1].csv".
+func compileGlob(expression string) (func(string) bool, error) {
+	if expression == "" || expression == "." {
+		return nil, errors.New("contains no file name")
+	}
+	expression = norm.NFC.String(expression)
+	if !doublestar.ValidatePattern(expression) {
+		return nil, errors.New(`has an unpaired bracket, brace or backslash; put \ before that character to match it`)
+	}
+	return func(text string) bool {
+		return doublestar.MatchUnvalidated(expression, text) || refname.Match(expression, text)
+	}, nil
+}
+
+// findRelativePath interprets filePath as a path of the file system, and returns its part below directory.
+func findRelativePath(directory, filePath string) (relative string, found bool) {
+	directoryInfo, statErr := os.Stat(directory)
+	ancestor, absErr := filepath.Abs(filePath)
+	for statErr == nil && absErr == nil && ancestor != filepath.Dir(ancestor) {
+		ancestor, relative = filepath.Dir(ancestor), path.Join(filepath.Base(ancestor), relative)
+		if info, err := os.Stat(ancestor); err == nil && os.SameFile(info, directoryInfo) {
+			return relative, true
+		}
+	}
+	return "", false
+}
+
 // findMatch returns the first pattern that matches the entry at entryPath, or "".
-func (l excludeList) findMatch(entryPath string, isDirectory bool) string {
+func (l excludeList) findMatch(entryPath string, isDirectory bool) (firstMatch string) {
 	if len(l) == 0 {
 		return ""
 	}
 	entryPath = norm.NFC.String(entryPath)
-	name := path.Base(entryPath)
-	for _, pattern := range l {
-		if pattern.requiresDirectory && !isDirectory {
-			continue
-		}
-		if refname.Match(pattern.glob, entryPath) || (pattern.matchesName && refname.Match(pattern.glob, name)) {
-			return pattern.text
+	matchesEntry := func(match func(string) bool) bool { return match(entryPath) }
+	for _, pattern := range slices.Backward(l) {
+		if (isDirectory || !pattern.requiresDirectory) && slices.ContainsFunc(pattern.matchers, matchesEntry) {
+			pattern.hasMatched.Store(true)
+			firstMatch = pattern.text
 		}
 	}
-	return ""
+	return firstMatch
+}
+
+// listUnmatchedPaths returns the patterns that spell a path and have matched no entry, which suggests a
+// mistake. It is normal for a name such as "*.tmp" to have no match.
+func (l excludeList) listUnmatchedPaths() (patterns []string) {
+	for _, pattern := range l {
+		expression := strings.TrimPrefix(strings.TrimSuffix(pattern.text, "/"), "**/")
+		if !pattern.hasMatched.Load() && strings.ContainsAny(expression, `/\`) {
+			patterns = append(patterns, pattern.text)
+		}
+	}
+	return patterns
 }

@@ -1,6 +1,8 @@
 package filetree
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
@@ -13,6 +15,25 @@ import (
 // getChangeTime returns the status change time, which a writer cannot set back.
 func getChangeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+}
+
+// copyAccessControlList gives file the POSIX ACL of sourcePath. If that has none, it removes the one that
+// file has inherited from its directory.
+func copyAccessControlList(file *os.File, sourcePath string) error {
+	const attribute = "system.posix_acl_access"
+	size, err := unix.Lgetxattr(sourcePath, attribute, nil)
+	if errors.Is(err, unix.ENODATA) {
+		err = unix.Fremovexattr(int(file.Fd()), attribute)
+	} else if err == nil {
+		list := make([]byte, size)
+		if size, err = unix.Lgetxattr(sourcePath, attribute, list); err == nil {
+			return os.NewSyscallError("set the access control list", unix.Fsetxattr(int(file.Fd()), attribute, list[:size], 0))
+		}
+	}
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOENT) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("copy the access control list", err)
 }
 
 // syncableTypes are the file systems on which syncfs is as durable as an fsync of each file. On FUSE
@@ -33,11 +54,22 @@ func openFileSystemSyncer(path string) fileSystemSyncer {
 	if unix.Statfs(path, &fileSystem) != nil || !slices.Contains(syncableTypes, uint32(fileSystem.Type)) {
 		return fileSystemSyncer{}
 	}
+	var system unix.Utsname
+	if unix.Uname(&system) != nil || !reportsSyncErrors(unix.ByteSliceToString(system.Release[:])) {
+		return fileSystemSyncer{}
+	}
 	var syncer fileSystemSyncer
 	if syscall.Stat(path, &syncer.status) == nil {
 		syncer.directory, _ = os.Open(path) // without it, each file is synced by itself
 	}
 	return syncer
+}
+
+// reportsSyncErrors reports whether syncfs returns writeback errors in kernelRelease, as it does from 5.8.
+func reportsSyncErrors(kernelRelease string) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(kernelRelease, "%d.%d", &major, &minor)
+	return err == nil && (major > 5 || (major == 5 && minor >= 8))
 }
 
 // covers reports whether syncAll syncs the file that info describes.

@@ -13,14 +13,12 @@ import (
 const (
 	readOpenFlags      = os.O_RDONLY | syscall.O_NOFOLLOW | syscall.O_NONBLOCK
 	directoryOpenFlags = os.O_RDONLY | syscall.O_DIRECTORY
-	// O_NONBLOCK has no effect on a regular file, and saves package os four fcntl calls.
+	// O_NONBLOCK has no effect on a new regular file, and saves package os four fcntl calls.
 	createOpenFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | syscall.O_NONBLOCK
 )
 
 // copyOwner gives file the group and the owner of info, as far as the process is permitted to.
-func copyOwner(file *os.File, info fs.FileInfo) {
+func copyOwner(file *os.File, info fs.FileInfo) (hasSameGroup bool) {
 	status := info.Sys().(*syscall.Stat_t)
-	if file.Chown(int(status.Uid), int(status.Gid)) != nil {
-		_ = file.Chown(-1, int(status.Gid))
-	}
+	return file.Chown(int(status.Uid), int(status.Gid)) == nil || file.Chown(-1, int(status.Gid)) == nil
 }

@@ -11,4 +11,4 @@ const (
 	createOpenFlags    = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 )
 
-func copyOwner(*os.File, fs.FileInfo) {}
+func copyOwner(*os.File, fs.FileInfo) (hasSameGroup bool) { return true }

@@ -58,6 +58,8 @@ type Source struct {
 	mutex sync.Mutex
 	// skippedKeys holds the keys of the skipped files and directories, except the excluded ones.
 	skippedKeys map[string]bool
+	// emptyDirectories holds the keys of the subdirectories that have only hidden entries, or none.
+	emptyDirectories map[string]bool
 	// unstableFiles were being modified during the first pass.
 	unstableFiles []sourceFile
 }
@@ -82,17 +84,18 @@ func NewSource(directory string, target staging.Target, options ReadOptions) (*S
 	if options.MaxSize < 0 {
 		return nil, failure.Errorf(failure.ErrInvalid, "the maximum size %d is negative", options.MaxSize)
 	}
-	excludes, err := parseExcludeList(options.Exclude)
+	excludes, err := parseExcludeList(directory, options.Exclude)
 	if err != nil {
 		return nil, err
 	}
 	return &Source{
-		directory:   directory,
-		target:      target,
-		options:     options,
-		excludes:    excludes,
-		startTime:   time.Now(),
-		skippedKeys: map[string]bool{},
+		directory:        directory,
+		target:           target,
+		options:          options,
+		excludes:         excludes,
+		startTime:        time.Now(),
+		skippedKeys:      map[string]bool{},
+		emptyDirectories: map[string]bool{},
 	}, nil
 }
 
@@ -155,7 +158,7 @@ func (s *Source) readUnstableFile(ctx context.Context, file sourceFile) ([]tree.
 type readMethod func(*fileReader, context.Context) (value.Ref, error)
 
 func (s *Source) readFile(ctx context.Context, file sourceFile, read readMethod) (tree.Entry, error) {
-	handle, err := os.OpenFile(filepath.Join(s.directory, file.path), readOpenFlags, 0)
+	handle, err := openForReading(ctx, os.OpenFile, filepath.Join(s.directory, file.path))
 	if err != nil {
 		return tree.Entry{}, newAccessError(err)
 	}
@@ -185,6 +188,7 @@ func (s *Source) skipFile(file sourceFile, err error) bool {
 
 // IsMissing reports whether s is known to have no file for key, which starts with the prefix and was
 // not yielded by Read. That is unknown for anything that Read skipped, or would skip by its path.
+// It is also unknown below an empty subdirectory, which IsMissing then reports as skipped.
 func (s *Source) IsMissing(key string) bool {
 	filePath := strings.TrimPrefix(key, s.options.Prefix)
 	for end := 1; end <= len(filePath); end++ {
@@ -195,6 +199,10 @@ func (s *Source) IsMissing(key string) bool {
 		entryPath := filePath[:end]
 		if s.skippedKeys[s.options.Prefix+entryPath] || isReservedName(path.Base(entryPath)) ||
 			s.excludes.findMatch(entryPath, isDirectory) != "" {
+			return false
+		}
+		if directoryKey := s.options.Prefix + entryPath; isDirectory && s.emptyDirectories[directoryKey] {
+			s.skipFile(sourceFile{path: entryPath, key: directoryKey}, errEmptyDirectory)
 			return false
 		}
 	}

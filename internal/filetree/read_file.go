@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/cuvela/bkv/internal/value"
@@ -131,18 +132,41 @@ func (r *fileReader) checkUnchanged(before fs.FileInfo) error {
 	return nil
 }
 
-// getAge returns the time since the file was modified. The status change time bounds a modification
-// time that was copied from a device whose clock is ahead.
+// getAge returns the time since the file was last changed, which is negative if the file server's clock is
+// ahead. The modification time can only shorten it, because a copy program sets that to any value.
 func getAge(info fs.FileInfo) time.Duration {
-	return max(time.Since(info.ModTime()), time.Since(getChangeTime(info)))
+	age := time.Since(getChangeTime(info))
+	if modificationAge := time.Since(info.ModTime()); modificationAge >= 0 {
+		return min(age, modificationAge)
+	}
+	return age
 }
 
 // getRemainingStablePeriod returns how long the file must stay unchanged before it is read.
 func getRemainingStablePeriod(info fs.FileInfo) time.Duration {
 	period := min(minStablePeriod+time.Duration(info.Size()>>20)*stablePeriodPerMiB, maxStablePeriod)
-	age := getAge(info)
-	if age < -period {
-		return 0 // The file server's clock is ahead, so the age is unknown.
+	var remaining time.Duration
+	for _, changed := range []time.Time{getChangeTime(info), info.ModTime()} {
+		// A time that is far ahead of this machine's clock says nothing about the age.
+		if age := time.Since(changed); age >= -period {
+			remaining = max(remaining, period-age)
+		}
 	}
-	return max(period-age, 0)
+	return remaining
+}
+
+// openForReading opens name with open, and waits while another process holds a lease on the file, as
+// Samba and the NFS server do. A blocking open would also wait, but forever if name has become a pipe.
+func openForReading(ctx context.Context, open func(string, int, fs.FileMode) (*os.File, error),
+	name string) (*os.File, error) {
+	// The kernel revokes a lease after fs.lease-break-time, which is 45 s by default.
+	const retryInterval, timeout = 5 * time.Millisecond, time.Minute
+	deadline := time.Now().Add(timeout)
+	for {
+		file, err := open(name, readOpenFlags, 0)
+		if !errors.Is(err, syscall.EWOULDBLOCK) || ctx.Err() != nil || time.Now().After(deadline) {
+			return file, err
+		}
+		time.Sleep(retryInterval)
+	}
 }

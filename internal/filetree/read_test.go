@@ -121,12 +121,30 @@ func TestBusyFilesAreReadWholeOrSkipped(t *testing.T) {
 }
 
 func TestExcludePatterns(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const directory = "results"
+	absolute, err := filepath.Abs(directory)
+	mustSucceed(t, err, os.Mkdir(directory, 0o777), os.Symlink(directory, "link"))
 	for _, test := range []struct {
 		pattern, path           string
 		isDirectory, isExcluded bool
 	}{
 		{"*.tmp", "day/a.tmp", false, true},
 		{"*.tmp", "a.tmp.csv", false, false},
+		{"**/private", "private", true, true},
+		{"**/private", "a/b/private", true, true},
+		{"**/private", "unprivate", true, false},
+		{"day/**/a.raw", "day/a.raw", false, true},
+		{"[Pp]rivate", "day/private", true, true},
+		{"run[0-9].csv", "run7.csv", false, true},
+		{"run[a-z0-9_].csv", "run7.csv", false, true},
+		{"run[^0-9].csv", "run7.csv", false, false},
+		{"run[1].csv", "run[1].csv", false, true},
+		{"*.{tmp,bak}", "a.bak", false, true},
+		{absolute + "/private", "private", true, true},
+		{absolute + "/private", "day/private", true, false},
+		{"results/*/private/", "day/private", true, true},
+		{"./link//private", "private", true, true},
 		{"~$*", "day/~$book.xlsx", false, true},
 		{"lost+found", "disk/lost+found", true, true},
 		{"cache/", "day/cache", true, true},
@@ -137,7 +155,7 @@ func TestExcludePatterns(t *testing.T) {
 		{"day/*.raw", "old/day/a.raw", false, false},
 		{"Z\u00fcrich", "Zu\u0308rich", true, true},
 	} {
-		list, err := parseExcludeList([]string{test.pattern})
+		list, err := parseExcludeList(directory, []string{test.pattern})
 		if err != nil || (list.findMatch(test.path, test.isDirectory) != "") != test.isExcluded {
 			t.Errorf("%+v: wrong result, error %v", test, err)
 		}

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"unicode"
@@ -33,3 +34,9 @@ func isReservedName(name string) bool {
 }
 
 func isFormatCharacter(character rune) bool { return unicode.Is(unicode.Cf, character) }
+
+// IsHidden reports whether file managers hide relativePath. They leave such files in empty directories.
+func IsHidden(relativePath string) bool {
+	name := strings.ToLower(path.Base(relativePath))
+	return strings.Contains("/"+relativePath, "/.") || name == "thumbs.db" || name == "desktop.ini"
+}

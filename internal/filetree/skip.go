@@ -11,15 +11,16 @@ type SkipCause string
 
 // The causes, which package bkv documents.
 const (
-	SkipExcluded    SkipCause = "excluded"
-	SkipTooRecent   SkipCause = "too-recent"
-	SkipTooLarge    SkipCause = "too-large"
-	SkipNotRegular  SkipCause = "not-regular"
-	SkipReserved    SkipCause = "reserved"
-	SkipRemoved     SkipCause = "removed"
-	SkipChanging    SkipCause = "changing"
-	SkipUnreadable  SkipCause = "unreadable"
-	SkipInvalidName SkipCause = "invalid-name"
+	SkipExcluded       SkipCause = "excluded"
+	SkipTooRecent      SkipCause = "too-recent"
+	SkipTooLarge       SkipCause = "too-large"
+	SkipNotRegular     SkipCause = "not-regular"
+	SkipReserved       SkipCause = "reserved"
+	SkipEmptyDirectory SkipCause = "empty-directory"
+	SkipRemoved        SkipCause = "removed"
+	SkipChanging       SkipCause = "changing"
+	SkipUnreadable     SkipCause = "unreadable"
+	SkipInvalidName    SkipCause = "invalid-name"
 )
 
 // SkippedFile is a file or directory that is not imported.
@@ -43,6 +44,9 @@ var (
 	errNotRegular = &skipError{SkipNotRegular, "it is not a regular file"}
 	errReserved   = &skipError{SkipReserved, "its name is reserved for the metadata of a repository"}
 	errRemoved    = &skipError{SkipRemoved, "it was removed or renamed during the import"}
+
+	errEmptyDirectory = &skipError{SkipEmptyDirectory,
+		"it is empty, as an unmounted disk is, so its keys are kept; remove the directory to delete them"}
 )
 
 // newAccessError converts the error of opening or reading an entry to a skipError.

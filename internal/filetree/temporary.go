@@ -20,6 +20,9 @@ import (
 // minSeparateSyncSize is the size from which a file is always synced by itself.
 const minSeparateSyncSize = 1 << 20
 
+// ownerOnlyMode is the mode of a file that no other user can open.
+const ownerOnlyMode = 0o600
+
 // temporaryFile is a complete file in the directory of its final name.
 type temporaryFile struct {
 	name string
@@ -41,18 +44,20 @@ func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo,
 	temporary := temporaryFile{name: d.lockName + "." + strconv.FormatInt(number, 10)}
 	mode := fs.FileMode(0o666)
 	if replaced != nil {
-		mode = replaced.Mode().Perm()
+		mode = ownerOnlyMode // nobody else may open it before it has its permissions
 	}
 	file, err := parent.OpenFile(temporary.name, createOpenFlags, mode)
 	if err != nil {
 		return temporary, err
 	}
 	d.pendingCount.Add(1)
+	var writeErr error
 	if replaced != nil {
-		copyOwner(file, replaced)
-		_ = file.Chmod(mode) // undoes the umask, on a file system that has permissions
+		writeErr = copyPermissions(file, parent, replaced)
 	}
-	writeErr := writeContent(file)
+	if writeErr == nil {
+		writeErr = writeContent(file)
+	}
 	info, statErr := file.Stat()
 	if err := cmp.Or(writeErr, statErr); err != nil {
 		file.Close()
@@ -65,6 +70,20 @@ func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo,
 	}
 	temporary.handle = file
 	return temporary, nil
+}
+
+// copyPermissions gives file the owner, mode and access control list of replaced, which is in parent.
+func copyPermissions(file *os.File, parent *os.Root, replaced fs.FileInfo) error {
+	mode := replaced.Mode().Perm()
+	if !copyOwner(file, replaced) {
+		// The members of the new file's group had only the access of other users.
+		mode &= 0o707 | (mode&0o007)<<3
+	}
+	if err := copyAccessControlList(file, filepath.Join(parent.Name(), replaced.Name())); err != nil {
+		return err
+	}
+	_ = file.Chmod(mode) // fails on a file system without permissions
+	return nil
 }
 
 func (d *Destination) renameTemporary(parent *os.Root, temporary temporaryFile, name string) error {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/tree"
@@ -25,6 +26,11 @@ func (s *Source) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 		err := w.walkDirectory(ctx, "", s.options.Prefix)
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(sourceFile{}, err)
+		}
+		if err == nil {
+			for _, pattern := range s.excludes.listUnmatchedPaths() {
+				s.options.ReportWarning(fmt.Sprintf("the exclude pattern %q matches nothing under %q", pattern, s.directory))
+			}
 		}
 	}
 }
@@ -47,6 +53,7 @@ func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string)
 	}
 	// The key of a name outside ASCII depends on the other names, so it waits for the whole listing.
 	var unicodeEntries []fs.DirEntry
+	hasVisibleEntry := false
 	for entry, err := range listDirectory(filepath.Join(w.source.directory, pathPrefix)) {
 		if err != nil && pathPrefix == "" {
 			return failure.Errorf(failure.ErrInvalid, "%w", err)
@@ -54,11 +61,17 @@ func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string)
 		if err != nil {
 			return newAccessError(err)
 		}
+		hasVisibleEntry = hasVisibleEntry || !IsHidden(entry.Name())
 		if !isASCII(entry.Name()) {
 			unicodeEntries = append(unicodeEntries, entry)
 		} else if err := visitEntry(entry, entry.Name()); err != nil {
 			return err
 		}
+	}
+	if !hasVisibleEntry && pathPrefix != "" {
+		w.source.mutex.Lock()
+		w.source.emptyDirectories[strings.TrimSuffix(keyPrefix, "/")] = true
+		w.source.mutex.Unlock()
 	}
 	keyNames, err := w.source.chooseKeyNames(ctx, keyPrefix, unicodeEntries)
 	if err != nil {

@@ -297,7 +297,7 @@ func statReplacedFile(parent *os.Root, name string) (fs.FileInfo, error) {
 
 // hashFile returns the Ref that the content of a file has as a value, or zero if it cannot be read.
 func hashFile(ctx context.Context, parent *os.Root, name string) value.Ref {
-	file, err := parent.OpenFile(name, readOpenFlags, 0)
+	file, err := openForReading(ctx, parent.OpenFile, name)
 	if err != nil {
 		return value.Ref{}
 	}

@@ -95,7 +95,7 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	if len(data) > MaxFileSize {
 		return failure.Errorf(failure.ErrInvalid, "side file %q has %d bytes; the limit is %d", name, len(data), MaxFileSize)
 	}
-	unlock, err := s.lockInternal(context.Background(), fileLock)
+	unlock, err := s.lockSideFiles()
 	if err != nil {
 		return err
 	}
@@ -110,6 +110,15 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	file := append(make([]byte, fileHeaderSize, fileHeaderSize+len(data)), data...)
 	copy(file[first.getSlotOffset():], first.encodeSlot(data))
 	return vfs.ReplaceFile(s.fsys, path, file, durable)
+}
+
+// lockSideFiles fails with ErrReplaced, so that the state of one repository is not written to another.
+func (s *Store) lockSideFiles() (unlock func(), err error) {
+	s.detectReplacement(s.directory, s.directoryInfo)
+	if err := s.getReplacementError(); err != nil {
+		return nil, err
+	}
+	return s.lockInternal(context.Background(), fileLock)
 }
 
 // maxUnusedFileSize is what a side file may hold beyond four copies of its contents. Every read and
@@ -148,7 +157,7 @@ func (s *Store) overwriteFile(path string, data []byte) error {
 
 // RemoveFile durably deletes the named side file, if it exists.
 func (s *Store) RemoveFile(name string) error {
-	unlock, err := s.lockInternal(context.Background(), fileLock)
+	unlock, err := s.lockSideFiles()
 	if err != nil {
 		return err
 	}

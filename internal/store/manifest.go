@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -83,7 +84,7 @@ func (s *Store) statManifest() (vfs.Info, error) {
 // from a cache, so a writer uses revalidateManifest instead.
 func (s *Store) refreshManifest() (*manifest, error) {
 	info, err := s.statManifest()
-	if err != nil {
+	if err := cmp.Or(s.getReplacementError(), err); err != nil {
 		return nil, err
 	}
 	if current := s.getManifest(); current != nil && current.describesFile(info) {
@@ -107,7 +108,7 @@ func (s *Store) replayNewEdits() *manifest {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
 	current := s.getManifest()
-	if current == nil || !current.isMirrored {
+	if current == nil || !current.isMirrored || s.isReplaced.Load() {
 		return nil
 	}
 	tail, info := s.readTail(s.getPath(manifestName), current)
@@ -155,6 +156,10 @@ func (s *Store) reloadManifest() (*manifest, error) {
 	}
 	next, err := s.loadManifest(current)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.checkNotReplaced(); err != nil {
+		next.close(current)
 		return nil, err
 	}
 	if next.info.IsSameFile(current.info) && next.seed == current.seed && next.end < current.end {

@@ -239,8 +239,9 @@ func (s *Store) syncPacks() (lengths []packLength, err error) {
 			return nil, err
 		}
 		owned.syncedLength = lengths[index].length
+		s.detectPackReplacement(owned.number, owned.file)
 	}
-	return lengths, nil
+	return lengths, s.getReplacementError()
 }
 
 // releaseFullPacks releases the packs that take no more appends and are committed to their end.

@@ -47,6 +47,8 @@ type Store struct {
 	fsys      vfs.FS
 	directory string
 	limits    limits
+	// directoryInfo identifies the directory that was opened.
+	directoryInfo vfs.Info
 
 	// commitSemaphore serializes the commits of this Store. It is a channel because its holder
 	// waits for the manifest's file lock.
@@ -59,6 +61,7 @@ type Store struct {
 	manifest      *manifest // nil after Close
 
 	isClosed    atomic.Bool
+	isReplaced  atomic.Bool
 	pending     pendingIndex
 	writer      packWriter
 	packReaders sync.Map // pack number (uint32) to vfs.File
@@ -134,6 +137,9 @@ func Open(fsys vfs.FS, directory string) (*Store, error) {
 	var err error
 	if s.manifest, err = s.loadManifest(nil); err != nil {
 		return nil, err
+	}
+	if s.directoryInfo, err = fsys.Stat(directory); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }

@@ -9,10 +9,11 @@ import (
 )
 
 // openFile avoids access time updates, each of which is a file system journal transaction.
-// O_NONBLOCK has no effect on regular files, and saves package os four fcntl calls.
+// O_NONBLOCK saves package os four fcntl calls.
 func openFile(path string, flag int) (*os.File, error) {
 	file, err := os.OpenFile(path, flag|unix.O_NOATIME|unix.O_NONBLOCK, filePermissions)
-	if errors.Is(err, unix.EPERM) { // O_NOATIME requires ownership of the file.
+	// O_NOATIME requires ownership of the file, and O_NONBLOCK fails while another process has a lease on it.
+	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EWOULDBLOCK) {
 		return os.OpenFile(path, flag, filePermissions)
 	}
 	return file, err

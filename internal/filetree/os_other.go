@@ -2,7 +2,10 @@
 
 package filetree
 
-import "io/fs"
+import (
+	"io/fs"
+	"os"
+)
 
 // fileSystemSyncer covers no file, because only Linux has syncfs. Each file is synced by itself.
 type fileSystemSyncer struct{}
@@ -12,3 +15,6 @@ func openFileSystemSyncer(string) fileSystemSyncer { return fileSystemSyncer{} }
 func (*fileSystemSyncer) covers(fs.FileInfo) bool { return false }
 func (*fileSystemSyncer) syncAll() error          { return nil }
 func (*fileSystemSyncer) close()                  {}
+
+// copyAccessControlList does nothing, because only Linux stores POSIX ACLs as extended attributes.
+func copyAccessControlList(*os.File, string) error { return nil }

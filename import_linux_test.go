@@ -1,0 +1,74 @@
+package bkv
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// holdLease takes a lease on path, and releases it when another open requests that, as a file server does.
+func holdLease(t *testing.T, path string, leaseType int) {
+	file := mustReturn(os.Open(path))
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, leaseType); err != nil {
+		file.Close()
+		t.Skip("the file system grants no lease:", err)
+	}
+	var holder sync.WaitGroup
+	t.Cleanup(holder.Wait)
+	holder.Go(func() {
+		defer file.Close()
+		for t.Context().Err() == nil && mustReturn(unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)) == leaseType {
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+func TestImportWaitsForLease(t *testing.T) {
+	files := map[string]string{"run.csv": "1,2\n"}
+	repository, directory := mustInit(t), createDirectory(t, files)
+	holdLease(t, filepath.Join(directory, "run.csv"), unix.F_WRLCK)
+	mustReturn(repository.ImportDirectory(t.Context(), directory, ImportOptions{}))
+	expectStaged(t, repository, files)
+}
+
+func TestStoreWaitsForLease(t *testing.T) {
+	repository := initWithValues(t, map[string]string{"first": "1"})
+	holdLease(t, filepath.Join(getStoreDirectory(repository.Directory()), "manifest"), unix.F_RDLCK)
+	mustSucceed(repository.PutBytes(t.Context(), "second", []byte("2")))
+	expectStaged(t, repository, map[string]string{"first": "1", "second": "2"})
+}
+
+func TestExportKeepsAccessControlList(t *testing.T) {
+	const accessAttribute, defaultAttribute = "system.posix_acl_access", "system.posix_acl_default"
+	// user::rw-, user:12345:rw-, group::---, mask::rw-, other::---
+	list := mustReturn(hex.DecodeString("02000000" + "01000600ffffffff" + "0200060039300000" +
+		"04000000ffffffff" + "10000600ffffffff" + "20000000ffffffff"))
+	directory := createDirectory(t, map[string]string{"day/shared": "1", "day/plain": "1"})
+	if err := unix.Setxattr(filepath.Join(directory, "day/shared"), accessAttribute, list, 0); err != nil {
+		t.Skip("the file system has no POSIX ACLs:", err)
+	}
+	mustSucceed(unix.Setxattr(filepath.Join(directory, "day"), defaultAttribute, list, 0))
+	snapshot := openSnapshotWithValues(t, map[string]string{"day/shared": "2", "day/plain": "2"})
+	mustReturn(snapshot.ExportDirectory(t.Context(), directory, ExportOptions{}))
+	for name, expected := range map[string][]byte{"day/shared": list, "day/plain": nil} {
+		actual := make([]byte, 2*len(list))
+		size, _ := unix.Getxattr(filepath.Join(directory, name), accessAttribute, actual)
+		if actual = actual[:max(size, 0)]; !bytes.Equal(actual, expected) {
+			t.Errorf("%s has the ACL %x, expected %x", name, actual, expected)
+		}
+	}
+}
+
+func TestMinAgeSkipsBackdatedCopy(t *testing.T) {
+	directory := createDirectory(t, map[string]string{"run.bin": "first half"})
+	result := mustReturn(mustInit(t).ImportDirectory(t.Context(), directory, ImportOptions{MinAge: time.Hour}))
+	if result.KeyCount != 0 || len(result.Skipped) != 1 || result.Skipped[0].Cause != SkipTooRecent {
+		t.Errorf("result = %+v, expected one file that is too recent", result)
+	}
+}

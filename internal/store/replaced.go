@@ -1,0 +1,43 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// ErrReplaced marks a Store whose files were replaced after Open, as by the restore of a backup. A Store
+// finds the manifest by its path but keeps packs and runs open, so it would mix the two repositories.
+// The error is permanent.
+var ErrReplaced = errors.New("the repository was replaced while this process had it open")
+
+// checkNotReplaced returns ErrReplaced if the directory, or a pack that is open for reading, is no longer
+// the one at its path.
+func (s *Store) checkNotReplaced() error {
+	s.detectReplacement(s.directory, s.directoryInfo)
+	for number, file := range s.packReaders.Range {
+		s.detectPackReplacement(number.(uint32), file.(vfs.File))
+	}
+	return s.getReplacementError()
+}
+
+func (s *Store) detectPackReplacement(number uint32, file vfs.File) {
+	if opened, err := file.Stat(); err == nil {
+		s.detectReplacement(s.getNumberedPath(packDirectory, number), opened)
+	}
+}
+
+// detectReplacement ignores a missing path, which is damage and is reported by the access that needs it.
+func (s *Store) detectReplacement(path string, opened vfs.Info) {
+	if current, err := s.fsys.Stat(path); err == nil && !current.IsSameFile(opened) {
+		s.isReplaced.Store(true)
+	}
+}
+
+func (s *Store) getReplacementError() error {
+	if s.isReplaced.Load() {
+		return fmt.Errorf("%s: %w; start the command again", s.directory, ErrReplaced)
+	}
+	return nil
+}
