@@ -41,6 +41,13 @@ type combiner struct {
 	batch    []object.Hash
 	// skipped are the offers that are left to their authors.
 	skipped map[object.Hash]bool
+	// cloneHeads are the heads in each Memory before Combine. The clone lacks the closures of later ones.
+	cloneHeads map[*member]knownHeads
+}
+
+type knownHeads struct {
+	refs         map[string]remote.KnownRef
+	unreferenced []remote.KnownRef
 }
 
 // Combine follows WaitForMerge. It pushes merges of commit, the servers' heads and the other offers,
@@ -50,24 +57,38 @@ type combiner struct {
 func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, error) {
 	c := &combiner{
 		Session: &Session{members: q.session.members}, queue: q, commit: commit,
-		overlay: newOverlay(q.session.local.Store), skipped: map[object.Hash]bool{},
+		overlay: newOverlay(q.session.local.Store), skipped: map[object.Hash]bool{}, cloneHeads: map[*member]knownHeads{},
 	}
 	c.downloader = c.NewDownloader(c.overlay)
 	c.downloader.isQuiet = true
 	c.local = remote.Local{
 		Store: c.overlay, Graph: q.session.local.Graph.Fork(c.downloader), Reader: c.downloader, IsLazy: true,
-		SaveMemory: func(*remote.Server) error { return nil },
+		SaveMemory: c.saveCloneMemory,
 	}
 	defer q.session.saveMemories()
 	for _, m := range c.members {
-		refs, unreferenced := maps.Clone(m.Memory.Refs), slices.Clone(m.Memory.Unreferenced)
-		defer func() { m.Memory.Refs, m.Memory.Unreferenced = refs, unreferenced }()
+		c.cloneHeads[m] = knownHeads{maps.Clone(m.Memory.Refs), slices.Clone(m.Memory.Unreferenced)}
+		defer func() { *m.Memory = c.getCloneMemory(m) }()
 	}
 	err := c.pushUntilMerged(ctx)
 	if err == nil || errors.Is(err, failure.ErrUnreachable) {
 		return err == nil, err
 	}
 	return false, context.Cause(ctx)
+}
+
+// getCloneMemory returns the Memory of m without the heads that only the overlay has.
+func (c *combiner) getCloneMemory(m *member) remote.Memory {
+	memory := *m.Memory
+	memory.Refs, memory.Unreferenced = c.cloneHeads[m].refs, c.cloneHeads[m].unreferenced
+	return memory
+}
+
+// saveCloneMemory is remote.Local.SaveMemory.
+func (c *combiner) saveCloneMemory(server *remote.Server) error {
+	m := c.members[slices.IndexFunc(c.members, func(m *member) bool { return m.Server == server })]
+	memory := c.getCloneMemory(m)
+	return c.queue.session.writeMemory(m, &memory)
 }
 
 func (c *combiner) pushUntilMerged(ctx context.Context) error {
@@ -86,9 +107,6 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		usable := c.listUsable()
 		if len(usable) == 0 {
 			return c.getFailure(ctx)
-		}
-		if !c.isEveryServerUsable() {
-			return errNotCombined // the merge would have one copy, so the caller's clone must hold it
 		}
 		var refs []lengthlog.Ref
 		for _, m := range usable {
@@ -118,15 +136,15 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		if err == nil {
 			err = c.local.Graph.Add(ctx, merged)
 		}
-		if err == nil && c.needsLocalCopy() {
-			err = c.overlay.base.Flush()
+		if err == nil {
+			err = c.storeHistory(ctx, merged)
 		}
 		if err != nil {
 			return err
 		}
 		c.rememberHolders(usable)
 		result, err := c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
-		if err == nil {
+		if err == nil || (result.Status == Partial && !result.WasRefused) {
 			return nil
 		}
 		pushedRefs, mayWait, lossCount = refs, result.Status == Refused, lossCount+1
@@ -245,18 +263,39 @@ func (c *combiner) mergeCommits(ctx context.Context, commits []object.Hash) (mer
 	return merge.Merge(ctx, objects, c.local.Graph, commits[0], others, merge.Options{AllowUnrelated: true, IsLazy: true})
 }
 
-// needsLocalCopy reports whether the leader's clone stores the objects of its merges. Later merges build on
-// a merge without fetching it, so a repair of a single server may find no other copy. A lazy clone stores
-// none, since it assumes that it has the history of each commit in its store.
-func (c *combiner) needsLocalCopy() bool { return len(c.members) == 1 && !c.queue.session.local.IsLazy }
-
-// Write implements object.Writer for the objects that a merge creates.
+// Write implements object.Writer for the objects that a merge creates. The leader's clone stores them, as the
+// author of any other commit does: later merges build on this one without fetching it, so a repair may find
+// no other copy. storeHistory stores the commit.
 func (c *combiner) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	hash, err := c.overlay.Write(kind, body)
-	if err == nil && c.needsLocalCopy() {
+	if err == nil && kind != object.KindCommit {
 		err = c.overlay.base.WriteRecord(hash, pack.AppendRecord(nil, kind, body))
 	}
 	return hash, err
+}
+
+// storeHistory makes merged durable in the leader's clone. Its ancestors come first, because a lazy clone
+// expects the history of each commit in its store.
+func (c *combiner) storeHistory(ctx context.Context, merged object.Hash) error {
+	clone := c.queue.session.local
+	commits, err := clone.Graph.Fork(c.downloader).ListUnindexed(ctx, []object.Hash{merged})
+	if err == nil {
+		commits, err = ListAbsent(clone.Store, commits)
+	}
+	if err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		record, err := c.overlay.AppendRecord(nil, commit)
+		if err == nil {
+			err = clone.Store.WriteRecord(commit, record)
+		}
+		if err != nil {
+			return err
+		}
+		c.queue.isStoredByLeader[commit] = true
+	}
+	return clone.Store.Flush()
 }
 
 // rememberHolders notes what each of servers holds, so that the push sends only the merge.

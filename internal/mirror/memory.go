@@ -68,11 +68,13 @@ func writeMemoryDurably(files Files, fileName string, memory *remote.Memory) err
 	return files.WriteFile(fileName, encoded, true)
 }
 
-func (s *Session) saveMemory(m *member) error {
+func (s *Session) saveMemory(m *member) error { return s.writeMemory(m, m.Memory) }
+
+func (s *Session) writeMemory(m *member, memory *remote.Memory) error {
 	if s.config.Files == nil {
 		return nil
 	}
-	encoded, err := json.Marshal(m.Memory)
+	encoded, err := json.Marshal(memory)
 	if err != nil || bytes.Equal(encoded, m.savedMemory) {
 		return err
 	}

@@ -36,6 +36,8 @@ type OfferQueue struct {
 	session *Session
 	name    string
 	watches map[*member]*offerWatch
+	// isStoredByLeader has the commits that Combine, and not a fetch, has added to the clone.
+	isStoredByLeader map[object.Hash]bool
 }
 
 // offerWatch is the state of the branch on one server. It keeps offers that a checkpoint has since hidden.
@@ -54,7 +56,7 @@ type offerWatch struct {
 
 // NewOfferQueue returns the queue of the ref name. It performs no I/O.
 func (s *Session) NewOfferQueue(name string) *OfferQueue {
-	q := &OfferQueue{session: s, name: name, watches: map[*member]*offerWatch{}}
+	q := &OfferQueue{session: s, name: name, watches: map[*member]*offerWatch{}, isStoredByLeader: map[object.Hash]bool{}}
 	for _, m := range s.members {
 		q.watches[m] = &offerWatch{offers: map[object.Hash]remote.Offer{}, durable: map[object.Hash]remote.Offer{}}
 	}
@@ -103,8 +105,14 @@ func (q *OfferQueue) isOffered(servers []*member, head object.Hash) bool {
 // listPending returns those of heads that all of servers offer, and that the local repository lacks.
 func (q *OfferQueue) listPending(servers []*member, heads []object.Hash) []object.Hash {
 	return slices.DeleteFunc(slices.Clone(heads), func(head object.Hash) bool {
-		return !q.isOffered(servers, head) || q.session.local.HasHistory(head)
+		return !q.isOffered(servers, head) || q.isFetched(head)
 	})
+}
+
+// isFetched reports whether the clone has committed or fetched head.
+func (q *OfferQueue) isFetched(head object.Hash) bool {
+	local := q.session.local
+	return local.Graph.Contains(head) || (!q.isStoredByLeader[head] && local.HasHistory(head))
 }
 
 // HasPendingOffers follows a Fetch of the branch, and reports whether other syncs are waiting.

@@ -51,7 +51,6 @@ type pairPush struct {
 	*Session
 	attempts map[*member]*attempt
 	heads    []remote.Head
-	mode     remote.PushMode
 	// withheldTag, if not empty, is a tag because of which the second server was not committed to.
 	withheldTag string
 }
@@ -76,7 +75,7 @@ func (s *Session) Push(ctx context.Context, request PushRequest) (PushResult, er
 
 // pushToUsable is Push without the servers that have failed.
 func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushResult, error) {
-	p := &pairPush{Session: s, attempts: map[*member]*attempt{}, heads: request.Heads, mode: request.Mode}
+	p := &pairPush{Session: s, attempts: map[*member]*attempt{}, heads: request.Heads}
 	for _, m := range s.members {
 		// A repeated push that only the other server still needs waits longer for it.
 		if !slices.ContainsFunc(request.Heads, func(head remote.Head) bool { return !m.Memory.HasDurableHead(head) }) &&
@@ -138,9 +137,6 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 	p.flagCatchUps(ctx)
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
 	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
-	if p.mode == remote.CombinedPush && !p.storeSecondCopy(ctx, order) {
-		return
-	}
 	for _, m := range order {
 		if m.getError() != nil || p.withholdTag(m) {
 			continue
@@ -151,23 +147,13 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 			current.status, err = current.Commit(ctx, current.peer)
 			return err
 		})
-		// A server that has failed may lack a leader's merge, which would then have one copy.
-		if current.status == remote.Refused || (p.mode == remote.CombinedPush && m.getError() != nil) {
+		if current.status == remote.Refused {
 			return
 		}
 		if peer := p.getPeer(m); peer != nil && current.hasHeads() {
 			p.attempts[peer].peer = m.Memory.Durable
 		}
 	}
-}
-
-// storeSecondCopy reports whether a leader's merge may become a head on the first of order. No clone has
-// that merge, so the other server must have its objects first, or one disk's loss would destroy a head.
-func (p *pairPush) storeSecondCopy(ctx context.Context, order []*member) bool {
-	if len(order) == 2 && p.isEveryServerUsable() {
-		p.runOn(ctx, order[1:], func(ctx context.Context, m *member) error { return p.attempts[m].CommitUpload(ctx, p.attempts[m].peer) })
-	}
-	return p.isEveryServerUsable()
 }
 
 // isEveryServerUsable reports whether the session has every server of the remote, and none has failed.

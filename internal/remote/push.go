@@ -30,7 +30,7 @@ const (
 type Push struct {
 	// UploadDelay, if set before Check, postpones an upload that starts early.
 	UploadDelay time.Duration
-	// Flags are stored in the entries of later calls of Commit, CommitUpload and Withdraw.
+	// Flags are stored in the entries of later calls of Commit and Withdraw.
 	Flags PushFlags
 	// RefusedNames are the refs that made the status Refused.
 	RefusedNames []string
@@ -241,27 +241,6 @@ func (p *Push) Commit(ctx context.Context, peer lengthlog.Position) (Status, err
 		}
 	}
 	return p.status, nil
-}
-
-// CommitUpload waits for the upload and commits its slices, so that the server durably has the heads'
-// objects before any ref moves. The status must be Pending, and stays so.
-func (p *Push) CommitUpload(ctx context.Context, peer lengthlog.Position) error {
-	for backoff := p.server.Client.StartBackoff(); ; {
-		err := p.Proceed(ctx)
-		if err == nil {
-			err = p.current.wait(ctx)
-		}
-		if err == nil && len(p.current.uncommitted) > 0 {
-			_, err = p.commitSlices(ctx, lengthlog.Entry{Peer: peer})
-		}
-		if !errors.Is(err, errPackSealed) && !errors.Is(err, errSharedPack) {
-			return err
-		}
-		p.discardTransfer()
-		if err := backoff.Wait(ctx, errUnconfirmedPlan); err != nil {
-			return err
-		}
-	}
 }
 
 // commitTransfer waits for the current transfer, and commits its slices with the updates.

@@ -7,26 +7,39 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// No clone has fetched the leader's merge when the only server loses the data of every pack.
-func TestLeadersMergeIsRestoredOnASingleServer(t *testing.T) {
-	runDirected(t, 1, func(w *world, winner *client) {
-		s, leader := w.servers[0], w.addClone(false)
-		p := w.startCommand(leader, "commit, sync", w.commitKeys(1), syncBranch)
-		w.loseRace(p, winner, w.commitKeys(1))
-		w.requireStatus(p, bkv.PushSaved)
-		merged, damaged := s.getDurableHead(sharedRef), s.disk.copyFiles()
-		for _, name := range damaged.listNonemptyFiles("packs/") {
-			if strings.HasSuffix(name, ".data") {
-				clear(damaged[name].data)
-			}
-		}
-		s.replaceDisk(damaged, 0)
-		w.loseClientPower(leader)
+// No clone has fetched the leader's merge when every server loses the data of every pack.
+func TestLeadersMergeIsRestoredAfterALossOnEveryServer(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		for _, isLazy := range []bool{false, true} {
+			runDirected(t, serverCount, func(w *world, winner *client) {
+				leader := w.addClone(isLazy)
+				p := w.startCommand(leader, "commit, sync", w.commitKeys(1), syncBranch)
+				w.loseRace(p, winner, w.commitKeys(1))
+				w.requireStatus(p, bkv.PushSaved)
+				merged := w.servers[0].getDurableHead(sharedRef)
+				for _, s := range w.servers {
+					s.zeroDataFiles()
+				}
+				w.loseClientPower(leader)
 
-		w.requireCorruption(w.startCommand(winner, "repair", repairRemote(false)))
-		w.runCommand(leader, "repair, verify", repairRemote(false), verifyRemote)
-		head := s.getDurableHead(sharedRef)
-		w.require(head == merged, "%s is at %s, expected the merge %s", sharedRef, head, merged)
-		w.runCommand(leader, "pull, verify", pullBranches(""), verifyClone)
-	})
+				w.requireCorruption(w.startCommand(winner, "repair", repairRemote(false)))
+				w.runCommand(leader, "repair, verify", repairRemote(false), verifyRemote)
+				for _, s := range w.servers {
+					head := s.getDurableHead(sharedRef)
+					w.require(head == merged, "%s is at %s, expected the merge %s", sharedRef, head, merged)
+				}
+				w.runCommand(leader, "pull, verify", pullBranches(""), verifyClone)
+			})
+		}
+	}
+}
+
+func (s *server) zeroDataFiles() {
+	damaged := s.disk.copyFiles()
+	for _, name := range damaged.listNonemptyFiles("packs/") {
+		if strings.HasSuffix(name, ".data") {
+			clear(damaged[name].data)
+		}
+	}
+	s.replaceDisk(damaged, 0)
 }

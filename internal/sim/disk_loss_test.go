@@ -166,7 +166,7 @@ func TestNoClientLinksToASliceThatRepairCouldNotReplace(t *testing.T) {
 	})
 }
 
-// A leader's merge is in no clone. A lazy clone that has pulled it needs its nodes from the other server.
+// No local branch has a leader's merge. A lazy clone that has pulled it must not depend on the one server that had it.
 func TestLeadersMergeSurvivesTheLossOfOneDisk(t *testing.T) {
 	for _, isPartitioned := range []bool{false, true} {
 		forEachRequest(t, 2, isCommitAppend, func(w *world, lab *client, hold func(*process) *request) {
@@ -191,7 +191,7 @@ func TestLeadersMergeSurvivesTheLossOfOneDisk(t *testing.T) {
 	}
 }
 
-func TestLeadersMergeIsNoHeadOnTheSecondServerAlone(t *testing.T) {
+func TestHeadOnTheSecondServerAloneHasACopyInTheLeadersClone(t *testing.T) {
 	forEachRequest(t, 2, isCommitAppend, func(w *world, lab *client, hold func(*process) *request) {
 		winner := w.addClone(false)
 		p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
@@ -200,20 +200,13 @@ func TestLeadersMergeIsNoHeadOnTheSecondServerAlone(t *testing.T) {
 		if held == nil {
 			return
 		}
-		w.refuseConnections(lab, w.servers[0])
+		reconnect := w.refuseConnections(lab, w.servers[0])
 		w.deliverRequest(held, delivery{isRefused: true})
 		base := w.servers[1].getDurableHead(sharedRef)
 		w.runUntil("the head of server1 to move", func() bool { return w.servers[1].getDurableHead(sharedRef) != base })
 		w.killProcess(p)
-		if head := w.servers[1].getDurableHead(sharedRef); head != w.servers[0].getDurableHead(sharedRef) {
-			w.runCommand(lab, "branch", func(_ *process, r *bkv.Repository) error {
-				current, err := r.GetCurrentBranch()
-				if err == nil && current.Commit != head {
-					return errors.New("the head of server1 is neither on server0 nor in the leader's clone")
-				}
-				return err
-			})
-		}
+		reconnect()
+		w.requireMergeRestored(w.servers[1], lab)
 	})
 }
 

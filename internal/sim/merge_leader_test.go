@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+// holdMergeEntry makes a sync of leader lose a race against winner, and holds the first entry of its merge.
+func (w *world) holdMergeEntry(leader, winner *client) *request {
+	p := w.startSyncs([]*client{leader})[0]
+	w.loseRace(p, winner, w.commitKeys(1))
+	return w.holdRequest(p, func(r *request) bool {
+		if !isCommitAppend(r) {
+			return false
+		}
+		record := newLogState().extendTo(r.data)[0]
+		return len(record.Updates) > 0 && !record.Mergeable
+	})
+}
+
+// requireMergeRestored zeroes the slice of the head of s, which a repair in the clone of leader must restore.
+func (w *world) requireMergeRestored(s *server, leader *client) {
+	w.runUntilIdle()
+	merged := s.getDurableRefs()[sharedRef]
+	s.replaceDisk(s.disk, 0)
+	clear(s.disk.getData(getDataPath(merged.Slice.Pack))[merged.Slice.DataOffset:])
+	w.loseClientPower(leader)
+
+	w.runCommand(leader, "repair, verify", repairRemote(false), verifyRemote)
+	head := s.getDurableHead(sharedRef)
+	w.require(head == merged.Head, "%s is at %s, expected the merge %s", sharedRef, head, merged.Head)
+	w.runCommand(leader, "pull, verify", pullBranches(""), verifyClone)
+}
+
+func TestKilledLeaderDoesNotReuseItsPack(t *testing.T) {
+	runDirected(t, 1, func(w *world, winner *client) {
+		leader := w.addClone(false)
+		w.killProcess(w.holdMergeEntry(leader, winner).process)
+		w.runUntilIdle()
+		before := w.servers[0].disk.copyFiles()
+		w.intercept = func(r *request) bool {
+			isReuse := matchRequest(operationAppend, "packs/")(r) && before[r.path] != nil
+			w.require(!isReuse, "%s is to a pack of the killed leader", r)
+			return false
+		}
+		w.requireStatus(w.startSyncs([]*client{leader})[0], bkv.PushSaved)
+		w.intercept = nil
+	})
+}
+
+// The leader is killed before its entry on the second server, if there is one.
+func TestLeaderRestoresAMergeThatOnlyOneServerHad(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		for _, isLazy := range []bool{false, true} {
+			runDirected(t, serverCount, func(w *world, winner *client) {
+				leader := w.addClone(isLazy)
+				entry := w.holdMergeEntry(leader, winner)
+				w.killProcess(entry.process)
+				w.deliverRequest(entry, delivery{})
+				w.requireMergeRestored(entry.server, leader)
+			})
+		}
+	}
+}
+
+func TestSyncsAreCombinedWhileOneServerIsDown(t *testing.T) {
+	const syncCount, maxMoveCount = 16, 5
+	for downIndex := range 2 {
+		runDirected(t, 2, func(w *world, _ *client) {
+			clients := w.addClones(syncCount)
+			for _, c := range clients {
+				defer w.refuseConnections(c, w.servers[downIndex])()
+			}
+			heads, start := map[bkv.Hash]bool{}, w.getElapsed()
+			w.intercept = func(*request) bool {
+				heads[w.servers[1-downIndex].getDurableHead(sharedRef)] = true
+				return false
+			}
+			for _, p := range w.startSyncs(clients) {
+				w.requireStatus(p, bkv.PushPartial)
+				w.require(errors.Is(p.err, bkv.ErrPartial), "%s ended with %v, expected ErrPartial", p.name, p.err)
+			}
+			w.intercept = nil
+			w.require(len(heads)-1 <= maxMoveCount, "the branch moved %d times, expected at most %d", len(heads)-1, maxMoveCount)
+			w.require(w.getElapsed()-start < 4*time.Second, "the syncs took %s, expected less than 4s", w.getElapsed()-start)
+		})
+	}
+}
