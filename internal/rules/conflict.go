@@ -8,7 +8,7 @@ import (
 )
 
 // Location identifies an element of a value: a cell, row, column, JSON field or range of lines. The zero
-// Location is the whole value. A renamed row or column is located by its name in the base.
+// Location is the whole value.
 type Location struct {
 	// Row holds the key cells of a row, or its number if rows are matched by position.
 	Row []string `json:"row,omitempty"`
@@ -95,8 +95,8 @@ type Conflict struct {
 	// that cannot be merged with the rest, without values.
 	Heads []HeadValue
 
-	// isDeletion is set if a side deleted the row or column, and isRenameDeletion if that may have been a rename.
-	isDeletion, isRenameDeletion bool
+	// isDeletion is set if a side deleted the row or column.
+	isDeletion bool
 	// foundAt is the head whose merge revealed the conflict.
 	foundAt int
 }
@@ -141,8 +141,6 @@ type decision struct {
 	isExact bool
 	// isRestored is set if a deleted row or column gets the base's cells, without the heads' edits.
 	isRestored bool
-	// isRenameDeletion is set if a rename of the row or column counts as a deletion and an addition.
-	isRenameDeletion bool
 }
 
 // resolver gives a merge the decisions made so far, and collects the conflicts that have none.
@@ -152,7 +150,8 @@ type resolver struct {
 	containers map[locationKey]bool
 	conflicts  []Conflict
 	isListed   map[locationKey]bool
-	history    tableHistory
+	// combinedSide is the side that has tablePair.isCombined, or baseIndex for neither.
+	combinedSide int
 }
 
 func newResolver() *resolver {
@@ -160,12 +159,10 @@ func newResolver() *resolver {
 		decisions:  map[locationKey]decision{},
 		containers: map[locationKey]bool{},
 		isListed:   map[locationKey]bool{},
-		history:    newTableHistory(),
 	}
 }
 
 func (r *resolver) addDecision(conflict Conflict, decided decision) {
-	decided.isRenameDeletion = conflict.isRenameDeletion
 	r.decisions[conflict.getKey()] = decided
 	for _, container := range conflict.listContainers() {
 		r.containers[container.getKey()] = true
@@ -197,9 +194,9 @@ func (r *resolver) addConflict(location Location, format string, args ...any) {
 // addDeletionConflict records that one side deleted a row or column, and the other made the described edit.
 // replacement, unless empty, is the name to which the first side may have renamed it.
 func (r *resolver) addDeletionConflict(location Location, replacement, edit string) {
-	conflict := Conflict{Location: location, isDeletion: true, isRenameDeletion: replacement != ""}
+	conflict := Conflict{Location: location, isDeletion: true}
 	conflict.Reason = "was deleted on one side, and " + edit
-	if conflict.isRenameDeletion {
+	if replacement != "" {
 		conflict.Reason = fmt.Sprintf("was deleted on one side or renamed to %.80q, and %s", replacement, edit)
 	}
 	r.recordConflict(conflict)

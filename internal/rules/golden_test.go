@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// goldenGenerator writes versions whose edits never conflict: a side changes only the elements whose index has
+// goldenGenerator writes tables and JSON whose edits never conflict: a side changes only the elements whose index has
 // its parity. Changing what it generates invalidates the digests below.
 type goldenGenerator struct {
 	*rand.Rand
@@ -119,7 +119,8 @@ func (g goldenGenerator) generateList(side int) string {
 	return g.joinLines(side, lines)
 }
 
-// TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests.
+// TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests,
+// except that a union which now conflicts counts as empty.
 func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 	for _, test := range []struct {
 		settings string
@@ -129,7 +130,7 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 		{"merge='csv'\nkey='id'", goldenGenerator.generateTable, "a21378f38afa4468"},
 		{"merge='csv'\nkey=1\nheader=false\ndelimiter=' '", goldenGenerator.generateHeaderless, "ae2ad05e962d7b84"},
 		{"merge='json'", goldenGenerator.generateJSON, "365b5cad3e1e46b7"},
-		{"merge='union'", goldenGenerator.generateList, "dfb8120e1c1dd4dd"},
+		{"merge='union'", goldenGenerator.generateList, "3050993aa0d8926f"},
 	} {
 		set, err := Parse([]byte("[[rule]]\npattern='*'\n" + test.settings))
 		if err != nil {
@@ -144,7 +145,7 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 				texts[index] = []byte(test.generate(generator, index))
 			}
 			merged, err := set[0].Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
-			if err != nil {
+			if err != nil && set[0].Strategy != Union {
 				t.Fatalf("%q, seed %d: %q: %v", test.settings, seed, texts, err)
 			}
 			fmt.Fprintf(digest, "%q", merged)

@@ -55,6 +55,15 @@ func (r *Rule) Merge(base, left, right []byte) ([]byte, error) {
 	return outcome.Value, err
 }
 
+// ContainsChange reports whether value has every edit that turned base into changed.
+func (r *Rule) ContainsChange(value, base, changed []byte) bool {
+	if r.Strategy == Union {
+		return containsLineChanges(versions[[]byte]{base, value, changed})
+	}
+	merged, conflictErr := r.Merge(base, value, changed)
+	return conflictErr == nil && bytes.Equal(merged, value)
+}
+
 // MergeHeads merges heads 1 to headCount-1 into head 0, in that order, and holds only a few values in
 // memory at a time. The error is one from read, or failure.ErrInvalid for a resolution that cannot apply.
 func (r *Rule) MergeHeads(headCount int, read HeadReader, resolution Resolution) (Outcome, error) {
@@ -101,7 +110,6 @@ type headMerger struct {
 // foldHeads makes one pass over the heads. It continues after a conflict, so that it finds all of them.
 func (m *headMerger) foldHeads() ([]byte, error) {
 	m.resolver.truncateConflicts(0)
-	m.resolver.history = newTableHistory()
 	var current []byte
 	var mergedHeads []int
 	for head := range m.headCount {
@@ -120,13 +128,12 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 		if m.isLeftSide(head, value, current) {
 			inputs, currentIndex = versions[[]byte]{base, value, current}, rightIndex
 		}
-		m.resolver.history.mergedSide = currentIndex
-		m.resolver.history.isLastStep = head == m.headCount-1
-		merged, mergeErr := m.mergeHead(head, inputs)
+		merged, mergeErr := m.mergeHead(head, inputs, baseIndex)
 		if isCausedBy(mergeErr, currentIndex) {
 			if err := m.rejectMergedHead(mergedHeads, base, value); err != nil {
 				return nil, err
 			}
+			merged, mergeErr = m.mergeHead(head, inputs, currentIndex)
 		}
 		if mergeErr != nil {
 			m.rejections[head] = mergeErr.Error()
@@ -139,7 +146,8 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 }
 
 // mergeHead merges the versions of one step, and keeps its conflicts only if the whole value can be merged.
-func (m *headMerger) mergeHead(head int, inputs versions[[]byte]) ([]byte, error) {
+func (m *headMerger) mergeHead(head int, inputs versions[[]byte], combinedSide int) ([]byte, error) {
+	m.resolver.combinedSide = combinedSide
 	previousCount := len(m.resolver.conflicts)
 	merged, err := m.rule.mergeVersions(inputs, m.resolver)
 	if err != nil {

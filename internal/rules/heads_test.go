@@ -71,13 +71,12 @@ func TestResolveElements(t *testing.T) {
 		{table, columns, prefer(), `column "a": base=a 0=a 1= 2=a;`},
 		{table, columns, prefer(1), "id\n1\n2\n"},
 		{table, columns, prefer(2), "id,a\n1,x\n2,y\n"},
-		{table, columns, choose(Location{Column: "a"}, nil, new("b")), "id,b\n1,x\n2,y\n"},
-		{table, titles, prefer(), `column "t": base=t 0=temp 1=T;`},
-		{table, titles, prefer(0), "id,temp\n1,5\n2,6\n"},
-		{table, renamedTitle, prefer(), "id,T\n1,5\n2,6\n"},
+		{table, titles, prefer(0), "the whole value: base= 0=;"},
+		{table, renamedTitle, prefer(), `column "t": base=t 0= 1=t 2=t;`},
+		{table, renamedTitle, prefer(0), "id,T\n1,2\n2,3\n"},
 		{table, replacedRow, prefer(), "id,v\n2,0\n"},
 		{table, replacedColumn, prefer(), `column "a": base=a 0= 2=a;`},
-		{table, keys, prefer(1), "id,v\nNorth,1\n"},
+		{table, keys, prefer(1), "the whole value: base= 1=;"},
 		{table, renamedKey, prefer(0), "id,v\nnorth,1\n"},
 		{table, comments, prefer(), "line 1: base=#a 0=#x 1=#y;"},
 		{table, comments, prefer(0), "#x\n#c\nid\n"},
@@ -96,6 +95,10 @@ func TestResolveElements(t *testing.T) {
 	_, err := mergeTexts(document, objects[0], objects[1:], choose(field, nil, new("text")))
 	if !errors.Is(err, failure.ErrInvalid) {
 		t.Errorf("a choice of invalid JSON gives %v", err)
+	}
+	_, err = mergeTexts(table, columns[0], columns[1:], choose(Location{Column: "a"}, nil, new("b")))
+	if !errors.Is(err, failure.ErrInvalid) {
+		t.Errorf("a choice that renames a deleted column gives %v", err)
 	}
 	resolution := choose(Location{Row: []string{"1"}, Column: "b"}, nil, new("unused"))
 	resolution.Preferred = []int{0}

@@ -92,7 +92,7 @@ func (m *headMerger) applyChoices(merged []byte) error {
 			conflictsByHead[*choice.Head] = append(conflictsByHead[*choice.Head], conflict)
 			continue
 		}
-		if problem := choice.findValueProblem(isUnicode); problem != "" {
+		if problem := choice.findValueProblem(conflict, isUnicode); problem != "" {
 			return failure.Errorf(failure.ErrInvalid, "cannot resolve %s: %s", choice.Location, problem)
 		}
 		m.resolver.addDecision(conflict, decision{content: newContent(choice.Value), isExact: true})
@@ -129,14 +129,14 @@ func (m *headMerger) takeElements(head int, conflicts []Conflict) error {
 }
 
 // findValueProblem returns why c.Value cannot be written, or "". isUnicode describes the merged text.
-func (c Choice) findValueProblem(isUnicode bool) string {
+func (c Choice) findValueProblem(conflict Conflict, isUnicode bool) string {
 	switch {
 	case c.Value == nil && c.Field != nil && *c.Field == "":
 		return "the document cannot be deleted; delete the key instead"
 	case c.Value == nil:
 		return ""
-	case len(c.Row) > 0 && c.Column == "":
-		return "a row has no single value; take a side or delete the row"
+	case conflict.isDeletion:
+		return "a row or column has no single value; take a side or delete it"
 	case strings.Contains(*c.Value, "\x00"):
 		return "the value contains a NUL byte"
 	case !isASCII(*c.Value) && utf8.ValidString(*c.Value) != isUnicode:

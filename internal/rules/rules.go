@@ -8,6 +8,7 @@ package rules
 import (
 	"crypto/sha256"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -57,11 +58,25 @@ type Set []Rule
 
 // Find returns the first rule that matches key, or nil if there is none or its strategy is AlwaysConflict.
 func (s Set) Find(key string) *Rule {
-	index := slices.IndexFunc(s, func(rule Rule) bool { return refname.Match(rule.Pattern, key) })
-	if index < 0 || s[index].Strategy == AlwaysConflict {
-		return nil
+	if rule := s.FindFirst(key); rule != nil && rule.Strategy != AlwaysConflict {
+		return rule
 	}
-	return &s[index]
+	return nil
+}
+
+// FindFirst returns the first rule of any strategy that matches key, or nil.
+func (s Set) FindFirst(key string) *Rule {
+	if index := slices.IndexFunc(s, func(rule Rule) bool { return refname.Match(rule.Pattern, key) }); index >= 0 {
+		return &s[index]
+	}
+	return nil
+}
+
+// HasSameSettings reports whether two rules differ at most in their patterns.
+func (r *Rule) HasSameSettings(other *Rule) bool {
+	copied := *other
+	copied.Pattern = r.Pattern
+	return reflect.DeepEqual(*r, copied)
 }
 
 // ComputeDigest returns a hash of the rules that ignores the comments and layout of their file.

@@ -19,6 +19,15 @@ func isDigits(text string) bool {
 	return rest == ""
 }
 
+func removeDigits(text string) string {
+	return strings.Map(func(character rune) rune {
+		if '0' <= character && character <= '9' {
+			return -1
+		}
+		return character
+	}, text)
+}
+
 // cutDigits splits text after its leading decimal digits.
 func cutDigits(text string) (digits, rest string) {
 	length := 0

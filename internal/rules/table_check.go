@@ -2,30 +2,85 @@ package rules
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // This file finds the edits of one side that cannot be combined with the other's cell by cell.
 
-// checkSide returns the reason why the whole table of pair cannot be merged with that of other.
-func checkSide(pair, other *tablePair, written, otherWritten notations) error {
-	return cmp.Or(
-		pair.checkLongRows(),
-		pair.checkKeyNumbers(),
-		pair.checkShiftedColumns(),
-		pair.checkOtherHeaders(),
-		pair.checkDuplicatedKeys(),
-		pair.checkReplacements(other),
-		pair.checkDecimalSeparators(other, written, otherWritten),
-		pair.checkDateFormats(written, otherWritten),
-		pair.checkDateOrder(written, otherWritten),
-		pair.checkRespelledKeys(other),
-		pair.checkNumericKeys(other),
-		pair.checkRenumberedRows(other),
-		pair.checkSections(other),
-	)
+// checkSides returns the reason why the whole table of one side cannot be merged with that of the other.
+func checkSides(pairs versions[*tablePair]) error {
+	checks := []func(pair, other *tablePair) error{
+		func(pair, _ *tablePair) error { return pair.checkStructure() },
+		(*tablePair).checkRepeatedColumns,
+		(*tablePair).checkShiftedColumns,
+		(*tablePair).checkReplacedColumns,
+		(*tablePair).checkUnkeyedRows,
+		(*tablePair).checkReplacedRows,
+		(*tablePair).checkNotations,
+		(*tablePair).checkRespelledKeys,
+		(*tablePair).checkNumericKeys,
+		(*tablePair).checkMovedValues,
+		(*tablePair).checkSections,
+	}
+	for _, check := range checks {
+		for _, side := range sideIndexes {
+			if err := check(pairs[side], pairs[getOtherSide(side)]); err != nil {
+				return versionError{err, side}
+			}
+		}
+	}
+	return nil
+}
+
+// checkStructure refuses a side that cannot be merged with any other.
+func (p *tablePair) checkStructure() error {
+	if len(p.side.columns.names) == 0 && len(p.base.columns.names) > 0 {
+		return errors.New("one side is not a usable table: it is empty")
+	}
+	return cmp.Or(p.checkLastRow(), p.checkLongRows(), p.checkKeyNumbers(), p.checkOtherHeaders(), p.checkDuplicatedKeys())
+}
+
+// checkLastRow refuses a side that ends in the middle of a row, as a partly written file does.
+func (p *tablePair) checkLastRow() error {
+	names := p.side.rows.names
+	if len(names) == 0 {
+		if header := p.side.header; header != nil && header.terminator == "" && len(p.base.rows.names) > 0 {
+			return newTruncationError(header)
+		}
+		return nil
+	}
+	lastName := names[len(names)-1]
+	last, baseRow := p.side.rows.elements[lastName], p.base.rows.elements[lastName]
+	if p.side.trailer != "" || !p.isRowChanged(lastName) {
+		return nil
+	}
+	// The base's rows from missingIndex on are not in the side.
+	missingIndex := len(p.base.rows.names)
+	for missingIndex > 0 && !p.side.rows.hasElement(p.base.rows.names[missingIndex-1]) {
+		missingIndex--
+	}
+	lacksRows := missingIndex < len(p.base.rows.names)
+	lacksNextRows := lacksRows && baseRow != nil && p.base.rows.names[missingIndex-1] == lastName
+	if baseRow == nil && lacksRows {
+		baseRow = p.base.rows.elements[p.base.rows.names[missingIndex]] // the key itself may be truncated
+	}
+	cells, baseCells := p.side.splitCells(last), p.base.splitCells(baseRow)
+	isShort := len(cells) < len(p.side.columns.names) && (!p.base.isRagged || len(cells) < len(baseCells))
+	isPrefix := baseRow != nil && baseRow.terminator != "" && strings.HasPrefix(baseRow.text, last.text)
+	hasNewLastCell := lacksNextRows && decodeName(cells[len(cells)-1]) != decodeName(baseCells[len(baseCells)-1])
+	if last.terminator == "" && (isShort || isPrefix || hasNewLastCell) || isShort && lacksNextRows {
+		return newTruncationError(last)
+	}
+	return nil
+}
+
+func newTruncationError(last *record) error {
+	return fmt.Errorf("one side seems to be truncated in its last row, %.80q; "+
+		"if that row is complete, give it all its cells and a line break", last.text)
 }
 
 // checkLongRows refuses a row that is longer than both the header and the base's rows. An unquoted delimiter
@@ -47,32 +102,6 @@ func (p *tablePair) checkKeyNumbers() error {
 		baseName, sideName := p.base.columns.names[index], p.side.columns.names[index]
 		if baseName != sideName && (p.side.columns.hasElement(baseName) || p.base.columns.hasElement(sideName)) {
 			return fmt.Errorf("one side moved or deleted key column %d, %.80q", index+1, baseName)
-		}
-	}
-	return nil
-}
-
-// checkShiftedColumns refuses a side that has the values of one column in another, if columns are known only by
-// number or by an inferred header.
-func (p *tablePair) checkShiftedColumns() error {
-	if p.side.rule.namesKeyColumns() {
-		return nil
-	}
-	baseValues, sideValues := p.sampleColumns()
-	baseNames := p.base.columns.names
-	for index, name := range p.side.columns.names {
-		hasValuesOf := func(baseName string) bool { return isMostlyEqual(baseValues[baseName], sideValues[name]) }
-		hasNewTitle := !p.side.rule.IsHeaderless && !p.base.columns.hasElement(name)
-		if hasNewTitle || hasValuesOf(name) {
-			continue
-		}
-		first, end := max(0, index-maxComparedColumnCount), min(len(baseNames), index+maxComparedColumnCount)
-		for _, source := range baseNames[min(first, end):end] {
-			isKept := p.side.columns.hasElement(source) && isMostlyEqual(baseValues[source], sideValues[source])
-			if !isKept && hasValuesOf(source) {
-				return fmt.Errorf("one side moved the values of column %.80q to column %.80q, "+
-					"which renumbers the columns; name the key column in a header", source, name)
-			}
 		}
 	}
 	return nil
@@ -113,15 +142,18 @@ func (p *tablePair) checkDuplicatedKeys() error {
 	return nil
 }
 
-// checkReplacements refuses a row without a unique key if it is not known what either side made of it.
-func (p *tablePair) checkReplacements(other *tablePair) error {
-	if len(p.replacements) == 0 {
+// checkUnkeyedRows refuses a row without a unique key that both sides changed, if it is not known what this side
+// made of it.
+func (p *tablePair) checkUnkeyedRows(other *tablePair) error {
+	if len(p.replacements)+len(p.isMatchedBySimilarity) == 0 {
 		return nil
 	}
 	for _, name := range p.base.rows.names {
 		replacement := p.replacements[name]
 		isSameEdit := replacement != movedRow && other.replacements[name] == replacement
-		if replacement != "" && !other.side.rows.hasElement(name) && !isSameEdit {
+		isUncertain := p.isMatchedBySimilarity[name] && !p.isCombined && other.isRowChanged(name) &&
+			p.side.rows.elements[name].getContent() != other.side.rows.elements[name].getContent()
+		if isUncertain || replacement != "" && !other.side.rows.hasElement(name) && !isSameEdit {
 			return fmt.Errorf("both sides changed the rows around %s, which have no unique key",
 				p.side.rule.locateCell(name, ""))
 		}

@@ -2,112 +2,62 @@ package rules
 
 import (
 	"fmt"
-	"slices"
 	"strings"
+	"sync"
 )
 
 // This file finds tables in which one row key does not mean the same row on both sides.
-
-// Edits can give a row another's values by chance. That is ruled out for this many adjacent or scattered rows.
-const minAdjacentMoveCount, minScatteredMoveCount = 3, 8
-
-// rowMove says that the side's row target has the values that the base has in the row source.
-type rowMove struct{ source, target string }
-
-// hasAdjacentMoves reports whether minAdjacentMoveCount of moves are consecutive in both tables.
-func (p *tablePair) hasAdjacentMoves(moves []rowMove) bool {
-	sources := map[string]string{}
-	for _, move := range moves {
-		sources[move.target] = move.source
-	}
-	sideIndexes := map[string]int{}
-	for index, name := range p.side.rows.names {
-		if source, isMoved := sources[name]; isMoved {
-			sideIndexes[source] = index
-		}
-	}
-	runLength, previousIndex := 0, 0
-	for _, name := range p.base.rows.names {
-		index, isMoved := sideIndexes[name]
-		if !isMoved || index != previousIndex+1 {
-			runLength = 0
-		}
-		if isMoved {
-			runLength++
-		}
-		if runLength == minAdjacentMoveCount {
-			return true
-		}
-		previousIndex = index
-	}
-	return false
-}
 
 // isRowChanged reports whether the side deleted the base's row name, or changed its text.
 func (p *tablePair) isRowChanged(name string) bool {
 	return p.base.rows.elements[name].getContent() != p.side.rows.elements[name].getContent()
 }
 
-// listRowMoves returns the moves from the rows that the side edited or deleted, and the number of edited rows.
-// Values that several of those rows had identify none of them.
-func (p *tablePair) listRowMoves() (moves []rowMove, editedCount int) {
-	baseReader, sideReader := p.newRowReaders(getFingerprint)
-	var sources, targets []string
-	var sourceHashes, targetHashes []uint64
+func (p *tablePair) listChangedRows() (names []string) {
 	for _, name := range p.base.rows.names {
-		if !p.isRowChanged(name) {
-			continue
-		}
-		baseHash := baseReader.hashValues(name)
-		if p.side.rows.hasElement(name) {
-			sideHash := sideReader.hashValues(name)
-			if sideHash == baseHash {
-				continue
-			}
-			targets, targetHashes = append(targets, name), append(targetHashes, sideHash)
-		}
-		sources, sourceHashes = append(sources, name), append(sourceHashes, baseHash)
-	}
-	editedCount = len(targets)
-	for _, name := range p.side.rows.names {
-		if editedCount > 0 && !p.base.rows.hasElement(name) {
-			targets, targetHashes = append(targets, name), append(targetHashes, sideReader.hashValues(name))
+		if p.isRowChanged(name) {
+			names = append(names, name)
 		}
 	}
-	for sourceIndex, targetIndex := range iterateUniquePairs(sourceHashes, targetHashes) {
-		isRename := targetIndex >= editedCount && !p.side.rows.hasElement(sources[sourceIndex])
-		if !isRename {
-			moves = append(moves, rowMove{sources[sourceIndex], targets[targetIndex]})
-		}
-	}
-	return moves, len(targets)
+	return names
 }
 
-// checkRenumberedRows refuses a side that gave rows each other's keys, as pandas does when it resets an index,
-// if the other side changed one of those rows. That change would end up in another row.
-func (p *tablePair) checkRenumberedRows(other *tablePair) error {
-	isContended := func(name string) bool {
-		isKept := p.side.rows.hasElement(name) || other.side.rows.hasElement(name)
-		return isKept && p.isRowChanged(name) && other.isRowChanged(name)
+// newCommonRowTest returns a function that reports whether both sides have a row with the same text, and in the
+// same order. If that row was renamed, both sides agree on the rename.
+func (p *tablePair) newCommonRowTest(other *tablePair) func(name string) bool {
+	hasSameOrder := sync.OnceValue(func() bool { return keepsOrder(&p.side.rows, &other.side.rows) })
+	return func(name string) bool {
+		return p.side.rows.elements[name].getContent() == other.side.rows.elements[name].getContent() && hasSameOrder()
 	}
-	if len(p.base.keyIndexes) == 0 || !slices.ContainsFunc(p.base.rows.names, isContended) {
+}
+
+// areInSeries reports whether two row keys differ only in their digits, as those of successive samples do.
+func areInSeries(firstName, secondName string) bool {
+	return removeDigits(getRowKey(firstName)) == removeDigits(getRowKey(secondName))
+}
+
+// checkReplacedRows refuses a side that added a row in the position of one that both sides lack. If that is a
+// rename, the row would return after its deletion, or appear under two new keys.
+func (p *tablePair) checkReplacedRows(other *tablePair) error {
+	if len(p.base.keyIndexes) == 0 || p.isCombined || len(listUnshared(&p.base.rows, &other.side.rows)) == 0 {
 		return nil
 	}
-	moves, editedCount := p.listRowMoves()
-	isIndex := p.base.columns.elements[p.base.columns.names[p.base.keyIndexes[0]]].getTitle().text == ""
-	isRenumbered := 2*len(moves) > editedCount &&
-		(isIndex || len(moves) >= minScatteredMoveCount || p.hasAdjacentMoves(moves))
-	isChangedByOther := func(name string) bool {
-		_, isEdited := other.findRowEdit(name)
-		sideRow, otherRow := p.side.rows.elements[name], other.side.rows.elements[name]
-		return (isEdited || otherRow == nil) && sideRow.getContent() != otherRow.getContent()
-	}
-	for _, move := range moves {
-		isExchangedDate := getRowKey(move.source) != getRowKey(move.target) &&
-			getKeyFingerprint(move.source) == getKeyFingerprint(move.target)
-		if (isRenumbered || isExchangedDate) && (isChangedByOther(move.source) || isChangedByOther(move.target)) {
-			return fmt.Errorf("one side gave rows each other's keys (row %.80q became %.80q), "+
-				"and the other changed one of those rows", formatRowKey(move.source), formatRowKey(move.target))
+	base, side := p.newRowReaders(getFingerprint)
+	isInBothSides := p.newCommonRowTest(other)
+	for _, names := range listReplacements(&p.base.rows, &p.side.rows) {
+		keepsValues := sync.OnceValue(func() bool {
+			return len(names.baseNames) > 1 && len(names.baseNames) == len(names.sideNames) && isMostlyEqual(
+				mapSlice(sampleNames(names.baseNames), base.readJoinedValues),
+				mapSlice(sampleNames(names.sideNames), side.readJoinedValues))
+		})
+		for index, baseName := range names.baseNames {
+			sideName := names.getReplacement(index)
+			if other.side.rows.hasElement(baseName) || isInBothSides(sideName) {
+				continue
+			}
+			if !areInSeries(baseName, sideName) || keepsValues() {
+				return newRowRenameError(baseName, sideName)
+			}
 		}
 	}
 	return nil

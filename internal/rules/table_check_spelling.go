@@ -1,11 +1,10 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // A spreadsheet rewrites every number and date in its own locale. This file refuses a merge that would mix
@@ -35,9 +34,6 @@ func (p *tablePair) findNotations() notations {
 		numbers: map[notationKey]string{}, dates: map[string][]string{},
 		reformattedDates: map[string]cellChange{}, exchangedDates: map[string][]cellChange{},
 	}
-	getBaseRowNames := sync.OnceValue(func() map[string]string {
-		return p.rowRenames.selectNames(func(candidate rename) bool { return candidate.confidence < certain })
-	})
 	for change := range p.iterateChanges(p.side.rows.names...) {
 		value, name := change.after.text, change.columnName
 		if separator := findDecimalSeparator(value); separator != 0 {
@@ -60,7 +56,7 @@ func (p *tablePair) findNotations() notations {
 		if _, isKnown := found.reformattedDates[name]; !isKnown && hasOtherDateFormat(change.before.text, value) {
 			found.reformattedDates[name] = change
 		}
-		if baseName, isRenamed := getBaseRowNames()[change.rowName]; isRenamed {
+		if baseName, isRespelled := p.getRespelledRows()[change.rowName]; isRespelled {
 			baseCells := p.base.splitCells(p.base.rows.elements[baseName])
 			change.before = p.base.getValue(baseCells, p.base.columns.elements[name])
 		}
@@ -73,7 +69,17 @@ func (p *tablePair) findNotations() notations {
 
 // findAllNumbers returns the notations of the numbers in all cells.
 func (t *table) findAllNumbers() map[notationKey]string {
-	return (&tablePair{base: &table{}, side: t}).findNotations().numbers
+	pair := &tablePair{base: &table{}, side: t, getRespelledRows: func() map[string]string { return nil }}
+	return pair.findNotations().numbers
+}
+
+func (p *tablePair) checkNotations(other *tablePair) error {
+	written, otherWritten := p.getNotations(), other.getNotations()
+	return cmp.Or(
+		p.checkDecimalSeparators(other, written, otherWritten),
+		p.checkDateFormats(written, otherWritten),
+		p.checkDateOrder(written, otherWritten),
+	)
 }
 
 // checkDecimalSeparators refuses a side that introduced a decimal separator, if the other side wrote numbers
@@ -136,69 +142,47 @@ func (p *tablePair) checkDateOrder(written, otherWritten notations) error {
 	return nil
 }
 
-// checkRespelledKeys refuses a side that respelled row keys, if the other side added a row whose key it
-// would respell too: one with leading zeros, or one that the side has in another spelling.
+// checkRespelledKeys refuses a side that has a row key in another spelling of the same number or date, if the
+// other side changed that row, or added, deleted or moved any.
 func (p *tablePair) checkRespelledKeys(other *tablePair) error {
-	if len(p.rowRenames) == 0 {
+	if slices.Equal(p.side.rows.names, other.side.rows.names) {
 		return nil
 	}
-	index := slices.IndexFunc(p.base.rows.names, func(name string) bool {
-		return p.rowRenames[name].confidence == certain && p.rowRenames[name] != other.rowRenames[name]
-	})
-	if index < 0 {
-		return nil
-	}
-	example := p.rowRenames[p.base.rows.names[index]]
-	stripsZeros := hasLeadingZero(example.baseName) && !hasLeadingZero(example.sideName) && !p.side.rule.IsNumeric
-	for name, twin := range p.iterateOtherAdditions(other) {
-		if twin != "" || stripsZeros && hasLeadingZero(name) {
-			return fmt.Errorf("one side rewrote the row keys (%.80q as %.80q), as a spreadsheet does, "+
-				"and the other added row %.80q",
-				formatRowKey(example.baseName), formatRowKey(example.sideName), formatRowKey(name))
+	baseNames, hasOtherKeys := p.getRespelledRows(), !slices.Equal(p.base.rows.names, other.side.rows.names)
+	for _, name := range p.side.rows.names {
+		baseName, isFound := baseNames[name]
+		if isFound && (hasOtherKeys || other.isRowChanged(baseName)) && isKeyRespelled(baseName, name) {
+			baseKey, key := formatRowKey(baseName), formatRowKey(name)
+			return fmt.Errorf("one side may have rewritten the row keys (%.80q as %.80q), "+
+				"and the other changed the rows%s", baseKey, key, describeRespelling(baseKey, key))
 		}
 	}
 	return nil
 }
 
-// checkNumericKeys refuses two new rows whose keys are equal under compare = "numeric", but not as text.
+// isKeyRespelled reports whether two row keys differ only in the spelling of numbers and dates.
+func isKeyRespelled(baseName, sideName string) bool {
+	return slices.EqualFunc(splitRowKey(baseName), splitRowKey(sideName), func(baseCell, sideCell string) bool {
+		return baseCell == sideCell || isRespelled(baseCell, sideCell)
+	})
+}
+
+// checkNumericKeys refuses two new row keys that are equal under compare = "numeric", but would be two rows.
 func (p *tablePair) checkNumericKeys(other *tablePair) error {
 	if !p.side.rule.IsNumeric {
 		return nil
 	}
-	for name, twin := range p.iterateOtherAdditions(other) {
-		if twin != "" && getRowKey(twin) != getRowKey(name) && !p.base.rows.hasElement(twin) {
-			return fmt.Errorf("the sides added one row key in two spellings, %.80q and %.80q",
-				formatRowKey(twin), formatRowKey(name))
+	sideNames := (&tablePair{base: p.side, side: other.side}).findEquivalentKeys(getFingerprint)
+	for _, name := range listUnshared(&other.side.rows, &p.base.rows) {
+		sideName, isDuplicate := p.numericKeys[name]
+		if !isDuplicate {
+			sideName, isDuplicate = sideNames[name]
+			isDuplicate = isDuplicate && !p.base.rows.hasElement(sideName) && isKeyRespelled(sideName, name)
+		}
+		if isDuplicate {
+			return fmt.Errorf("the sides have one row key in two spellings, %.80q and %.80q",
+				formatRowKey(sideName), formatRowKey(name))
 		}
 	}
 	return nil
 }
-
-// iterateOtherAdditions yields each row that only the other side added, with the row of the side that has
-// its key in another spelling, or "".
-func (p *tablePair) iterateOtherAdditions(other *tablePair) iter.Seq2[string, string] {
-	_, unshared := listGaps(&other.side.rows, &p.side.rows)
-	namesByFingerprint := map[string]string{}
-	for _, name := range unshared.sideNames {
-		namesByFingerprint[getKeyFingerprint(name)] = name
-	}
-	return func(yield func(name, twin string) bool) {
-		for _, name := range unshared.baseNames {
-			twin := namesByFingerprint[getKeyFingerprint(name)]
-			if twin != "" && !isKeyRespelled(name, twin) {
-				twin = ""
-			}
-			if !p.base.rows.hasElement(name) && !yield(name, twin) {
-				return
-			}
-		}
-	}
-}
-
-func hasLeadingZero(rowName string) bool {
-	return slices.ContainsFunc(splitRowKey(rowName), func(cell string) bool {
-		return len(cell) > 1 && cell[0] == '0' && isDigits(cell)
-	})
-}
-
-func formatRowKey(rowName string) string { return strings.Join(splitRowKey(rowName), ", ") }

@@ -93,24 +93,16 @@ func (p *tablePair) findColumnEdits() map[string]cellChange {
 	return edits
 }
 
-// parseTablePair parses two versions, and applies the renames that have at least the given confidence.
-func (r *Rule) parseTablePair(baseText, text string, minimum confidence) (*tablePair, error) {
+func (r *Rule) parseTablePair(baseText, text string) (*tablePair, error) {
 	tables, err := r.parseTables(baseText, text)
 	if err != nil {
 		return nil, err
 	}
-	pair, err := matchTables(tables[0], tables[1])
-	if err != nil {
-		return nil, err
-	}
-	isAccepted := func(candidate rename) bool { return candidate.confidence >= minimum }
-	pair.side.columns.renameElements(pair.columnRenames.selectNames(isAccepted))
-	pair.side.rows.renameElements(pair.rowRenames.selectNames(isAccepted))
-	return pair, nil
+	return matchTables(tables[0], tables[1])
 }
 
 func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
-	pair, err := r.parseTablePair(oldText, newText, certain)
+	pair, err := r.parseTablePair(oldText, newText)
 	if err != nil {
 		return nil, err
 	}
@@ -147,15 +139,12 @@ func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
 // tableInspector finds elements in one version of a table.
 type tableInspector struct {
 	*tablePair
-	getColumnEdits func() map[string]cellChange
-	// baseRowNames and baseColumnNames map the new name of a renamed element to its name in the base. A merge
-	// that took the rename for an addition locates the element by the new name.
-	baseRowNames, baseColumnNames map[string]string
-	inspectPreamble               inspector
+	getColumnEdits  func() map[string]cellChange
+	inspectPreamble inspector
 }
 
 func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
-	pair, err := r.parseTablePair(baseText, text, possible)
+	pair, err := r.parseTablePair(baseText, text)
 	if err != nil {
 		return nil, err
 	}
@@ -163,12 +152,7 @@ func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	acceptAll := func(rename) bool { return true }
-	return tableInspector{
-		tablePair: pair, getColumnEdits: sync.OnceValue(pair.findColumnEdits), inspectPreamble: inspectPreamble,
-		baseRowNames:    pair.rowRenames.selectNames(acceptAll),
-		baseColumnNames: pair.columnRenames.selectNames(acceptAll),
-	}.inspectElement, nil
+	return tableInspector{pair, sync.OnceValue(pair.findColumnEdits), inspectPreamble}.inspectElement, nil
 }
 
 func (i tableInspector) inspectElement(conflict Conflict) elementChange {
@@ -176,36 +160,21 @@ func (i tableInspector) inspectElement(conflict Conflict) elementChange {
 		return i.inspectPreamble(conflict)
 	}
 	columnName := conflict.Column
-	if baseName, isRenamed := i.baseColumnNames[columnName]; isRenamed {
-		columnName = baseName
-	}
 	baseColumn, sideColumn := i.base.columns.elements[columnName], i.side.columns.elements[columnName]
 	if len(conflict.Row) == 0 {
-		if _, isRenamed := i.columnRenames[columnName]; isRenamed && conflict.isRenameDeletion {
-			sideColumn = nil
-		}
 		_, isEdited := i.getColumnEdits()[columnName]
 		before, after := baseColumn.getTitle(), sideColumn.getTitle()
 		return elementChange{before, after, before != after || isEdited && conflict.isDeletion}
 	}
 
 	rowName := i.side.rule.getRowName(conflict.Location)
-	if baseName, isRenamed := i.baseRowNames[rowName]; isRenamed {
-		rowName = baseName
-	}
 	baseRow, sideRow := i.base.rows.elements[rowName], i.side.rows.elements[rowName]
 	if conflict.Column == "" {
-		if _, isRenamed := i.rowRenames[rowName]; isRenamed && conflict.isRenameDeletion {
-			sideRow = nil
-		}
 		_, isEdited := i.findRowEdit(rowName)
 		before, after := baseRow.getContent(), sideRow.getContent()
 		return elementChange{before, after, isEdited || before.isPresent != after.isPresent}
 	}
 	before := i.base.getValue(i.base.splitCells(baseRow), baseColumn)
-	if columnName != conflict.Column || rowName != i.side.rule.getRowName(conflict.Location) {
-		before = content{}
-	}
 	after := i.side.getValue(i.side.splitCells(sideRow), sideColumn)
 	isChanged := after.isPresent && i.side.rule.getComparable(before) != i.side.rule.getComparable(after)
 	return elementChange{before, after, isChanged}

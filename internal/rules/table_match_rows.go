@@ -42,10 +42,21 @@ func (r rowReader) readJoinedValues(rowName string) string {
 	return strings.Join(r.readValues(rowName), rowKeySeparator)
 }
 
-func (r rowReader) hashValues(rowName string) uint64 { return hashCells(r.readValues(rowName)) }
+// hashColumns returns, for each column, the hashes of its cells in the named rows. That of an empty cell is 0.
+func (r rowReader) hashColumns(rowNames []string) [][]uint64 {
+	hashes := mapSlice(r.indexes, func(int) []uint64 { return make([]uint64, len(rowNames)) })
+	for row, name := range rowNames {
+		for column, value := range r.readValues(name) {
+			if value != "" {
+				hashes[column][row] = hashCells(value)
+			}
+		}
+	}
+	return hashes
+}
 
 // hashCells returns a hash that is the same on every machine, since merge results depend on it.
-func hashCells(values []string) uint64 {
+func hashCells(values ...string) uint64 {
 	hash := fnv.New64a()
 	for _, value := range values {
 		hash.Write([]byte(value))
@@ -75,15 +86,15 @@ func (t *table) listOccurrences(key string) []string {
 type repeatedRowMatcher struct {
 	base, side rowReader
 	// newNames holds the names to give the side's rows.
-	newNames     map[string]string
-	replacements map[string]string
+	newNames map[string]string
+	pair     *tablePair
 }
 
 // matchRepeatedRows names the side's rows that share a key. Without key columns, all rows share the empty key.
 func (p *tablePair) matchRepeatedRows() error {
 	repeatCounts := maps.Clone(p.base.repeatCounts)
 	maps.Copy(repeatCounts, p.side.repeatCounts)
-	matcher := repeatedRowMatcher{newNames: map[string]string{}, replacements: p.replacements}
+	matcher := repeatedRowMatcher{newNames: map[string]string{}, pair: p}
 	matcher.base, matcher.side = p.newRowReaders(normalizeCell)
 	for key := range repeatCounts {
 		if err := matcher.matchOccurrences(key); err != nil {
@@ -126,9 +137,9 @@ func (m repeatedRowMatcher) matchOccurrences(key string) error {
 		}
 		replacement := strings.Join(mapSlice(rest.sideNames, m.side.readText), "\n")
 		for _, name := range rest.baseNames {
-			m.replacements[name] = replacement
+			m.pair.replacements[name] = replacement
 			if isMoved[m.base.readJoinedValues(name)] {
-				m.replacements[name] = movedRow
+				m.pair.replacements[name] = movedRow
 			}
 		}
 	}
@@ -220,6 +231,9 @@ func (m repeatedRowMatcher) matchEditedRows(changed gap, isMoved map[string]bool
 			return false
 		}
 		m.newNames[changed.sideNames[newIndex]] = changed.baseNames[oldIndex]
+		if len(baseRows) != len(sideRows) {
+			m.pair.isMatchedBySimilarity[changed.baseNames[oldIndex]] = true
+		}
 		return true
 	}
 	return changed.selectRange(hunk{0, len(baseRows), 0, len(sideRows)}.trimEnds(tryPair))

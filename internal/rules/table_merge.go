@@ -63,19 +63,9 @@ func (m *tableMerger) matchSides() (err error) {
 		if m.pairs[side], err = matchTables(m.tables[baseIndex], m.tables[side]); err != nil {
 			return newTableError(side, err)
 		}
+		m.pairs[side].isCombined = side == m.resolver.combinedSide
 	}
-	m.applyRenames()
-	var written versions[notations]
-	for _, side := range sideIndexes {
-		written[side] = m.pairs[side].findNotations()
-	}
-	for _, side := range sideIndexes {
-		other := getOtherSide(side)
-		if err := checkSide(m.pairs[side], m.pairs[other], written[side], written[other]); err != nil {
-			return versionError{err, side}
-		}
-	}
-	return nil
+	return checkSides(m.pairs)
 }
 
 func (m *tableMerger) mergeLayout() {
@@ -104,20 +94,15 @@ func (m *tableMerger) mergeLayout() {
 func (m *tableMerger) keepsColumn(merged mergedColumn, getEdits func() map[string]cellChange) bool {
 	location := Location{Column: merged.name}
 	if decided, isDecided := m.resolver.findDecision(location); isDecided {
-		m.resolver.history.deletedColumns[merged.name] = !decided.isPresent
 		return decided.isPresent
 	}
 	if !isDeleted(merged.versions) {
 		return true
 	}
 	side := findKeepingSide(merged.versions)
-	if title := merged.versions[side].getTitle(); title != merged.versions[baseIndex].getTitle() {
-		m.resolver.addDeletionConflict(location, "", fmt.Sprintf("the other renamed it to %.80q", title.text))
-		return true
-	}
 	edit, isEdited := getEdits()[merged.name]
 	if isEdited {
-		replacement := m.pairs[getOtherSide(side)].columnRenames[merged.name].sideName
+		replacement := m.pairs[getOtherSide(side)].getReplacedColumns()[merged.name]
 		m.resolver.addDeletionConflict(location, replacement, describeEdit(m.rule.locateCell(edit.rowName, ""), edit))
 	}
 	return isEdited
@@ -134,13 +119,8 @@ func (m *tableMerger) keepsDeletedRow(name string, rows versions[*record]) bool 
 	if !isEdited {
 		return false
 	}
-	description := describeEdit(Location{Column: edit.columnName}, edit)
-	if renamed, isRenamed := m.pairs[side].rowRenames[name]; isRenamed {
-		description = fmt.Sprintf("the other rewrote its row key as %.80q%s",
-			formatRowKey(renamed.sideName), describeRespelling(edit.before.text, edit.after.text))
-	}
-	replacement := formatRowKey(m.pairs[getOtherSide(side)].rowRenames[name].sideName)
-	m.resolver.addDeletionConflict(location, replacement, description)
+	replacement := formatRowKey(m.pairs[getOtherSide(side)].getReplacedRows()[name])
+	m.resolver.addDeletionConflict(location, replacement, describeEdit(Location{Column: edit.columnName}, edit))
 	return true
 }
 

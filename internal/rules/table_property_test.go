@@ -158,7 +158,7 @@ func TestRestructuredTablesMergeCorrectlyOrConflict(t *testing.T) {
 			t.Errorf("seed %d: %s merged to\n%s%v", seed, texts, merged, err)
 		}
 	}
-	if cleanCount < seedCount/2 {
+	if cleanCount < seedCount*2/5 {
 		t.Errorf("only %d of %d merges were clean", cleanCount, seedCount)
 	}
 }

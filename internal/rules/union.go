@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-// unionMerger merges texts by line, and keeps the lines of both sides where their edits overlap.
+// unionMerger merges texts by line, and keeps the lines of both sides where they insert at one position.
 type unionMerger struct {
 	lines versions[*lineList]
 	// counts holds how often each version has a line.
@@ -29,12 +29,28 @@ func mergeUnion(texts versions[string]) (string, error) {
 	err = diffSides(lines)
 	switch {
 	case m.isList && (err != nil || m.hasContendedMove(leftIndex) || m.hasContendedMove(rightIndex)):
+		err = m.checkReorderedList()
 		m.writeReorderedList()
-		err = nil
 	case err == nil:
 		err = m.writeHunks()
 	}
 	return m.writer.finishText(), err
+}
+
+// containsLineChanges reports whether the left side inserted and deleted each line at least as often as the right.
+func containsLineChanges(inputs versions[[]byte]) bool {
+	texts, _, decodeErr := decodeVersions(inputs)
+	lines, parseErr := parseVersions(texts, parseLines)
+	if decodeErr != nil || parseErr != nil {
+		return false
+	}
+	for _, counts := range countLines(lines) {
+		base, left, right := counts[baseIndex], counts[leftIndex], counts[rightIndex]
+		if right > max(base, left) || right < min(base, left) {
+			return false
+		}
+	}
+	return true
 }
 
 func countLines(lines versions[*lineList]) map[string]versions[int32] {

@@ -1,136 +1,88 @@
 package rules
 
 import (
+	"fmt"
 	"slices"
-	"strings"
-	"unicode"
 )
 
-// This file orders the lines that two sides inserted at overlapping or adjacent positions.
+// This file applies the hunks of two sides that overlap or are adjacent.
 
-// insertedLine is the line at index in a side, which change inserted.
-type insertedLine struct {
-	index  int
-	change *hunk
-}
-
-// splitRevisions returns the hunks of side, with a separate one for each revised line at either end of a hunk.
-// An edit of the other side then keeps its position inside a reformatted block. Two versions of the same block
-// stay whole.
-func (m *unionMerger) splitRevisions(changed region, side int) []hunk {
-	isWhole := func(change hunk) bool { return change.oldStart == changed.start && change.oldEnd == changed.end }
-	if slices.ContainsFunc(changed.hunks[leftIndex], isWhole) &&
-		slices.ContainsFunc(changed.hunks[rightIndex], isWhole) {
-		return changed.hunks[side]
-	}
+// splitRevisions returns hunks, with a separate one for each revised line at either end of a hunk. A line that
+// a side edited is then apart from the lines that it inserted beside it.
+func (m *unionMerger) splitRevisions(hunks []hunk, side int) []hunk {
 	var split []hunk
-	for _, change := range changed.hunks[side] {
+	for _, change := range hunks {
 		middle := change.trimEnds(func(oldIndex, newIndex int) bool { return m.isSimilar(side, oldIndex, newIndex) })
 		before := hunk{change.oldStart, middle.oldStart, change.newStart, middle.newStart}
 		after := hunk{middle.oldEnd, change.oldEnd, middle.newEnd, change.newEnd}
 		split = append(split, splitHunks(before)...)
-		split = append(split, middle)
+		if middle.getOldCount()+middle.getNewCount() > 0 {
+			split = append(split, middle)
+		}
 		split = append(split, splitHunks(after)...)
 	}
 	return split
 }
 
-func (m *unionMerger) listInserted(changed region, side int) (lines []insertedLine, texts []string) {
-	for _, change := range m.splitRevisions(changed, side) {
-		for index := change.newStart; index < change.newEnd; index++ {
-			lines = append(lines, insertedLine{index, &change})
-		}
-		texts = append(texts, m.lines[side].getInserted(change)...)
-	}
-	return lines, texts
-}
-
-// writeRegion writes the lines that the sides inserted in a region. A run of lines that both inserted is
-// written once, unless it is a common part of two different records.
+// writeRegion writes the lines of each hunk together, in the base's order, and left first at one position.
 func (m *unionMerger) writeRegion(changed region) error {
-	left, leftTexts := m.listInserted(changed, leftIndex)
-	right, rightTexts := m.listInserted(changed, rightIndex)
-	hunks, err := diffSequences(leftTexts, rightTexts)
-	if err != nil {
+	left := m.splitRevisions(changed.hunks[leftIndex], leftIndex)
+	right := m.splitRevisions(changed.hunks[rightIndex], rightIndex)
+	if err := visitTouchingHunks(left, right, m.checkHunks); err != nil {
 		return err
 	}
-	var written hunk
-	for _, common := range listMatches(hunks, len(left), len(right)) {
-		if common.getOldCount() == 0 {
-			continue
-		}
-		leftRun, rightRun := left[common.oldStart:common.oldEnd], right[common.newStart:common.newEnd]
-		runTexts := leftTexts[common.oldStart:common.oldEnd]
-		isInRecords := m.continuesRecord(leftTexts[written.oldEnd:common.oldStart], runTexts[0]) &&
-			m.continuesRecord(rightTexts[written.newEnd:common.newStart], runTexts[0])
-		isIdentified := !isInRecords && slices.ContainsFunc(runTexts, m.isUnique)
-		if isSameEdit(leftRun, rightRun, isIdentified) {
-			m.writeInterleaved(left[written.oldEnd:common.oldStart], right[written.newEnd:common.newStart])
-			m.writeInterleaved(leftRun, nil)
-			written = common
+	if err := visitTouchingHunks(changed.hunks[leftIndex], changed.hunks[rightIndex], m.checkContext); err != nil {
+		return err
+	}
+	for len(left) > 0 && len(right) > 0 {
+		switch {
+		case m.isSameEdit(left[0], right[0]):
+			m.writeLines(leftIndex, left[0].newStart, left[0].newEnd)
+			m.writeLines(rightIndex, right[0].newStart+left[0].getNewCount(), right[0].newEnd)
+			left, right = left[1:], right[1:]
+		case right[0].precedes(left[0]):
+			m.writeLines(rightIndex, right[0].newStart, right[0].newEnd)
+			right = right[1:]
+		default:
+			m.writeLines(leftIndex, left[0].newStart, left[0].newEnd)
+			left = left[1:]
 		}
 	}
-	m.writeInterleaved(left[written.oldEnd:], right[written.newEnd:])
+	rest := versions[[]hunk]{leftIndex: left, rightIndex: right}
+	for side, hunks := range rest {
+		for _, change := range hunks {
+			m.writeLines(side, change.newStart, change.newEnd)
+		}
+	}
 	return nil
 }
 
-// continuesRecord reports whether line belongs to the lines that one side inserted before it. In a text without
-// repeated lines, each is an item of its own, unless one of them is marked differently, as a heading is.
-func (m *unionMerger) continuesRecord(preceding []string, line string) bool {
-	const maxRecordLength = 100
-	return slices.ContainsFunc(preceding[max(0, len(preceding)-maxRecordLength):], func(other string) bool {
-		return !m.isList || getLineMarker(other) != getLineMarker(line)
-	})
-}
-
-// getLineMarker returns the indentation and punctuation with which line starts.
-func getLineMarker(line string) string {
-	rest := strings.TrimLeftFunc(line, func(character rune) bool {
-		return !unicode.IsLetter(character) && !unicode.IsDigit(character)
-	})
-	return line[:len(line)-len(rest)]
-}
-
-// isSameEdit reports whether two equal runs of lines are one edit that both sides made. Unless their text
-// identifies them, one of them must be all that its side inserted at that position.
-func isSameEdit(left, right []insertedLine, isIdentified bool) bool {
-	isComplete := func(run []insertedLine) bool {
-		first, last := run[0], run[len(run)-1]
-		return first.index == first.change.newStart && last.index == last.change.newEnd-1
-	}
-	if left[0].change.overlaps(*right[0].change) {
-		return isIdentified || isComplete(left) || isComplete(right)
-	}
-	// Equal replacements of two different lines are two edits.
-	return isIdentified && min(left[0].change.getOldCount(), right[0].change.getOldCount()) == 0
-}
-
-// writeInterleaved writes lines in the order of their positions in the base, and left first at one position.
-func (m *unionMerger) writeInterleaved(left, right []insertedLine) {
-	for len(left) > 0 || len(right) > 0 {
-		if len(left) == 0 || len(right) > 0 && m.isRightFirst(*left[0].change, *right[0].change) {
-			right = m.writeFirstHunk(rightIndex, right)
-		} else {
-			left = m.writeFirstHunk(leftIndex, left)
+// visitTouchingHunks calls visit for each left and right hunk that overlap or are adjacent, until it fails.
+func visitTouchingHunks(leftHunks, rightHunks []hunk, visit func(left, right hunk) error) error {
+	for _, left := range leftHunks {
+		for len(rightHunks) > 0 && rightHunks[0].oldEnd < left.oldStart {
+			rightHunks = rightHunks[1:]
+		}
+		for _, right := range rightHunks {
+			if !left.touches(right) {
+				break
+			}
+			if err := visit(left, right); err != nil {
+				return fmt.Errorf("at line %d of the base, %w", 1+max(left.oldStart, right.oldStart), err)
+			}
 		}
 	}
+	return nil
 }
 
-// writeFirstHunk writes the leading lines that belong to one hunk, and returns the rest.
-func (m *unionMerger) writeFirstHunk(side int, lines []insertedLine) []insertedLine {
-	count := min(len(lines), lines[0].change.newEnd-lines[0].index)
-	m.writeLines(side, lines[0].index, lines[0].index+count)
-	return lines[count:]
-}
-
-// isRightFirst reports whether the lines of the right side's hunk go before those of the left side's.
-func (m *unionMerger) isRightFirst(left, right hunk) bool {
-	isOneInsertion := left.getOldCount() == 0 || right.getOldCount() == 0
-	if m.isList && isOneInsertion && left.touches(right) && !m.isRevision(leftIndex, left) &&
-		!m.isRevision(rightIndex, right) {
-		return false // both added an item at one position, at which one also deleted items
+// isSameEdit reports whether two hunks are equal, or are insertions of which one continues the other.
+func (m *unionMerger) isSameEdit(left, right hunk) bool {
+	leftTexts, rightTexts := m.lines[leftIndex].getInserted(left), m.lines[rightIndex].getInserted(right)
+	if left.getOldCount() == 0 {
+		count := min(len(leftTexts), len(rightTexts))
+		leftTexts, rightTexts = leftTexts[:count], rightTexts[:count]
 	}
-	return right.precedes(left)
+	return left.oldStart == right.oldStart && left.oldEnd == right.oldEnd && slices.Equal(leftTexts, rightTexts)
 }
 
 // isRevision reports whether the first or last line of a hunk is similar to the line that it replaces.

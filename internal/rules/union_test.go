@@ -26,22 +26,34 @@ func TestUnionKeepsEveryEdit(t *testing.T) {
 			"[a]\n[b]\non=1\ny=2\n[c]\non=1\ny=3\n"},
 		{"indented records", "a:\n", "a:\nb:\n  on: 1\n", "a:\nc:\n  on: 1\n", "a:\nb:\n  on: 1\nc:\n  on: 1\n"},
 		{"first FASTQ records", "", "@r1\nGG\n+\nII\n", "@r2\nTT\n+\nFF\n", "@r1\nGG\n+\nII\n@r2\nTT\n+\nFF\n"},
-		{"list with a common item", "a\n", "a\nb\nm\nx\n", "a\nc\nm\ny\n", "a\nb\nc\nm\nx\ny\n"},
+		{"list with a common item", "a\n", "a\nb\nm\nx\n", "a\nc\nm\ny\n", `conflict: inserted "m" among different lines`},
 		{"same record", "p1\nok\n", "p1\nok\np2\nok\n", "p1\nok\np2\nok\np3\nok\n", "p1\nok\np2\nok\np3\nok\n"},
 		{"same repeated line", "ok\na\nb\n", "ok\na\nok\nb\n", "ok\na\nok\nb\nc\n", "ok\na\nok\nb\nc\n"},
 		{"one line at two positions", "[a]\n[b]\n", "[a]\non\n[b]\n", "[a]\n[b]\non\n", "[a]\non\n[b]\non\n"},
 		{"adjacent edits", "[a]\non=0\n[b]\n", "[a]\non=1\n[b]\n", "[a]\non=0\n[c]\n", "[a]\non=1\n[c]\n"},
 		{"equal adjacent edits", "0\n0\n", "1\n0\n", "0\n1\n", "1\n1\n"},
 		{"edit in a reformatted block", "one\ntwo\nsix\n", "one \ntwo \nsix \nten\n", "one\n2\nsix\n",
-			"one \n2\ntwo \nsix \nten\n"},
+			`conflict: changed the line "two"`},
 		{"edit before an append", "step 1: a\n", "step 1: b\n", "step 1: a\nstep 2\n", "step 1: b\nstep 2\n"},
-		{"line edited twice", "a\nv=0\nz\n", "a\nv=1\nz\n", "a\nv=2\nz\n", "a\nv=1\nv=2\nz\n"},
+		{"line edited twice", "a\nv=0\nz\n", "a\nv=1\nz\n", "a\nv=2\nz\n", `conflict: changed the line "v=0"`},
 		{"deleted copies", "x\na\nx\nb\nx\n", "a\nx\nb\nx\n", "x\na\nx\nb\n", "a\nx\nb\n"},
 		{"sorted and deleted", "d\nc\nb\na\n", "a\nb\nc\nd\n", "d\na\ne\n", "a\ne\nd\n"},
 		{"sorted twice", "c\nb\na\n", "a\nb\nc\nd\n", "a\nb\nc\ne\n", "a\nb\nc\nd\ne\n"},
 		{"sorted with the same addition", "b\na\nc\ne\nf\n", "a\nb\nc\nd\ne\nf\n", "b\na\nc\ne\nf\nd\n",
 			"a\nb\nc\nd\ne\nf\n"},
 		{"two moves", "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "b\na\nc\nd\nf\ne\n"},
+		{"first records with a common field", "logbook\n", "logbook\nsensor: A\nresult: FAIL\n",
+			"logbook\nsensor: B\nresult: FAIL\n", "logbook\nsensor: A\nresult: FAIL\nsensor: B\nresult: FAIL\n"},
+		{"edit in a deleted section", "[a]\nx=0\n[b]\nx=5\n[c]\nx=7\n", "[a]\nx=0\n[c]\nx=7\n",
+			"[a]\nx=0\n[b]\nx=6\n[c]\nx=7\n", `conflict: at line 4 of the base, one side changed the line "x=5"`},
+		{"insertion in a deleted section", "[a]\n[b]\nx=5\n", "[a]\n", "[a]\n[b]\nw=1\nx=5\n", "conflict: lines before it"},
+		{"insertion after a deleted section", "[a]\n[b]\nx=5\n", "[a]\n", "[a]\n[b]\nx=5\ny=1\n", "conflict: lines before it"},
+		{"insertion after a deleted heading", "[a]\n[b]\n", "[a]\n", "[a]\n[b]\ny=1\n", "conflict: lines before it"},
+		{"section after a deleted section", "[a]\n[b]\nx=5\n", "[a]\n", "[a]\n[b]\nx=5\n[c]\n", "[a]\n[c]\n"},
+		{"overlapping deletions", "a\nb\nc\nd\n", "a\nd\n", "a\nb\n", "a\n"},
+		{"same edit before two appends", "step 1: a\n", "step 1: b\nx\n", "step 1: b\ny\n", "step 1: b\nx\ny\n"},
+		{"sorted and edited twice", "z=1\ngain=1\na=1\n", "a=1\ngain=2\nz=1\n", "z=1\ngain=3\na=1\n",
+			`conflict: changed the line "gain=1"`},
 		{"legacy bytes", "25\xb0C\n", "20\xb0C\n25\xb0C\n", "25\xb0C\n5\xb5m\n", "20\xb0C\n25\xb0C\n5\xb5m\n"},
 	})
 }
@@ -114,6 +126,24 @@ func TestUnionKeepsEditsOfRandomSections(t *testing.T) {
 		merged, err := (&Rule{Strategy: Union}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
 		if err != nil || !slices.Equal(merged, joinLines(expected)) {
 			t.Fatalf("seed %d: %q merged to %q, %v; expected %q", seed, texts, merged, err, joinLines(expected))
+		}
+	}
+}
+
+func TestUnionKeepsAppendedRecordsWhole(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		generateRecords := func(lab, count int) (text string) {
+			for index := range count {
+				text += fmt.Sprintf("sensor: %d-%d\ngain: %d\nresult: %d\n", lab, index, random.IntN(3), random.IntN(2))
+			}
+			return text
+		}
+		base := generateRecords(0, random.IntN(3))
+		left, right := generateRecords(1, 1+random.IntN(3)), generateRecords(2, 1+random.IntN(3))
+		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, base+left, base+right)
+		if err != nil || merged != base+left+right {
+			t.Fatalf("seed %d: merged to %q, %v; expected %q", seed, merged, err, base+left+right)
 		}
 	}
 }
