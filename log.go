@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -103,13 +104,88 @@ const commitsPerTask = 128
 // LogKey is Log limited to the commits that added, changed or deleted key. A merge is included only
 // if its value differs from that of each parent.
 func (r *Repository) LogKey(ctx context.Context, key string, revisions ...string) iter.Seq2[Commit, error] {
-	if err := tree.ValidateKey([]byte(key)); err != nil {
+	return r.LogFiltered(ctx, LogFilter{Key: &key}, revisions...)
+}
+
+// LogFilter selects commits. The zero value selects all.
+type LogFilter struct {
+	// Key, unless nil, selects the commits that LogKey does.
+	Key *string
+	// Since and Until, unless zero, are inclusive bounds on a commit's time. A merge has no time, and is selected
+	// if it can have been made within them: after its ancestors, and before its descendants in the log.
+	Since, Until time.Time
+}
+
+// LogFiltered is Log limited to the commits that filter selects.
+func (r *Repository) LogFiltered(ctx context.Context, filter LogFilter, revisions ...string) iter.Seq2[Commit, error] {
+	commits := r.Log(ctx, revisions...)
+	if !filter.Since.IsZero() || !filter.Until.IsZero() {
+		commits = r.filterByTime(ctx, commits, filter.Since, filter.Until)
+	}
+	if filter.Key == nil {
+		return commits
+	}
+	key := []byte(*filter.Key)
+	if err := tree.ValidateKey(key); err != nil {
 		return pipeline.Fail[Commit](err)
 	}
-	tasks := pipeline.Group(r.Log(ctx, revisions...), commitsPerTask, func(Commit) int64 { return 1 })
+	tasks := pipeline.Group(commits, commitsPerTask, func(Commit) int64 { return 1 })
 	return pipeline.Flatten(pipeline.Map(ctx, tasks, func(ctx context.Context, commits []Commit) ([]Commit, error) {
-		return r.selectCommitsChanging(ctx, commits, []byte(key))
+		return r.selectCommitsChanging(ctx, commits, key)
 	}))
+}
+
+// filterByTime applies LogFilter.Since and LogFilter.Until to commits, which are in the order of Log.
+func (r *Repository) filterByTime(
+	ctx context.Context, commits iter.Seq2[Commit, error], since, until time.Time,
+) iter.Seq2[Commit, error] {
+	return func(yield func(Commit, error) bool) {
+		hasEarlyChild, earliestTimes := map[Hash]bool{}, map[Hash]time.Time{}
+		for commit, err := range commits {
+			isEarly := commit.Time.Before(since)
+			if commit.Time.IsZero() {
+				isEarly = hasEarlyChild[commit.Hash]
+			}
+			delete(hasEarlyChild, commit.Hash)
+			for _, parent := range commit.Parents {
+				hasEarlyChild[parent] = hasEarlyChild[parent] || isEarly
+			}
+			var earliest time.Time
+			if err == nil && !isEarly && !until.IsZero() {
+				earliest, err = r.findEarliestTime(ctx, commit, earliestTimes)
+			}
+			if (err != nil || !isEarly && !earliest.After(until)) && (!yield(commit, err) || err != nil) {
+				return
+			}
+		}
+	}
+}
+
+// findEarliestTime returns the time of commit or, for a merge, the latest such time of its parents. It memoizes
+// the latter in mergeTimes.
+func (r *Repository) findEarliestTime(ctx context.Context, commit Commit, mergeTimes map[Hash]time.Time) (time.Time, error) {
+	if !commit.Time.IsZero() {
+		return commit.Time, nil
+	}
+	latest, isKnown := mergeTimes[commit.Hash]
+	if isKnown {
+		return latest, nil
+	}
+	for _, hash := range commit.Parents {
+		parent, err := r.loadCommit(ctx, hash)
+		if err != nil {
+			return latest, err
+		}
+		parentTime, err := r.findEarliestTime(ctx, parent, mergeTimes)
+		if err != nil {
+			return latest, err
+		}
+		if parentTime.After(latest) {
+			latest = parentTime
+		}
+	}
+	mergeTimes[commit.Hash] = latest
+	return latest, nil
 }
 
 func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit, key []byte) (selected []Commit, err error) {

@@ -33,7 +33,7 @@ type MergeOptions struct {
 	// Resolutions settles keys that were changed differently. For one key, the last entry counts, except
 	// that consecutive entries with Prefer or Cells add up.
 	Resolutions []Resolution
-	// DiscardCleanEdits lets Resolution.Take discard the edits of heads that are in no conflict on the key.
+	// DiscardCleanEdits lets a resolution of a whole value discard the edits of heads that are in no conflict on it.
 	DiscardCleanEdits bool
 	// DryRun changes nothing, and fills MergeResult.Changes.
 	DryRun bool
@@ -63,10 +63,14 @@ type MergeResult struct {
 	MergeableBranchCount int      `json:"mergeable_branch_count,omitzero"`
 	// UnusedResolutions lists the resolved keys that were not changed differently, and so were ignored.
 	UnusedResolutions []string `json:"unused_resolutions,omitempty"`
-	// For a dry run, ChangeCount is the number of keys that would change, and Changes lists the first
-	// MaxPlannedChanges of them.
+	// For a dry run, revert or cherry-pick, ChangeCount is the number of keys that change, and Changes lists
+	// the first MaxPlannedChanges of them.
 	Changes     []Change `json:"changes,omitzero"`
 	ChangeCount int64    `json:"change_count,omitzero"`
+	// Reason says why a revert or cherry-pick has the status MergeUpToDate.
+	Reason string `json:"reason,omitempty"`
+	// IsDryRun is MergeOptions.DryRun.
+	IsDryRun bool `json:"dry_run,omitempty"`
 	// Previous is the branch's head before the merge. As PickOptions.Mainline, it lets Revert undo the merge.
 	Previous Hash `json:"previous,omitzero"`
 }
@@ -110,13 +114,13 @@ func (r *Repository) areClonedBranches(heads []Ref) bool {
 func (r *Repository) mergeIntoBranch(
 	ctx context.Context, branch string, heads []Ref, options MergeOptions,
 ) (MergeResult, error) {
-	var exclusionCandidates []Hash
+	var computed merge.Result
 	result, err := r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
 		if err := head.checkBranch(branch); err != nil {
 			return merge.Result{}, err
 		}
-		computed, err := r.computeMerge(ctx, head.Commit, heads, options)
-		exclusionCandidates = computed.SelectExclusions()
+		var err error
+		computed, err = r.computeMerge(ctx, head.Commit, heads, options)
 		movesBranch := computed.Status == MergeMerged || computed.Status == MergeFastForward
 		if err == nil && movesBranch && !options.DryRun {
 			err = r.downloadUnsaved(ctx, collectCommits(heads)...)
@@ -124,7 +128,7 @@ func (r *Repository) mergeIntoBranch(
 		return computed, err
 	})
 	if result.Status == MergeConflict {
-		r.adviseExclusions(ctx, &result, exclusionCandidates, branch, heads, options)
+		r.adviseExclusions(ctx, &result, computed, branch, heads, options)
 	}
 	return result, err
 }
@@ -177,6 +181,7 @@ func (r *Repository) updateHead(
 		return MergeResult{}, err
 	}
 	result, err := describeMerge(ctx, computed, head.Commit)
+	result.IsDryRun = isDryRun
 	switch {
 	case err != nil:
 		return result, err

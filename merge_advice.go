@@ -17,17 +17,21 @@ type exclusionSearch struct {
 	ours       Hash
 	heads      []Ref
 	options    MergeOptions
+	// opponents holds, for each head, the heads with which it conflicted in some merge.
+	opponents map[Hash][]Hash
 }
 
 // adviseExclusions sets ConflictingBranches and MergeableBranchCount in result, which describes the
-// merge of heads into branch. candidates are the commits to exclude according to that merge.
+// merge of heads into branch. computed is that merge.
 func (r *Repository) adviseExclusions(
-	ctx context.Context, result *MergeResult, candidates []Hash, branch string, heads []Ref, options MergeOptions,
+	ctx context.Context, result *MergeResult, computed merge.Result, branch string, heads []Ref, options MergeOptions,
 ) {
 	// The heads may share commits of the remote branch that ours lacks. Those belong to none of them.
 	upstream, _, _ := r.store.GetRef(getTrackingPrefix(DefaultRemote) + branch)
 	options.DryRun = true
-	search := exclusionSearch{r, r.newExclusionChecker(result.Previous, upstream), result.Previous, heads, options}
+	checker := r.newExclusionChecker(result.Previous, upstream)
+	search := exclusionSearch{r, checker, result.Previous, heads, options, computed.ListOpponents()}
+	candidates := computed.SelectExclusions()
 	excludedCommits, hasChanges, err := search.findExclusions(ctx, candidates)
 	if err != nil { // as when a resolution names an excluded head; the conflict is still the error to report
 		excludedCommits = candidates
@@ -54,6 +58,10 @@ func (s *exclusionSearch) findExclusions(
 		return excluded, hasChanges, nil
 	}
 	for _, commit := range excluded[:min(len(excluded), maxRecheckedHeadCount)] {
+		isKept := func(opponent Hash) bool { return !slices.Contains(excluded, opponent) }
+		if slices.ContainsFunc(s.opponents[commit], isKept) {
+			continue
+		}
 		fewer := slices.DeleteFunc(slices.Clone(excluded), func(other Hash) bool { return other == commit })
 		additional, fewerHasChanges, err := s.tryMerge(ctx, fewer)
 		if err != nil {
@@ -79,6 +87,9 @@ func (s *exclusionSearch) tryMerge(
 		return collectCommits(indirectMerges[0].containingHeads), false, nil
 	}
 	computed, err := s.repository.computeMerge(ctx, s.ours, kept, s.options)
+	for commit, opponents := range computed.ListOpponents() {
+		s.opponents[commit] = append(s.opponents[commit], opponents...)
+	}
 	return computed.SelectExclusions(), computed.Status != merge.StatusUpToDate, err
 }
 

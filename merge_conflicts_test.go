@@ -8,9 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/cuvela/bkv/internal/vfs"
 )
 
 const labTableRowCount = 8
@@ -38,10 +35,7 @@ type labScenario struct {
 
 // generateLabScenario starts some labs before main's edit, and some after it. A few delete the table.
 func generateLabScenario(t *testing.T, random *rand.Rand) labScenario {
-	getTime := func() time.Time { return time.Unix(1, 0) } // the hashes decide the order of the heads
-	options := Options{Author: "tester", GetTime: getTime, fileSystem: vfs.NewMemory()}
-	repository := mustReturn(Init("/repository", options))
-	t.Cleanup(func() { mustSucceed(repository.Close()) })
+	repository := initRepositoryAt(t, new(int64(1))) // the hashes decide the order of the heads
 	commitKey(t, repository, RulesKey, "[[rule]]\npattern = '*.csv'\nmerge = 'csv'\nkey = 'id'\n")
 	commitKey(t, repository, "t.csv", labTable{}.encode())
 	mainRow := random.IntN(labTableRowCount)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 // PickOptions configures CherryPick and Revert. Of MergeOptions, they use Rules, Resolutions and DryRun,
@@ -35,11 +36,17 @@ func (r *Repository) CherryPick(ctx context.Context, revision string, options Pi
 }
 
 // Revert commits the inverse of the changes that revision made onto the current branch. If they are
-// already undone, the status is MergeUpToDate. In all else it is like CherryPick.
+// already undone, the status is MergeUpToDate. It returns ErrInvalid for a range "A..B" with commits that B's
+// branch pulled from another, unless that is the current branch. In all else it is like CherryPick.
 func (r *Repository) Revert(ctx context.Context, revision string, options PickOptions) (MergeResult, error) {
 	picked, err := r.readPickedChange(ctx, revision, options.Mainline)
 	if err != nil {
 		return MergeResult{}, err
+	}
+	if _, end, isRange := strings.Cut(revision, ".."); isRange {
+		if err := r.checkRevertedRange(ctx, picked, end); err != nil {
+			return MergeResult{}, err
+		}
 	}
 	subject, _, _ := strings.Cut(picked.commit.Message, "\n")
 	message := fmt.Sprintf("Revert \"%.200s\"\n\nThis reverts %s.", subject, picked)
@@ -172,16 +179,56 @@ func (r *Repository) commitChange(
 	if options.Message != "" {
 		message = options.Message
 	}
-	return r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
-		result, err := merge.ApplyChange(ctx, r.objects, head.Commit, base, merge.Head(target), converted)
-		if err == nil && result.Status == MergeUpToDate {
-			result.Commit = head.Commit
-		} else if err == nil && result.Status == MergeMerged && !options.DryRun {
-			if err := r.downloadCopied(ctx, target.Commit, result.Tree, head.tree); err != nil {
-				return result, err
-			}
-			result.Commit, err = r.writeCommit(ctx, result.Tree, head.Commit, message)
+	var changes []Change
+	var changeCount int64
+	result, err := r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
+		computed, err := merge.ApplyChange(ctx, r.objects, head.Commit, base, merge.Head(target), converted)
+		if computed.Status == MergeUpToDate {
+			computed.Commit = head.Commit
 		}
-		return result, err
+		if err != nil || computed.Status != MergeMerged || options.DryRun {
+			return computed, err
+		}
+		if err := r.downloadCopied(ctx, target.Commit, computed.Tree, head.tree); err != nil {
+			return computed, err
+		}
+		if changes, changeCount, err = listPlannedChanges(ctx, computed, head); err != nil {
+			return computed, err
+		}
+		computed.Commit, err = r.writeCommit(ctx, computed.Tree, head.Commit, message)
+		return computed, err
 	})
+	switch {
+	case err != nil:
+	case result.Status == MergeUpToDate:
+		result.Reason, err = r.explainNoChange(ctx, result.Commit, base, target.Commit)
+	case !options.DryRun:
+		result.Changes, result.ChangeCount = changes, changeCount
+	}
+	return result, err
+}
+
+// explainNoChange says why the change from the commit base to target leaves the commit ours as it is.
+func (r *Repository) explainNoChange(ctx context.Context, ours, base, target Hash) (string, error) {
+	ourTree, oursErr := r.readTree(ctx, ours)
+	baseTree, baseErr := r.readTree(ctx, base)
+	targetTree, targetErr := r.readTree(ctx, target)
+	if err := cmp.Or(oursErr, baseErr, targetErr); err != nil {
+		return "", err
+	}
+	for change, err := range tree.Diff(ctx, r.objects, baseTree, targetTree, nil) {
+		if err != nil {
+			return "", err
+		}
+		current, _, err := tree.Get(ctx, r.objects, ourTree, change.Key)
+		switch {
+		case current != change.New:
+			return fmt.Sprintf("merging the edits into each key, such as %q, gives the value that the branch has",
+				change.Key), err
+		case current.IsZero():
+			return fmt.Sprintf("the branch already has the result; for example, %q is absent", change.Key), err
+		}
+		return fmt.Sprintf("the branch already has the result; for example, %q has the resulting value", change.Key), err
+	}
+	return "the revision changes no key", nil
 }

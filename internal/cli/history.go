@@ -38,8 +38,8 @@ func newLogCommand(a *app) *cobra.Command {
 	command.Flags().BoolVar(&flags.graph, "graph", false, "draw the branches and merges")
 	command.Flags().BoolVar(&flags.oneLine, "oneline", false, "print a short hash and the message's first line")
 	command.Flags().BoolVar(&flags.all, "all", false, "start from every branch, remote branch and tag")
-	command.Flags().StringVar(&flags.since, "since", "", "list only the commits made at or after `DATE`, and no merges")
-	command.Flags().StringVar(&flags.until, "until", "", "list only the commits made at or before `DATE`, and no merges")
+	command.Flags().StringVar(&flags.since, "since", "", "list only the commits made at or after `DATE`, and the merges that can have been")
+	command.Flags().StringVar(&flags.until, "until", "", "list only the commits made at or before `DATE`, and the merges that can have been")
 	for _, filter := range []string{"key", "since", "until"} {
 		command.MarkFlagsMutuallyExclusive(filter, "graph")
 	}
@@ -60,15 +60,17 @@ func newLogCommand(a *app) *cobra.Command {
 			}
 			revisions = []string{"HEAD"}
 		}
-		commits := repository.Log(ctx, revisions...)
+		var filter bkv.LogFilter
 		if command.Flags().Changed("key") {
-			commits = repository.LogKey(ctx, flags.key, revisions...)
+			filter.Key = &flags.key
 		}
-		if command.Flags().Changed("since") || command.Flags().Changed("until") {
-			if commits, err = filterByDate(commits, flags.since, flags.until); err != nil {
-				return err
-			}
+		if filter.Since, err = parseOptionalDate(flags.since); err != nil {
+			return err
 		}
+		if filter.Until, err = parseOptionalDate(flags.until); err != nil {
+			return err
+		}
+		commits := repository.LogFiltered(ctx, filter, revisions...)
 		var drawer graphDrawer
 		return printList(a, limitCount(commits, flags.maxCount), func(commit bkv.Commit) {
 			text := formatCommit(commit, refNames[commit.Hash], flags.oneLine)
@@ -81,18 +83,12 @@ func newLogCommand(a *app) *cobra.Command {
 	return command
 }
 
-// filterByDate yields the commits made between two dates, of which either may be empty. A merge has no time.
-func filterByDate(commits iter.Seq2[bkv.Commit, error], sinceText, untilText string) (iter.Seq2[bkv.Commit, error], error) {
-	since, sinceErr := bkv.ParseDate(cmp.Or(sinceText, "0001-01-02"), time.Now())
-	until, untilErr := bkv.ParseDate(cmp.Or(untilText, "9999-01-01"), time.Now())
-	return func(yield func(bkv.Commit, error) bool) {
-		for commit, err := range commits {
-			isSelected := !commit.Time.IsZero() && !commit.Time.Before(since) && !commit.Time.After(until)
-			if (isSelected || err != nil) && !yield(commit, err) {
-				return
-			}
-		}
-	}, cmp.Or(sinceErr, untilErr)
+// parseOptionalDate returns the zero time if text is empty.
+func parseOptionalDate(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	return bkv.ParseDate(text, time.Now())
 }
 
 // limitCount yields the first maxCount items, or all of them if maxCount is negative.

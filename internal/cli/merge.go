@@ -27,7 +27,7 @@ func addMergeFlags(command *cobra.Command) *mergeFlags {
 	command.Flags().StringArrayVar(&flags.resolvePaths, "resolve", nil, "settle conflicts as `FILE` says; may be repeated")
 	command.Flags().StringVar(&flags.templatePath, "write-resolve", "", "on a conflict, create `FILE` to fill in for --resolve")
 	command.Flags().BoolVar(&flags.options.DiscardCleanEdits, "discard-clean-edits", false,
-		`let "take" discard the edits of heads that are in no conflict on the key`)
+		"let a resolution of a whole value discard the edits of heads that are in no conflict on it")
 	return flags
 }
 

@@ -162,9 +162,11 @@ func (a *app) printMergeSummary(result bkv.MergeResult, successFormat string) {
 		a.printf("and %d more\n", omittedCount)
 	}
 	switch {
+	case result.Reason != "":
+		a.printSummary("Nothing changed: %s", result.Reason)
 	case result.Status == bkv.MergeUpToDate:
 		a.printSummary("Already up to date")
-	case result.Changes != nil:
+	case result.IsDryRun:
 		a.printSummary("Would change %s, without conflicts", formatCount(result.ChangeCount, "key"))
 	case result.Status == bkv.MergeFastForward:
 		a.printSummary("Fast-forwarded to %.12s", result.Commit)

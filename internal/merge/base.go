@@ -57,6 +57,7 @@ func (m *merger) mergeBases(ctx context.Context, bases []object.Hash, getTree fu
 	if err != nil {
 		return object.Hash{}, err
 	}
+	folded.isBase = true
 	root := folded.root
 	err = m.visitBatches(ctx, folded, func() (err error) {
 		if err = m.applyRules(ctx, folded); err == nil {

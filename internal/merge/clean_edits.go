@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -18,13 +17,13 @@ import (
 // maxNamedSideCount bounds the sides that an error names.
 const maxNamedSideCount = 5
 
-// checkTakenSides returns failure.ErrInvalid if a Resolution.Take of the batch discards the edits of a
-// head that is in no conflict on that key.
-func (m *merger) checkTakenSides(ctx context.Context, folded *fold) error {
+// checkCleanEdits returns failure.ErrInvalid if a resolution of a whole value in the batch discards the edits of
+// a head that is in no conflict on that key.
+func (m *merger) checkCleanEdits(ctx context.Context, folded *fold) error {
 	taken := slices.DeleteFunc(slices.Clone(folded.keys), func(entry *contendedKey) bool {
-		// Every edit conflicts with a deletion that is taken.
-		takesDeletion := entry.result.IsZero() && entry.hasDeletion()
-		return !entry.isSettled || m.options.Resolutions[entry.key].Take == "" || takesDeletion
+		// Every edit conflicts with a deletion that is taken from a head, or asked for.
+		isDeletion := entry.result.IsZero() && (entry.hasDeletion() || m.options.Resolutions[entry.key].Take == "")
+		return !entry.isSettled || isDeletion
 	})
 	if len(taken) == 0 || m.options.DiscardCleanEdits {
 		return nil
@@ -72,10 +71,14 @@ func (m *merger) newDiscardError(key string, names []string) error {
 	if len(names) > maxNamedSideCount {
 		names = append(names[:maxNamedSideCount], fmt.Sprintf("and %d more", len(names)-maxNamedSideCount))
 	}
+	choice := "the new value"
+	if side := m.options.Resolutions[key].Take; side != "" {
+		choice = fmt.Sprintf("taking %q", side)
+	}
 	return failure.Errorf(failure.ErrInvalid,
-		`key %q: taking %q would discard edits that are not in conflict, from %s; `+
+		`key %q: %s would discard edits that are not in conflict, from %s; `+
 			`use "prefer" to decide only the conflicts, or add --discard-clean-edits`,
-		key, m.options.Resolutions[key].Take, strings.Join(names, ", "))
+		key, choice, strings.Join(names, ", "))
 }
 
 // listDiscardedSides names the sides that are in no conflict on the key of entry, and have an edit that
@@ -107,17 +110,18 @@ func (m *merger) listCleanSides(
 	ctx context.Context, folded *fold, entry *contendedKey, conflict Conflict,
 ) ([]change, error) {
 	var sides []change
-	// The edits of ours that are at stake are those since it diverged from the taken side.
+	// The edits of ours that are at stake are those since it diverged from the taken side, or else from any.
 	ours, hasOursChanged := change{head: m.ours, base: entry.result, value: conflict.Ours}, false
 	for _, theirs := range conflict.Theirs {
 		side, err := m.readSide(ctx, folded, entry, theirs.Commit)
 		if err != nil {
 			return nil, err
 		}
-		hasOursChanged = hasOursChanged || side.base != conflict.Ours && !m.ours.IsZero()
-		if side.value == entry.result {
+		hasDiverged := side.base != conflict.Ours && !m.ours.IsZero()
+		if side.value == entry.result || hasDiverged && !hasOursChanged && m.options.Resolutions[entry.key].Take == "" {
 			ours.base = side.base
 		}
+		hasOursChanged = hasOursChanged || hasDiverged
 		sides = append(sides, side)
 	}
 	// Of two sides, both take part in any conflict, also one over a deletion or an unreadable value.
@@ -159,6 +163,5 @@ func (c *cellMerger) containsChange(ctx context.Context, ref value.Ref, version 
 	if err != nil {
 		return false, err
 	}
-	merged, conflictErr := c.rule.Merge(base, content, changed)
-	return conflictErr == nil && bytes.Equal(merged, content), nil
+	return c.rule.ContainsChange(content, base, changed), nil
 }

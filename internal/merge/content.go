@@ -68,9 +68,17 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 	if err != nil {
 		return err
 	}
+	acceptsRule, err := m.newRuleFilter(ctx, folded)
+	if err != nil {
+		return err
+	}
 	var mergeable []*contendedKey
 	for _, entry := range open {
 		rule := set.Find(entry.key)
+		if rule != nil && !acceptsRule(entry.key, rule) {
+			entry.reason = entry.findObstacle(nil) + "; " + changedRuleReason
+			continue
+		}
 		if rule != nil && entry.prefersEditOverDeletion() {
 			if err := m.ignoreDeletions(ctx, folded, entry); err != nil {
 				return err

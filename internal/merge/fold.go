@@ -69,6 +69,8 @@ type fold struct {
 	isStreamed bool
 	// rulesEntry is nil unless RulesKey is contended.
 	rulesEntry *contendedKey
+	// isBase is set in a merge of bases.
+	isBase bool
 	// rules is nil unless a rule was applied.
 	rules rules.Set
 }

@@ -35,7 +35,7 @@ type Options struct {
 	Rules rules.Set
 	// Resolutions settles contended keys, by key. It takes precedence over the rules.
 	Resolutions map[string]Resolution
-	// DiscardCleanEdits lets Resolution.Take discard the edits of heads that are in no conflict on the key.
+	// DiscardCleanEdits lets a resolution of a whole value discard the edits of heads that are in no conflict on it.
 	DiscardCleanEdits bool
 	// AllowUnrelated permits heads without a common ancestor. Their base is the empty tree.
 	AllowUnrelated bool
@@ -189,7 +189,7 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 		if err := m.applyResolutions(ctx, folded); err != nil {
 			return err
 		}
-		if err := m.checkTakenSides(ctx, folded); err != nil {
+		if err := m.checkCleanEdits(ctx, folded); err != nil {
 			return err
 		}
 		if err := m.applyRules(ctx, folded); err != nil {

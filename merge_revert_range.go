@@ -1,0 +1,108 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+)
+
+// checkRevertedRange returns ErrInvalid if picked, a range that ends at the revision end, has commits of another
+// branch than that of end. As for exclusionChecker, a commit belongs to the branch to which it was first pushed.
+// A range of the current branch's own history includes whatever that branch merged.
+func (r *Repository) checkRevertedRange(ctx context.Context, picked pickedChange, end string) error {
+	current, err := r.GetCurrentBranch()
+	if err != nil {
+		return err
+	}
+	heads, err := r.listBranchHeads()
+	if err != nil {
+		return err
+	}
+	name, _ := splitAtOperator(end)
+	name, _, _ = strings.Cut(name, "@{")
+	var owner branchHead
+	if index := slices.IndexFunc(heads, func(head branchHead) bool { return head.Name == name }); index >= 0 {
+		owner = heads[index]
+	}
+	if name == "" || name == "HEAD" || name == "@" || owner.branch == current.Name {
+		return nil
+	}
+	heads = slices.DeleteFunc(heads, func(head branchHead) bool {
+		return head.branch == owner.branch || head.branch == current.Name
+	})
+	commits, sharingHeads, err := r.findSharedCommits(ctx, picked, heads)
+	if err != nil {
+		return err
+	}
+	firstBranches := r.newExclusionChecker().readFirstBranches(ctx, cmp.Or(owner.remote, DefaultRemote))
+	owner.branch = cmp.Or(owner.branch, firstBranches[picked.commit.Hash], sharingHeads[picked.commit.Hash].branch)
+	if owner.branch == "" || owner.branch == current.Name {
+		return nil // no other branch contains end
+	}
+	for _, commit := range commits {
+		branch, isPushed := firstBranches[commit]
+		if head, isShared := sharingHeads[commit]; !isPushed && isShared && commit != picked.commit.Hash {
+			branch = head.branch
+		}
+		if branch != "" && branch != owner.branch {
+			return failure.Errorf(ErrInvalid, "nothing was reverted, because the range also has commit %.12s of %s; "+
+				"revert the commits of %s that `bkv log %.12s..%.12s` lists, "+
+				"or revert them all with `bkv revert %.12[5]s --mainline %.12[4]s`",
+				commit, branch, owner.branch, picked.ancestor, picked.commit.Hash)
+		}
+	}
+	return nil
+}
+
+// branchHead is a local or remote branch. branch is its name without remote, which is empty for a local one.
+type branchHead struct {
+	Ref
+	remote, branch string
+}
+
+func (r *Repository) listBranchHeads() (heads []branchHead, _ error) {
+	local, localErr := r.ListBranches()
+	tracking, trackingErr := r.ListRemoteBranches()
+	for _, ref := range local {
+		heads = append(heads, branchHead{Ref: ref, branch: ref.Name})
+	}
+	for _, ref := range tracking {
+		remoteName, branch, _ := strings.Cut(strings.TrimSuffix(ref.Name, splitSuffix), "/")
+		heads = append(heads, branchHead{ref, remoteName, branch})
+	}
+	return heads, cmp.Or(localErr, trackingErr)
+}
+
+// findSharedCommits returns the commits of picked, parents first. sharingHeads has those that are a merge base
+// with one of heads.
+func (r *Repository) findSharedCommits(
+	ctx context.Context, picked pickedChange, heads []branchHead,
+) (commits []Hash, sharingHeads map[Hash]branchHead, err error) {
+	required := []Hash{picked.commit.Hash}
+	for _, head := range heads {
+		required = append(required, head.Commit)
+	}
+	if err := r.ensureHistory(ctx, required...); err != nil {
+		return nil, nil, err
+	}
+	r.indexCommits(ctx, picked.ancestor)
+	if commits, _, err = r.graph.ListNew(ctx, []Hash{picked.commit.Hash}, []Hash{picked.ancestor}); err != nil {
+		return nil, nil, err
+	}
+	sharingHeads = map[Hash]branchHead{}
+	for _, head := range heads {
+		bases, err := r.graph.FindMergeBases(ctx, picked.commit.Hash, head.Commit)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, base := range bases {
+			if _, isKnown := sharingHeads[base]; (!isKnown || base == head.Commit) && slices.Contains(commits, base) {
+				sharingHeads[base] = head
+			}
+		}
+	}
+	return commits, sharingHeads, nil
+}
