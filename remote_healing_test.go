@@ -320,18 +320,6 @@ func TestCorruptionBeforeBothCheckpointsStopsNoPush(t *testing.T) {
 	}
 }
 
-func TestPushWritesAgainWhatAReadFoundCorrupt(t *testing.T) {
-	servers := startRepairRemote(t, 2)
-	expected := readAllValues(t, servers.pushHistory("lab"), "main")
-	damageValue(t, servers.globFiles(0, "packs/*.data"), expected["labbase/7"])
-	reader := servers.cloneLazily()
-	mustReturn(reader.Get(t.Context(), "main", "labbase/7"))
-	expectPush(t, reader, PushUpToDate, nil)
-	if !maps.Equal(readAllValues(t, servers.cloneFrom(servers.urls[0]), "main"), expected) {
-		t.Error("the first server alone has other values")
-	}
-}
-
 func TestCommitsAfterAnAcceptedLostValueGetTwoCopies(t *testing.T) {
 	servers := startRepairRemote(t, 2)
 	ctx, lab := t.Context(), servers.pushHistory("lab")

@@ -18,10 +18,10 @@ const (
 	maxFileTimeResolution = 2 * time.Second
 )
 
-// activityListing holds the packs with a lock or uncommitted bytes that a listing has not shown to be
-// abandoned.
+// activityListing holds some or all of the result of ListActivity.
 type activityListing struct {
-	activities []*Activity
+	activities    []*Activity
+	includesPacks bool
 	// serverTime is the modification time of the length record, and clientTime when it was read.
 	serverTime, clientTime time.Time
 }
@@ -30,27 +30,41 @@ type activityListing struct {
 // or if the packs are few, it also checks the size of every pack, and removes uncommitted bytes that
 // have no lock. It takes the server's time from the length record, to which the caller has just appended.
 func (s *Server) RollBackAbandoned(ctx context.Context, sweep bool) error {
-	base := s.view.base
-	sweep = sweep || base.Checkpoint == nil || base.PackCount <= maxCheapSweepCount
-	activities, now, err := s.ListActivity(ctx, sweep)
+	listing, err := s.listCheckedActivity(ctx, sweep || s.isSweepCheap(), nil)
 	if err != nil {
 		return err
 	}
-	if sweep {
-		shortPacks, err := s.findShortPacks(ctx, activities)
-		if err := cmp.Or(err, newShortPackError(shortPacks)); err != nil {
-			return err
-		}
+	return s.rollBackExpired(ctx, listing)
+}
+
+func (s *Server) isSweepCheap() bool {
+	return s.view.base.Checkpoint == nil || s.view.base.PackCount <= maxCheapSweepCount
+}
+
+// listCheckedActivity is ListActivity, and returns a *LossError if a listed pack is short.
+func (s *Server) listCheckedActivity(ctx context.Context, includesPacks bool, pipelined []transport.Reply,
+) (activityListing, error) {
+	activities, now, err := s.ListActivity(ctx, includesPacks, pipelined...)
+	listing := activityListing{activities: activities, includesPacks: includesPacks, serverTime: now, clientTime: time.Now()}
+	if err != nil || !includesPacks {
+		return listing, err
 	}
+	shortPacks, err := s.findShortPacks(ctx, activities)
+	return listing, cmp.Or(err, newShortPackError(shortPacks))
+}
+
+// rollBackExpired rolls back the pushes that listing shows to be abandoned.
+func (s *Server) rollBackExpired(ctx context.Context, listing activityListing) error {
+	activities, now := listing.activities, listing.serverTime
 	// File times that have stopped soon differ from this machine's clock.
-	mayHaveStopped := s.IsExpired(now, s.environment.Now())
-	s.undecided = activityListing{serverTime: now, clientTime: time.Now()}
+	mayHaveStopped := s.IsExpired(now, s.environment.Now().Add(-time.Since(listing.clientTime)))
+	s.undecided = activityListing{serverTime: now, clientTime: listing.clientTime}
 	if !mayHaveStopped {
 		activities = slices.DeleteFunc(activities, func(activity *Activity) bool {
 			return !s.IsExpired(activity.LastProgress, now) && len(s.listExpiredLocks(activity, now)) == 0
 		})
 	}
-	if !sweep {
+	if !listing.includesPacks {
 		if err := forEach(ctx, activities, s.statPack); err != nil {
 			return err
 		}

@@ -2,16 +2,17 @@ package remote
 
 import (
 	"context"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // Activity is what the listings of a server show of one pack.
@@ -36,30 +37,30 @@ func (a *Activity) addFile(info transport.FileInfo) {
 	}
 }
 
-// ListActivity lists the locks and, with includesPacks, the pack files. It also returns the time of
-// the last append to the length record, on the server's clock.
-func (s *Server) ListActivity(ctx context.Context, includesPacks bool) ([]*Activity, time.Time, error) {
-	var (
-		group        errgroup.Group
-		locks, files []transport.FileInfo
-		lengths      transport.FileInfo
-	)
-	group.Go(func() (err error) {
-		locks, err = s.Client.List(ctx, locksDirectory)
-		return ignoreAbsence(err)
-	})
-	group.Go(func() (err error) {
-		lengths, err = s.Client.Stat(ctx, lengthsPath)
-		return err
-	})
+// listActivityRequests returns the requests of ListActivity.
+func listActivityRequests(includesPacks bool) []transport.Request {
+	requests := []transport.Request{transport.NewStatRequest(lengthsPath), transport.NewListRequest(locksDirectory)}
 	if includesPacks {
-		group.Go(func() (err error) {
-			files, err = s.Client.List(ctx, packsDirectory)
-			return ignoreAbsence(err)
-		})
+		requests = append(requests, transport.NewListRequest(packsDirectory))
 	}
-	if err := group.Wait(); err != nil {
+	return requests
+}
+
+// ListActivity lists the locks and, with includesPacks, the pack files. It also returns the time of
+// the last append to the length record, on the server's clock. pipelined may hold replies to its requests.
+func (s *Server) ListActivity(ctx context.Context, includesPacks bool, pipelined ...transport.Reply,
+) ([]*Activity, time.Time, error) {
+	replies, err := s.Client.CompleteRequests(ctx, listActivityRequests(includesPacks), pipelined)
+	if err != nil {
 		return nil, time.Time{}, err
+	}
+	lengths, locks := replies[0].Info, replies[1].Entries
+	if lengths.ModTime.IsZero() && lengths.Size == 0 {
+		return nil, time.Time{}, failure.Errorf(reliable.ErrAbsentOnServer, "stat %q: %w", lengthsPath, fs.ErrNotExist)
+	}
+	var files []transport.FileInfo
+	if includesPacks {
+		files = replies[2].Entries
 	}
 	activities := map[lengthlog.ID]*Activity{}
 	add := func(id lengthlog.ID, info transport.FileInfo) {

@@ -17,6 +17,18 @@ var errTornEntry = errors.New("the entry was torn by other appends")
 type attempts struct {
 	nonces       []lengthlog.ID
 	acknowledged lengthlog.ID
+	// replies answer leading requests that were pipelined behind the acknowledged attempt.
+	replies []transport.Reply
+}
+
+// followUp is work that must follow the acknowledgement of an entry.
+type followUp struct {
+	// requests are pipelined behind the entry, where the transport allows that.
+	requests []transport.Request
+	// start is called after each acknowledgement with the replies to leading requests, and must send the others.
+	start func(pipelined []transport.Reply)
+	// movesView is set if start may change the offset of the read-back, which is then not pipelined.
+	movesView bool
 }
 
 // newEntry completes entry with the current epoch and the last durable position.
@@ -28,23 +40,34 @@ func (s *Server) newEntry(entry lengthlog.Entry) lengthlog.Entry {
 	return entry
 }
 
-// appendAttempts sends entry, with a new nonce each time, until one append is acknowledged. It is
-// safe for concurrent use.
-func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry) (sent attempts, err error) {
+// appendAttempts sends entry, with a new nonce each time, until one append is acknowledged. Each attempt is
+// followed by pipelined. It is safe for concurrent use.
+func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipelined ...transport.Request) (attempts, error) {
 	var mutex sync.Mutex
+	var nonces []lengthlog.ID
 	request := reliable.Request{IsWrite: true, Size: 256 * (len(entry.Updates) + len(entry.Slices))}
-	sent.acknowledged, err = reliable.Run(ctx, s.Client, request, func(ctx context.Context) (lengthlog.ID, error) {
+	sent, err := reliable.Run(ctx, s.Client, request, func(ctx context.Context) (attempts, error) {
 		attempt := entry
 		attempt.Nonce = s.drawID()
 		encoded, err := attempt.Encode()
 		if err != nil {
-			return attempt.Nonce, err
+			return attempts{}, err
 		}
 		mutex.Lock()
-		sent.nonces = append(sent.nonces, attempt.Nonce)
+		nonces = append(nonces, attempt.Nonce)
 		mutex.Unlock()
-		return attempt.Nonce, s.Client.Append(ctx, lengthsPath, encoded)
+		// A server enters service by an entry of another kind, whose append makes the directory entry durable.
+		write := transport.Request{
+			Operation: transport.OperationAppend, Path: lengthsPath, Data: encoded,
+			HasDurableEntry: entry.Kind == lengthlog.KindCommit,
+		}
+		replies, err := s.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
+		if err != nil {
+			return attempts{}, err
+		}
+		return attempts{acknowledged: attempt.Nonce, replies: replies[1:]}, nil
 	})
+	sent.nonces = nonces
 	if errors.Is(err, transport.ErrSyncFailed) {
 		// Entries that are readable now may vanish, so no later append proves a durable prefix (I4).
 		return sent, &LossError{Cause: err}
@@ -52,25 +75,16 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry) (sen
 	return sent, err
 }
 
-// appendEntry appends entry and reads back until the durable prefix ends with one of its attempts.
-// It returns the nonces of all attempts.
-func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry) ([]lengthlog.ID, error) {
-	return s.appendEntryThen(ctx, entry, func() {})
-}
-
-// appendEntryThen is appendEntry, and calls onAcknowledged before each read-back.
-func (s *Server) appendEntryThen(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) ([]lengthlog.ID, error) {
+// appendEntry appends entry and reads back until the durable prefix ends with one of its attempts. The read-back
+// completes a pending load. It returns the nonces of all attempts.
+func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) ([]lengthlog.ID, error) {
 	var nonces []lengthlog.ID
 	for backoff := s.Client.StartBackoff(); ; {
 		if err := s.confirmFence(ctx, entry.Epoch); err != nil {
 			return nonces, err
 		}
-		sent, err := s.appendAttempts(ctx, entry)
+		sent, err := s.appendAndReadBack(ctx, entry, followUps)
 		if nonces = append(nonces, sent.nonces...); err != nil {
-			return nonces, err
-		}
-		onAcknowledged()
-		if err := s.Refresh(ctx); err != nil {
 			return nonces, err
 		}
 		if s.advanceDurable(sent.acknowledged) {
@@ -80,6 +94,36 @@ func (s *Server) appendEntryThen(ctx context.Context, entry lengthlog.Entry, onA
 			return nonces, err
 		}
 	}
+}
+
+// appendAndReadBack appends entry, and then reads the tail and starts followUps. With pipelining that takes one
+// round trip.
+func (s *Server) appendAndReadBack(ctx context.Context, entry lengthlog.Entry, followUps []followUp) (attempts, error) {
+	var tail []transport.Reply
+	if !slices.ContainsFunc(followUps, func(next followUp) bool { return next.movesView }) {
+		readBack := followUp{
+			requests: []transport.Request{s.getTailRequest()},
+			start:    func(pipelined []transport.Reply) { tail = pipelined },
+		}
+		followUps = append([]followUp{readBack}, followUps...)
+	}
+	var requests []transport.Request
+	for _, next := range followUps {
+		requests = append(requests, next.requests...)
+	}
+	waitForPrefetch := s.startPrefetch(ctx)
+	sent, err := s.appendAttempts(ctx, entry, requests...)
+	waitForPrefetch()
+	if err != nil {
+		return sent, err
+	}
+	replies := sent.replies
+	for _, next := range followUps {
+		replyCount := min(len(next.requests), len(replies))
+		next.start(replies[:replyCount])
+		replies = replies[replyCount:]
+	}
+	return sent, s.readTail(ctx, tail)
 }
 
 // appendBarrier makes every record read so far either durable or absent from the view.
@@ -99,7 +143,7 @@ type commitResult struct {
 
 // commitEntry appends a commit entry. The outcome can understate the effect, if a newer checkpoint
 // has absorbed the attempts; sending the entry again is always harmless.
-func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
+func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) (commitResult, error) {
 	s.measureClockForCopy(ctx, entry)
 	entry = s.stampEntry(entry)
 	var selection lengthlog.Selection
@@ -110,16 +154,12 @@ func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, onAckno
 		selection.Packs = append(selection.Packs, slice.Pack)
 	}
 	// The author of an offer keeps its records, as they hold the other offers.
-	skipRecords := func() {}
-	if !entry.Mergeable {
-		var stop func()
-		skipRecords, stop = s.startCheckpointAdvance(ctx, selection)
+	if !entry.Mergeable && s.mayAdvanceCheckpoint() {
+		skipRecords, stop := s.startCheckpointAdvance(ctx, selection)
 		defer stop()
+		followUps = append(followUps, followUp{start: func([]transport.Reply) { skipRecords() }, movesView: true})
 	}
-	nonces, err := s.appendEntryThen(ctx, entry, func() {
-		onAcknowledged()
-		skipRecords()
-	})
+	nonces, err := s.appendEntry(ctx, entry, followUps...)
 	if err != nil {
 		return commitResult{}, err
 	}

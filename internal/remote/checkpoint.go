@@ -26,6 +26,8 @@ const (
 	// A view moves to a newer checkpoint only after minAdvanceAge, and by minAdvanceIntervalCount intervals.
 	minAdvanceAge           = time.Second
 	minAdvanceIntervalCount = 8
+	// minPipelinedAdvanceAge applies where that costs a round trip, as it separates the read-back from the append.
+	minPipelinedAdvanceAge = 4 * time.Second
 	// maxBucketGap is the number of unneeded bytes that is cheaper to read than another request.
 	maxBucketGap = 512
 )
@@ -153,13 +155,19 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 	return nil
 }
 
+// mayAdvanceCheckpoint reports whether the view is old enough for startCheckpointAdvance.
+func (s *Server) mayAdvanceCheckpoint() bool {
+	minAge := minAdvanceAge
+	if s.Client.CanPipeline() {
+		minAge = minPipelinedAdvanceAge
+	}
+	return !s.view.loadedAt.IsZero() && time.Since(s.view.loadedAt) >= minAge
+}
+
 // startCheckpointAdvance looks, beside the caller's append, for a checkpoint far beyond that of an old
 // view. apply moves the view to it, so that the read-back of a slow push in a crowd skips what the
 // others have appended meanwhile. The caller must not use the view before apply or stop.
 func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog.Selection) (apply, stop func()) {
-	if s.view.loadedAt.IsZero() || time.Since(s.view.loadedAt) < minAdvanceAge {
-		return func() {}, func() {}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	durable, epoch := s.view.getDurableSummary().Position, s.GetSummary().Position.Epoch
 	minOffset := s.GetSummary().Position.Offset + minAdvanceIntervalCount*s.environment.Sizes.CheckpointInterval
@@ -183,7 +191,10 @@ func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog
 	})
 	apply = sync.OnceFunc(func() {
 		if search.Wait(); next.Checkpoint != nil {
-			s.view = view{format: s.view.format, base: next, replay: lengthlog.Replay{Base: next.Summary}, loadedAt: time.Now()}
+			s.view = view{
+				format: s.view.format, base: next, replay: lengthlog.Replay{Base: next.Summary},
+				loadedAt: time.Now(), pending: s.view.pending,
+			}
 		}
 	})
 	return apply, func() { cancel(); search.Wait() }

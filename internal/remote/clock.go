@@ -41,7 +41,7 @@ func (s *Server) measureClockForCopy(ctx context.Context, entry lengthlog.Entry)
 	}
 }
 
-// startClockMeasurement reads the server's clock, concurrently with the two round trips of the load, if the
+// startClockMeasurement reads the server's clock, concurrently with the read of the tail, if the
 // push will move a ref without an upload. An upload observes the clock in its size checks.
 func (p *Push) startClockMeasurement(ctx context.Context) (wait func()) {
 	s := p.server

@@ -96,7 +96,7 @@ func (s *Server) runCopyUpload(ctx context.Context, local Local, write func(*upl
 			copy(update.Head[:], label.Commit[:])
 			entry.Updates = append(entry.Updates, update)
 		}
-		_, err = u.commit(ctx, entry, func() {})
+		_, err = u.commit(ctx, entry)
 	}
 	if err != nil {
 		s.Memory.Packs = nil // their locks stay, and a later writer rolls them back
@@ -120,7 +120,7 @@ func (s *Server) MoveRefs(ctx context.Context, updates []lengthlog.Update, autho
 	for batch := range slices.Chunk(updates, maxUpdateCount) {
 		for len(batch) > 0 {
 			entry := s.newEntry(lengthlog.Entry{Push: s.drawID(), Author: author, Updates: batch, Peer: peer})
-			result, err := s.commitEntry(ctx, entry, func() {})
+			result, err := s.commitEntry(ctx, entry)
 			if err != nil {
 				return movedCount, err
 			}

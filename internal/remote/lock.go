@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // rollbackCopy holds a pack's committed lengths before a push. It is a lower bound that reveals a
@@ -55,24 +57,51 @@ type packLock struct {
 	release func()
 	cancel  context.CancelFunc
 	done    chan struct{}
+
+	// awaitsIdentity is set if the lock is created only once the server has shown its format.
+	awaitsIdentity       bool
+	isCreated, isDeleted atomic.Bool
 }
 
-func (s *Server) startLock(ctx context.Context, pack lengthlog.ID, stored rollbackCopy) *packLock {
+// startLock creates a lock. Like the pack's first append, that may have to wait until identified is closed.
+func (s *Server) startLock(ctx context.Context, pack lengthlog.ID, stored rollbackCopy, identified <-chan struct{}) *packLock {
 	released := make(chan struct{})
 	lock := &packLock{name: stored.getLockName(pack, s.drawID()), release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
+	lock.awaitsIdentity = stored.Data == 0 || !s.Client.CanPipeline()
 	ctx, lock.cancel = context.WithCancel(ctx)
 
 	// Errors are dropped: whatever is left behind is found by the next writer.
 	go func() {
 		defer close(lock.done)
-		_ = s.makeDirectory(ctx, getLockPath(lock.name))
-		select {
-		case <-released:
+		if lock.awaitsIdentity && waitUntilClosed(ctx, identified) != nil {
+			return
+		}
+		err := s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationMkdir, Path: getLockPath(lock.name)})
+		lock.isCreated.Store(err == nil || errors.Is(err, fs.ErrExist))
+		if waitUntilClosed(ctx, released) != nil || lock.isDeleted.Load() {
+			return
+		}
+		if err := s.Client.RunWrite(ctx, lock.getDeleteRequest()); errors.Is(err, fs.ErrExist) {
 			_ = s.deleteLock(ctx, lock.name)
-		case <-ctx.Done():
 		}
 	}()
 	return lock
+}
+
+func (l *packLock) getDeleteRequest() transport.Request {
+	return transport.Request{Operation: transport.OperationDeleteDirectory, Path: getLockPath(l.name)}
+}
+
+// newReleaseFollowUp returns the followUp that releases l.
+func (l *packLock) newReleaseFollowUp() followUp {
+	next := followUp{start: func(pipelined []transport.Reply) {
+		l.isDeleted.CompareAndSwap(false, len(pipelined) > 0)
+		l.release()
+	}}
+	if l.isCreated.Load() && !l.isDeleted.Load() {
+		next.requests = []transport.Request{l.getDeleteRequest()}
+	}
+	return next
 }
 
 // stop ends the lock's requests, and leaves on the server whatever they made.

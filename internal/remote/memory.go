@@ -90,6 +90,11 @@ func (m *Memory) CopyForOtherURL() *Memory {
 	}
 }
 
+// getLatestPosition returns the latest position that the server's record is known to have had durably.
+func (m *Memory) getLatestPosition() lengthlog.Position {
+	return lengthlog.SelectLater(m.Durable, m.Witnessed)
+}
+
 // KnownRef is a head whose closure the server held in Epoch.
 type KnownRef struct {
 	lengthlog.Ref
@@ -108,6 +113,9 @@ func (r KnownRef) IsDurable() bool { return r.Epoch != 0 && r.End == 0 }
 type OwnPack struct {
 	ID lengthlog.ID
 	lengthlog.Lengths
+	// LastData and LastIndex are the appends that end at those lengths, or zero.
+	LastData  AppendSample `json:",omitzero"`
+	LastIndex AppendSample `json:",omitzero"`
 }
 
 // maxUnreferencedCount bounds Memory.Unreferenced, above the heads that one sync merges.

@@ -86,7 +86,7 @@ func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref,
 }
 
 // listRecentRefs returns ref, and the states that it replaced since the checkpoint, newest first. Each
-// head descends from the next, as only a repair, which marks the record, can move a ref otherwise.
+// head descends from the next, because the list ends at an entry of a repair, which can move a ref otherwise.
 func (s *Server) listRecentRefs(ref lengthlog.Ref) []lengthlog.Ref {
 	refs, token, name := []lengthlog.Ref{ref}, ref.Token, ""
 	records := s.view.replay.Records
@@ -98,7 +98,7 @@ func (s *Server) listRecentRefs(ref lengthlog.Ref) []lengthlog.Ref {
 		position := slices.IndexFunc(record.Updates, func(update lengthlog.Update) bool {
 			return update.Name == name || (name == "" && update.Head == ref.Head)
 		})
-		if position < 0 || !record.After.Mark.IsZero() {
+		if position < 0 || !record.After.Mark.IsZero() || IsCopyAuthor(record.Author) {
 			break
 		}
 		update := record.Updates[position]

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -19,11 +17,7 @@ import (
 // short files as they are. It then accepts their sizes with a marker, the directory
 // packs/ID.short-DATA-INDEX, and the pack counts as a loss again only if it becomes shorter still.
 
-const (
-	shortMarkerInfix = ".short-"
-	// maxParallelPackCount is the number of packs whose sizes are requested at once.
-	maxParallelPackCount = 64
-)
+const shortMarkerInfix = ".short-"
 
 // packLengths holds lengths by pack ID.
 type packLengths map[lengthlog.ID]lengthlog.Lengths
@@ -158,48 +152,42 @@ func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]
 }
 
 // checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
-// accepted. The error counts only if those lengths are durably committed. It is safe for concurrent use.
-func (s *Server) checkCommittedLengths(ctx context.Context, committed packLengths) error {
-	packs, err := s.examinePacks(ctx, committed)
+// accepted. The error counts only if those lengths are durably committed. pipelined may hold replies to
+// listSizeRequests. It is safe for concurrent use.
+func (s *Server) checkCommittedLengths(ctx context.Context, committed packLengths, pipelined ...transport.Reply) error {
+	packs, err := s.examinePacks(ctx, committed, pipelined...)
 	if err != nil {
 		return err
 	}
 	return newShortPackError(packs)
 }
 
+func (l packLengths) listIDs() []lengthlog.ID {
+	return slices.SortedFunc(maps.Keys(l), lengthlog.ID.Compare)
+}
+
+// listSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
+func (l packLengths) listSizeRequests() (requests []transport.Request) {
+	for _, id := range l.listIDs() {
+		requests = append(requests, transport.NewStatRequest(getDataPath(id)), transport.NewStatRequest(getIndexPath(id)))
+	}
+	return requests
+}
+
 // examinePacks returns, in ID order, the packs that do not reach the given lengths and have not been accepted.
-func (s *Server) examinePacks(ctx context.Context, committed packLengths) ([]shortPack, error) {
-	ids := slices.SortedFunc(maps.Keys(committed), lengthlog.ID.Compare)
-	sizes, err := s.readPackSizes(ctx, ids)
+func (s *Server) examinePacks(ctx context.Context, committed packLengths, pipelined ...transport.Reply) ([]shortPack, error) {
+	replies, err := s.Client.CompleteRequests(ctx, committed.listSizeRequests(), pipelined)
 	if err != nil {
 		return nil, err
 	}
 	var packs []shortPack
-	for _, id := range ids {
-		if !sizes[id].Covers(committed[id]) {
-			packs = append(packs, shortPack{id: id, committed: committed[id], sizes: limitLengths(sizes[id], committed[id])})
+	for index, id := range committed.listIDs() {
+		sizes := lengthlog.Lengths{Data: replies[2*index].Info.Size, Index: replies[2*index+1].Info.Size}
+		if !sizes.Covers(committed[id]) {
+			packs = append(packs, shortPack{id: id, committed: committed[id], sizes: limitLengths(sizes, committed[id])})
 		}
 	}
 	return s.dropAcceptedPacks(ctx, packs)
-}
-
-// readPackSizes returns the sizes of the packs' files. That of a missing file is 0.
-func (s *Server) readPackSizes(ctx context.Context, ids []lengthlog.ID) (packLengths, error) {
-	activities := make([]Activity, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelPackCount)
-	for index, id := range ids {
-		activities[index].Pack = id
-		group.Go(func() error { return s.statPack(ctx, &activities[index]) })
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	sizes := packLengths{}
-	for _, activity := range activities {
-		sizes[activity.Pack] = activity.Sizes
-	}
-	return sizes, nil
 }
 
 // dropAcceptedPacks removes the packs that have a marker. The marker of the present sizes is found by its
@@ -225,28 +213,23 @@ func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]sh
 	return slices.DeleteFunc(packs, isAccepted), ignoreAbsence(err)
 }
 
-// sizeCheck is a call of checkCommittedLengths that runs concurrently with the caller's requests.
+// sizeCheck is a call of checkCommittedLengths that starts from Memory, before the server's state has been read.
 type sizeCheck struct {
+	task
 	lengths packLengths
-	cancel  context.CancelFunc
-	group   errgroup.Group
 }
 
-func (s *Server) startSizeCheck(ctx context.Context, lengths packLengths) *sizeCheck {
-	check := &sizeCheck{lengths: lengths}
-	ctx, check.cancel = context.WithCancel(ctx)
-	check.group.Go(func() error { return s.checkCommittedLengths(ctx, lengths) })
-	return check
+func (s *Server) startSizeCheck(ctx context.Context, check *sizeCheck, lengths packLengths) {
+	check.lengths = lengths
+	check.start(ctx, func(ctx context.Context) error { return s.checkCommittedLengths(ctx, lengths) })
 }
 
-func (c *sizeCheck) waitForResult() error { return c.group.Wait() }
-
-// stopRequests cancels c, which may be nil, and waits until it has ended.
-func (c *sizeCheck) stopRequests() {
-	if c != nil {
-		c.cancel()
-		_ = c.waitForResult()
+// finishSizeCheck is checkCommittedLengths, and sends no request if check has passed with the same lengths.
+func (s *Server) finishSizeCheck(ctx context.Context, check *sizeCheck, lengths packLengths) error {
+	if maps.Equal(check.lengths, lengths) && check.wait(ctx) == nil {
+		return nil
 	}
+	return s.checkCommittedLengths(ctx, lengths)
 }
 
 // getUnmovedLengths returns the ends of the slices that, by Memory, hold the heads which p does not move.
@@ -265,14 +248,4 @@ func (p *Push) getUnmovedLengths() packLengths {
 		}
 	}
 	return lengths
-}
-
-// checkUnmovedHeads checks the packs of the heads that the server had already. The check that began
-// with the push usually covers them.
-func (p *Push) checkUnmovedHeads(ctx context.Context) error {
-	lengths := p.getUnmovedLengths()
-	if early := p.earlySizeCheck; early != nil && maps.Equal(early.lengths, lengths) && early.waitForResult() == nil {
-		return nil
-	}
-	return p.server.checkCommittedLengths(ctx, lengths)
 }

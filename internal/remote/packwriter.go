@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +47,9 @@ type packWriter struct {
 	sizer  *partSizer
 	id     lengthlog.ID
 	lock   *packLock
+	// identified is closed once the server has shown the expected format.
+	identified                <-chan struct{}
+	dataSamples, indexSamples *sampleList
 	// committed are the lengths before this upload, below which no rollback in epoch truncates (I2).
 	epoch     int64
 	committed lengthlog.Lengths
@@ -106,59 +108,51 @@ func (w *packWriter) writeSlice(
 }
 
 func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
-	return w.appendProved(ctx, getDataPath(w.id), w.committed.Data, w.proved.Data, buffer, isTooLarge)
+	return w.appendProved(ctx, w.dataSamples, w.committed.Data, w.proved.Data, buffer, isTooLarge)
 }
 
 func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
-	return w.appendProved(ctx, getIndexPath(w.id), w.committed.Index, w.proved.Index, buffer, isTooLarge)
+	return w.appendProved(ctx, w.indexSamples, w.committed.Index, w.proved.Index, buffer, isTooLarge)
 }
 
 // appendProved appends buffer until its content after the marker is proved to be durable and
 // contiguous (I3). durable is an offset known to be durable.
 // It returns errTooLarge if isTooLarge, which may be nil, returns true after an interruption.
 //
-// Once an append of n bytes is acknowledged, a size of durable + n proves it. So does any size S
-// together with its fresh marker at S - n: the marker is durable, and all that follows it is the
-// append. The remains of earlier attempts stay in the file, where nothing refers to them.
+// The remains of earlier attempts stay in the file, where nothing refers to them.
 func (w *packWriter) appendProved(
-	ctx context.Context, path string, committed, durable int64, buffer []byte, isTooLarge splitTest,
+	ctx context.Context, file *sampleList, committed, durable int64, buffer []byte, isTooLarge splitTest,
 ) (appendResult, error) {
-	s := w.server
+	s, path := w.server, file.path
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
 	expected.Store(durable)
 	for attemptCount, backoff := 0, s.Client.StartRequestBackoff(); ; attemptCount++ {
 		marker := s.drawID()
 		copy(buffer, marker[:])
-
-		// A size check beside a retry usually tells where it lands, which saves a round trip below.
-		var sizeCheck sync.WaitGroup
-		checkContext, cancelCheck := context.WithCancel(ctx)
-		if attemptCount > 0 {
-			sizeCheck.Go(func() {
-				if info, err := s.Client.Stat(checkContext, path); err == nil {
-					expected.Store(info.Size)
-				}
-			})
+		request := transport.Request{
+			Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true, HasDurableEntry: durable > 0,
 		}
-		request := transport.Request{Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true}
-		_, err := s.Client.AppendMonitored(ctx, []transport.Request{request}, &expected, attemptCount)
-		cancelCheck()
-		sizeCheck.Wait()
-
+		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)
 		if err == nil {
 			w.sizer.recordSuccess(length)
 			var start int64
-			if start, err = s.locateAppend(ctx, path, durable, expected.Load(), marker, length); err == nil {
+			if start, err = s.locateAppend(ctx, request, replies, durable, expected.Load()); err == nil {
 				if start < committed {
 					return appendResult{}, newLossError("%s had %d bytes, and %d are committed", path, start, committed)
-				} else if start >= durable {
+				}
+				if start > durable {
+					file.recordUnprovedBytes()
+				}
+				if start >= durable {
+					file.addSample(start, buffer)
 					return appendResult{offset: start + markerSize, retryCount: attemptCount}, nil
 				}
-				err = errDisplaced // the pack was rolled back during the upload
+				err = errDisplaced // the pack was rolled back or restored during the upload
 			}
 		}
+		file.recordUnprovedBytes()
 		if errors.Is(err, fs.ErrNotExist) {
 			cause := fmt.Errorf("the directory %q is missing", packsDirectory)
 			return appendResult{}, &LossError{Cause: cause, IsEvident: true}
@@ -180,6 +174,54 @@ func (w *packWriter) appendProved(
 	}
 }
 
+// sendToIdentifiedServer is sendAppend, unless the URL holds another repository. Until the server has shown its format,
+// only the existence of the pack identifies it.
+func (w *packWriter) sendToIdentifiedServer(
+	ctx context.Context, request transport.Request, expected *atomic.Int64, attemptCount int,
+) ([]transport.Reply, error) {
+	if request.HasDurableEntry && w.server.Client.CanPipeline() {
+		request.MustExist = true
+		if replies, err := w.server.sendAppend(ctx, request, expected, attemptCount); !errors.Is(err, fs.ErrNotExist) {
+			return replies, err
+		}
+		request.MustExist = false
+	}
+	if err := waitUntilClosed(ctx, w.identified); err != nil {
+		return nil, err
+	}
+	return w.server.sendAppend(ctx, request, expected, attemptCount)
+}
+
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// sendAppend makes one attempt at an append to a pack, with a pipelined size check. expected holds the offset at
+// which it probably lands.
+func (s *Server) sendAppend(
+	ctx context.Context, request transport.Request, expected *atomic.Int64, attemptCount int,
+) ([]transport.Reply, error) {
+	if attemptCount > 0 && !s.Client.CanPipeline() {
+		// A concurrent size check usually tells where a retry lands, which saves locateAppend a round trip.
+		var check task
+		defer check.stop()
+		check.start(ctx, func(ctx context.Context) error {
+			info, err := s.Client.Stat(ctx, request.Path)
+			if err == nil {
+				expected.Store(info.Size)
+			}
+			return err
+		})
+	}
+	requests := []transport.Request{request, transport.NewStatRequest(request.Path)}
+	return s.Client.AppendMonitored(ctx, requests, expected, attemptCount)
+}
+
 // estimateArrivedBytes returns how much of an interrupted append of length bytes, which probably began at
 // start, has arrived. Only a large one is worth a size check.
 func (w *packWriter) estimateArrivedBytes(ctx context.Context, path string, start, length int64) int64 {
@@ -191,12 +233,23 @@ func (w *packWriter) estimateArrivedBytes(ctx context.Context, path string, star
 	return length / 2
 }
 
-// locateAppend returns the offset of an acknowledged append, which probably began at expected. The offset
-// is below durable if the file had been truncated.
-func (s *Server) locateAppend(ctx context.Context, path string, durable, expected int64, marker lengthlog.ID, length int64) (int64, error) {
+// locateAppend returns the offset of an acknowledged append, which probably began at expected. pipelined is the
+// result of sendAppend. The offset is below durable if the file had been truncated.
+//
+// An append of n bytes is proved by a later size of durable + n, or by a growth of n bytes within one pipeline,
+// which no power loss can interrupt. So is any size S together with its fresh marker at S - n: the marker is
+// durable, and all that follows it is the append.
+func (s *Server) locateAppend(
+	ctx context.Context, request transport.Request, pipelined []transport.Reply, durable, expected int64,
+) (int64, error) {
+	path, marker, length := request.Path, request.Data[:markerSize], int64(len(request.Data))
 	hasMarker := func(offset int64) (bool, error) {
 		data, err := s.Client.Read(ctx, path, offset, markerSize)
-		return bytes.Equal(data, marker[:]), ignoreAbsence(err)
+		return bytes.Equal(data, marker), ignoreAbsence(err)
+	}
+	if len(pipelined) == 2 && pipelined[0].Info.Size+length == pipelined[1].Info.Size {
+		s.observeClock(pipelined[1].Info.ModTime)
+		return pipelined[0].Info.Size, nil
 	}
 	var (
 		group        errgroup.Group

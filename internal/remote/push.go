@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
@@ -25,10 +26,10 @@ const (
 	Saved
 )
 
-// Push saves heads on one server. The calls are Check, then Proceed and Commit or else Withdraw,
-// and always Finish. The steps are separate so that a caller can order them across two servers.
+// Push saves heads on one server. The calls are Begin, Check, then Proceed and Commit or else Withdraw, then Verify
+// and CleanUp, and always Abort. The steps are separate so that a caller can order them across two servers.
 type Push struct {
-	// UploadDelay, if set before Check, postpones an upload that starts early.
+	// UploadDelay, if set before Begin, postpones an upload that starts early.
 	UploadDelay time.Duration
 	// Flags are stored in the entries of later calls of Commit and Withdraw.
 	Flags PushFlags
@@ -45,6 +46,11 @@ type Push struct {
 	// background is the context of uploads and locks, which run between the calls.
 	background context.Context
 
+	// identified is closed once the server has shown the expected format.
+	identified chan struct{}
+	// needsBarrier is set if the upload that Begin has started relies on a provisional entry.
+	needsBarrier bool
+
 	status      Status
 	startOffset int64
 	// hasCommitted is set once an entry that could move a ref has been sent.
@@ -57,35 +63,58 @@ type Push struct {
 	current   *transfer
 	discarded []*transfer
 	// earlySizeCheck covers the heads that the server had when it was last seen.
-	earlySizeCheck *sizeCheck
+	earlySizeCheck sizeCheck
 	// hasClaimedPacks is set by claimPacks.
 	hasClaimedPacks bool
+	// listing, if not nil, holds the unfinished pushes that Verify has found.
+	listing *activityListing
 }
 
 // NewPush returns a push of heads.
 func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mode PushMode) *Push {
-	return &Push{server: s, local: local, heads: heads, id: s.drawID(), mode: mode, background: ctx}
+	return &Push{
+		server: s, local: local, heads: heads, id: s.drawID(), mode: mode, background: ctx, identified: make(chan struct{}),
+	}
 }
 
-// Check reads the server's state and compares it with the heads. If Memory suggests that the push
-// will be accepted, the upload starts first.
-func (p *Push) Check(ctx context.Context) (Status, error) {
+// Begin checks the server's identity and reads the checkpoint root, in one round trip. If Memory suggests that the
+// push will be accepted, it also starts the upload, which continues in the background.
+func (p *Push) Begin(ctx context.Context) error {
 	s := p.server
-	if err := p.prepareWrites(ctx); err != nil {
-		return Pending, err
-	}
 	selection := lengthlog.Selection{AllRefs: len(s.Memory.Refs) == 0 && s.Memory.Format.IsZero(), Refs: p.getNames()}
 	for _, pack := range s.Memory.Packs {
 		selection.Packs = append(selection.Packs, pack.ID)
 	}
-	p.earlySizeCheck.stopRequests()
-	p.earlySizeCheck = s.startSizeCheck(p.background, p.getUnmovedLengths())
-	hasBarrier, err := p.startEarly(ctx)
-	if err != nil {
-		return Pending, err
+	s.startSizeCheck(p.background, &p.earlySizeCheck, p.getUnmovedLengths())
+	if s.getProbe() != nil {
+		s.Memory.Packs = nil // a new pack waits for the probe
 	}
+	if err := p.startEarly(ctx); err != nil {
+		return err
+	}
+	if err := s.loadRoot(ctx, selection); err != nil {
+		if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrInvalid) {
+			p.deleteLocks(ctx) // the directory belongs to another repository, or to none
+		}
+		return err
+	}
+	if err := s.probeStorage(ctx); err != nil {
+		return err
+	}
+	close(p.identified)
+	return nil
+}
+
+// Check reads the tail of the length record, in one round trip, and compares the server's refs with the heads.
+func (p *Push) Check(ctx context.Context) (Status, error) {
+	s := p.server
+	selection := s.view.pending.selection
 	defer p.startClockMeasurement(ctx)()
-	if err := s.load(ctx, selection, hasBarrier); err != nil {
+	readTail := s.Refresh
+	if p.needsBarrier {
+		readTail = s.appendBarrier
+	}
+	if err := readTail(ctx); err != nil {
 		return Pending, err
 	}
 	p.startOffset = s.GetSummary().Position.Offset
@@ -104,17 +133,6 @@ func (p *Push) Check(ctx context.Context) (Status, error) {
 		p.discardTransfer()
 	}
 	return p.classify(ctx, state)
-}
-
-// prepareWrites probes the storage, once the directory is known to be a remote.
-func (p *Push) prepareWrites(ctx context.Context) error {
-	if p.server.getProbe() == nil {
-		return nil
-	}
-	if _, err := p.server.ReadFormat(ctx); err != nil {
-		return err
-	}
-	return p.server.probeStorage(ctx)
 }
 
 func (p *Push) getNames() []string {
@@ -267,13 +285,13 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 	s, t := p.server, p.current
 	t.pushID = annotation{flags: p.Flags}.annotateID(p.id)
 	p.impliesSecondCopy = p.Flags&FlagSingleCopy == 0
-	result, err := t.commit(ctx, entry, func() {
-		for _, writer := range t.writers {
-			if !writer.hasUnproved {
-				writer.lock.release()
-			}
+	var followUps []followUp
+	for _, writer := range t.writers {
+		if !writer.hasUnproved {
+			followUps = append(followUps, writer.lock.newReleaseFollowUp())
 		}
-	})
+	}
+	result, err := t.commit(ctx, entry, followUps...)
 	if err != nil {
 		return result, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // Withdraw ends a push without moving a ref. What a short upload has sent is committed, so that the
@@ -56,7 +57,7 @@ func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
 
 // Abort stops all requests of the push, and leaves its locks for the next writer.
 func (p *Push) Abort() {
-	p.earlySizeCheck.stopRequests()
+	p.earlySizeCheck.stop()
 	for _, t := range p.listTransfers() {
 		t.stop()
 		for _, writer := range t.writers {
@@ -72,9 +73,54 @@ func (p *Push) listTransfers() []*transfer {
 	return append(slices.Clone(p.discarded), p.current)
 }
 
-// Finish waits until the push's locks are released, and rolls back whatever it left uncommitted. It
-// returns a *LossError if the pack of a head that the push did not have to move is short.
-func (p *Push) Finish(ctx context.Context) error {
+// deleteLocks stops the uploads, and deletes their locks without a rollback.
+func (p *Push) deleteLocks(ctx context.Context) {
+	for _, t := range p.listTransfers() {
+		t.stop()
+		for _, writer := range t.writers {
+			if !writer.lock.awaitsIdentity {
+				writer.lock.release()
+				_ = waitUntilClosed(ctx, writer.lock.done) // a remaining lock holds no data, and expires
+			}
+		}
+	}
+}
+
+// Verify follows a push whose heads the server has. It returns a *LossError if the pack of a head that did not move
+// is short. After a push without contention it lists the unfinished pushes, and checks all packs if they are few.
+func (p *Push) Verify(ctx context.Context) error {
+	s := p.server
+	if err := s.finishSizeCheck(ctx, &p.earlySizeCheck, p.getUnmovedLengths()); err != nil {
+		return err
+	}
+	if p.status != Saved || p.ForeignCommitCount > 0 {
+		return nil
+	}
+	listing, err := s.listCheckedActivity(ctx, s.isSweepCheap(), nil)
+	if err == nil {
+		listing.activities = p.omitOwnActivity(listing.activities)
+		p.listing = &listing
+	}
+	return err
+}
+
+// omitOwnActivity removes from activities the locks and the packs that p cleans up itself.
+func (p *Push) omitOwnActivity(activities []*Activity) []*Activity {
+	isOwnLock, isDirty := map[string]bool{}, map[lengthlog.ID]bool{}
+	for _, t := range p.listTransfers() {
+		for _, writer := range t.writers {
+			isOwnLock[writer.lock.name], isDirty[writer.id] = true, t.isDirty(writer)
+		}
+	}
+	for _, activity := range activities {
+		activity.Locks = slices.DeleteFunc(activity.Locks, func(lock transport.FileInfo) bool { return isOwnLock[lock.Name] })
+	}
+	return slices.DeleteFunc(activities, func(activity *Activity) bool { return isDirty[activity.Pack] })
+}
+
+// CleanUp waits until the push's locks are released. It rolls back whatever the push left uncommitted, and the
+// abandoned pushes that Verify has found.
+func (p *Push) CleanUp(ctx context.Context) error {
 	defer p.Abort()
 	var abandoned []abandonedPack
 	for _, t := range p.listTransfers() {
@@ -87,20 +133,16 @@ func (p *Push) Finish(ctx context.Context) error {
 				continue
 			}
 			writer.lock.release()
-			select {
-			case <-writer.lock.done:
-			case <-ctx.Done():
-				return context.Cause(ctx)
+			if err := waitUntilClosed(ctx, writer.lock.done); err != nil {
+				return err
 			}
 		}
 	}
 	p.releasePacks()
-	if p.status == Saved || p.status == UpToDate {
-		if err := p.checkUnmovedHeads(ctx); err != nil {
-			return err
-		}
+	if err := p.server.rollBack(ctx, abandoned); err != nil || p.listing == nil {
+		return err
 	}
-	return p.server.rollBack(ctx, abandoned)
+	return p.server.rollBackExpired(ctx, *p.listing)
 }
 
 // ReclaimSpace rolls back this push and abandoned ones, after the push has failed on a full disk.
@@ -112,7 +154,7 @@ func (p *Push) ReclaimSpace(ctx context.Context) error {
 	if err := s.Load(ctx, lengthlog.Selection{}); err != nil {
 		return err
 	}
-	if err := p.Finish(ctx); err != nil {
+	if err := p.CleanUp(ctx); err != nil {
 		return err
 	}
 	if err := s.useReserve(ctx, func() error { return s.appendBarrier(ctx) }); err != nil {

@@ -23,38 +23,40 @@ type transfer struct {
 	markAwaited context.CancelFunc
 }
 
-// startEarly starts the upload from Memory alone, and reports whether it will need a barrier.
-func (p *Push) startEarly(ctx context.Context) (needsBarrier bool, err error) {
+// startEarly starts the upload from Memory alone.
+func (p *Push) startEarly(ctx context.Context) error {
 	memory := p.server.Memory
 	if memory.Format.IsZero() || memory.IsFormatAssumed {
-		return false, nil // the URL may hold another repository
+		return nil // the URL may hold another repository
 	}
 	for _, head := range p.heads {
 		if known, found := memory.Refs[head.Name]; found && known.Head != head.Commit {
 			if !p.local.HasHistory(known.Head) {
-				return false, nil
+				return nil
 			}
 			if isAncestor, err := p.local.Graph.IsAncestor(ctx, known.Head, head.Commit); err != nil || !isAncestor {
-				return false, err
+				return err
 			}
 		}
 	}
 	early, err := p.server.newPlan(ctx, p.local, p.heads)
 	if err != nil {
-		return false, err
+		return err
 	}
 	durable := memory.Durable
 	durable.Epoch = max(durable.Epoch, 1) // nothing is durable yet on a remote without a checkpoint
 	if slices.ContainsFunc(early.relied, func(h *holder) bool { return h.Epoch != durable.Epoch }) {
-		return false, nil
+		return nil
 	}
 	p.startTransfer(early, durable.Epoch, p.UploadDelay)
-	return early.needsBarrier(durable), nil
+	p.needsBarrier = early.needsBarrier(durable)
+	return nil
 }
 
 func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
 	p.claimPacks(plan)
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
+	t.identified = p.identified
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(p.background)
 	idleContext, markAwaited := context.WithCancel(ctx)
@@ -102,7 +104,7 @@ func (t *transfer) stop() {
 	<-t.done
 }
 
-// discardTransfer stops the current transfer. Finish rolls its packs back.
+// discardTransfer stops the current transfer. CleanUp rolls its packs back.
 func (p *Push) discardTransfer() {
 	if t := p.current; t != nil {
 		t.stop()

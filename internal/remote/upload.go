@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -39,6 +41,8 @@ type upload struct {
 	rollback rollbackCopy
 	// lockContext outlives the upload's context, as locks are released after the commit.
 	lockContext context.Context
+	// identified is closed once the server has shown the expected format.
+	identified <-chan struct{}
 	// isAnnounced is set if the caller has reported the planned bytes of the whole upload.
 	isAnnounced bool
 	planned     plannedBytes
@@ -74,14 +78,16 @@ type lane struct {
 	isBusy bool
 }
 
-// newUpload returns an upload for epoch. After permit and until its writers have returned, it uses
-// the session's view and Memory.
+// newUpload returns an upload for epoch to an identified server. After permit and until its writers have returned,
+// it uses the session's view and Memory.
 func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID, epoch int64) *upload {
 	if s.Memory.PackEpoch != epoch {
 		s.Memory.PackEpoch, s.Memory.Packs, s.Memory.Parts = epoch, nil, nil
 	}
+	identified := make(chan struct{})
+	close(identified)
 	u := &upload{
-		server: s, local: local, pushID: pushID, epoch: epoch, lockContext: ctx,
+		server: s, local: local, pushID: pushID, epoch: epoch, lockContext: ctx, identified: identified,
 		rollback:   rollbackCopy{server: s.Memory.Format.Server, epoch: epoch},
 		decided:    make(chan struct{}),
 		freeLanes:  make(chan struct{}, laneCount),
@@ -165,10 +171,12 @@ func (u *upload) getWriter(l *lane, isReplaced bool) *packWriter {
 	if l.writer == nil {
 		stored := u.rollback
 		stored.Lengths = l.pack.Lengths
-		lock := u.server.startLock(u.lockContext, l.pack.ID, stored)
+		lock := u.server.startLock(u.lockContext, l.pack.ID, stored, u.identified)
 		l.writer = &packWriter{
-			server: u.server, sizer: &u.sizer, id: l.pack.ID, lock: lock, epoch: u.epoch,
+			server: u.server, sizer: &u.sizer, id: l.pack.ID, lock: lock, epoch: u.epoch, identified: u.identified,
 			committed: l.pack.Lengths, proved: l.pack.Lengths, lastProgress: time.Now(),
+			dataSamples:  newSampleList(getDataPath(l.pack.ID), l.pack.LastData),
+			indexSamples: newSampleList(getIndexPath(l.pack.ID), l.pack.LastIndex),
 		}
 		u.writers = append(u.writers, l.writer)
 	}
@@ -242,7 +250,7 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 		return nil
 	}
 	for u.isCommitDue() {
-		if _, err := u.commit(ctx, lengthlog.Entry{}, func() {}); err != nil {
+		if _, err := u.commit(ctx, lengthlog.Entry{}); err != nil {
 			return err
 		}
 		if err := u.local.SaveMemory(u.server); err != nil {
@@ -253,25 +261,35 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 }
 
 // commit appends entry with the proved slices. It fails with errPackSealed if that had no effect.
-func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledged func()) (commitResult, error) {
+func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) (commitResult, error) {
 	u.mutex.Lock()
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
 	parts := slices.Clone(u.newParts)
 	required := u.getRequiredLengths(entry)
+	var samples []expectedBytes
+	for _, writer := range u.writers {
+		samples = append(samples, writer.dataSamples.listExpected(required[writer.id].Data)...)
+		samples = append(samples, writer.indexSamples.listExpected(required[writer.id].Index)...)
+	}
 	u.mutex.Unlock()
 
 	s := u.server
 	if entry = s.newEntry(entry); entry.Epoch != u.epoch {
 		return commitResult{}, errPackSealed
 	}
-	// The sizes are checked after the entry has landed, since a restore may have removed proved bytes.
-	var check *sizeCheck
-	defer func() { check.stopRequests() }()
-	result, err := s.commitEntry(ctx, entry, func() {
-		onAcknowledged()
-		check.stopRequests() // the check after the last attempt decides
-		check = s.startSizeCheck(ctx, required)
-	})
+	// The packs are checked after the entry has landed, since a restore may have removed proved bytes.
+	var sizeCheck, sampleCheck task
+	defer sizeCheck.stop()
+	defer sampleCheck.stop()
+	checks := []followUp{
+		sizeCheck.newFollowUp(ctx, required.listSizeRequests(), func(ctx context.Context, pipelined []transport.Reply) error {
+			return s.checkCommittedLengths(ctx, required, pipelined...)
+		}),
+		sampleCheck.newFollowUp(ctx, listReadRequests(samples), func(ctx context.Context, pipelined []transport.Reply) error {
+			return s.checkExpectedBytes(ctx, samples, pipelined)
+		}),
+	}
+	result, err := s.commitEntry(ctx, entry, append(checks, followUps...)...)
 	if err != nil {
 		return result, err
 	}
@@ -279,7 +297,7 @@ func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledg
 	if result.outcome == lengthlog.Voided || s.GetSummary().Position.Epoch != u.epoch {
 		return result, errPackSealed
 	}
-	if err := check.waitForResult(); err != nil {
+	if err := cmp.Or(sizeCheck.wait(ctx), sampleCheck.wait(ctx)); err != nil {
 		return result, err
 	}
 
@@ -298,6 +316,9 @@ func (u *upload) commit(ctx context.Context, entry lengthlog.Entry, onAcknowledg
 			if slice.Pack == pack.ID {
 				pack.Lengths = pack.Extend(slice.GetLengths())
 			}
+		}
+		if writer := u.lanes[index].writer; writer != nil {
+			pack.LastData, pack.LastIndex = writer.dataSamples.recordCommit(pack.Data), writer.indexSamples.recordCommit(pack.Index)
 		}
 		if pack.Index > 0 {
 			s.Memory.Packs = append(s.Memory.Packs, *pack)

@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // readWindow is the length of one read of the length record.
@@ -36,6 +35,8 @@ type view struct {
 	checkedPosition lengthlog.Position
 	// loadedAt is when Load chose the checkpoint, and zero if something else did.
 	loadedAt time.Time
+	// pending is set between loadRoot and loadTail, while the view has no records.
+	pending *pendingLoad
 }
 
 // GetFormat returns the format that Load read.
@@ -51,119 +52,24 @@ func (s *Server) IsDurable(ref lengthlog.Ref) bool {
 	return ref.End <= s.view.getDurableSummary().Position.Offset
 }
 
-// Load reads the server's state, in two round trips, and checks it against Memory. It prefetches
-// the checkpoint buckets for selection. A server that cannot be trusted gives a *LossError.
-func (s *Server) Load(ctx context.Context, selection lengthlog.Selection) error {
-	return s.load(ctx, selection, false)
-}
-
-// load is Load. With hasBarrier it also appends a barrier, which makes the records before it durable.
-func (s *Server) load(ctx context.Context, selection lengthlog.Selection, hasBarrier bool) error {
-	remembered := lengthlog.SelectLater(s.Memory.Durable, s.Memory.Witnessed)
-	var (
-		background, first errgroup.Group
-		checkpoint        checkpointBase
-		barrier           lengthlog.ID
-		format            Format
-		witness           []byte
-	)
-	background.Go(func() (err error) {
-		format, err = s.ReadFormat(ctx)
-		return err
-	})
-	if hasBarrier {
-		first.Go(func() (err error) {
-			attempts, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindBarrier})
-			barrier = attempts.acknowledged
-			return err
-		})
-	}
-	first.Go(func() (err error) {
-		checkpoint, err = s.readLatestCheckpoint(ctx)
-		return err
-	})
-	first.Go(func() (err error) {
-		witness, err = s.readWitness(ctx)
-		return err
-	})
-	err := first.Wait()
-	var hasAnchor bool
-	if err == nil {
-		s.view = view{base: checkpoint, loadedAt: time.Now()}
-		s.view.replay.Base = checkpoint.getSummary()
-		var second errgroup.Group
-		second.Go(func() error {
-			// Resolve meets the same error, and recovers from it.
-			_ = s.loadBuckets(ctx, &checkpoint, selection)
-			return nil
-		})
-		if s.view.replay.CheckPosition(remembered) == lengthlog.BeforeBase {
-			second.Go(func() (err error) {
-				hasAnchor, err = s.readAnchor(ctx, remembered)
-				return err
-			})
-		}
-		second.Go(func() error { return s.readRecords(ctx, &s.view.replay, stopIfLong) })
-		err = second.Wait()
-	}
-	if formatErr := background.Wait(); formatErr != nil {
-		return formatErr
-	}
-	if err := s.checkFormat(format); err != nil {
-		return err
-	}
-	s.view.format = format
-	if checkpoint.Checkpoint != nil && checkpoint.Server != format.Server {
-		s.view, err = view{format: format}, errLongTail
-	}
-	if errors.Is(err, errLongTail) {
-		err = s.replaceCheckpoint(ctx, false)
-	}
-	if err := s.checkRecords(ctx, err); err != nil {
-		return err
-	}
-	if !hasAnchor {
-		if err := s.CheckPosition(ctx, remembered); err != nil {
-			return err
-		}
-	}
-	if position := decodeWitness(witness, format.Server); s.view.replay.CheckPosition(position) == lengthlog.Mismatched {
-		if err := s.CheckPosition(ctx, position); err != nil {
-			return err
-		}
-	}
-	if s.Memory.Durable.Epoch == s.GetSummary().Position.Epoch {
-		s.view.durableCount = s.view.replay.CountRecordsBefore(s.Memory.Durable.Offset)
-	}
-	s.view.checkedPosition = remembered
-	s.advanceDurable(barrier)
-	if latency := s.Client.GetTiming().MinLatency; latency > s.Memory.Latency*3/2 || latency < s.Memory.Latency/2 {
-		s.Memory.Latency = latency
-	}
-	s.Memory.Format = format
-	s.view.witness = decodeWitness(witness, format.Server)
-	return nil
-}
-
-func (s *Server) checkFormat(format Format) error {
-	expected := s.Memory.Format
-	switch {
-	case expected.IsZero() || expected == format:
-		return nil
-	case expected.Repository == format.Repository:
-		return failure.Errorf(failure.ErrInvalid, "this is server %d of the pair, expected server %d; check the remote's URLs",
-			format.Index+1, expected.Index+1)
-	}
-	return failure.Errorf(failure.ErrCorrupt, "the server holds repository %s, expected %s; check the URL, or add it as another remote",
-		format.Repository, expected.Repository)
-}
-
 // Refresh reads the records after the durable prefix again. If a request fails, the view stays as it was,
 // so that a caller that continues does not take its durable prefix for the server's state.
-func (s *Server) Refresh(ctx context.Context) error {
+func (s *Server) Refresh(ctx context.Context) error { return s.readTail(ctx, nil) }
+
+// getTailRequest returns the first request of readTail.
+func (s *Server) getTailRequest() transport.Request {
+	offset := s.view.getDurableSummary().Position.Offset
+	return transport.NewReadRequest(lengthsPath, max(offset-lengthlog.AnchorSize, 0), readWindow)
+}
+
+// readTail completes a pending load, and otherwise is Refresh. pipelined may hold the reply to getTailRequest.
+func (s *Server) readTail(ctx context.Context, pipelined []transport.Reply) error {
+	if s.view.pending != nil {
+		return s.loadTail(ctx, pipelined)
+	}
 	previous, provisional := s.view, slices.Clone(s.view.replay.Records[s.view.durableCount:])
 	s.view.replay.Rewind(s.view.durableCount)
-	err := s.checkRecords(ctx, s.readRecords(ctx, &s.view.replay, keepEntries))
+	err := s.checkRecords(ctx, s.readRecords(ctx, &s.view.replay, keepEntries, pipelined...))
 	if err != nil && !IsLoss(err) {
 		copy(previous.replay.Records[previous.durableCount:], provisional)
 		s.view = previous
@@ -193,16 +99,20 @@ var errLongTail = errors.New("the checkpoint is far behind the length record")
 func keepEntries(*lengthlog.Replay) error { return nil }
 func stopIfLong(*lengthlog.Replay) error  { return errLongTail }
 
-// readRecords feeds replay from the end of its last record to the end of the file.
-func (s *Server) readRecords(ctx context.Context, replay *lengthlog.Replay, afterWindow windowFunc) error {
+// readRecords feeds replay from the end of its last record to the end of the file. pipelined may hold the reply
+// to the first read.
+func (s *Server) readRecords(
+	ctx context.Context, replay *lengthlog.Replay, afterWindow windowFunc, pipelined ...transport.Reply,
+) error {
 	replay.Rewind(len(replay.Records))
 	start := replay.GetSummary().Position
 	overlap := min(start.Offset, lengthlog.AnchorSize)
 	for {
-		data, err := s.readLengths(ctx, replay.GetLength()-overlap, readWindow)
+		data, err := s.readLengths(ctx, replay.GetLength()-overlap, readWindow, pipelined...)
 		if err != nil {
 			return err
 		}
+		pipelined = nil
 		if overlap > 0 && !start.MatchesAnchor(data) {
 			return failure.Errorf(failure.ErrCorrupt, "%w", errAnchorMismatch)
 		}
@@ -217,8 +127,11 @@ func (s *Server) readRecords(ctx context.Context, replay *lengthlog.Replay, afte
 }
 
 // readLengths reads a range of the length record. No entry contains a zero byte, so a reply with
-// one is accepted only if a second read gives the same bytes.
-func (s *Server) readLengths(ctx context.Context, offset, length int64) ([]byte, error) {
+// one is accepted only if a second read gives the same bytes. pipelined may hold a first reply.
+func (s *Server) readLengths(ctx context.Context, offset, length int64, pipelined ...transport.Reply) ([]byte, error) {
+	if len(pipelined) > 0 && bytes.IndexByte(pipelined[0].Data, 0) < 0 {
+		return pipelined[0].Data, nil
+	}
 	var previous []byte
 	for backoff := s.Client.StartBackoff(); ; {
 		data, err := s.Client.Read(ctx, lengthsPath, offset, length)

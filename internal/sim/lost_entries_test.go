@@ -1,17 +1,33 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 // A restore during a push removes parts with their entry. The push's last entry then commits pack lengths
 // that cover their ranges, which hold other bytes. No entry names those parts, so no scrub hashes them.
 func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
+	// The order in which the parts complete decides whether that entry covers them all.
+	for precedingPushCount := range 20 {
+		if loseCoveredParts(t, precedingPushCount) {
+			return
+		}
+	}
+	t.Error("in no run do the last entry's lengths cover every committed part")
+}
+
+// loseCoveredParts reports whether the last entry of its push covers every committed part, and removes those if so.
+func loseCoveredParts(t *testing.T, precedingPushCount int) (isCovered bool) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
+		for range precedingPushCount {
+			w.runCommand(lab, "push", pushBranch) // it writes nothing, and changes the latencies that are drawn below
+		}
 		w.runUntilIdle()
 		backup := s.disk.copyFiles()
 		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)
@@ -26,14 +42,20 @@ func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
 		for _, slice := range newLogState().extendTo(held.data)[0].Slices {
 			lengths[slice.Pack] = lengths[slice.Pack].Extend(slice.GetLengths())
 		}
+		isUncovered := func(part lengthlog.Slice) bool { return !lengths[part.Pack].Covers(part.GetLengths()) }
+		if isCovered = !slices.ContainsFunc(parts, isUncovered); !isCovered {
+			w.deliverRequest(held, delivery{})
+			w.requireStatus(p, bkv.PushSaved)
+			return
+		}
 		s.replaceDisk(s.disk, 0)
 		s.disk[lengthsPath] = backup[lengthsPath]
 		w.require(len(parts) > 0, "%s has committed no part", p.name)
 		for _, part := range parts {
-			w.require(lengths[part.Pack].Covers(part.GetLengths()), "the last entry's lengths do not cover the part %v", part)
 			clear(s.disk.getData(getIndexPath(part.Pack))[part.IndexOffset:part.GetLengths().Index])
 		}
 		w.deliverRequest(held, delivery{})
 		w.waitForExit(p)
 	})
+	return isCovered
 }

@@ -31,7 +31,7 @@ func listMutations() []mutation {
 		{"I3: trust an acknowledged append", "^I3: ",
 			"packwriter.go", "hasMarker := func(", "return durable, nil"},
 		{"I3: trust a size without an acknowledgement", "^I3: ",
-			"packwriter.go", "cancelCheck()", "err = nil"},
+			"packwriter.go", "isInterrupted := reliable.", "err = nil"},
 		{"I4: report an unsynced head as saved", "^promise 1: ",
 			"view.go", "return ref.End <= s.view.getDurableSummary().Position.Offset", "return true"},
 		{"I4: take every record read as durable", "^I[24]: ",

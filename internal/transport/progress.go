@@ -5,12 +5,8 @@ import "context"
 type uploadObserverKey struct{}
 
 // WithUploadObserver returns a context under which a Transport may call onProgress, concurrently, when the
-// server's host has received more of a large request that the server cannot answer yet. An observer that ctx
-// already has is called too.
+// server's host has received more of a large request that the server cannot answer yet.
 func WithUploadObserver(ctx context.Context, onProgress func()) context.Context {
-	if outer := GetUploadObserver(ctx); outer != nil {
-		return context.WithValue(ctx, uploadObserverKey{}, func() { outer(); onProgress() })
-	}
 	return context.WithValue(ctx, uploadObserverKey{}, onProgress)
 }
 

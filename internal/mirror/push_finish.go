@@ -1,0 +1,99 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// verifyOrWithdraw is the last step that can change the result of a push, which it does only for a loss of data.
+func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
+	p.wasRefused = p.isRefused()
+	p.excludeStale()
+	p.abortFailed()
+	for _, m := range p.listUsable() {
+		p.flagSingleCopy(m) // it reads the views of both servers, which the concurrent steps modify
+	}
+	p.runIgnoringFailures(ctx, func(ctx context.Context, m *member) error {
+		current := p.attempts[m]
+		if current.status != remote.Saved {
+			if err := current.Withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
+				return err
+			}
+		}
+		return current.Verify(ctx)
+	})
+}
+
+// excludeStale excludes a server that lost data after it had the heads. A repair marks the other server's
+// record before it copies that one's heads, so it either copies this push or is seen here.
+func (p *pairPush) excludeStale() {
+	for _, m := range p.listUsable() {
+		peer := p.getPeer(m)
+		if peer != nil && p.attempts[m].hasHeads() && peer.GetSummary().PeerStaleEpoch >= m.GetSummary().Position.Epoch {
+			m.setError(failure.Errorf(failure.ErrCorrupt, "the server lost data during the push"))
+		}
+	}
+}
+
+// abortFailed stops the background requests to the servers that have failed.
+func (p *pairPush) abortFailed() {
+	for _, m := range p.members {
+		if m.getError() != nil {
+			p.attempts[m].Abort()
+		}
+	}
+}
+
+// runIgnoringFailures is runAll for a step that the next push can make up for. An error other than a loss of data is a
+// warning, and makes later calls skip that server.
+func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Context, *member) error) {
+	remaining := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].skipsCleanUp })
+	p.runOn(ctx, remaining, func(ctx context.Context, m *member) error {
+		err := step(ctx, m)
+		if err == nil || remote.IsLoss(err) {
+			return err
+		}
+		p.attempts[m].skipsCleanUp = true
+		p.attempts[m].Abort()
+		m.Warnf("clean-up is left to the next push: %v", err)
+		return nil
+	})
+}
+
+// cleanUp follows the result of the push. It releases the locks, rolls back what is uncommitted or abandoned, and
+// records each loss of data.
+func (p *pairPush) cleanUp(ctx context.Context) {
+	p.abortFailed()
+	p.runIgnoringFailures(ctx, func(ctx context.Context, m *member) error {
+		if p.attempts[m].status == remote.Saved {
+			defer m.StartWitness(ctx)()
+		}
+		err := p.attempts[m].CleanUp(ctx)
+		if remote.IsLoss(err) {
+			m.Warnf("%v", err)
+		}
+		return err
+	})
+	p.reportSingleCopy(ctx)
+	p.markLosses(ctx)
+	p.reclaimSpace(ctx)
+	for _, m := range p.listUsable() {
+		p.recordMaintenanceNeed(m)
+	}
+}
+
+// reclaimSpace rolls back this push and abandoned ones on a server whose disk is full.
+func (p *pairPush) reclaimSpace(ctx context.Context) {
+	for _, m := range p.members {
+		if errors.Is(m.getError(), transport.ErrNoSpace) {
+			if err := p.attempts[m].ReclaimSpace(ctx); err != nil {
+				m.Warnf("cannot roll back unfinished pushes: %v", err)
+			}
+		}
+	}
+}
