@@ -19,6 +19,8 @@ type file struct {
 	durableLength int
 	isDirectory   bool
 	modTime       time.Time
+	// hasUnsyncedEntry is set while a power loss can remove the file, whatever its durableLength is.
+	hasUnsyncedEntry bool
 }
 
 // copyFile returns a durable copy of f.
@@ -26,7 +28,7 @@ func (f *file) copyFile() *file {
 	return &file{data: bytes.Clone(f.data), durableLength: len(f.data), isDirectory: f.isDirectory, modTime: f.modTime}
 }
 
-// disk maps paths to files. Every change but an append is atomic and durable at once.
+// disk maps paths to files. Every change but an append is atomic, and outside locks/ durable at once.
 type disk map[string]*file
 
 func newDisk() disk { return disk{".": {isDirectory: true}} }
@@ -43,7 +45,7 @@ func (d disk) getData(name string) []byte {
 
 // getDurableData returns what a power loss is sure to leave of a file.
 func (d disk) getDurableData(name string) []byte {
-	if f := d[name]; f != nil {
+	if f := d[name]; f != nil && !f.hasUnsyncedEntry {
 		return f.data[:f.durableLength]
 	}
 	return nil

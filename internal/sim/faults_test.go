@@ -14,7 +14,7 @@ import (
 type faultRates struct {
 	late, dropped, split, torn, unsynced, slowSync, lostReply, errorReply, zeroedReply float64
 	kill, pause, clientPowerLoss, serverPowerLoss                                      float64
-	fullDisk, partition, clockStep, derivedDamage                                      float64
+	fullDisk, hungDisk, partition, clockStep, derivedDamage                            float64
 	// unsyncedCommit is the probability that a commit entry stays unsynced, and its author is killed.
 	unsyncedCommit float64
 	// fileKill is the probability that a process is killed at one of its local file operations.
@@ -35,7 +35,7 @@ func (w *world) drawRates() (rates faultRates) {
 		lostReply: draw(0.1), errorReply: draw(0.15), zeroedReply: draw(0.1),
 		kill: draw(0.03), pause: draw(0.03), clientPowerLoss: draw(0.01), serverPowerLoss: draw(0.08),
 		fullDisk: draw(0.01), partition: draw(0.02), clockStep: draw(0.02), derivedDamage: draw(0.05), fileKill: draw(0.5),
-		unsyncedCommit: draw(1),
+		unsyncedCommit: draw(1), hungDisk: draw(0.01),
 	}
 }
 
@@ -123,6 +123,7 @@ func (w *world) triggerFaults(r *request) {
 	trigger(rates.clientPowerLoss, func() { w.loseClientPower(p.client) })
 	trigger(rates.serverPowerLoss, func() { w.loseServerPower(s) })
 	trigger(rates.fullDisk, func() { w.fillDisk(s, w.random.IntN(2000), w.drawDuration(100*time.Millisecond, 20*time.Second)) })
+	trigger(rates.hungDisk, func() { w.hangDisk(s, w.drawDuration(500*time.Millisecond, 30*time.Second)) })
 	trigger(rates.partition, func() { w.startPartition(p.client, s, w.drawDuration(500*time.Millisecond, 15*time.Second)) })
 	trigger(rates.clockStep, func() {
 		w.countEvent("fault: server clock step")
@@ -146,6 +147,13 @@ func (w *world) fillDisk(s *server, freeBytes int, duration time.Duration) {
 	w.countEvent("fault: full disk")
 	s.capacity = s.disk.getUsedBytes() + freeBytes
 	w.scheduleEvent(duration, func() { s.capacity = math.MaxInt })
+}
+
+// hangDisk blocks the file operations of s for duration. Its connections stay open, and it accepts new ones.
+func (w *world) hangDisk(s *server, duration time.Duration) {
+	w.tracef("FAULT the disk of server%d hangs for %s", s.index, duration)
+	w.countEvent("fault: hung disk")
+	s.hungUntil = max(s.hungUntil, w.getElapsed()+duration)
 }
 
 func (w *world) startPartition(c *client, s *server, duration time.Duration) {

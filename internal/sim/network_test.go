@@ -39,6 +39,8 @@ type request struct {
 	offset, length  int64
 	data            []byte
 	replies         chan reply
+	// skipsEntrySync makes an append sync its file, but not the file's directory entry.
+	skipsEntrySync bool
 
 	// session is nil unless the server is serial.
 	session *serialSession
@@ -126,6 +128,8 @@ func (w *world) landRequest(r *request, plan delivery) {
 		w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
 	case plan.isDropped:
 		w.sendReply(r, plan, reply{err: errConnectionReset})
+	case s.getRemainingHang() > 0:
+		w.scheduleEvent(s.getRemainingHang(), func() { w.landRequest(r, plan) })
 	case r.operation == operationAppend:
 		w.continueAppend(r, plan)
 	default:
@@ -148,10 +152,17 @@ func (w *world) continueAppend(r *request, plan delivery) {
 	case plan.isTorn || plan.isUnsynced:
 		w.sendReply(r, plan, reply{err: errConnectionReset})
 	default:
-		w.scheduleEvent(plan.syncDelay+w.drawDuration(s.syncLatency/4, s.syncLatency), func() {
-			w.sendReply(r, plan, reply{err: s.syncAppend(r)})
-		})
+		w.scheduleEvent(plan.syncDelay+w.drawDuration(s.syncLatency/4, s.syncLatency), func() { w.finishAppend(r, plan) })
 	}
+}
+
+// finishAppend syncs and acknowledges an append whose bytes have all landed.
+func (w *world) finishAppend(r *request, plan delivery) {
+	if wait := r.server.getRemainingHang(); wait > 0 {
+		w.scheduleEvent(wait, func() { w.finishAppend(r, plan) })
+		return
+	}
+	w.sendReply(r, plan, reply{err: r.server.syncAppend(r)})
 }
 
 func (w *world) sendReply(r *request, plan delivery, result reply) {

@@ -45,7 +45,7 @@ func runSchedule(w *world) {
 		w.runWorkload(w.clients[:clientCount])
 		w.checkRecovery()
 		for _, s := range w.servers {
-			s.disk = s.disk.copyFiles() // the kernel has had many minutes to write unsynced bytes
+			s.disk, s.lockChanges = s.disk.copyFiles(), nil // the kernel has had many minutes to write what was unsynced
 		}
 	}
 	w.countRecords()
@@ -235,6 +235,7 @@ func (w *world) checkRecovery() {
 	}
 	w.runFor(time.Second)
 	for _, s := range w.servers {
+		w.runFor(s.getRemainingHang())
 		s.capacity, s.downUntil = math.MaxInt, 0
 	}
 	for _, c := range w.clients {

@@ -147,6 +147,7 @@ var requiredCoverage = []string{
 	"fault: " + lossCopiedFiles, "fault: " + lossMissingPack, "fault: " + lossShortPack, "fault: repeated loss",
 	"fault: restore under open connections", "fault: no server intact", "fault: local file corrupted",
 	"fault: serial connection dead", "fault: client of the first release", "command: read (partial)",
+	"fault: hung disk", "fault: file with an unsynced entry lost", "fault: lock change reverted",
 	"merge: conflict", "merge: by the rule for " + logKey, "recovery: healed by a new clone",
 }
 

@@ -33,6 +33,8 @@ type server struct {
 	clockResolution      time.Duration
 	// downUntil is the elapsed time up to which connections are refused.
 	downUntil time.Duration
+	// hungUntil is the elapsed time up to which file operations block, while logins succeed.
+	hungUntil time.Duration
 	// bootCount increases with each power loss and each change of disk.
 	bootCount int
 	// hasLostData is set from a change of disk until the end of the repair. The auditor stays nil.
@@ -46,6 +48,8 @@ type server struct {
 	replayedRecord []byte
 	// rivalTags are the contested tags that the server has accepted since it first lost data.
 	rivalTags []savedHead
+	// lockChanges are the changes of locks/ that a power loss can revert, oldest first.
+	lockChanges []lockChange
 	// backups are earlier contents of disk.
 	backups []disk
 	// unauditedAppends are the appends to data files whose objects the history may lack.
@@ -69,6 +73,9 @@ func (s *server) getTime() time.Time {
 
 func (s *server) isDown() bool { return s.world.getElapsed() < s.downUntil }
 
+// getRemainingHang returns the time until the disk responds again, which is positive only while it hangs.
+func (s *server) getRemainingHang() time.Duration { return s.hungUntil - s.world.getElapsed() }
+
 func (s *server) getFreeBytes() int {
 	if s.capacity == math.MaxInt {
 		return math.MaxInt
@@ -78,6 +85,7 @@ func (s *server) getFreeBytes() int {
 
 // applyRequest performs any operation but an append.
 func (s *server) applyRequest(r *request) (result reply) {
+	s.recordLockChange(r)
 	f := s.disk[r.path]
 	switch {
 	case r.operation == operationReplace:
@@ -122,7 +130,7 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	if r.file == nil {
 		r.bootCount = s.bootCount
 		if r.file = s.disk[r.path]; r.file == nil {
-			r.file = &file{}
+			r.file = &file{hasUnsyncedEntry: true}
 			if err := s.disk.setEntry(r.path, r.file, s.getTime()); err != nil {
 				return err
 			}
@@ -204,6 +212,9 @@ func (s *server) syncAppend(r *request) error {
 		return errConnectionReset
 	}
 	r.file.durableLength = max(r.file.durableLength, min(r.endOffset, len(r.file.data)))
+	if !r.skipsEntrySync {
+		r.file.hasUnsyncedEntry = false
+	}
 	return nil
 }
 
@@ -226,6 +237,8 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 	s.world.tracef("FAULT server%d loses power for %s", s.index, downtime)
 	s.world.countEvent("fault: server power loss")
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
+	s.loseUnsyncedFiles(random)
+	s.revertLockChanges(random)
 	if s.disk.loseUnsynced(random) {
 		s.world.countEvent("fault: unsynced bytes lost")
 	}
@@ -236,7 +249,7 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
 	s.disk, s.hasLostData, s.auditor = replacement, true, nil
-	s.lastExemptProcess = math.MaxInt
+	s.lastExemptProcess, s.lockChanges = math.MaxInt, nil
 	s.recordObjects()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }
