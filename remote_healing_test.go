@@ -228,7 +228,7 @@ func TestAcceptedLossLeavesOnlyReadableHeads(t *testing.T) {
 	}
 }
 
-func TestSavedHeadThatDivergedFromAStaleServerIsKeptOnIt(t *testing.T) {
+func TestSavedHeadReplacesADivergedOneOnAStaleServer(t *testing.T) {
 	servers := startRepairRemote(t, 2)
 	lab := servers.pushHistory("lab")
 	backup := servers.backUp(0)
@@ -236,14 +236,11 @@ func TestSavedHeadThatDivergedFromAStaleServerIsKeptOnIt(t *testing.T) {
 	expectPush(t, lab, PushSaved, nil)
 	servers.replaceDisk(0, backup)
 	other := servers.cloneFrom(servers.urls[0])
-	commitRandomValues(t, other, "diverging", 1, 10)
+	diverging := commitRandomValues(t, other, "diverging", 1, 10)
 	expectPush(t, other, PushPartial, ErrPartial)
 
 	servers.runMaintenanceStep()
-	revision := fmt.Sprintf("origin/recovered/main-%.8s", saved)
-	if head, err := servers.cloneFrom(servers.urls[0]).Resolve(t.Context(), revision); head != saved {
-		t.Errorf("%s = %s (%v) on the restored server, expected %s", revision, head, err, saved)
-	}
+	servers.expectHeads(0, map[string]Hash{"main": saved, fmt.Sprintf("recovered/main-%.8s", diverging): diverging})
 }
 
 func TestRestoredRecordIsNoticedAfterItHasGrownAgain(t *testing.T) {

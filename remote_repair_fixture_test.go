@@ -138,3 +138,14 @@ func switchTo(ctx context.Context, repository *Repository, branch string, start 
 	_, err := repository.SwitchToNewBranch(ctx, branch, append(start, "HEAD")[0])
 	return err
 }
+
+// expectHeads checks that a clone of one server alone has the expected head for each branch.
+func (r *testRemote) expectHeads(serverIndex int, expected map[string]Hash) {
+	r.t.Helper()
+	clone := r.cloneFrom(r.urls[serverIndex])
+	for branch, expectedHead := range expected {
+		if head, err := clone.Resolve(r.t.Context(), "origin/"+branch); head != expectedHead {
+			r.t.Errorf("server %d has %s at %s (%v), expected %s", serverIndex, branch, head, err, expectedHead)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,6 +26,16 @@ func IsLabel(update lengthlog.Update) bool {
 func IsPackLost(err error) bool {
 	return errors.Is(err, errPackSealed) || errors.Is(err, errSharedPack)
 }
+
+// PinCopyEpoch makes WriteCopies, WriteCommits and MoveRefs fail with IsPackLost once another client has started an
+// epoch. Any read can move the view to the epoch of another disk, which lacks the slices that the caller has found
+// (I5). It needs BeginRepair.
+func (s *Server) PinCopyEpoch() { s.copyEpoch = s.GetSummary().Position.Epoch }
+
+func (s *Server) getCopyEpoch() int64 { return cmp.Or(s.copyEpoch, s.GetSummary().Position.Epoch) }
+
+// NewUncountedFinder returns a Finder whose downloads count as Counters.IndexBytes, and not as transferred objects.
+func (s *Server) NewUncountedFinder() *Finder { return s.forkSession(&Memory{}).NewFinder() }
 
 // A HeaderFunc returns the header of the next slice of a batch, given the earlier slices of the batch.
 type HeaderFunc func(earlier []lengthlog.Slice) *Header
@@ -86,7 +97,7 @@ func (s *Server) runCopyUpload(ctx context.Context, local Local, write func(*upl
 		return err
 	}
 	local.SaveMemory = func(*Server) error { return nil }
-	u := s.newUpload(ctx, local, s.drawID(), s.GetSummary().Position.Epoch)
+	u := s.newUpload(ctx, local, s.drawID(), s.getCopyEpoch())
 	u.permit(true)
 	labels, err := write(u)
 	if err == nil {
@@ -120,6 +131,9 @@ func (s *Server) MoveRefs(ctx context.Context, updates []lengthlog.Update, autho
 	for batch := range slices.Chunk(updates, maxUpdateCount) {
 		for len(batch) > 0 {
 			entry := s.newEntry(lengthlog.Entry{Push: s.drawID(), Author: author, Updates: batch, Peer: peer})
+			if entry.Epoch != s.getCopyEpoch() {
+				return movedCount, errPackSealed
+			}
 			result, err := s.commitEntry(ctx, entry)
 			if err != nil {
 				return movedCount, err

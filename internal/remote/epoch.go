@@ -17,7 +17,7 @@ func (s *Server) BeginRepair() (end func()) {
 	private := *memory
 	private.Packs, private.Parts = nil, nil
 	s.Memory, s.environment.Author, s.isRepairing = &private, lengthlog.CopyAuthor, true
-	return func() { s.Memory, s.environment.Author, s.isRepairing = memory, author, false }
+	return func() { s.Memory, s.environment.Author, s.isRepairing, s.copyEpoch = memory, author, false, 0 }
 }
 
 // getEpochNonce returns the nonce with which Create starts epoch. A client can thus tell from a summary
@@ -122,6 +122,9 @@ func (s *Server) Fence(ctx context.Context) error {
 	}
 	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, epoch, lengthlog.GetFenceNonce(epoch)) }); err != nil {
 		return err
+	}
+	if s.copyEpoch == epoch-1 {
+		s.copyEpoch = epoch
 	}
 	if err := s.appendBarrier(ctx); err != nil {
 		return err

@@ -122,6 +122,8 @@ type Server struct {
 	view        view
 	// isRepairing is set by BeginRepair.
 	isRepairing bool
+	// copyEpoch is set by PinCopyEpoch, and is 0 outside a repair.
+	copyEpoch int64
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.

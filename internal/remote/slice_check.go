@@ -64,6 +64,12 @@ func NewHeaderProblem(slice lengthlog.Slice) Problem {
 	return Problem{Path: path, Message: fmt.Sprintf("the slice header at offset %d of %s is damaged", slice.IndexOffset, path)}
 }
 
+// NewEntryProblem describes a slice that is needed, and that no entry commits.
+func NewEntryProblem(slice lengthlog.Slice) Problem {
+	message := fmt.Sprintf("no entry commits the slice at offset %d of %s", slice.DataOffset, getDataPath(slice.Pack))
+	return Problem{Path: lengthsPath, Message: message}
+}
+
 // CheckSlices hashes every record of selected, and calls visit concurrently with the index and the
 // content of each slice. It holds all of their tables in memory. It is safe for concurrent use.
 func (s *Server) CheckSlices(ctx context.Context, selected []lengthlog.Slice, visit func(int, *CheckedSlice) error,
@@ -98,6 +104,9 @@ func (s *Server) CheckSlices(ctx context.Context, selected []lengthlog.Slice, vi
 func (s *Server) checkExtent(ctx context.Context, slice lengthlog.Slice, entries []pack.Entry, data []byte,
 ) (*CheckedSlice, error) {
 	s.receivedDataBytes.Add(int64(len(data)))
+	if !coversExtent(slice, entries) {
+		entries = nil
+	}
 	if checked := checkRecordHashes(slice, entries, data); checked.IsIntact() {
 		return checked, nil
 	}
@@ -108,9 +117,6 @@ func (s *Server) checkExtent(ctx context.Context, slice lengthlog.Slice, entries
 	}
 	s.receivedDataBytes.Add(int64(len(data)))
 	checked := checkRecordHashes(slice, entries, data)
-	if checked.HasTable && checked.hasForeignTable(entries, data) {
-		checked = checkRecordHashes(slice, nil, data)
-	}
 	if checked.HasTable {
 		return checked, nil
 	}
@@ -136,20 +142,14 @@ func checkRecordHashes(slice lengthlog.Slice, entries []pack.Entry, data []byte)
 	return checked
 }
 
-// hasForeignTable reports whether entries, a valid table, describes another extent than data. No digest
-// ties a table to its slice, and an append to an index file that has lost its end can replace one.
-func (c *CheckedSlice) hasForeignTable(entries []pack.Entry, data []byte) bool {
-	var listedLength, decodedLength int64
+// coversExtent reports whether entries have the total length of the extent of slice. A valid table may be that of
+// another slice, since an append to an index file that has lost its end can replace one.
+func coversExtent(slice lengthlog.Slice, entries []pack.Entry) bool {
+	var listedLength int64
 	for _, entry := range entries {
 		listedLength += int64(entry.Length)
 	}
-	for entry := range scanRecords(data) {
-		if !entry.Hash.IsZero() {
-			decodedLength += int64(entry.Length)
-		}
-	}
-	hasOnlyOtherRecords := decodedLength == c.DataLength && len(c.ListCorrupt()) == len(entries)
-	return listedLength != c.DataLength || hasOnlyOtherRecords
+	return listedLength == slice.DataLength
 }
 
 // matchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the

@@ -246,14 +246,13 @@ func (s *Server) readKeyedSlices(ctx context.Context, from lengthlog.Position, e
 	var partRecords []*lengthlog.Record
 	for index, info := range infos {
 		record := namingRecords[index]
-		isHeadSlice := func(update lengthlog.Update) bool { return update.Slice == info.Slice }
 		switch {
 		case info.Header == nil:
 		case info.Header.IsReplacement():
 			keyed = append(keyed, keyedSlice{info.Slice, GetSliceID(info.Header.Skips[0].Slice), record})
-		case len(info.Header.ListCommitLinks()) > 0 || slices.ContainsFunc(record.Updates, isHeadSlice):
-			for _, commit := range info.listHeldCommits(record.Updates) {
-				keyed = append(keyed, keyedSlice{info.Slice, commit, record})
+		case info.isHolder(record.Updates):
+			for _, commit := range info.ListHeldCommits(record.Updates) {
+				keyed = append(keyed, keyedSlice{info.Slice, GetCommitID(commit), record})
 			}
 		case len(info.Header.Dependencies) == 0:
 			parts = append(parts, info.Slice)

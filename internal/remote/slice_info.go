@@ -45,10 +45,32 @@ func (i *SliceInfo) ListOuterParents() (parents []object.Hash) {
 	return slices.DeleteFunc(parents, func(parent object.Hash) bool { return i.Contains(GetCommitID(parent)) })
 }
 
-// listHeldCommits returns the commits of which the slice is a holder: those in its own extent, the heads
+// FindCommits returns the hashes of those of commits that the slice contains.
+func (i *SliceInfo) FindCommits(commits []lengthlog.ID) (hashes []object.Hash) {
+	for _, commit := range commits {
+		if index, found := i.findCommit(commit); found {
+			hashes = append(hashes, i.commits[index].hash)
+		}
+	}
+	return hashes
+}
+
+// ListSlices returns the slice's parts, and then the slice. Its header must be intact.
+func (i *SliceInfo) ListSlices() []lengthlog.Slice { return append(i.Header.ListParts(), i.Slice) }
+
+// isHolder reports whether the slice is the last of an upload, as its links or one of updates show.
+func (i *SliceInfo) isHolder(updates []lengthlog.Update) bool {
+	namesSlice := func(update lengthlog.Update) bool { return update.Slice == i.Slice }
+	return i.Header != nil && (len(i.Header.ListCommitLinks()) > 0 || slices.ContainsFunc(updates, namesSlice))
+}
+
+// ListHeldCommits returns the commits of which the slice is a holder: those in its own extent, the heads
 // that updates give it, and their ancestors in its parts. A part that was reused from an interrupted push
 // may also have later commits, whose closures the slice does not lead to.
-func (i *SliceInfo) listHeldCommits(updates []lengthlog.Update) (held []lengthlog.ID) {
+func (i *SliceInfo) ListHeldCommits(updates []lengthlog.Update) (held []object.Hash) {
+	if !i.isHolder(updates) {
+		return nil
+	}
 	var pending []object.Hash
 	for _, commit := range i.commits {
 		if !commit.isInPart {
@@ -62,10 +84,9 @@ func (i *SliceInfo) listHeldCommits(updates []lengthlog.Update) (held []lengthlo
 	}
 	isHeld := make([]bool, len(i.commits))
 	for ; len(pending) > 0; pending = pending[1:] {
-		id := GetCommitID(pending[0])
-		if index, found := i.findCommit(id); found && !isHeld[index] {
+		if index, found := i.findCommit(GetCommitID(pending[0])); found && !isHeld[index] {
 			isHeld[index] = true
-			held = append(held, id)
+			held = append(held, i.commits[index].hash)
 			pending = append(pending, i.commits[index].parents...)
 		}
 	}

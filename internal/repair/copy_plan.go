@@ -58,8 +58,8 @@ type sourceSlice struct {
 type planNode struct {
 	source *replica
 	info   *remote.SliceInfo
-	// commit is one of the commits for which it is needed.
-	commit lengthlog.ID
+	// commits are those for which it is needed.
+	commits []lengthlog.ID
 	// copied is the copy on the target. Its header is nil until that is written.
 	copied holder
 }
@@ -173,11 +173,8 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 	if err != nil {
 		return nil, err
 	}
-	if err := source.excludeForeignParts(ctx, infos); err != nil {
-		return nil, err
-	}
 	for _, info := range infos {
-		if info.Header == nil || slices.ContainsFunc(append(info.Header.ListParts(), info.Slice), source.isUncopyable) {
+		if info.Header == nil || slices.ContainsFunc(info.ListSlices(), source.isUncopyable) {
 			continue
 		}
 		for _, commit := range commits[info.Slice] {
@@ -186,49 +183,17 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 			}
 			key := sourceSlice{source, info.Slice}
 			if p.bySlice[key] == nil {
-				p.bySlice[key] = &planNode{source: source, info: info, commit: commit}
+				p.bySlice[key] = &planNode{source: source, info: info}
 				added = append(added, p.bySlice[key])
 			}
 			p.nodes[commit] = p.bySlice[key]
+			p.nodes[commit].commits = append(p.nodes[commit].commits, commit)
 		}
 	}
 	if len(p.bySlice) > maxPlanSize {
 		return nil, errPlanTooLarge
 	}
 	return added, nil
-}
-
-// excludeForeignParts marks as uncopyable the first part of each of infos that has lost both its header and
-// its original records. A copy would give the records of another slice a valid header.
-func (r *replica) excludeForeignParts(ctx context.Context, infos []*remote.SliceInfo) error {
-	var parts []lengthlog.Slice
-	var ownerIndexes []int
-	for index, info := range infos {
-		if info.Header == nil || slices.ContainsFunc(info.Header.ListParts(), r.isUncopyable) {
-			continue
-		}
-		for _, part := range info.Header.ListParts() {
-			parts, ownerIndexes = append(parts, part), append(ownerIndexes, index)
-		}
-	}
-	headers, err := r.server.ReadHeaders(ctx, parts)
-	if err != nil {
-		return err
-	}
-	isExcluded := make([]bool, len(infos))
-	for index, part := range parts {
-		if headers[index] != nil || isExcluded[ownerIndexes[index]] {
-			continue
-		}
-		isOriginal, err := r.server.HasOriginalRecords(ctx, part)
-		if err != nil {
-			return err
-		}
-		if !isOriginal {
-			r.uncopyable[part], isExcluded[ownerIndexes[index]] = true, true
-		}
-	}
-	return nil
 }
 
 // sortNodes returns the nodes that roots lead to, each after its dependencies. It leaves out those that

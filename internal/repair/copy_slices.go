@@ -13,7 +13,7 @@ import (
 )
 
 // errUncopyable means that a slice has been added to the uncopyable ones of its server.
-var errUncopyable = errors.New("a slice has an object of which no intact copy was found")
+var errUncopyable = errors.New("a slice lacks an object")
 
 // copyItem is one slice to copy: the holder of node, or else a part.
 type copyItem struct {
@@ -58,6 +58,9 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 		writeErr := c.writeBatch(ctx, previous)
 		read.Wait()
 		if err := cmp.Or(writeErr, readErr); err != nil {
+			return err
+		}
+		if err := excludeUnreadItems(batch); err != nil {
 			return err
 		}
 		budget.recordBatch(byteCount, start)
@@ -110,39 +113,51 @@ func (c *sliceCopier) listSources() []*replica {
 	return []*replica{c.plan.target}
 }
 
+// findEqualParts adds to c.parts those of parts, which are on source, that the target has too.
 func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts []lengthlog.Slice) error {
+	target := c.plan.target
 	keys, err := source.server.ReadPartKeys(ctx, parts)
 	if err != nil {
 		return err
 	}
-	found, err := c.plan.target.findHolders(ctx, keys)
+	found, err := target.findSlices(ctx, keys)
+	if err != nil {
+		return err
+	}
+	isLost, err := target.findLostSlices(ctx, nil, listValues(found, keys))
 	if err != nil {
 		return err
 	}
 	var originals, candidates, withCommits []lengthlog.Slice
 	for index, part := range parts {
-		if candidate, isFound := found[keys[index]]; isFound && candidate.slice.DataLength == part.DataLength {
+		if usable := slices.DeleteFunc(slices.Clone(found[keys[index]]), isLost); len(usable) > 0 && usable[0].DataLength == part.DataLength {
 			originals = append(originals, part)
-			candidates = append(candidates, candidate.slice)
-			if candidate.header.CommitLength > 0 {
-				withCommits = append(withCommits, candidate.slice)
-			}
+			candidates = append(candidates, usable[0])
+		}
+	}
+	headers, err := target.server.ReadHeaders(ctx, candidates)
+	if err != nil {
+		return err
+	}
+	for index, header := range headers {
+		if header != nil && header.CommitLength > 0 {
+			withCommits = append(withCommits, candidates[index])
 		}
 	}
 	// The slice index finds a copy by the commits in its parts, and ignores their replacements.
-	corrupt, err := listCorruptSlices(ctx, c.plan.target.server, withCommits, nil)
+	corrupt, err := listCorruptSlices(ctx, target.server, withCommits, nil)
 	if err != nil {
 		return err
 	}
 
 	// Equal tables do not suffice, as an append to a short index file can give a part the table of another.
 	expected, sourceErr := source.server.ReadDataSuffixes(ctx, originals)
-	actual, targetErr := c.plan.target.server.ReadDataSuffixes(ctx, candidates)
+	actual, targetErr := target.server.ReadDataSuffixes(ctx, candidates)
 	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return err
 	}
 	for index, part := range originals {
-		if actual[index] == expected[index] && !slices.Contains(corrupt, candidates[index]) {
+		if headers[index] != nil && actual[index] == expected[index] && !slices.Contains(corrupt, candidates[index]) {
 			c.parts[sourceSlice{source, part}] = candidates[index]
 		}
 	}
@@ -161,14 +176,20 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 			}
 		}
 		err := source.server.CheckSlices(ctx, selected, func(index int, checked *remote.CheckedSlice) (err error) {
-			items[index].records, err = c.step.completeRecords(ctx, source, checked)
-			return err
+			if items[index].records, err = c.step.completeRecords(ctx, source, checked); err != nil {
+				return err
+			}
+			return storeMetadata(items[index].records, c.step.metadata.addRecord)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	var err error
+	return nil
+}
+
+// excludeUnreadItems returns errUncopyable if readBatch has left some of batch without records.
+func excludeUnreadItems(batch []copyItem) (err error) {
 	for _, item := range batch {
 		if item.records == nil {
 			item.source.uncopyable[item.slice] = true
@@ -209,9 +230,63 @@ func (s *step) completeRecords(ctx context.Context, r *replica, checked *remote.
 	return nil, nil
 }
 
+// checkBatch runs the closure check on the holders that the target would get from batch, and returns the check of
+// each. The earlier batches must have been written.
+func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*planNode]*uploadCheck, error) {
+	var checks []*uploadCheck
+	checksByNode := map[*planNode]*uploadCheck{}
+	unwritten := map[sourceSlice][]remote.ObjectRecord{}
+	for _, item := range batch {
+		unwritten[item.sourceSlice] = item.records
+		if item.node != nil {
+			checksByNode[item.node] = c.newCopyCheck(item.node, unwritten)
+			checks = append(checks, checksByNode[item.node])
+		}
+	}
+	if err := runChecks(ctx, c.step.metadata, checks); err != nil {
+		return nil, err
+	}
+	var batchErr error
+	for _, item := range batch {
+		if item.node == nil {
+			continue
+		}
+		isComplete, err := c.plan.target.isComplete(ctx, item.source, checksByNode[item.node])
+		if err != nil {
+			return nil, err
+		}
+		if !isComplete {
+			item.source.uncopyable[item.slice] = true
+			batchErr = errUncopyable
+		}
+	}
+	return checksByNode, batchErr
+}
+
+// newCopyCheck returns the check of the copy of node, which consists of unwritten slices and of parts on the target.
+func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]remote.ObjectRecord) *uploadCheck {
+	objects := objectList{server: c.plan.target.server}
+	for _, slice := range node.info.ListSlices() {
+		original := sourceSlice{node.source, slice}
+		if records, isUnwritten := unwritten[original]; isUnwritten {
+			objects.hashes = append(objects.hashes, listHashes(records)...)
+			continue
+		}
+		for _, link := range c.splitParts[original] {
+			objects.unread = append(objects.unread, link.Slice)
+		}
+		objects.unread = append(objects.unread, c.parts[original])
+	}
+	return &uploadCheck{info: node.info, heads: node.info.FindCommits(node.commits), objects: objects}
+}
+
 func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 	if len(batch) == 0 {
 		return nil
+	}
+	checks, err := c.checkBatch(ctx, batch)
+	if err != nil {
+		return err
 	}
 	// A slice's offsets are known once the header of the next one is requested.
 	setCopy := func(item copyItem, written lengthlog.Slice) {
@@ -234,7 +309,7 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 			return c.translateHeader(item.node)
 		}
 		if item.node != nil {
-			copies[index].Commit = item.node.commit
+			copies[index].Commit = item.node.commits[0]
 		}
 	}
 	target := c.plan.target
@@ -243,6 +318,9 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 		return err
 	}
 	setCopy(batch[len(batch)-1], written[len(batch)-1])
+	for node, check := range checks {
+		target.addCompleteLinks(node.copied.slice, check.commits)
+	}
 	c.sliceCount += len(batch)
 	return target.finishWrite(ctx)
 }
@@ -260,7 +338,7 @@ func (c *sliceCopier) translateHeader(node *planNode) *remote.Header {
 		return found.slice, found.header
 	})
 	header := node.copied.header
-	for _, slice := range append(node.info.Header.ListParts(), node.info.Slice) {
+	for _, slice := range node.info.ListSlices() {
 		header.Dependencies = append(header.Dependencies, c.splitParts[sourceSlice{node.source, slice}]...)
 	}
 	return header

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
@@ -13,32 +12,40 @@ import (
 // restoreEarlierHeads restores the heads that no server's refs show any more. While a server is intact it
 // has every saved head (I8), so maintenance looks for them only if both have lost data.
 func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
-	if s.isLossAccepted || (!s.isCommand && s.hadIntactServer) {
+	if !s.isCommand && s.hadIntactServer {
 		return nil
 	}
-	var candidates []candidate
-	if r.server.IsStale() {
-		salvaged, err := salvageHeads(ctx, r)
-		if err != nil {
-			return err
-		}
-		candidates = salvaged
-	}
-	known, err := s.listKnownHeads(ctx, r)
-	if err == nil && !r.wasStale {
-		known, err = s.rewriteGivenUpHeads(ctx, r, known)
-	}
+	candidates, err := s.listEarlierHeads(ctx, r)
 	if err != nil {
 		return err
 	}
 	countBefore := r.report.MovedRefCount
-	if err := s.restoreHeads(ctx, r, append(candidates, known...)); err != nil {
+	if err := s.restoreHeads(ctx, r, candidates); err != nil {
 		return err
 	}
 	if r.peer == nil || r.report.MovedRefCount == countBefore {
 		return nil
 	}
 	return s.replicateHeads(ctx, r.peer)
+}
+
+func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []candidate, err error) {
+	if s.isLossAccepted {
+		for _, head := range s.undecidedHeads {
+			candidates = append(candidates, newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit}))
+		}
+		return candidates, nil
+	}
+	if r.server.IsStale() {
+		if candidates, err = salvageHeads(ctx, r); err != nil {
+			return nil, err
+		}
+	}
+	known, err := s.listKnownHeads(ctx, r)
+	if err == nil && !r.wasStale {
+		known, err = s.rewriteGivenUpHeads(ctx, r, known)
+	}
+	return append(candidates, known...), err
 }
 
 // listKnownHeads returns the heads that this clone has seen on the remote, and that r may lack.
@@ -55,7 +62,7 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	var candidates []candidate
 	for _, head := range removeDuplicates(heads) {
 		// A tag reaches the second server only from the first, so that the two cannot differ.
-		isTagOfSecond := strings.HasPrefix(head.Name, lengthlog.TagPrefix) && r.server.GetFormat().Index == 1
+		isTagOfSecond := isTag(head.Name) && r.server.GetFormat().Index == 1
 		if isTagOfSecond || r.tables.Refs[head.Name].Head == head.Commit {
 			continue
 		}
@@ -69,10 +76,10 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	}
 	// The history since an old head may be very long. A server in service that holds the head's commit has
 	// not lost it, so that history is read only if the clone has it.
-	holders, err := r.findHolders(ctx, listCommitIDs(listCandidateReferences(candidates)))
+	holders, err := r.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
 	return slices.DeleteFunc(candidates, func(next candidate) bool {
 		current, hasRef := r.tables.Refs[next.name]
-		return hasRef && holders[next.Commit].header != nil && !s.local.Graph.Contains(current.Head)
+		return hasRef && len(holders[next.Commit]) > 0 && !s.local.Graph.Contains(current.Head)
 	}), err
 }
 

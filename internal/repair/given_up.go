@@ -105,8 +105,9 @@ func (s *step) listFetchedHeads() (heads []object.Hash) {
 // isReachable reports whether commit is one of heads, or an ancestor of one.
 func (h history) isReachable(ctx context.Context, commit object.Hash, heads []object.Hash) (bool, error) {
 	for _, head := range heads {
-		if isIncluded, err := h.includes(ctx, lengthlog.BranchPrefix, head, commit); err != nil || isIncluded {
-			return isIncluded, err
+		isAncestor, err := h.includes(ctx, lengthlog.BranchPrefix, head, commit)
+		if isAncestor || (err != nil && !remote.IsUnavailable(err)) {
+			return isAncestor, err
 		}
 	}
 	return false, nil

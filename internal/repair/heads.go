@@ -3,14 +3,11 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -52,13 +49,13 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 		if err != nil {
 			return err
 		}
-		updates := map[string]lengthlog.Update{}
+		plan := refPlan{target: target, updates: map[string]lengthlog.Update{}, author: lengthlog.CopyAuthor}
 		for _, next := range lacked {
-			if err := s.planUpdate(ctx, history, target, next, copied, updates); err != nil {
+			if err := s.planUpdate(ctx, history, &plan, next, copied); err != nil {
 				return err
 			}
 		}
-		if hasMovedAll, err := target.moveRefs(ctx, updates, lengthlog.CopyAuthor); err != nil || hasMovedAll {
+		if hasMovedAll, err := target.moveRefs(ctx, plan.updates, plan.author); err != nil || hasMovedAll {
 			return err
 		}
 	}
@@ -68,121 +65,105 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 	return nil // whoever pushes to a ref also sends what the server lacks of it
 }
 
-// planUpdate adds to updates what makes target include next: a fast-forward if possible. A diverged head
-// that the other server has is left for a sync to merge, and any other is kept as a new branch. So is that
-// of the other server if target is stale, since target alone must serve every saved push (I8).
-func (s *step) planUpdate(ctx context.Context, history history, target *replica, next candidate, copied copyResult,
-	updates map[string]lengthlog.Update,
-) error {
-	head := next.getHead()
-	current := cmp.Or(updates[head.Name].Head, target.tables.Refs[head.Name].Head)
-	if isIncluded, err := history.includes(ctx, head.Name, current, head.Commit); err != nil || isIncluded {
+// replacementAuthor is the author of an entry that gives a stale server the intact server's head in place of a
+// diverged one.
+const replacementAuthor = lengthlog.CopyAuthor + " (diverged)"
+
+// refPlan collects the updates of one call of moveRefs.
+type refPlan struct {
+	target  *replica
+	updates map[string]lengthlog.Update
+	author  string
+}
+
+func (p *refPlan) getHead(name string) object.Hash {
+	return cmp.Or(p.updates[name].Head, p.target.tables.Refs[name].Head)
+}
+
+func (p *refPlan) moveRef(head remote.Head, holder lengthlog.Slice) {
+	token := p.target.tables.Refs[head.Name].Token
+	p.updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: holder}
+}
+
+// addRecoveredBranch adds a branch that keeps head, unless the target has that branch.
+func (p *refPlan) addRecoveredBranch(head remote.Head, holder lengthlog.Slice) {
+	if name := remote.GetRecoveredName(head); p.getHead(name).IsZero() {
+		p.moveRef(remote.Head{Name: name, Commit: head.Commit}, holder)
+		p.target.server.Warnf("%s has diverged, and its head %s is kept as %s; merge that", head.Name, head.Commit, name)
+	}
+}
+
+// planUpdate adds to plan what makes its target include next.
+func (s *step) planUpdate(ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult) error {
+	target, head := plan.target, next.getHead()
+	order, err := history.compareHeads(ctx, head.Name, plan.getHead(head.Name), head.Commit)
+	if err != nil || order == isIncluded {
 		return err
 	}
-	slice, isHeld := copied.holders[next.Commit]
+	holder, isHeld := copied.holders[next.Commit]
 	if !isHeld {
-		if !next.isOptional {
-			target.lostHeads[head] = copied.causes[next.Commit]
-		}
+		target.addLostHead(next, copied.causes[next.Commit])
+		return nil
+	}
+	if order == isUnknown && !s.isLossAccepted {
+		target.addLostHead(next, errUndecidedHead)
 		return nil
 	}
 	delete(target.lostHeads, head)
-	isFastForward, err := history.includes(ctx, head.Name, head.Commit, current)
+	if order == isDescendant {
+		plan.moveRef(head, holder)
+		return nil
+	}
+	return s.planDivergedHead(ctx, plan, next, holder)
+}
+
+// errUndecidedHead says why a head that the server holds has no ref yet.
+var errUndecidedHead = errors.New("a commit in the history of the ref is unreadable")
+
+func (r *replica) addLostHead(lost candidate, cause error) {
+	if !lost.isOptional {
+		r.lostHeads[lost.getHead()] = cause
+	}
+}
+
+// planDivergedHead gives the target a ref for next, from which its own head has diverged.
+//
+// If next is the other server's head, either head may be a saved one, so both get a ref on both servers (I8). A sync
+// of the branch merges them. But the head of a stale target was not saved if an intact server lacks it, so there
+// next takes its place.
+func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, holder lengthlog.Slice) error {
+	target, head := plan.target, next.getHead()
+	if target.peer == nil || target.peer.tables.Refs[head.Name].Head != head.Commit {
+		s.result.Superseded = append(s.result.Superseded, head)
+		plan.addRecoveredBranch(head, holder)
+		return nil
+	}
+	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
+	holders, err := target.findHolders(ctx, []lengthlog.ID{remote.GetCommitID(own.Commit)})
 	if err != nil {
 		return err
 	}
-	replacesTag := !isFastForward && target.hasLostTag(head)
-	if replacesTag {
-		if err := target.keepReplacedTag(ctx, remote.Head{Name: head.Name, Commit: current}, updates); err != nil {
-			return err
-		}
+	ownHolder, isOwnHeld := holders[remote.GetCommitID(own.Commit)]
+	if isOwnHeld {
+		plan.addRecoveredBranch(own, ownHolder.slice)
 	}
-	if isFastForward || replacesTag {
-		token := target.tables.Refs[head.Name].Token
-		updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: slice}
-		return nil
-	}
-
-	if target.peer != nil && target.peer.tables.Refs[head.Name].Head == head.Commit {
+	switch {
+	case !target.yieldsToPeer(head.Name):
 		s.result.Splits = removeDuplicates(append(s.result.Splits, head.Name))
-		if !target.server.IsStale() {
-			return nil
-		}
-	} else {
-		s.result.Superseded = append(s.result.Superseded, head)
+		plan.addRecoveredBranch(head, holder)
+	case isOwnHeld || isTag(head.Name):
+		plan.moveRef(head, holder)
+		plan.author = replacementAuthor
+	default:
+		target.addLostHead(next, errUndecidedHead) // the author of own can still restore that
 	}
-	target.planRecoveredBranch(head, slice, updates)
 	return nil
 }
 
-// planRecoveredBranch adds to updates a branch that keeps head, whose holder is slice, unless r has that branch.
-func (r *replica) planRecoveredBranch(head remote.Head, slice lengthlog.Slice, updates map[string]lengthlog.Update) {
-	if name := remote.GetRecoveredName(head); r.tables.Refs[name].Head.IsZero() {
-		updates[name] = lengthlog.Update{Name: name, Head: head.Commit, Slice: slice}
-		r.server.Warnf("%s has diverged from its earlier head %s, which is kept as %s; merge that",
-			head.Name, head.Commit, name)
-	}
+// yieldsToPeer reports whether the other server's head of the ref name replaces a diverged one on r. The first
+// server decides on a tag, so the second has only tags that the first has had.
+func (r *replica) yieldsToPeer(name string) bool {
+	return r.server.IsStale() && r.hasIntactPeer() && (!isTag(name) || r.server.GetFormat().Index == 0)
 }
 
-// hasLostTag reports whether r is a stale first server, and the intact second one has tag. Another commit that r
-// has under that name was then never saved, as the second server would have it too (I8).
-func (r *replica) hasLostTag(tag remote.Head) bool {
-	return strings.HasPrefix(tag.Name, lengthlog.TagPrefix) && r.server.IsStale() && r.server.GetFormat().Index == 0 &&
-		r.hasIntactPeer() && r.peer.tables.Refs[tag.Name].Head == tag.Commit
-}
-
-// keepReplacedTag adds to updates a branch for the commit of tag, if r still holds it.
-func (r *replica) keepReplacedTag(ctx context.Context, tag remote.Head, updates map[string]lengthlog.Update) error {
-	commit := remote.GetCommitID(tag.Commit)
-	holders, err := r.findHolders(ctx, []lengthlog.ID{commit})
-	if found, isHeld := holders[commit]; err == nil && isHeld {
-		r.planRecoveredBranch(tag, found.slice, updates)
-	}
-	return err
-}
-
-// history answers ancestry queries from the clone's graph, and from commits that it downloads into memory.
-type history struct{ graph *graph.Graph }
-
-func (s *step) newHistory() history {
-	return history{s.local.Graph.Fork(s.session.NewQuietDownloader(mirror.NewMemoryCache(s.local.Store)))}
-}
-
-// includes reports whether the ref name includes commit while its head is head. Zero stands for an
-// absent ref. History of which no copy is left counts as not included.
-func (h history) includes(ctx context.Context, name string, head, commit object.Hash) (bool, error) {
-	if commit.IsZero() || head == commit {
-		return true, nil
-	}
-	if head.IsZero() || strings.HasPrefix(name, lengthlog.TagPrefix) {
-		return false, nil
-	}
-	isAncestor, err := h.graph.IsAncestor(ctx, commit, head)
-	if remote.IsUnavailable(err) {
-		return false, nil
-	}
-	return isAncestor, err
-}
-
-// selectLacked returns the candidates that refs do not include.
-func (h history) selectLacked(ctx context.Context, refs map[string]lengthlog.Ref, candidates []candidate,
-) (lacked []candidate, err error) {
-	isIncluded := make([]bool, len(candidates))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelQueryCount)
-	for index, next := range candidates {
-		group.Go(func() (err error) {
-			isIncluded[index], err = h.includes(ctx, next.name, refs[next.name].Head, next.hash)
-			return err
-		})
-	}
-	err = group.Wait()
-	for index, next := range candidates {
-		if !isIncluded[index] {
-			lacked = append(lacked, next)
-		}
-	}
-	return lacked, err
-}
-
-const maxParallelQueryCount = 32
+func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -48,161 +49,129 @@ func removeDuplicates[T comparable](values []T) []T {
 	})
 }
 
-// findHolders returns a readable holder for each of commits that has one. Given the keys of parts
-// instead, it returns readable parts.
+// linkID identifies a link by its slice and its commit.
+type linkID struct{ slice, commit lengthlog.ID }
+
+func getLinkID(slice lengthlog.Slice, commit lengthlog.ID) linkID {
+	return linkID{remote.GetSliceID(slice), commit}
+}
+
+// findHolders returns, for each of commits that has one, the newest holder that passes the closure check.
 func (r *replica) findHolders(ctx context.Context, commits []lengthlog.ID) (map[lengthlog.ID]holder, error) {
 	found, err := r.findSlices(ctx, commits)
 	if err != nil {
 		return nil, err
 	}
-	headers, err := r.readUsableHeaders(ctx, listValues(found, commits))
 	holders := map[lengthlog.ID]holder{}
-	for commit, candidates := range found {
-		if index := slices.IndexFunc(candidates, func(slice lengthlog.Slice) bool { return headers[slice] != nil }); index >= 0 {
-			holders[commit] = holder{candidates[index], headers[candidates[index]]}
-		}
-	}
-	return holders, err
-}
-
-// readUsableHeaders returns the headers of the candidates that are readable with all of their parts.
-func (r *replica) readUsableHeaders(ctx context.Context, candidates []lengthlog.Slice,
-) (map[lengthlog.Slice]*remote.Header, error) {
-	headers, err := r.server.ReadHeaders(ctx, candidates)
-	if err != nil {
-		return nil, err
-	}
-	var parts, content []lengthlog.Slice
-	for index, header := range headers {
-		if header != nil {
-			parts = append(parts, header.ListParts()...)
-			content = append(content, candidates[index])
-		}
-	}
-	if err := r.checkSuspectSlices(ctx, append(content, parts...)); err != nil {
-		return nil, err
-	}
-	var isUnnamed map[lengthlog.Slice]bool
-	if r.scrub.IsRecordCorrupt {
-		isUnnamed, err = r.findUnnamedParts(ctx, parts)
-	}
-	isLost := func(slice lengthlog.Slice) bool {
-		return r.isUnreadable(slice) || isUnnamed[slice] || r.scrub.isUntrusted(slice)
-	}
-	usable := map[lengthlog.Slice]*remote.Header{}
-	for index, header := range headers {
-		if header != nil && !isLost(candidates[index]) && !slices.ContainsFunc(header.ListParts(), isLost) {
-			usable[candidates[index]] = header
-		}
-	}
-	return usable, err
-}
-
-// findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
-// such a part, and a new object index would lack it.
-func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
-	keys, err := r.server.ReadPartKeys(ctx, parts)
-	if err != nil {
-		return nil, err
-	}
-	found, err := r.findSlices(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	isUnnamed := map[lengthlog.Slice]bool{}
-	var keylessParts []lengthlog.Slice
-	for index, part := range parts {
-		isUnnamed[part] = !slices.Contains(found[keys[index]], part)
-		if keys[index].IsZero() && r.tables.Packs[part.Pack].Covers(part.GetLengths()) {
-			keylessParts = append(keylessParts, part)
-		}
-	}
-	// The table of such a part is corrupt, so only a replacement, which is named, makes it readable.
-	replacements, err := r.findReplacements(ctx, keylessParts)
-	for part := range replacements {
-		isUnnamed[part] = false
-	}
-	return isUnnamed, err
-}
-
-func (r *replica) isUncopyable(slice lengthlog.Slice) bool { return r.uncopyable[slice] }
-
-// isUnreadable reports whether slice has been found to lack its header, or objects that no replacement has.
-func (r *replica) isUnreadable(slice lengthlog.Slice) bool {
-	isReadable, isChecked := r.isReadable[slice]
-	return isChecked && !isReadable
-}
-
-// checkSuspectSlices hashes those of selected that are in suspect packs, for isUnreadable.
-func (r *replica) checkSuspectSlices(ctx context.Context, selected []lengthlog.Slice) error {
-	selected = slices.DeleteFunc(removeDuplicates(slices.Clone(selected)), func(slice lengthlog.Slice) bool {
-		_, isChecked := r.isReadable[slice]
-		return isChecked || !r.scrub.SuspectPacks[slice.Pack]
-	})
-	headers, err := r.server.ReadHeaders(ctx, selected)
-	if err != nil {
-		return err
-	}
-	corrupt, err := listCorruptSlices(ctx, r.server, selected, nil)
-	if err != nil {
-		return err
-	}
-	replacements, err := r.findReplacements(ctx, corrupt)
-	if err != nil {
-		return err
-	}
-	for index, slice := range selected {
-		r.isReadable[slice] = headers[index] != nil
-	}
-	for _, slice := range corrupt {
-		if _, isReplaced := replacements[slice]; !isReplaced {
-			r.isReadable[slice] = false
-		}
-	}
-	return nil
-}
-
-// findReplacements returns an intact replacement for each of originals that has one.
-func (r *replica) findReplacements(ctx context.Context, originals []lengthlog.Slice,
-) (map[lengthlog.Slice]lengthlog.Slice, error) {
-	keys := make([]lengthlog.ID, len(originals))
-	for index, original := range originals {
-		keys[index] = remote.GetSliceID(original)
-	}
-	found, err := r.findSlices(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	corrupt, err := listCorruptSlices(ctx, r.server, listValues(found, keys), nil)
-	replacements := map[lengthlog.Slice]lengthlog.Slice{}
-	for index, original := range originals {
-		for _, candidate := range found[keys[index]] {
-			if !slices.Contains(corrupt, candidate) {
-				replacements[original] = candidate
+	for rank := 0; ; rank++ {
+		var links []remote.Link
+		for _, commit := range commits {
+			if rank < len(found[commit]) && holders[commit].header == nil {
+				links = append(links, remote.Link{Slice: found[commit][rank], Commit: commit})
 			}
 		}
+		if len(links) == 0 {
+			return holders, nil
+		}
+		if err := r.addCompleteHolders(ctx, links, holders); err != nil {
+			return nil, err
+		}
 	}
-	return replacements, err
 }
 
-// listCorruptSlices hashes selected, and returns in order those with a corrupt table or record. visit, if
-// not nil, is called concurrently for each slice.
-func listCorruptSlices(ctx context.Context, server *remote.Server, selected []lengthlog.Slice,
-	visit func(*remote.CheckedSlice) error,
-) (corrupt []lengthlog.Slice, err error) {
-	isIntact := make([]bool, len(selected))
-	err = server.CheckSlices(ctx, selected, func(index int, checked *remote.CheckedSlice) error {
-		isIntact[index] = checked.IsIntact()
-		server.ReportProgress(checked.DataLength)
-		if visit == nil {
-			return nil
-		}
-		return visit(checked)
-	})
-	for index, slice := range selected {
-		if !isIntact[index] {
-			corrupt = append(corrupt, slice)
+// addCompleteHolders adds to holders each of links whose upload contains its commit, and is complete.
+func (r *replica) addCompleteHolders(ctx context.Context, links []remote.Link, holders map[lengthlog.ID]holder) error {
+	var known []lengthlog.Slice
+	var knownCommits []lengthlog.ID
+	var unknown []remote.Link
+	for _, link := range links {
+		if r.completeLinks.contains(getLinkID(link.Slice, link.Commit)) {
+			known = append(known, link.Slice)
+			knownCommits = append(knownCommits, link.Commit)
+		} else {
+			unknown = append(unknown, link)
 		}
 	}
-	return corrupt, err
+	headers, err := r.server.ReadHeaders(ctx, known)
+	if err != nil {
+		return err
+	}
+	for index, header := range headers {
+		if header != nil {
+			holders[knownCommits[index]] = holder{known[index], header}
+		}
+	}
+	checks, err := newUploadChecks(ctx, r.server, unknown)
+	if err != nil {
+		return err
+	}
+	complete, err := r.selectCompleteUploads(ctx, checks)
+	for _, link := range unknown {
+		if info := complete[link.Slice]; info != nil && info.Contains(link.Commit) {
+			holders[link.Commit] = holder{link.Slice, info.Header}
+		}
+	}
+	return err
+}
+
+// selectCompleteUploads runs checks, which are of r's uploads, and returns the readable and complete ones.
+func (r *replica) selectCompleteUploads(ctx context.Context, checks []*uploadCheck,
+) (map[lengthlog.Slice]*remote.SliceInfo, error) {
+	var lastSlices, parts []lengthlog.Slice
+	for _, check := range checks {
+		lastSlices = append(lastSlices, check.info.Slice)
+		parts = append(parts, check.info.Header.ListParts()...)
+	}
+	isLost, err := r.findLostSlices(ctx, lastSlices, parts)
+	if err != nil {
+		return nil, err
+	}
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check *uploadCheck) bool {
+		return slices.ContainsFunc(check.info.ListSlices(), isLost)
+	})
+	if err := runChecks(ctx, r.step.metadata, checks); err != nil {
+		return nil, err
+	}
+	complete := map[lengthlog.Slice]*remote.SliceInfo{}
+	for _, check := range checks {
+		isComplete, err := r.isComplete(ctx, r, check)
+		if err != nil {
+			return nil, err
+		}
+		if isComplete {
+			complete[check.info.Slice] = check.info
+			r.addCompleteLinks(check.info.Slice, check.commits)
+		}
+	}
+	return complete, nil
+}
+
+// isComplete reports whether r can use the upload of a finished check as a holder. The upload is on source.
+func (r *replica) isComplete(ctx context.Context, source *replica, check *uploadCheck) (bool, error) {
+	if len(check.gaps) > 0 {
+		if isAccepted, err := r.step.areLossesAccepted(ctx, source, check.gaps); err != nil || !isAccepted {
+			return false, err
+		}
+	}
+	// A parent without a link is lost with its part, unless a repair by c79c3ca has omitted that link.
+	for _, parent := range check.unlinkedParents {
+		commit := remote.GetCommitID(parent)
+		if r.isSearchingFor[commit] {
+			return false, nil
+		}
+		r.isSearchingFor[commit] = true
+		holders, err := r.findHolders(ctx, []lengthlog.ID{commit})
+		delete(r.isSearchingFor, commit)
+		if err != nil || len(holders) == 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (r *replica) addCompleteLinks(slice lengthlog.Slice, commits []object.Hash) {
+	sliceID := remote.GetSliceID(slice)
+	for _, commit := range commits {
+		r.completeLinks.add(linkID{sliceID, remote.GetCommitID(commit)})
+	}
 }

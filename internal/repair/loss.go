@@ -15,8 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// lossAuthor is the author of the only entries that may move a ref to a commit that does not descend from
-// its head: those that accept the loss of that head.
+// lossAuthor is the author of an entry that accepts the loss of a head, and moves its ref back.
 const lossAuthor = lengthlog.CopyAuthor + " --accept-loss"
 
 // listProblems returns the heads and commits that r lacks, and that the step could not restore.
@@ -53,8 +52,10 @@ func (r *replica) listLostHeads() []remote.Head {
 // storeLostHeadCount updates LostHeadCount on a stale server, so that its status shows why it stays stale.
 func (r *replica) storeLostHeadCount(ctx context.Context) error {
 	commits := map[lengthlog.ID]bool{}
-	for head := range r.lostHeads {
-		commits[remote.GetCommitID(head.Commit)] = true
+	for head, cause := range r.lostHeads {
+		if !errors.Is(cause, errUndecidedHead) || len(r.scrub.Missing) == 0 {
+			commits[remote.GetCommitID(head.Commit)] = true
+		}
 	}
 	for _, missing := range r.scrub.Missing {
 		delete(commits, missing.Link.Commit)
@@ -98,7 +99,11 @@ func (s *step) acceptLoss(ctx context.Context) error {
 	for _, r := range s.replicas {
 		s.dropsLostObjects[r.server.URL] = !r.hasCompletePeer()
 		for _, head := range r.listLostHeads() {
-			if r.peer == nil || r.peer.tables.Refs[head.Name].Head != head.Commit {
+			switch {
+			case r.peer != nil && r.peer.tables.Refs[head.Name].Head == head.Commit:
+			case errors.Is(r.lostHeads[head], errUndecidedHead):
+				s.undecidedHeads = append(s.undecidedHeads, head)
+			default:
 				r.server.Warnf("given up: commit %s of %s", head.Commit, head.Name)
 				s.result.Superseded = append(s.result.Superseded, head)
 			}

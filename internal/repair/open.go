@@ -57,6 +57,7 @@ func (s *step) openReplicas(ctx context.Context) error {
 	if len(s.replicas) == 2 {
 		s.replicas[0].peer, s.replicas[1].peer = s.replicas[1], s.replicas[0]
 	}
+	s.metadata, s.acceptedLosses = newMetadataReader(s.local.Store, s.replicas), nil
 	// From now on, a push that has reached only the lost disk cannot end as saved. So the other
 	// server's heads, as read after this entry, include every saved one.
 	for _, r := range s.replicas {
@@ -83,7 +84,7 @@ func (s *step) checkState(ctx context.Context, server *remote.Server, selection 
 }
 
 func (s *step) addReplica(ctx context.Context, server *remote.Server) error {
-	r, err := openReplica(ctx, server, s.result.getReport(server.URL))
+	r, err := s.openReplica(ctx, server)
 	if err != nil {
 		return err
 	}

@@ -126,7 +126,11 @@ func (s *step) runWithRestarts(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := s.run(ctx)
 		isOutdated := remote.IsLoss(err) || errors.Is(err, reliable.ErrAbsentOnServer) || remote.IsPackLost(err)
-		if !isOutdated || errors.Is(err, errNoIntactPeer) || attemptCount == maxAttemptCount {
+		switch {
+		case remote.IsPackLost(err) && attemptCount == maxAttemptCount:
+			return failure.Errorf(failure.ErrUnreachable, "other clients interfered %d times; run the command again: %s",
+				attemptCount, err.Error())
+		case !isOutdated || errors.Is(err, errNoIntactPeer) || attemptCount == maxAttemptCount:
 			return err
 		}
 	}

@@ -53,6 +53,9 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 		if !checked.IsShort {
 			contents[index], err = s.completeRecords(ctx, r, checked)
 		}
+		if len(contents[index]) < len(checked.Records) {
+			contents[index] = nil // a replacement stands for every object of its original
+		}
 		return err
 	})
 	if err != nil {

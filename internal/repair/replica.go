@@ -28,6 +28,7 @@ func readReservedEpoch(ctx context.Context, server *remote.Server) (int64, error
 
 // replica is one server during a step.
 type replica struct {
+	step   *step
 	server *remote.Server
 	// peer is the other server, or nil if there is none that the step can use.
 	peer   *replica
@@ -41,20 +42,28 @@ type replica struct {
 	wasStale bool
 	// needsEpoch is set if the record is corrupt before its checkpoint, and the other server was stale.
 	needsEpoch bool
-	// isReadable caches the results of checkSuspectSlices, and of the last call of scrubSlices.
+	// isReadable caches the results of hashSlicesOfCorruptPacks, and of the last call of scrubSlices.
 	isReadable map[lengthlog.Slice]bool
-	// uncopyable holds the slices with an object of which no intact copy was found.
+	// completeLinks have passed the closure check, and namedParts are parts whose entries the scrub has read.
+	completeLinks recentSet[linkID]
+	namedParts    recentSet[lengthlog.Slice]
+	// isSearchingFor has the commits of the calls of findHolders that isComplete has in progress.
+	isSearchingFor map[lengthlog.ID]bool
+	// acceptedLossCount is the number of commits in the server's acceptedLossesName file.
+	acceptedLossCount int
+	// uncopyable holds the slices with an object of which no intact copy was found, and the incomplete uploads.
 	uncopyable map[lengthlog.Slice]bool
 	// lostHeads are the heads that the step could not give the server.
 	lostHeads map[remote.Head]error
 }
 
-func openReplica(ctx context.Context, server *remote.Server, report *ServerRepair) (r *replica, err error) {
+func (s *step) openReplica(ctx context.Context, server *remote.Server) (r *replica, err error) {
 	r = &replica{
-		server: server, report: report, summary: server.GetSummary(), wasStale: server.IsStale(),
+		step: s, server: server, report: s.result.getReport(server.URL), summary: server.GetSummary(), wasStale: server.IsStale(),
 		isReadable: map[lengthlog.Slice]bool{}, uncopyable: map[lengthlog.Slice]bool{},
-		lostHeads: map[remote.Head]error{},
+		lostHeads: map[remote.Head]error{}, isSearchingFor: map[lengthlog.ID]bool{},
 	}
+	server.PinCopyEpoch()
 	// The index and the cursor are read first, so that the durable prefix includes their positions.
 	if r.index, err = server.OpenSliceIndex(ctx); err != nil {
 		return nil, err
@@ -104,6 +113,12 @@ func (r *replica) finishWrite(ctx context.Context) error {
 
 // hasIntactPeer reports whether the other server has lost nothing, and so has every saved head (I8).
 func (r *replica) hasIntactPeer() bool { return r.peer != nil && !r.peer.wasStale }
+
+// mayFence reports whether r is in service, and any other server can record its next epoch. That epoch could
+// otherwise be chosen again after a loss.
+func (r *replica) mayFence() bool {
+	return !r.server.IsStale() && (r.peer != nil || r.server.GetFormat().Count == 1)
+}
 
 // fence starts an epoch on a server that stays in service, and records it on the other server.
 func (r *replica) fence(ctx context.Context) error {
@@ -168,6 +183,10 @@ func (r *replica) moveRefs(ctx context.Context, updates map[string]lengthlog.Upd
 }
 
 func (r *replica) rollBackAbandoned(ctx context.Context) error {
+	// RollBackAbandoned takes the server's time from the last append, which may precede a long scrub.
+	if err := r.server.QuotePeer(ctx, lengthlog.Position{}); err != nil {
+		return err
+	}
 	err := r.server.RollBackAbandoned(ctx, true)
 	if err == nil {
 		err = r.server.RollBackUndecided(ctx)

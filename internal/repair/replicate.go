@@ -189,7 +189,7 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 			// The source's ref only moves forward, so from the target's head on, each move is a fast-forward.
 			current := target.tables.Refs[update.Name]
 			_, hasMoved := updates[update.Name]
-			if record.Author == lossAuthor {
+			if record.Author == lossAuthor || record.Author == replacementAuthor {
 				delete(updates, update.Name)
 			} else if hasMoved || current.Head.IsZero() || current.Head == cursor.Refs[update.Name].Head {
 				updates[update.Name] = lengthlog.Update{Name: update.Name, Expected: current.Token, Head: update.Head}

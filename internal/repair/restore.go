@@ -9,23 +9,67 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// restoreCommits gives r a readable holder of each commit in optional and required, as far as it can. It
-// adds the others among required to the missing commits.
+// restoreCommits gives r a complete holder of each commit in optional and required, as far as it can. It adds the
+// others among required to the missing commits. The result leaves out the references that need no other holder.
 func (s *step) restoreCommits(ctx context.Context, r *replica, optional, required []reference) (copyResult, error) {
-	result, err := s.copyClosures(ctx, r, slices.Concat(optional, required))
+	broken, err := r.selectBrokenLinks(ctx, slices.Concat(optional, required))
+	if err != nil || len(broken) == 0 {
+		return copyResult{}, err
+	}
+	result, err := s.copyClosures(ctx, r, broken)
 	r.report.ReplacedCount += result.sliceCount
+	if err != nil {
+		return result, err
+	}
+	isRequired := map[remote.Link]bool{}
 	for _, needed := range required {
-		if _, isHeld := result.holders[needed.Commit]; !isHeld && err == nil {
+		isRequired[needed.Link] = true
+	}
+	for _, needed := range broken {
+		if !isRequired[needed.Link] {
+			continue
+		}
+		if substitute, isHeld := result.holders[needed.Commit]; isHeld {
+			r.scrub.SubstitutePacks[substitute.Pack] = true
+		} else {
 			r.scrub.addMissing(needed, result.causes[needed.Commit])
 		}
 	}
-	return result, err
+	return result, nil
 }
 
-// restoreRefSlices moves each ref whose slice is unreadable to another holder of the same head.
+// selectBrokenLinks removes from references, whose slices the scrub has passed, each whose slice is a complete
+// holder of its commit. The scrub has checked every indexed holder, and has recorded the packs of those that failed.
+func (r *replica) selectBrokenLinks(ctx context.Context, references []reference) ([]reference, error) {
+	references = slices.DeleteFunc(references, func(next reference) bool {
+		return r.completeLinks.contains(getLinkID(next.Slice, next.Commit))
+	})
+	undecided := slices.DeleteFunc(slices.Clone(references), func(next reference) bool { return r.scrub.CorruptPacks[next.Pack] })
+	indexed, err := r.findSlices(ctx, listCommitIDs(undecided))
+	if err != nil {
+		return nil, err
+	}
+	var holders []lengthlog.Slice
+	for _, next := range undecided {
+		if slices.Contains(indexed[next.Commit], next.Slice) {
+			holders = append(holders, next.Slice)
+		}
+		r.scrub.IsRecordCorrupt = r.scrub.IsRecordCorrupt || (len(indexed[next.Commit]) == 0 && r.server.IsStale())
+	}
+	// Another upload may have filled the ranges of a holder since it was indexed.
+	infos, err := r.server.ReadSliceInfos(ctx, removeDuplicates(holders))
+	infosBySlice := map[lengthlog.Slice]*remote.SliceInfo{}
+	for _, info := range infos {
+		infosBySlice[info.Slice] = info
+	}
+	return slices.DeleteFunc(references, func(next reference) bool {
+		return infosBySlice[next.Slice] != nil && infosBySlice[next.Slice].Contains(next.Commit)
+	}), err
+}
+
+// restoreRefSlices moves each ref whose slice is no complete holder of its head to one that is.
 func (s *step) restoreRefSlices(ctx context.Context, r *replica) error {
 	refs := maps.Clone(r.tables.Refs)
-	maps.DeleteFunc(refs, func(_ string, ref lengthlog.Ref) bool { return !r.scrub.isSuspect(ref.Slice) })
 	var heads []reference
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
 		heads = append(heads, newReference(r, refs[name].Slice, refs[name].Head))

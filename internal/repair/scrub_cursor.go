@@ -30,12 +30,14 @@ type scrubCursor struct {
 	// Replayed is the result of replaying the record as far as the pass has come.
 	Replayed   lengthlog.Summary
 	IsComplete bool
-	// IsRecordCorrupt is set once the record has been found to lack entries. Any link may then lead to a
-	// slice that is no longer committed.
+	// IsRecordCorrupt is set once the record has been found to lack entries.
 	IsRecordCorrupt bool
-	// SuspectPacks are the packs in which some pass has found a slice that is unreadable, or that has an
-	// unreadable part. A slice in such a pack is hashed before anything relies on it.
-	SuspectPacks map[lengthlog.ID]bool
+	// CorruptPacks are the packs in which some pass has found an unreadable slice or an incomplete upload. A slice
+	// in such a pack is hashed before anything relies on it.
+	CorruptPacks map[lengthlog.ID]bool `json:"SuspectPacks"`
+	// SubstitutePacks are the packs of the holders that stand in for the slices of broken links. The pass may not
+	// have hashed those holders yet.
+	SubstitutePacks map[lengthlog.ID]bool `json:",omitempty"`
 	// The entries after RestoreOffset and before RestoreEpoch followed a restore from a backup. Untrusted
 	// has, for each pack, the first slice that such an entry names.
 	RestoreOffset, RestoreEpoch int64
@@ -68,8 +70,11 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 	if !isValid {
 		cursor = scrubCursor{}
 	}
-	if cursor.SuspectPacks == nil {
-		cursor.SuspectPacks = map[lengthlog.ID]bool{}
+	if cursor.CorruptPacks == nil {
+		cursor.CorruptPacks = map[lengthlog.ID]bool{}
+	}
+	if cursor.SubstitutePacks == nil {
+		cursor.SubstitutePacks = map[lengthlog.ID]bool{}
 	}
 	if cursor.Untrusted == nil {
 		cursor.Untrusted = map[lengthlog.ID]lengthlog.Slice{}
@@ -90,6 +95,7 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 func (c *scrubCursor) startPass(epoch int64) {
 	c.Epoch, c.Replayed, c.IsComplete = epoch, lengthlog.Summary{}, false
 	c.Missing, c.HasMoreMissing, c.LostHeadCount = nil, false, 0
+	clear(c.SubstitutePacks)
 }
 
 // isRoutineStepDue reports whether the last step's bytes are within routineScrubRate. If two clients'
@@ -97,11 +103,6 @@ func (c *scrubCursor) startPass(epoch int64) {
 func (c *scrubCursor) isRoutineStepDue() bool {
 	elapsed := time.Since(c.StepTime).Abs()
 	return elapsed >= maxScrubInterval || int64(elapsed.Seconds()) >= c.StepBytes/routineScrubRate
-}
-
-// isSuspect reports whether a link to slice must be checked.
-func (c *scrubCursor) isSuspect(slice lengthlog.Slice) bool {
-	return c.IsRecordCorrupt || c.SuspectPacks[slice.Pack]
 }
 
 func (c *scrubCursor) addMissing(needed reference, cause error) {
@@ -121,7 +122,7 @@ func (c *scrubCursor) distrustLateSlices(record *lengthlog.Record) {
 	}
 	for _, slice := range record.Slices {
 		if !c.isUntrusted(slice) {
-			c.Untrusted[slice.Pack], c.SuspectPacks[slice.Pack] = slice, true
+			c.Untrusted[slice.Pack] = slice
 		}
 	}
 }

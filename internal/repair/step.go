@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
@@ -18,9 +19,14 @@ type step struct {
 	isCommand bool
 	// isLossAccepted is set by acceptLoss.
 	isLossAccepted bool
+	// undecidedHeads are the earlier heads that could not be compared with their refs until then.
+	undecidedHeads []remote.Head
 	// dropsLostObjects has, by URL, the servers whose slices are then copied without their lost objects.
 	dropsLostObjects map[string]bool
-	budget           budget
+	// acceptedLosses is nil until readAcceptedLosses has run.
+	acceptedLosses map[lengthlog.ID]bool
+	budget         budget
+	metadata       *metadataReader
 	// local is the clone, with a reader that downloads from either server.
 	local   remote.Local
 	servers []mirror.LoadedServer
@@ -81,9 +87,7 @@ func restoreDirectories(ctx context.Context, r *replica) error {
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
-	// An epoch that the other server has not recorded could be chosen again after a loss.
-	lacksPeer := r.peer == nil && r.server.GetFormat().Count == 2
-	if !s.isCommand || lacksPeer || r.server.IsStale() || s.hasNewEpoch[r.server.URL] {
+	if !s.isCommand || !r.mayFence() || s.hasNewEpoch[r.server.URL] {
 		return r.server.CompleteFence(ctx)
 	}
 	if err := r.fence(ctx); err != nil {

@@ -1,0 +1,69 @@
+package repair
+
+import (
+	"context"
+	"maps"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// acceptedLossesName is the cursor file with the commits whose lost objects an administrator has given up. Without
+// it, the closure check would keep a server out of service after each later loss, until that is done again.
+const acceptedLossesName = "accepted-losses"
+
+// areLossesAccepted reports whether each commit in gaps, which are those of an upload of source, lacks an object of
+// which no copy is left, and that loss is accepted. If so, it records that on every server.
+func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []gap) (bool, error) {
+	if err := s.readAcceptedLosses(ctx); err != nil {
+		return false, err
+	}
+	var commits []lengthlog.ID
+	missing := map[lengthlog.ID][]object.Hash{}
+	for _, next := range gaps {
+		commit := remote.GetCommitID(next.commit)
+		if !s.acceptedLosses[commit] && !s.dropsLostObjects[source.server.URL] {
+			return false, nil
+		}
+		commits = append(commits, commit)
+		missing[commit] = append(missing[commit], next.hash)
+	}
+	for _, commit := range removeDuplicates(commits) {
+		if err := s.local.Reader.Prefetch(ctx, missing[commit]); !remote.IsUnavailable(err) {
+			return false, err
+		}
+		s.acceptedLosses[commit] = true
+	}
+	return true, s.writeAcceptedLosses(ctx)
+}
+
+func (s *step) readAcceptedLosses(ctx context.Context) error {
+	if s.acceptedLosses != nil {
+		return nil
+	}
+	accepted := map[lengthlog.ID]bool{}
+	for _, r := range s.replicas {
+		var stored map[lengthlog.ID]bool
+		if _, err := r.server.ReadCursor(ctx, acceptedLossesName, &stored); err != nil {
+			return err
+		}
+		r.acceptedLossCount = len(stored)
+		maps.Copy(accepted, stored)
+	}
+	s.acceptedLosses = accepted
+	return nil
+}
+
+func (s *step) writeAcceptedLosses(ctx context.Context) error {
+	for _, r := range s.replicas {
+		if r.acceptedLossCount == len(s.acceptedLosses) {
+			continue
+		}
+		if err := ignoreFullDisk(r.server.WriteCursor(ctx, acceptedLossesName, s.acceptedLosses)); err != nil {
+			return err
+		}
+		r.acceptedLossCount = len(s.acceptedLosses)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// findLostSlices returns a function that reports whether no holder may consist of one of lastSlices or parts.
+// The check of a holder and the reuse of a part share it. If they could disagree, a step would repeat a copy
+// without end.
+func (r *replica) findLostSlices(ctx context.Context, lastSlices, parts []lengthlog.Slice,
+) (isLost func(lengthlog.Slice) bool, err error) {
+	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(lastSlices, parts)); err != nil {
+		return nil, err
+	}
+	isUnnamed, err := r.findUnnamedParts(ctx, slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
+		return r.namedParts.contains(part) || r.isUnreadable(part)
+	}))
+	return func(slice lengthlog.Slice) bool {
+		return r.isUnreadable(slice) || isUnnamed[slice] || r.scrub.isUntrusted(slice)
+	}, err
+}
+
+// findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
+// such a part, and a new object index would lack it.
+func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
+	keys, err := r.server.ReadPartKeys(ctx, parts)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.findSlices(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	isUnnamed := map[lengthlog.Slice]bool{}
+	var keylessParts []lengthlog.Slice
+	for index, part := range parts {
+		isUnnamed[part] = !slices.Contains(found[keys[index]], part)
+		if keys[index].IsZero() && r.tables.Packs[part.Pack].Covers(part.GetLengths()) {
+			keylessParts = append(keylessParts, part)
+		}
+	}
+	// The table of such a part is corrupt, so only a replacement, which is named, makes it readable.
+	replacements, err := r.findReplacements(ctx, keylessParts)
+	for part := range replacements {
+		isUnnamed[part] = false
+	}
+	return isUnnamed, err
+}
+
+func (r *replica) isUncopyable(slice lengthlog.Slice) bool { return r.uncopyable[slice] }
+
+// isUnreadable reports whether slice has been found to lack its header, or objects that no replacement has.
+func (r *replica) isUnreadable(slice lengthlog.Slice) bool {
+	isReadable, isChecked := r.isReadable[slice]
+	return isChecked && !isReadable
+}
+
+// hashSlicesOfCorruptPacks hashes those of selected that are in CorruptPacks, for isUnreadable.
+func (r *replica) hashSlicesOfCorruptPacks(ctx context.Context, selected []lengthlog.Slice) error {
+	selected = slices.DeleteFunc(removeDuplicates(slices.Clone(selected)), func(slice lengthlog.Slice) bool {
+		_, isChecked := r.isReadable[slice]
+		return isChecked || !r.scrub.CorruptPacks[slice.Pack]
+	})
+	headers, err := r.server.ReadHeaders(ctx, selected)
+	if err != nil {
+		return err
+	}
+	corrupt, err := listCorruptSlices(ctx, r.server, selected, nil)
+	if err != nil {
+		return err
+	}
+	replacements, err := r.findReplacements(ctx, corrupt)
+	if err != nil {
+		return err
+	}
+	for index, slice := range selected {
+		r.isReadable[slice] = headers[index] != nil
+	}
+	for _, slice := range corrupt {
+		if _, isReplaced := replacements[slice]; !isReplaced {
+			r.isReadable[slice] = false
+		}
+	}
+	return nil
+}
+
+// findReplacements returns an intact replacement for each of originals that has one.
+func (r *replica) findReplacements(ctx context.Context, originals []lengthlog.Slice,
+) (map[lengthlog.Slice]lengthlog.Slice, error) {
+	keys := make([]lengthlog.ID, len(originals))
+	for index, original := range originals {
+		keys[index] = remote.GetSliceID(original)
+	}
+	found, err := r.findSlices(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	corrupt, err := listCorruptSlices(ctx, r.server, listValues(found, keys), nil)
+	replacements := map[lengthlog.Slice]lengthlog.Slice{}
+	for index, original := range originals {
+		for _, candidate := range found[keys[index]] {
+			if isWholeReplacement(candidate, original) && !slices.Contains(corrupt, candidate) {
+				replacements[original] = candidate
+			}
+		}
+	}
+	return replacements, err
+}
+
+// isWholeReplacement reports whether replacement has as many objects as original. After an accepted loss,
+// e58a721 wrote replacements with fewer.
+func isWholeReplacement(replacement, original lengthlog.Slice) bool {
+	return replacement.TableLength == original.TableLength
+}
