@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,7 @@ import (
 func init() {
 	registerCommand(newStormCommand)
 	registerCommand(newStormServerCommand)
-	registerCommand(newStormReportCommand)
+	registerCommand(func() *cobra.Command { return newReportCommand("storm", storm.MergeResults) })
 	registerCommand(newResumeCommand)
 	registerCommand(func() *cobra.Command {
 		return newWorkloadCommand("demo", "Show labs pushing to two unreliable servers, and an analyst merging their work",
@@ -41,14 +42,15 @@ func newStormServerCommand() *cobra.Command {
 	return command
 }
 
-func newStormReportCommand() *cobra.Command {
+// newReportCommand returns the subcommand that combines the results files of workload.
+func newReportCommand(workload string, mergeResults func(output io.Writer, paths, cpuLogPaths []string) error) *cobra.Command {
 	var cpuLogPaths []string
 	command := &cobra.Command{
-		Use:   "storm-report FILE...",
-		Short: "Merge the --results files of storms that ran together on several machines",
+		Use:   workload + "-report FILE...",
+		Short: "Merge the --results files of the machines that ran " + workload + " together",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return storm.MergeResults(command.OutOrStdout(), paths, cpuLogPaths)
+			return mergeResults(command.OutOrStdout(), paths, cpuLogPaths)
 		},
 	}
 	command.Flags().StringSliceVar(&cpuLogPaths, "cpu-logs", nil, "the --cpu-log file of each storm-server")

@@ -22,6 +22,12 @@ const (
 	StandardValueSize  = 37_000
 )
 
+// The small push: SmallValueCount new values whose sizes average SmallValueSize bytes.
+const (
+	SmallValueCount = 3
+	SmallValueSize  = 2000
+)
+
 // NewRandom returns a generator that depends only on seed and name.
 func NewRandom(seed uint64, name string) *rand.Rand {
 	digest := fnv.New64a()

@@ -174,3 +174,27 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return nil
 	}
 }
+
+// CreateServerRoots returns the absolute path of each of roots, which default to two new directories.
+func (e *Environment) CreateServerRoots(roots []string) ([]string, error) {
+	if len(roots) == 0 {
+		roots = []string{e.GetPath("server-0"), e.GetPath("server-1")}
+	}
+	var absoluteRoots []string
+	for _, root := range roots {
+		absoluteRoot, err := CreateDirectory(root)
+		if err != nil {
+			return nil, err
+		}
+		absoluteRoots = append(absoluteRoots, absoluteRoot)
+	}
+	return absoluteRoots, nil
+}
+
+// CreateDirectory creates path if necessary, and returns its absolute form.
+func CreateDirectory(path string) (string, error) {
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}

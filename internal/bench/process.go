@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -253,3 +254,33 @@ func RunParallel(ctx context.Context, count, concurrency int, run func(ctx conte
 	}
 	return ctx.Err()
 }
+
+// ReadResults decodes a file of JSON Lines, which must not be empty.
+func ReadResults[T any](path string) ([]T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	results, err := DecodeJSONLines[T](data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(results) == 0 {
+		return nil, fmt.Errorf("%s has no results", path)
+	}
+	return results, nil
+}
+
+// CheckRunning returns an error that describes the first of processes that has exited.
+func CheckRunning(processes ...*Process) error {
+	for _, process := range processes {
+		if process.HasExited() {
+			result := process.Wait()
+			return fmt.Errorf("%v exited early, with code %d: %.500s", result.Args, result.ExitCode, result.Stderr)
+		}
+	}
+	return nil
+}
+
+// GetConcurrency returns the number of untimed commands that run at once. They mostly wait for the link.
+func GetConcurrency() int { return max(16, 6*runtime.NumCPU()) }

@@ -81,3 +81,11 @@ func (s *SSHServer) Resume() error {
 	s.isPaused = false
 	return nil
 }
+
+// MaxStartupsDirective lets an sshd accept all logins of a workload at once.
+const MaxStartupsDirective = "MaxStartups 4000"
+
+// GetSFTPDirectives configures an sshd that serves only SFTP.
+func GetSFTPDirectives() []string {
+	return []string{MaxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp"}
+}

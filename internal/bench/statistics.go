@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // GetPercentile returns the nearest-rank percentile (0 to 100) of samples, or zero if there are none.
@@ -14,4 +15,9 @@ func GetPercentile[T cmp.Ordered](samples []T, percentile float64) T {
 	}
 	rank := int(math.Ceil(percentile * float64(len(samples)) / 100))
 	return slices.Sorted(slices.Values(samples))[max(rank, 1)-1]
+}
+
+// ConvertSeconds returns seconds as a duration.
+func ConvertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
 }

@@ -33,6 +33,18 @@ func (s SentBytes) ListByActivity(server netip.AddrPort, earlier SentBytes) []Co
 	return connections
 }
 
+// ResolveServers returns the address of each sftp:// URL.
+func ResolveServers(urls []string) (addresses []netip.AddrPort, err error) {
+	for _, serverURL := range urls {
+		address, err := ResolveServer(serverURL)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
 // ResolveServer returns the address of an sftp:// URL.
 func ResolveServer(serverURL string) (netip.AddrPort, error) {
 	parsed, err := url.Parse(serverURL)

@@ -4,6 +4,7 @@ package packetfault
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
@@ -14,7 +15,7 @@ type Firewall struct{ table string }
 
 // NewFirewall creates a table without rules. Close deletes it.
 func NewFirewall() (*Firewall, error) {
-	firewall := &Firewall{table: fmt.Sprint("inet bkv_bench_", os.Getpid())}
+	firewall := &Firewall{table: fmt.Sprintf("inet bkv_bench_%d_%d", os.Getpid(), rand.Uint32())}
 	return firewall, runNFT(fmt.Sprintf(`table %s {
 		chain input { type filter hook input priority 0; }
 		chain output { type filter hook output priority 0; }

@@ -19,7 +19,7 @@ type build struct {
 	path                string
 	urls                []string
 	phase, controlPhase string
-	labs                []*lab
+	labs                []*bench.Lab
 	agents              []*bench.Process
 }
 
@@ -34,11 +34,11 @@ func (b *build) createClients(ctx context.Context) error {
 		return err
 	}
 	if b.SharedBranch != "" {
-		if err := b.createSharedBranch(ctx); err != nil {
+		if err := bench.CreateSharedBranch(ctx, b.newClient("base"), b.urls, b.SharedBranch); err != nil {
 			return err
 		}
 	}
-	b.labs = make([]*lab, b.PusherCount)
+	b.labs = make([]*bench.Lab, b.PusherCount)
 	if err := b.runForEachPusher(ctx, b.createLab); err != nil {
 		return err
 	}
@@ -48,50 +48,28 @@ func (b *build) createClients(ctx context.Context) error {
 	return nil
 }
 
-// createSharedBranch saves the common ancestor of all labs, unless another machine already has.
-func (b *build) createSharedBranch(ctx context.Context) error {
-	client := b.newClient("base")
-	if err := initOnBranch(ctx, client, b.urls, b.SharedBranch); err != nil {
-		return err
-	}
-	if err := client.Commit(ctx, "base "+b.Prefix, bench.Record{Key: "README", Value: "shared branch"}); err != nil {
-		return err
-	}
-	if result, err := client.Run(ctx, "push", "origin"); result.ExitCode != bench.ExitRefused {
-		return err
-	}
-	return nil
-}
-
 // createLab creates a repository that has contacted the remote once, as a real lab has.
 func (b *build) createLab(ctx context.Context, index int) (err error) {
 	name := b.getLabName(index)
-	lab := newLab(b.newClient(fmt.Sprint(index)), name, name)
+	lab := bench.NewLab(b.newClient(fmt.Sprint(index)), name, name)
 	b.labs[index] = lab
 	urls := b.urls
 	if b.PacketFaults == "" && index < b.getConnectionFaultCount() {
-		if lab.proxies, urls, err = b.startFaultProxies(urls); err != nil {
+		if lab.Proxies, urls, err = b.startFaultProxies(urls); err != nil {
 			return err
 		}
 	}
 	switch {
 	case b.SharedBranch != "":
-		lab.branch = b.SharedBranch
-		return b.cloneLab(ctx, lab, urls, []string{"--branch", lab.branch}, "switch", lab.branch)
+		lab.Branch = b.SharedBranch
+		return b.cloneLab(ctx, lab, urls, []string{"--branch", lab.Branch}, "switch", lab.Branch)
 	case len(b.servers) > 0 && len(b.ServerRoots) == 0:
 		return b.cloneLab(ctx, lab, urls, nil, "switch", "-c", name)
 	}
-	// A clone of an existing remote would download every other branch.
-	if err := initOnBranch(ctx, lab.Client, urls, name); err != nil {
-		return err
-	}
-	if result, err := lab.Run(ctx, "fetch", "origin", name); result.ExitCode != bench.ExitNotFound {
-		return err
-	}
-	return nil
+	return lab.InitOwnBranch(ctx, urls)
 }
 
-func (b *build) cloneLab(ctx context.Context, lab *lab, urls, cloneFlags []string, switchArgs ...string) error {
+func (b *build) cloneLab(ctx context.Context, lab *bench.Lab, urls, cloneFlags []string, switchArgs ...string) error {
 	if b.Lazy {
 		cloneFlags = append(cloneFlags, "--lazy")
 	}
@@ -125,7 +103,7 @@ func (b *build) runRound(ctx context.Context, round int) error {
 		return err
 	}
 	medianSeconds := bench.GetPercentile(summarizePhase(control).seconds, 50)
-	faults := &faultInjector{build: b, typicalDuration: convertSeconds(medianSeconds)}
+	faults := &faultInjector{build: b, typicalDuration: bench.ConvertSeconds(medianSeconds)}
 	_, err = b.runPushPhase(ctx, phase{round: round, name: b.phase, faults: faults})
 	return err
 }
@@ -141,7 +119,7 @@ func (b *build) newPushCommand(ctx context.Context, index int) *exec.Cmd {
 // pushes that were not saved.
 func (b *build) runPushPhase(ctx context.Context, p phase) ([]Sample, error) {
 	err := b.runForEachPusher(ctx, func(ctx context.Context, index int) error {
-		return b.labs[index].commitBatch(ctx, b.getBatch(p.round, p.faults != nil))
+		return b.labs[index].CommitBatch(ctx, b.getBatch(p.round, p.faults != nil))
 	})
 	if err != nil {
 		return nil, err
@@ -151,7 +129,7 @@ func (b *build) runPushPhase(ctx context.Context, p phase) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkRunning(b.agents...), b.checkAnswers(ctx, samples)); err != nil {
+	if err := errors.Join(bench.CheckRunning(b.agents...), b.checkAnswers(ctx, samples)); err != nil {
 		return nil, err
 	}
 	return samples, b.completePushes(ctx, samples)

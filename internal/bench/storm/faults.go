@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetfault"
 )
 
 // Values of Sample.Fault.
 const (
 	signalKilled         = "killed"
 	signalPaused         = "paused"
-	connectionReset      = "reset"
-	connectionBlackHoled = "black-holed"
+	connectionReset      = packetfault.Reset
+	connectionBlackHoled = packetfault.BlackHole
 )
 
 // faultInjector applies the faults of Options to one phase. A nil faultInjector applies none.
@@ -174,9 +175,9 @@ func (f *faultInjector) injectFault(fault string, process *bench.Process, labInd
 	case f.packetFaults != nil:
 		return f.packetFaults.injectFault(fault, process, labIndex, serverIndex)
 	case fault == connectionReset:
-		f.labs[labIndex].proxies[serverIndex].KillConnections()
+		f.labs[labIndex].Proxies[serverIndex].KillConnections()
 	case fault == connectionBlackHoled:
-		f.labs[labIndex].proxies[serverIndex].DropTraffic()
+		f.labs[labIndex].Proxies[serverIndex].DropTraffic()
 	}
 	return true, nil
 }

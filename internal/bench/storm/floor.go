@@ -162,7 +162,7 @@ func (f *floor) runRound(ctx context.Context, round int) error {
 		if err != nil {
 			return err
 		}
-		_, err = f.getBatch(round, false).writeStoredValues(payload, f.getLabName(index))
+		_, err = f.getBatch(round, false).WriteStoredValues(payload, f.getLabName(index))
 		return errors.Join(err, payload.Close())
 	})
 	if err != nil {

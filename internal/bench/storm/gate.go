@@ -63,7 +63,7 @@ func startAtGate(commands []*exec.Cmd) (*gate, error) {
 	}
 	readyWriter.Close()
 	if _, err := io.ReadFull(readyReader, make([]byte, len(commands))); err != nil {
-		err = errors.Join(err, checkRunning(g.processes...))
+		err = errors.Join(err, bench.CheckRunning(g.processes...))
 		g.killProcesses()
 		return nil, fmt.Errorf("start %d processes: %w", len(commands), err)
 	}
@@ -84,15 +84,4 @@ func (g *gate) killProcesses() {
 		process.Stop()
 	}
 	g.writer.Close()
-}
-
-// checkRunning returns an error that describes the first of processes that has exited.
-func checkRunning(processes ...*bench.Process) error {
-	for _, process := range processes {
-		if process.HasExited() {
-			result := process.Wait()
-			return fmt.Errorf("%v exited early, with code %d: %.500s", result.Args, result.ExitCode, result.Stderr)
-		}
-	}
-	return nil
 }

@@ -126,7 +126,7 @@ func (g *git) startControlMasters(ctx context.Context, index int) error {
 			return err
 		}
 		err = fmt.Errorf("ssh created %d control sockets; expected %d", len(sockets), len(masters))
-		return errors.Join(err, checkRunning(masters...))
+		return errors.Join(err, bench.CheckRunning(masters...))
 	})
 }
 
@@ -170,7 +170,7 @@ func (g *git) writeFastImport(output io.Writer, labName string, round int) error
 		fmt.Fprintf(stream, "reset refs/heads/%s\nfrom refs/heads/%[1]s^0\n", labName)
 	}
 	isCommitOpen := false
-	for record := range g.getBatch(round, false).generateRecords(labName) {
+	for record := range g.getBatch(round, false).GenerateRecords(labName) {
 		if !isCommitOpen {
 			fmt.Fprintf(stream, "commit refs/heads/%s\n", labName)
 			fmt.Fprintf(stream, "committer lab <lab@example.invalid> %d +0000\ndata 0\n", round)

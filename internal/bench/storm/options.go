@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetfault"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
@@ -27,18 +28,6 @@ const (
 )
 
 var serverFaults = []string{faultDead, faultSilent, faultPaused, faultDying, faultSilentAtPeak, faultExternal}
-
-// Values of Options.PacketFaults: which of a lab's connections to one server a connection fault affects.
-const (
-	packetFaultsBusiest = "busiest"
-	packetFaultsAll     = "all"
-)
-
-// The small push: smallValueCount new values whose sizes average smallValueSize bytes.
-const (
-	smallValueCount = 3
-	smallValueSize  = 2000
-)
 
 // Options configure a storm. AddFlags describes each field and sets its default.
 type Options struct {
@@ -136,7 +125,7 @@ func (o *Options) addDistributionFlags(flags *pflag.FlagSet) {
 // applyDefaults sets the fields whose values follow from other flags, or from the installed programs.
 func (o *Options) applyDefaults() {
 	if o.Small {
-		o.ValueCount, o.ValueSize = smallValueCount, smallValueSize
+		o.ValueCount, o.ValueSize = bench.SmallValueCount, bench.SmallValueSize
 	}
 	if len(o.URLs) == 0 && !o.HTTP && !o.SFTP {
 		_, err := sshtest.FindSSHD()
@@ -156,8 +145,9 @@ func (o *Options) validateRanges() error {
 		return errors.New("the sum of --kill-rate and --pause-rate must be below 1")
 	case o.ServerFault != "" && !slices.Contains(serverFaults, o.ServerFault):
 		return fmt.Errorf("--server-fault is %q; expected one of %s", o.ServerFault, strings.Join(serverFaults, ", "))
-	case !slices.Contains([]string{"", packetFaultsBusiest, packetFaultsAll}, o.PacketFaults):
-		return fmt.Errorf("--packet-faults is %q; expected %s or %s", o.PacketFaults, packetFaultsBusiest, packetFaultsAll)
+	case !slices.Contains([]string{"", packetfault.ScopeBusiest, packetfault.ScopeAll}, o.PacketFaults):
+		return fmt.Errorf("--packet-faults is %q; expected %s or %s",
+			o.PacketFaults, packetfault.ScopeBusiest, packetfault.ScopeAll)
 	case o.FaultyServer != 0 && o.FaultyServer != 1:
 		return fmt.Errorf("--faulty-server is %d; expected 0 or 1", o.FaultyServer)
 	case max(len(o.URLs), len(o.BaselineURLs), len(o.GitURLs), len(o.ServerRoots)) > 2:

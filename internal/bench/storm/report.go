@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -45,10 +44,6 @@ type Sample struct {
 	IndexBytes   int64   `json:"index_bytes"`
 	// ServerCPUSeconds is this process's equal share of the servers' CPU time, if that is known.
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
-}
-
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
 }
 
 // addServerCPUTime divides seconds equally among the samples of one phase.
@@ -160,28 +155,12 @@ func formatSummary(samples []Sample) (string, error) {
 	return line, nil
 }
 
-// readResults decodes a file of JSON Lines, which must not be empty.
-func readResults[T any](path string) ([]T, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	results, err := bench.DecodeJSONLines[T](data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if len(results) == 0 {
-		return nil, fmt.Errorf("%s has no results", path)
-	}
-	return results, nil
-}
-
 // getPhaseTimes returns the first release, the last release and the last exit among samples.
 func getPhaseTimes(samples []Sample) (firstStart, lastStart, end time.Time) {
 	var starts, ends []time.Time
 	for _, sample := range samples {
 		starts = append(starts, sample.Start)
-		ends = append(ends, sample.Start.Add(convertSeconds(sample.Seconds)))
+		ends = append(ends, sample.Start.Add(bench.ConvertSeconds(sample.Seconds)))
 	}
 	compare := time.Time.Compare
 	return slices.MinFunc(starts, compare), slices.MaxFunc(starts, compare), slices.MaxFunc(ends, compare)
@@ -192,7 +171,7 @@ func getPhaseTimes(samples []Sample) (firstStart, lastStart, end time.Time) {
 func MergeResults(output io.Writer, paths, cpuLogPaths []string) error {
 	var samples []Sample
 	for _, path := range paths {
-		decoded, err := readResults[Sample](path)
+		decoded, err := bench.ReadResults[Sample](path)
 		if err != nil {
 			return err
 		}

@@ -46,16 +46,16 @@ func RunResume(ctx context.Context, environment *bench.Environment, options Resu
 		return err
 	}
 	urls := bench.GetURLs(servers)
-	source := newLab(environment.NewClient("source"), "lab", "main")
-	if err := initOnBranch(ctx, source.Client, urls, source.branch); err != nil {
+	source := bench.NewLab(environment.NewClient("source"), "lab", "main")
+	if err := bench.InitOnBranch(ctx, source.Client, urls, source.Branch); err != nil {
 		return err
 	}
 	valueCount := max(1, int(int64(options.Size)*1e6/int64(options.ValueSize)))
-	data := batch{seed: seed, commitCount: 1, valueCount: valueCount, valueSize: options.ValueSize}
-	if err := source.commitBatch(ctx, data); err != nil {
+	data := bench.Batch{Seed: seed, CommitCount: 1, ValueCount: valueCount, ValueSize: options.ValueSize}
+	if err := source.CommitBatch(ctx, data); err != nil {
 		return err
 	}
-	storedBytes, err := data.writeStoredValues(io.Discard, source.name)
+	storedBytes, err := data.WriteStoredValues(io.Discard, source.Name)
 	if err != nil {
 		return err
 	}
@@ -69,8 +69,8 @@ func RunResume(ctx context.Context, environment *bench.Environment, options Resu
 	if err := meter.measureTransfer(ctx, "clone", 1, func() *exec.Cmd { return clone.NewCloneCommand(ctx, urls) }); err != nil {
 		return err
 	}
-	labs := []*lab{source}
-	if err := errors.Join(checkCommits(ctx, clone, labs), checkValues(ctx, clone, labs, source.name)); err != nil {
+	labs := []*bench.Lab{source}
+	if err := errors.Join(bench.CheckCommits(ctx, clone, labs), bench.CheckValues(ctx, clone, labs, source.Name)); err != nil {
 		return err
 	}
 	for _, server := range servers {
@@ -78,7 +78,7 @@ func RunResume(ctx context.Context, environment *bench.Environment, options Resu
 		if err := server.Restart(ctx); err != nil {
 			return err
 		}
-		if err := checkClone(ctx, environment.NewClient("check"), server.URL, labs, source.name); err != nil {
+		if err := bench.CheckClone(ctx, environment.NewClient("check"), server.URL, labs, source.Name); err != nil {
 			return err
 		}
 	}

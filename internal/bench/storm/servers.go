@@ -3,8 +3,6 @@ package storm
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -61,33 +59,8 @@ func (s *storm) startServers(ctx context.Context) (err error) {
 	return s.createRemotes(ctx)
 }
 
-// createServerRoots returns the absolute path of the directory of each server.
-func (s *storm) createServerRoots() ([]string, error) {
-	roots := s.ServerRoots
-	if len(roots) == 0 {
-		roots = []string{s.environment.GetPath("server-0"), s.environment.GetPath("server-1")}
-	}
-	var absoluteRoots []string
-	for _, root := range roots {
-		absoluteRoot, err := createDirectory(root)
-		if err != nil {
-			return nil, err
-		}
-		absoluteRoots = append(absoluteRoots, absoluteRoot)
-	}
-	return absoluteRoots, nil
-}
-
-// createDirectory creates path if necessary, and returns its absolute form.
-func createDirectory(path string) (string, error) {
-	if err := os.MkdirAll(path, 0o777); err != nil {
-		return "", err
-	}
-	return filepath.Abs(path)
-}
-
 func (s *storm) startHTTPServers() error {
-	roots, err := s.createServerRoots()
+	roots, err := s.environment.CreateServerRoots(s.ServerRoots)
 	if err != nil {
 		return err
 	}
@@ -115,11 +88,11 @@ func (s *storm) startHTTPServers() error {
 }
 
 func (s *storm) startSSHServers(ctx context.Context) error {
-	roots, err := s.createServerRoots()
+	roots, err := s.environment.CreateServerRoots(s.ServerRoots)
 	if err != nil {
 		return err
 	}
-	if s.getServerCPUTime, err = startSSHDAccounting(); err != nil {
+	if s.getServerCPUTime, err = bench.StartSSHDAccounting(); err != nil {
 		return err
 	}
 	for index, root := range roots {
@@ -127,7 +100,7 @@ func (s *storm) startSSHServers(ctx context.Context) error {
 			RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth,
 			MeanLifetime: s.ConnectionLifetime, Seed: s.Seed + uint64(index)<<32,
 		}
-		started, err := s.environment.StartSSHServer(getSFTPDirectives(), link)
+		started, err := s.environment.StartSSHServer(bench.GetSFTPDirectives(), link)
 		if err != nil {
 			return err
 		}

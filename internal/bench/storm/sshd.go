@@ -16,18 +16,11 @@ import (
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
-const maxStartupsDirective = "MaxStartups 4000"
-
-// getSFTPDirectives configures an sshd that serves only SFTP.
-func getSFTPDirectives() []string {
-	return []string{maxStartupsDirective, "DisableForwarding yes", "ForceCommand internal-sftp"}
-}
-
 // getGitDirectives configures an sshd that only receives pushes into the repository at directory. That is
 // also HOME, so that the login shell finds no start-up files to run.
 func getGitDirectives(directory string) []string {
 	return []string{
-		maxStartupsDirective, "DisableForwarding yes",
+		bench.MaxStartupsDirective, "DisableForwarding yes",
 		fmt.Sprintf("SetEnv %q", "HOME="+directory), `ForceCommand git-receive-pack "$HOME"`,
 	}
 }
@@ -59,7 +52,7 @@ func RunServer(ctx context.Context, environment *bench.Environment, options Serv
 	if slices.Contains(required, "") {
 		return errors.New("--root, --listen, --host-key and --authorized-keys are required")
 	}
-	root, err := createDirectory(options.Root)
+	root, err := bench.CreateDirectory(options.Root)
 	if err != nil {
 		return err
 	}
@@ -74,13 +67,13 @@ func RunServer(ctx context.Context, environment *bench.Environment, options Serv
 		}
 		environment.Printf("listening on %s\n", convertToGitURL(endpoint.GetURL(directory)))
 	}
-	endpoint, err := options.startSSHD(environment, options.ListenAddress, getSFTPDirectives())
+	endpoint, err := options.startSSHD(environment, options.ListenAddress, bench.GetSFTPDirectives())
 	if err != nil {
 		return err
 	}
 	environment.Printf("listening on %s\n", endpoint.GetURL(root))
 	if options.CPULogPath != "" {
-		return writeCPULog(ctx, options.CPULogPath)
+		return bench.WriteCPULog(ctx, options.CPULogPath)
 	}
 	<-ctx.Done()
 	return nil

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -131,17 +130,14 @@ func (s *storm) runPrograms(ctx context.Context) error {
 func (s *storm) getLabName(index int) string { return s.Prefix + strconv.Itoa(index) }
 
 // getBatch returns the data that every program pushes in round. A push with faults has further data.
-func (s *storm) getBatch(round int, hasFaults bool) batch {
-	return batch{
-		seed: s.Seed, name: fmt.Sprintf("round=%d faults=%t", round, hasFaults),
-		commitCount: s.CommitCount, valueCount: s.ValueCount, valueSize: s.ValueSize,
+func (s *storm) getBatch(round int, hasFaults bool) bench.Batch {
+	return bench.Batch{
+		Seed: s.Seed, Name: fmt.Sprintf("round=%d faults=%t", round, hasFaults),
+		CommitCount: s.CommitCount, ValueCount: s.ValueCount, ValueSize: s.ValueSize,
 	}
 }
 
-// getConcurrency returns the number of untimed commands that run at once. They mostly wait for the link.
-func getConcurrency() int { return max(16, 6*runtime.NumCPU()) }
-
 // runForEachPusher does untimed work for each pusher concurrently, and returns the first error.
 func (s *storm) runForEachPusher(ctx context.Context, run func(ctx context.Context, index int) error) error {
-	return bench.RunParallel(ctx, s.PusherCount, getConcurrency(), run)
+	return bench.RunParallel(ctx, s.PusherCount, bench.GetConcurrency(), run)
 }

@@ -1,4 +1,4 @@
-package storm
+package bench
 
 import (
 	"fmt"
@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/cuvela/bkv/internal/bench"
 )
 
-// startSSHDAccounting returns a function that gives the cumulative CPU time of every sshd that this process
+// StartSSHDAccounting returns a function that gives the cumulative CPU time of every sshd that this process
 // starts afterwards, with its descendants. A session's processes can outlive their parent, whose total
 // then omits them, so this process adopts orphans.
-func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+func StartSSHDAccounting() (getCPUTime func() time.Duration, err error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
@@ -38,22 +36,22 @@ func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
 	}, nil
 }
 
-func listProcessesByParent() map[int][]bench.ProcessStatus {
-	children := map[int][]bench.ProcessStatus{}
+func listProcessesByParent() map[int][]ProcessStatus {
+	children := map[int][]ProcessStatus{}
 	entries, _ := os.ReadDir("/proc") // Without /proc, the CPU time is reported as 0.
 	for _, entry := range entries {
 		processID, err := strconv.Atoi(entry.Name())
 		if err != nil {
 			continue
 		}
-		if status, err := bench.ReadProcessStatus(processID); err == nil {
+		if status, err := ReadProcessStatus(processID); err == nil {
 			children[status.ParentID] = append(children[status.ParentID], status)
 		}
 	}
 	return children
 }
 
-func sumTreeCPUTime(root bench.ProcessStatus, children map[int][]bench.ProcessStatus) time.Duration {
+func sumTreeCPUTime(root ProcessStatus, children map[int][]ProcessStatus) time.Duration {
 	total := root.CPUTime
 	for _, child := range children[root.ID] {
 		total += sumTreeCPUTime(child, children)

@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/sshtest"
+)
+
+// Batch describes the data of one push. Equal batches generate equal records for one lab.
+type Batch struct {
+	Seed                               uint64
+	Name                               string
+	CommitCount, ValueCount, ValueSize int
+}
+
+// GenerateRecords returns the values and commits of one lab.
+func (b Batch) GenerateRecords(labName string) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		random := NewRandom(b.Seed, labName+" "+b.Name)
+		for commitIndex := range b.CommitCount {
+			for range b.ValueCount {
+				value := GenerateCSV(random, GenerateSize(random, b.ValueSize))
+				if !yield(Record{Key: GenerateKey(random, labName+"/"), Value: string(value)}) {
+					return
+				}
+			}
+			if !yield(Record{Commit: fmt.Sprintf("%s %s commit=%d", labName, b.Name, commitIndex)}) {
+				return
+			}
+		}
+	}
+}
+
+// WriteStoredValues writes the stored form of one lab's values, and returns its size. That omits tree
+// nodes and commits, so it is slightly smaller than what a push must send.
+func (b Batch) WriteStoredValues(output io.Writer, labName string) (byteCount int64, err error) {
+	buffered := bufio.NewWriter(output)
+	var stored []byte
+	for record := range b.GenerateRecords(labName) {
+		if record.Commit == "" {
+			stored = pack.AppendRecord(stored[:0], object.KindBlob, []byte(record.Value))
+			byteCount += int64(len(stored))
+			_, _ = buffered.Write(stored) // Flush returns the first error.
+		}
+	}
+	return byteCount, buffered.Flush()
+}
+
+// Lab is one pusher's repository, with a record of everything that it has committed.
+type Lab struct {
+	*Client
+	Name, Branch string
+	// Commits lists the lab's own commits. Head is the newest.
+	Commits []string
+	Head    string
+	digests map[string][sha256.Size]byte
+	// Proxies has one element for each server if the lab gets connection faults, and is otherwise empty.
+	Proxies []*sshtest.Proxy
+}
+
+// NewLab returns a lab without commits. It does not create the repository.
+func NewLab(client *Client, name, branch string) *Lab {
+	return &Lab{Client: client, Name: name, Branch: branch, digests: map[string][sha256.Size]byte{}}
+}
+
+// ImportBatch commits b, and records its values. The caller adds the new commits to Commits.
+func (l *Lab) ImportBatch(ctx context.Context, b Batch) (Result, error) {
+	return l.Import(ctx, func(yield func(Record) bool) {
+		for record := range b.GenerateRecords(l.Name) {
+			if record.Commit == "" {
+				l.digests[record.Key] = sha256.Sum256([]byte(record.Value))
+			}
+			if !yield(record) {
+				return
+			}
+		}
+	})
+}
+
+// CommitBatch commits b, and records its values and commits.
+func (l *Lab) CommitBatch(ctx context.Context, b Batch) error {
+	if _, err := l.ImportBatch(ctx, b); err != nil {
+		return err
+	}
+	commits, err := l.List(ctx, "log", "-n", strconv.Itoa(b.CommitCount))
+	if err != nil {
+		return err
+	}
+	if len(commits) != b.CommitCount {
+		return fmt.Errorf("%s: log lists %d commits; expected %d", l.Name, len(commits), b.CommitCount)
+	}
+	l.Head = commits[0].Commit
+	for _, commit := range commits {
+		l.Commits = append(l.Commits, commit.Commit)
+	}
+	return nil
+}
+
+// InitOnBranch creates an empty repository whose remote is urls, and whose current branch is branch.
+func InitOnBranch(ctx context.Context, client *Client, urls []string, branch string) error {
+	if err := client.Init(ctx); err != nil {
+		return err
+	}
+	_, err := client.Run(ctx, append([]string{"remote", "add", "origin"}, urls...)...)
+	if err != nil || branch == "main" {
+		return err
+	}
+	_, err = client.Run(ctx, "switch", "-c", branch)
+	return err
+}
+
+// CreateSharedBranch saves the common ancestor of all labs, unless another machine already has.
+func CreateSharedBranch(ctx context.Context, client *Client, urls []string, branch string) error {
+	if err := InitOnBranch(ctx, client, urls, branch); err != nil {
+		return err
+	}
+	if err := client.Commit(ctx, "base "+client.Directory, Record{Key: "README", Value: "shared branch"}); err != nil {
+		return err
+	}
+	if result, err := client.Run(ctx, "push", "origin"); result.ExitCode != ExitRefused {
+		return err
+	}
+	return nil
+}
+
+// InitOwnBranch creates the repository of a lab with a new branch, and contacts the remote once. A clone of an
+// existing remote would download every other branch.
+func (l *Lab) InitOwnBranch(ctx context.Context, urls []string) error {
+	if err := InitOnBranch(ctx, l.Client, urls, l.Branch); err != nil {
+		return err
+	}
+	if result, err := l.Run(ctx, "fetch", "origin", l.Branch); result.ExitCode != ExitNotFound {
+		return err
+	}
+	return nil
+}

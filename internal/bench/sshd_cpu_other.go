@@ -1,0 +1,10 @@
+//go:build !linux
+
+package bench
+
+import "time"
+
+// StartSSHDAccounting returns a function that gives 0, because this system has no /proc.
+func StartSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+	return func() time.Duration { return 0 }, nil
+}

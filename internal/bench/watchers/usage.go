@@ -1,0 +1,77 @@
+package watchers
+
+import (
+	"maps"
+	"time"
+
+	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetfault"
+)
+
+// meterInterval is the time between two readings of the watchers' sockets.
+const meterInterval = time.Second
+
+// Usage holds the totals of the timed interval. SentBytes and the CPU times are 0 on systems other than Linux.
+type Usage struct {
+	SyncCount  int64 `json:"sync_count"`
+	RetryCount int64 `json:"retry_count"`
+	// DataBytes counts the objects that the syncs sent and received.
+	DataBytes int64 `json:"data_bytes"`
+	// SentBytes counts the TCP payload that the watchers sent, including that of maintenance. It omits up to
+	// one meterInterval of each connection that was closed.
+	SentBytes         uint64  `json:"sent_bytes"`
+	WatcherCPUSeconds float64 `json:"watcher_cpu_seconds"`
+	ServerCPUSeconds  float64 `json:"server_cpu_seconds"`
+}
+
+func (u *Usage) add(other Usage) {
+	u.SyncCount += other.SyncCount
+	u.RetryCount += other.RetryCount
+	u.DataBytes += other.DataBytes
+	u.SentBytes += other.SentBytes
+	u.WatcherCPUSeconds += other.WatcherCPUSeconds
+	u.ServerCPUSeconds += other.ServerCPUSeconds
+}
+
+// meter measures the parts of Usage that come from the operating system.
+type meter struct {
+	workload                    *workload
+	initialSentBytes, sentBytes packetfault.SentBytes
+	initialWatcherCPUTime       time.Duration
+	initialServerCPUTime        time.Duration
+}
+
+func (w *workload) startMeter() *meter {
+	m := &meter{workload: w, sentBytes: packetfault.SentBytes{}}
+	m.readSentBytes()
+	m.initialSentBytes = maps.Clone(m.sentBytes)
+	m.initialWatcherCPUTime, m.initialServerCPUTime = m.readWatcherCPUTime(), w.getServerCPUTime()
+	return m
+}
+
+func (m *meter) readSentBytes() {
+	for _, current := range m.workload.watchers {
+		sent, _ := packetfault.ReadSentBytes(current.process.GetID()) // An unreadable process counts as 0.
+		maps.Copy(m.sentBytes, sent)
+	}
+}
+
+func (m *meter) readWatcherCPUTime() (total time.Duration) {
+	for _, current := range m.workload.watchers {
+		status, _ := bench.ReadProcessStatus(current.process.GetID()) // An unreadable process counts as 0.
+		total += status.CPUTime
+	}
+	return total
+}
+
+func (m *meter) getUsage() Usage {
+	usage := Usage{
+		WatcherCPUSeconds: (m.readWatcherCPUTime() - m.initialWatcherCPUTime).Seconds(),
+		ServerCPUSeconds:  (m.workload.getServerCPUTime() - m.initialServerCPUTime).Seconds(),
+	}
+	m.readSentBytes()
+	for connection, byteCount := range m.sentBytes {
+		usage.SentBytes += byteCount - min(m.initialSentBytes[connection], byteCount)
+	}
+	return usage
+}
