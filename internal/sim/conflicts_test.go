@@ -35,7 +35,15 @@ func mergeAndResolve(p *process, r *bkv.Repository, merge func(bkv.MergeOptions)
 		if p.leavesConflicts {
 			return mergeErr
 		}
+		options.DiscardCleanEdits = true // a resolution overwrites every register of its key
 		for _, conflict := range result.Conflicts {
+			if conflict.Key == logKey && options.Rules == nil && strings.Contains(conflict.Reason, "--rules") {
+				// Another branch has added the rule, which applies only if the user accepts it.
+				if options.Rules, err = bkv.ParseRules([]byte(mergeRules)); err != nil {
+					return err
+				}
+				continue
+			}
 			resolution, err := resolveConflict(p, conflict)
 			if err != nil {
 				return err
