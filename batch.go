@@ -6,8 +6,10 @@ import (
 	"io"
 	"iter"
 
+	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -17,6 +19,10 @@ import (
 type Batch struct {
 	repository *Repository
 	sorter     *staging.Sorter
+	// sorters are closed when the batch ends.
+	sorters []*staging.Sorter
+	// baselineEdits take effect together with the staged state.
+	baselineEdits []baselineEdit
 	// unlock, before and after are set once the batch holds the write lock.
 	unlock        func()
 	before, after headState
@@ -30,12 +36,15 @@ type Batch struct {
 // batch fails, nothing changes. fill must not call the Repository's writing methods, which would
 // wait for the batch.
 func (r *Repository) Update(ctx context.Context, fill func(*Batch) error) error {
-	batch := &Batch{repository: r, sorter: staging.NewSorter(getStoreDirectory(r.directory))}
+	batch := &Batch{repository: r}
+	batch.sorter = batch.newSorter()
 	defer func() {
 		if batch.unlock != nil {
 			batch.unlock()
 		}
-		_ = batch.sorter.Close() // the temporary file is no longer needed
+		for _, sorter := range batch.sorters {
+			_ = sorter.Close() // the temporary file is no longer needed
+		}
 	}()
 	if err := fill(batch); err != nil {
 		return err
@@ -43,16 +52,35 @@ func (r *Repository) Update(ctx context.Context, fill func(*Batch) error) error 
 	if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
 		return err
 	}
-	if err := ctx.Err(); err != nil || batch.after == batch.before {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := r.writeHead(batch.before, batch.after); err != nil {
+	if err := batch.writeState(ctx); err != nil {
 		return err
 	}
 	if batch.after.Commit != batch.before.Commit {
 		r.indexCommits(ctx, batch.after.Commit)
 	}
 	return nil
+}
+
+func (b *Batch) newSorter() *staging.Sorter {
+	sorter := staging.NewSorter(getStoreDirectory(b.repository.directory))
+	b.sorters = append(b.sorters, sorter)
+	return sorter
+}
+
+// writeState makes the new head and the baseline edits durable in one step.
+func (b *Batch) writeState(ctx context.Context) error {
+	if b.after.Commit != b.before.Commit {
+		b.editExistingBaseline(func(index *baseline.Index) error { return index.CommitImports(ctx, b.after.Commit) })
+	}
+	return b.repository.updateBaseline(ctx, b.baselineEdits, func(options ...store.UpdateOption) error {
+		if b.after == b.before && len(options) == 0 {
+			return nil
+		}
+		return b.repository.writeHead(b.before, b.after, options...)
+	})
 }
 
 // Put stages content as the value of key. It reads content to its end.
@@ -143,6 +171,7 @@ func (r *Repository) Delete(ctx context.Context, key string) error {
 		if _, err := r.newStagedSnapshot(batch.after).findValue(ctx, key); err != nil {
 			return err
 		}
+		batch.discardImports(ctx)
 		return batch.Delete(key)
 	})
 }
@@ -152,6 +181,7 @@ func (r *Repository) Reset(ctx context.Context) error {
 	return r.Update(ctx, func(batch *Batch) error {
 		err := batch.lockHead(ctx)
 		batch.after.stagedTree = batch.after.tree
+		batch.discardImports(ctx)
 		return err
 	})
 }

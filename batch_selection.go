@@ -30,6 +30,7 @@ func (r *Repository) updateSelection(ctx context.Context, keys, prefixes []strin
 		if err := edit(batch); err != nil {
 			return err
 		}
+		batch.discardImports(ctx)
 		guard := newPrefixGuard(keys, prefixes)
 		for change, err := range r.diffTrees(ctx, batch.before.stagedTree, batch.after.stagedTree, "") {
 			if err == nil {

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // MaxSkippedKeys is the number of keys that ExportResult.Skipped lists at most.
@@ -29,6 +33,8 @@ type ExportOptions struct {
 	// not exist. Each prefix must be empty or end in "/". An export without keys may delete no file: that
 	// is ErrInvalid.
 	DeleteMissing bool
+	// Force makes ExportDirectory also replace or delete the files that were edited since their last export or import.
+	Force bool
 	// AddProgress, if not nil, receives the number of value bytes written since its last call. It is called concurrently.
 	AddProgress func(byteCount int64)
 }
@@ -41,12 +47,15 @@ type ExportResult struct {
 	UnchangedCount int64 `json:"unchanged_count"`
 	// DeletedCount is the number of files that ExportOptions.DeleteMissing deleted.
 	DeletedCount int64 `json:"deleted_count"`
-	// SkippedCount is the number of keys that cannot be files. Skipped lists the first MaxSkippedKeys of them.
+	// SkippedCount is the number of keys that cannot be files, or whose files are edited. Skipped lists
+	// the first MaxSkippedKeys of them.
 	SkippedCount int64        `json:"skipped_count"`
 	Skipped      []SkippedKey `json:"skipped,omitempty"`
+	// Warnings describes problems that did not affect the exported files.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
-// SkippedKey is a key that cannot be a file.
+// SkippedKey is a key whose file was neither written nor deleted.
 type SkippedKey struct {
 	Key    string `json:"key"`
 	Reason string `json:"reason"`
@@ -59,6 +68,9 @@ type exporter struct {
 	selection      keySelection
 	strippedPrefix string
 	result         ExportResult
+	skippedMutex   sync.Mutex // guards the skipped keys of result
+	// recorder is set for an export to a directory.
+	recorder *exportRecorder
 }
 
 func (s *Snapshot) newExporter(options ExportOptions) (*exporter, error) {
@@ -106,8 +118,8 @@ func (s *Snapshot) MeasureExport(ctx context.Context, options ExportOptions) (in
 // ExportDirectory writes each value to the file under directory whose relative path is its key. Each
 // file is replaced atomically and is durable on return; one that already has its value is not modified.
 // Nothing is written outside directory, through a symbolic link below it, or under ".git" or ".bkv". If
-// some keys cannot be files, such as "../x", or "a/b" beside "a", it writes the others and returns an
-// error with a result that lists them.
+// some keys cannot be files, such as "../x", or "a/b" beside "a", or some files were edited since they
+// were last exported or imported, it writes the others and returns an error with a result that lists them.
 func (s *Snapshot) ExportDirectory(ctx context.Context, directory string, options ExportOptions) (ExportResult, error) {
 	e, err := s.newExporter(options)
 	if err != nil {
@@ -117,12 +129,46 @@ func (s *Snapshot) ExportDirectory(ctx context.Context, directory string, option
 	if err != nil {
 		return ExportResult{}, err
 	}
-	err = errors.Join(e.writeDirectory(ctx, destination), destination.Close())
+	err = errors.Join(e.writeAndRecord(ctx, directory, destination), destination.Close())
 	if err == nil && e.result.SkippedCount > 0 {
-		err = fmt.Errorf("%d of %d keys cannot be files under %s; export to a .jsonl file to get every key",
+		err = fmt.Errorf("%d of %d keys were skipped under %s; a .jsonl file can hold every key",
 			e.result.SkippedCount, e.result.SkippedCount+e.result.KeyCount, directory)
 	}
 	return e.result, err
+}
+
+// writeAndRecord is writeDirectory, which also records the exported versions if the repository is writable.
+func (e *exporter) writeAndRecord(ctx context.Context, directory string, destination *filetree.Destination) error {
+	repository := e.snapshot.repository
+	opened, err := repository.openBaseline(ctx, directory, e.strippedPrefix, e.snapshot.root, e.options.Force)
+	if err != nil {
+		return err
+	}
+	e.recorder = &exportRecorder{
+		directoryBaseline: opened,
+		snapshot:          e.snapshot,
+		directory:         directory,
+		strippedPrefix:    e.strippedPrefix,
+		isForced:          e.options.Force,
+		corrections:       staging.NewSorter(getStoreDirectory(repository.directory)),
+	}
+	defer e.recorder.corrections.Close()
+	recordErr := e.recorder.recordStart(ctx, e.snapshot.scanSelection(ctx, e.selection))
+	if recordErr != nil && !isUnwritable(recordErr) {
+		return recordErr
+	}
+	if err := e.writeDirectory(ctx, destination); err != nil {
+		return err
+	}
+	if recordErr == nil {
+		recordErr = e.recorder.recordEnd(ctx)
+	}
+	if !isUnwritable(recordErr) {
+		return recordErr
+	}
+	e.result.Warnings = append(e.result.Warnings, fmt.Sprintf(
+		"the exported versions are not recorded, so an import of these files may undo newer changes: %v", recordErr))
+	return nil
 }
 
 func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Destination) error {
@@ -135,6 +181,8 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 	entries := e.snapshot.scanSelection(ctx, e.selection)
 	counts, err := destination.Write(ctx, e.snapshot.repository.objects, entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
+		IsEdited:       e.recorder.isEdited,
+		PrivateKeys:    e.recorder.privateKeys,
 		ReportSkipped:  e.addSkippedKey,
 		AddProgress:    ensureCallback(e.options.AddProgress),
 	})
@@ -144,6 +192,9 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 }
 
 func (e *exporter) addSkippedKey(key, reason string) {
+	e.recorder.correctVersion(key, value.Ref{})
+	e.skippedMutex.Lock()
+	defer e.skippedMutex.Unlock()
 	e.result.SkippedCount++
 	if len(e.result.Skipped) < MaxSkippedKeys {
 		e.result.Skipped = append(e.result.Skipped, SkippedKey{Key: key, Reason: reason})
@@ -176,6 +227,7 @@ func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetre
 }
 
 // selectObsoletePaths returns those of paths whose keys are valid and match the patterns, but do not exist.
+// It skips the edited files among them.
 func (e *exporter) selectObsoletePaths(ctx context.Context, paths []string) ([]string, error) {
 	var keys []string
 	for _, path := range paths {
@@ -190,7 +242,16 @@ func (e *exporter) selectObsoletePaths(ctx context.Context, paths []string) ([]s
 	}
 	var obsolete []string
 	for _, key := range keys {
-		if refs[key].IsZero() {
+		if !refs[key].IsZero() {
+			continue
+		}
+		switch isEdited, err := e.recorder.isEdited(ctx, tree.Entry{Key: []byte(key)}); {
+		case err != nil:
+			return nil, err
+		case isEdited:
+			e.addSkippedKey(key, filetree.ErrEdited.Error())
+		default:
+			e.recorder.correctVersion(key, baseline.Absent)
 			obsolete = append(obsolete, strings.TrimPrefix(key, e.strippedPrefix))
 		}
 	}

@@ -122,8 +122,8 @@ func newStagedKeyError(key []byte) error {
 		"the staged change to key %q would be overwritten; commit it first, or discard it with `bkv restore`", key)
 }
 
-// writeHead replaces the state before, which comes from lockHead, with after.
-func (r *Repository) writeHead(before, after headState) error {
+// writeHead replaces the state before, which comes from lockHead, with after, and applies options in the same step.
+func (r *Repository) writeHead(before, after headState, options ...store.UpdateOption) error {
 	var updates []store.RefUpdate
 	if after.Branch != before.Branch && !after.Commit.IsZero() {
 		updates = append(updates, store.RefUpdate{Name: branchNamespace + after.Branch, New: after.Commit})
@@ -134,7 +134,7 @@ func (r *Repository) writeHead(before, after headState) error {
 	if after.hasStagedChanges() {
 		staged = after.stagedTree[:]
 	}
-	options := []store.UpdateOption{store.WithMetadata(stagedMetadata, staged)}
+	options = append(options, store.WithMetadata(stagedMetadata, staged))
 	if after.Branch != before.Branch {
 		options = append(options, store.WithMetadata(branchMetadata, []byte(after.Branch)))
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/jsonl"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
@@ -24,11 +24,13 @@ type ImportOptions struct {
 	DeleteMissing bool
 	// MaxDeleteCount, if not nil, makes an import that would delete more keys fail with ErrInvalid.
 	MaxDeleteCount *int64
+	// Force stages each file as it is, even if that undoes a newer change of its key. It requires a directory.
+	Force bool
 
 	// Exclude skips each file and directory whose relative path matches one of these patterns, which
 	// docs/files.md describes. Exclude, MinAge and MaxSize require a directory.
 	Exclude []string
-	// MinAge skips the files that were modified more recently.
+	// MinAge skips the files that were modified more recently, unless they have only grown since an earlier import.
 	MinAge time.Duration
 	// MaxSize, unless it is 0, skips the files with more bytes.
 	MaxSize int64
@@ -69,8 +71,13 @@ func requireDirectoryPrefix(prefix, purpose string) error {
 // that equal the current values stage nothing. A path that differs from an existing key only in Unicode
 // normalization updates that key.
 //
-// Other programs may write to directory meanwhile: a file that changes is read again, or skipped. If a
-// skipped file is a failure (see SkipCause.IsFailure), the others are staged, and the error is
+// A key that has changed since its file was last exported or imported keeps that change: the two are merged
+// by the rules in RulesKey, or the file is skipped with SkipStale or SkipConflict.
+//
+// Other programs may write to directory meanwhile: a file that changes is read again, is imported up to its
+// last complete line if it only grows, or is skipped.
+//
+// If a skipped file is a failure (see SkipCause.IsFailure), the others are staged, and the error is
 // ErrIncomplete with a valid result. After any other error, nothing is staged.
 func (r *Repository) ImportDirectory(ctx context.Context, directory string,
 	options ImportOptions) (ImportResult, error) {
@@ -90,9 +97,9 @@ func (r *Repository) ImportDirectory(ctx context.Context, directory string,
 // Keys may come in any order, and the last record of a key wins. A commit line commits what is
 // staged so far. A bad line is ErrInvalid, and after any error nothing is staged or committed.
 func (r *Repository) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
-	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 {
+	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force {
 		return ImportResult{}, failure.Errorf(ErrInvalid,
-			"exclude patterns, a minimum age and a maximum size apply to a directory, not to JSON Lines")
+			"exclude patterns, a minimum age, a maximum size and --force apply to a directory, not to JSON Lines")
 	}
 	if options.AddProgress != nil {
 		input = io.TeeReader(input, progressWriter(options.AddProgress))
@@ -124,10 +131,10 @@ func (r *Repository) runImport(ctx context.Context, options ImportOptions,
 	i := &importer{
 		options: options,
 		target: staging.Target{
-			Objects:            r.objects,
-			Root:               head.stagedTree,
-			IsLazy:             r.isLazy(),
-			TemporaryDirectory: getStoreDirectory(r.directory),
+			Objects:        r.objects,
+			Root:           head.stagedTree,
+			IsLazy:         r.isLazy(),
+			StoreDirectory: getStoreDirectory(r.directory),
 		},
 		skippedCounts: map[SkipCause]int64{},
 	}
@@ -140,37 +147,6 @@ func (r *Repository) runImport(ctx context.Context, options ImportOptions,
 		return ImportResult{}, err
 	}
 	return i.result, i.checkComplete()
-}
-
-func (i *importer) readDirectory(ctx context.Context, directory string) error {
-	source, err := filetree.NewSource(directory, i.target, filetree.ReadOptions{
-		Prefix:        i.options.Prefix,
-		Exclude:       i.options.Exclude,
-		MinAge:        i.options.MinAge,
-		MaxSize:       i.options.MaxSize,
-		ReportSkipped: i.addSkippedFile,
-		ReportWarning: i.addWarning,
-		AddProgress:   ensureCallback(i.options.AddProgress),
-	})
-	if err != nil {
-		return err
-	}
-	if prefix := i.options.Prefix; prefix != "" && !strings.HasSuffix(prefix, "/") {
-		i.addWarning(fmt.Sprintf(`the prefix does not end in "/", so the key of a file "a.csv" is %q`, prefix+"a.csv"))
-	}
-	for entry, err := range source.Read(ctx) {
-		if err == nil {
-			err = i.batch.addEdit(entry)
-		}
-		if err != nil {
-			return err
-		}
-		i.result.KeyCount++
-		if filetree.IsHidden(strings.TrimPrefix(string(entry.Key), i.options.Prefix)) {
-			i.hiddenCount++
-		}
-	}
-	return i.applyEdits(ctx, source.IsMissing)
 }
 
 func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
@@ -191,20 +167,29 @@ func (i *importer) readJSONLines(ctx context.Context, input io.Reader) error {
 			return err
 		}
 	}
-	return i.applyEdits(ctx, func(string) bool { return true })
+	edits, err := i.listEdits(ctx, func(string) bool { return true })
+	if err != nil {
+		return err
+	}
+	return i.applyEdits(ctx, edits)
 }
 
-// applyEdits applies the edits of the input, and counts the changes. With DeleteMissing, it deletes each
-// other key under the prefix for which isMissing returns true.
-func (i *importer) applyEdits(ctx context.Context, isMissing func(key string) bool) error {
+// listEdits takes the write lock, and returns the edits of the input in key order. With DeleteMissing, they
+// delete each other key under the prefix for which isMissing returns true.
+func (i *importer) listEdits(ctx context.Context, isMissing func(key string) bool) (iter.Seq2[tree.Entry, error], error) {
 	if err := i.batch.lockHead(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	edits := i.batch.sorter.Drain()
 	if i.options.DeleteMissing {
 		existing := tree.Scan(ctx, i.target.Objects, i.batch.after.stagedTree, []byte(i.options.Prefix))
 		edits = staging.AddDeletions(edits, existing, isMissing)
 	}
+	return edits, nil
+}
+
+// applyEdits stages edits, and counts the changes.
+func (i *importer) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
 	if err := i.batch.applyEdits(ctx, edits); err != nil {
 		return err
 	}

@@ -3,8 +3,11 @@ package bkv
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -71,4 +74,63 @@ func TestMinAgeSkipsBackdatedCopy(t *testing.T) {
 	if result.KeyCount != 0 || len(result.Skipped) != 1 || result.Skipped[0].Cause != SkipTooRecent {
 		t.Errorf("result = %+v, expected one file that is too recent", result)
 	}
+}
+
+func TestIncompleteLineOfOpenFileIsLeftOut(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	writer := mustReturn(os.Create(filepath.Join(w.path, "run.log")))
+	mustReturn(writer.WriteString("1"))
+	w.importFiles(ImportOptions{}, "run.log:changing")
+	mustReturn(writer.WriteString("23.5\n4"))
+	if result := w.importFiles(ImportOptions{}); result.GrowingCount != 1 {
+		t.Errorf("result = %+v, expected 1 growing file", result)
+	}
+	w.expectValue("run.log", "123.5\n")
+	mustSucceed(writer.Close())
+	w.importFiles(ImportOptions{})
+	w.expectValue("run.log", "123.5\n4")
+}
+
+func TestPrivateFileStaysPrivate(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{".env": "secret", "a.csv": "1"})}
+	getMode := func(path string) fs.FileMode { return mustReturn(os.Stat(path)).Mode().Perm() }
+	expectMode := func(path string, expected fs.FileMode) {
+		t.Helper()
+		if actual := getMode(path); actual != expected {
+			t.Errorf("%s has the mode %o, expected %o", path, actual, expected)
+		}
+	}
+	storeDirectory, privatePath := getStoreDirectory(w.repository.Directory()), filepath.Join(w.path, ".env")
+	defaultMode := getMode(privatePath)
+	expectMode(storeDirectory, 0o700)
+	mustSucceed(errors.Join(os.Chmod(privatePath, 0o600), os.Chmod(filepath.Join(w.path, "a.csv"), 0o644)))
+	for _, stageFile := range []func(){
+		func() { w.importFiles(ImportOptions{}) },
+		func() {
+			mustSucceed(w.repository.PutFile(t.Context(), "token", privatePath, strings.NewReader("secret")))
+		},
+	} {
+		mustSucceed(os.Chmod(storeDirectory, 0o755))
+		stageFile()
+		expectMode(storeDirectory, 0o700)
+	}
+	w.path = t.TempDir()
+	mustReturn(w.exportFiles(ExportOptions{}))
+	snapshot := mustReturn(w.repository.OpenSnapshot(t.Context(), Staged))
+	mustReturn(snapshot.ExportJSONLinesFile(t.Context(), filepath.Join(w.path, "all.jsonl"), ExportOptions{}))
+	for name, expected := range map[string]fs.FileMode{".env": 0o600, "token": 0o600, "all.jsonl": 0o600, "a.csv": defaultMode} {
+		expectMode(filepath.Join(w.path, name), expected)
+	}
+}
+
+func TestExportByRootLeavesOtherUsersRepositoryUnchanged(t *testing.T) {
+	w := &workingDirectory{t, initWithValues(t, map[string]string{"a": "1"}), t.TempDir()}
+	if err := os.Chown(getStoreDirectory(w.repository.Directory()), 12345, -1); err != nil {
+		t.Skip("the test requires root:", err)
+	}
+	result := mustReturn(w.exportFiles(ExportOptions{}))
+	if root := mustReturn(w.repository.store.GetMetadata(baselineMetadata)); root != nil || len(result.Warnings) != 1 {
+		t.Errorf("the export recorded %x and warned %q, expected only a warning", root, result.Warnings)
+	}
+	expectFiles(t, w.path, map[string]string{"a": "1"})
 }

@@ -20,8 +20,8 @@ func newExportCommand(a *app) *cobra.Command {
 		Long: `Write keys to a directory tree, or to JSON Lines if PATH ends in .jsonl or is - (stdout).
 
 Each file is replaced atomically, unless it already has its value. Nothing is written outside PATH, or
-under .git or .bkv. A key that cannot be a file, such as ../x, is reported; the other keys are written,
-and the exit code is 1.`,
+under .git or .bkv. A key that cannot be a file, such as ../x, is reported, and so is a file that was
+edited since its last export or import. The other keys are written, and the exit code is 1.`,
 		Example: `  bkv export snapshot --at v12
   bkv export day7 --match 'lab/*/day7.csv'
   bkv export /etc/instrument --at origin/main --prefix calibration/ --strip-prefix --delete
@@ -34,6 +34,7 @@ and the exit code is 1.`,
 	flags.BoolVar(&options.StripPrefix, "strip-prefix", false, "remove the prefix from each key")
 	flags.BoolVar(&options.DeleteMissing, "delete", false,
 		"also delete the files that --prefix and --match would select, but that have no key")
+	flags.BoolVar(&options.Force, "force", false, "also replace or delete the files that have changes which are not imported")
 	run := func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
 		return a.runExport(ctx, snapshot, args[0], options)
 	}
@@ -76,6 +77,9 @@ func (a *app) runExport(ctx context.Context, snapshot *bkv.Snapshot, path string
 	result, err := exportPath(ctx, snapshot, path, options)
 	for _, skipped := range result.Skipped {
 		a.printWarning(fmt.Sprintf("skipped key %q: %s", skipped.Key, skipped.Reason))
+	}
+	for _, warning := range result.Warnings {
+		a.printWarning(warning)
 	}
 	return a.printResult(result, err, func() {
 		summary := fmt.Sprintf("Exported %s to %s", formatCount(result.KeyCount, "key"), path)

@@ -24,9 +24,13 @@ func newImportCommand(a *app) *cobra.Command {
 		Long: `Stage a directory tree, whose relative paths become the keys, or a JSON Lines file (- is stdin).
 Only what differs is staged.
 
-A directory may be in use: a file that changes is read again. If a file keeps changing, is unreadable,
-or has a name that cannot be a key, it is listed, the others are staged, and the exit code is 9. After
-any other error, nothing is staged.
+A key that has changed since its file was last exported or imported keeps that change. If the file has
+changed too, the two are merged by the rules in .bkv-merge.toml.
+
+A directory may be in use: a file that changes is read again, and one that only grows is imported up to
+its last complete line. If a file conflicts with its key, keeps changing, is unreadable, or has a name
+that cannot be a key, it is listed, the others are staged, and the exit code is 9. After any other error,
+nothing is staged.
 
 Each line of JSON Lines is one of:
   {"key": KEY, "value": TEXT}
@@ -68,6 +72,7 @@ func addImportFlags(command *cobra.Command) (getOptions func() bkv.ImportOptions
 	flags.Var((*sizeFlag)(&options.MaxSize), "max-size", "skip the files larger than `BYTES`, such as 500M")
 	flags.BoolVar(&options.DeleteMissing, "delete", false,
 		"also delete the keys under the prefix that the input lacks, except those of skipped files")
+	flags.BoolVar(&options.Force, "force", false, "stage each file as it is, even if that undoes a newer change of its key")
 	maxDeleteCount := flags.Int64("max-delete", 0, "stage nothing if more than `N` keys would be deleted")
 	return func() bkv.ImportOptions {
 		if flags.Changed("max-delete") {
@@ -113,13 +118,17 @@ func (a *app) importPath(ctx context.Context, repository *bkv.Repository, path s
 }
 
 // expectedSkipCauses are normal for a directory that is in use, and get no warning.
-var expectedSkipCauses = []bkv.SkipCause{bkv.SkipExcluded, bkv.SkipTooRecent, bkv.SkipRemoved}
+var expectedSkipCauses = []bkv.SkipCause{bkv.SkipExcluded, bkv.SkipRemoved}
 
 func (a *app) printImportWarnings(directory string, result bkv.ImportResult) {
 	for _, skipped := range result.Skipped {
 		if !slices.Contains(expectedSkipCauses, skipped.Cause) {
 			a.printWarning(fmt.Sprintf("skipped %q: %s", filepath.Join(directory, skipped.Path), skipped.Reason))
 		}
+	}
+	for _, file := range result.Growing {
+		a.printWarning(fmt.Sprintf("%q is still being written; imported the first %d of its %d bytes",
+			filepath.Join(directory, file.Path), file.ImportedBytes, file.Size))
 	}
 	for _, warning := range result.Warnings {
 		a.printWarning(warning)

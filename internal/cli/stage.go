@@ -100,27 +100,29 @@ func newPutCommand(a *app) *cobra.Command {
 	}
 	command.Flags().StringVarP(&path, "file", "f", "-", "read the value from `FILE`; - is stdin")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		var content io.Reader
+		result := map[string]string{"key": args[0]}
 		if len(args) == 2 {
 			if command.Flags().Changed("file") {
 				return newUsageError("give either VALUE or --file, not both")
 			}
-			content = strings.NewReader(args[1])
-		} else {
-			file, info, err := a.openInput(path)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			if info.IsDir() {
-				return newUsageError("%s is a directory; stage it with `bkv import`", path)
-			}
-			if isTerminal(file) {
-				a.printDiagnostic("note", "reading the value from the terminal; end it with Ctrl-D")
-			}
-			content = a.trackInput("Storing", file, info)
+			return a.printResult(result, repository.Put(ctx, args[0], strings.NewReader(args[1])), nil)
 		}
-		return a.printResult(map[string]string{"key": args[0]}, repository.Put(ctx, args[0], content), nil)
+		file, info, err := a.openInput(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if info.IsDir() {
+			return newUsageError("%s is a directory; stage it with `bkv import`", path)
+		}
+		if isTerminal(file) {
+			a.printDiagnostic("note", "reading the value from the terminal; end it with Ctrl-D")
+		}
+		content := a.trackInput("Storing", file, info)
+		if path == "-" { // The mode of stdin may be that of a shell's temporary file.
+			return a.printResult(result, repository.Put(ctx, args[0], content), nil)
+		}
+		return a.printResult(result, repository.PutFile(ctx, args[0], path, content), nil)
 	})
 	return command
 }

@@ -43,7 +43,7 @@ func OpenDestination(directory string) (*Destination, error) {
 	if directory == "" {
 		return nil, failure.Errorf(failure.ErrInvalid, "the path of the output directory is empty")
 	}
-	directory, err := resolveDirectory(directory)
+	directory, err := ResolveDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -66,11 +66,11 @@ func OpenDestination(directory string) (*Destination, error) {
 	return d, nil
 }
 
-// resolveDirectory returns the absolute path of directory, which need not exist, without symbolic links.
-func resolveDirectory(directory string) (string, error) {
+// ResolveDirectory returns the absolute path of directory, which need not exist, without symbolic links.
+func ResolveDirectory(directory string) (string, error) {
 	resolved, err := filepath.EvalSymlinks(directory)
 	if parent := filepath.Dir(filepath.Clean(directory)); errors.Is(err, fs.ErrNotExist) && parent != directory {
-		resolved, err = resolveDirectory(parent)
+		resolved, err = ResolveDirectory(parent)
 		return filepath.Join(resolved, filepath.Base(filepath.Clean(directory))), err
 	}
 	if err != nil || filepath.IsAbs(resolved) {

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -35,7 +36,12 @@ func writeKeys(t *testing.T, directory string, keys []string) (skipped []string)
 				return
 			}
 		}
-	}, WriteOptions{AddProgress: func(int64) {}, ReportSkipped: func(key, _ string) { skipped = append(skipped, key) }})
+	}, WriteOptions{
+		IsEdited:      func(context.Context, tree.Entry) (bool, error) { return false, nil },
+		PrivateKeys:   tree.EmptyRoot,
+		AddProgress:   func(int64) {},
+		ReportSkipped: func(key, _ string) { skipped = append(skipped, key) },
+	})
 	mustSucceed(t, err, destination.Close())
 	if int(result.WrittenCount+result.UnchangedCount)+len(skipped) != len(keys) {
 		t.Fatalf("Write = %+v and skipped %d of %d keys", result, len(skipped), len(keys))
@@ -55,12 +61,16 @@ func readSource(t *testing.T, directory string, objects object.ReadWriter) impor
 	result := importResult{contents: map[string]string{}, skipped: map[string]SkipCause{}}
 	var err error
 	result.source, err = NewSource(directory, staging.Target{Objects: objects, Root: tree.EmptyRoot}, ReadOptions{
+		GetHistory:    func(context.Context, string) (History, error) { return History{}, nil },
 		AddProgress:   func(int64) {},
 		ReportSkipped: func(file SkippedFile) { result.skipped[file.Path] = file.Cause },
 	})
 	mustSucceed(t, err)
 	for entry, err := range result.source.Read(t.Context()) {
 		mustSucceed(t, err)
+		if entry.IsObservation {
+			continue
+		}
 		content, err := value.ReadAll(t.Context(), objects, entry.Value, 1<<30)
 		mustSucceed(t, err)
 		result.contents[string(entry.Key)] = string(content)
@@ -163,7 +173,7 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 		parent, err := openSubdirectory(destination.root, "runs")
 		mustSucceed(t, err)
 		defer parent.Close()
-		temporary, err := destination.writeTemporary(parent, nil, func(io.Writer) error { return nil })
+		temporary, err := destination.writeTemporary(parent, nil, false, func(io.Writer) error { return nil })
 		mustSucceed(t, err)
 		return destination, filepath.Join("runs", temporary.name)
 	}
@@ -186,7 +196,7 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 func TestFileIsAbsentUntilComplete(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "big.bin")
-	err := WriteFile(t.Context(), path, func(output io.Writer) error {
+	err := WriteFile(t.Context(), path, false, func(output io.Writer) error {
 		_, err := io.WriteString(output, "first half")
 		mustSucceed(t, err)
 		if _, err := os.Stat(path); err == nil {

@@ -18,3 +18,6 @@ func (*fileSystemSyncer) close()                  {}
 
 // copyAccessControlList does nothing, because only Linux stores POSIX ACLs as extended attributes.
 func copyAccessControlList(*os.File, string) error { return nil }
+
+// listFilesOpenForWriting returns no path, because only Linux has /proc/PID/fd.
+func listFilesOpenForWriting() map[string]bool { return nil }

@@ -22,3 +22,13 @@ func copyOwner(file *os.File, info fs.FileInfo) (hasSameGroup bool) {
 	status := info.Sys().(*syscall.Stat_t)
 	return file.Chown(int(status.Uid), int(status.Gid)) == nil || file.Chown(-1, int(status.Gid)) == nil
 }
+
+func haveSameGroup(first, second fs.FileInfo) bool {
+	return first.Sys().(*syscall.Stat_t).Gid == second.Sys().(*syscall.Stat_t).Gid
+}
+
+// IsForeignToRoot reports whether this process runs as root, and another user owns path.
+func IsForeignToRoot(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && os.Geteuid() == 0 && info.Sys().(*syscall.Stat_t).Uid != 0
+}

@@ -12,3 +12,8 @@ const (
 )
 
 func copyOwner(*os.File, fs.FileInfo) (hasSameGroup bool) { return true }
+
+func haveSameGroup(_, _ fs.FileInfo) bool { return true }
+
+// IsForeignToRoot returns false, because Windows has no root user.
+func IsForeignToRoot(string) bool { return false }

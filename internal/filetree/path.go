@@ -20,6 +20,9 @@ import (
 // maxNameSize is the longest file name that common file systems accept.
 const maxNameSize = 255
 
+// ErrEdited is the reason for which an export neither replaces nor deletes an edited file.
+var ErrEdited = errors.New("its file has changes that are not imported; import them first, or discard them with --force")
+
 var (
 	errWrongType    = errors.New("a file or directory of the other type is already at its path")
 	errSymbolicLink = errors.New("a directory in its path is a symbolic link")
@@ -110,7 +113,7 @@ func describePathError(err error) string {
 	if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrUnreachable) {
 		return ""
 	}
-	var cause error
+	cause := err
 	if pathErr, found := errors.AsType[*fs.PathError](err); found && !contentOperations[pathErr.Op] {
 		cause = pathErr.Err
 	} else if linkErr, found := errors.AsType[*os.LinkError](err); found {
@@ -120,7 +123,7 @@ func describePathError(err error) string {
 	switch {
 	case isOneOf(errWrongType, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.ENOTEMPTY):
 		return errWrongType.Error()
-	case isOneOf(errSymbolicLink, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ, syscall.ELOOP):
+	case isOneOf(ErrEdited, errSymbolicLink, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ, syscall.ELOOP):
 		return cause.Error()
 	}
 	return ""

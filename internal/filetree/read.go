@@ -38,12 +38,27 @@ type ReadOptions struct {
 	MinAge time.Duration
 	// MaxSize, unless it is 0, skips the files with more bytes.
 	MaxSize int64
+	// GetHistory returns the earlier versions of a file that is being written. Calls are concurrent.
+	GetHistory func(ctx context.Context, key string) (History, error)
 	// ReportSkipped receives each entry that is not imported. Calls are sequential.
 	ReportSkipped func(SkippedFile)
 	// ReportWarning receives each warning, on the goroutine that iterates over Read.
 	ReportWarning func(message string)
 	// AddProgress receives the size of each file that was read, concurrently.
 	AddProgress func(byteCount int64)
+}
+
+// File is a file that a Source has read.
+type File struct {
+	tree.Entry
+	// Size is that of the file. It exceeds that of the value only if IsGrowing is set.
+	Size int64
+	// IsGrowing is set if the file is still being appended to.
+	IsGrowing bool
+	// IsObservation is set if the file was skipped because it is being written. Its value is not stored.
+	IsObservation bool
+	// IsPrivate is the result of the function IsPrivate.
+	IsPrivate bool
 }
 
 // Source is a directory that is imported once.
@@ -53,6 +68,8 @@ type Source struct {
 	options   ReadOptions
 	excludes  excludeList
 	startTime time.Time
+	// hasWriter reports whether a process is known to have the file at a relative path open for writing.
+	hasWriter func(relativePath string) bool
 
 	// mutex guards the fields below, and the calls of options.ReportSkipped.
 	mutex sync.Mutex
@@ -88,7 +105,13 @@ func NewSource(directory string, target staging.Target, options ReadOptions) (*S
 	if err != nil {
 		return nil, err
 	}
+	resolved, err := ResolveDirectory(directory)
+	if err != nil {
+		return nil, failure.Errorf(failure.ErrInvalid, "%w", err)
+	}
+	getOpenFiles := sync.OnceValue(listFilesOpenForWriting)
 	return &Source{
+		hasWriter:        func(relativePath string) bool { return getOpenFiles()[filepath.Join(resolved, relativePath)] },
 		directory:        directory,
 		target:           target,
 		options:          options,
@@ -99,8 +122,8 @@ func NewSource(directory string, target staging.Target, options ReadOptions) (*S
 	}, nil
 }
 
-// Read stores the regular files of s, on all cores, and yields their entries in no particular order.
-func (s *Source) Read(ctx context.Context) iter.Seq2[tree.Entry, error] {
+// Read stores the regular files of s, on all cores, and yields them in no particular order.
+func (s *Source) Read(ctx context.Context) iter.Seq2[File, error] {
 	files := s.listFiles(ctx)
 	if s.target.IsLazy {
 		lookups := pipeline.Group(files, filesPerLookup, pipeline.CountOne)
@@ -127,48 +150,52 @@ func (s *Source) setKnownValues(ctx context.Context, files []sourceFile) ([]sour
 }
 
 // readStableFiles reads files without waiting, and adds those that are being modified to s.unstableFiles.
-func (s *Source) readStableFiles(ctx context.Context, files []sourceFile) ([]tree.Entry, error) {
-	entries := make([]tree.Entry, 0, len(files))
+func (s *Source) readStableFiles(ctx context.Context, files []sourceFile) ([]File, error) {
+	results := make([]File, 0, len(files))
 	for _, file := range files {
-		entry, err := s.readFile(ctx, file, (*fileReader).readIfStable)
-		switch {
-		case err == nil:
-			entries = append(entries, entry)
-		case errors.Is(err, errChanging):
+		result, err := s.readFile(ctx, file, (*fileReader).readIfStable)
+		if errors.Is(err, errChanging) {
 			s.mutex.Lock()
 			s.unstableFiles = append(s.unstableFiles, file)
 			s.mutex.Unlock()
-		case !s.skipFile(file, err):
+		} else if results, err = s.appendResult(results, file, result, err); err != nil {
 			return nil, err
 		}
 	}
-	return entries, nil
+	return results, nil
 }
 
-// readUnstableFile returns the entry of file, or no entry if file is skipped.
-func (s *Source) readUnstableFile(ctx context.Context, file sourceFile) ([]tree.Entry, error) {
-	entry, err := s.readFile(ctx, file, (*fileReader).readWhenStable)
-	if s.skipFile(file, err) {
-		return nil, nil
+func (s *Source) readUnstableFile(ctx context.Context, file sourceFile) ([]File, error) {
+	result, err := s.readFile(ctx, file, (*fileReader).readWhenStable)
+	return s.appendResult(nil, file, result, err)
+}
+
+// appendResult takes the results of readFile. It returns readErr unless that only skips file.
+func (s *Source) appendResult(results []File, file sourceFile, result File, readErr error) ([]File, error) {
+	if readErr != nil && !s.skipFile(file, readErr) {
+		return nil, readErr
 	}
-	return []tree.Entry{entry}, err
+	if readErr == nil || result.IsObservation {
+		results = append(results, result)
+	}
+	return results, nil
 }
 
-// readMethod stores the content of an open file.
-type readMethod func(*fileReader, context.Context) (value.Ref, error)
+// readMethod stores the content of an open file. With a skipError, it may return an observation.
+type readMethod func(*fileReader, context.Context) (File, error)
 
-func (s *Source) readFile(ctx context.Context, file sourceFile, read readMethod) (tree.Entry, error) {
+func (s *Source) readFile(ctx context.Context, file sourceFile, read readMethod) (File, error) {
 	handle, err := openForReading(ctx, os.OpenFile, filepath.Join(s.directory, file.path))
 	if err != nil {
-		return tree.Entry{}, newAccessError(err)
+		return File{}, newAccessError(err)
 	}
 	defer handle.Close()
-	ref, err := read(&fileReader{source: s, file: handle, knownValue: file.knownValue}, ctx)
+	result, err := read(&fileReader{sourceFile: file, source: s, file: handle}, ctx)
 	if err != nil {
-		return tree.Entry{}, fmt.Errorf("import %q: %w", handle.Name(), err)
+		return result, fmt.Errorf("import %q: %w", handle.Name(), err)
 	}
-	s.options.AddProgress(ref.Size)
-	return tree.Entry{Key: []byte(file.key), Value: ref}, nil
+	s.options.AddProgress(result.Value.Size)
+	return result, nil
 }
 
 // skipFile records file as skipped and returns true, if err is a skipError.
@@ -190,23 +217,43 @@ func (s *Source) skipFile(file sourceFile, err error) bool {
 // not yielded by Read. That is unknown for anything that Read skipped, or would skip by its path.
 // It is also unknown below an empty subdirectory, which IsMissing then reports as skipped.
 func (s *Source) IsMissing(key string) bool {
+	if s.IsExcluded(key) {
+		return false
+	}
 	filePath := strings.TrimPrefix(key, s.options.Prefix)
-	for end := 1; end <= len(filePath); end++ {
-		isDirectory := end < len(filePath)
-		if isDirectory && filePath[end] != '/' {
-			continue
-		}
-		entryPath := filePath[:end]
-		if s.skippedKeys[s.options.Prefix+entryPath] || isReservedName(path.Base(entryPath)) ||
-			s.excludes.findMatch(entryPath, isDirectory) != "" {
+	for entryPath, isDirectory := range listPathEntries(filePath) {
+		entry := sourceFile{path: entryPath, key: s.options.Prefix + entryPath}
+		if s.skippedKeys[entry.key] {
 			return false
 		}
-		if directoryKey := s.options.Prefix + entryPath; isDirectory && s.emptyDirectories[directoryKey] {
-			s.skipFile(sourceFile{path: entryPath, key: directoryKey}, errEmptyDirectory)
+		if isDirectory && s.emptyDirectories[entry.key] {
+			s.skipFile(entry, errEmptyDirectory)
 			return false
 		}
 	}
 	// A directory listing can miss a file that is replaced while it runs.
 	info, err := os.Lstat(filepath.Join(s.directory, filePath))
 	return err != nil || info.IsDir() || getChangeTime(info).Before(s.startTime.Add(-minStablePeriod))
+}
+
+// IsExcluded reports whether Read skips the file of key, which starts with the prefix, because of its path.
+func (s *Source) IsExcluded(key string) bool {
+	for entryPath, isDirectory := range listPathEntries(strings.TrimPrefix(key, s.options.Prefix)) {
+		if isReservedName(path.Base(entryPath)) || s.excludes.findMatch(entryPath, isDirectory) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// listPathEntries yields each directory above filePath with true, outermost first, and then filePath with false.
+func listPathEntries(filePath string) iter.Seq2[string, bool] {
+	return func(yield func(string, bool) bool) {
+		for end := 1; end < len(filePath); end++ {
+			if filePath[end] == '/' && !yield(filePath[:end], true) {
+				return
+			}
+		}
+		yield(filePath, false)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -26,61 +27,65 @@ const (
 	minAttemptCount = 2
 )
 
-// fileReader stores the content of one open file, unless the file changes while it is read.
+// fileReader stores the content of one open file: all of it, or a prefix if the file is growing.
 type fileReader struct {
-	source     *Source
-	file       *os.File
-	knownValue value.Ref
+	sourceFile
+	source *Source
+	file   *os.File
 }
 
 // readIfStable returns errChanging if the file is within its stable period, or changes during the read.
-func (r *fileReader) readIfStable(ctx context.Context) (value.Ref, error) {
+func (r *fileReader) readIfStable(ctx context.Context) (File, error) {
 	info, err := r.checkFile()
 	if err != nil {
-		return value.Ref{}, err
+		return File{}, err
 	}
-	if getRemainingStablePeriod(info) > 0 {
-		return value.Ref{}, errChanging
+	if !r.isTooRecent(info) && getRemainingStablePeriod(info) > 0 {
+		return File{}, errChanging
 	}
 	return r.readVersion(ctx, info)
 }
 
-// readWhenStable retries until the file is unchanged for its stable period and the read, and returns
-// errChanging after stableTimeout. The file stays open, so a file that is replaced by renaming, however
-// often, is read in the version that was opened.
-func (r *fileReader) readWhenStable(ctx context.Context) (value.Ref, error) {
+// readWhenStable retries until the file is unchanged for its stable period and the read. After
+// stableTimeout it reads the file as a growing one. The file stays open, so a file that is replaced by
+// renaming, however often, is read in the version that was opened.
+func (r *fileReader) readWhenStable(ctx context.Context) (File, error) {
 	deadline := time.Now().Add(stableTimeout)
 	var minDelay time.Duration
+	var firstVersion value.Ref
 	for attempt := 0; attempt < minAttemptCount || time.Now().Before(deadline); attempt++ {
-		if ref, err := r.readAfterStablePeriod(ctx, minDelay); !errors.Is(err, errChanging) {
-			return ref, err
+		if file, err := r.readAfterStablePeriod(ctx, minDelay); !errors.Is(err, errChanging) {
+			return file, err
+		}
+		if info, err := r.file.Stat(); err == nil && firstVersion.Size == 0 && info.Size() > 0 {
+			firstVersion = r.hashPrefix(ctx, info.Size())
 		}
 		minDelay = minStablePeriod // the modification time may not show the change
 	}
-	return value.Ref{}, errChanging
+	return r.readGrowing(ctx, firstVersion, errChanging)
 }
 
-func (r *fileReader) readAfterStablePeriod(ctx context.Context, minDelay time.Duration) (value.Ref, error) {
+func (r *fileReader) readAfterStablePeriod(ctx context.Context, minDelay time.Duration) (File, error) {
 	info, err := r.checkFile()
 	if err != nil {
-		return value.Ref{}, err
+		return File{}, err
 	}
 	select {
 	case <-time.After(max(getRemainingStablePeriod(info), minDelay)):
 	case <-ctx.Done():
-		return value.Ref{}, ctx.Err()
+		return File{}, ctx.Err()
 	}
 	// A temporary file may have received its final name during the wait.
 	if _, err := os.Lstat(r.file.Name()); err != nil {
-		return value.Ref{}, newAccessError(err)
+		return File{}, newAccessError(err)
 	}
 	if err := r.checkUnchanged(info); err != nil {
-		return value.Ref{}, err
+		return File{}, err
 	}
 	return r.readVersion(ctx, info)
 }
 
-// checkFile returns the file's metadata, or a skipError if its type, size or age excludes it.
+// checkFile returns the file's metadata, or a skipError if the file must not be stored.
 func (r *fileReader) checkFile() (fs.FileInfo, error) {
 	options := &r.source.options
 	info, err := r.file.Stat()
@@ -92,22 +97,38 @@ func (r *fileReader) checkFile() (fs.FileInfo, error) {
 	case options.MaxSize > 0 && info.Size() > options.MaxSize:
 		reason := fmt.Sprintf("it has %d bytes, and the maximum size is %d", info.Size(), options.MaxSize)
 		return nil, &skipError{SkipTooLarge, reason}
-	case options.MinAge > 0 && getAge(info) < options.MinAge:
-		return nil, &skipError{SkipTooRecent, fmt.Sprintf("it was modified less than %v ago", options.MinAge)}
+	}
+	if err := ProtectStore(r.source.target.StoreDirectory, info); err != nil {
+		return nil, &skipError{SkipUnreadable, err.Error()}
 	}
 	return info, nil
 }
 
+func (r *fileReader) isTooRecent(info fs.FileInfo) bool {
+	return r.source.options.MinAge > 0 && getAge(info) < r.source.options.MinAge
+}
+
 // readVersion stores the version of the file that info describes, or returns errChanging.
-func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (value.Ref, error) {
+func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, error) {
+	if r.isTooRecent(info) {
+		reason := fmt.Sprintf("it was modified less than %v ago", r.source.options.MinAge)
+		return r.readGrowing(ctx, value.Ref{}, &skipError{SkipTooRecent, reason})
+	}
+	if r.isPausedInLine(info) {
+		return r.readGrowing(ctx, r.hashPrefix(ctx, 0), errIncompleteLine)
+	}
 	ref, err := r.source.target.StoreUnlessKnown(ctx, r.knownValue, r, info.Size())
 	if err != nil {
-		return value.Ref{}, err
+		return File{}, err
 	}
 	if ref.Size != info.Size() {
-		return value.Ref{}, errChanging
+		return File{}, errChanging
 	}
-	return ref, r.checkUnchanged(info)
+	return r.describeFile(info, ref), r.checkUnchanged(info)
+}
+
+func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
+	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), IsPrivate: IsPrivate(info)}
 }
 
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.
@@ -125,11 +146,15 @@ func (r *fileReader) checkUnchanged(before fs.FileInfo) error {
 	if err != nil {
 		return newAccessError(err)
 	}
-	if after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) ||
-		!getChangeTime(after).Equal(getChangeTime(before)) {
+	if !isSameVersion(before, after) || !getChangeTime(after).Equal(getChangeTime(before)) {
 		return errChanging
 	}
 	return nil
+}
+
+// isSameVersion ignores the status change time, which also moves when another link to the file is replaced.
+func isSameVersion(before, after fs.FileInfo) bool {
+	return after.Size() == before.Size() && after.ModTime().Equal(before.ModTime())
 }
 
 // getAge returns the time since the file was last changed, which is negative if the file server's clock is
@@ -155,10 +180,12 @@ func getRemainingStablePeriod(info fs.FileInfo) time.Duration {
 	return remaining
 }
 
+// openFunction is os.OpenFile, or the method of an os.Root.
+type openFunction func(name string, flag int, mode fs.FileMode) (*os.File, error)
+
 // openForReading opens name with open, and waits while another process holds a lease on the file, as
 // Samba and the NFS server do. A blocking open would also wait, but forever if name has become a pipe.
-func openForReading(ctx context.Context, open func(string, int, fs.FileMode) (*os.File, error),
-	name string) (*os.File, error) {
+func openForReading(ctx context.Context, open openFunction, name string) (*os.File, error) {
 	// The kernel revokes a lease after fs.lease-break-time, which is 45 s by default.
 	const retryInterval, timeout = 5 * time.Millisecond, time.Minute
 	deadline := time.Now().Add(timeout)

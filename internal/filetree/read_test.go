@@ -3,6 +3,7 @@ package filetree
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -94,7 +95,8 @@ func TestBusyFilesAreReadWholeOrSkipped(t *testing.T) {
 		writeFileAt(t, getPath("finished.csv"), 0, []byte("1"), oldTime)
 		writeFileAt(t, getPath("run.tmp"), 0, []byte("2"), time.Now())
 		runPeriodically(t, 7001*time.Microsecond, func(index int) {
-			writeFileAt(t, getPath("growing.log"), index, []byte("x"), time.Now())
+			writeFileAt(t, getPath("growing.log"), 5*index, []byte("3\n12."), time.Now())
+			writeFileAt(t, getPath("rewritten"), 0, fmt.Append(nil, index, strings.Repeat(" ", index), "\n"), time.Now())
 			writeFileAt(t, getPath("status.new"), 0, []byte("ready"), time.Now())
 			mustSucceed(t, os.Rename(getPath("status.new"), getPath("status")))
 			if index == 1 {
@@ -102,16 +104,18 @@ func TestBusyFilesAreReadWholeOrSkipped(t *testing.T) {
 			}
 		})
 		result := readSource(t, directory, &object.Memory{})
-		expected := map[string]string{"finished.csv": "1", "status": "ready"}
+		log := result.contents["growing.log"]
+		expectedLog := "3\n" + strings.Repeat("12.3\n", max(len(log)/5, 1))
+		expected := map[string]string{"finished.csv": "1", "status": "ready", "growing.log": expectedLog}
 		if !maps.Equal(result.contents, expected) {
 			t.Errorf("read %q, expected %q", result.contents, expected)
 		}
-		expectedSkipped := map[string]SkipCause{"growing.log": SkipChanging, "run.tmp": SkipRemoved}
+		expectedSkipped := map[string]SkipCause{"rewritten": SkipChanging, "run.tmp": SkipRemoved}
 		if !maps.Equal(result.skipped, expectedSkipped) {
 			t.Errorf("skipped %q, expected %q", result.skipped, expectedSkipped)
 		}
 		for key, expected := range map[string]bool{
-			"growing.log": false, "run.tmp": false, "run.csv": false, "old": true,
+			"rewritten": false, "run.tmp": false, "run.csv": false, "old": true,
 		} {
 			if result.source.IsMissing(key) != expected {
 				t.Errorf("IsMissing(%q) = %t", key, !expected)

@@ -45,6 +45,7 @@ var (
 	errReserved   = &skipError{SkipReserved, "its name is reserved for the metadata of a repository"}
 	errRemoved    = &skipError{SkipRemoved, "it was removed or renamed during the import"}
 
+	errIncompleteLine = &skipError{SkipChanging, "it ends inside a line, and a program still has it open for writing"}
 	errEmptyDirectory = &skipError{SkipEmptyDirectory,
 		"it is empty, as an unmounted disk is, so its keys are kept; remove the directory to delete them"}
 )

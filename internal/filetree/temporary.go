@@ -37,13 +37,13 @@ func (t temporaryFile) syncAndClose() error {
 }
 
 // writeTemporary creates a file in parent with the output of writeContent. Unless replaced is nil, the
-// file gets its permissions and owner.
-func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo,
+// file gets its permissions and owner. Otherwise isPrivate gives it ownerOnlyMode.
+func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo, isPrivate bool,
 	writeContent func(io.Writer) error) (temporaryFile, error) {
 	number := d.createdCount.Add(1)
 	temporary := temporaryFile{name: d.lockName + "." + strconv.FormatInt(number, 10)}
 	mode := fs.FileMode(0o666)
-	if replaced != nil {
+	if replaced != nil || isPrivate {
 		mode = ownerOnlyMode // nobody else may open it before it has its permissions
 	}
 	file, err := parent.OpenFile(temporary.name, createOpenFlags, mode)

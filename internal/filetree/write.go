@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,8 +39,11 @@ const maxConcurrentSyncCount = 16
 type WriteOptions struct {
 	// StrippedPrefix starts every key, and is not part of the file's path.
 	StrippedPrefix string
-	// ReportSkipped receives each key that cannot be a file under the directory, with the reason.
-	// Calls are sequential.
+	// IsEdited reports whether the existing file of entry must be kept. Calls are concurrent.
+	IsEdited func(ctx context.Context, entry tree.Entry) (bool, error)
+	// PrivateKeys is the root of the tree of the keys whose new files only their owner may open.
+	PrivateKeys object.Hash
+	// ReportSkipped receives each key whose file is not written, with the reason. Calls are sequential.
 	ReportSkipped func(key, reason string)
 	// AddProgress receives the size of each file that was written or found equal, concurrently.
 	AddProgress func(byteCount int64)
@@ -73,6 +77,8 @@ type directoryWriter struct {
 type pendingFile struct {
 	entry     tree.Entry
 	temporary temporaryFile
+	// replaced is the metadata of the regular file that was at that path, or nil.
+	replaced fs.FileInfo
 }
 
 func getDiskUsage(entry tree.Entry) int64 { return fileOverhead + entry.Value.Size }
@@ -144,20 +150,25 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 	if err := staging.PrefetchValues(ctx, w.reader, changed); err != nil {
 		return nil, err
 	}
+	privateKeys, err := w.selectPrivate(ctx, changed)
+	if err != nil {
+		return nil, err
+	}
 	files := make([]pendingFile, 0, len(changed))
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncCount)
 	for index, entry := range changed {
 		copyValue := func(output io.Writer) error { return value.Copy(ctx, output, w.reader, entry.Value) }
 		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, _ string) error {
-			temporary, err := w.destination.writeTemporary(parent, replaced[index], copyValue)
+			_, isPrivate := privateKeys[string(entry.Key)]
+			temporary, err := w.destination.writeTemporary(parent, replaced[index], isPrivate, copyValue)
 			if err != nil {
 				return err
 			}
 			if temporary.handle != nil {
 				syncs.Go(temporary.syncAndClose)
 			}
-			files = append(files, pendingFile{entry, temporary})
+			files = append(files, pendingFile{entry, temporary, replaced[index]})
 			return nil
 		})
 		if err != nil {
@@ -166,6 +177,15 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 		w.options.AddProgress(entry.Value.Size)
 	}
 	return files, syncs.Wait()
+}
+
+// selectPrivate returns a map with those keys of entries that are in options.PrivateKeys.
+func (w *directoryWriter) selectPrivate(ctx context.Context, entries []tree.Entry) (map[string]value.Ref, error) {
+	keys := make([]string, len(entries))
+	for index, entry := range entries {
+		keys[index] = string(entry.Key)
+	}
+	return tree.GetMany(ctx, w.reader, w.options.PrivateKeys, keys)
 }
 
 // selectChanged returns the entries of group whose files differ from their values. For each, replaced
@@ -178,10 +198,15 @@ func (w *directoryWriter) selectChanged(ctx context.Context, cursor *directoryCu
 			if err != nil {
 				return err
 			}
-			if info != nil && info.Size() == entry.Value.Size && hashFile(ctx, parent, name) == entry.Value {
+			if info != nil && info.Size() == entry.Value.Size && hashFile(ctx, parent.OpenFile, name) == entry.Value {
 				w.unchangedCount.Add(1)
 				w.options.AddProgress(entry.Value.Size)
 				return nil
+			}
+			if info != nil {
+				if isEdited, err := w.options.IsEdited(ctx, entry); err != nil || isEdited {
+					return cmp.Or(err, ErrEdited)
+				}
 			}
 			changed = append(changed, entry)
 			replaced = append(replaced, info)
@@ -235,6 +260,12 @@ func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) 
 	defer cursor.close()
 	for _, file := range files {
 		err := w.runInParent(ctx, cursor, file.entry, func(parent *os.Root, name string) error {
+			if file.replaced != nil {
+				if info, err := parent.Lstat(name); err == nil && !isSameVersion(file.replaced, info) &&
+					hashFile(ctx, parent.OpenFile, name) != file.entry.Value {
+					return ErrEdited
+				}
+			}
 			err := w.destination.renameTemporary(parent, file.temporary, name)
 			if err == nil {
 				w.writtenCount.Add(1)
@@ -248,8 +279,9 @@ func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) 
 	return nil
 }
 
-// WriteFile gives the file at filePath the output of writeContent, with the guarantees of Write.
-func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer) error) (err error) {
+// WriteFile gives the file at filePath the output of writeContent, with the guarantees of Write. If
+// isPrivate is set, only its owner can open a new file.
+func WriteFile(ctx context.Context, filePath string, isPrivate bool, writeContent func(io.Writer) error) (err error) {
 	d, err := OpenDestination(filepath.Dir(filePath))
 	if err != nil {
 		return err
@@ -260,7 +292,7 @@ func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer
 	if err != nil {
 		return err
 	}
-	temporary, err := d.writeTemporary(d.root, replaced, writeContent)
+	temporary, err := d.writeTemporary(d.root, replaced, isPrivate, writeContent)
 	if err != nil {
 		return err
 	}
@@ -268,7 +300,7 @@ func WriteFile(ctx context.Context, filePath string, writeContent func(io.Writer
 		return err
 	}
 	if replaced != nil && replaced.Size() == temporary.size {
-		if old := hashFile(ctx, d.root, name); !old.IsZero() && old == hashFile(ctx, d.root, temporary.name) {
+		if old := hashFile(ctx, d.root.OpenFile, name); !old.IsZero() && old == hashFile(ctx, d.root.OpenFile, temporary.name) {
 			return d.removeTemporary(d.root, temporary)
 		}
 	}
@@ -293,15 +325,4 @@ func statReplacedFile(parent *os.Root, name string) (fs.FileInfo, error) {
 		return nil, nil
 	}
 	return info, nil
-}
-
-// hashFile returns the Ref that the content of a file has as a value, or zero if it cannot be read.
-func hashFile(ctx context.Context, parent *os.Root, name string) value.Ref {
-	file, err := openForReading(ctx, parent.OpenFile, name)
-	if err != nil {
-		return value.Ref{}
-	}
-	defer file.Close()
-	ref, _ := value.Write(staging.Hasher{}, pipeline.NewContextReader(ctx, file))
-	return ref
 }

@@ -164,7 +164,7 @@ func FuzzLongLineAgreesWithParser(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
 		line, _, _ = bytes.Cut(line, []byte("\n"))
-		target := staging.Target{Objects: &object.Memory{}, Root: tree.EmptyRoot, TemporaryDirectory: t.TempDir()}
+		target := staging.Target{Objects: &object.Memory{}, Root: tree.EmptyRoot, StoreDirectory: t.TempDir()}
 		expected, expectedErr := parseBlock(t.Context(), block{text: line}, target, "")
 		for _, target.IsLazy = range []bool{false, true} {
 			var actual []Record

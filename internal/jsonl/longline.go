@@ -40,7 +40,7 @@ func readLongLine(ctx context.Context, reader *bufio.Reader, target staging.Targ
 // The key may follow the value, so that is copied to a temporary file.
 func spoolLongLine(ctx context.Context, reader *bufio.Reader, target staging.Target, prefix string,
 	lineNumber int) (block, error) {
-	spool, err := staging.CreateTemporaryFile(target.TemporaryDirectory)
+	spool, err := staging.CreateTemporaryFile(target.StoreDirectory)
 	if err != nil {
 		return block{}, err
 	}

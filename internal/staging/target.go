@@ -17,8 +17,8 @@ type Target struct {
 	Root object.Hash
 	// IsLazy is set if values under Root may be on a server only.
 	IsLazy bool
-	// TemporaryDirectory has room for a temporary copy of a value.
-	TemporaryDirectory string
+	// StoreDirectory holds Objects, and has room for a temporary copy of a value.
+	StoreDirectory string
 }
 
 // GetKnownValues returns the values of keys that an import must not store again. It returns none for

@@ -93,7 +93,8 @@ func newStore(fsys vfs.FS, directory string) *Store {
 }
 
 // Init creates an empty store in directory, and directory itself if necessary. If a store is
-// already there, the error matches fs.ErrExist. An interrupted Init can be repeated.
+// already there, the error matches fs.ErrExist. An interrupted Init can be repeated. Only its owner can
+// enter the directory.
 func Init(fsys vfs.FS, directory string) error {
 	s := newStore(fsys, directory)
 	if err := vfs.MkdirAll(fsys, directory, true); err != nil {
@@ -120,6 +121,7 @@ func Init(fsys vfs.FS, directory string) error {
 	if err := s.explainMissingManifest(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	fsys.RestrictDirectory(directory)
 	if err := fsys.SyncDirectory(directory); err != nil {
 		return err
 	}

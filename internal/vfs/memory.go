@@ -214,6 +214,9 @@ func (m *Memory) ListDirectory(path string) (names []string, err error) {
 	return names, err
 }
 
+// RestrictDirectory implements FS. The model has no permissions.
+func (*Memory) RestrictDirectory(string) {}
+
 // SyncDirectory implements FS.
 func (m *Memory) SyncDirectory(path string) error {
 	return m.runOnEntry(OperationSyncDirectory, path, true, func(e entry) error {

@@ -40,6 +40,12 @@ func (osFS) SyncDirectory(path string) error      { return syncDirectory(path) }
 func (osFS) Rename(oldPath, newPath string) error { return renameFile(oldPath, newPath) }
 func (osFS) Remove(path string) error             { return os.Remove(path) }
 
+func (osFS) RestrictDirectory(path string) {
+	if info, err := os.Stat(path); err == nil {
+		_ = os.Chmod(path, info.Mode()&^0o077) // fails on FAT, for example
+	}
+}
+
 func (osFS) ListDirectory(path string) ([]string, error) {
 	directory, err := os.Open(path)
 	if err != nil {

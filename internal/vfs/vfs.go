@@ -26,6 +26,8 @@ type FS interface {
 	Stat(path string) (Info, error)
 	// Mkdir creates one directory.
 	Mkdir(path string) error
+	// RestrictDirectory denies other users all access to a directory, if the file system has permissions.
+	RestrictDirectory(path string)
 	// ListDirectory returns the sorted names in a directory.
 	ListDirectory(path string) ([]string, error)
 	// SyncDirectory makes the entries of a directory durable.

@@ -1,0 +1,146 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+const (
+	// baselineMetadata holds the root of the baseline.Index. It is unset until a directory is imported or exported.
+	baselineMetadata = "baseline"
+	// baselineLock serializes changes to baselineMetadata. It is separate from writeLock, and taken after it,
+	// so that an export does not wait for a batch.
+	baselineLock = "baseline"
+)
+
+// baselineEdit changes the record of exported and imported versions.
+type baselineEdit func(*baseline.Index) error
+
+func (r *Repository) readBaselineIndex() (*baseline.Index, error) {
+	index := &baseline.Index{Objects: r.store, Root: tree.EmptyRoot}
+	root, err := r.store.GetMetadata(baselineMetadata)
+	copy(index.Root[:], root)
+	return index, err
+}
+
+// updateBaseline applies edits. It passes their result, unless nothing has changed, to write, which can make
+// other changes durable in the same step.
+func (r *Repository) updateBaseline(ctx context.Context, edits []baselineEdit,
+	write func(...store.UpdateOption) error) error {
+	if len(edits) == 0 {
+		return write()
+	}
+	unlock, err := r.store.Lock(ctx, baselineLock)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	index, err := r.readBaselineIndex()
+	if err != nil {
+		return err
+	}
+	oldRoot := index.Root
+	for _, edit := range edits {
+		if err := edit(index); err != nil {
+			return explainCorruptBaseline(err)
+		}
+	}
+	if index.Root == oldRoot {
+		return write()
+	}
+	return write(store.WithMetadata(baselineMetadata, index.Root[:]))
+}
+
+// writeBaseline durably applies edit.
+func (r *Repository) writeBaseline(ctx context.Context, edit baselineEdit) error {
+	return r.updateBaseline(ctx, []baselineEdit{edit}, func(options ...store.UpdateOption) error {
+		if len(options) == 0 {
+			return nil
+		}
+		return r.store.UpdateRefs(nil, options...)
+	})
+}
+
+func explainCorruptBaseline(err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("the record of exported and imported versions is corrupt, and --force discards it: %w", err)
+}
+
+// editExistingBaseline adds edit to b, unless the repository has no record yet. A corrupt
+// record does not fail the batch; the next import or export reports it.
+func (b *Batch) editExistingBaseline(edit baselineEdit) {
+	if index, err := b.repository.readBaselineIndex(); err == nil && index.Root == tree.EmptyRoot {
+		return
+	}
+	b.baselineEdits = append(b.baselineEdits, func(index *baseline.Index) error {
+		if err := edit(index); !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		return nil
+	})
+}
+
+// discardImports makes the next import stage again each file whose uncommitted import b overwrites.
+func (b *Batch) discardImports(ctx context.Context) {
+	b.editExistingBaseline(func(index *baseline.Index) error {
+		changes := tree.Diff(ctx, b.repository.objects, b.before.stagedTree, b.after.stagedTree, nil)
+		getKey := func(change tree.Change) string { return string(change.Key) }
+		return index.DiscardImports(ctx, pipeline.Convert(changes, getKey))
+	})
+}
+
+// directoryBaseline is the record of one directory during an import or an export.
+type directoryBaseline struct {
+	mapping baseline.Mapping
+	// stored is the record as it was last read or written, and record is the working copy.
+	stored, record baseline.Record
+	// privateKeys is the root of the tree of the keys that came from private files.
+	privateKeys Hash
+}
+
+// openBaseline reads the record of the files under directory whose keys start with prefix. root is the
+// tree that a new record starts from. With dropCorrupt, a corrupt record is replaced by a new one.
+func (r *Repository) openBaseline(ctx context.Context, directory, prefix string, root Hash,
+	dropCorrupt bool) (*directoryBaseline, error) {
+	mapping, err := baseline.NewMapping(r.directory, directory, prefix)
+	if err != nil {
+		return nil, err
+	}
+	index, err := r.readBaselineIndex()
+	if err != nil {
+		return nil, err
+	}
+	if dropCorrupt {
+		drop := func(index *baseline.Index) error { return index.DropCorrupt(ctx, mapping) }
+		oldRoot := index.Root
+		if err = drop(index); err == nil && index.Root != oldRoot {
+			err = r.writeBaseline(ctx, drop)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	record, recordErr := index.ReadRecord(ctx, mapping, root)
+	privateKeys, privateErr := index.ReadPrivateKeys(ctx)
+	if err := cmp.Or(recordErr, privateErr); err != nil {
+		return nil, explainCorruptBaseline(err)
+	}
+	opened := &directoryBaseline{mapping: mapping, stored: record, record: record, privateKeys: privateKeys}
+	return opened, explainCorruptBaseline(opened.record.RecoverExport(ctx, r.store, mapping))
+}
+
+// getRecorded returns the value of key, or zero, in the tree of a baseline.Record that root addresses.
+func (r *Repository) getRecorded(ctx context.Context, root Hash, key string) (value.Ref, error) {
+	ref, _, err := tree.Get(ctx, r.store, root, []byte(key))
+	return ref, explainCorruptBaseline(err)
+}

@@ -1,0 +1,155 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// directoryImporter is the state of one import of a directory.
+type directoryImporter struct {
+	*importer
+	*directoryBaseline
+	repository *Repository
+	source     *filetree.Source
+	// The sorters collect the edits of Record.Files, of Record.Observed and of the private keys.
+	versionEdits, observations, privacyEdits *staging.Sorter
+}
+
+func (i *importer) readDirectory(ctx context.Context, directory string) (err error) {
+	d := &directoryImporter{importer: i, repository: i.batch.repository}
+	d.versionEdits, d.observations, d.privacyEdits = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
+	d.source, err = filetree.NewSource(directory, i.target, filetree.ReadOptions{
+		Prefix:        i.options.Prefix,
+		Exclude:       i.options.Exclude,
+		MinAge:        i.options.MinAge,
+		MaxSize:       i.options.MaxSize,
+		GetHistory:    d.getHistory,
+		ReportSkipped: i.addSkippedFile,
+		ReportWarning: i.addWarning,
+		AddProgress:   ensureCallback(i.options.AddProgress),
+	})
+	if err != nil {
+		return err
+	}
+	// The record is read before the files. Otherwise a file that a concurrent export replaces would look edited.
+	d.directoryBaseline, err = d.repository.openBaseline(ctx, directory, i.options.Prefix, i.target.Root, i.options.Force)
+	if err != nil {
+		return err
+	}
+	if prefix := i.options.Prefix; prefix != "" && !strings.HasSuffix(prefix, "/") {
+		i.addWarning(fmt.Sprintf(`the prefix does not end in "/", so the key of a file "a.csv" is %q`, prefix+"a.csv"))
+	}
+	for file, err := range d.source.Read(ctx) {
+		if err == nil {
+			err = d.addFile(file)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	files, err := i.listEdits(ctx, d.source.IsMissing)
+	if err != nil {
+		return err
+	}
+	if err := i.applyEdits(ctx, d.reconcileFiles(ctx, files)); err != nil {
+		return err
+	}
+	return explainCorruptBaseline(d.recordVersions(ctx))
+}
+
+func (d *directoryImporter) getPath(key []byte) string { return string(key[len(d.options.Prefix):]) }
+
+func (d *directoryImporter) getHistory(ctx context.Context, key string) (history filetree.History, err error) {
+	if history.Observed, err = d.repository.getRecorded(ctx, d.record.Observed, key); err != nil {
+		return history, err
+	}
+	history.Imported, err = d.repository.getRecorded(ctx, d.record.Files, key)
+	if err == nil && (history.Imported.IsZero() || history.Imported == baseline.Absent) {
+		history.Imported, _, err = tree.Get(ctx, d.target.Objects, d.target.Root, []byte(key))
+	}
+	return history, err
+}
+
+func (d *directoryImporter) addFile(file filetree.File) error {
+	if file.IsObservation {
+		return d.observations.Add(file.Entry)
+	}
+	d.result.KeyCount++
+	path := d.getPath(file.Key)
+	if filetree.IsHidden(path) {
+		d.hiddenCount++
+	}
+	if file.IsGrowing {
+		d.addGrowingFile(GrowingFile{Path: path, ImportedBytes: file.Value.Size, Size: file.Size})
+	}
+	if file.IsPrivate || d.privateKeys != tree.EmptyRoot {
+		if err := d.privacyEdits.Add(baseline.NewPrivacyEdit(file.Key, file.IsPrivate)); err != nil {
+			return err
+		}
+	}
+	return d.batch.addEdit(file.Entry)
+}
+
+// reconcileFiles converts files, in which a zero value is a missing file, to edits of the staged tree.
+func (d *directoryImporter) reconcileFiles(ctx context.Context,
+	files iter.Seq2[tree.Entry, error]) iter.Seq2[tree.Entry, error] {
+	const filesPerLookup = 1024
+	merger := d.repository.newFileMerger(ctx, d.batch.after, d.record, d.options.Force)
+	groups := pipeline.Group(files, filesPerLookup, pipeline.CountOne)
+	return func(yield func(tree.Entry, error) bool) {
+		for outcome, err := range pipeline.Flatten(pipeline.Map(ctx, groups, merger.mergeFiles)) {
+			if err == nil {
+				err = d.addOutcome(outcome)
+			}
+			if err != nil {
+				yield(tree.Entry{}, err)
+				return
+			}
+			if outcome.skipCause == "" && !yield(tree.Entry{Key: outcome.file.Key, Value: outcome.staged}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
+	if outcome.skipCause != "" {
+		cause := filetree.SkipCause(outcome.skipCause)
+		d.addSkippedFile(filetree.SkippedFile{Path: d.getPath(outcome.file.Key), Cause: cause, Reason: outcome.skipReason})
+		return nil
+	}
+	if outcome.staged != outcome.file.Value {
+		d.result.MergedCount++
+		d.addWarning(fmt.Sprintf("merged the file of key %q with a newer value; `bkv export` updates the file",
+			outcome.file.Key))
+	}
+	return d.versionEdits.Add(tree.Entry{Key: outcome.file.Key, Value: cmp.Or(outcome.file.Value, baseline.Absent)})
+}
+
+// recordVersions makes the batch store the new record together with the staged tree.
+func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
+	localStore := d.repository.store
+	if d.record.Files, err = tree.Apply(ctx, localStore, d.record.Files, d.versionEdits.Drain()); err != nil {
+		return err
+	}
+	earlier := tree.Scan(ctx, localStore, d.record.Observed, []byte(d.options.Prefix))
+	isObsolete := func(key string) bool { return !d.source.IsExcluded(key) }
+	observations := staging.AddDeletions(d.observations.Drain(), earlier, isObsolete)
+	if d.record.Observed, err = tree.Apply(ctx, localStore, d.record.Observed, observations); err != nil {
+		return err
+	}
+	d.record.Commit = cmp.Or(d.record.Commit, d.batch.after.Commit)
+	d.batch.baselineEdits = append(d.batch.baselineEdits,
+		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, d.stored, d.record) },
+		func(index *baseline.Index) error { return index.UpdatePrivateKeys(ctx, d.privacyEdits.Drain()) })
+	return nil
+}

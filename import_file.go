@@ -1,0 +1,64 @@
+package bkv
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// PutFile is Put for content that the caller has opened from filePath. It replaces the key's value
+// unconditionally, and otherwise acts as an import of that file: it settles the file's conflict with key, and
+// keeps a private file private.
+func (r *Repository) PutFile(ctx context.Context, key, filePath string, content io.Reader) error {
+	info, err := os.Stat(filePath)
+	if err != nil || !info.Mode().IsRegular() {
+		return r.Put(ctx, key, content)
+	}
+	if err := filetree.ProtectStore(getStoreDirectory(r.directory), info); err != nil {
+		return fmt.Errorf("%s: %w", filePath, err)
+	}
+	return r.Update(ctx, func(batch *Batch) error {
+		file := tree.Entry{Key: []byte(key)}
+		batch.editExistingBaseline(func(index *baseline.Index) error { return r.recordFile(ctx, index, filePath, file) })
+		if filetree.IsPrivate(info) {
+			edits := pipeline.IterateSlice([]tree.Entry{baseline.NewPrivacyEdit(file.Key, true)})
+			batch.baselineEdits = append(batch.baselineEdits,
+				func(index *baseline.Index) error { return index.UpdatePrivateKeys(ctx, edits) })
+		}
+		return batch.setValue(key, func() (_ value.Ref, err error) {
+			file.Value, err = value.Write(r.objects, pipeline.NewContextReader(ctx, content))
+			return file.Value, err
+		})
+	})
+}
+
+// recordFile records file as the imported version of filePath, if its directory was exported or imported
+// with that key.
+func (r *Repository) recordFile(ctx context.Context, index *baseline.Index, filePath string, file tree.Entry) error {
+	prefix, hasFileName := strings.CutSuffix(string(file.Key), filepath.Base(filePath))
+	if !hasFileName {
+		return nil
+	}
+	mapping, err := baseline.NewMapping(r.directory, filepath.Dir(filePath), prefix)
+	if err != nil {
+		return err
+	}
+	before, err := index.ReadRecord(ctx, mapping, Hash{})
+	if err != nil || before.Initial.IsZero() {
+		return err
+	}
+	after := before
+	if after.Files, err = tree.Apply(ctx, r.store, before.Files, pipeline.IterateSlice([]tree.Entry{file})); err != nil {
+		return err
+	}
+	return index.StageImport(ctx, mapping, before, after)
+}

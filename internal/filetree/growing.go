@@ -1,0 +1,107 @@
+package filetree
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/cuvela/bkv/internal/value"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+const (
+	// maxLineSize is the number of bytes at the end of a file that are searched for its last line ending.
+	maxLineSize = 64 << 10
+	// maxWriterPause is the age from which a file counts as complete, even if a writer has it open.
+	maxWriterPause = 24 * time.Hour
+)
+
+// History holds the earlier versions of a file. Each may be zero.
+type History struct {
+	// Imported is the version that was last imported or exported, or else the value of the file's key.
+	Imported value.Ref
+	// Observed is the value of the last File with IsObservation.
+	Observed value.Ref
+}
+
+// readGrowing stores a file that is still being written, up to its last complete line, if the file has only
+// grown since one of its earlier versions. firstVersion, which may be zero, stands in for those of a new file.
+// Otherwise readGrowing returns skip, together with an observation for the next import.
+func (r *fileReader) readGrowing(ctx context.Context, firstVersion value.Ref, skip *skipError) (File, error) {
+	info, err := r.checkFile()
+	if err != nil {
+		return File{}, err
+	}
+	history, err := r.source.options.GetHistory(ctx, r.key)
+	if err != nil {
+		return File{}, err
+	}
+	length, err := r.findCompleteLength(info.Size())
+	if err != nil {
+		return File{}, err
+	}
+	hasGrownFrom := func(version value.Ref) bool { return version.Size < info.Size() && r.startsWith(ctx, version) }
+	switch {
+	case history.Imported.Size > 0 && r.startsWith(ctx, history.Imported):
+		length = max(length, history.Imported.Size)
+	case history.Observed.Size > 0 && hasGrownFrom(history.Observed):
+	case history.Imported.Size == 0 && hasGrownFrom(firstVersion):
+	default:
+		length = 0
+	}
+	if length > 0 {
+		ref, err := r.source.target.StoreUnlessKnown(ctx, r.knownValue, io.NewSectionReader(r, 0, length), length)
+		if err != nil {
+			return File{}, err
+		}
+		// The times of a growing file always change, so only a second read shows that the first was not torn.
+		if ref.Size == length && r.startsWith(ctx, ref) {
+			file := r.describeFile(info, ref)
+			file.IsGrowing = ref != history.Imported || length < info.Size()
+			return file, nil
+		}
+	}
+	observation := r.describeFile(info, r.hashPrefix(ctx, info.Size()))
+	observation.IsObservation = true
+	return observation, skip
+}
+
+// hashPrefix returns the Ref of the first length bytes of the file, or zero if they cannot be read.
+func (r *fileReader) hashPrefix(ctx context.Context, length int64) value.Ref {
+	return hashContent(ctx, io.NewSectionReader(r, 0, length))
+}
+
+// startsWith reports whether the file starts with the bytes of version.
+func (r *fileReader) startsWith(ctx context.Context, version value.Ref) bool {
+	return !version.IsZero() && r.hashPrefix(ctx, version.Size) == version
+}
+
+// findCompleteLength returns the offset after the last line ending in the first size bytes. It returns size
+// for binary data, which it recognizes by a NUL byte, and for a last line of more than maxLineSize bytes.
+func (r *fileReader) findCompleteLength(size int64) (int64, error) {
+	offset := max(size-maxLineSize, 0)
+	tail, err := vfs.ReadRange(r, offset, size-offset)
+	if err != nil {
+		return 0, err
+	}
+	index := bytes.LastIndexAny(tail, "\r\n")
+	if bytes.IndexByte(tail, 0) >= 0 || (index < 0 && offset > 0) {
+		return size, nil
+	}
+	return offset + int64(index) + 1, nil
+}
+
+// isPausedInLine reports whether the file ends inside a line, and a writer still has it open.
+func (r *fileReader) isPausedInLine(info fs.FileInfo) bool {
+	if info.Size() == 0 || getAge(info) >= maxWriterPause {
+		return false
+	}
+	var lastByte [1]byte
+	if _, err := r.file.ReadAt(lastByte[:], info.Size()-1); err != nil || lastByte[0] == '\n' || !r.source.hasWriter(r.path) {
+		return false
+	}
+	length, err := r.findCompleteLength(info.Size())
+	return err == nil && length < info.Size()
+}

@@ -1,0 +1,39 @@
+package filetree
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// hashFile returns the Ref that the content of a file has as a value, or zero if it cannot be read.
+func hashFile(ctx context.Context, open openFunction, name string) value.Ref {
+	file, err := openForReading(ctx, open, name)
+	if err != nil {
+		return value.Ref{}
+	}
+	defer file.Close()
+	return hashContent(ctx, file)
+}
+
+// hashContent returns the Ref that content has as a value, or zero if it cannot be read.
+func hashContent(ctx context.Context, content io.Reader) value.Ref {
+	ref, _ := value.Write(staging.Hasher{}, pipeline.NewContextReader(ctx, content))
+	return ref
+}
+
+// HasContent reports whether relativePath is a regular file under directory with the bytes of expected.
+func HasContent(ctx context.Context, directory, relativePath string, expected value.Ref) bool {
+	if expected.IsZero() || checkNames(relativePath) != "" {
+		return false
+	}
+	filePath := filepath.Join(directory, relativePath)
+	info, err := os.Lstat(filePath)
+	return err == nil && info.Mode().IsRegular() && info.Size() == expected.Size &&
+		hashFile(ctx, os.OpenFile, filePath) == expected
+}
