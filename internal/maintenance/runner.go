@@ -56,7 +56,9 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 			return nil
 		}
 		scope := remote.MaintenanceScope{Duration: backgroundDuration, MayWait: true}
-		hasMore, err = r.repeatStep(ctx, func(ctx context.Context) (bool, error) { return r.runStep(ctx, session, scope) })
+		hasMore, err = r.repeatStep(ctx, func(stepContext context.Context) (bool, error) {
+			return r.runStep(stepContext, ctx, session, scope)
+		})
 		return err
 	})
 	return hasMore, err
@@ -65,8 +67,8 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 // RunInline runs one short step, for a caller that waits for it.
 func (r *Runner) RunInline(ctx context.Context) error {
 	return r.runExclusively(ctx, func(session *mirror.Session) error {
-		_, err := r.runYielding(ctx, minOverlap, func(ctx context.Context) (bool, error) {
-			return r.runStep(ctx, session, remote.MaintenanceScope{Duration: inlineDuration})
+		_, err := r.runYielding(ctx, minOverlap, func(stepContext context.Context) (bool, error) {
+			return r.runStep(stepContext, ctx, session, remote.MaintenanceScope{Duration: inlineDuration})
 		})
 		if errors.Is(err, errYielded) {
 			return nil

@@ -46,13 +46,14 @@ func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, dur
 	return repair.RunStep(ctx, session, repair.Options{Duration: duration, Tracked: tracked})
 }
 
-// runStep runs one step, and reports whether another should follow at once.
-func (r *Runner) runStep(ctx context.Context, session *mirror.Session, scope remote.MaintenanceScope,
+// runStep runs one step, and reports whether another should follow at once. Unlike ctx, leaseContext does not
+// end when the step yields to a transfer.
+func (r *Runner) runStep(ctx, leaseContext context.Context, session *mirror.Session, scope remote.MaintenanceScope,
 ) (hasMore bool, err error) {
 	if err := session.BeginMaintenance(ctx); err != nil {
 		return false, err
 	}
-	releaseLease, hasLease := session.AcquireLease(ctx)
+	releaseLease, hasLease := session.AcquireLease(leaseContext, scope.Duration)
 	defer releaseLease()
 
 	// Every push reads the record after the checkpoint, so a checkpoint does not wait for the lease.

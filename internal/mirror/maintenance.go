@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -35,11 +36,11 @@ func (s *Session) BeginMaintenance(ctx context.Context) error {
 }
 
 // AcquireLease is remote.Server.AcquireLease on the first server, stale or not, that BeginMaintenance reached.
-func (s *Session) AcquireLease(ctx context.Context) (release func(), isAcquired bool) {
+func (s *Session) AcquireLease(ctx context.Context, releaseTimeout time.Duration) (release func(), isAcquired bool) {
 	for index := range 2 {
 		for _, m := range s.members {
 			if m.hasAnswered() && !m.GetFormat().IsZero() && m.GetFormat().Index == index {
-				return m.AcquireLease(ctx)
+				return m.AcquireLease(ctx, releaseTimeout)
 			}
 		}
 	}

@@ -17,41 +17,45 @@ import (
 
 const (
 	claimNameFormat = "lease-%016x-%s"
-	// releaseTimeout bounds the deletion of a claim, which otherwise expires.
-	releaseTimeout     = time.Second
+	// shutdownTimeout bounds the deletion of a claim after the context of the lease has ended.
+	shutdownTimeout    = time.Second
 	minRenewalInterval = 100 * time.Millisecond
+	// maxRenewalDuration is many times the duration of a step, so only a stalled step lets its claim expire.
+	maxRenewalDuration = 10 * time.Minute
 )
 
-// AcquireLease claims the maintenance lease, and renews it until release is called. isAcquired is false
-// if another client holds the lease. It is true if the claim fails, since a full disk needs maintenance too.
-func (s *Server) AcquireLease(ctx context.Context) (release func(), isAcquired bool) {
+// AcquireLease claims the maintenance lease, and renews it until release is called, for at most
+// maxRenewalDuration. release deletes the claim, and takes at most releaseTimeout. isAcquired is false if
+// another client holds the lease. It is true if the claim fails, since a full disk needs maintenance too.
+//
+// ctx should outlive the work that the lease covers: a cancelled write of the claim can follow its deletion.
+func (s *Server) AcquireLease(ctx context.Context, releaseTimeout time.Duration) (release func(), isAcquired bool) {
 	name := fmt.Sprintf(claimNameFormat, max(s.environment.Now().UnixMilli(), 0), s.drawID())
 	path := bucketsDirectory + "/" + name
-	deleteClaim := func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-		defer cancel()
-		_ = s.Client.Delete(ctx, path)
-	}
-	if err := s.Client.Replace(ctx, path, nil); err != nil {
-		return deleteClaim, true
-	}
-	if s.hasEarlierClaim(ctx, name) {
-		deleteClaim()
-		return func() {}, false
-	}
-
-	renewalContext, stopRenewal := context.WithCancel(ctx)
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	renewalContext, stopRenewal := context.WithTimeout(ctx, maxRenewalDuration)
 	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		for reliable.Sleep(renewalContext, max(s.environment.LockTimeout/3, minRenewalInterval)) == nil {
-			_ = s.Client.Replace(renewalContext, path, nil)
-		}
-	})
-	return func() {
+	release = func() {
+		defer cancelRequests()
+		defer time.AfterFunc(releaseTimeout, cancelRequests).Stop()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancelRequests) })()
 		stopRenewal()
 		renewal.Wait()
-		deleteClaim()
-	}, true
+		_ = s.Client.Delete(requestContext, path) // otherwise the claim expires
+	}
+	if err := s.Client.Replace(ctx, path, nil); err != nil {
+		return release, true
+	}
+	if s.hasEarlierClaim(ctx, name) {
+		release()
+		return func() {}, false
+	}
+	renewal.Go(func() {
+		for reliable.Sleep(renewalContext, max(s.environment.LockTimeout/3, minRenewalInterval)) == nil {
+			_ = s.Client.Replace(requestContext, path, nil)
+		}
+	})
+	return release, true
 }
 
 // hasEarlierClaim reports whether a live claim precedes the one named ownName. It deletes expired claims.
