@@ -183,8 +183,13 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 		return err
 	}
 	if !isClaimed && hasFormat && s.GetSummary().Position.Offset == 0 {
-		if _, err := s.Client.Stat(ctx, formatPath); err != nil {
-			return ignoreAbsence(err) // the directory may have been emptied since the listing
+		// The directory may have been restored or emptied since the caller read the file.
+		current, err := s.ReadFormat(ctx)
+		if current == format || IsUninitialized(err) {
+			return nil
+		}
+		if err != nil && !IsLoss(err) {
+			return err
 		}
 		return refuse(formatPath)
 	}
