@@ -78,7 +78,7 @@ func (s *Server) NewPushHistory() *PushHistory {
 	}
 }
 
-// LocateCommits returns some locations of each of commits, and none for a commit that the server lacks.
+// LocateCommits returns some committed locations of each of commits, and none for a commit that the server lacks.
 func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) ([][]objectindex.Location, error) {
 	// An outdated catalog as the argument makes getCatalog check the index against the record.
 	current, err := h.finder.getCatalog(ctx, &catalog{})
@@ -86,6 +86,9 @@ func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) 
 		return nil, err
 	}
 	locations, gap, err := current.locate(ctx, h.finder, commits, false, nil)
+	if err == nil {
+		err = h.dropUncommitted(ctx, locations)
+	}
 	isAbsent := func(found []objectindex.Location) bool { return len(found) == 0 }
 	if err != nil || !slices.ContainsFunc(locations, isAbsent) {
 		return locations, err
@@ -96,6 +99,9 @@ func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) 
 	}
 	for batch := range slices.Chunk(unsearched, sliceBatchSize) {
 		found, err := h.finder.searchTables(ctx, batch, commits)
+		if err == nil {
+			err = h.dropUncommitted(ctx, found)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -107,6 +113,24 @@ func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) 
 		}
 	}
 	return locations, nil
+}
+
+// dropUncommitted deletes the locations beyond their packs' committed lengths. An entry without effect names
+// such slices, and a rollback removes them.
+func (h *PushHistory) dropUncommitted(ctx context.Context, locations [][]objectindex.Location) error {
+	var packs []lengthlog.ID
+	for _, location := range slices.Concat(locations...) {
+		packs = append(packs, location.Pack)
+	}
+	state, err := h.server.Resolve(ctx, lengthlog.Selection{Packs: packs})
+	if err != nil {
+		return err
+	}
+	isUncommitted := func(location objectindex.Location) bool { return location.Offset >= state.Packs[location.Pack].Data }
+	for index := range locations {
+		locations[index] = slices.DeleteFunc(locations[index], isUncommitted)
+	}
+	return nil
 }
 
 // listUnsearched returns the slices that locate has not searched. gap is its result.
