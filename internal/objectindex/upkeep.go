@@ -97,21 +97,30 @@ func (x *Index) deleteRuns(ctx context.Context, runs []*run, limit int) error {
 }
 
 // FindGap returns the earliest interval below the cursor for which files are missing or damaged.
-// Calling Add for that interval, in one or more parts, repairs it. FindGap does no I/O unless this
-// client has seen a sign of a gap; then it confirms the gap with a listing.
+// Calling Add for that interval, in one or more parts, repairs it.
 func (x *Index) FindGap(ctx context.Context) (gap Gap, found bool, err error) {
+	gaps, err := x.ListGaps(ctx)
+	if len(gaps) == 0 {
+		return Gap{}, false, err
+	}
+	return gaps[0], true, nil
+}
+
+// ListGaps returns the distinct gaps of all hash regions, earliest first. It does no I/O unless this client
+// has seen a sign of a gap; then it confirms the gaps with a listing.
+func (x *Index) ListGaps(ctx context.Context) ([]Gap, error) {
 	if !x.view.Load().hasGap() {
-		return Gap{}, false, nil
+		return nil, nil
 	}
 	if err := x.resynchronize(ctx, maxDeletesPerStep); err != nil {
-		return Gap{}, false, fmt.Errorf("scan the object index: %w", err)
+		return nil, fmt.Errorf("scan the object index: %w", err)
 	}
 	current := x.view.Load()
 	gaps := current.findGaps(bucket.Region{}, current.cursor.Offset)
-	if len(gaps) == 0 {
-		return Gap{}, false, nil
-	}
-	return slices.MinFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.From.Offset, b.From.Offset) }), true, nil
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(cmp.Compare(a.From.Offset, b.From.Offset), cmp.Compare(b.EndOffset, a.EndOffset))
+	})
+	return slices.Compact(gaps), nil
 }
 
 // IsMergeDue reports whether MergeStep has work to do. It does no I/O.

@@ -104,25 +104,18 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 		return err
 	}
 	var (
-		committed  []lengthlog.Slice
+		batch      []indexInterval
 		tableBytes int64
-		to         = from
 		hasAdded   bool
 	)
-	addStep := func() error {
-		entries, err := s.ReadTables(ctx, committed)
-		if err == nil && to.Offset > from.Offset {
-			err = index.Add(ctx, from, to, entries)
-		}
-		from, committed, tableBytes = to, nil, 0
-		return err
-	}
 	err = s.ScanRecords(ctx, getPosition(from), endOffset, func(record *lengthlog.Record) error {
 		if tableBytes >= maxIndexedTableBytes {
-			if err := addStep(); err != nil {
+			if err := s.addIntervals(ctx, index, batch); err != nil {
 				return err
 			}
+			batch, tableBytes = nil, 0
 		}
+		interval := indexInterval{from: from, to: from}
 		if state.HasCommitted(record) {
 			var addedBytes int64
 			for _, slice := range record.Slices {
@@ -131,16 +124,55 @@ func (s *Server) extendIndex(ctx context.Context, index *objectindex.Index, from
 			if !budget.spendBytes(ctx, addedBytes) && hasAdded {
 				return errEndOfRange
 			}
-			committed, tableBytes = append(committed, record.Slices...), tableBytes+addedBytes
+			interval.committed = record.Slices
+			tableBytes += addedBytes
 			hasAdded = hasAdded || addedBytes > 0
 		}
 		if position := record.After.Position; position.Offset <= endOffset {
-			to = newCursor(position)
+			interval.to = newCursor(position)
 		}
+		batch = append(batch, interval)
+		from = interval.to
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return addStep()
+	return s.addIntervals(ctx, index, batch)
+}
+
+// indexInterval is the part of the length record that one entry occupies, with the slices that it has committed.
+type indexInterval struct {
+	from, to  objectindex.Cursor
+	committed []lengthlog.Slice
+}
+
+// addIntervals adds consecutive intervals to index. An interval with an unreadable slice becomes a gap of the
+// index, which readers search by its tables, and which a later step fills (I7).
+func (s *Server) addIntervals(ctx context.Context, index *objectindex.Index, intervals []indexInterval) error {
+	if len(intervals) == 0 {
+		return nil
+	}
+	from, to := intervals[0].from, intervals[len(intervals)-1].to
+	var committed []lengthlog.Slice
+	for _, interval := range intervals {
+		committed = append(committed, interval.committed...)
+	}
+	entries, unreadable, err := s.readAvailableTables(ctx, committed)
+	if err != nil || to.Offset <= from.Offset {
+		return err
+	}
+	if len(unreadable) == 0 {
+		return index.Add(ctx, from, to, entries)
+	}
+	start := 0
+	for end, interval := range intervals {
+		if slices.ContainsFunc(interval.committed, func(slice lengthlog.Slice) bool { return unreadable[slice] }) {
+			if err := s.addIntervals(ctx, index, intervals[start:end]); err != nil {
+				return err
+			}
+			start = end + 1
+		}
+	}
+	return s.addIntervals(ctx, index, intervals[start:])
 }

@@ -150,17 +150,21 @@ func (s *Server) updateIndex(ctx context.Context, minGrowth int64, budget *linkB
 	return nil
 }
 
-// fillGaps indexes again the intervals whose files are missing or damaged.
+// fillGaps indexes again the intervals whose files are missing or damaged, or whose slices were unreadable.
+// With a budget it selects one at random, so that a permanently unreadable slice does not starve the others.
 func (s *Server) fillGaps(ctx context.Context, index *objectindex.Index, budget *linkBudget) error {
-	for previous := (objectindex.Gap{}); ; {
-		gap, found, err := index.FindGap(ctx)
-		if err != nil || !found || gap == previous {
-			return err
-		}
-		endOffset := min(gap.EndOffset, s.view.getDurableSummary().Position.Offset)
-		if err := s.extendIndex(ctx, index, gap.From, endOffset, budget); err != nil || budget == nil {
-			return err
-		}
-		previous = gap
+	gaps, err := index.ListGaps(ctx)
+	if err != nil {
+		return err
 	}
+	if budget != nil && len(gaps) > 1 {
+		gaps = []objectindex.Gap{gaps[s.drawUint64()%uint64(len(gaps))]}
+	}
+	for _, gap := range gaps {
+		endOffset := min(gap.EndOffset, s.view.getDurableSummary().Position.Offset)
+		if err := s.extendIndex(ctx, index, gap.From, endOffset, budget); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -26,6 +26,13 @@ const (
 
 // ReadTables returns the entries of the object tables of slices, each once. It is safe for concurrent use.
 func (s *Server) ReadTables(ctx context.Context, committed []lengthlog.Slice) ([]objectindex.Entry, error) {
+	entries, _, err := s.readAvailableTables(ctx, committed)
+	return entries, err
+}
+
+// readAvailableTables is ReadTables, and also returns the slices of which read errors have hidden entries.
+func (s *Server) readAvailableTables(ctx context.Context, committed []lengthlog.Slice,
+) (result []objectindex.Entry, unreadable map[lengthlog.Slice]bool, err error) {
 	var ranges []fileRange
 	seen := map[lengthlog.Slice]bool{}
 	for index, slice := range committed {
@@ -34,23 +41,28 @@ func (s *Server) ReadTables(ctx context.Context, committed []lengthlog.Slice) ([
 		}
 	}
 	var mutex sync.Mutex
-	var result []objectindex.Entry
-	err := s.readRanges(ctx, ranges, maxHeaderGap, func(table fileRange, data []byte) error {
-		entries, err := s.decodeTable(ctx, committed[table.index], data)
+	unreadable = map[lengthlog.Slice]bool{}
+	err = s.readRanges(ctx, ranges, maxHeaderGap, func(table fileRange, data []byte) error {
+		entries, isUnreadable, err := s.decodeTable(ctx, committed[table.index], data)
 		mutex.Lock()
 		defer mutex.Unlock()
+		if isUnreadable {
+			unreadable[committed[table.index]] = true
+		}
 		for _, entry := range entries {
 			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[table.index], entry)})
 		}
 		return err
 	})
-	return result, err
+	return result, unreadable, err
 }
 
-// decodeTable returns the entries of slice's table, which was read as data, in hash order.
-func (s *Server) decodeTable(ctx context.Context, slice lengthlog.Slice, data []byte) ([]pack.Entry, error) {
+// decodeTable returns the entries of slice's table, which was read as data, in hash order. If data is corrupt,
+// it returns the results of recoverTable.
+func (s *Server) decodeTable(ctx context.Context, slice lengthlog.Slice, data []byte,
+) (entries []pack.Entry, isUnreadable bool, err error) {
 	if entries, err := pack.DecodeTable(data); err == nil {
-		return entries, nil
+		return entries, false, nil
 	}
 	return s.recoverTable(ctx, slice)
 }
@@ -63,14 +75,15 @@ func (s *Server) readTable(ctx context.Context, slice lengthlog.Slice) ([]pack.E
 }
 
 // recoverTable reads a table once more. If it is damaged, its entries are computed from the records.
-func (s *Server) recoverTable(ctx context.Context, slice lengthlog.Slice) ([]pack.Entry, error) {
-	entries, err := s.readTable(ctx, slice)
+// isUnreadable is set if a read error has hidden some of those, so that a later call may return more entries.
+func (s *Server) recoverTable(ctx context.Context, slice lengthlog.Slice) (entries []pack.Entry, isUnreadable bool, err error) {
+	entries, err = s.readTable(ctx, slice)
 	if entries != nil || err != nil {
-		return entries, err
+		return entries, false, err
 	}
-	data, err := s.Client.ReadImmutable(ctx, getDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
+	data, isUnreadable, err := s.Client.ReadUntilBadSector(ctx, getDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
 	if err := ignoreAbsence(err); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for entry := range scanRecords(data) {
 		if !entry.Hash.IsZero() {
@@ -78,7 +91,7 @@ func (s *Server) recoverTable(ctx context.Context, slice lengthlog.Slice) ([]pac
 		}
 	}
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
-	return entries, nil
+	return entries, isUnreadable, nil
 }
 
 func (f *Finder) getCachedTable(slice lengthlog.Slice) (entries []pack.Entry, found bool) {
@@ -129,9 +142,12 @@ func (f *Finder) searchTables(ctx context.Context, candidates []lengthlog.Slice,
 			return err
 		})
 	}
-	err := f.server.readRanges(ctx, ranges, maxBucketGap, func(table fileRange, data []byte) (err error) {
-		tables[table.index], err = f.server.decodeTable(ctx, candidates[table.index], data)
-		f.cacheTable(candidates[table.index], tables[table.index])
+	err := f.server.readRanges(ctx, ranges, maxBucketGap, func(table fileRange, data []byte) error {
+		entries, isUnreadable, err := f.server.decodeTable(ctx, candidates[table.index], data)
+		tables[table.index] = entries
+		if !isUnreadable {
+			f.cacheTable(candidates[table.index], entries)
+		}
 		return err
 	})
 	if err := cmp.Or(group.Wait(), err); err != nil {
@@ -163,8 +179,10 @@ func (f *Finder) searchLargeTable(ctx context.Context, slice lengthlog.Slice, ha
 		return data, ignoreAbsence(err)
 	}, hashes)
 	if errors.Is(err, failure.ErrCorrupt) {
-		entries, err = f.server.recoverTable(ctx, slice)
-		f.cacheTable(slice, entries)
+		entries, isUnreadable, err := f.server.recoverTable(ctx, slice)
+		if !isUnreadable {
+			f.cacheTable(slice, entries)
+		}
 		return entries, err
 	}
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
