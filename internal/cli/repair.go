@@ -89,15 +89,19 @@ func newRemoteStatusCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.printResult(map[string]any{"servers": servers}, nil, func() {
+		if !a.json {
 			for _, server := range servers {
 				a.printServerStatus(server)
 			}
-		})
+		}
+		return a.printResult(map[string]any{"servers": servers}, checkServerHealth(servers), nil)
 	}
 	return &cobra.Command{
-		Use:               "status [REMOTE | URL [URL]]",
-		Short:             "Show each server's health, lag, stale locks and uncommitted bytes",
+		Use:   "status [REMOTE | URL [URL]]",
+		Short: "Show each server's health, lag, stale locks and uncommitted bytes",
+		Long: `Show each server's health, lag, stale locks and uncommitted bytes.
+
+The exit code is 8 if a server has lost data, 6 if no server is reachable, and 5 if one of a pair is unreachable.`,
 		Example:           "  bkv remote status origin",
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRemotes),
@@ -107,6 +111,27 @@ func newRemoteStatusCommand(a *app) *cobra.Command {
 			return printStatus(repository.GetRemoteStatus(ctx, name))
 		}),
 	}
+}
+
+// checkServerHealth returns the error that sets the exit code of `remote status`, or nil.
+func checkServerHealth(servers []bkv.ServerStatus) error {
+	var unreachableURLs []string
+	for _, server := range servers {
+		if server.Health == bkv.ServerLost || server.MissingCommitCount > 0 {
+			return classifiedError{bkv.ErrCorrupt, fmt.Errorf("%s has lost data", server.URL)}
+		}
+		if server.Health == bkv.ServerUnreachable {
+			unreachableURLs = append(unreachableURLs, server.URL)
+		}
+	}
+	if len(unreachableURLs) == 0 {
+		return nil
+	}
+	class := bkv.ErrPartial
+	if len(unreachableURLs) == len(servers) {
+		class = bkv.ErrUnreachable
+	}
+	return classifiedError{class, fmt.Errorf("cannot reach %s", strings.Join(unreachableURLs, " or "))}
 }
 
 func (a *app) printServerStatus(server bkv.ServerStatus) {
