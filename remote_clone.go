@@ -72,6 +72,11 @@ func openForClone(directory string, options Options) (r *Repository, isResumed b
 }
 
 func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (result FetchResult, err error) {
+	// The branch is set before the remote, so that an interrupted clone cannot push to another branch.
+	branch := getCloneBranch(origin)
+	if err := r.renameUnbornBranch(ctx, branch); err != nil {
+		return result, err
+	}
 	err = r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		var previousURLs []string
 		if index := config.findIndex(origin.Name); index >= 0 {
@@ -90,7 +95,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		}
 		result.Updated = updated
 		t.warnOfUnmatchedGlobs(origin.Branches, listing.Branches)
-		if err := t.checkOutClone(ctx, origin, listing.Branches); err != nil {
+		if err := t.checkOutClone(ctx, branch, listing.Branches); err != nil {
 			return err
 		}
 		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
@@ -101,13 +106,32 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 	return result, err
 }
 
-// checkOutClone switches to the first branch that was asked for by name, or else to DefaultBranch.
-func (t *transfer) checkOutClone(ctx context.Context, origin Remote, branches []RemoteRef) error {
-	r := t.repository
-	name := DefaultBranch
-	if index := slices.IndexFunc(origin.Branches, func(branch string) bool { return !refname.IsPattern(branch) }); index >= 0 {
-		name = origin.Branches[index]
+// getCloneBranch returns the first of origin.Branches that is not a glob, or else DefaultBranch.
+func getCloneBranch(origin Remote) string {
+	for _, branch := range origin.Branches {
+		if !refname.IsPattern(branch) {
+			return branch
+		}
 	}
+	return DefaultBranch
+}
+
+// renameUnbornBranch makes name the current branch, unless the current branch has a commit.
+func (r *Repository) renameUnbornBranch(ctx context.Context, name string) error {
+	head, unlock, err := r.lockHead(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !head.Commit.IsZero() {
+		return nil
+	}
+	return r.setHead(ctx, head, name, Hash{})
+}
+
+// checkOutClone makes name the current branch, at its head among branches.
+func (t *transfer) checkOutClone(ctx context.Context, name string, branches []RemoteRef) error {
+	r := t.repository
 	head, unlock, err := r.lockHead(ctx)
 	if err != nil {
 		return err
