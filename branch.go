@@ -29,8 +29,11 @@ func (r *Repository) listRefs(namespace string) ([]Ref, error) {
 // ListBranches returns the local branches that have a commit, in byte order.
 func (r *Repository) ListBranches() ([]Ref, error) { return r.listRefs(branchNamespace) }
 
-// ListRemoteBranches returns the branches of remotes as last seen, named REMOTE/BRANCH, in byte order.
-func (r *Repository) ListRemoteBranches() ([]Ref, error) { return r.listRefs(remoteNamespace) }
+// ListRemoteBranches returns the branches of remotes as last seen, named REMOTE/BRANCH, in byte order. It
+// omits REMOTE/recovered/BRANCH-HASH once REMOTE/BRANCH contains it.
+func (r *Repository) ListRemoteBranches() ([]Ref, error) {
+	return r.listVisibleRefs(context.Background(), remoteNamespace)
+}
 
 // ListTags returns the tags in byte order.
 func (r *Repository) ListTags() ([]Ref, error) { return r.listRefs(tagNamespace) }
@@ -131,7 +134,7 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 
 // findRemoteBranch returns the commit of the remote branches called name, or zero if there are none.
 func (r *Repository) findRemoteBranch(name string) (commit Hash, err error) {
-	refs, err := r.ListRemoteBranches()
+	refs, err := r.listRefs(remoteNamespace)
 	for _, ref := range refs {
 		if _, branch, _ := strings.Cut(ref.Name, "/"); branch != name {
 			continue

@@ -72,7 +72,6 @@ func (r *Repository) updateConfig(ctx context.Context, change func(*remoteConfig
 	if err != nil {
 		return err
 	}
-	defer r.getLazyObjects().forgetRemotes()
 	return r.store.UpdateRefs(updates, store.WithMetadata(configMetadata, encoded))
 }
 

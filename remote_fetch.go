@@ -1,7 +1,6 @@
 package bkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -80,7 +80,7 @@ type FetchOptions struct {
 	// Lazy fetches commits only, and makes the repository a lazy clone from now on.
 	Lazy bool
 	// Prefixes makes a lazy clone also download the keys with these prefixes at the fetched heads, for
-	// offline use. The empty prefix selects all keys.
+	// offline use. Without Branches, that includes every REMOTE/BRANCH. The empty prefix selects all keys.
 	Prefixes []string
 }
 
@@ -92,7 +92,8 @@ type FetchResult struct {
 }
 
 // Fetch updates the remote branches, REMOTE/BRANCH. If it reads only one server of a pair, it does all
-// its work and returns ErrPartial. An interrupted fetch continues where it stopped.
+// its work and returns ErrPartial. An interrupted fetch continues where it stopped. If a head leads to an
+// object that no server has, Fetch updates the other branches and returns ErrCorrupt.
 //
 // If the remote has lost a commit that was a head there, Fetch pushes it back: to its branch if that is a
 // fast-forward, and otherwise to a new branch, recovered/BRANCH-HASH. Without write access it warns, and
@@ -124,7 +125,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		if err := t.requireMatches(options.Branches, fetched); err != nil {
 			return err
 		}
-		return r.downloadPrefixes(ctx, fetched, options.Prefixes)
+		return t.downloadPrefixes(ctx, fetched, options)
 	})
 	result.Add(listingCounters)
 	return result, err
@@ -208,7 +209,8 @@ func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
 	}
 }
 
-// fetch returns the selected refs of the remote, and the branches among them that moved.
+// fetch returns the selected refs of the remote, and the branches among them that moved. If some refs are
+// corrupt, it updates and returns the others, with ErrCorrupt.
 func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
 	r := t.repository
 	if !r.isLazy() {
@@ -218,15 +220,23 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 	if err != nil {
 		return listing, nil, err
 	}
-	recovery := &recovery{transfer: t}
+	recovery := &recovery{transfer: t, wasSaved: map[remote.Head]bool{}}
 	fetched, err := recovery.fetchAndRecover(ctx, patterns)
+	var corruptionErr error
+	if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt && len(corrupt.Intact) > 0 {
+		corruptionErr, patterns = err, corrupt.Intact
+		fetched, err = recovery.fetchAndRecover(ctx, patterns)
+	}
 	if err == nil {
 		err = t.storeTags(fetched, patterns)
 	}
 	if err != nil {
-		return listing, nil, errors.Join(err, recovery.lossErr)
+		return listing, nil, errors.Join(corruptionErr, err, recovery.lossErr)
 	}
-	listing = newRemoteListing(fetched.Refs)
+	listing = newRemoteListing(slices.DeleteFunc(fetched.Refs, func(ref mirror.Ref) bool {
+		name, isBranch := t.getTrackingName(ref.Name)
+		return isBranch && r.isMergedRecoveredBranch(ctx, name, ref.Head) && !slices.Contains(patterns, ref.Name)
+	}))
 	for _, branch := range listing.Branches {
 		if !branch.SplitCommit.IsZero() {
 			r.options.Remote.warn("the two servers have diverged on branch " + branch.Name +
@@ -234,7 +244,7 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 		}
 	}
 	updated, err = t.selectUpdated(listing.Branches, before)
-	return listing, updated, cmp.Or(err, recovery.lossErr)
+	return listing, updated, errors.Join(corruptionErr, err, recovery.lossErr)
 }
 
 // selectUpdated returns the branches whose tracking refs have changed since the state before.

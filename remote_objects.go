@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,11 +24,20 @@ type lazyObjects struct {
 	lastIsLazy     atomic.Pointer[bool]
 	unflushedBytes atomic.Int64
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// downloaderSets are the open ones, oldest first. Only the last takes new downloads.
+	downloaderSets []*downloaderSet
+	// closedCounters are the totals of the closed sessions that have downloaded on demand.
+	closedCounters TransferCounters
+}
+
+// downloaderSet has a session and a downloader for each remote of one configuration.
+type downloaderSet struct {
+	remotes     []Remote
 	sessions    []*mirror.Session
 	downloaders []*mirror.Downloader
-	// closedCounters are the totals of the sessions that fetched history.
-	closedCounters TransferCounters
+	// referenceCount is the number of downloads in progress.
+	referenceCount int
 }
 
 // newObjectAccess returns the reader and writer that all of the repository's objects go through.
@@ -84,12 +94,13 @@ func (o *lazyObjects) Prefetch(ctx context.Context, hashes []Hash) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
-	downloaders, err := o.getDownloaders()
+	set, err := o.acquireDownloaders()
 	if err != nil {
 		return err
 	}
+	defer o.releaseDownloaders(set)
 	var firstErr error
-	for _, downloader := range downloaders {
+	for _, downloader := range set.downloaders {
 		if err = downloader.Prefetch(ctx, absent); err == nil {
 			return nil
 		}
@@ -115,41 +126,80 @@ func (o *lazyObjects) WriteRecord(hash Hash, record []byte) error {
 	return nil
 }
 
-func (o *lazyObjects) getDownloaders() ([]*mirror.Downloader, error) {
+// acquireDownloaders returns the set for the current remotes, which another process may have changed. The
+// caller passes it to releaseDownloaders.
+func (o *lazyObjects) acquireDownloaders() (*downloaderSet, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.downloaders != nil {
-		return o.downloaders, nil
-	}
 	remotes, err := o.repository.ListRemotes()
 	if err != nil {
 		return nil, err
 	}
-	var downloaders []*mirror.Downloader
-	for _, target := range remotes {
-		session, err := o.repository.openReadOnlySession(target.Name)
-		if err != nil {
+	hasSameURLs := func(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) }
+	if len(o.downloaderSets) == 0 || !slices.EqualFunc(o.getCurrentSet().remotes, remotes, hasSameURLs) {
+		set := &downloaderSet{remotes: remotes}
+		if set.sessions, err = o.repository.openReadOnlySessions(remotes); err != nil {
 			return nil, err
 		}
-		o.sessions, downloaders = append(o.sessions, session), append(downloaders, session.NewDownloader(o))
+		for _, session := range set.sessions {
+			set.downloaders = append(set.downloaders, session.NewDownloader(o))
+		}
+		o.downloaderSets = append(o.downloaderSets, set)
 	}
-	o.downloaders = downloaders
-	return downloaders, nil
+	o.getCurrentSet().referenceCount++
+	return o.getCurrentSet(), nil
 }
 
-// forgetRemotes makes later downloads use the current list of remotes.
-func (o *lazyObjects) forgetRemotes() {
+func (o *lazyObjects) getCurrentSet() *downloaderSet {
+	return o.downloaderSets[len(o.downloaderSets)-1]
+}
+
+// releaseDownloaders ends one use of released, and closes the unused sets of earlier configurations.
+func (o *lazyObjects) releaseDownloaders(released *downloaderSet) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.downloaders = nil
+	released.referenceCount--
+	var open []*downloaderSet
+	for _, set := range o.downloaderSets {
+		if set.referenceCount > 0 || set == o.getCurrentSet() {
+			open = append(open, set)
+		} else {
+			o.closedCounters.Add(closeSessions(set.sessions))
+		}
+	}
+	o.downloaderSets = open
+}
+
+// openReadOnlySessions is openReadOnlySession for each of remotes.
+func (r *Repository) openReadOnlySessions(remotes []Remote) (sessions []*mirror.Session, err error) {
+	for _, target := range remotes {
+		session, err := r.openReadOnlySession(target.Name)
+		if err != nil {
+			closeSessions(sessions)
+			return nil, err
+		}
+		sessions = append(sessions, session)
+	}
+	return sessions, nil
+}
+
+// closeSessions closes sessions, and returns the sum of their counters.
+func closeSessions(sessions []*mirror.Session) (total TransferCounters) {
+	for _, session := range sessions {
+		session.Close()
+		total.Add(session.GetCounters())
+	}
+	return total
 }
 
 func (o *lazyObjects) getCounters() TransferCounters {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	total := o.closedCounters
-	for _, session := range o.sessions {
-		total.Add(session.GetCounters())
+	for _, set := range o.downloaderSets {
+		for _, session := range set.sessions {
+			total.Add(session.GetCounters())
+		}
 	}
 	return total
 }
@@ -172,8 +222,8 @@ func (r *Repository) indexCommits(ctx context.Context, heads ...Hash) {
 // closeRemotes closes the connections to servers, and keeps what was downloaded.
 func (r *Repository) closeRemotes() error {
 	objects := r.getLazyObjects()
-	for _, session := range objects.sessions {
-		session.Close()
+	for _, set := range objects.downloaderSets {
+		closeSessions(set.sessions)
 	}
 	if objects.unflushedBytes.Load() > 0 {
 		return r.store.Flush()

@@ -14,11 +14,21 @@ import (
 // prefixBatchSize is the number of values that a lazy clone downloads at once for offline use.
 const prefixBatchSize = 8192
 
-// downloadPrefixes makes a lazy clone hold the keys with prefixes at refs, at the current branch's
-// head and in the staged state.
-func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, prefixes []string) error {
-	if len(prefixes) == 0 || !r.isLazy() {
+// downloadPrefixes makes a lazy clone hold the keys with options.Prefixes at refs, at the current branch's
+// head and in the staged state. Without options.Branches it adds every tracking ref of the remote.
+func (t *transfer) downloadPrefixes(ctx context.Context, refs []RemoteRef, options FetchOptions) error {
+	r := t.repository
+	if len(options.Prefixes) == 0 || !r.isLazy() {
 		return nil
+	}
+	if len(options.Branches) == 0 {
+		tracked, err := r.listRefs(getTrackingPrefix(t.remote.Name))
+		if err != nil {
+			return err
+		}
+		for _, ref := range tracked {
+			refs = append(refs, RemoteRef{Name: ref.Name, Commit: ref.Commit})
+		}
 	}
 	head, err := r.readHead(ctx)
 	if err != nil {
@@ -34,7 +44,7 @@ func (r *Repository) downloadPrefixes(ctx context.Context, refs []RemoteRef, pre
 	}
 	slices.SortFunc(roots, Hash.Compare)
 	for _, root := range slices.Compact(roots) {
-		for _, prefix := range tree.ReducePrefixes(prefixes) {
+		for _, prefix := range tree.ReducePrefixes(options.Prefixes) {
 			if err := r.downloadPrefix(ctx, root, prefix); err != nil {
 				return err
 			}

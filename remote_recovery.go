@@ -15,14 +15,16 @@ import (
 )
 
 // maxRecoveryRoundCount bounds the attempts of one fetch to push missing heads back, each of which can be
-// refused because of another client's push.
-const maxRecoveryRoundCount = 3
+// refused because of another client's push, or find heads that it must leave out.
+const maxRecoveryRoundCount = 5
 
 // recovery pushes back the heads that the remote has lost.
 type recovery struct {
 	*transfer
 	// hasFailed is set once a push has failed in a way that another round would repeat.
 	hasFailed bool
+	// wasSaved keeps MissingHead.WasSaved, which only the first fetch after a loss reports.
+	wasSaved map[remote.Head]bool
 	// lossErr, if not nil, reports a saved commit that this clone cannot push back.
 	lossErr error
 }
@@ -31,33 +33,77 @@ type recovery struct {
 // restore from a power loss, or know that a partial push was never completed, so it treats every head that
 // it has seen on a server as saved. A push that fails is a warning: a fetch needs no write access.
 func (r *recovery) fetchAndRecover(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
-	for roundCount := 0; ; roundCount++ {
-		fetched, err := r.fetchAndTrack(ctx, patterns)
-		if err != nil || !fetched.IsCompared || len(fetched.Missing) == 0 {
-			return fetched, err
-		}
-		if r.hasFailed || roundCount == maxRecoveryRoundCount {
-			return r.reportPending(fetched)
-		}
-		// A lazy clone may lack the objects of any head, and a push is all or nothing.
-		batchSize := len(fetched.Missing)
-		if r.repository.isLazy() {
-			batchSize = 1
-		}
-		for batch := range slices.Chunk(fetched.Missing, batchSize) {
-			if err := r.pushBack(ctx, fetched, batch); err != nil {
-				return fetched, err
-			}
-			if r.hasFailed {
-				break
-			}
-		}
+	fetched, err := r.fetchRefs(ctx, patterns)
+	if err != nil || !hasLostHeads(fetched) {
+		return fetched, err
 	}
+	if err := r.recoverHeads(ctx, patterns); err != nil {
+		return fetched, err
+	}
+	fetched, err = r.fetchRefs(ctx, patterns)
+	if err != nil || !hasLostHeads(fetched) {
+		return fetched, err
+	}
+	return r.reportPending(fetched)
 }
 
-// pushBack pushes each of missing to its own ref if that is a fast-forward, and otherwise to a new branch.
-func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult, missing []mirror.MissingHead) error {
-	heads, err := r.chooseTargets(ctx, fetched, missing)
+// fetchRefs is fetchAndTrack, and updates r.wasSaved.
+func (r *recovery) fetchRefs(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
+	fetched, err := r.fetchAndTrack(ctx, patterns)
+	for _, missing := range fetched.Missing {
+		if missing.WasSaved {
+			r.wasSaved[missing.Head] = true
+		}
+	}
+	return fetched, err
+}
+
+func hasLostHeads(fetched mirror.FetchResult) bool {
+	return fetched.IsCompared && len(fetched.Missing) > 0
+}
+
+// recoverHeads pushes back all lost heads that this clone knows, selected by patterns or not, in one push.
+// Readers would otherwise see a part of a lost push of several refs.
+func (r *recovery) recoverHeads(ctx context.Context, patterns mirror.Patterns) error {
+	patterns, err := r.addKnownRefs(patterns)
+	if err != nil {
+		return err
+	}
+	for roundCount := 0; roundCount < maxRecoveryRoundCount && !r.hasFailed; roundCount++ {
+		fetched, err := r.fetchRefs(ctx, patterns)
+		if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt {
+			patterns = corrupt.Intact
+			continue
+		}
+		if err != nil || !hasLostHeads(fetched) {
+			return err
+		}
+		if err := r.pushBack(ctx, fetched); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addKnownRefs returns patterns, extended by the names of the expected heads and of the local tags.
+func (r *recovery) addKnownRefs(patterns mirror.Patterns) (mirror.Patterns, error) {
+	state, err := r.repository.store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	var names mirror.Patterns
+	for _, head := range listExpectedHeads(state, r.remote.Name) {
+		names = append(names, head.Name)
+	}
+	for _, tag := range state.ListRefs(tagNamespace) {
+		names = append(names, tag.Name)
+	}
+	return slices.Concat(patterns, slices.DeleteFunc(slices.Compact(names), patterns.Matches)), nil
+}
+
+// pushBack pushes each of fetched.Missing to its own ref if that is a fast-forward, and otherwise to a new branch.
+func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult) error {
+	heads, err := r.chooseTargets(ctx, fetched)
 	if err != nil {
 		return err
 	}
@@ -65,13 +111,13 @@ func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult, mis
 	switch {
 	case err == nil || pushed.Status == PushPartial:
 		var updates []store.RefUpdate
-		for index, head := range missing {
+		for index, head := range fetched.Missing {
 			r.warnOfHead(head, "this clone has pushed it back, to "+heads[index].Name)
 			updates = append(updates, pendingHeads.deleteHead(r.remote.Name, head.Head))
 		}
 		return r.repository.store.UpdateRefs(updates)
 	case errors.Is(err, object.ErrMissing) && r.repository.isLazy():
-		return r.keepIncomplete(missing[0])
+		return r.keepIncompleteHeads(ctx, fetched)
 	case !pushed.WasRefused:
 		r.hasFailed = true
 		r.repository.options.Remote.warn("cannot push lost commits back: " + err.Error())
@@ -79,12 +125,10 @@ func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult, mis
 	return context.Cause(ctx)
 }
 
-// chooseTargets returns, for each of missing, its commit with the ref to push it to.
-func (r *recovery) chooseTargets(
-	ctx context.Context, fetched mirror.FetchResult, missing []mirror.MissingHead,
-) (heads []remote.Head, err error) {
+// chooseTargets returns, for each of fetched.Missing, its commit with the ref to push it to.
+func (r *recovery) chooseTargets(ctx context.Context, fetched mirror.FetchResult) (heads []remote.Head, err error) {
 	isTaken := map[string]bool{}
-	for _, head := range missing {
+	for _, head := range fetched.Missing {
 		ref := fetched.GetRef(head.Name)
 		canMove := ref.Head.IsZero()
 		if strings.HasPrefix(head.Name, branchNamespace) {
@@ -101,12 +145,49 @@ func (r *recovery) chooseTargets(
 	return heads, nil
 }
 
+// keepIncompleteHeads follows a push of fetched.Missing that failed on a missing object. It calls keepIncomplete
+// for each head that has such an object, so that the next round pushes the others.
+func (r *recovery) keepIncompleteHeads(ctx context.Context, fetched mirror.FetchResult) error {
+	if len(fetched.Missing) == 1 {
+		return r.keepIncomplete(fetched.Missing[0])
+	}
+	var serverHeads []Hash
+	for _, ref := range fetched.Refs {
+		serverHeads = append(serverHeads, ref.Head)
+	}
+	if err := r.repository.ensureHistory(ctx, serverHeads...); err != nil {
+		return err
+	}
+	for _, head := range fetched.Missing {
+		err := r.repository.downloadRange(ctx, head.Commit, serverHeads)
+		if errors.Is(err, object.ErrMissing) {
+			err = r.keepIncomplete(head)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// downloadRange downloads the objects that head and its ancestors add to the indexed commits bases.
+func (r *Repository) downloadRange(ctx context.Context, head Hash, bases []Hash) error {
+	if err := r.ensureHistory(ctx, head); err != nil {
+		return err
+	}
+	commits, _, err := r.graph.ListNew(ctx, []Hash{head}, bases)
+	if err != nil {
+		return err
+	}
+	return r.downloadAddedObjects(ctx, commits)
+}
+
 // keepIncomplete moves head, some of whose objects are neither here nor on a server, to keptHeads.
 func (r *recovery) keepIncomplete(head mirror.MissingHead) error {
 	kept := keptHeads.addHead(r.remote.Name, head.Head)
 	advice := "this lazy clone lacks its objects and keeps it as " + kept.Name +
 		"; run `bkv fetch` in a clone that has them"
-	if head.WasSaved && r.lossErr == nil {
+	if r.wasSaved[head.Head] && r.lossErr == nil {
 		r.lossErr = failure.Errorf(ErrCorrupt, "%s", r.describeHead(head, advice))
 	} else {
 		r.warnOfHead(head, advice)

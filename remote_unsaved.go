@@ -33,9 +33,14 @@ func (r *Repository) downloadUnsaved(ctx context.Context, commits ...Hash) error
 	if err != nil {
 		return fmt.Errorf("check whether the commits that this lazy clone would build on are saved: %w", err)
 	}
+	return r.downloadAddedObjects(ctx, unsaved)
+}
+
+// downloadAddedObjects downloads the objects that each of commits adds to its parents.
+func (r *Repository) downloadAddedObjects(ctx context.Context, commits []Hash) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelCommitCount)
-	for _, commit := range unsaved {
+	for _, commit := range commits {
 		group.Go(func() error {
 			return r.downloadWalked(ctx, func(visit objectVisitor) error {
 				return remote.WalkCommit(ctx, r.objects, commit, visit)
@@ -50,12 +55,17 @@ func (r *Repository) listUnsaved(ctx context.Context, commits []Hash) ([]Hash, e
 	if err != nil {
 		return nil, err
 	}
-	downloaders, err := r.getLazyObjects().getDownloaders()
+	remotes, err := r.ListRemotes()
 	if err != nil {
 		return nil, err
 	}
+	sessions, err := r.openReadOnlySessions(remotes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { r.getLazyObjects().addCounters(closeSessions(sessions)) }()
 	search := mirror.UnsavedSearch{
-		Downloaders:  downloaders,
+		Sessions:     sessions,
 		Local:        remote.Local{Store: r.store, Reader: r.objects},
 		IsKnownSafe:  func(commit Hash) bool { return safe.containsCommit(ctx, commit) },
 		FetchHistory: r.ensureHistory,

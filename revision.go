@@ -231,7 +231,7 @@ func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([
 			if namespace == "" && len(expanded) > countBefore {
 				break
 			}
-			refs, err := r.listRefs(namespace)
+			refs, err := r.listVisibleRefs(ctx, namespace)
 			if err != nil {
 				return nil, err
 			}

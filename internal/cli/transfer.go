@@ -76,14 +76,14 @@ so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the out
 		result, err := repository.Push(ctx, options)
 		err = classifyInterruption(result.Status, err)
 		return a.printResult(result, err, func() {
-			if result.Status == bkv.PushUpToDate {
-				a.printSummary("Everything is already saved")
-				return
-			}
 			for _, branch := range result.Branches {
 				a.printSummary("%.12s %s", branch.Commit, branch.Name)
 			}
-			a.printSummary("Saved%s", formatTransfer(result.TransferCounters))
+			if result.Status == bkv.PushUpToDate {
+				a.printSummary("Already saved")
+			} else {
+				a.printSummary("Saved%s", formatTransfer(result.TransferCounters))
+			}
 		})
 	}))
 	return command
@@ -206,7 +206,7 @@ Events are logged to stderr, or with --json to stdout. SIGTERM or Ctrl-C ends it
 			if result.Merge.Status != bkv.MergeUpToDate {
 				a.printMergeSummary(result.Merge, "Merged as %.12s")
 			}
-			a.printSummary("In sync, and everything is saved%s", formatTransfer(result.TransferCounters))
+			a.printSummary("In sync: the commits of the current branch are saved%s", formatTransfer(result.TransferCounters))
 		})
 	}))
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -147,9 +147,11 @@ func (d *Downloader) downloadHeads(ctx context.Context, m *member, refs []length
 // download asks each source in turn for what is still missing. hints are slices on the first.
 func (d *Downloader) download(ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice) error {
 	var requestErr, damage error
+	earlierRefusalCount := order[len(order)-1].Client.GetTiming().RefusalCount
 	for _, next := range order {
-		// While the first server was silent, this one was tried too.
-		if errors.Is(requestErr, failure.ErrUnreachable) && next.Client.GetTiming().RefusalCount >= minRefusalCount {
+		// While the first server was silent, this one was tried too. Refusals of an earlier outage prove nothing.
+		refusalCount := next.Client.GetTiming().RefusalCount - earlierRefusalCount
+		if errors.Is(requestErr, failure.ErrUnreachable) && refusalCount >= minRefusalCount {
 			break
 		}
 		var serverDamage error

@@ -62,7 +62,7 @@ func (r *FetchResult) SetRef(ref Ref) {
 
 // Fetch makes the heads of the selected refs durable in the local store, with their closures unless
 // that is lazy. It succeeds if one server can be read; see CheckReadComplete. tracked are earlier heads
-// of the selected refs.
+// of the selected refs. If the corruption of some refs makes it fail, it returns a *CorruptRefsError.
 func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote.Head) (FetchResult, error) {
 	defer s.saveMemories()
 	refs, err := s.loadRefs(ctx, patterns)
@@ -80,7 +80,7 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 	s.markLosses(ctx)
 	usable := s.listUsable()
 	if len(usable) == 0 {
-		return FetchResult{}, s.getFailure(ctx)
+		return FetchResult{}, s.diagnoseFetchFailure(ctx, refs)
 	}
 	for _, m := range s.members {
 		m.Memory.Fetched = nil

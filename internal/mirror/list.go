@@ -15,7 +15,6 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // maxParallelRefCount bounds the refs whose heads are read at once.
@@ -137,14 +136,14 @@ func (s *Session) List(ctx context.Context, patterns Patterns) ([]Ref, error) {
 			return nil, s.getFailure(ctx)
 		}
 		s.warnOfMissingHeads(missing)
-		return ordered, err
+		return s.omitMergedRecoveredRefs(ctx, patterns, refs, ordered), err
 	}
 }
 
 // hasCorruptServer reports whether a server of r has failed on a corrupt or missing object.
 func (r serverRefs) hasCorruptServer() bool {
 	for m := range r {
-		if err := m.getError(); errors.Is(err, failure.ErrCorrupt) && !remote.IsLoss(err) {
+		if m.hasCorruptObject() {
 			return true
 		}
 	}

@@ -16,7 +16,8 @@ const maxOverlaySize = 192 << 20
 
 var errOverlayFull = errors.New("the objects exceed the memory limit of an overlay")
 
-// overlay is a remote.Store that adds objects in memory to another, and never writes to that.
+// overlay is a remote.Store that adds objects in memory to another, and never writes to that. In a session
+// without a repository, the other is nil.
 type overlay struct {
 	object.Memory
 	base      remote.Store
@@ -40,8 +41,8 @@ func (o *overlay) Write(kind object.Kind, body []byte) (object.Hash, error) {
 func (o *overlay) WriteRecord(_ object.Hash, record []byte) error { return pack.CopyRecord(o, record) }
 
 func (o *overlay) Has(hash object.Hash) (bool, error) {
-	if _, found := o.hashes.Load(hash); found {
-		return true, nil
+	if _, found := o.hashes.Load(hash); found || o.base == nil {
+		return found, nil
 	}
 	return o.base.Has(hash)
 }

@@ -24,10 +24,10 @@ const (
 // UnsavedSearch finds the commits whose objects a lazy clone must hold before a local ref depends on them,
 // because the loss of one disk, or a power loss on a single server, could remove them from the remotes.
 type UnsavedSearch struct {
-	// Downloaders has one member for each remote, whose session must run no other operation meanwhile. A
-	// commit is saved if one of the remotes has saved it.
-	Downloaders []*Downloader
-	Local       remote.Local
+	// Sessions has one member for each remote. The search records server failures in them, so they must serve
+	// nothing else. A commit is saved if one of the remotes has saved it.
+	Sessions []*Session
+	Local    remote.Local
 	// IsKnownSafe reports, without a request, whether every object of a commit's closure is saved or local.
 	IsKnownSafe func(commit object.Hash) bool
 	// FetchHistory stores all ancestors of commits in bulk.
@@ -43,8 +43,8 @@ type UnsavedSearch struct {
 // sends no request if local data show that there are none. It may be called once.
 func (u *UnsavedSearch) ListUnsaved(ctx context.Context, heads []object.Hash) ([]object.Hash, error) {
 	u.states, u.visited = map[object.Hash]commitState{}, map[object.Hash]bool{}
-	for _, downloader := range u.Downloaders {
-		u.readers = append(u.readers, &redundancyReader{session: downloader.session})
+	for _, session := range u.Sessions {
+		u.readers = append(u.readers, &redundancyReader{session: session})
 	}
 	isUnsaved := func(state commitState) (bool, error) { return state.redundancy <= unsaved, nil }
 	boundary, err := u.walkAncestors(ctx, heads, isUnsaved)

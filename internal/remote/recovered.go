@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/refname"
 )
 
@@ -19,4 +20,13 @@ func GetRecoveredName(head Head) string {
 		name = recoveredPrefix + head.Commit.String()
 	}
 	return lengthlog.BranchPrefix + name
+}
+
+// GetOriginalBranch returns BRANCH if branch is recovered/BRANCH-HASH, and commit is the head that it was created for.
+func GetOriginalBranch(branch string, commit object.Hash) (original string, isRecovered bool) {
+	name, hasPrefix := strings.CutPrefix(branch, recoveredPrefix)
+	if !hasPrefix {
+		return "", false
+	}
+	return strings.CutSuffix(name, fmt.Sprintf("-%.8s", commit))
 }

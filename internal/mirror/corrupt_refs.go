@@ -1,0 +1,89 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// maxReportedRefCount bounds the names in the message of a CorruptRefsError.
+const maxReportedRefCount = 10
+
+// CorruptRefsError is the failure of a fetch in which some heads lead to missing or corrupt objects.
+type CorruptRefsError struct {
+	// Corrupt has the names of those refs, and Intact those of the other selected refs.
+	Corrupt []string
+	Intact  Patterns
+	cause   error
+}
+
+func (e *CorruptRefsError) Error() string {
+	names := fmt.Sprintf("%q", e.Corrupt[:min(len(e.Corrupt), maxReportedRefCount)])
+	if len(e.Corrupt) > maxReportedRefCount {
+		names += fmt.Sprintf(" and %d more", len(e.Corrupt)-maxReportedRefCount)
+	}
+	return fmt.Sprintf("cannot fetch the refs %s: %v", names, e.cause)
+}
+
+func (e *CorruptRefsError) Unwrap() error { return e.cause }
+
+// hasCorruptObject reports whether m has failed on a corrupt or missing object.
+func (m *member) hasCorruptObject() bool {
+	return errors.Is(m.getError(), failure.ErrCorrupt) && !remote.IsLoss(m.getError())
+}
+
+// diagnoseFetchFailure returns the error of a fetch of refs that has left no server usable.
+func (s *Session) diagnoseFetchFailure(ctx context.Context, refs serverRefs) error {
+	result := &CorruptRefsError{cause: s.getFailure(ctx)}
+	downloader := s.NewQuietDownloader(s.local.Store)
+	isCorrupt := map[string]bool{}
+	for _, m := range s.members {
+		names := slices.Sorted(maps.Keys(refs[m]))
+		var corrupt []string
+		if m.hasCorruptObject() {
+			corrupt = s.findCorruptRefs(ctx, m, refs[m], names, downloader)
+		}
+		for _, name := range names {
+			isCorrupt[name] = isCorrupt[name] || slices.Contains(corrupt, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(isCorrupt)) {
+		if isCorrupt[name] {
+			result.Corrupt = append(result.Corrupt, name)
+		} else {
+			result.Intact = append(result.Intact, name)
+		}
+	}
+	if len(result.Corrupt) == 0 {
+		return result.cause
+	}
+	return result
+}
+
+// findCorruptRefs returns those of names whose heads cannot be stored from m because of corruption. It bisects
+// names, so that the intact refs are still fetched in bulk.
+func (s *Session) findCorruptRefs(
+	ctx context.Context, m *member, refs map[string]lengthlog.Ref, names []string, downloader *Downloader,
+) []string {
+	selected := map[string]lengthlog.Ref{}
+	for _, name := range names {
+		selected[name] = refs[name]
+	}
+	if err := s.storeHeads(ctx, m, serverRefs{m: selected}, downloader); !errors.Is(err, failure.ErrCorrupt) {
+		return nil
+	}
+	if len(names) <= 1 {
+		return names
+	}
+	middle := len(names) / 2
+	return slices.Concat(
+		s.findCorruptRefs(ctx, m, refs, names[:middle], downloader),
+		s.findCorruptRefs(ctx, m, refs, names[middle:], downloader),
+	)
+}
