@@ -36,3 +36,25 @@ func TestAdviceExcludesTheLabWithAnIncompleteTable(t *testing.T) {
 		}
 	}
 }
+
+func TestAdviceExcludesOnlyTheLabThatEditedTheLineOfMain(t *testing.T) {
+	for seconds := range int64(40) {
+		repository := initRepositoryAt(t, &seconds)
+		commitKey(t, repository, RulesKey, "[[rule]]\npattern = 'log'\nmerge = 'union'\n")
+		commitKey(t, repository, "log", "gain=1\nlog\n")
+		commitKey(t, repository, "log", "gain=2\nlog\n")
+		labs := [][2]string{
+			{"main~1", "gain=3\nlog\n"}, {"main~1", "gain=1\nlog\na\n"}, {"main~1", "gain=1\nlog\nb\n"},
+			{"main", "gain=2\nlog\nc\n"}, {"main", "gain=2\nlog\nd\n"},
+		}
+		for index, lab := range labs[:3+seconds%3] {
+			mustReturn(repository.SwitchToNewBranch(t.Context(), fmt.Sprint("lab/", index), lab[0]))
+			commitKey(t, repository, "log", lab[1])
+		}
+		mustReturn(repository.Switch(t.Context(), "main"))
+		result, err := repository.Merge(t.Context(), []string{"lab/*"}, MergeOptions{})
+		if !errors.Is(err, ErrConflict) || !slices.Equal(result.ConflictingBranches, []string{"lab/0"}) {
+			t.Errorf("time %d: ConflictingBranches = %q, %v", seconds, result.ConflictingBranches, err)
+		}
+	}
+}

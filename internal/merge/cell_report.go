@@ -15,7 +15,7 @@ func (m *merger) describeCells(
 	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, graph *conflictGraph,
 ) error {
 	cells := m.newCellMerger(entry)
-	outcome, err := cells.mergeVersions(ctx, entry.partial)
+	outcome, err := cells.getOutcome(ctx, entry)
 	if err != nil {
 		return err
 	}
@@ -24,7 +24,10 @@ func (m *merger) describeCells(
 	for _, found := range outcome.Conflicts {
 		if found.IsZero() {
 			conflict.CellCount--
-			isMergeable := func(ref value.Ref) bool { return !cells.isListed(ref, found) }
+			isMergeable, err := cells.findMergeableValues(ctx, folded, entry, conflict, found)
+			if err != nil {
+				return err
+			}
 			graph.addWholeValueConflict(entry, conflict, isMergeable)
 		} else {
 			cell := CellConflict{Location: found.Location, Reason: found.Reason, Base: found.Base}
@@ -51,6 +54,35 @@ func (m *merger) describeCells(
 		graph.addConflict(slices.Collect(maps.Values(groups)), false)
 	}
 	return nil
+}
+
+// findMergeableValues returns a function that is false for the values at fault in rejection, a conflict of the
+// whole value. Ours cannot be excluded, so if the rule rejected it, those are the values that conflict with it.
+func (c *cellMerger) findMergeableValues(
+	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, rejection rules.Conflict,
+) (func(value.Ref) bool, error) {
+	isOpposed := map[value.Ref]bool{}
+	for index := 0; index < len(conflict.Theirs) && c.isListed(conflict.Ours, rejection); index++ {
+		side, err := c.merger.readSide(ctx, folded, entry, conflict.Theirs[index].Commit)
+		if err != nil {
+			return nil, err
+		}
+		pair := &contendedKey{key: entry.key, initial: conflict.Ours, changes: []change{side}, rule: entry.rule}
+		if pair.findObstacle(entry.rule) != "" {
+			continue
+		}
+		outcome, err := c.merger.newCellMerger(pair).mergeWithoutReport(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		if outcome.ConflictCount > 0 {
+			isOpposed[side.value] = true
+		}
+	}
+	if len(isOpposed) > 0 {
+		return func(ref value.Ref) bool { return !isOpposed[ref] }, nil
+	}
+	return func(ref value.Ref) bool { return !c.isListed(ref, rejection) }, nil
 }
 
 // addSide adds theirs, whose change is side, to the cells of conflict in which it takes part. It also adds

@@ -50,11 +50,20 @@ func (c *cellMerger) readChange(ctx context.Context, version change) (base, cont
 	return base, content, err
 }
 
-func (c *cellMerger) runRule(ctx context.Context, resolution rules.Resolution) (rules.Outcome, error) {
-	readHead := func(index int) (base, content []byte, err error) {
-		return c.readChange(ctx, c.versions[index])
+func (c *cellMerger) newHeadReader(ctx context.Context) rules.HeadReader {
+	return func(index int) (base, content []byte, err error) { return c.readChange(ctx, c.versions[index]) }
+}
+
+// getOutcome is mergeVersions, but reuses entry.outcome if that is set.
+func (c *cellMerger) getOutcome(ctx context.Context, entry *contendedKey) (rules.Outcome, error) {
+	if entry.outcome == nil {
+		return c.mergeVersions(ctx, entry.partial)
 	}
-	outcome, err := c.rule.MergeHeads(len(c.versions), readHead, resolution)
+	return c.rule.AddHeadValues(*entry.outcome, len(c.versions), c.newHeadReader(ctx))
+}
+
+func (c *cellMerger) runRule(ctx context.Context, resolution rules.Resolution) (rules.Outcome, error) {
+	outcome, err := c.rule.MergeHeads(len(c.versions), c.newHeadReader(ctx), resolution)
 	if err != nil {
 		return outcome, fmt.Errorf("key %q: %w", c.key, err)
 	}

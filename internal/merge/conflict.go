@@ -118,7 +118,7 @@ func (m *merger) describeConflict(
 	if isSentinel(conflict.Base) {
 		conflict.Base, conflict.HasBaseConflict = value.Ref{}, true
 	}
-	// The rule runs again here, since the cells of a whole batch may not fit in memory.
+	// The rule may run again here, since the cells of a whole batch may not fit in memory.
 	if entry.rule != nil && !entry.hasDeletion() && (result.canListConflict() || len(conflict.Theirs) > 1) {
 		if err := m.describeCells(ctx, folded, entry, conflict, result.conflictGraph); err != nil {
 			return err

@@ -20,6 +20,9 @@ import (
 // A larger value is merged alone.
 const ruleMemoryLimit = 4 << 20
 
+// maxKeptConflictCount bounds the conflicts of a key that stay in memory, so that its report needs no second merge.
+const maxKeptConflictCount = 5
+
 // ReadRules returns the rules in the value ref, which may be zero. Malformed rules are failure.ErrInvalid.
 func ReadRules(ctx context.Context, reader object.Reader, ref value.Ref) (rules.Set, error) {
 	if ref.IsZero() {
@@ -95,6 +98,8 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 			entry.reason += "; no rule merges it, so take a side instead of preferring one"
 		case rulesProblem != "" && entry.key != RulesKey:
 			entry.reason += "; " + rulesProblem
+		case len(set) > 0 && set.FindFirst(entry.key) == nil && !entry.hasDeletion():
+			entry.reason += "; no rule's pattern matches the key"
 		}
 	}
 	if err := m.prefetchRuleInputs(ctx, mergeable); err != nil {
@@ -221,6 +226,8 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 		entry.reason = outcome.DescribeConflicts()
 		if entry.partial != nil {
 			entry.reason += "; the key's resolution does not decide this"
+		} else if outcome.ConflictCount <= maxKeptConflictCount {
+			entry.outcome = &outcome
 		}
 		return nil
 	}

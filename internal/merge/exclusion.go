@@ -151,6 +151,7 @@ func (r *Result) SelectExclusions() []object.Hash {
 }
 
 // ListOpponents maps each head in a conflict to the heads that it conflicts with. The zero hash stands for ours.
+// It is not known which heads an unusable value conflicts with, so those are left out.
 func (r *Result) ListOpponents() map[object.Hash][]object.Hash {
 	if r.Status != StatusConflict {
 		return nil
@@ -161,7 +162,7 @@ func (r *Result) ListOpponents() map[object.Hash][]object.Hash {
 			opponents[vertex.Commit] = []object.Hash{{}}
 		}
 		for _, other := range r.conflictGraph.vertices {
-			if vertex.neighbors.Bit(other.index) == 1 {
+			if vertex.neighbors.Bit(other.index) == 1 && !vertex.hasUnusableValue && !other.hasUnusableValue {
 				opponents[vertex.Commit] = append(opponents[vertex.Commit], other.Commit)
 			}
 		}

@@ -50,6 +50,8 @@ type contendedKey struct {
 	undeletedVersions []change
 	// reason says why the key is not settled.
 	reason string
+	// outcome is that of the rule, without values, if it has at most maxKeptConflictCount conflicts.
+	outcome *rules.Outcome
 	// rule is set if one matches the key, and its values are within the limits of a rule.
 	rule *rules.Rule
 }

@@ -209,6 +209,11 @@ func (r *resolver) recordConflict(conflict Conflict) {
 		return
 	}
 	r.isListed[key] = true
+	// A substring would keep the whole value in memory.
+	conflict.Column = strings.Clone(conflict.Column)
+	if len(conflict.Row) > 0 {
+		conflict.Row = mapSlice(conflict.Row, strings.Clone)
+	}
 	conflict.Reason = conflict.String() + " " + conflict.Reason
 	r.conflicts = append(r.conflicts, conflict)
 }

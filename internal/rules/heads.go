@@ -130,6 +130,10 @@ func (m *headMerger) foldHeads() ([]byte, error) {
 		}
 		merged, mergeErr := m.mergeHead(head, inputs, baseIndex)
 		if isCausedBy(mergeErr, currentIndex) {
+			if len(mergedHeads) == 1 {
+				m.rejections[mergedHeads[0]] = mergeErr.Error()
+				return nil, errMergedHeadRejected
+			}
 			if err := m.rejectMergedHead(mergedHeads, base, value); err != nil {
 				return nil, err
 			}
@@ -225,6 +229,19 @@ func (m *headMerger) listRejections() []Conflict {
 		conflicts[index].Heads = append(conflicts[index].Heads, HeadValue{Head: head})
 	}
 	return conflicts
+}
+
+// AddHeadValues adds what Resolution.OmitsValues left out of outcome, which must list all its conflicts.
+func (r *Rule) AddHeadValues(outcome Outcome, headCount int, read HeadReader) (Outcome, error) {
+	m := &headMerger{rule: r, headCount: headCount, read: read, rejections: map[int]string{}}
+	outcome.Conflicts = slices.Clone(outcome.Conflicts)
+	conflicts := outcome.Conflicts
+	for ; len(conflicts) > 0 && conflicts[0].IsZero(); conflicts = conflicts[1:] {
+		for _, rejected := range conflicts[0].Heads {
+			m.rejections[rejected.Head] = conflicts[0].Reason
+		}
+	}
+	return outcome, m.addHeadValues(conflicts)
 }
 
 // addHeadValues sets the Base and Heads of conflicts.

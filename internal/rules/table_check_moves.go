@@ -73,7 +73,10 @@ func (p *tablePair) checkMovedValues(other *tablePair) error {
 		return nil
 	}
 	names := p.getChangedRows()
-	if !slices.ContainsFunc(names, other.isRowChanged) {
+	isDeletedByOther := func(name string) bool { return !other.side.rows.hasElement(name) }
+	// If the side only deleted and added rows, an edit of one conflicts with its deletion.
+	mayBeRenumbered := slices.ContainsFunc(names, p.side.rows.hasElement) && slices.ContainsFunc(names, other.isRowChanged)
+	if !mayBeRenumbered && !slices.ContainsFunc(names, isDeletedByOther) {
 		return nil
 	}
 	addedNames := listUnshared(&p.side.rows, &p.base.rows)

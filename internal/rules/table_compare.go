@@ -49,11 +49,16 @@ func (r *record) getContent() content {
 	return content{r.text, true}
 }
 
+// hasSameLayout reports whether equal rows of the base and the side have equal cells.
+func (p *tablePair) hasSameLayout() bool {
+	return p.base.delimiter == p.side.delimiter && slices.Equal(p.base.columns.names, p.side.columns.names)
+}
+
 // iterateChanges yields the cells of the named rows whose values differ as text.
 func (p *tablePair) iterateChanges(rowNames ...string) iter.Seq[cellChange] {
 	base, side := p.base, p.side
 	columnNames := listAllNames(&base.columns, &side.columns)
-	hasSameLayout := base.delimiter == side.delimiter && slices.Equal(base.columns.names, side.columns.names)
+	hasSameLayout := p.hasSameLayout()
 	return func(yield func(cellChange) bool) {
 		for _, rowName := range rowNames {
 			baseRow, sideRow := base.rows.elements[rowName], side.rows.elements[rowName]

@@ -115,6 +115,9 @@ func (m *tableMerger) keepsDeletedRow(name string, rows versions[*record]) bool 
 		return decided.isPresent
 	}
 	side := findKeepingSide(rows)
+	if rows[side] == nil || rows[side].text == rows[baseIndex].text && m.pairs[side].hasSameLayout() {
+		return false
+	}
 	edit, isEdited := m.pairs[side].findRowEdit(name)
 	if !isEdited {
 		return false

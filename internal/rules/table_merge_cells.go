@@ -90,19 +90,13 @@ func (m *tableMerger) mergeCell(location Location, texts versions[string], value
 		}
 		left, right := values[leftIndex].text, values[rightIndex].text
 		m.resolver.addConflict(location, "was %s to both %.40q and %.40q%s",
-			verb, min(left, right), max(left, right), m.describeCause(location, values))
+			verb, min(left, right), max(left, right), describeCause(values))
 	}
 	return m.convertCell(texts[source], source)
 }
 
 // describeCause returns a remark for the conflict of a cell, or "".
-func (m *tableMerger) describeCause(location Location, values versions[content]) string {
-	base := m.tables[baseIndex]
-	for _, index := range base.keyIndexes {
-		if len(location.Row) > 0 && base.columns.names[index] == location.Column {
-			return " (both sides renamed the row key)"
-		}
-	}
+func describeCause(values versions[content]) string {
 	left, right := values[leftIndex].text, values[rightIndex].text
 	if hint := describeRespelling(left, right); hint != "" {
 		return hint
