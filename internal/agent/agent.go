@@ -2,10 +2,11 @@ package agent
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -26,7 +27,7 @@ type Config struct {
 	OnReady func()
 }
 
-// RunAgent keeps a connection to each SFTP server, and lends connections to other processes, until ctx
+// RunAgent keeps keptCount connections to each SFTP server, and lends connections to other processes, until ctx
 // is done. The caller holds the lock GetLockName. RunAgent fails only at the start.
 func (p *Pool) RunAgent(ctx context.Context, config Config) error {
 	urls, err := config.ListURLs()
@@ -104,51 +105,57 @@ func (k *keeper) updateTargets(ctx context.Context, urls []string) *sync.WaitGro
 
 // keepConnection calls onAttempt after each check of the connection to target, until ctx is done.
 func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAttempt func()) {
-	delay := k.pool.limits.checkInterval
+	// The jitter spreads the logins of all machines after a restart of the server.
+	delays := backoff.ExponentialBackOff{
+		InitialInterval: 2 * k.pool.limits.checkInterval, Multiplier: 2, MaxInterval: maxLoginDelay, RandomizationFactor: 0.5,
+	}
 	var lastErr error
 	for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
-		wasConnected, err := k.pool.ensureConnection(ctx, target)
+		wasConnected, err := k.pool.ensureConnections(ctx, target)
 		if ctx.Err() == nil && (isFirst || (err == nil) != (lastErr == nil)) {
 			k.config.OnConnection(target.String(), err)
 		}
 		lastErr = err
 		onAttempt()
 		// The delay also grows if logins succeed, but their connections do not last.
-		delay = min(2*delay, maxLoginDelay)
 		if wasConnected {
-			delay = 2 * k.pool.limits.checkInterval
+			delays.Reset()
 		}
-		// The jitter spreads the logins of all machines after a restart of the server.
-		_ = reliable.Sleep(ctx, delay/2+rand.N(delay))
+		_ = reliable.Sleep(ctx, delays.NextBackOff())
 	}
 }
 
-// ensureConnection logs in to target, unless a connection will be available for the next push.
-func (p *Pool) ensureConnection(ctx context.Context, target sshconn.Target) (wasConnected bool, _ error) {
-	c := p.findLastingConnection(target)
-	if c == nil {
-		route, err := sshconn.ResolveRoute(ctx, target, p.options)
-		if err != nil {
-			return false, err
-		}
-		c = p.startConnection(poolKey{Target: target, Identity: route.GetIdentity(), Class: Foreground}, route, nil)
-	} else if c.isReady() {
+// ensureConnections logs in to target once, unless keptCount connections will be available for the next push.
+// It returns an error only if none will be.
+func (p *Pool) ensureConnections(ctx context.Context, target sshconn.Target) (wasConnected bool, err error) {
+	lasting := p.listLastingConnections(target)
+	loginIndex := slices.IndexFunc(lasting, func(c *connection) bool { return !c.isReady() })
+	switch {
+	case loginIndex >= 0:
+		err = lasting[loginIndex].waitUntilReady(ctx)
+	case len(lasting) >= p.limits.keptCount:
 		return true, nil
+	default:
+		var route *sshconn.Route
+		if route, err = sshconn.ResolveRoute(ctx, target, p.options); err == nil {
+			key := poolKey{Target: target, Identity: route.GetIdentity(), Class: Foreground}
+			err = p.startConnection(key, route, nil).waitUntilReady(ctx)
+		}
 	}
-	return false, c.waitUntilReady(ctx)
+	if slices.ContainsFunc(lasting, (*connection).isReady) {
+		return false, nil
+	}
+	return false, err
 }
 
-// findLastingConnection returns a foreground connection to target that is neither about to retire nor in
-// a long lease, or nil.
-func (p *Pool) findLastingConnection(target sshconn.Target) *connection {
+// listLastingConnections returns the foreground connections to target that are neither about to retire nor in
+// a long lease.
+func (p *Pool) listLastingConnections(target sshconn.Target) []*connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, c := range slices.Backward(p.connections) {
+	return slices.DeleteFunc(slices.Clone(p.connections), func(c *connection) bool {
 		isRetiring := getElapsedTime(c.startTime) >= c.retirementAge-p.limits.renewalMargin
 		hasLongLease := c.lease != nil && getElapsedTime(c.lastLeaseChange) >= p.limits.renewalMargin
-		if c.key.Target == target && c.key.Class == Foreground && c.lifetime.Err() == nil && !isRetiring && !hasLongLease {
-			return c
-		}
-	}
-	return nil
+		return c.key.Target != target || c.key.Class != Foreground || c.lifetime.Err() != nil || isRetiring || hasLongLease
+	})
 }

@@ -10,12 +10,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 )
 
 // borrowChannel leases a channel from the agent until ctx is done. After any error the caller logs in
 // itself, so the errors that users see never come from the agent.
-func (p *Pool) borrowChannel(ctx context.Context, key poolKey, onReceive func()) (sftpfile.Channel, error) {
+func (p *Pool) borrowChannel(ctx context.Context, key poolKey, onSignal func(transport.Signal)) (sftpfile.Channel, error) {
 	p.mutex.Lock()
 	mayBorrow := !p.isLending && time.Now().After(p.nextBorrowTime)
 	p.mutex.Unlock()
@@ -27,7 +28,7 @@ func (p *Pool) borrowChannel(ctx context.Context, key poolKey, onReceive func())
 		return sftpfile.Channel{}, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	replies := &frameReader{source: bufio.NewReader(socket), onReceive: onReceive}
+	replies := &frameReader{source: bufio.NewReader(socket), onSignal: onSignal}
 	var features sftpfile.Features
 	if err = p.requestLease(socket, key); err == nil {
 		err = replies.readMessage(&features)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
 )
@@ -19,6 +20,8 @@ const (
 	maxDiscardedBytes = 64 << 10
 	// maxIdleCount, for each poolKey, bounds what a burst of concurrent commands leaves open on a server.
 	maxIdleCount = 4
+	// minLostCount unacknowledged connections cause transport.SignalHostLost.
+	minLostCount = 2
 )
 
 // connection is one SSH connection with one SFTP channel.
@@ -30,19 +33,20 @@ type connection struct {
 	startTime      time.Time
 	// retirementAge is the age from which the connection is closed as soon as it has no pending request.
 	retirementAge time.Duration
-	// ready is closed when the handshake has succeeded, and channel is set.
+	// ready is closed when the handshake has succeeded, and channel and client are set.
 	ready      chan struct{}
 	channel    sftpfile.Channel
+	client     *sshconn.Connection
 	writeMutex sync.Mutex
 
 	// The other fields are guarded by Pool.mutex.
 	lease           *lease // nil while the connection is idle
 	lastLeaseChange time.Time
 	lastReceipt     time.Time
-	// waitStart is when the wait for the next response began, if one is expected.
-	waitStart      time.Time
-	tracker        sftpfile.Tracker
-	discardedBytes int
+	lastRelease     time.Time // zero until a lease has ended
+	lastSignal      transport.Signal
+	tracker         sftpfile.Tracker
+	discardedBytes  int
 }
 
 // startConnection logs in on route in the background, and then closes route. l may be nil. The login
@@ -50,7 +54,7 @@ type connection struct {
 func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *connection {
 	now := time.Now()
 	c := &connection{
-		pool: p, key: key, startTime: now, lastLeaseChange: now, lastReceipt: now, waitStart: now,
+		pool: p, key: key, startTime: now, lastLeaseChange: now, lastReceipt: now,
 		retirementAge: p.limits.maxAge/2 + rand.N(p.limits.maxAge/3), ready: make(chan struct{}),
 	}
 	c.lifetime, c.closeWithError = context.WithCancelCause(p.lifetime)
@@ -69,14 +73,14 @@ func (p *Pool) startConnection(key poolKey, route *sshconn.Route, l *lease) *con
 
 // runConnection logs in, and delivers the server's bytes until the connection fails.
 func (c *connection) runConnection(route *sshconn.Route) error {
-	channel, client, err := sftpfile.OpenChannel(c.lifetime, route, c.recordReceipt)
+	channel, client, err := sftpfile.OpenChannel(c.lifetime, route, c.recordSignal)
 	route.Close()
 	if err != nil {
 		return err
 	}
-	c.channel = channel
+	c.channel, c.client = channel, client
 	close(c.ready)
-	go c.enforceLimits(client)
+	go c.enforceLimits()
 	buffer := make([]byte, chunkSize)
 	for {
 		byteCount, err := channel.Read(buffer)
@@ -98,14 +102,25 @@ func (p *Pool) removeConnection(c *connection) {
 	}
 }
 
-func (c *connection) recordReceipt() {
+func (c *connection) recordSignal(signal transport.Signal) {
 	c.pool.mutex.Lock()
-	c.lastReceipt = time.Now()
-	c.waitStart = c.lastReceipt
-	l := c.lease
-	c.pool.mutex.Unlock()
-	if l != nil {
-		l.onReceive()
+	defer c.pool.mutex.Unlock()
+	switch lostCounts := c.pool.lostCounts; signal {
+	case transport.SignalUnacknowledged:
+		if c.isReady() {
+			lostCounts[c.key.Target]++
+		}
+	case transport.SignalDialing:
+		if lostCounts[c.key.Target] >= minLostCount {
+			signal = transport.SignalHostLost
+		}
+	default:
+		c.lastReceipt = time.Now()
+		delete(lostCounts, c.key.Target)
+	}
+	c.lastSignal = signal
+	if c.lease != nil {
+		c.lease.onSignal(signal)
 	}
 }
 
@@ -128,11 +143,14 @@ func (c *connection) deliverBytes(data []byte) {
 func (c *connection) attachLease(l *lease) {
 	l.connection = c
 	c.lease, c.lastLeaseChange, c.discardedBytes = l, time.Now(), 0
+	if !c.isReady() && c.lastSignal != 0 {
+		l.onSignal(c.lastSignal)
+	}
 	context.AfterFunc(l.lifetime, func() {
 		l.replyWriter.CloseWithError(context.Cause(l.lifetime))
 		c.pool.mutex.Lock()
 		defer c.pool.mutex.Unlock()
-		c.lease, c.lastLeaseChange = nil, time.Now()
+		c.lease, c.lastLeaseChange, c.lastRelease = nil, time.Now(), time.Now()
 		c.checkReusability()
 		isLeased := func(other *connection) bool { return other.lease != nil }
 		if c.isReady() && len(slices.DeleteFunc(c.pool.listConnections(c.key), isLeased)) > maxIdleCount {
@@ -144,7 +162,8 @@ func (c *connection) attachLease(l *lease) {
 // checkReusability closes an idle connection on which the last lease could affect the next one. The
 // caller holds Pool.mutex.
 func (c *connection) checkReusability() {
-	if !c.tracker.MayBecomeReusable() || c.discardedBytes > maxDiscardedBytes {
+	isLost := c.isReady() && c.lastSignal == transport.SignalUnacknowledged
+	if isLost || !c.tracker.MayBecomeReusable() || c.discardedBytes > maxDiscardedBytes {
 		c.closeWithError(errors.New("the lease ended during an operation"))
 	}
 	c.pool.notifyRelease()
@@ -174,12 +193,10 @@ func (c *connection) waitUntilReady(ctx context.Context) error {
 // isAvailable reports whether c can be leased, possibly during its handshake. The caller holds Pool.mutex.
 func (c *connection) isAvailable() bool {
 	limits := c.pool.limits
-	isKeepaliveOverdue := getElapsedTime(c.lastReceipt) > limits.keepaliveInterval+limits.drainTimeout
-	return c.lease == nil && c.tracker.IsReusable() && !isKeepaliveOverdue && c.checkLimits() == nil
-}
-
-// hasStalledAfter reports whether c is stalled, and was not yet at instant. The caller holds Pool.mutex.
-func (c *connection) hasStalledAfter(instant time.Time) bool {
-	stallTime := c.waitStart.Add(c.pool.limits.stallTimeout)
-	return (c.tracker.ExpectsReply() || !c.isReady()) && stallTime.After(instant) && stallTime.Before(time.Now())
+	maxSilence := limits.keepaliveInterval + limits.drainTimeout
+	if !c.isReady() && c.lastSignal >= transport.SignalConnected {
+		maxSilence = limits.loginStallTimeout
+	}
+	isSilent := c.lastSignal == transport.SignalUnacknowledged || getElapsedTime(c.lastReceipt) > maxSilence
+	return c.lease == nil && c.tracker.IsReusable() && !isSilent && c.checkLimits() == nil
 }

@@ -35,6 +35,7 @@ func newFixture(t *testing.T) *fixture {
 		storeDirectory: filepath.Join(t.TempDir(), strings.Repeat("long path ", 20)),
 	}
 	f.limits.checkInterval = 10 * time.Millisecond
+	f.limits.keptCount = 1 // The tests of the standby raise it.
 	f.limits.agentTimeout = time.Minute
 	MustSucceed(t, os.Mkdir(f.storeDirectory, 0o777))
 	return f
@@ -121,3 +122,6 @@ func (f *fixture) waitUntilIdle(pool *Pool, connectionCount int) {
 		return len(pool.connections) == connectionCount && !slices.ContainsFunc(pool.connections, isBusy)
 	})
 }
+
+// withdrawKey makes the server reject further logins.
+func (f *fixture) withdrawKey() { MustSucceed(f, os.Truncate(f.server.GetAuthorizedKeysPath(), 0)) }

@@ -5,22 +5,22 @@ import (
 	"context"
 	"io"
 	"slices"
-	"time"
 
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 )
 
 // lease is the exclusive use of a connection's byte stream, until lifetime is done.
 type lease struct {
 	lifetime    context.Context
-	onReceive   func()
+	onSignal    func(transport.Signal)
 	replyReader *io.PipeReader
 	replyWriter *io.PipeWriter
 	connection  *connection // set by attachLease
 }
 
-func newLease(lifetime context.Context, onReceive func()) *lease {
-	l := &lease{lifetime: lifetime, onReceive: onReceive}
+func newLease(lifetime context.Context, onSignal func(transport.Signal)) *lease {
+	l := &lease{lifetime: lifetime, onSignal: onSignal}
 	l.replyReader, l.replyWriter = io.Pipe()
 	return l
 }
@@ -64,9 +64,6 @@ func (l *lease) recordWrite(chunk []byte) error {
 	if err := c.checkLimits(); err != nil {
 		c.closeWithError(err)
 		return err
-	}
-	if !c.tracker.ExpectsReply() {
-		c.waitStart = time.Now()
 	}
 	c.tracker.RecordSent(chunk)
 	return nil

@@ -3,6 +3,7 @@ package agent
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,12 +11,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
 )
 
-// receiptInterval is the shortest time between two empty frames.
-const receiptInterval = 20 * time.Millisecond
+const (
+	// signalInterval is the time within which a signal is not relayed twice.
+	signalInterval = 50 * time.Millisecond
+	// maxQueuedSignalCount is reached only if the command does not read.
+	maxQueuedSignalCount = 32
+)
 
 // lendConnections serves the commands that connect to listener, until ctx is done.
 func (p *Pool) lendConnections(ctx context.Context, listener net.Listener) {
@@ -39,7 +45,8 @@ func (p *Pool) serveLease(ctx context.Context, socket net.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	requests := &frameReader{source: bufio.NewReader(socket), onReceive: func() {}}
+	// io.Copy relays one buffer of source at a time, and each write is at least one SSH packet.
+	requests := &frameReader{source: bufio.NewReaderSize(socket, chunkSize), onSignal: func(transport.Signal) {}}
 	var request leaseRequest
 	if err := requests.readMessage(&request); err != nil {
 		return err
@@ -50,7 +57,7 @@ func (p *Pool) serveLease(ctx context.Context, socket net.Conn) error {
 	if _, err := socket.Write([]byte{protocolVersion}); err != nil {
 		return err
 	}
-	l := newLease(ctx, startReceiptRelay(ctx, socket))
+	l := newLease(ctx, startSignalRelay(ctx, socket))
 	if err := p.acquireForCommand(request.Key, l); err != nil {
 		return err
 	}
@@ -78,8 +85,8 @@ func (p *Pool) acquireForCommand(key poolKey, l *lease) error {
 	if !isKept {
 		return fmt.Errorf("%s is not a server of this repository", key.Target)
 	}
-	if p.leaseExisting(key, l) {
-		return nil
+	if isLeased, err := p.leaseExisting(key, l); isLeased || err != nil {
+		return err
 	}
 	route, err := sshconn.ResolveRoute(l.lifetime, key.Target, p.options)
 	if err != nil {
@@ -93,23 +100,27 @@ func (p *Pool) acquireForCommand(key poolKey, l *lease) error {
 	return nil
 }
 
-// startReceiptRelay returns a function that causes an empty frame on socket, and never blocks.
-func startReceiptRelay(ctx context.Context, socket net.Conn) (onReceive func()) {
-	receipts := make(chan struct{}, 1)
+// startSignalRelay returns a function that sends a signal on socket. It never blocks, and its caller holds Pool.mutex.
+func startSignalRelay(ctx context.Context, socket net.Conn) (onSignal func(transport.Signal)) {
+	signals := make(chan transport.Signal, maxQueuedSignalCount)
 	go func() {
 		for ctx.Err() == nil {
 			select {
-			case <-receipts:
-				_ = writeFrame(socket, nil) // The reader of socket detects its end.
-				_ = reliable.Sleep(ctx, receiptInterval)
+			case signal := <-signals:
+				// The reader of socket detects its end.
+				_, _ = socket.Write(binary.BigEndian.AppendUint32(nil, signalFlag|uint32(signal)))
 			case <-ctx.Done():
 			}
 		}
 	}()
-	return func() {
-		select {
-		case receipts <- struct{}{}:
-		default:
+	relayTimes := map[transport.Signal]time.Time{}
+	return func(signal transport.Signal) {
+		if signal == transport.SignalUnacknowledged {
+			clear(relayTimes) // Any later signal revokes it.
+		}
+		if time.Since(relayTimes[signal]) >= signalInterval && len(signals) < cap(signals) {
+			relayTimes[signal] = time.Now()
+			signals <- signal
 		}
 	}
 }

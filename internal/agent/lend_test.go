@@ -25,7 +25,7 @@ func TestConformanceThroughTheAgent(t *testing.T) {
 		f := newFixture(t)
 		f.url += "/remote"
 		f.startAgent()
-		MustSucceed(t, os.Truncate(f.server.GetAuthorizedKeysPath(), 0)) // Only the agent's connection works.
+		f.withdrawKey() // Only the agent's connection works.
 		options := f.proxy.GetOptions()
 		options.OnReceive = onReceive
 		return f.openTransport(f.newPool(options), Foreground)
@@ -54,7 +54,7 @@ func TestCommandThatEndsAtAnyByteDoesNotAffectTheNext(t *testing.T) {
 	requests := slices.Concat(encodeRequest(typeOpendir, 0, "/"), encodeRequest(typeClose, 1, "\x00\x00\x00\x00"))
 	for length := range len(requests) + 1 {
 		ctx, endCommand := context.WithCancel(t.Context())
-		channel, err := f.newPool(f.proxy.GetOptions()).borrowChannel(ctx, key, func() {})
+		channel, err := f.newPool(f.proxy.GetOptions()).borrowChannel(ctx, key, func(transport.Signal) {})
 		MustSucceed(t, err)
 		_, err = channel.Write(requests[:length])
 		MustSucceed(t, err)
@@ -119,10 +119,10 @@ func TestCommandLogsInItselfIfTheAgentIsUnusable(t *testing.T) {
 	}{
 		"no reply":           {},
 		"refusal":            {closesAfter: true},
-		"another version":    {reply: "\x02"},
-		"exit after a reply": {reply: "\x01\x00\x00", closesAfter: true},
-		"oversized frame":    {reply: "\x01\xff\xff\xff\xff"},
-		"malformed features": {reply: "\x01\x00\x00\x00\x01{"},
+		"another version":    {reply: "\x03"},
+		"exit after a reply": {reply: "\x02\x00\x00", closesAfter: true},
+		"oversized frame":    {reply: "\x02\xff\xff\xff\xff"},
+		"malformed features": {reply: "\x02\x00\x00\x00\x01{"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -4,23 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/crypto/ssh"
 
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-// limits are the durations that govern connections. Tests shorten them.
+// limits govern connections. Tests lower them.
 type limits struct {
+	// keptCount connections to each server stay open in the agent: one for pushes, and a standby that replaces it.
+	keptCount int
 	// checkInterval is how often the others are checked.
 	checkInterval time.Duration
 	// keepaliveInterval is the time without a response after which one is requested. It is below the
 	// timeouts of NAT routers.
 	keepaliveInterval time.Duration
-	// stallTimeout is the wait for a response after which other connections to the server are suspect.
-	stallTimeout time.Duration
+	// loginStallTimeout is the time without a response after which an unfinished login is not leased.
+	loginStallTimeout time.Duration
 	// drainTimeout is how long an idle connection may wait for a reply and still be reused.
 	drainTimeout time.Duration
 	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
@@ -39,9 +38,10 @@ type limits struct {
 
 func getDefaultLimits() limits {
 	return limits{
+		keptCount:         2,
 		checkInterval:     time.Second,
 		keepaliveInterval: 20 * time.Second,
-		stallTimeout:      500 * time.Millisecond,
+		loginStallTimeout: time.Second,
 		drainTimeout:      4 * time.Second,
 		requestTimeout:    5 * time.Minute,
 		idleTimeout:       5 * time.Minute,
@@ -57,9 +57,8 @@ func getElapsedTime(start time.Time) time.Duration {
 	return max(time.Since(start), time.Since(start.Round(0)))
 }
 
-// enforceLimits sends keepalives on client, and closes c once it exceeds a limit.
-func (c *connection) enforceLimits(client ssh.Conn) {
-	var isKeepalivePending atomic.Bool
+// enforceLimits sends keepalives, and closes c once it exceeds a limit.
+func (c *connection) enforceLimits() {
 	for reliable.Sleep(c.lifetime, c.pool.limits.checkInterval) == nil {
 		c.pool.mutex.Lock()
 		if err := c.checkLimits(); err != nil {
@@ -67,11 +66,8 @@ func (c *connection) enforceLimits(client ssh.Conn) {
 		}
 		isKeepaliveDue := getElapsedTime(c.lastReceipt) >= c.pool.limits.keepaliveInterval
 		c.pool.mutex.Unlock()
-		if isKeepaliveDue && isKeepalivePending.CompareAndSwap(false, true) {
-			go func() {
-				_, _, _ = client.SendRequest("keepalive@openssh.com", true, nil) // Any reply is a receipt.
-				isKeepalivePending.Store(false)
-			}()
+		if isKeepaliveDue {
+			c.client.SendKeepalive()
 		}
 	}
 }
@@ -99,13 +95,11 @@ func (c *connection) checkLimits() error {
 	return nil
 }
 
-// isKept reports whether c is the newest idle foreground connection to a server of the agent. The caller
-// holds Pool.mutex.
+// isKept reports whether c is among the newest keptCount idle foreground connections to a server of the agent.
+// The caller holds Pool.mutex.
 func (c *connection) isKept() bool {
-	for _, other := range slices.Backward(c.pool.connections) {
-		if other.key.Target == c.key.Target && other.key.Class == Foreground && other.lease == nil && other.isReady() {
-			return other == c && c.pool.keptTargets[c.key.Target]
-		}
-	}
-	return false
+	idle := slices.DeleteFunc(slices.Clone(c.pool.connections), func(other *connection) bool {
+		return other.key.Target != c.key.Target || other.key.Class != Foreground || other.lease != nil || !other.isReady()
+	})
+	return c.pool.keptTargets[c.key.Target] && slices.Contains(idle[max(len(idle)-c.pool.limits.keptCount, 0):], c)
 }

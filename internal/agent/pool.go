@@ -8,7 +8,7 @@ package agent
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport/httpfile"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
+	"github.com/cuvela/bkv/internal/transport/tcp"
 )
 
 // Class partitions the connections, so that bulk work never occupies one that a push would have used.
@@ -51,13 +52,17 @@ type Pool struct {
 	cancel   context.CancelCauseFunc
 	// httpCache is not lent: an HTTP connection costs no login.
 	httpCache httpfile.Cache
+	// lookUpHost is tcp.LookUpHost, except in tests.
+	lookUpHost func(ctx context.Context, host string) ([]net.IPAddr, error)
 
 	mutex       sync.Mutex
 	connections []*connection // oldest first
 	// released is closed and replaced whenever a connection may have become available.
 	released chan struct{}
-	// keptTargets are the servers whose newest foreground connection has no idle timeout.
+	// keptTargets are the servers whose newest keptCount foreground connections have no idle timeout.
 	keptTargets map[sshconn.Target]bool
+	// lostCounts are the numbers of connections that each server has left unacknowledged since its last response.
+	lostCounts map[sshconn.Target]int
 	// The pool does not borrow while it is the agent, or before nextBorrowTime.
 	isLending      bool
 	nextBorrowTime time.Time
@@ -67,7 +72,7 @@ type Pool struct {
 func NewPool(storeDirectory string, options transport.Options) *Pool {
 	p := &Pool{
 		socket: getSocketPath(storeDirectory), options: options, limits: getDefaultLimits(),
-		released: make(chan struct{}),
+		released: make(chan struct{}), lookUpHost: tcp.LookUpHost, lostCounts: map[sshconn.Target]int{},
 	}
 	p.lifetime, p.cancel = context.WithCancelCause(context.Background())
 	return p
@@ -82,8 +87,8 @@ func (p *Pool) Close() {
 // NewOpener returns an Opener whose transports use the connections of class. Its options must have the
 // credentials that NewPool was given.
 func (p *Pool) NewOpener(class Class) dial.Opener {
-	connect := func(ctx context.Context, target sshconn.Target, onReceive func()) (sftpfile.Channel, error) {
-		return p.connect(ctx, target, class, onReceive)
+	connect := func(ctx context.Context, target sshconn.Target, onSignal func(transport.Signal)) (sftpfile.Channel, error) {
+		return p.connect(ctx, target, class, onSignal)
 	}
 	return func(location string, options transport.Options) (transport.Transport, error) {
 		opened, err := dial.Open(location, options)
@@ -99,19 +104,22 @@ func (p *Pool) NewOpener(class Class) dial.Opener {
 
 // connect returns a channel of this pool or of the agent, or else logs in.
 func (p *Pool) connect(
-	ctx context.Context, target sshconn.Target, class Class, onReceive func(),
+	ctx context.Context, target sshconn.Target, class Class, onSignal func(transport.Signal),
 ) (sftpfile.Channel, error) {
 	route, err := sshconn.ResolveRoute(ctx, target, p.options)
 	if err != nil {
 		return sftpfile.Channel{}, err
 	}
 	key := poolKey{Target: target, Identity: route.GetIdentity(), Class: class}
-	l := newLease(ctx, onReceive)
-	if p.leaseExisting(key, l) {
+	l := newLease(ctx, onSignal)
+	if isLeased, err := p.leaseExisting(key, l); err != nil {
+		route.Close()
+		return sftpfile.Channel{}, err
+	} else if isLeased {
 		route.Close()
 		return l.waitForChannel()
 	}
-	if channel, err := p.borrowChannel(ctx, key, onReceive); err == nil || ctx.Err() != nil {
+	if channel, err := p.borrowChannel(ctx, key, onSignal); err == nil || ctx.Err() != nil {
 		route.Close()
 		return channel, err
 	}
@@ -120,17 +128,20 @@ func (p *Pool) connect(
 }
 
 // leaseExisting attaches l to an available connection, and reports whether there was one.
-func (p *Pool) leaseExisting(key poolKey, l *lease) bool {
+func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
+	if err := p.closeMovedConnections(l.lifetime, key); err != nil {
+		return false, err
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timeout := time.After(releaseTimeout)
 	for hasTimedOut := false; ; {
 		if available := p.findAvailable(key); available != nil {
 			available.attachLease(l)
-			return true
+			return true, nil
 		}
 		if hasTimedOut || len(p.listConnections(key)) == 0 {
-			return false
+			return false, nil
 		}
 		released := p.released
 		p.mutex.Unlock()
@@ -143,6 +154,27 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) bool {
 	}
 }
 
+// closeMovedConnections closes the connections of key to an address that their host name no longer has.
+// The sessions of a server that has moved can outlive its listener, and would save to the abandoned copy.
+func (p *Pool) closeMovedConnections(ctx context.Context, key poolKey) error {
+	p.mutex.Lock()
+	connections := slices.DeleteFunc(p.listConnections(key), func(c *connection) bool { return !c.isReady() })
+	p.mutex.Unlock()
+	if len(connections) == 0 {
+		return nil
+	}
+	addresses, err := p.lookUpHost(ctx, connections[0].client.HostName)
+	if err != nil {
+		return err
+	}
+	for _, c := range connections {
+		if !slices.ContainsFunc(addresses, func(address net.IPAddr) bool { return address.IP.Equal(c.client.HostAddress) }) {
+			c.closeWithError(fmt.Errorf("%s no longer has the address %s", c.client.HostName, c.client.HostAddress))
+		}
+	}
+	return nil
+}
+
 // listConnections returns the open connections of key, newest first. The caller holds p.mutex.
 func (p *Pool) listConnections(key poolKey) (matches []*connection) {
 	for _, c := range slices.Backward(p.connections) {
@@ -153,24 +185,15 @@ func (p *Pool) listConnections(key poolKey) (matches []*connection) {
 	return matches
 }
 
-// findAvailable returns the newest connection that can be leased, or nil. The caller holds p.mutex.
-//
-// Connections to one server usually die together, as when a router restarts. So if one has stalled, the
-// others that have not responded since are closed, and its replacement is a new login.
-func (p *Pool) findAvailable(key poolKey) *connection {
-	candidates := p.listConnections(key)
-	for _, c := range candidates {
-		if !c.isAvailable() {
-			continue
-		}
-		if !slices.ContainsFunc(candidates, func(other *connection) bool { return other.hasStalledAfter(c.lastReceipt) }) {
-			return c
-		}
-		if c.isReady() { // sshd penalizes an abandoned login.
-			c.closeWithError(errors.New("another connection to the server has stalled"))
+// findAvailable returns a connection that can be leased, or nil. It prefers one that has logged in, and then the
+// last one used, whose congestion window has grown. The caller holds p.mutex.
+func (p *Pool) findAvailable(key poolKey) (best *connection) {
+	for _, c := range p.listConnections(key) {
+		if c.isAvailable() && (best == nil || c.isReady() && (!best.isReady() || c.lastRelease.After(best.lastRelease))) {
+			best = c
 		}
 	}
-	return nil
+	return best
 }
 
 // notifyRelease wakes the callers of leaseExisting. The caller holds p.mutex.

@@ -3,9 +3,7 @@
 package agent
 
 import (
-	"context"
 	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -53,21 +51,6 @@ func TestIdleConnectionsAreBounded(t *testing.T) {
 	f.waitUntilIdle(pool, maxIdleCount)
 }
 
-func TestStalledConnectionIsReplacedByANewLogin(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	pool := f.newPool(f.proxy.GetOptions())
-	stalled := f.openTransport(pool, Foreground)
-	MustSucceed(t, stalled.Mkdir(t.Context(), "directory"))
-	MustSucceed(t, f.runOperation(pool, Foreground)) // This leaves a second connection idle.
-	f.proxy.DropTraffic()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*f.limits.stallTimeout)
-	defer cancel()
-	ExpectError(t, stalled.Mkdir(ctx, "other"), context.DeadlineExceeded)
-	MustSucceed(t, f.runOperation(pool, Foreground))
-	f.expectLoginCount(3)
-}
-
 func TestKeepalivesPreserveALiveConnectionAndDetectADeadOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -105,7 +88,7 @@ func TestWithdrawnKeyStopsWorkingAtTheMaximumAge(t *testing.T) {
 	f.limits.maxAge, f.limits.renewalMargin = 5*time.Second, 100*time.Millisecond
 	_, connectionErrors := f.startAgent()
 	borrower := f.openTransport(f.newPool(f.proxy.GetOptions()), Foreground)
-	MustSucceed(t, os.Truncate(f.server.GetAuthorizedKeysPath(), 0))
+	f.withdrawKey()
 	deadline := time.Now().Add(f.limits.maxAge)
 	MustSucceed(t, borrower.Mkdir(t.Context(), "directory"))
 	f.waitUntil("the key is rejected", func() bool {

@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // One connection to the socket is one lease:
@@ -16,11 +19,12 @@ import (
 //  3. The agent sends sftpfile.Features as a message, once it has a connection.
 //  4. The command sends SFTP requests as they are, and the agent sends the replies in frames.
 //
-// From step 3 on, an empty frame means that the server has shown that it is running.
+// From step 3 on, signalFlag plus a transport.Signal can take the place of a frame.
 //
 // Any change to this, to sftpfile.Features or to the meaning of an identity needs a new protocolVersion.
 const (
-	protocolVersion = 1
+	protocolVersion = 2
+	signalFlag      = 1 << 31
 	maxMessageSize  = 1 << 20
 )
 
@@ -56,14 +60,14 @@ func writeMessage(socket net.Conn, message any) error {
 	return writeFrame(socket, encoded)
 }
 
-// frameReader reads frames, and calls onReceive for each that is not a message.
+// frameReader reads frames, and calls onSignal for the signals between them.
 type frameReader struct {
 	source         *bufio.Reader
-	onReceive      func()
+	onSignal       func(transport.Signal)
 	remainingBytes int // of the current frame
 }
 
-// readLength skips empty frames, and returns the length of the next one.
+// readLength returns the length of the next frame that is not empty.
 func (r *frameReader) readLength() (int, error) {
 	for {
 		var header [4]byte
@@ -71,12 +75,13 @@ func (r *frameReader) readLength() (int, error) {
 			return 0, err
 		}
 		switch length := binary.BigEndian.Uint32(header[:]); {
+		case length&^math.MaxUint8 == signalFlag:
+			r.onSignal(transport.Signal(length))
 		case length > maxMessageSize:
 			return 0, fmt.Errorf("a frame on the agent's socket has %d bytes; the limit is %d", length, maxMessageSize)
 		case length > 0:
 			return int(length), nil
 		}
-		r.onReceive()
 	}
 }
 
@@ -98,7 +103,6 @@ func (r *frameReader) Read(buffer []byte) (byteCount int, err error) {
 		if r.remainingBytes, err = r.readLength(); err != nil {
 			return 0, err
 		}
-		r.onReceive()
 	}
 	byteCount, err = r.source.Read(buffer[:min(len(buffer), r.remainingBytes)])
 	r.remainingBytes -= byteCount

@@ -81,3 +81,15 @@ func HasNonce(frame []byte, nonce ID) bool {
 	payload, _, valid := decodeFrame(frame, nil)
 	return valid && len(payload) > 0 && bytes.HasPrefix(payload[1:], nonce[:])
 }
+
+// DecodeEntries returns the entry of each valid frame in any range of a record. They may be duplicates, or void.
+func DecodeEntries(data []byte) (entries []*Entry) {
+	for piece := range bytes.SplitAfterSeq(data, []byte{frameEnd}) {
+		if payload, _, valid := decodeFrame(piece[max(bytes.LastIndexByte(piece, frameStart), 0):], nil); valid {
+			if entry, err := decodeEntry(payload); err == nil {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,9 +18,6 @@ import (
 
 // minSplitCount is the number of objects from which a download uses both servers.
 const minSplitCount = 256
-
-// minRefusalCount is the number of refused connections after which a download does not try a server again.
-const minRefusalCount = 3
 
 // Cache holds downloaded objects.
 type Cache interface {
@@ -147,11 +145,10 @@ func (d *Downloader) downloadHeads(ctx context.Context, m *member, refs []length
 // download asks each source in turn for what is still missing. hints are slices on the first.
 func (d *Downloader) download(ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice) error {
 	var requestErr, damage error
-	earlierRefusalCount := order[len(order)-1].Client.GetTiming().RefusalCount
+	startTime := time.Now()
 	for _, next := range order {
 		// While the first server was silent, this one was tried too. Refusals of an earlier outage prove nothing.
-		refusalCount := next.Client.GetTiming().RefusalCount - earlierRefusalCount
-		if errors.Is(requestErr, failure.ErrUnreachable) && refusalCount >= minRefusalCount {
+		if errors.Is(requestErr, failure.ErrUnreachable) && next.Client.HasRefusedSince(startTime) {
 			break
 		}
 		var serverDamage error

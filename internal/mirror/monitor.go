@@ -23,11 +23,12 @@ func (s *Session) runMonitored(ctx context.Context, m *member, step func(context
 		return step(ctx, m)
 	}
 	monitor := reliable.Monitor{
-		Server:        m.Client,
-		Peer:          peer.Client,
-		PingPath:      pingPath,
-		IsExtended:    ctx.Value(extendedSilenceKey{}) != nil,
-		HasPeerFailed: func() bool { return peer.getError() != nil },
+		Server:         m.Client,
+		Peer:           peer.Client,
+		PingPath:       pingPath,
+		IsExtended:     ctx.Value(extendedSilenceKey{}) != nil,
+		HasPeerFailed:  func() bool { return peer.getError() != nil },
+		IsUsedByOthers: peer.NewPairActivityCheck(),
 	}
 	return monitor.Run(ctx, func(ctx context.Context) error { return step(ctx, m) })
 }

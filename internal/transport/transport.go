@@ -88,8 +88,8 @@ type Options struct {
 	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
 	SSHKeyPath     string
 	KnownHostsPath string
-	// OnReceive, if not nil, is called whenever the server shows that it is running. byteCount is
-	// the number of file or listing bytes received since the last call, and 0 for any other sign:
-	// a status reply, a handshake step, or the reset of an established connection.
+	// OnReceive, if not nil, is called for each reply, and for each part of a long one. byteCount is the
+	// number of file or listing bytes since the last call. A Transport that is not Observable also reports
+	// its first connection, handshakes and resets, with 0.
 	OnReceive func(byteCount int)
 }

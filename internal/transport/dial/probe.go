@@ -34,7 +34,7 @@ func Probe(ctx context.Context, client *reliable.Client) error {
 	var mutex sync.Mutex
 	var remainingNames []string
 	_, err := reliable.Run(ctx, client, reliable.Request{IsWrite: true}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, client.UseTransport(ctx, func(server transport.Transport) error {
+		return struct{}{}, client.UseTransport(ctx, func(ctx context.Context, server transport.Transport) error {
 			names, err := probeOnce(ctx, server)
 			mutex.Lock()
 			defer mutex.Unlock()

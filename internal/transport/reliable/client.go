@@ -56,15 +56,15 @@ type Client struct {
 	timing               Timing
 	lastHedge            time.Time
 	unansweredHedgeCount int
-	// lastError is the latest transient error since the server's last response, or nil.
-	lastError error
-	// connections are the open ones, oldest first. Only the last takes new requests.
-	connections []*connection
-	// replacementCount is the number of connections replaced since a current one answered a request.
-	replacementCount int
-	// longestWait is the longest time that a connection with a request has taken to respond.
-	longestWait time.Duration
-	isClosed    bool
+	// lastTransfer is when the server last sent bulk data.
+	lastTransfer time.Time
+	health       health
+	// current takes all requests. candidate is nil unless current is suspect, as it has been since raceStart.
+	current, candidate *connection
+	raceStart          time.Time
+	// checkTimer calls checkConnections, which last ran at lastCheck.
+	checkTimer *time.Timer
+	lastCheck  time.Time
 }
 
 var _ transport.Transport = (*Client)(nil)
@@ -75,14 +75,10 @@ type Timing struct {
 	ExpectedLatency time.Duration
 	// FirstLatency is the time of the first small request that was answered, and 0 before that.
 	FirstLatency time.Duration
-	// MinLatency and MaxLatency are the shortest and longest times that a small read has taken.
-	MinLatency, MaxLatency time.Duration
+	// MinLatency is the shortest time that a small read has taken.
+	MinLatency time.Duration
 	// ReadLatency and WriteLatency are smoothed times of small requests.
 	ReadLatency, WriteLatency time.Duration
-	// LastSign is when the server last showed that it runs, and LastTransfer when it last sent bulk data.
-	LastSign, LastTransfer time.Time
-	// RefusalCount is the number of connections refused since LastSign.
-	RefusalCount int
 }
 
 // HasReplied reports whether the server has answered a small request.
@@ -103,7 +99,7 @@ const (
 )
 
 // New returns a Client. It performs no I/O.
-func New(config Config) (*Client, error) {
+func New(config Config) (_ *Client, err error) {
 	c := &Client{config: config, timing: Timing{ExpectedLatency: config.Latency}}
 	if c.timing.ReadLatency = config.Latency; config.Latency == 0 {
 		c.timing.ReadLatency = defaultLatency
@@ -111,7 +107,14 @@ func New(config Config) (*Client, error) {
 	if !config.IsSerial {
 		c.readSlots = make(chan struct{}, max(1, vfs.GetDescriptorLimit()/descriptorsPerRead))
 	}
-	return c, c.openConnection()
+	c.checkTimer = time.AfterFunc(maxIdleStep, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.checkConnections()
+	})
+	c.checkTimer.Stop()
+	c.current, err = c.openConnection()
+	return c, err
 }
 
 // noteResult records one request that began at start and moved size bytes.
@@ -121,14 +124,14 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 	defer c.mutex.Unlock()
 	if err != nil && !IsDefinite(err) {
 		if errors.Is(err, transport.ErrNoConnection) {
-			c.timing.RefusalCount++
+			c.health.state, c.health.lastRefusal = stateRefusing, time.Now()
 		}
 		if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
-			c.lastError = err
+			c.health.lastError = err
 		}
 		return
 	}
-	c.timing.LastSign = time.Now() // Not every transport calls onReceive.
+	c.health.recordProgress() // Not every transport calls onReceive.
 	if size > smallSize {
 		return
 	}
@@ -140,7 +143,10 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 		c.timing.FirstLatency, *estimate = elapsed, elapsed
 	}
 	if !isWrite {
-		c.timing.MinLatency, c.timing.MaxLatency = min(cmp.Or(c.timing.MinLatency, elapsed), elapsed), max(c.timing.MaxLatency, elapsed)
+		c.timing.MinLatency = min(cmp.Or(c.timing.MinLatency, elapsed), elapsed)
+	}
+	if !isWrite && !c.config.IsSerial { // On a serial connection, elapsed includes the time behind other requests.
+		c.health.replyWait.addSample(elapsed)
 	}
 	if *estimate == 0 {
 		*estimate = elapsed
@@ -175,7 +181,7 @@ func IsInterruption(err error) bool {
 
 func (c *Client) statOnce(ctx context.Context, path string) (info transport.FileInfo, err error) {
 	start := time.Now()
-	err = c.UseTransport(ctx, func(server transport.Transport) error {
+	err = c.UseTransport(ctx, func(ctx context.Context, server transport.Transport) error {
 		info, err = server.Stat(ctx, path)
 		return err
 	})
@@ -185,7 +191,7 @@ func (c *Client) statOnce(ctx context.Context, path string) (info transport.File
 
 func (c *Client) listOnce(ctx context.Context, path string) (entries []transport.FileInfo, err error) {
 	start := time.Now()
-	err = c.UseTransport(ctx, func(server transport.Transport) error {
+	err = c.UseTransport(ctx, func(ctx context.Context, server transport.Transport) error {
 		entries, err = server.List(ctx, path)
 		return err
 	})
@@ -195,7 +201,7 @@ func (c *Client) listOnce(ctx context.Context, path string) (entries []transport
 
 func (c *Client) readOnce(ctx context.Context, path string, offset, length int64) (data []byte, err error) {
 	start := time.Now()
-	err = c.UseTransport(ctx, func(server transport.Transport) error {
+	err = c.UseTransport(ctx, func(ctx context.Context, server transport.Transport) error {
 		data, err = server.Read(ctx, path, offset, length)
 		return err
 	})
@@ -203,7 +209,7 @@ func (c *Client) readOnce(ctx context.Context, path string, offset, length int64
 	return data, err
 }
 
-func (c *Client) writeOnce(ctx context.Context, size int, send func(transport.Transport) error) error {
+func (c *Client) writeOnce(ctx context.Context, size int, send func(context.Context, transport.Transport) error) error {
 	start := time.Now()
 	err := c.UseTransport(ctx, send)
 	c.noteResult(start, true, size, err)
@@ -212,7 +218,7 @@ func (c *Client) writeOnce(ctx context.Context, size int, send func(transport.Tr
 
 func (c *Client) runWrite(ctx context.Context, size int, send func(context.Context, transport.Transport) error) error {
 	_, err := Run(ctx, c, Request{IsWrite: true, Size: size}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, c.writeOnce(ctx, size, func(server transport.Transport) error { return send(ctx, server) })
+		return struct{}{}, c.writeOnce(ctx, size, send)
 	})
 	return err
 }
@@ -293,7 +299,7 @@ func (c *Client) ReadUntilBadSector(ctx context.Context, path string, offset, le
 
 // Append implements transport.Transport. It sends the request once.
 func (c *Client) Append(ctx context.Context, path string, data []byte) error {
-	return c.writeOnce(ctx, len(data), func(server transport.Transport) error {
+	return c.writeOnce(ctx, len(data), func(ctx context.Context, server transport.Transport) error {
 		return server.Append(ctx, path, data)
 	})
 }

@@ -3,174 +3,314 @@ package reliable
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
-	"slices"
+	"net"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// minResponseTimeout is the shortest time without a response after which a serial connection is replaced.
-const minResponseTimeout = 2 * time.Second
+// A serial connection that is overdue becomes suspect, and races a candidate: the agent's standby, or a new
+// login. It is closed only if the candidate answers its pings first, and its requests then fail as after a reset.
+// So a wrong suspicion costs at most a login and the pings. journal/failure-detection.md has the measurements.
+const (
+	// signalTimeout applies to any response of a connection that sends keepalives.
+	signalTimeout = 500 * time.Millisecond
+	// loginStepTimeout applies between two steps of a login.
+	loginStepTimeout = time.Second
+	// replyTimeout applies to the start of a login, and to the reply to a request other than an fsync.
+	replyTimeout = 2 * time.Second
+
+	// A proxy on a slow link may acknowledge a whole SSH packet of maxPingSize bytes long before the server can
+	// answer it. So without evidence from TCP, the candidate must move twice that, in pings that double in size.
+	minPingSize = 2 << 10
+	maxPingSize = 32 << 10
+)
+
+var errReplaced = errors.New("the connection was replaced")
 
 // connection is one result of Config.Dial.
-//
-// A serial connection that stops responding may be dead, or may be busy with a slow fsync or a slow link.
-// So it is replaced without being closed: new requests use a new connection, and the old one stays open
-// until its own requests have ended.
 type connection struct {
 	transport transport.Transport
+	// lifetime ends with the connection, and its cause is the error of the requests in progress.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
 
 	// The other fields are guarded by Client.mutex.
 	requestCount int // requests in progress
-	lastResponse time.Time
-	// waitStart is when the wait for the next response began, and zero if no response is expected.
-	waitStart time.Time
+	// loginStage is the last signal up to transport.SignalReady, and lastSignal the last one since a reply.
+	loginStage, lastSignal transport.Signal
+	// waitStart is when the wait for progress began, and silenceStart the wait for any response.
+	waitStart, silenceStart time.Time
+	// lostWait is that of the connections before this one. If they were only slow, it is as slow, and needs more time.
+	lostWait decayingPeak
 }
 
-// openConnection adds a connection, which becomes the current one. It performs no I/O.
-func (c *Client) openConnection() (err error) {
-	opened := &connection{}
-	opened.transport, err = c.config.Dial(func(byteCount int) { c.recordResponse(opened, byteCount) })
-	if err == nil {
-		c.connections = append(c.connections, opened)
+func (n *connection) restartWait() {
+	n.waitStart = time.Now()
+	n.silenceStart = n.waitStart
+}
+
+func (n *connection) closeWithError(cause error) error {
+	n.cancel(cause)
+	return n.transport.Close()
+}
+
+// openConnection performs no I/O.
+func (c *Client) openConnection() (_ *connection, err error) {
+	opened := &connection{lostWait: c.health.lostWait}
+	if opened.transport, err = c.config.Dial(func(byteCount int) { c.recordReply(opened, byteCount) }); err != nil {
+		return nil, err
 	}
-	return err
-}
-
-// getCurrentConnection returns the connection for new requests. The caller holds c.mutex.
-func (c *Client) getCurrentConnection() *connection { return c.connections[len(c.connections)-1] }
-
-// getResponseTimeout returns how long a working serial connection may take to respond. The caller holds
-// c.mutex.
-func (c *Client) getResponseTimeout() time.Duration {
-	// The smoothed latencies are not used, as they include the time spent behind other requests.
-	latency := c.timing.GetRoundTripTime()
-	return min(max(minResponseTimeout+2*latency, 2*c.longestWait), c.config.RetryTimeout/2)
-}
-
-// getReplacementDelay returns the time without a response after which the current connection is
-// replaced. It doubles while replacements do not help, so as to spare an overloaded server. The caller
-// holds c.mutex.
-func (c *Client) getReplacementDelay() time.Duration {
-	return min(c.getResponseTimeout()<<min(c.replacementCount, 10), c.config.RetryTimeout/2)
-}
-
-// acquireConnection returns the connection for a new request, after replacing an unresponsive one.
-func (c *Client) acquireConnection() *connection {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	current := c.getCurrentConnection()
-	isUnresponsive := !current.waitStart.IsZero() && time.Since(current.waitStart) >= c.getReplacementDelay()
-	if c.config.IsSerial && isUnresponsive && !c.isClosed && c.openConnection() == nil {
-		c.replacementCount++
-		c.closeIfUnused(current)
-		current = c.getCurrentConnection()
+	if observable, isObservable := opened.transport.(transport.Observable); isObservable {
+		observable.SetObserver(func(signal transport.Signal) { c.recordSignal(opened, signal) })
 	}
-	current.requestCount++
-	if current.waitStart.IsZero() {
-		current.waitStart = time.Now()
-	}
-	return current
+	opened.lifetime, opened.cancel = context.WithCancelCause(context.Background())
+	opened.restartWait()
+	return opened, nil
 }
 
-// DiscardReplies replaces a serial connection, so that new requests do not wait for the replies to
-// cancelled ones.
-func (c *Client) DiscardReplies() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	current := c.getCurrentConnection()
-	if c.config.IsSerial && !c.isClosed && c.openConnection() == nil {
-		c.closeIfUnused(current)
-	}
-}
-
-// releaseConnection ends a request from acquireConnection, which ran under ctx and returned err.
-func (c *Client) releaseConnection(ctx context.Context, used *connection, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	used.requestCount--
-	isAnswered := err == nil || IsDefinite(err)
-	if isAnswered && used == c.getCurrentConnection() {
-		c.replacementCount = 0
-	}
-	// The response to a cancelled request is still expected.
-	if used.requestCount == 0 && (isAnswered || ctx.Err() == nil) {
-		used.waitStart = time.Time{}
-	}
-	c.closeIfUnused(used)
-}
-
-// closeIfUnused closes candidate if it has been replaced and has no request. The caller holds c.mutex.
-func (c *Client) closeIfUnused(candidate *connection) {
-	if candidate.requestCount == 0 && candidate != c.getCurrentConnection() && !c.isClosed {
-		c.connections = slices.DeleteFunc(c.connections, func(other *connection) bool { return other == candidate })
-		_ = candidate.transport.Close() // No request depends on the result.
-	}
-}
-
-func (c *Client) recordResponse(source *connection, byteCount int) {
+func (c *Client) recordReply(source *connection, byteCount int) {
 	c.receivedBytes.Add(int64(byteCount))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	c.timing.LastSign, c.timing.RefusalCount, c.lastError = now, 0, nil
 	if byteCount >= minTransferSize {
-		c.timing.LastTransfer = now
+		c.lastTransfer = time.Now()
 	}
-	source.lastResponse = now
-	if source.requestCount == 0 {
-		source.waitStart = time.Time{}
+	source.lastSignal = 0
+	c.health.recordProgress()
+	c.recordProgress(source)
+	if c.candidate != nil {
+		c.checkConnections()
+	}
+}
+
+// recordProgress ends the wait of source. The caller holds c.mutex.
+func (c *Client) recordProgress(source *connection) {
+	if c.config.IsSerial && (source.requestCount > 0 || source == c.candidate) && !c.wasPaused() {
+		c.health.replyWait.addSample(time.Since(source.waitStart))
+	}
+	source.restartWait()
+}
+
+func (c *Client) recordSignal(source *connection, signal transport.Signal) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch signal {
+	case transport.SignalUnacknowledged:
+		if source.loginStage < transport.SignalLoginStep {
+			return // A full accept queue drops the first segments of a connection.
+		}
+	case transport.SignalLoginStep, transport.SignalReady, transport.SignalTransfer:
+		c.recordProgress(source)
+	default:
+		source.silenceStart = time.Now()
+	}
+	if source.lastSignal = signal; signal <= transport.SignalReady {
+		source.loginStage = signal
+	}
+	c.health.recordSignal(signal)
+	c.checkConnections()
+}
+
+// getTimeUntilSuspect returns how much longer waiting may stay as it is. The caller holds c.mutex.
+func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
+	maxTimeout, minTimeout := c.config.RetryTimeout/2, 4*waiting.lostWait.getValue()
+	getRemaining := func(start time.Time, timeout time.Duration) time.Duration {
+		timeout = max(timeout+3*c.timing.GetRoundTripTime(), 2*c.health.replyWait.getValue(), minTimeout)
+		return min(timeout, maxTimeout) - time.Since(start)
+	}
+	remaining := getRemaining(waiting.waitStart, replyTimeout)
+	switch {
+	case waiting.lastSignal == transport.SignalUnacknowledged:
+		return min(minTimeout, maxTimeout) - time.Since(waiting.silenceStart)
+	case waiting.loginStage == transport.SignalLoginStep:
+		return min(remaining, getRemaining(waiting.silenceStart, loginStepTimeout))
+	case waiting.loginStage != transport.SignalReady:
+		return remaining
+	case waiting.lastSignal == transport.SignalSyncing: // Sending the bytes again would only add to the disk's work.
+		remaining = maxTimeout + min(minTimeout, maxTimeout) - time.Since(waiting.waitStart)
+	}
+	return min(remaining, getRemaining(waiting.silenceStart, signalTimeout))
+}
+
+// wasPaused reports whether the periodic check is so late that this process cannot have been running. The caller
+// holds c.mutex.
+func (c *Client) wasPaused() bool { return time.Since(c.lastCheck) > 3*maxIdleStep }
+
+// checkConnections starts or ends a race, applies the retry timeout, and schedules its own next call. The caller
+// holds c.mutex.
+func (c *Client) checkConnections() {
+	if !c.config.IsSerial || c.current.lifetime.Err() != nil {
 		return
 	}
-	c.longestWait = max(c.longestWait, now.Sub(source.waitStart))
-	source.waitStart = now
+	if c.wasPaused() {
+		c.current.restartWait()
+	}
+	c.lastCheck = time.Now()
+	remaining := c.getTimeUntilSuspect(c.current)
+	switch {
+	case c.current.requestCount == 0:
+		c.closeCandidate()
+		c.checkTimer.Stop()
+		return
+	case time.Since(c.current.waitStart) >= c.config.RetryTimeout:
+		c.reopenConnection(c.newTimeoutError(errNoReply))
+	case remaining > 0:
+		c.closeCandidate()
+	default:
+		remaining = c.ensureCandidate()
+	}
+	c.checkTimer.Reset(min(max(remaining, time.Millisecond), maxIdleStep))
 }
 
-// getLastProgress returns when the link was last busy with something that a request on one of the used
-// connections waits behind: bulk data or, on a serial connection, its handshake and its other requests.
-func (c *Client) getLastProgress(used ...*connection) (last time.Time) {
+// ensureCandidate starts a candidate unless there is one that is not suspect, and returns the time until it is.
+// The caller holds c.mutex.
+func (c *Client) ensureCandidate() time.Duration {
+	if c.candidate == nil {
+		c.raceStart = time.Now()
+	} else if c.getTimeUntilSuspect(c.candidate) <= 0 {
+		c.recordLoss(c.candidate)
+		c.closeCandidate()
+	}
+	if c.candidate == nil {
+		var err error
+		if c.candidate, err = c.openConnection(); err != nil {
+			return maxIdleStep
+		}
+		go c.runRace(c.candidate)
+	}
+	return c.getTimeUntilSuspect(c.candidate)
+}
+
+// mayHaveDeadConnection reports whether the failure of one connection would explain a silence, because no new one
+// has been tried for minRaceTime.
+func (c *Client) mayHaveDeadConnection(minRaceTime time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.config.IsSerial {
-		return c.timing.LastTransfer
+	switch c.current.lastSignal {
+	case transport.SignalDialing, transport.SignalHostLost, transport.SignalAlive:
+		return false
 	}
-	for _, candidate := range used {
-		if candidate.lastResponse.After(last) {
-			last = candidate.lastResponse
+	isUntried := c.candidate == nil || time.Since(c.raceStart) < minRaceTime
+	return c.config.IsSerial && c.current.requestCount > 0 && c.health.state != stateRefusing && isUntried
+}
+
+// recordLoss notes the wait after which suspect is abandoned. The caller holds c.mutex.
+func (c *Client) recordLoss(suspect *connection) {
+	start := suspect.waitStart
+	if suspect.lastSignal == transport.SignalUnacknowledged {
+		start = suspect.silenceStart
+	}
+	c.health.lostWait.addSample(time.Since(start))
+}
+
+// closeCandidate ends the race, if there is one. The caller holds c.mutex.
+func (c *Client) closeCandidate() {
+	if c.candidate != nil {
+		_ = c.candidate.closeWithError(errReplaced) // No request depends on the result.
+		c.candidate = nil
+	}
+}
+
+// runRace pings candidate until it has replaced the current connection, or is closed.
+func (c *Client) runRace(candidate *connection) {
+	for pingSize, backoff := minPingSize, c.StartBackoff(); ; {
+		var err error
+		observable, isObservable := candidate.transport.(transport.Observable)
+		if isObservable {
+			err = observable.Ping(candidate.lifetime, pingSize)
+		} else {
+			_, err = candidate.transport.Stat(candidate.lifetime, ".")
+		}
+		if err != nil && !IsDefinite(err) {
+			c.noteResult(time.Now(), false, 0, err)
+			if backoff.Wait(candidate.lifetime, err) != nil {
+				return
+			}
+		} else if pingSize *= 2; c.finishRace(candidate, !isObservable || pingSize > maxPingSize) {
+			return
 		}
 	}
-	return last
 }
 
-// isDraining reports whether candidate has been replaced, but has still responded after start.
-func (c *Client) isDraining(candidate *connection, start time.Time) bool {
+// finishRace is called after each answered ping of candidate, and reports whether the race is over.
+func (c *Client) finishRace(candidate *connection, isLastPing bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return candidate != c.getCurrentConnection() && candidate.lastResponse.After(start)
+	if suspect := c.current; c.candidate == candidate && (isLastPing || suspect.lastSignal == transport.SignalUnacknowledged) {
+		c.recordLoss(suspect)
+		c.current, c.candidate, candidate.lostWait = candidate, nil, c.health.lostWait
+		waitTime := time.Since(suspect.waitStart).Round(time.Millisecond)
+		_ = suspect.closeWithError(fmt.Errorf("no reply for %s, so %w", waitTime, errReplaced))
+	}
+	return c.candidate != candidate
 }
 
-// UseTransport calls send once with the underlying transport, for requests under ctx. An attempt of Run
-// can use it for a sequence of requests that must be repeated as a whole.
-func (c *Client) UseTransport(ctx context.Context, send func(transport.Transport) error) error {
+// reopenConnection fails the requests in progress with cause. The caller holds c.mutex.
+func (c *Client) reopenConnection(cause error) {
+	c.closeCandidate()
+	if opened, err := c.openConnection(); err == nil {
+		_ = c.current.closeWithError(cause) // No request depends on the result.
+		c.current = opened
+	}
+}
+
+// DiscardReplies replaces a serial connection, so that new requests do not wait for the replies to
+// cancelled ones. Requests in progress are repeated.
+func (c *Client) DiscardReplies() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.config.IsSerial && c.current.lifetime.Err() == nil {
+		c.reopenConnection(errReplaced)
+	}
+}
+
+// UseTransport calls send once with the underlying transport, and cancels it if a serial connection fails. An
+// attempt of Run can use it for a sequence of requests that must be repeated as a whole.
+func (c *Client) UseTransport(ctx context.Context, send func(context.Context, transport.Transport) error) error {
 	used := c.acquireConnection()
-	err := send(used.transport)
-	c.releaseConnection(ctx, used, err)
-	if errors.Is(err, fs.ErrNotExist) {
+	defer c.releaseConnection(used)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(used.lifetime, cancel)()
+	err := send(ctx, used.transport)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return failure.Errorf(ErrAbsentOnServer, "%w", err)
+	case IsInterruption(err) && used.lifetime.Err() != nil:
+		return context.Cause(used.lifetime)
 	}
 	return err
+}
+
+func (c *Client) acquireConnection() *connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	used := c.current
+	if used.requestCount++; used.requestCount == 1 {
+		used.restartWait()
+		c.checkConnections()
+	}
+	return used
+}
+
+func (c *Client) releaseConnection(used *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if used.requestCount--; used.requestCount == 0 {
+		c.checkConnections()
+	}
 }
 
 // Close implements transport.Transport.
-func (c *Client) Close() (err error) {
+func (c *Client) Close() error {
 	c.mutex.Lock()
-	c.isClosed = true
-	connections := c.connections
+	last := c.current
+	last.cancel(net.ErrClosed)
+	c.closeCandidate()
 	c.mutex.Unlock()
-	for _, open := range connections {
-		err = errors.Join(err, open.transport.Close())
-	}
-	return err
+	return last.transport.Close()
 }

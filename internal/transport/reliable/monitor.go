@@ -1,26 +1,28 @@
 package reliable
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 )
 
-// The time without a response after which a Monitor reports a failure depends on what is known of the server.
+// The time without progress after which a Monitor gives up a server depends on the evidence.
 const (
-	// refusedTimeout applies while it refuses connections.
 	refusedTimeout = 250 * time.Millisecond
-	// unconnectedTimeout applies until it has responded at all, connectedTimeout until it has answered a
-	// request, and establishedTimeout afterwards.
+	lostTimeout    = 600 * time.Millisecond
+	// unansweredTimeout covers six SYNs.
+	unansweredTimeout = 1600 * time.Millisecond
+	// A server that needs no login gets unconnectedTimeout until it has responded at all, connectedTimeout until
+	// it has answered a request, and establishedTimeout afterwards.
 	unconnectedTimeout = 500 * time.Millisecond
 	connectedTimeout   = 800 * time.Millisecond
 	establishedTimeout = 3 * time.Second
-	// extendedTimeout applies if its latency has never been measured, or with Monitor.IsExtended.
-	extendedTimeout = 5 * time.Second
+	// defaultTimeout applies in all other cases.
+	defaultTimeout = 5 * time.Second
 	// latencyFactor raises each of them on a slow link or a busy machine.
 	latencyFactor = 6
 
@@ -38,6 +40,9 @@ type Monitor struct {
 	IsExtended bool
 	// HasPeerFailed reports whether Server is the only one left, and so gets the whole retry timeout.
 	HasPeerFailed func() bool
+	// IsUsedByOthers, if not nil, asks Peer whether other clients have reached Server since the previous call.
+	// That tells a busy sshd, whose accept queue is full, from a dead one.
+	IsUsedByOthers func(context.Context) (bool, error)
 }
 
 // Run calls operation, and cancels it with failure.ErrUnreachable if Server fails.
@@ -62,40 +67,28 @@ func (m Monitor) Run(ctx context.Context, operation func(context.Context) error)
 	return err
 }
 
-// getTimeout returns how long Server may take to respond on a working connection.
+// getTimeout returns how long Server may be without progress while Peer answers.
 func (m Monitor) getTimeout() time.Duration {
-	own, peer := m.Server.GetTiming(), m.Peer.GetTiming()
-	timeout, loadFactor := establishedTimeout, time.Duration(latencyFactor)
-	switch {
-	case own.RefusalCount > 0:
+	timing, own, peer := m.Server.GetTiming(), m.Server.getHealth(), m.Peer.getHealth()
+	timeout, peerWait := defaultTimeout, peer.replyWait.getValue()
+	roundTripTime := cmp.Or(timing.GetRoundTripTime(), defaultLatency)
+	switch isSerial := m.Server.config.IsSerial; {
+	case own.state == stateRefusing:
 		return refusedTimeout
-	case m.Server.config.IsSerial: // With the replacement delay, this is at least extendedTimeout.
-	case m.IsExtended || (!own.HasReplied() && own.ExpectedLatency == 0):
-		timeout = extendedTimeout
-	case own.LastSign.IsZero():
-		timeout, loadFactor = unconnectedTimeout, latencyFactor/2 // A busy host still accepts most connections.
-	case !own.HasReplied():
+	case m.IsExtended || !timing.HasReplied() && timing.ExpectedLatency == 0:
+	case own.state == stateLost: // A kernel acknowledges under any load.
+		return max(lostTimeout, latencyFactor*roundTripTime)
+	case own.state == stateUnanswered:
+		return max(unansweredTimeout, latencyFactor*roundTripTime)
+	case isSerial:
+	case own.state == stateUnknown:
+		timeout, peerWait = unconnectedTimeout, peerWait/2 // A busy host still accepts most connections.
+	case !timing.HasReplied():
 		timeout = connectedTimeout
+	default:
+		timeout = establishedTimeout
 	}
-	return max(timeout, latencyFactor*max(own.ExpectedLatency, own.MinLatency), loadFactor*peer.MaxLatency)
-}
-
-// idlePeriod is a time without a response from Server.
-type idlePeriod struct {
-	start time.Time
-	// replacementDelay is the first part of the period, which one dead serial connection explains.
-	replacementDelay time.Duration
-	peerReplyCount   atomic.Int64
-}
-
-func (c *Client) startIdlePeriod(start time.Time) *idlePeriod {
-	period := &idlePeriod{start: start}
-	if c.config.IsSerial {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		period.replacementDelay = c.getReplacementDelay()
-	}
-	return period
+	return max(timeout, 4*own.replyWait.getValue(), latencyFactor*max(timing.ExpectedLatency, timing.MinLatency, peerWait))
 }
 
 // claimFailure increments Server.failingCount and returns true, unless Peer is being given up. Of two
@@ -111,43 +104,50 @@ func (m Monitor) claimFailure() bool {
 
 // waitForFailure returns the error that describes Server's failure after claimFailure, or nil once ctx is done.
 func (m Monitor) waitForFailure(ctx context.Context, pings *sync.WaitGroup) error {
-	period := m.Server.startIdlePeriod(time.Now())
-	var isPingingPeer atomic.Bool
-	for {
-		if Sleep(ctx, min(m.getTimeout()/8, maxMonitorStep)) != nil {
-			return nil
+	// evidence is the part of the silence during which Peer has answered, as counted until countedUntil.
+	var evidence time.Duration
+	silenceStart := time.Now()
+	countedUntil, lastStep := silenceStart, silenceStart
+	hasProgressed := func() bool {
+		latest := m.Server.getHealth().silenceStart
+		if !latest.After(silenceStart) {
+			return false
 		}
-		timing, timeout := m.Server.GetTiming(), m.getTimeout()
-		if timing.LastSign.After(period.start) {
-			period = m.Server.startIdlePeriod(timing.LastSign)
-		}
-		idleTime := time.Since(period.start)
-		if idleTime < min(timeout/3, establishedTimeout) || m.HasPeerFailed() {
-			continue
-		}
-		if timing.RefusalCount == 0 {
-			timeout += period.replacementDelay
-		}
-		if idleTime >= timeout && period.peerReplyCount.Load() >= minPeerReplyCount && m.claimFailure() {
-			return m.Server.newFailureError(idleTime)
-		}
-		// One ping of Peer at a time, and one of Server for each of its replies: if both are overloaded,
-		// pings must not add to the load.
-		if !isPingingPeer.CompareAndSwap(false, true) {
-			continue
-		}
-		peerReplyCount := &period.peerReplyCount
-		pings.Go(func() {
-			pingContext, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			_, err := m.Peer.statOnce(pingContext, m.PingPath)
-			isPingingPeer.Store(false)
-			if err == nil || IsDefinite(err) {
-				peerReplyCount.Add(1)
-				_, _ = m.Server.statOnce(ctx, m.PingPath) // Any response ends the idle period.
-			}
-		})
+		silenceStart, countedUntil, evidence = latest, latest, 0
+		return true
 	}
+	for Sleep(ctx, min(m.getTimeout()/8, maxMonitorStep)-time.Since(lastStep)) == nil {
+		lastStep = time.Now()
+		if hasProgressed() || time.Since(silenceStart) < m.getTimeout()/minPeerReplyCount || m.HasPeerFailed() {
+			continue
+		}
+		isServerInUse, err := m.pingPeer(ctx)
+		if err != nil && !IsDefinite(err) || hasProgressed() {
+			continue
+		}
+		// A late reply counts only in part, as this machine or its link may have been the cause.
+		timeout := m.getTimeout()
+		evidence += min(time.Since(countedUntil), timeout/(minPeerReplyCount-1)-1)
+		countedUntil = time.Now()
+		if isServerInUse && time.Since(silenceStart) < m.Server.config.RetryTimeout/2 {
+			evidence = 0
+		}
+		if evidence >= timeout && !m.Server.mayHaveDeadConnection(timeout/2) && m.claimFailure() {
+			return m.Server.newFailureError(time.Since(silenceStart))
+		}
+		// One ping of Server for each reply of Peer: if both are overloaded, pings must not add to the load.
+		pings.Go(func() { _, _ = m.Server.statOnce(ctx, m.PingPath) })
+	}
+	return nil
+}
+
+// pingPeer makes one request to Peer.
+func (m Monitor) pingPeer(ctx context.Context) (isServerInUse bool, err error) {
+	if m.Server.config.IsSerial && m.IsUsedByOthers != nil && m.Server.getHealth().state != stateRefusing {
+		return m.IsUsedByOthers(ctx)
+	}
+	_, err = m.Peer.Stat(ctx, m.PingPath)
+	return false, err
 }
 
 // newFailureError describes a server that has not responded for idleTime.
@@ -155,11 +155,11 @@ func (c *Client) newFailureError(idleTime time.Duration) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	message := fmt.Sprintf("no reply for %s, while the other server answers", idleTime.Round(time.Millisecond))
-	if c.timing.RefusalCount > 0 {
+	if c.health.state == stateRefusing {
 		message = "cannot connect"
 	}
-	if c.lastError != nil {
-		message += "; the last error was: " + c.lastError.Error()
+	if c.health.lastError != nil {
+		message += "; the last error was: " + c.health.lastError.Error()
 	}
 	return failure.Errorf(failure.ErrUnreachable, "%s", message)
 }

@@ -32,7 +32,7 @@ func TestMonitorsNeverGiveUpBothServers(t *testing.T) {
 		var clients [2]*Client
 		for index := range clients {
 			clients[index] = newTestClient(t, nil)
-			clients[index].getCurrentConnection().transport = &servers[index]
+			clients[index].current.transport = &servers[index]
 		}
 		var results [2]error
 		var monitors sync.WaitGroup

@@ -17,13 +17,13 @@ const maxParallelRequestCount = 128
 func (c *Client) CanPipeline() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, isPipeliner := c.getCurrentConnection().transport.(transport.Pipeliner)
+	_, isPipeliner := c.current.transport.(transport.Pipeliner)
 	return isPipeliner
 }
 
 // SendPipeline is one call of transport.SendPipeline. The first of requests is a write.
 func (c *Client) SendPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
-	err = c.writeOnce(ctx, len(requests[0].Data), func(server transport.Transport) error {
+	err = c.writeOnce(ctx, len(requests[0].Data), func(ctx context.Context, server transport.Transport) error {
 		replies, err = transport.SendPipeline(ctx, server, requests)
 		return err
 	})

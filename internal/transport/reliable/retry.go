@@ -3,10 +3,11 @@ package reliable
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -15,7 +16,7 @@ import (
 const (
 	// immediateRetryCount is the number of retries without a delay: most failures are single aborts.
 	immediateRetryCount = 3
-	minBackoff          = 20 * time.Millisecond
+	minBackoff          = 40 * time.Millisecond
 	maxBackoff          = 2 * time.Second
 
 	// hedgeMargin is added to twice the latency, for the scheduling delays of busy machines.
@@ -38,6 +39,8 @@ type Backoff struct {
 	lastFailure  time.Time
 	elapsed      time.Duration
 	failureCount int
+	// delays has no jitter of its own, because a simulation must be able to seed it.
+	delays backoff.ExponentialBackOff
 	// writeFailureCount consecutive attempts, since firstWriteFailure, ended with transport.ErrWriteFailed.
 	writeFailureCount int
 	firstWriteFailure time.Time
@@ -47,12 +50,17 @@ type Backoff struct {
 }
 
 // StartBackoff returns a Backoff whose timeout runs from now.
-func (c *Client) StartBackoff() *Backoff { return &Backoff{client: c, lastFailure: time.Now()} }
+func (c *Client) StartBackoff() *Backoff {
+	delays := backoff.ExponentialBackOff{InitialInterval: minBackoff, Multiplier: 2, MaxInterval: maxBackoff}
+	return &Backoff{client: c, lastFailure: time.Now(), delays: delays}
+}
 
 // StartRequestBackoff returns the Backoff of one request. Its timeout starts again whenever another request
 // has moved bulk data, since short-lived connections may serve the requests one after another.
 func (c *Client) StartRequestBackoff() *Backoff {
-	return &Backoff{client: c, lastFailure: time.Now(), isForRequest: true, transferCount: c.transferCount.Load()}
+	b := c.StartBackoff()
+	b.isForRequest, b.transferCount = true, c.transferCount.Load()
+	return b
 }
 
 // Wait records a failure and sleeps until the next attempt is due. It returns an error, which wraps
@@ -76,8 +84,9 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 	if count := b.client.transferCount.Load(); b.isForRequest && count != b.transferCount && IsInterruption(cause) {
 		b.transferCount = count
 		b.elapsed, b.failureCount = 0, 1
+		b.delays.Reset()
 	}
-	if b.elapsed >= timeout && b.failureCount > immediateRetryCount {
+	if b.elapsed >= timeout && (b.failureCount > immediateRetryCount || errors.Is(cause, errReplaced)) {
 		return b.client.newTimeoutError(cause)
 	}
 	b.client.retries.Add(1)
@@ -87,7 +96,7 @@ func (b *Backoff) Wait(ctx context.Context, cause error) error {
 	if b.failureCount <= immediateRetryCount {
 		return nil
 	}
-	limit := min(minBackoff<<min(b.failureCount-immediateRetryCount, 10), maxBackoff, timeout/2)
+	limit := min(b.delays.NextBackOff(), timeout/2)
 	return Sleep(ctx, limit/2+b.client.config.DrawDuration(limit/2+1))
 }
 
@@ -158,7 +167,7 @@ func (c *Client) GetHedgeDelay(isWrite bool) time.Duration {
 	defer c.mutex.Unlock()
 	switch {
 	case c.config.IsSerial:
-		return c.getResponseTimeout()
+		return min(max(replyTimeout, 2*c.health.replyWait.getValue()), c.config.RetryTimeout/2)
 	case isWrite:
 		return 2*max(c.timing.ReadLatency, c.timing.WriteLatency) + hedgeMargin
 	}
@@ -172,7 +181,7 @@ func (c *Client) reserveHedge() time.Duration {
 	delay := c.GetHedgeDelay(false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.timing.LastSign.Before(c.lastHedge) {
+	if !c.health.silenceStart.Before(c.lastHedge) {
 		c.unansweredHedgeCount = 0
 	} else if remaining := delay<<min(c.unansweredHedgeCount-1, 5) - time.Since(c.lastHedge); remaining > 0 {
 		return min(remaining, delay/2)
@@ -181,10 +190,25 @@ func (c *Client) reserveHedge() time.Duration {
 	return 0
 }
 
-// Run returns the first definite result of attempt. It starts another attempt when one fails, and
-// also when those in progress get no reply while the link is idle, so attempts can overlap. All of
-// them have returned when Run does.
-func Run[T any](ctx context.Context, c *Client, request Request, attempt func(context.Context) (T, error)) (T, error) {
+// Run returns the first definite result of attempt, and starts another attempt when one fails. Attempts can
+// overlap, and all of them have returned when Run does.
+func Run[T any](ctx context.Context, c *Client, request Request, attempt func(context.Context) (T, error)) (zero T, _ error) {
+	if !c.config.IsSerial {
+		return runHedged(ctx, c, request, attempt)
+	}
+	for backoff := c.StartRequestBackoff(); ; { // A hedge would only queue behind the first attempt.
+		value, err := attempt(ctx)
+		if err == nil {
+			return value, nil
+		}
+		if err := backoff.Wait(ctx, err); err != nil {
+			return zero, err
+		}
+	}
+}
+
+// runHedged also starts another attempt when those in progress get no reply while the link is idle.
+func runHedged[T any](ctx context.Context, c *Client, request Request, attempt func(context.Context) (T, error)) (T, error) {
 	type result struct {
 		value T
 		err   error
@@ -202,22 +226,20 @@ func Run[T any](ctx context.Context, c *Client, request Request, attempt func(co
 	backoff, idle := c.StartRequestBackoff(), c.StartIdleTimer(transferTime)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	var used []*connection
 	var lastUpload atomic.Pointer[time.Time]
 	lastUpload.Store(&time.Time{})
 	if request.Size > minObservedSize {
 		ctx = transport.WithUploadObserver(ctx, func() { lastUpload.Store(new(time.Now())) })
 	}
 	getIdleTime := func() time.Duration {
-		return min(time.Since(c.getLastProgress(used...)), time.Since(*lastUpload.Load()))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return min(time.Since(c.lastTransfer), time.Since(*lastUpload.Load()))
 	}
 	for hedgeCount := 0; ; {
-		current := c.acquireConnection()
-		used = slices.Compact(append(used, current))
 		lastStart := time.Now()
 		attempts.Go(func() {
 			value, err := attempt(ctx)
-			c.releaseConnection(ctx, current, err)
 			select {
 			case results <- result{value, err}:
 			case <-ctx.Done():

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"github.com/cuvela/bkv/internal/sshtest"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/sshconn"
 	"github.com/cuvela/bkv/internal/transport/transporttest"
 )
@@ -27,9 +28,9 @@ func BenchmarkRoundTrips(b *testing.B) {
 		route, err := sshconn.ResolveRoute(ctx, client.target, client.options)
 		transporttest.MustSucceed(b, err)
 		defer route.Close()
-		connection, err := route.Dial(ctx, func() {})
+		connection, err := route.Dial(ctx, func(transport.Signal) {})
 		transporttest.MustSucceed(b, err)
-		peer, err := sftp.NewClient(connection.(*ssh.Client), sftp.MaxPacketUnchecked(maxPacketDataSize), sftp.UseConcurrentWrites(true))
+		peer, err := sftp.NewClient(connection.Conn.(*ssh.Client), sftp.MaxPacketUnchecked(maxPacketDataSize), sftp.UseConcurrentWrites(true))
 		transporttest.MustSucceed(b, err)
 		return peer
 	}

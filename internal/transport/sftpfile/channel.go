@@ -42,24 +42,24 @@ type Channel struct {
 }
 
 // A Connector returns a Channel that the caller has to itself until it cancels ctx, which it must do
-// even after an error. onReceive is called whenever the server shows that it is running.
-type Connector func(ctx context.Context, target sshconn.Target, onReceive func()) (Channel, error)
+// even after an error. onSignal receives the state of the connection.
+type Connector func(ctx context.Context, target sshconn.Target, onSignal func(transport.Signal)) (Channel, error)
 
 // newDirectConnector returns a Connector that logs in for each Channel.
 func newDirectConnector(options transport.Options) Connector {
-	return func(ctx context.Context, target sshconn.Target, onReceive func()) (Channel, error) {
+	return func(ctx context.Context, target sshconn.Target, onSignal func(transport.Signal)) (Channel, error) {
 		route, err := sshconn.ResolveRoute(ctx, target, options)
 		if err != nil {
 			return Channel{}, err
 		}
 		defer route.Close()
-		channel, _, err := OpenChannel(ctx, route, onReceive)
+		channel, _, err := OpenChannel(ctx, route, onSignal)
 		return channel, err
 	}
 }
 
 // OpenChannel logs in and starts the SFTP subsystem. The connection stays open until ctx is done.
-func OpenChannel(ctx context.Context, route *sshconn.Route, onReceive func()) (Channel, ssh.Conn, error) {
+func OpenChannel(ctx context.Context, route *sshconn.Route, onSignal func(transport.Signal)) (Channel, *sshconn.Connection, error) {
 	ctx, closeWithError := context.WithCancelCause(ctx)
 	var hasEnded atomic.Bool
 	timeout := time.AfterFunc(handshakeTimeout, func() {
@@ -69,15 +69,17 @@ func OpenChannel(ctx context.Context, route *sshconn.Route, onReceive func()) (C
 	})
 	defer timeout.Stop()
 	defer hasEnded.Store(true)
-	connection, err := route.Dial(ctx, func() {
-		if !hasEnded.Load() {
+	sendSignal := func(signal transport.Signal) {
+		if signal == transport.SignalLoginStep {
 			timeout.Reset(handshakeTimeout)
 		}
-		onReceive()
-	})
+		onSignal(signal)
+	}
+	connection, err := route.Dial(ctx, sendSignal)
 	var channel Channel
 	if err == nil {
-		channel, err = startSubsystem(connection, closeWithError)
+		channel, err = startSubsystem(connection, sendSignal, closeWithError)
+		connection.SetWaiting(false)
 	}
 	if err != nil {
 		closeWithError(err)
@@ -85,13 +87,14 @@ func OpenChannel(ctx context.Context, route *sshconn.Route, onReceive func()) (C
 	return channel, connection, context.Cause(ctx)
 }
 
-// startSubsystem takes two round trips. The first opens the channel. The second carries the
-// subsystem request and the requests of exchangeFeatures.
-func startSubsystem(connection ssh.Conn, closeWithError func(error)) (Channel, error) {
+// startSubsystem opens the channel, and then sends the subsystem request and the requests of exchangeFeatures.
+// That takes three round trips with OpenSSH, whose window is 0 until the subsystem has started.
+func startSubsystem(connection *sshconn.Connection, onSignal func(transport.Signal), closeWithError func(error)) (Channel, error) {
 	stream, channelRequests, err := connection.OpenChannel("session", nil)
 	if err != nil {
 		return Channel{}, fmt.Errorf("open an SSH session: %w", err)
 	}
+	onSignal(transport.SignalLoginStep)
 	go ssh.DiscardRequests(channelRequests)
 	go io.Copy(io.Discard, stream.Stderr()) //nolint:errcheck // It ends with the channel.
 	// A request without a reply lets the data follow at once. isSubsystemRefused detects a refusal.
@@ -109,7 +112,7 @@ func startSubsystem(connection ssh.Conn, closeWithError func(error)) (Channel, e
 	if err != nil {
 		return Channel{}, fmt.Errorf("start the SFTP subsystem: %w", err)
 	}
-	return Channel{stream, features}, nil
+	return Channel{&trackedStream{stream: stream, connection: connection}, features}, nil
 }
 
 // isSubsystemRefused requests the subsystem on a second channel, this time with a reply.

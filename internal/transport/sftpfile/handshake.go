@@ -21,7 +21,14 @@ func newSession(options transport.Options) *session {
 func (t *Transport) startSession() *session {
 	s := newSession(t.options)
 	go func() {
-		channel, err := t.connect(s.lifetime, t.target, func() { s.onReceive(0) })
+		channel, err := t.connect(s.lifetime, t.target, func(signal transport.Signal) {
+			if signal == transport.SignalAlive && s.isSyncing.Load() {
+				signal = transport.SignalSyncing
+			}
+			if s.lifetime.Err() == nil {
+				t.onSignal(signal)
+			}
+		})
 		if err != nil {
 			s.closeWithError(err)
 			return
@@ -29,6 +36,7 @@ func (t *Transport) startSession() *session {
 		s.extensions = channel.Extensions
 		s.hasPredictableHandles = channel.HasPredictableHandles
 		s.packetDataSize = channel.PacketDataSize
+		t.onSignal(transport.SignalReady)
 		close(s.ready)
 		go s.sendBatches(channel)
 		s.receiveReplies(channel)

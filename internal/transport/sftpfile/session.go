@@ -19,7 +19,9 @@ type session struct {
 	pacer          uploadPacer
 	// hasLeakedHandle is set when a stepwise batch ends early.
 	hasLeakedHandle atomic.Bool
-	activeCount     atomic.Int64 // operations in progress
+	// isSyncing is set while the request after the last answered one is an fsync.
+	isSyncing   atomic.Bool
+	activeCount atomic.Int64 // operations in progress
 
 	// ready is closed when the handshake has succeeded, and the next three fields are final.
 	ready                 chan struct{}
@@ -43,6 +45,7 @@ type call struct {
 type pendingRequest struct {
 	call       *call
 	replyIndex int
+	isSync     bool
 }
 
 // checkHealth closes an idle session that has leaked a handle, and reports whether it is open.
@@ -62,7 +65,7 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	s.nextID += uint32(len(requests))
 	encodedSize := 0
 	for requestIndex, r := range requests {
-		s.pending[firstID+uint32(requestIndex)] = pendingRequest{c, requestIndex}
+		s.pending[firstID+uint32(requestIndex)] = pendingRequest{c, requestIndex, r.extension == fsyncExtension}
 		encodedSize += 48 + len(r.fields) + len(r.data)
 	}
 	s.mutex.Unlock()
@@ -116,6 +119,7 @@ func (s *session) receiveReplies(channel io.Reader) {
 	for {
 		packet, id, err := readCountedPacket(channel, s.onReceive)
 		if err == nil {
+			s.onReceive(0)
 			s.deliverReply(id, packet)
 			continue
 		}
@@ -131,6 +135,7 @@ func (s *session) receiveReplies(channel io.Reader) {
 func (s *session) deliverReply(id uint32, packet reply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isSyncing.Store(s.pending[id+1].isSync)
 	waiter, isPending := s.pending[id]
 	if !isPending {
 		return

@@ -30,6 +30,7 @@ type Transport struct {
 	basePath string
 	options  transport.Options
 	connect  Connector
+	onSignal func(transport.Signal)
 	entries  entryCache
 
 	mutex    sync.Mutex
@@ -38,6 +39,7 @@ type Transport struct {
 }
 
 var (
+	_ transport.Observable    = (*Transport)(nil)
 	_ transport.Transport     = (*Transport)(nil)
 	_ transport.PieceAppender = (*Transport)(nil)
 )
@@ -68,7 +70,10 @@ func New(location *url.URL, options transport.Options) (*Transport, error) {
 	if options.OnReceive == nil {
 		options.OnReceive = func(int) {}
 	}
-	return &Transport{target: target, basePath: basePath, options: options, connect: newDirectConnector(options)}, nil
+	return &Transport{
+		target: target, basePath: basePath, options: options,
+		connect: newDirectConnector(options), onSignal: func(transport.Signal) {},
+	}, nil
 }
 
 // GetTarget returns the server.
@@ -76,6 +81,22 @@ func (t *Transport) GetTarget() sshconn.Target { return t.target }
 
 // SetConnector makes t get its channels from connect, instead of logging in. It precedes the first operation.
 func (t *Transport) SetConnector(connect Connector) { t.connect = connect }
+
+// SetObserver implements transport.Observable.
+func (t *Transport) SetObserver(onSignal func(transport.Signal)) { t.onSignal = onSignal }
+
+// Ping implements transport.Observable. Its requests describe the root directory, under a long name.
+func (t *Transport) Ping(ctx context.Context, byteCount int) error {
+	const maxPathLength = 1000
+	var requests batch
+	for remaining := max(byteCount, 1); remaining > 0; remaining -= maxPathLength {
+		requests.addPathRequest(typeStat, strings.Repeat("/", min(remaining, maxPathLength)))
+	}
+	return t.runOperation(ctx, "ping", ".", func(s *session) error {
+		_, err := s.exchangePackets(ctx, requests, predictedHandles)
+		return err
+	})
+}
 
 func (t *Transport) getServerPath(name string) string { return path.Join(t.basePath, name) }
 

@@ -68,8 +68,8 @@ func TestRoundTripsAndSyncsOfEachOperation(t *testing.T) {
 	ctx, directory := t.Context(), t.TempDir()
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, directory, nil)
 	recorder := &batchRecorder{}
-	client.SetConnector(func(ctx context.Context, target sshconn.Target, onReceive func()) (Channel, error) {
-		channel, err := newDirectConnector(client.options)(ctx, target, onReceive)
+	client.SetConnector(func(ctx context.Context, target sshconn.Target, onSignal func(transport.Signal)) (Channel, error) {
+		channel, err := newDirectConnector(client.options)(ctx, target, onSignal)
 		return Channel{recordingChannel{channel, recorder}, channel.Features}, err
 	})
 

@@ -1,6 +1,12 @@
 package sftpfile
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"io"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/transport/sshconn"
+)
 
 // Tracker follows both directions of a Channel, to tell whether another session can take it over. It
 // relies only on the bytes, so its answer holds however the previous session ended. The zero value
@@ -52,6 +58,32 @@ func (t *Tracker) IsReusable() bool {
 // MayBecomeReusable reports whether IsReusable can hold without further bytes to the server.
 func (t *Tracker) MayBecomeReusable() bool {
 	return t.IsReusable() || len(t.pendingTypes) > 0 && t.requests.offset == 0 && !t.hasViolation
+}
+
+// trackedStream tells connection when stream expects a reply.
+type trackedStream struct {
+	stream     io.ReadWriter
+	connection *sshconn.Connection
+	mutex      sync.Mutex
+	tracker    Tracker
+}
+
+func (s *trackedStream) Write(data []byte) (int, error) {
+	s.recordBytes(s.tracker.RecordSent, data)
+	return s.stream.Write(data)
+}
+
+func (s *trackedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.stream.Read(buffer)
+	s.recordBytes(s.tracker.RecordReceived, buffer[:byteCount])
+	return byteCount, err
+}
+
+func (s *trackedStream) recordBytes(record func([]byte), data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	record(data)
+	s.connection.SetWaiting(s.tracker.ExpectsReply())
 }
 
 type packetSummary struct {

@@ -4,12 +4,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/crypto/ssh"
 
 	"github.com/cuvela/bkv/internal/transport"
@@ -54,7 +54,7 @@ type loginBackoff struct {
 
 type rejection struct {
 	cause     error
-	delay     time.Duration
+	delays    *backoff.ExponentialBackOff
 	retryTime time.Time
 }
 
@@ -82,7 +82,11 @@ func (b *loginBackoff) recordResult(attempt login, err error) {
 	if b.rejections == nil {
 		b.rejections = map[login]rejection{}
 	}
-	delay := min(max(b.rejections[attempt].delay*loginDelayFactor, firstLoginDelay), maxLoginDelay)
-	jitter := rand.N(delay/2) - delay/4
-	b.rejections[attempt] = rejection{cause: err, delay: delay, retryTime: time.Now().Add(delay + jitter)}
+	delays := b.rejections[attempt].delays
+	if delays == nil {
+		delays = &backoff.ExponentialBackOff{
+			InitialInterval: firstLoginDelay, Multiplier: loginDelayFactor, MaxInterval: maxLoginDelay, RandomizationFactor: 0.25,
+		}
+	}
+	b.rejections[attempt] = rejection{cause: err, delays: delays, retryTime: time.Now().Add(delays.NextBackOff())}
 }

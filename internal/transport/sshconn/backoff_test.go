@@ -62,6 +62,10 @@ func TestBlockedAddressIsNamedAndCountsAsNoResponse(t *testing.T) {
 		}
 	}()
 	_, f.target.Port, _ = net.SplitHostPort(listener.Addr().String())
-	err = dialTarget(t.Context(), f.target, f.GetOptions(), func() { t.Error("onReceive was called") })
+	err = dialTarget(t.Context(), f.target, f.GetOptions(), func(signal transport.Signal) {
+		if signal > transport.SignalConnected && signal != transport.SignalUnacknowledged {
+			t.Errorf("onSignal received %d, which counts as a response", signal)
+		}
+	})
 	ExpectError(t, err, nil, "PerSourcePenalties", "MaxStartups")
 }

@@ -3,14 +3,12 @@
 package sshconn
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/crypto/ssh"
 
@@ -38,28 +36,42 @@ func (t Target) String() string {
 	return strings.TrimPrefix(t.User+"@"+text, "@")
 }
 
-// Dial connects and authenticates. The connection stays open until ctx is done, and the caller must
-// cancel ctx even after an error. onReceive is called whenever bytes or a reset arrive from a server
-// that has started the handshake. A wrong key or host key is transport.ErrRejected.
-// A rejected login fails again without a connection until a delay has passed; see loginBackoff.
-func (r *Route) Dial(ctx context.Context, onReceive func()) (ssh.Conn, error) {
-	return r.server.dialHost(ctx, onReceive)
+// keyExchanges are the defaults of package ssh, except that P-256 precedes X25519, which costs sshd more CPU time.
+var keyExchanges = []string{
+	ssh.KeyExchangeMLKEM768X25519, ssh.KeyExchangeECDHP256, ssh.KeyExchangeCurve25519, ssh.KeyExchangeECDHP384,
+	ssh.KeyExchangeECDHP521, ssh.KeyExchangeDH14SHA256, ssh.InsecureKeyExchangeDH14SHA1,
 }
 
-func (h *hop) dialHost(ctx context.Context, onReceive func()) (*ssh.Client, error) {
+// Dial connects and authenticates. The connection stays open until ctx is done, and the caller must
+// cancel ctx even after an error. onSignal is called concurrently until then. A wrong key or host key is
+// transport.ErrRejected. A rejected login fails again without a connection until a delay has passed; see loginBackoff.
+func (r *Route) Dial(ctx context.Context, onSignal func(transport.Signal)) (*Connection, error) {
+	c := &Connection{onSignal: onSignal, waitStarted: make(chan struct{}, 1)}
+	c.SetWaiting(true)
+	client, err := r.server.dialHost(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	c.Conn = client
+	c.isLoggedIn.Store(true)
+	return c, nil
+}
+
+func (h *hop) dialHost(ctx context.Context, c *Connection) (*ssh.Client, error) {
 	clientConfig := &ssh.ClientConfig{User: h.config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(h.signers...)}}
+	clientConfig.KeyExchanges = keyExchanges
 	if err := configureHostKeys(ctx, clientConfig, h.config); err != nil {
 		return nil, err
 	}
 	if err := rejectedLogins.checkLogin(h.login); err != nil {
 		return nil, err
 	}
-	socket, err := h.openSocket(ctx, onReceive)
+	socket, err := h.openSocket(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	observed := &observedSocket{Conn: socket, onReceive: onReceive}
+	observed := &observedSocket{Conn: socket, connection: c}
+	defer observed.isLoggedIn.Store(true)
 	connection, channels, requests, err := ssh.NewClientConn(observed, h.login.address, clientConfig)
 	if err != nil {
 		err = classifyHandshakeError(err, h.config, len(h.signers), observed.hasVersion.Load())
@@ -71,12 +83,12 @@ func (h *hop) dialHost(ctx context.Context, onReceive func()) (*ssh.Client, erro
 	return ssh.NewClient(connection, channels, requests), nil
 }
 
-func (h *hop) openSocket(ctx context.Context, onReceive func()) (net.Conn, error) {
+func (h *hop) openSocket(ctx context.Context, c *Connection) (net.Conn, error) {
 	address := h.login.address
 	if h.jumpHost == nil {
-		return tcp.Dial(ctx, address)
+		return c.openSocket(ctx, h.config.hostName, h.config.port)
 	}
-	jumpClient, err := h.jumpHost.dialHost(ctx, onReceive)
+	jumpClient, err := h.jumpHost.dialHost(ctx, c)
 	if err != nil {
 		return nil, fmt.Errorf("jump host %s: %w", h.jumpHostName, err)
 	}
@@ -106,25 +118,4 @@ func classifyHandshakeError(err error, config *hostConfig, keyCount int, hasVers
 			"add the public key to that user's authorized_keys, or set BKV_SSH_KEY", keyCount, config.user)
 	}
 	return err
-}
-
-// observedSocket reports each sign that the server is serving this client. A server that closes the
-// connection before it sends its version is not: it may block the client's address for minutes.
-type observedSocket struct {
-	net.Conn
-	onReceive  func()
-	preamble   []byte // the bytes before the version, whose length package ssh limits
-	hasVersion atomic.Bool
-}
-
-func (s *observedSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	if !s.hasVersion.Load() {
-		s.preamble = append(s.preamble, buffer[:byteCount]...)
-		s.hasVersion.Store(bytes.Contains(s.preamble, []byte("SSH-")))
-	}
-	if s.hasVersion.Load() && (byteCount > 0 || tcp.IsReset(err)) {
-		s.onReceive()
-	}
-	return byteCount, err
 }

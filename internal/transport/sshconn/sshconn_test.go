@@ -52,16 +52,16 @@ func (f *fixture) writeFile(name, text string) {
 func (f *fixture) connectTo(target Target, options transport.Options) error {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
-	return dialTarget(ctx, target, options, func() {})
+	return dialTarget(ctx, target, options, func(transport.Signal) {})
 }
 
-func dialTarget(ctx context.Context, target Target, options transport.Options, onReceive func()) error {
+func dialTarget(ctx context.Context, target Target, options transport.Options, onSignal func(transport.Signal)) error {
 	route, err := ResolveRoute(ctx, target, options)
 	if err != nil {
 		return err
 	}
 	defer route.Close()
-	_, err = route.Dial(ctx, onReceive)
+	_, err = route.Dial(ctx, onSignal)
 	return err
 }
 

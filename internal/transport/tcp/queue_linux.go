@@ -1,7 +1,30 @@
 package tcp
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func getSendQueueLength(descriptor int) (int, error) {
 	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+}
+
+func getSendState(descriptor int) SendState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return SendState{}
+	}
+	queueLength, _ := getSendQueueLength(descriptor) // It fails only where TCP_INFO does.
+	return SendState{
+		QueueLength: queueLength,
+		// A segment that this machine's own firewall drops counts as not sent.
+		ExpectsAcknowledgement: info.Unacked > 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss,
+		LastAcknowledgement:    time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond),
+		RoundTripBound:         time.Duration(info.Rtt+max(info.Rtt, 4*info.Rttvar)) * time.Microsecond,
+	}
+}
+
+func sendAcknowledgement(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // An error only costs the delay.
 }

@@ -1,0 +1,112 @@
+package reliable
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// serverState is the latest evidence about a server.
+type serverState int
+
+const (
+	// stateUnknown means that nothing has arrived, and that no SYN is known to have been sent.
+	stateUnknown serverState = iota
+	// stateResponding means that the host has responded, if only to a SYN or a keepalive.
+	stateResponding
+	// stateUnanswered means that a SYN, or the data of one connection, is unacknowledged.
+	stateUnanswered
+	// stateLost follows transport.SignalHostLost.
+	stateLost
+	// stateRefusing follows transport.ErrNoConnection.
+	stateRefusing
+)
+
+// health is what all connections have shown of one server. It is guarded by Client.mutex.
+type health struct {
+	state serverState
+	// silenceStart is when the server last progressed, or entered stateUnanswered.
+	silenceStart time.Time
+	lastRefusal  time.Time
+	// lastError is the latest transient error since it progressed, or nil.
+	lastError error
+	// replyWait estimates the longest wait that ends in progress, and lostWait the longest after which a
+	// connection was replaced.
+	replyWait, lostWait decayingPeak
+}
+
+func (h *health) recordProgress() {
+	h.state, h.silenceStart, h.lastError = stateResponding, time.Now(), nil
+}
+
+func (h *health) recordSignal(signal transport.Signal) {
+	switch signal {
+	case transport.SignalLoginStep, transport.SignalSyncing, transport.SignalTransfer:
+		h.recordProgress() // None of them postpones the retry timeout of an operation.
+	case transport.SignalConnected, transport.SignalAlive:
+		h.state = stateResponding
+	case transport.SignalHostLost:
+		if h.state != stateRefusing {
+			h.state = stateLost
+		}
+	case transport.SignalDialing, transport.SignalUnacknowledged:
+		if h.state == stateUnknown || h.state == stateResponding && signal == transport.SignalUnacknowledged {
+			h.state, h.silenceStart = stateUnanswered, time.Now()
+		}
+	case transport.SignalReady: // A kept connection is ready without any response.
+	}
+}
+
+// decayingPeak is the maximum of recent durations. It halves within minHalfLife plus four times its value.
+type decayingPeak struct {
+	value      time.Duration
+	recordTime time.Time
+}
+
+const minHalfLife = 5 * time.Second
+
+func (p *decayingPeak) getValue() time.Duration {
+	halfLife := minHalfLife + 4*p.value
+	return time.Duration(float64(p.value) * math.Exp2(-float64(time.Since(p.recordTime)/time.Second)/halfLife.Seconds()))
+}
+
+func (p *decayingPeak) addSample(sample time.Duration) {
+	if sample > p.getValue() {
+		p.value, p.recordTime = sample, time.Now()
+	}
+}
+
+func (c *Client) getHealth() health {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.health
+}
+
+// HasRefusedSince reports whether the server still refused connections well after start, and has not responded since.
+func (c *Client) HasRefusedSince(start time.Time) bool {
+	current := c.getHealth()
+	return current.state == stateRefusing && current.lastRefusal.Sub(start) >= refusedTimeout
+}
+
+const (
+	// minStallTime is below replyTimeout, after which a new connection may get a few replies from a hung disk.
+	minStallTime = 1500 * time.Millisecond
+	// stallGraceTime lets the replacement of a connection end a stall.
+	stallGraceTime = 3 * time.Second
+)
+
+// WaitUntilStalled returns nil once stallGraceTime has passed, and requests have been without progress for
+// minStallTime at some point. It is no verdict: it tells the caller to let the other server go first.
+func (c *Client) WaitUntilStalled(ctx context.Context) error {
+	for start, hasStalled := time.Now(), false; !hasStalled || time.Since(start) < stallGraceTime; {
+		if err := Sleep(ctx, maxMonitorStep); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		hasStalled = hasStalled || c.current.requestCount > 0 && time.Since(c.current.waitStart) >= minStallTime
+		c.mutex.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package transport
+
+import "context"
+
+// Signal is what a connection shows of its state, apart from the replies to file operations.
+type Signal uint8
+
+// The signals of a login come first, in their order. The values are part of the agent's protocol.
+const (
+	// SignalDialing means that the first SYN has been sent.
+	SignalDialing Signal = iota + 1
+	// SignalHostLost replaces SignalDialing if the host has stopped acknowledging several established
+	// connections, which a full accept queue does not explain.
+	SignalHostLost
+	// SignalConnected means that the host's kernel has accepted the connection.
+	SignalConnected
+	// SignalLoginStep means that the server has answered a step of the login.
+	SignalLoginStep
+	// SignalReady means that the connection takes requests.
+	SignalReady
+	// SignalAlive means that the path works, as the reply to a keepalive shows.
+	SignalAlive
+	// SignalSyncing replaces SignalAlive while the server executes an fsync.
+	SignalSyncing
+	// SignalTransfer means that part of a large request or reply has arrived.
+	SignalTransfer
+	// SignalUnacknowledged means that the TCP acknowledgement of sent data is overdue.
+	SignalUnacknowledged
+)
+
+// Observable is a Transport with one connection, whose state it can report.
+type Observable interface {
+	// SetObserver makes the Transport call onSignal, concurrently. It precedes the first operation.
+	SetObserver(onSignal func(Signal))
+	// Ping sends about byteCount bytes of requests that have no effect, and waits for their replies.
+	Ping(ctx context.Context, byteCount int) error
+}

@@ -1,0 +1,188 @@
+package sshconn
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/tcp"
+)
+
+const (
+	// The time between two checks of a silent connection is about one round trip, within these bounds.
+	minCheckInterval = 45 * time.Millisecond
+	maxCheckInterval = 200 * time.Millisecond
+	// minTransferSize exceeds the size of a few keepalive messages, and minUploadSize that of a few small requests.
+	minTransferSize = 400
+	minUploadSize   = 2 << 10
+
+	keepaliveRequest = "keepalive@openssh.com"
+)
+
+// Connection is an SSH connection that reports its state as transport.Signal values. It never closes
+// itself: package reliable decides what the signals mean.
+type Connection struct {
+	ssh.Conn
+	// HostName and HostAddress are those of the TCP connection's peer: the server, or the first jump host.
+	HostName    string
+	HostAddress net.IP
+
+	onSignal    func(transport.Signal)
+	waitStarted chan struct{}
+	// silenceStart is the time of the last receipt, or the start of the current wait if that is later.
+	silenceStart atomic.Pointer[time.Time]
+
+	isLoggedIn, isWaiting, isKeepalivePending, isUnacknowledged atomic.Bool
+}
+
+// SetWaiting says whether the caller expects bytes from the server. Only then is the connection checked.
+func (c *Connection) SetWaiting(isWaiting bool) {
+	if wasWaiting := c.isWaiting.Swap(isWaiting); isWaiting && !wasWaiting {
+		c.startWait()
+	}
+}
+
+func (c *Connection) startWait() {
+	c.silenceStart.Store(new(time.Now()))
+	select {
+	case c.waitStarted <- struct{}{}:
+	default:
+	}
+}
+
+// SendKeepalive requests a reply, which sshd sends even during an fsync. It does not block, and returns false
+// if an earlier request is still unanswered.
+func (c *Connection) SendKeepalive() bool {
+	if c.isKeepalivePending.Swap(true) {
+		return false
+	}
+	if !c.isWaiting.Load() {
+		c.startWait()
+	}
+	go func() {
+		_, _, _ = c.SendRequest(keepaliveRequest, true, nil) // observedSocket reports the reply.
+		c.isKeepalivePending.Store(false)
+	}()
+	return true
+}
+
+// openSocket opens the TCP connection, and watches it until ctx is done.
+func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net.Conn, error) {
+	addresses, err := tcp.LookUpHost(ctx, hostName)
+	if err != nil {
+		return nil, err
+	}
+	c.onSignal(transport.SignalDialing)
+	socket, err := tcp.DialAddresses(ctx, addresses, port, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	c.onSignal(transport.SignalConnected)
+	c.HostName, c.HostAddress = hostName, socket.RemoteAddr().(*net.TCPAddr).IP
+	go func() {
+		c.watchSocket(ctx, func() tcp.SendState { return tcp.GetSendState(socket) })
+		if c.isUnacknowledged.Load() {
+			// Otherwise the kernel would keep sending, and the data could land inside its own repetition.
+			_ = socket.(*net.TCPConn).SetLinger(0) // It fails only after Close.
+		}
+		socket.Close()
+	}()
+	return socket, nil
+}
+
+// watchSocket checks the connection whenever it is silent during a wait, until ctx is done.
+func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendState) {
+	var transitStart time.Time
+	for interval := minCheckInterval; ctx.Err() == nil; {
+		var nextCheck <-chan time.Time
+		if c.isWaiting.Load() || c.isKeepalivePending.Load() {
+			silentTime := time.Since(*c.silenceStart.Load())
+			if silentTime < interval {
+				transitStart, nextCheck = time.Time{}, time.After(interval-silentTime)
+			} else {
+				state := getState()
+				interval = min(max(minCheckInterval, state.RoundTripBound/2), maxCheckInterval)
+				transitStart = c.checkSocket(state, transitStart)
+				nextCheck = time.After(min(max(interval, silentTime/8), maxCheckInterval))
+			}
+		}
+		select {
+		case <-nextCheck:
+		case <-c.waitStarted:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// checkSocket reports what state shows, and makes sure that the host has something to acknowledge.
+// transitStart, which it returns updated, is since when data has been unacknowledged, or zero.
+func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) time.Time {
+	isInTransit := state.ExpectsAcknowledgement && !transitStart.IsZero()
+	switch {
+	case isInTransit && state.LastAcknowledgement.Before(transitStart):
+		if time.Since(transitStart) >= max(state.RoundTripBound, 2*minCheckInterval) && !c.isUnacknowledged.Load() {
+			c.sendSignal(transport.SignalUnacknowledged)
+		}
+		return transitStart
+	case isInTransit && state.QueueLength >= minUploadSize:
+		c.sendSignal(transport.SignalTransfer)
+	case c.isUnacknowledged.Load():
+		c.sendSignal(transport.SignalAlive)
+	}
+	if c.isLoggedIn.Load() && !c.SendKeepalive() && state.QueueLength == 0 && state.RoundTripBound > 0 {
+		go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
+	}
+	if c.isLoggedIn.Load() && state.QueueLength == 0 || state.ExpectsAcknowledgement {
+		return time.Now()
+	}
+	return time.Time{}
+}
+
+func (c *Connection) sendSignal(signal transport.Signal) {
+	c.isUnacknowledged.Store(signal == transport.SignalUnacknowledged)
+	c.onSignal(signal)
+}
+
+// observedSocket reports the bytes from one hop. Those before its version do not count: a server that closes
+// the connection there may block the client's address for minutes.
+type observedSocket struct {
+	net.Conn
+	connection             *Connection
+	preamble               []byte // the bytes before the version, whose length package ssh limits
+	hasVersion, isLoggedIn atomic.Bool
+	sessionReadCount       int // reads since the login
+}
+
+// sessionStartReadCount covers the reads from the login until the start of the session. So long, sshd uses
+// Nagle's algorithm, and holds each message until the previous one is acknowledged.
+const sessionStartReadCount = 3
+
+func (s *observedSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if !s.hasVersion.Load() {
+		s.preamble = append(s.preamble, buffer[:byteCount]...)
+		s.hasVersion.Store(bytes.Contains(s.preamble, []byte("SSH-")) && bytes.HasSuffix(s.preamble, []byte("\n")))
+	}
+	if byteCount == 0 || !s.hasVersion.Load() {
+		return byteCount, err
+	}
+	signal := transport.SignalLoginStep
+	if s.isLoggedIn.Load() {
+		s.sessionReadCount++
+		if signal = transport.SignalAlive; byteCount >= minTransferSize {
+			signal = transport.SignalTransfer
+		}
+	}
+	if s.sessionReadCount <= sessionStartReadCount {
+		tcp.SendAcknowledgement(s.Conn)
+	}
+	s.connection.silenceStart.Store(new(time.Now()))
+	s.connection.sendSignal(signal)
+	return byteCount, err
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tcp
+
+func getSendState(int) SendState { return SendState{} }
+
+func sendAcknowledgement(int) {}
