@@ -14,11 +14,6 @@ const (
 	numericHint   = ` (a number was only respelled, which compare = "numeric" in the rule ignores)`
 )
 
-func isDigits(text string) bool {
-	_, rest := cutDigits(text)
-	return rest == ""
-}
-
 func removeDigits(text string) string {
 	return strings.Map(func(character rune) rune {
 		if '0' <= character && character <= '9' {

@@ -11,7 +11,7 @@ import (
 const (
 	// minMoveCount is the number of moved values that are no coincidence in any column.
 	minMoveCount = 3
-	// maxFewRowCount is the number of replaced rows up to which two equal ones are no coincidence.
+	// maxFewRowCount divides few rows, among which an equal pair is no coincidence, from many.
 	maxFewRowCount = 8
 )
 
@@ -182,7 +182,7 @@ func (f *moveFinder) findContendedMove(projected projection) (_ move, isFound bo
 	}
 	areDistinct, areNames := f.classifyColumns(projected.columns)
 	isWholeRow := len(projected.columns) == len(f.baseSample[0])
-	isSystematic := 2*len(moves) > changeCount && (areDistinct || len(moves) >= minMoveCount)
+	isSystematic := (areDistinct || len(moves) >= minMoveCount) && explainsChanges(moves, changeCount)
 	isInBothSides := f.pair.newCommonRowTest(f.other)
 	moves = slices.DeleteFunc(moves, func(found move) bool { return isInBothSides(f.names[found.target]) })
 	for _, found := range moves {
@@ -204,6 +204,16 @@ func (f *moveFinder) findContendedMove(projected projection) (_ move, isFound bo
 		}
 	}
 	return move{}, false
+}
+
+// explainsChanges reports whether moves account for all of changeCount changed rows, or for most of them. If
+// the latter are few, they must include two neighbors that moved together.
+func explainsChanges(moves []move, changeCount int) bool {
+	hasShift := false
+	for index, next := range moves[1:] {
+		hasShift = hasShift || next == move{moves[index].source + 1, moves[index].target + 1}
+	}
+	return len(moves) >= changeCount || 2*len(moves) > changeCount && (hasShift || len(moves) >= maxFewRowCount)
 }
 
 // isContended reports whether the other side deleted or edited a row of the base. An edit of a renamed row does
