@@ -47,3 +47,16 @@ disk at each request reproduced it. The push now starts again on the remaining s
 - If an unchanged URL comes to hold another repository, the early upload reaches it before `format` is read. Preventing
   that costs every push a round trip.
 - One production server together with a used copy of the other looks exactly like a pair with a restored server.
+
+## Restoring a lost push atomically
+
+A lazy fetch pushed lost heads back one at a time, because one head without its objects fails a whole push. Readers
+saw half of a push for about a second. A fetch of one branch had the same fault in full clones, without a time limit.
+
+| option | outcome |
+|---|---|
+| Push each head to `recovered/` first, to find the complete ones | not built: it leaves permanent branches |
+| One push of all lost heads. If an object is missing, find the incomplete heads by downloading, and push the rest | chosen |
+
+A clone that never had one of a push's heads, or lacks its objects, still restores only the others. The length record
+that grouped them is lost, and withholding a head could lose its last copy.

@@ -113,6 +113,11 @@ func TestOpenSSHGuides(t *testing.T) {
 	shell.runPage("docs/setup.md", ".")
 	shell.runScript("mkdir results && echo time,count > results/run-1.csv")
 	shell.runPage("docs/enrolling.md", ".")
+	continuedLog := shell.runScript(`echo 1,5 >> new-results/run-1.csv &&
+bkv -C new-lab import -q "$PWD/new-results" --prefix lab/17/ && bkv -C new-lab get lab/17/run-1.csv`)
+	if expected := "time,count\n1,5\n"; continuedLog != expected {
+		t.Errorf("the log of the replaced machine is %q, expected %q", continuedLog, expected)
+	}
 
 	// The record has whole seconds, so the next push waits for a later one.
 	old := time.Now().Truncate(time.Second)

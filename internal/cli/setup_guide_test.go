@@ -43,19 +43,24 @@ func newGuideHost(t *testing.T) guideHost {
 	return host
 }
 
-// runGuideBlock runs the shell block that contains text, without its changes to accounts and services.
+// runGuideBlock runs the shell block of docs/setup.md that contains text.
 func (h guideHost) runGuideBlock(text string) {
 	blockPattern := regexp.MustCompile("(?s)```sh\n(.*?)```")
 	for _, block := range blockPattern.FindAllStringSubmatch(h.readPage("docs/setup.md"), -1) {
 		if strings.Contains(block[1], text) {
-			script := regexp.MustCompile(`(?m)^(useradd|sshd) .*$`).ReplaceAllString(block[1], "")
-			h.runScript("set -e; umask 077\n" + strings.NewReplacer(" /srv/", " "+h.directory+"/srv/",
-				" /etc/", " "+h.directory+"/etc/", "-o bkv", "-o "+guideAccount,
-				"User bkv", "User "+guideAccount).Replace(script))
+			h.runScript("set -e; umask 077\n" + h.relocateScript(block[1]))
 			return
 		}
 	}
 	h.Fatalf("docs/setup.md has no shell block with %q", text)
+}
+
+// relocateScript returns script for h's directory and guideAccount, without the lines that affect the machine's
+// accounts, services, processes and ports.
+func (h guideHost) relocateScript(script string) string {
+	script = regexp.MustCompile(`(?m)^(useradd|sshd|systemctl|pkill|Port) .*$`).ReplaceAllString(script, "")
+	script = regexp.MustCompile(`(-o|-R|Users?) bkv\b`).ReplaceAllString(script, "$1 "+guideAccount)
+	return strings.NewReplacer(" /srv/", " "+h.directory+"/srv/", " /etc/", " "+h.directory+"/etc/").Replace(script)
 }
 
 func (h guideHost) startSSHD(directives ...string) sshtest.Endpoint {
