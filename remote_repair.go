@@ -1,14 +1,17 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -65,6 +68,11 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 	if request.Tracked, err = (&transfer{session, r, target}).listHeadsToRestore(ctx); err != nil {
 		return result, err
 	}
+	tags, err := r.listSavedTags(session)
+	if err != nil {
+		return result, err
+	}
+	request.Tracked = append(request.Tracked, tags...)
 	// The clone comes first, because the servers may need its objects.
 	var localErr error
 	if !options.Quick && !options.Start {
@@ -83,16 +91,30 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 			r.options.Remote.warn("the two servers have different commits for " + name + ", which is left as it is")
 		}
 	}
-	if err == nil && len(repaired.Superseded) > 0 {
-		_, err = r.runTransfer(ctx, target.Name, func(t *transfer) error {
+	isRepaired := err == nil
+	_, memoryErr := r.runTransfer(ctx, target.Name, func(t *transfer) error {
+		if isRepaired {
 			t.DeleteKnownHeads(repaired.Superseded)
-			return nil
-		})
-	}
+		}
+		t.RecordPositions(session) // after a loss of every disk, this clone must not choose the same epochs again
+		return nil
+	})
+	return result, cmp.Or(err, memoryErr, localErr)
+}
+
+// listSavedTags returns the clone's tags that it has seen on a server of session, except for provisional ones.
+func (r *Repository) listSavedTags(session *mirror.Session) (tags []remote.Head, err error) {
+	state, err := r.store.GetState()
 	if err != nil {
-		return result, err
+		return nil, err
 	}
-	return result, localErr
+	for _, tag := range state.ListRefs(tagNamespace) {
+		hasHadTag := func(server *remote.Server) bool { return server.Memory.Refs[tag.Name].Head == tag.Hash }
+		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(session.ListServers(), hasHadTag) {
+			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
+		}
+	}
+	return tags, nil
 }
 
 // getTemporaryDirectory returns the empty string, which selects memory, for a simulated file system.

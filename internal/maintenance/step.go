@@ -21,6 +21,7 @@ import (
 // RunComplete writes a checkpoint, completes the object index, rolls back abandoned pushes, and runs the
 // repair step without a time limit. It ignores the lease.
 func (r *Runner) RunComplete(ctx context.Context, session *mirror.Session) error {
+	session.RequireReplayForTruncation()
 	maintainServers := func() error {
 		if err := session.BeginMaintenance(ctx); err != nil {
 			return err

@@ -38,7 +38,7 @@ func (m *member) hasAnswered() bool {
 // HasRepairableLoss reports whether a server has lost data, and maintenance can restore it from the
 // other. An empty directory may be an unmounted volume, so it needs an administrator.
 func (s *Session) HasRepairableLoss() bool {
-	isUnavailable := func(m *member) bool { return !m.hasAnswered() || remote.IsUninitialized(m.getError()) }
+	isUnavailable := func(m *member) bool { return !m.hasAnswered() || remote.IsEmptyDirectory(m.getError()) }
 	return len(s.members) == 2 && len(s.listUsable()) < 2 && !slices.ContainsFunc(s.members, isUnavailable)
 }
 

@@ -71,3 +71,22 @@ func (s *Session) DeleteKnownHeads(heads []remote.Head) {
 	}
 	s.saveMemories()
 }
+
+// RequireReplayForTruncation calls that method on each server.
+func (s *Session) RequireReplayForTruncation() {
+	for _, m := range s.members {
+		m.RequireReplayForTruncation()
+	}
+}
+
+// RecordPositions adds to Memory the durable positions that other, a session that stores no Memory, has reached.
+func (s *Session) RecordPositions(other *Session) {
+	for _, m := range s.members {
+		for _, source := range other.members {
+			if source.URL == m.URL {
+				m.Memory.Witnessed = lengthlog.SelectLater(m.Memory.Witnessed, source.GetDurableSummary().Position)
+			}
+		}
+	}
+	s.saveMemories()
+}

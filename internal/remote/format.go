@@ -56,7 +56,7 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	for range 2 { // a damaged reply is not a damaged file
 		var data []byte
 		if data, err = s.Client.Read(ctx, formatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
-			return Format{}, &LossError{Cause: errNoFormat, IsEvident: true}
+			return Format{}, s.describeMissingFormat(ctx)
 		} else if err != nil {
 			return Format{}, err
 		}
@@ -66,6 +66,25 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	}
 	return format, err
 }
+
+// describeMissingFormat returns the *LossError for a directory without a format file. An append in transit can
+// create the length record in an empty directory, but no claim.
+func (s *Server) describeMissingFormat(ctx context.Context) error {
+	for _, path := range []string{claimsDirectory, lengthsPath} {
+		if _, err := s.Client.Stat(ctx, path); errors.Is(err, fs.ErrNotExist) {
+			return &LossError{Cause: errEmptyDirectory, IsEvident: true}
+		} else if err != nil {
+			return err
+		}
+	}
+	return &LossError{Cause: errNoFormat, IsEvident: true}
+}
+
+var errEmptyDirectory = fmt.Errorf("%w", errNoFormat)
+
+// IsEmptyDirectory reports whether err is the error of ReadFormat for a directory that shows no sign of a remote. It
+// may be an unmounted volume.
+func IsEmptyDirectory(err error) bool { return errors.Is(err, errEmptyDirectory) }
 
 func decodeFormat(data []byte) (format Format, err error) {
 	err = json.Unmarshal(data, &format)

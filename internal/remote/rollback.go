@@ -52,6 +52,9 @@ func (s *Server) rollBack(ctx context.Context, packs []abandonedPack) error {
 		if err := forEach(ctx, sealed, s.planTruncations); err != nil {
 			return err
 		}
+		if err := s.cancelUnconfirmedTruncations(ctx, sealed); err != nil {
+			return err
+		}
 		if slices.ContainsFunc(sealed, (*sealedPack).needsTruncation) {
 			isConfirmed, err := s.confirmSeals(ctx)
 			if err != nil {

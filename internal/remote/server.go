@@ -124,6 +124,8 @@ type Server struct {
 	isRepairing bool
 	// copyEpoch is set by PinCopyEpoch, and is 0 outside a repair.
 	copyEpoch int64
+	// replaysBeforeTruncation is set by RequireReplayForTruncation.
+	replaysBeforeTruncation bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.

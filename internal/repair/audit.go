@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -38,7 +37,7 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 		loss = a.server.CheckPackSizes(ctx)
 	}
 	if loss == nil && !options.IsQuick {
-		state, loss = a.server.Resolve(ctx, lengthlog.Selection{AllRefs: true})
+		state, loss = a.server.Resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true})
 	}
 	err := loss
 	if summary := a.server.GetSummary(); !options.IsQuick && summary.Position.Offset > 0 && (loss == nil || remote.IsLoss(loss)) {
@@ -46,7 +45,7 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 		if loss != nil {
 			err = loss
 		} else if err == nil || remote.IsLoss(err) {
-			err = a.confirmFindings(ctx, summary.Position, cmp.Or(err, a.compareState(summary, state.Refs)))
+			err = a.confirmFindings(ctx, summary.Position, cmp.Or(err, a.compareState(summary, state.Tables)))
 		}
 	}
 	if !remote.IsLoss(err) && errors.Is(err, fs.ErrNotExist) && remote.IsLoss(a.server.Refresh(ctx)) {
@@ -60,9 +59,8 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 
 // compareState returns a *remote.LossError unless the replay has given the same state as the checkpoint
 // and the records after it.
-func (a *audit) compareState(summary lengthlog.Summary, refs map[string]lengthlog.Ref) error {
-	hasEqualHead := func(first, second lengthlog.Ref) bool { return first.Head == second.Head }
-	if a.replayed.Position.Hash == summary.Position.Hash && maps.EqualFunc(a.tables.Refs, refs, hasEqualHead) {
+func (a *audit) compareState(summary lengthlog.Summary, tables lengthlog.Tables) error {
+	if a.replayed.Position.Hash == summary.Position.Hash && remote.AreTablesEqual(a.tables, tables) {
 		return nil
 	}
 	return &remote.LossError{Cause: errors.New("the length record does not give the state that its checkpoint has")}

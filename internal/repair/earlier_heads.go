@@ -71,14 +71,17 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved
 		candidates = append(candidates, next)
 	}
-	if r.wasStale {
+	intact := r
+	if r.wasStale && r.hasIntactPeer() {
+		intact = r.peer
+	} else if r.wasStale {
 		return candidates, nil
 	}
-	// The history since an old head may be very long. A server in service that holds the head's commit has
+	// The history since an old head may be very long. An intact server that holds the head's commit has
 	// not lost it, so that history is read only if the clone has it.
-	holders, err := r.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
+	holders, err := intact.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
 	return slices.DeleteFunc(candidates, func(next candidate) bool {
-		current, hasRef := r.tables.Refs[next.name]
+		current, hasRef := intact.tables.Refs[next.name]
 		return hasRef && len(holders[next.Commit]) > 0 && !s.local.Graph.Contains(current.Head)
 	}), err
 }

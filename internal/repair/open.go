@@ -104,7 +104,7 @@ func isIntact(loaded mirror.LoadedServer) bool { return loaded.Err == nil && !lo
 // mayUse reports whether the step can work with loaded, if necessary after starting an epoch. An empty
 // directory may be an unmounted volume, so only the repair command fills it.
 func (s *step) mayUse(loaded mirror.LoadedServer) bool {
-	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.isCommand || !remote.IsUninitialized(loaded.Err)))
+	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.isCommand || !remote.IsEmptyDirectory(loaded.Err)))
 }
 
 // mayRestore reports whether the step repairs lost, one of servers. Only the other server of a pair can

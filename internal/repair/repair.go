@@ -95,6 +95,7 @@ func RunStep(ctx context.Context, session *mirror.Session, options Options) (has
 // remain, and failure.ErrPartial if one server of a pair was unreachable.
 func Run(ctx context.Context, session *mirror.Session, options Options) (Result, error) {
 	options.Duration = 0
+	session.RequireReplayForTruncation()
 	defer beginRepair(session)()
 	s := newStep(session, options)
 	s.isCommand = true

@@ -126,7 +126,7 @@ func (r *replica) writeScrubCursor(ctx context.Context) error {
 
 // completePass checks the record itself, and then the slices of the refs.
 func (s *step) completePass(ctx context.Context, r *replica) error {
-	if r.scrub.Replayed.Position.Hash != r.summary.Position.Hash {
+	if r.failsReplay || r.scrub.Replayed.Position.Hash != r.summary.Position.Hash {
 		if err := s.handleCorruptRecord(ctx, r); err != nil {
 			return err
 		}
@@ -170,7 +170,7 @@ func (s *step) restartRecord(ctx context.Context, r *replica) error {
 		}
 	}
 	loss := &remote.LossError{Cause: errors.New("its length record is damaged before its checkpoint")}
-	if err := r.server.ReplayFromStart(ctx); !remote.IsLoss(err) {
+	if err := r.server.ReloadWithoutCheckpoint(ctx); !remote.IsLoss(err) {
 		return err // without an error, only the cursor was wrong
 	}
 	peer := cmp.Or(r.peer, r)

@@ -55,6 +55,8 @@ func (s *step) run(ctx context.Context) error {
 	phases := []func(context.Context, *replica) error{
 		// Create the directories that a restore has left out.
 		restoreDirectories,
+		// Compare the checkpoint with a replay of the whole record.
+		s.checkRecord,
 		// Void the requests that may be in transit from before a restore that nobody has noticed.
 		s.fenceServer,
 		// Store the slice index, by which the later phases find what a server holds.
@@ -84,6 +86,16 @@ func (s *step) run(ctx context.Context) error {
 
 func restoreDirectories(ctx context.Context, r *replica) error {
 	return ignoreFullDisk(r.server.RestoreDirectories(ctx))
+}
+
+func (s *step) checkRecord(ctx context.Context, r *replica) (err error) {
+	if !s.isCommand || s.options.IsQuick {
+		return nil
+	}
+	if r.failsReplay, err = r.server.CheckWholeRecord(ctx); err != nil {
+		return err
+	}
+	return r.updateTables(ctx)
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {

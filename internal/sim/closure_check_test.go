@@ -172,3 +172,26 @@ func TestSavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer(t *test
 		w.require(w.servers[0].holdsHead(saved), "promise 1: %s of the repaired server lacks the saved commit", saved.name)
 	})
 }
+
+// An entry from before a restore quotes a lost position that precedes the checkpoint, so only a replay from offset 0
+// shows the contradiction. A repair must leave a record that needs no checkpoint (I7).
+func TestRepairedServerStaysInServiceWithoutItsCheckpoints(t *testing.T) {
+	runDirected(t, 1, func(w *world, first *client) {
+		s, lab := w.servers[0], w.addClone(false)
+		backup := s.disk.copyFiles()
+		p := w.startCommand(lab, "push", switchTo(lab.branch), pushBranch)
+		late := w.holdRequest(p, isCommitAppend)
+		w.killProcess(p)
+		w.runUntilIdle()
+		s.replaceDisk(backup, 0)
+		w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
+		w.runCommand(first, "maintain", runCompleteUpkeep)
+		w.deliverRequest(late, delivery{})
+		w.runUntilIdle()
+		w.runCommand(first, "repair, verify", repairRemote(false), verifyRemote)
+		for _, name := range s.disk.listNonemptyFiles("buckets/checkpoint") {
+			delete(s.disk, name)
+		}
+		w.runCommand(first, "fetch", fetchEverything)
+	})
+}

@@ -1,0 +1,100 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// The digests of a checkpoint reveal corruption, but anybody with write access can compute them. Only a replay from
+// offset 0 shows that a checkpoint has the state that the record gives (I7).
+
+// AreTablesEqual reports whether first and second have the same refs and packs.
+func AreTablesEqual(first, second lengthlog.Tables) bool {
+	isEqual := func(a, b lengthlog.Ref) bool { return a.Head == b.Head && a.Slice == b.Slice && a.Token == b.Token }
+	return maps.EqualFunc(first.Refs, second.Refs, isEqual) && maps.Equal(first.Packs, second.Packs)
+}
+
+// CheckWholeRecord replays the record from offset 0, and reports whether a client without a checkpoint would find
+// a loss. Otherwise it replaces the checkpoints if their state is not that of the replay.
+func (s *Server) CheckWholeRecord(ctx context.Context) (isCorrupt bool, err error) {
+	selection := lengthlog.Selection{AllRefs: true, AllPacks: true}
+	stored, err := s.resolve(ctx, selection, true)
+	if err != nil {
+		return false, err
+	}
+	previous := s.view
+	var replayed State
+	if err = s.ReloadWithoutCheckpoint(ctx); err == nil {
+		replayed, err = s.resolve(ctx, selection, true)
+	}
+	isSamePrefix := s.GetDurableSummary().Position.Hash == previous.getDurableSummary().Position.Hash
+	if err == nil && isSamePrefix && !AreTablesEqual(stored.Tables, replayed.Tables) {
+		s.Warnf("the checkpoint contradicts %q, and is replaced", lengthsPath)
+		return false, s.replaceAllCheckpoints(ctx)
+	}
+	s.view = previous
+	if loss := (*LossError)(nil); errors.As(err, &loss) && !loss.IsEvident {
+		return true, nil
+	}
+	return false, err
+}
+
+// ReloadWithoutCheckpoint is ReplayFromStart, and also returns a *LossError if the replayed state shows a loss.
+func (s *Server) ReloadWithoutCheckpoint(ctx context.Context) error {
+	if err := s.ReplayFromStart(ctx); err != nil {
+		return err
+	}
+	return s.checkSummary()
+}
+
+func (s *Server) replaceAllCheckpoints(ctx context.Context) error {
+	names, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return err
+	}
+	if s.IsStale() { // the checkpoints of earlier epochs may have heads that the record has lost
+		names = slices.DeleteFunc(names, s.isOfEarlierEpoch)
+	}
+	paths := []string{latestCheckpointPath}
+	for _, name := range names {
+		paths = append(paths, bucketsDirectory+"/"+name)
+	}
+	if err := forEach(ctx, paths, s.Client.Delete); err != nil {
+		return err
+	}
+	return s.WriteCheckpoint(ctx)
+}
+
+// RequireReplayForTruncation makes the session's rollbacks confirm each final length by a replay of the whole record.
+// An administrator's command needs that, as its account may have a right to truncate that the forger of a checkpoint
+// lacks. A push or a background step has only the rights of any other client, and cannot afford that read.
+func (s *Server) RequireReplayForTruncation() { s.replaysBeforeTruncation = true }
+
+// cancelUnconfirmedTruncations clears the truncations of each of sealed whose final lengths the record does not give.
+func (s *Server) cancelUnconfirmedTruncations(ctx context.Context, sealed []*sealedPack) error {
+	if !s.replaysBeforeTruncation || !slices.ContainsFunc(sealed, (*sealedPack).needsTruncation) {
+		return nil
+	}
+	position, replayed := s.GetDurableSummary().Position, lengthlog.NewTables()
+	var replayedPosition lengthlog.Position
+	err := s.ScanRecords(ctx, lengthlog.Position{}, position.Offset, func(record *lengthlog.Record) error {
+		replayed.Apply(record)
+		replayedPosition = record.After.Position
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, pack := range sealed {
+		actual := replayed.Packs[pack.id]
+		if pack.needsTruncation() && (!actual.IsSealed(replayedPosition) || !pack.final.Covers(actual.Lengths)) {
+			s.Warnf("%s is not truncated, because the checkpoint contradicts %q; run `bkv repair`", getDataPath(pack.id), lengthsPath)
+			pack.truncations = nil
+		}
+	}
+	return nil
+}
