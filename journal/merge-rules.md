@@ -1,5 +1,6 @@
 # Merging inside values without inventing, losing or misplacing data
 
+[merges-never-guess.md](merges-never-guess.md) replaces the handling of renames and of common lines described here.
 Timings are single runs on a shared 32-core machine at a load of 30 to 45, unless stated otherwise.
 
 ## Problem

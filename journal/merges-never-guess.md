@@ -1,0 +1,61 @@
+# An inference may raise a conflict, and never moves an edit
+
+This replaces the sections on renames and on common lines in [merge-rules.md](merge-rules.md).
+
+## Problem
+
+A trial of e58a721 as a new user found wrong merges with exit 0. Replacing the column `faulty` by `approved` turned the other side's
+`faulty=yes` into `approved=yes`. A renumbering went unnoticed if one column was also rescaled, because rows were compared whole. `union`
+wrote one `result: FAIL` for two records. The same inferences made some merges 12 to 35 times slower than in c79c3ca.
+
+## Tables
+
+A row is its key and a column its name, so a rename is a deletion and an addition, and conflicts with an edit by itself. Suspicion is
+needed only where that merges cleanly but wrongly: a rename that meets a deletion or another rename, and a renumbering.
+
+| option | result |
+|---|---|
+| No suspicion at all | Not built: a deleted row returns under its new key, and `reset_index` moves edits. |
+| Conflict whenever both sides change one row | Not built: that gives up merging by cell. |
+| Look for moved values in each column, in whole rows, and in the permuted columns together | Chosen. No misplaced edit in 2,000 generated renumberings, with rescaled gains and repeated serial numbers. |
+| A majority of moved values suffices | Independent edits of a third of the cells conflicted in 167, 50 and 1 of 10,000 merges, for 5, 20 and 200 distinct values. e58a721 had none. |
+| Few moves must also explain every change, or include two neighbors | Chosen: 72, 10 and 0. That is the remaining cost. |
+| A renamed column conflicts only with an edit or deletion of it | 214 of 10,000 numeric merges got another column order or spelling than in e58a721, so another hash. Any other change of the header now conflicts too, and none differs. |
+
+Keys that are one number still match under `compare = "numeric"`, since the rule declares that. The history of each head's renames
+is gone. If only the merge of several heads looks like a rename, and no single head does, the step is repeated without that suspicion.
+
+## Union
+
+The diff between two insertions is gone. Always writing both would duplicate a list item or a shared first line, which e58a721 wrote
+once, and so change a correct hash. Those cases conflict. A line is written twice if it repeats in a version, or is a later field of a record.
+
+## Rules that a merged branch changes
+
+The commit graph cannot tell an analyst's new rule from a lab's. Requiring the current branch's rules in every merge of several heads
+made the guide's merge fail in the other direction, so a first rule for a table or JSON still applies at once. A merge of two heads must
+not depend on its direction at all, and is checked only against the base.
+
+## Checks against e58a721
+
+| merges | same result | now a conflict | different |
+|---|---|---|---|
+| 2,000 of two to four heads with frequent renames, through both binaries | 935 hashes and 402 conflicts | 663 | 0 |
+| 53,641 tables of two heads | 26,299 values and 18,746 conflicts | 8,595 | 1 conflict is now clean |
+| 25,761 unions | 19,662 values | 6,095 | 4; in the three examined, e58a721 dropped a line that the sides inserted at different positions |
+
+## Speed
+
+CPU seconds of single runs on a shared 32-core machine at a load of about 20. The e58a721 column is from an earlier stress test.
+
+| case | c79c3ca | e58a721 | without the inferences | now |
+|---|---|---|---|---|
+| `union`, both append 40,000 lines | 0.2 | 3.5 | 0.1 | 0.1 |
+| the same, 200,000 lines | 0.7 | 8.1, conflict | 0.3 | 0.3 |
+| one side changes 200,000 row keys | 1.2 | 9.4 | 10.2 | 2.9 |
+| both change 499,000 row keys | 4.7, wrong | 64 | 7.5 | 2.3 |
+| advice for 200 labs with 20 conflicts | 0.7, unchecked | 16.6 | | 2.3 |
+
+Deleting the inferences was expected to fix the third case, and did not: the search for moved values ran instead, and the report merged
+twice. The search is now skipped if no kept row changed, and a key with few conflicts keeps its outcome; those were not timed apart. The
+advice no longer rechecks a head that conflicts with one that is kept. It still repeats the merge to verify what it advises.
