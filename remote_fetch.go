@@ -223,8 +223,8 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 	recovery := &recovery{transfer: t, wasSaved: map[remote.Head]bool{}}
 	fetched, err := recovery.fetchAndRecover(ctx, patterns)
 	var corruptionErr error
-	if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt && len(corrupt.Intact) > 0 {
-		corruptionErr, patterns = err, corrupt.Intact
+	if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt {
+		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
 		fetched, err = recovery.fetchAndRecover(ctx, patterns)
 	}
 	if err == nil {

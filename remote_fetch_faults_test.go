@@ -145,8 +145,9 @@ func appendDanglingHead(root, name string) {
 	editFile(filepath.Join(root, "lengths"), func(data []byte) []byte {
 		var replay lengthlog.Replay
 		replay.Feed(data)
-		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: 1}
+		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}}
 		for _, record := range replay.Records {
+			entry.Epoch = record.After.Position.Epoch
 			for _, update := range record.Updates {
 				if ref := record.GetRef(update); update.Name == name {
 					entry.Updates = []lengthlog.Update{{Name: name, Expected: ref.Token, Head: Hash{1}, Slice: ref.Slice}}
@@ -302,4 +303,25 @@ func TestPlainFetchDownloadsPrefixesAtEveryRemoteBranch(t *testing.T) {
 		key := getTestKey("calibration", 0)
 		expectValue(t, offline, "origin/main", key, getTestValue(key))
 	})
+}
+
+func TestFetchRestoresALostPushBesideADanglingHead(t *testing.T) {
+	ctx, servers := t.Context(), startFaultyRemote(t, 1)
+	author := servers.openClone(false)
+	saveNewCommit(t, author, "old")
+	mustReturn(author.CreateBranch(ctx, "dangling", "HEAD"))
+	mustReturn(author.Push(ctx, PushOptions{Branches: []string{"*"}}))
+	restoreBackups := servers.takeBackups()
+	operator := servers.openClone(false)
+	commitRandomValues(t, author, "new", 2, 100)
+	mustReturn(author.CreateBranch(ctx, "copy", "HEAD"))
+	mustReturn(author.Push(ctx, PushOptions{Branches: []string{"*"}}))
+	restoreBackups()
+	expectRepair(t, operator, RepairOptions{}, nil)
+	appendDanglingHead(servers.roots[0], "heads/dangling")
+
+	if _, err := author.Fetch(ctx, FetchOptions{}); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("fetch = %v, expected ErrCorrupt", err)
+	}
+	expectLastUpdate(t, servers, "heads/copy", "heads/main")
 }

@@ -72,7 +72,7 @@ func (r *recovery) recoverHeads(ctx context.Context, patterns mirror.Patterns) e
 	for roundCount := 0; roundCount < maxRecoveryRoundCount && !r.hasFailed; roundCount++ {
 		fetched, err := r.fetchRefs(ctx, patterns)
 		if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt {
-			patterns = corrupt.Intact
+			patterns = corrupt.SelectIntact(patterns)
 			continue
 		}
 		if err != nil || !hasLostHeads(fetched) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -17,16 +18,24 @@ const maxReportedRefCount = 10
 
 // CorruptRefsError is the failure of a fetch in which some heads lead to missing or corrupt objects.
 type CorruptRefsError struct {
-	// Corrupt has the names of those refs, and Intact those of the other selected refs.
-	Corrupt []string
-	Intact  Patterns
-	cause   error
+	// corrupt has the names of those refs, and intact those of the servers' other selected refs.
+	corrupt, intact []string
+	cause           error
+}
+
+// SelectIntact returns the patterns of the failed fetch as names, without those of the corrupt refs.
+func (e *CorruptRefsError) SelectIntact(patterns Patterns) Patterns {
+	names := slices.DeleteFunc(slices.Concat(patterns, e.intact), func(name string) bool {
+		return refname.IsPattern(name) || slices.Contains(e.corrupt, name)
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (e *CorruptRefsError) Error() string {
-	names := fmt.Sprintf("%q", e.Corrupt[:min(len(e.Corrupt), maxReportedRefCount)])
-	if len(e.Corrupt) > maxReportedRefCount {
-		names += fmt.Sprintf(" and %d more", len(e.Corrupt)-maxReportedRefCount)
+	names := fmt.Sprintf("%q", e.corrupt[:min(len(e.corrupt), maxReportedRefCount)])
+	if len(e.corrupt) > maxReportedRefCount {
+		names += fmt.Sprintf(" and %d more", len(e.corrupt)-maxReportedRefCount)
 	}
 	return fmt.Sprintf("cannot fetch the refs %s: %v", names, e.cause)
 }
@@ -55,12 +64,12 @@ func (s *Session) diagnoseFetchFailure(ctx context.Context, refs serverRefs) err
 	}
 	for _, name := range slices.Sorted(maps.Keys(isCorrupt)) {
 		if isCorrupt[name] {
-			result.Corrupt = append(result.Corrupt, name)
+			result.corrupt = append(result.corrupt, name)
 		} else {
-			result.Intact = append(result.Intact, name)
+			result.intact = append(result.intact, name)
 		}
 	}
-	if len(result.Corrupt) == 0 {
+	if len(result.corrupt) == 0 {
 		return result.cause
 	}
 	return result
