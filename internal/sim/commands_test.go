@@ -164,6 +164,14 @@ func pushRefs(p *process, r *bkv.Repository, options bkv.PushOptions) error {
 		return err
 	}
 	result, err := r.Push(p.ctx, options)
+	if p.overlapsFetch {
+		// That fetch can delete a provisional tag before Push selects the tags.
+		remaining, listErr := listPushedTags(r, options)
+		if listErr != nil {
+			return listErr
+		}
+		tags = slices.DeleteFunc(tags, func(tag bkv.Ref) bool { return !slices.Contains(remaining, tag) })
+	}
 	heads := append(getHeads(lengthlog.BranchPrefix, result.Branches), getHeads(lengthlog.TagPrefix, tags)...)
 	reportPushed(p, "push", result.Status, heads)
 	if result.Status == bkv.PushRefused {
@@ -185,10 +193,10 @@ func reportPushed(p *process, command string, status bkv.PushStatus, heads []sav
 		for _, head := range heads {
 			switch status {
 			case bkv.PushSaved, bkv.PushUpToDate:
-				w.requireHolders(head, w.countHolders(head, p.number), len(w.servers))
+				w.requireHolders(head, w.countPushHolders(p, head), len(w.servers))
 				w.history.addSaved(p, head)
 			case bkv.PushPartial:
-				w.requireHolders(head, w.countHolders(head, p.number), 1)
+				w.requireHolders(head, w.countPushHolders(p, head), 1)
 			}
 		}
 	})

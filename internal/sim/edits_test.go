@@ -114,20 +114,23 @@ func (w *world) commitKeys(keyCount int) step { return w.commitEdits(w.drawNewKe
 // commitEdits commits changes on the current branch.
 func (w *world) commitEdits(changes edits) step {
 	message := w.history.values.addEdits(changes)
-	return func(p *process, r *bkv.Repository) error {
-		values, err := computeEditedValues(p, r, changes)
-		if err == nil {
-			err = commitValues(p, r, values, message)
-		}
-		if err != nil {
-			return err
-		}
-		current, err := r.GetCurrentBranch()
-		if err == nil {
-			p.addCheck(func() { w.history.addCommit(p.client, current) })
-		}
+	return func(p *process, r *bkv.Repository) error { return commitWithMessage(p, r, changes, message) }
+}
+
+// commitWithMessage commits changes. The first line of message must be the result of addEdits.
+func commitWithMessage(p *process, r *bkv.Repository, changes edits, message string) error {
+	values, err := computeEditedValues(p, r, changes)
+	if err == nil {
+		err = commitValues(p, r, values, message)
+	}
+	if err != nil {
 		return err
 	}
+	current, err := r.GetCurrentBranch()
+	if err == nil {
+		p.addCheck(func() { p.world.history.addCommit(p.client, current) })
+	}
+	return err
 }
 
 // computeEditedValues returns the values that changes give their keys on the current branch.

@@ -135,10 +135,15 @@ func (w *world) triggerFaults(r *request) {
 const maxClockOffset = 10 * time.Minute
 
 func (w *world) loseServerPower(s *server) {
-	if !w.isRecovering {
-		s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
-		w.checkSavedHeads()
+	if w.isRecovering {
+		return
 	}
+	hadNewEpoch := w.hasFirstRelease && hasNewEpoch(s)
+	s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
+	if hadNewEpoch && !hasNewEpoch(s) {
+		w.lastFencedProcess = w.processCount
+	}
+	w.checkSavedHeads()
 }
 
 // fillDisk leaves freeBytes on the disk of s, until space is added after duration.

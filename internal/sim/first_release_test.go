@@ -39,4 +39,10 @@ func mustAddFirstRelease(t *testing.T, sources overlay) {
 			t.Fatal(err)
 		}
 	}
+	// The headers of its parts have no table digest.
+	const anchor = "slice, err := u.writeSlice(w.ctx, l, content, header.encode())"
+	err := sources.replaceText(mustGetAbsolutePath(t, "../remote/chain.go"), anchor, "if u.server.IsFirstRelease() { header.Depth = 0 };"+anchor)
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -21,7 +21,13 @@ func (w *world) checkHealing() {
 	if w.hasIntactServer() {
 		healers = []*client{w.addHealer(w.drawBool(0.3) && !w.hasOnlyFullClones)}
 	}
+	if clones := w.listClones(); w.hasLostData() && len(clones) > 0 && w.drawBool(0.25) {
+		w.checkRepairResult(drawElement(w, clones...))
+	}
 	w.healServers(healers)
+	if len(healers) > 0 {
+		w.checkRedundancy() // before the authors' clones can push anything back
+	}
 
 	// A late request, or a clone that has seen what the servers now lack, may show a loss for the first time.
 	w.runUntilIdle()
@@ -32,9 +38,25 @@ func (w *world) checkHealing() {
 		w.runUntilIdle()
 	}
 	w.healServers(healers)
+	w.checkRedundancy()
 	for _, s := range w.servers {
 		s.hasLostData = false
 	}
+	if len(w.servers) == 2 && len(healers) > 0 && w.drawBool(0.2) {
+		w.destroyServer(drawElement(w, w.servers...))
+	}
+}
+
+// checkRepairResult runs a full repair in c. If that succeeds, so must verify.
+func (w *world) checkRepairResult(c *client) {
+	w.runUntilIdle() // a late request could cause another loss between the two commands
+	c.isFirstRelease = false
+	if w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err != nil {
+		return
+	}
+	w.countEvent("recovery: repair verified")
+	err := w.waitForExit(w.startCommand(c, "verify", verifyRemote)).err
+	w.require(err == nil, "I9: the repair in %s has succeeded, and verify fails: %v", c.name, err)
 }
 
 // addHealer returns a new clone, which knows nothing of what was lost, after it has pushed.
@@ -106,15 +128,19 @@ func (w *world) runHealing(healers []*client) bool {
 }
 
 // findDefect returns why the servers are not verified copies of each other, or nil. Only a sync of its
-// branch merges a split, so that is no defect.
+// branch merges a split, so that is no defect if each server has both heads.
 func (w *world) findDefect(verifier *client) error {
 	if err := w.waitForExit(w.startCommand(verifier, "verify", verifyRemote)).err; err != nil {
 		return err
 	}
 	first, last := w.servers[0].getDurableRefs(), w.servers[len(w.servers)-1].getDurableRefs()
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(first)), slices.Sorted(maps.Keys(last))) {
-		if first[name].Head != last[name].Head && !w.isSplit(name) {
-			return fmt.Errorf("%s is at %.8s on server0 and at %.8s on server1", name, first[name].Head, last[name].Head)
+		switch firstHead, lastHead := first[name].Head, last[name].Head; {
+		case firstHead == lastHead:
+		case !w.isSplit(name):
+			return fmt.Errorf("%s is at %.8s on server0 and at %.8s on server1", name, firstHead, lastHead)
+		case !w.servers[0].reachesCommit(lastHead) || !w.servers[1].reachesCommit(firstHead):
+			return fmt.Errorf("%s is split, and only one server has a ref for %.8s or %.8s", name, firstHead, lastHead)
 		}
 	}
 	return nil
@@ -142,14 +168,14 @@ func (w *world) lacksCommits(c *client) (isLacking bool) {
 }
 
 // repairManually follows the manual for a remote without a whole copy: a repair in each clone, and then
-// one that accepts the loss of what none of them has.
+// one that accepts the loss of what none of them has. A merge is restored only after its parents, which other
+// clones may have, so the repairs are repeated once before that.
 func (w *world) repairManually() {
 	w.countEvent(fmt.Sprintf("recovery: manual repair of %d servers", len(w.servers)))
 	clones := w.listClones()
-	var err error
-	for _, c := range clones {
-		c.isFirstRelease = false
-		err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err
+	err := w.repairInClones(clones)
+	if err != nil {
+		err = w.repairInClones(clones)
 	}
 	if err != nil {
 		w.countEvent("recovery: loss accepted")
@@ -158,6 +184,15 @@ func (w *world) repairManually() {
 	}
 	err = w.findDefect(clones[0])
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)
+}
+
+// repairInClones runs a repair in each of clones, and returns the error of the last.
+func (w *world) repairInClones(clones []*client) (err error) {
+	for _, c := range clones {
+		c.isFirstRelease = false
+		err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err
+	}
+	return err
 }
 
 // checkFetchedHeadsAreKept checks that the servers have every head that a full clone has ever fetched.

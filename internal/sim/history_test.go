@@ -45,6 +45,7 @@ type history struct {
 	committed []savedHead
 	authors   map[object.Hash]*client
 	values    *valueModel
+	groups    []*branchGroup
 }
 
 func newHistory() *history {
@@ -87,13 +88,21 @@ func (h *history) getIndex(hash object.Hash) int {
 
 // addRecords adds the objects of an append to a data file, for a server without an auditor.
 func (h *history) addRecords(appended []byte) {
+	for _, record := range splitRecords(appended) {
+		_ = pack.CopyRecord(&h.objects, record) // an undecodable record is no object
+	}
+}
+
+// splitRecords returns the records of an append to a data file.
+func splitRecords(appended []byte) (records [][]byte) {
 	const markerSize = 8
 	for rest := appended[markerSize:]; len(rest) > 0; {
 		var record []byte
 		if record, rest, _ = pack.SplitRecord(rest); record != nil {
-			_ = pack.CopyRecord(&h.objects, record) // an undecodable record is no object
+			records = append(records, record)
 		}
 	}
+	return records
 }
 
 // getClosure returns every object that commit leads to. It fails if no server has had one of them.
@@ -150,11 +159,10 @@ func (w *world) checkMerge(commit object.Hash, parents []object.Hash) {
 	w.history.merges[key] = commit
 }
 
-// countHolders returns the number of servers that durably hold head, or that may have lost it since the
-// process with processNumber pushed it.
-func (w *world) countHolders(head savedHead, processNumber int) (holderCount int) {
+// countHolders returns the number of servers that durably hold head, or that may have lost it.
+func (w *world) countHolders(head savedHead) (holderCount int) {
 	for _, s := range w.servers {
-		if (s.hasLostData && processNumber <= s.lastExemptProcess) || s.holdsHead(head) || s.hasReusedTag(head) {
+		if s.hasLostData || s.holdsHead(head) || s.hasReusedTag(head) {
 			holderCount++
 		}
 	}
@@ -180,7 +188,7 @@ func (w *world) requireHolders(head savedHead, holderCount, expectedCount int) {
 // checkSavedHeads checks that every server still holds every head that was reported as saved.
 func (w *world) checkSavedHeads() {
 	for _, head := range w.history.saved[w.history.exemptCount:] {
-		w.requireHolders(head, w.countHolders(head, 0), len(w.servers))
+		w.requireHolders(head, w.countHolders(head), len(w.servers))
 	}
 }
 
@@ -203,6 +211,7 @@ func (w *world) checkRead(p *process, read readResult) {
 			w.failf("promise 2: %s read %s at %.8s, which no server has had in full: %v", p.name, head.name, head.commit, err)
 		}
 	}
+	w.checkAtomicRead(p, read.heads)
 	if p.client.forbidsPartial && read.partialURL == "" {
 		w.require(!slices.Contains(p.hasReadRecord[:len(w.servers)], false),
 			"promise 1: the read of %s succeeded without the length record of every server", p.name)

@@ -43,6 +43,8 @@ type client struct {
 	ownTags []string
 	// fetched are the heads of branches that a full clone has fetched.
 	fetched []savedHead
+	// concurrentFetches are the fetches that were started beside another command.
+	concurrentFetches []*process
 	// hasFailed is set if the last command of the workload did.
 	hasFailed bool
 	// partitions holds, by server index, the fault of the link to that server.
@@ -95,6 +97,10 @@ type process struct {
 	zeroedPaths  map[string]bool
 	// hasReadRecord is set, by server index, once a read of the length record has been answered.
 	hasReadRecord [2]bool
+	// uploads are the appends to data files.
+	uploads []*request
+	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
+	overlapsFetch bool
 	// savedCount is the length of history.saved when the process started.
 	savedCount int
 	isFinished bool
@@ -120,6 +126,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 		world: w, client: c, number: w.processCount, name: fmt.Sprintf("%s.%d", c.name, w.processCount),
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
 		isFirstRelease: c.isFirstRelease,
+		overlapsFetch:  slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
 	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
@@ -276,7 +283,7 @@ func (w *world) hasExpectedResult(p *process) bool {
 	matches := func(class error) bool { return errors.Is(err, class) }
 	if matches(bkv.ErrCorrupt) {
 		// The first release does not use a server while a repair starts an epoch on it.
-		mayHaveMetFence := p.isFirstRelease && slices.ContainsFunc(w.servers, hasNewEpoch)
+		mayHaveMetFence := p.isFirstRelease && (p.number <= w.lastFencedProcess || slices.ContainsFunc(w.servers, hasNewEpoch))
 		isFenced := mayHaveMetFence && strings.Contains(err.Error(), "is being repaired")
 		return w.hasLostData() || p.client.hasCorruptObjects || isFenced
 	}

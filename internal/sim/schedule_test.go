@@ -23,7 +23,7 @@ func runSchedule(w *world) {
 		Reserve:            1000,
 		EagerHistory:       drawElement[int64](w, 1, 2000, 0),
 	}
-	w.createRemote(drawElement(w, 1, 2, 2))
+	w.createRemote(drawElement(w, 1, 2, 2, 2))
 	serialRate := drawElement(w, 0, 0, 0.5, 1)
 	for _, s := range w.servers {
 		s.latency = w.drawDuration(time.Millisecond, 100*time.Millisecond)
@@ -37,6 +37,12 @@ func runSchedule(w *world) {
 	}
 	if w.drawBool(0.5) || w.hasOnlyFullClones {
 		w.runCommand(w.clients[0], "first push", w.commitKeys(3), pushBranch)
+	}
+	if w.drawBool(0.7) {
+		// A push can commit early only if the same clone has saved the previous head of its branch.
+		for _, c := range w.clients[:2] {
+			w.pushOwnBranch(c)
+		}
 	}
 
 	// A second round has faults on servers that have been repaired, and restores from before that repair.
@@ -76,7 +82,7 @@ func (w *world) runWorkload(clients []*client) {
 	}
 	w.isRecovering, w.rates, w.triggerBudget = false, w.drawRates(), 1+w.random.IntN(12)
 	load := w.drawWorkload()
-	if w.hasOnlyFullClones || (len(w.servers) == 2 && w.drawBool(0.5)) {
+	if w.hasOnlyFullClones || (len(w.servers) == 2 && (load.equalShape != nil || w.drawBool(0.35))) {
 		load.planLosses(w.hasOnlyFullClones)
 	}
 	for _, c := range clients {
@@ -93,7 +99,10 @@ func (w *world) drawWorkload() *workload {
 	load := &workload{
 		world: w, remainingCount: 4 + w.random.IntN(10), sharedRate: w.random.Float64(),
 		maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout), actions: map[int][]func(){},
-		localCorruptionRate: drawElement(w, 0, 0, 0, 0.3),
+		localCorruptionRate: drawElement(w, 0, 0, 0, 0.3), ownPushRate: drawElement(w, 0.1, 0.2, 0.5),
+	}
+	if w.drawBool(0.2) {
+		load.equalShape = w.drawPushShape()
 	}
 	if w.drawBool(0.02) {
 		load.remainingCount *= 4 // enough for merges of the object index, and for superseded checkpoints
@@ -124,6 +133,10 @@ type workload struct {
 	// sharedRate is the probability that a command works on the shared branch.
 	sharedRate float64
 	maxDelay   time.Duration
+	// ownPushRate is the probability that a command only commits on the client's own branch and saves that.
+	ownPushRate float64
+	// equalShape, if not nil, is the size of most pushes.
+	equalShape *pushShape
 	// localCorruptionRate is the probability that a file of a clone is corrupted before a command.
 	localCorruptionRate float64
 	// contestedKeys are the keys that commits overwrite and delete.
@@ -157,7 +170,7 @@ func (l *workload) scheduleCommand(c *client) {
 		}
 		// A concurrent fetch could replace a contested tag between a push and the listing of what it pushed.
 		if c.isCloned && l.tagRate == 0 && l.drawBool(0.08) {
-			l.startCommand(c, "concurrent fetch", fetchEverything)
+			c.concurrentFetches = append(c.concurrentFetches, l.startCommand(c, "concurrent fetch", fetchEverything))
 		}
 		p := l.startRandomCommand(c)
 		isFileKill := l.drawBool(l.rates.fileKill)
@@ -186,7 +199,11 @@ func (l *workload) startRandomCommand(c *client) *process {
 		return l.startCommand(c, name+" on "+branch, append([]step{switchTo(branch)}, steps...)...)
 	}
 	commit := l.drawCommit()
-	switch choice := l.random.IntN(22); {
+	switch choice := l.random.IntN(24); {
+	case l.equalShape != nil && l.drawBool(0.7):
+		return l.startEqualPush(c)
+	case l.drawBool(l.ownPushRate):
+		return l.startCommand(c, "commit, save the own branch", switchTo(c.branch), commit, drawElement(l.world, pushBranch, syncBranch))
 	case l.drawBool(l.tagRate):
 		return start("commit, push a contested tag", commit, pushContestedTag(c, fmt.Sprint(disputedTag, l.random.IntN(2))))
 	case l.hasLostData() && l.drawBool(0.15):
@@ -195,6 +212,8 @@ func (l *workload) startRandomCommand(c *client) *process {
 		return l.startCommand(c, "repair", repairRemote(l.drawBool(0.3)))
 	case c.hasFailed && l.drawBool(0.4):
 		return l.startCommand(c, "push again", drawElement(l.world, pushIfCommitted, syncBranch))
+	case choice > 21:
+		return start("commit, push two new branches", commit, l.pushBranchGroup())
 	case choice == 20:
 		return l.startCommand(c, "verify", verifyRemote)
 	case choice < 5:
@@ -260,7 +279,7 @@ func (w *world) checkRecovery() {
 		w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
 	}
 	for _, head := range w.history.committed {
-		w.requireHolders(head, w.countHolders(head, 0), len(w.servers))
+		w.requireHolders(head, w.countHolders(head), len(w.servers))
 	}
 	for _, c := range w.listClones() {
 		if len(c.fetched) > 0 || w.tagRate > 0 {
@@ -288,6 +307,7 @@ func (w *world) checkRecovery() {
 	w.checkFetchedHeadsAreKept()
 	for _, s := range w.servers {
 		s.auditor.restartAudit()
+		w.checkAtomicEntries(s)
 		if leftover := findLeftover(s); leftover != "" {
 			w.failf("liveness: server%d still has %s", s.index, leftover)
 		}
@@ -297,17 +317,29 @@ func (w *world) checkRecovery() {
 	}
 }
 
+// syncAllBranches saves every branch. Those of groups never move, and must be pushed together.
 func syncAllBranches(p *process, r *bkv.Repository) error {
 	branches, err := r.ListBranches()
+	if err != nil {
+		return err
+	}
+	var groupBranches []string
 	for _, branch := range branches {
-		if err == nil {
-			err = switchTo(branch.Name)(p, r)
+		if strings.HasPrefix(branch.Name, groupPrefix) {
+			groupBranches = append(groupBranches, branch.Name)
+			continue
 		}
-		if err == nil {
-			err = syncBranch(p, r)
+		if err := switchTo(branch.Name)(p, r); err != nil {
+			return err
+		}
+		if err := syncBranch(p, r); err != nil {
+			return err
 		}
 	}
-	return err
+	if len(groupBranches) == 0 {
+		return nil
+	}
+	return pushRefs(p, r, bkv.PushOptions{Branches: groupBranches})
 }
 
 // Up to maxSweptPackCount packs, every lone push removes all uncommitted bytes. Beyond that, those

@@ -98,12 +98,13 @@ func runWorker(executable string, environment []string, first, end uint64) (outc
 func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t)
 	var (
-		workers      errgroup.Group
-		mutex        sync.Mutex
-		coverage     = map[string]int{}
-		failureCount int
-		executable   = mustGetSimulator(t)
-		start        = time.Now()
+		workers        errgroup.Group
+		mutex          sync.Mutex
+		coverage       = map[string]int{}
+		scheduleCounts = map[string]int{}
+		failureCount   int
+		executable     = mustGetSimulator(t)
+		start          = time.Now()
 	)
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	workers.SetLimit(*workersFlag)
@@ -115,6 +116,7 @@ func TestSchedules(t *testing.T) {
 			for _, result := range outcomes {
 				for name, count := range result.Coverage {
 					coverage[name] += count
+					scheduleCounts[name]++
 				}
 				if result.Violation != "" {
 					failureCount++
@@ -127,7 +129,8 @@ func TestSchedules(t *testing.T) {
 	_ = workers.Wait() // the workers report through t
 	var report strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(coverage)) {
-		fmt.Fprintf(&report, "\n%12d %s", coverage[name], name)
+		percentage := 100 * float64(scheduleCounts[name]) / float64(end-first)
+		fmt.Fprintf(&report, "\n%12d in %5.1f%% of schedules: %s", coverage[name], percentage, name)
 	}
 	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
 	for _, name := range requiredCoverage {
@@ -148,6 +151,7 @@ var requiredCoverage = []string{
 	"fault: restore under open connections", "fault: no server intact", "fault: local file corrupted",
 	"fault: serial connection dead", "fault: client of the first release", "command: read (partial)",
 	"fault: hung disk", "fault: file with an unsynced entry lost", "fault: lock change reverted",
+	"fault: " + lossOldPacks, "command: push of equal size", "recovery: server destroyed after healing", "recovery: repair verified",
 	"merge: conflict", "merge: by the rule for " + logKey, "recovery: healed by a new clone",
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 const (
 	lossOldDisk     = "old disk"
 	lossCopiedFiles = "backup copied file by file"
+	lossOldPacks    = "packs older than the record"
 	lossMissingPack = "missing pack file"
 	lossShortPack   = "short pack file"
 	lossEmptyDisk   = "empty disk"
@@ -19,7 +21,10 @@ const (
 
 // planLosses makes one server lose data up to three times. With includesAll, every server does.
 func (l *workload) planLosses(includesAll bool) {
-	kinds := []string{lossOldDisk, lossOldDisk, lossCopiedFiles, lossCopiedFiles, lossMissingPack, lossShortPack}
+	kinds := []string{lossOldDisk, lossOldDisk, lossCopiedFiles, lossCopiedFiles, lossOldPacks, lossMissingPack, lossShortPack}
+	if l.equalShape != nil {
+		kinds = append(kinds, slices.Repeat([]string{lossOldPacks}, 6)...)
+	}
 	servers := l.servers
 	if !includesAll {
 		kinds = append(kinds, lossEmptyDisk, lossBitRot, lossBitRot)
@@ -50,6 +55,8 @@ func (l *workload) planLoss(s *server, kind string) {
 		switch kind {
 		case lossOldDisk, lossCopiedFiles:
 			l.restoreServer(s, backup.copyFiles())
+		case lossOldPacks:
+			l.restoreServer(s, combineDisks(s.disk, backup))
 		case lossEmptyDisk:
 			l.restoreServer(s, newDisk())
 		case lossBitRot:
@@ -59,6 +66,18 @@ func (l *workload) planLoss(s *server, kind string) {
 			l.restoreServer(s, l.shortenPackFile(s.disk.copyFiles(), kind == lossMissingPack))
 		}
 	})
+}
+
+// combineDisks returns a copy of current that has the pack files of backup.
+func combineDisks(current, backup disk) disk {
+	combined := current.copyFiles()
+	maps.DeleteFunc(combined, func(name string, _ *file) bool { return path.Dir(name) == "packs" })
+	for name, f := range backup {
+		if strings.HasPrefix(name, "packs") {
+			combined[name] = f.copyFile()
+		}
+	}
+	return combined
 }
 
 // startFileCopy copies the files of s one at a time while it runs, as rsync or tar would. It lists each
@@ -99,6 +118,8 @@ func (w *world) restoreServer(s *server, contents disk) {
 	if s.hasHadBitRot && len(contents.listDirectory("claims")) == 0 {
 		delete(contents, formatPath) // a repair rightly refuses a corrupt one if nothing identifies the directory
 	}
+	w.checkAtomicEntries(s)
+	s.lostDisks = append(s.lostDisks, lostDisk{s.disk, w.processCount})
 	bootCount := s.bootCount
 	downtime := drawElement(w, 0, w.drawDuration(time.Millisecond, 4*time.Second))
 	s.replaceDisk(contents, downtime)
@@ -108,9 +129,7 @@ func (w *world) restoreServer(s *server, contents disk) {
 		w.countEvent("fault: restore under open connections")
 		s.bootCount = bootCount
 	}
-	if !s.hasHadBitRot {
-		s.lastExemptProcess = w.processCount
-	}
+	s.hasUntrackedLoss = s.hasHadBitRot
 	if !w.hasIntactServer() {
 		w.countEvent("fault: no server intact")
 		w.history.exemptCount, w.history.lastExemptProcess = len(w.history.saved), w.processCount

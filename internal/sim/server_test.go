@@ -39,8 +39,14 @@ type server struct {
 	bootCount int
 	// hasLostData is set from a change of disk until the end of the repair. The auditor stays nil.
 	hasLostData bool
-	// lastExemptProcess is the number of the last process whose saved pushes the changed disk may lack.
-	lastExemptProcess int
+	// hasUntrackedLoss is set if a push cannot notice the loss: after bit rot, or a directed test's own changes.
+	hasUntrackedLoss bool
+	// lastProcessBeforeLoss is the number of the last process that started before the last change of disk, and
+	// restoredRecordLength is the length of the record just after that change.
+	lastProcessBeforeLoss int
+	restoredRecordLength  int64
+	// lostDisks are the contents of disk before each loss.
+	lostDisks []lostDisk
 	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
 	hasHadBitRot bool
 	// replayed caches the replay of replayedRecord while there is no auditor.
@@ -113,6 +119,7 @@ func (s *server) applyRequest(r *request) (result reply) {
 		result.data = bytes.Clone(rest[:min(r.length, int64(len(rest)))])
 	case r.operation == operationTruncate:
 		s.auditor.checkTruncate(r, r.length)
+		s.recordLateTruncate(r)
 		size := int(r.length)
 		f.data = append(f.data, make([]byte, max(size-len(f.data), 0))...)[:size]
 		f.durableLength, f.modTime = min(f.durableLength, size), s.getTime()
@@ -120,6 +127,7 @@ func (s *server) applyRequest(r *request) (result reply) {
 		result.err = fs.ErrExist
 	default:
 		s.auditor.checkTruncate(r, 0)
+		s.recordLateTruncate(r)
 		result.err = s.disk.setEntry(r.path, nil, s.getTime())
 	}
 	return result
@@ -249,7 +257,8 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
 	s.disk, s.hasLostData, s.auditor = replacement, true, nil
-	s.lastExemptProcess, s.lockChanges = math.MaxInt, nil
+	s.hasUntrackedLoss, s.lockChanges = true, nil
+	s.lastProcessBeforeLoss, s.restoredRecordLength = s.world.processCount, int64(len(replacement.getData(lengthsPath)))
 	s.recordObjects()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }

@@ -32,7 +32,7 @@ type edits map[register]string
 type valueState struct{ included, superseded big.Int }
 
 type valueModel struct {
-	// edits has the edits of each commit of the workload, by its message.
+	// edits has the edits of each commit of the workload, by the first line of its message.
 	edits map[string]edits
 	// isModelled has the keys in edits.
 	isModelled map[string]bool
@@ -139,7 +139,8 @@ func (w *world) checkCommits(commit object.Hash) *valueState {
 		state.superseded.Or(&state.superseded, &inherited.superseded)
 	}
 	model.states[commit] = state
-	model.applyEdits(state, model.edits[decoded.Message])
+	subject, _, _ := strings.Cut(decoded.Message, "\n")
+	model.applyEdits(state, model.edits[subject])
 	if len(decoded.Parents) < 2 {
 		return state
 	}

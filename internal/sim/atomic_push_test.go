@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// groupPrefix begins the names of the branches of a branchGroup.
+const groupPrefix = "group/"
+
+// branchGroup is two branches that every push selects together, so that no reader may see only one (promise 2).
+type branchGroup struct {
+	names [2]string
+	// hasTwoCommits is set if the heads differ. After a loss, a clone may be able to restore only the first.
+	hasTwoCommits bool
+	// isCreated stays unset if the author was killed before it had created both branches.
+	isCreated atomic.Bool
+}
+
+// pushBranchGroup creates a branchGroup at the current commit, or before and after a further one, and pushes it.
+func (w *world) pushBranchGroup() step {
+	prefix := groupPrefix + w.drawName()
+	group := &branchGroup{names: [2]string{prefix + "-a", prefix + "-b"}, hasTwoCommits: w.drawBool(0.5)}
+	w.history.groups = append(w.history.groups, group)
+	commit := w.commitKeys(drawElement(w, 1, 9))
+	return func(p *process, r *bkv.Repository) error {
+		if _, err := r.CreateBranch(p.ctx, group.names[0], "HEAD"); err != nil {
+			return err
+		}
+		if group.hasTwoCommits {
+			if err := commit(p, r); err != nil {
+				return err
+			}
+		}
+		if _, err := r.CreateBranch(p.ctx, group.names[1], "HEAD"); err != nil {
+			return err
+		}
+		group.isCreated.Store(true)
+		return pushRefs(p, r, bkv.PushOptions{Branches: group.names[:]})
+	}
+}
+
+// findHalfGroup returns a branch for which hasRef is true while it is false for the other one of its group, or "".
+func (w *world) findHalfGroup(hasRef func(name string) bool) string {
+	hasHadLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return s.auditor == nil })
+	for _, group := range w.history.groups {
+		if !group.isCreated.Load() || (group.hasTwoCommits && hasHadLoss) {
+			continue
+		}
+		for index, name := range group.names {
+			if hasRef(lengthlog.BranchPrefix+name) && !hasRef(lengthlog.BranchPrefix+group.names[1-index]) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// checkAtomicRead checks that heads, which p has read, include no half of a push.
+func (w *world) checkAtomicRead(p *process, heads []savedHead) {
+	half := w.findHalfGroup(func(name string) bool {
+		return slices.ContainsFunc(heads, func(head savedHead) bool { return head.name == name })
+	})
+	w.require(half == "", "promise 2: %s read %s without the other branch of its push", p.name, half)
+}
+
+// checkAtomicEntries checks every state that a reader of s may have seen: each prefix of the length record in
+// which s is in service.
+func (w *world) checkAtomicEntries(s *server) {
+	if len(w.history.groups) == 0 || s.hasHadBitRot {
+		return
+	}
+	state := newLogState()
+	for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
+		state.tables.Apply(&record)
+		if record.After.IsStale() {
+			continue
+		}
+		half := w.findHalfGroup(func(name string) bool { return !state.tables.Refs[name].Head.IsZero() })
+		w.require(half == "", "promise 2: at offset %d, server%d has %s without the other branch of its push", record.End, s.index, half)
+	}
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+// A push that overlaps a restore may rightly report a save that the restore has removed. It may not combine an
+// upload to the earlier disk with an entry on the later one: some single disk must have had both.
+
+// lostDisk is the content of a server just before it lost data.
+type lostDisk struct {
+	disk disk
+	// lastProcess is the number of the last process that had started by then.
+	lastProcess int
+}
+
+// countPushHolders returns the number of servers on which the push of head by p is or was complete.
+func (w *world) countPushHolders(p *process, head savedHead) (holderCount int) {
+	for _, s := range w.servers {
+		if s.hasCompletedPush(p, head) {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+func (s *server) hasCompletedPush(p *process, head savedHead) bool {
+	switch {
+	case s.hasReusedTag(head):
+		return true
+	case !s.hasLostData:
+		return s.holdsHead(head)
+	case s.hasUntrackedLoss:
+		return true
+	case s.holdsHead(head) && s.hasUploads(s.disk, p, head):
+		return true
+	}
+	return slices.ContainsFunc(s.lostDisks, func(lost lostDisk) bool {
+		if p.number > lost.lastProcess {
+			return false
+		}
+		// Unsynced entries count, since a backup makes them durable.
+		refs := newLogState().applyPrefix(lost.disk.getData(lengthsPath)).tables.Refs
+		return s.world.history.includesHead(refs[head.name].Head, head) && s.hasUploads(lost.disk, p, head)
+	})
+}
+
+// recordUpload adds r to the uploads of its process if it is an append to a data file.
+func recordUpload(r *request) {
+	if r.operation == operationAppend && strings.HasSuffix(r.path, ".data") {
+		r.process.uploads = append(r.process.uploads, r)
+	}
+}
+
+// hasUploads reports whether contents, a disk of s, has each record in the closure of head that p has sent to s.
+func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
+	packPaths := contents.listNonemptyFiles("packs/")
+	for _, upload := range p.uploads {
+		if upload.server != s {
+			continue
+		}
+		for _, record := range splitRecords(upload.data) {
+			kind, body, err := pack.DecodeRecord(record)
+			isNeeded := err == nil && s.world.history.containsCommit(head.commit, object.ComputeHash(kind, body))
+			hasRecord := func(name string) bool { return bytes.Contains(contents.getData(name), record) }
+			if isNeeded && !slices.ContainsFunc(packPaths, hasRecord) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// recordLateTruncate precedes the truncate or delete r. If r was sent before a restore, which may have removed its
+// seal, it can cause a further loss.
+func (s *server) recordLateTruncate(r *request) {
+	if _, isPack := parsePackPath(r.path); isPack && s.hasLostData && r.process.number <= s.lastProcessBeforeLoss {
+		s.lostDisks = append(s.lostDisks, lostDisk{s.disk.copyFiles(), s.world.processCount})
+	}
+}
