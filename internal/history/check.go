@@ -114,6 +114,7 @@ func Check(operations []*Operation, options Options) Verdict {
 	c.checkSavedHeads()
 	c.checkLinearizability()
 	c.checkProvenance()
+	c.checkRecoveredListings()
 	c.checkPushes()
 	c.checkContent()
 	c.checkMerges()
@@ -190,6 +191,8 @@ func (c *checker) mayLoseUnsavedHeads() bool {
 
 func (o *Operation) hasExited(exitCode int) bool { return !o.End.IsZero() && o.ExitCode == exitCode }
 
+func (o *Operation) isRefusedPush() bool { return o.Kind == KindPush && o.hasExited(exitRefused) }
+
 func (o *Operation) isRead() bool {
 	return slices.Contains([]Kind{KindFetch, KindList, KindClone, KindPull}, o.Kind)
 }
@@ -199,8 +202,10 @@ func (o *Operation) hasReadHeads() bool {
 	return o.isRead() && (o.hasExited(exitOK) || o.hasExited(exitPartial))
 }
 
+func (o *Operation) isFirstRelease() bool { return o.OldRelease == FirstRelease }
+
 // acceptsPartialRead reports whether o exits as usual after it has read only one server of a pair.
-func (o *Operation) acceptsPartialRead() bool { return o.Legacy || o.AllowsPartial }
+func (o *Operation) acceptsPartialRead() bool { return o.isFirstRelease() || o.AllowsPartial }
 
 // listReadServers returns the servers that o was given and did not report as skipped.
 func (o *Operation) listReadServers() []int {

@@ -102,6 +102,25 @@ func (r *record) listRecoveredHead(commit string, hasLoss bool) {
 	r.add("list recovered", Operation{Kind: KindList, Servers: server0, Received: append(onMain("c"), recovered)})
 }
 
+// listRecoveredTag lists commit as a recovered head of tag v1, after a data loss.
+func (r *record) listRecoveredTag(commit string) {
+	r.listRecoveredHead(commit, true)
+	r.get("list recovered").Received[1].Branch = "recovered/v1-" + commit
+}
+
+func (r *record) pushDivergedHead() {
+	r.add("push x", Operation{Kind: KindPush, Servers: pair, Sent: onMain("x"), ExitCode: exitUnreachable, Status: "unknown"})
+}
+
+// splitAfterRestore makes server 0 lose the saved commit d, accept x instead, and keep d on a recovered branch.
+func (r *record) splitAfterRestore() {
+	r.add("save d", Operation{Kind: KindPush, Servers: pair, Sent: onMain("d"), Status: "saved"})
+	r.add("loss", Operation{Kind: KindOldDisk, Servers: server0})
+	r.pushDivergedHead()
+	r.add("list split", Operation{Kind: KindList, Servers: server0, Received: []Head{{"main", "x"}, {"recovered/main-d", "d"}}})
+	r.addAudit(r.get("list split").Received, []Head{{"twin", "d"}, {"main", "d"}})
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -131,13 +150,17 @@ func newValidRecord() *record {
 	r.addTag()
 	r.addCommit("A", "d", "c", "key-d")
 	r.add("push d", Operation{Kind: KindPush, Servers: server1, Sent: []Head{{"twin", "d"}, {"main", "d"}}, ExitCode: exitPartial, Status: "partial"})
-	heads := [][]Head{onMain("c"), {{"twin", "d"}, {"main", "d"}}}
+	r.addAudit(onMain("c"), []Head{{"twin", "d"}, {"main", "d"}})
+	return r
+}
+
+// addAudit adds the final reads of each server, which has the heads at its index.
+func (r *record) addAudit(heads ...[]Head) {
 	for server := range pair {
 		for _, kind := range []Kind{KindList, KindClone, KindVerify, KindLocks} {
 			r.add(fmt.Sprint("final ", kind, " ", server), Operation{Kind: kind, Servers: []int{server}, Received: heads[server], ExpectedExitCode: new(exitOK)})
 		}
 	}
-	return r
 }
 
 func TestValidRecordExercisesEveryPromise(t *testing.T) {
@@ -176,7 +199,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"stale read exits 0", PromiseSaved, func(r *record) { r.makeStaleFetch() }},
 		{"legacy read is stale with both servers", PromiseSaved, func(r *record) {
 			fetch := r.makeStaleFetch()
-			fetch.Legacy, fetch.SkippedServers = true, nil
+			fetch.OldRelease, fetch.SkippedServers = FirstRelease, nil
 		}},
 		{"partial read of the intact server is stale", PromiseSaved, func(r *record) {
 			fetch := r.makeStaleFetch()
@@ -261,6 +284,22 @@ func TestCheckDetectsViolations(t *testing.T) {
 			r.listRecoveredHead("merge", true)
 			r.get("list recovered").Received[0].Commit = "a"
 		}},
+		{"refused tag recovered", PromiseRefusal, func(r *record) { r.listRecoveredTag("c") }},
+		{"tag recovered without a loss or a split", PromiseRefusal, func(r *record) {
+			r.listRecoveredTag("a")
+			r.get("loss").Kind = KindOutage
+		}},
+		{"merged recovered head is listed", PromisePair, func(r *record) { r.listRecoveredHead("a", true) }},
+		{"split keeps a saved head on one server", PromiseSaved, func(r *record) {
+			r.splitAfterRestore()
+			r.get("list split").Received = onMain("x")
+		}},
+		{"stale server keeps its diverged head", PromiseSaved, func(r *record) {
+			r.splitAfterRestore()
+			fetch := r.add("fetch", Operation{Kind: KindFetch, Servers: pair, StaleServers: server0, Received: onMain("d")})
+			fetch.Start = r.get("loss").Start
+		}},
+		{"stale read of the second release exits 0", PromiseSaved, func(r *record) { r.makeStaleFetch().OldRelease = SecondRelease }},
 		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
 		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
 		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
@@ -306,9 +345,20 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 			r.get("list a").Received = onMain("root")
 			r.addDiskLoss(KindOldDisk, "list a")
 		}},
-		{"lost head is recovered", Options{}, func(r *record) { r.listRecoveredHead("c", true) }},
+		{"lost head is recovered", Options{}, func(r *record) { r.listRecoveredHead("d", true) }},
+		{"head of a split is recovered without a loss", Options{}, func(r *record) {
+			r.pushDivergedHead()
+			r.listRecoveredHead("x", false)
+			r.addAudit(onMain("c"), []Head{{"twin", "d"}, {"main", "d"}})
+		}},
+		{"old release lists a merged recovered head", Options{}, func(r *record) {
+			r.listRecoveredHead("a", true)
+			r.get("list recovered").OldRelease = SecondRelease
+		}},
+		{"lost tag is recovered", Options{}, func(r *record) { r.listRecoveredTag("a") }},
+		{"split after an unnoticed restore", Options{}, (*record).splitAfterRestore},
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
-		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().Legacy = true }},
+		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().OldRelease = FirstRelease }},
 		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},
 		{"remote branch keeps a lost head", Options{}, func(r *record) { r.fetchLostHead("A") }},
 		{"stale server is compared", Options{}, func(r *record) { r.reportStaleServer(0, KindOldDisk) }},

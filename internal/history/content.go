@@ -88,7 +88,7 @@ func (c *checker) checkMerges() {
 	}
 	for _, operation := range c.operations {
 		// A legacy sync may complete one merge, be refused, and meet a conflict in the next.
-		if operation.hasExited(exitConflict) && (operation.Kind != KindSync || !operation.Legacy) {
+		if operation.hasExited(exitConflict) && (operation.Kind != KindSync || !operation.isFirstRelease()) {
 			c.require(PromiseMerge, operation.After == operation.Before, operation, "conflict, but %s moved from %s to %s", operation.Branch, operation.Before, operation.After)
 		}
 		if operation.Kind == KindMerge && operation.hasExited(exitOK) {

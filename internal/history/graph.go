@@ -2,6 +2,7 @@ package history
 
 import (
 	"math/big"
+	"math/bits"
 	"slices"
 )
 
@@ -73,4 +74,24 @@ func (g *commitGraph) isAncestor(ancestor, descendant string) bool {
 // isAncestorOfAny reports whether one of heads contains commit.
 func (g *commitGraph) isAncestorOfAny(commit string, heads []string) bool {
 	return slices.ContainsFunc(heads, func(head string) bool { return g.isAncestor(commit, head) })
+}
+
+func (g *commitGraph) haveDiverged(first, second string) bool {
+	return !g.isAncestor(first, second) && !g.isAncestor(second, first)
+}
+
+// hasOtherMerge reports whether head lacks some merge of its own ancestors, which a sync may have published.
+func (g *commitGraph) hasOtherMerge(head string) bool {
+	isOutside := func(hash string) bool { return !g.isAncestor(hash, head) }
+	return slices.ContainsFunc(g.commits, func(commit Commit) bool {
+		return len(commit.Parents) > 1 && isOutside(commit.Hash) && !slices.ContainsFunc(commit.Parents, isOutside)
+	})
+}
+
+// countCommitsAfter returns the number of commits in head that base lacks.
+func (g *commitGraph) countCommitsAfter(base, head string) (commitCount int) {
+	for _, word := range new(big.Int).AndNot(g.getAncestors(head), g.getAncestors(base)).Bits() {
+		commitCount += bits.OnesCount(uint(word))
+	}
+	return commitCount
 }

@@ -1,11 +1,9 @@
 package history
 
 import (
-	"fmt"
 	"maps"
 	"math/big"
 	"slices"
-	"strings"
 )
 
 // checkSavedHeads requires that each read, pull and sync contains every head saved before its start.
@@ -43,7 +41,7 @@ func (c *checker) mayLackSave(read, save *Operation) bool {
 		return loss.Kind != KindBitRot && loss.isOnlyOn(servers[0]) && c.overlaps(instant, save)
 	})
 	return isLostDuringSave && !slices.ContainsFunc(c.operations, func(operation *Operation) bool {
-		isMaintenance := operation.Kind == KindMaintain && !operation.Legacy && operation.hasExited(exitOK)
+		isMaintenance := operation.Kind == KindMaintain && !operation.isFirstRelease() && operation.hasExited(exitOK)
 		return isMaintenance && c.precedes(save, operation) && c.precedes(operation, read)
 	})
 }
@@ -58,7 +56,7 @@ func (c *checker) requireSavesIn(read *Operation, branch string, heads []string)
 		}
 		index := slices.IndexFunc(c.saves[branch], func(save headEvent) bool {
 			return c.precedes(save.Operation, read) && !c.graph.isAncestor(save.commit, head) &&
-				!c.mayLackSave(read, save.Operation)
+				!c.mayLackSave(read, save.Operation) && !c.isKeptBesideSplit(save, Head{branch, head}, read)
 		})
 		if index < 0 {
 			c.CheckCounts[PromiseSaved]++
@@ -95,32 +93,26 @@ func (c *checker) checkProvenance() {
 			c.require(PromiseReadable, c.mayLoseUnsavedHeads(), read, "%s was at %s, which no client could read", head.Branch, head.Commit)
 			continue
 		}
-		unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), merges)
-		wasSent := false
-		for _, submission := range c.submissions[c.getSourceBranch(head, read)] {
-			if c.precedes(read, submission.Operation) || submission.Kind == KindPush && submission.hasExited(exitRefused) {
-				continue
-			}
-			unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
-			isMergedBySync := submission.Kind == KindSync && merges.Bit(c.graph.indexes[head.Commit]) == 1
-			wasSent = wasSent || submission.commit == head.Commit || isMergedBySync
-		}
-		c.require(PromiseRefusal, wasSent && unexplained.BitLen() == 0, read,
+		wasSent := func(source Head) bool { return c.wasSent(source, read, merges) }
+		c.require(PromiseRefusal, wasSent(head) || slices.ContainsFunc(c.listRecoverySources(head, read), wasSent), read,
 			"%s is at %s, which is or contains a commit that was refused or not sent to that branch", head.Branch, head.Commit)
 	}
 }
 
-// getSourceBranch returns the branch to which head, which read received, must have been sent. After a
-// loss, a clone pushes a lost head of BRANCH back as recovered/BRANCH-HASH.
-func (c *checker) getSourceBranch(head Head, read *Operation) string {
-	name, isRecovered := strings.CutPrefix(head.Branch, "recovered/")
-	source, hasHash := strings.CutSuffix(name, fmt.Sprintf("-%.8s", head.Commit))
-	followsLoss := c.PowerLoss ||
-		slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool { return !c.precedes(read, loss) })
-	if isRecovered && hasHash && followsLoss {
-		return source
+// wasSent reports whether head, which read received, was sent to its ref without being refused, or is a sync's
+// merge of such commits. merges has the bit of each merge commit set.
+func (c *checker) wasSent(head Head, read *Operation, merges *big.Int) bool {
+	unexplained := new(big.Int).AndNot(c.graph.getAncestors(head.Commit), merges)
+	hasSender := false
+	for _, submission := range c.submissions[head.Branch] {
+		if c.precedes(read, submission.Operation) || submission.isRefusedPush() {
+			continue
+		}
+		unexplained.AndNot(unexplained, c.graph.getAncestors(submission.commit))
+		isMergedBySync := submission.Kind == KindSync && merges.Bit(c.graph.indexes[head.Commit]) == 1
+		hasSender = hasSender || submission.commit == head.Commit || isMergedBySync
 	}
-	return head.Branch
+	return hasSender && unexplained.BitLen() == 0
 }
 
 func (c *checker) checkPushes() {
@@ -155,11 +147,7 @@ func (c *checker) mayDropCommit(push *Operation, head Head) bool {
 			hasSync = hasSync || other.Kind == KindSync
 		}
 	}
-	// A sync may have published a merge commit of two ancestors of head.
-	return hasSync && slices.ContainsFunc(c.graph.commits, func(commit Commit) bool {
-		return len(commit.Parents) > 1 && !c.graph.isAncestor(commit.Hash, head.Commit) &&
-			!slices.ContainsFunc(commit.Parents, func(parent string) bool { return !c.graph.isAncestor(parent, head.Commit) })
-	})
+	return hasSync && c.graph.hasOtherMerge(head.Commit)
 }
 
 // checkPartialPush requires each head of push in the first later read of at least one server.

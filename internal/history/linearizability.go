@@ -106,7 +106,7 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 // had recorded before the server lost its disk. A remote branch does not move back, so such a fetch
 // shows only a commit that contains the server's head.
 func (c *checker) mayKeepLostHead(read *Operation) bool {
-	if read.Kind != KindFetch || read.Legacy || len(read.Received) == 0 {
+	if read.Kind != KindFetch || read.isFirstRelease() || len(read.Received) == 0 {
 		return false
 	}
 	return slices.ContainsFunc(c.operations, func(earlier *Operation) bool {

@@ -84,9 +84,9 @@ type Operation struct {
 	Fault string `json:"fault,omitempty"`
 	// Lazy marks a lazy clone, whose local commands may need a server.
 	Lazy bool `json:"lazy,omitempty"`
-	// Legacy marks a client of release c79c3ca, in which a read of one server of a pair exits 0.
-	Legacy bool `json:"legacy,omitempty"`
-	// AllowsPartial marks a command that asked for that behavior.
+	// OldRelease names the released build that ran the command. It is empty for the build under test.
+	OldRelease string `json:"old_release,omitempty"`
+	// AllowsPartial marks a command that asked for exit code 0 after a read of one server of a pair.
 	AllowsPartial bool `json:"allows_partial,omitempty"`
 	// SkippedServers lists those of Servers that the command reported as not read.
 	SkippedServers []int `json:"skipped_servers,omitempty"`
@@ -117,6 +117,12 @@ type Operation struct {
 	Problems    []string `json:"problems,omitempty"`
 	Diagnostics string   `json:"diagnostics,omitempty"`
 }
+
+// Values of Operation.OldRelease. In FirstRelease, a read of one server of a pair exits 0, and nothing heals.
+const (
+	FirstRelease  = "c79c3ca"
+	SecondRelease = "e58a721"
+)
 
 // Values of Operation.Fault. A pause lasts longer than the lock timeout.
 const (

@@ -80,7 +80,7 @@ func (c *checker) checkStaleServers() {
 	for _, operation := range c.operations {
 		for _, server := range operation.StaleServers {
 			lossServers := []int{server}
-			if operation.Legacy { // It also refuses the intact server while a repair starts an epoch there.
+			if operation.isFirstRelease() { // It also refuses the intact server while a repair starts an epoch there.
 				lossServers = []int{0, 1}
 			}
 			hasLoss := c.overlapsDiskLoss(operation, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot)

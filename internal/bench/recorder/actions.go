@@ -139,7 +139,7 @@ func (c *client) fetchAndExport(ctx context.Context) error {
 func (c *client) newVisitor() *client {
 	visitor := c.newClient(c.environment.Root, c.generateName())
 	visitor.receivesSignals, visitor.durations = true, c.durations
-	visitor.selectBuild(c.isLegacy)
+	visitor.BKVPath = c.BKVPath
 	return visitor
 }
 

@@ -21,11 +21,11 @@ type agent struct {
 // startAgents runs an agent for each client whose build has one, until the end of the run.
 func (r *recorder) startAgents(ctx context.Context) {
 	for _, owner := range r.clients {
-		if owner.isLegacy {
+		if r.getOldRelease(owner.BKVPath) == history.FirstRelease {
 			continue
 		}
 		a := &agent{client: r.newClient(r.RepositoryDirectory, owner.name+"-agent"), lifetime: ctx}
-		a.Directory = owner.Directory
+		a.Directory, a.BKVPath = owner.Directory, owner.BKVPath
 		a.startProcess()
 		r.environment.AddCleanup(func() { a.process.Stop() })
 		r.agents = append(r.agents, a)

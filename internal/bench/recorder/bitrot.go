@@ -54,6 +54,6 @@ func (c *client) repairFromClones(ctx context.Context) error {
 		index++
 		operation := &history.Operation{Kind: history.KindRepair, Servers: c.allServers}
 		defer c.writer.Write(operation)
-		return c.execute(operation, c.clients[index%len(c.clients)].newJSONCommand(ctx, "repair", "origin")).Err()
+		return c.execute(operation, c.clients[index%len(c.clients)].newAdministrationCommand(ctx, "repair", "origin")).Err()
 	})
 }

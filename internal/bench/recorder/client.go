@@ -32,7 +32,6 @@ type client struct {
 	name, branch    string
 	random          *rand.Rand
 	isLazy          bool
-	isLegacy        bool
 	receivesSignals bool
 	// durations holds the duration of the latest undisturbed command of each kind.
 	durations map[history.Kind]time.Duration
@@ -41,16 +40,15 @@ type client struct {
 func (r *recorder) newClient(directory, name string) *client {
 	c := &client{Client: r.environment.NewClient(name), recorder: r, name: name, branch: sharedBranch, durations: map[history.Kind]time.Duration{}}
 	c.Directory, c.random = filepath.Join(directory, name), bench.NewRandom(r.Seed, name)
-	c.selectBuild(false)
 	return c
 }
 
-// selectBuild makes the client use the older build if usesOldBuild is set and the run has one.
-func (c *client) selectBuild(usesOldBuild bool) {
-	if usesOldBuild && c.OldBKVPath != "" {
-		c.BKVPath = c.OldBKVPath
+// getOldRelease returns the Operation.OldRelease of a command that runs the program at programPath.
+func (r *recorder) getOldRelease(programPath string) string {
+	if programPath == r.OldBKVPath {
+		return r.OldRelease
 	}
-	c.isLegacy = c.BKVPath == c.OldBKVPath
+	return ""
 }
 
 // initWithRemote creates an empty repository that knows all servers as "origin".
@@ -117,7 +115,6 @@ func (c *client) open(ctx context.Context) error {
 // begin records the start of operation.
 func (c *client) begin(operation *history.Operation) {
 	operation.ID, operation.Client, operation.Lazy, operation.Start = c.generateName(), c.name, c.isLazy, time.Now()
-	operation.Legacy = c.isLegacy
 	if operation.ExpectedExitCode == anyExitCode {
 		operation.ExpectedExitCode = nil
 	} else if operation.ExpectedExitCode == nil && !c.hasFaults {
@@ -136,6 +133,7 @@ func (c *client) execute(operation *history.Operation, command *exec.Cmd) bench.
 		command.Env = append(command.Env, "BKV_RETRY_TIMEOUT="+c.RetryTimeout.String())
 	}
 	command.Env = append(command.Env, fmt.Sprint("BKV_ALLOW_PARTIAL=", operation.AllowsPartial))
+	operation.OldRelease = c.getOldRelease(command.Args[0])
 	c.begin(operation)
 	process := bench.StartProcess(command)
 	if c.receivesSignals && len(operation.Servers) > 0 {
@@ -212,7 +210,8 @@ func (c *client) runRequired(ctx context.Context, kind history.Kind, args ...str
 			return result, ctx.Err()
 		}
 		c.writer.Write(&history.Operation{
-			ID: c.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
+			ID: c.generateName(), Client: c.name, Kind: kind, Lazy: c.isLazy, OldRelease: c.getOldRelease(c.BKVPath),
+			Start: result.Start, End: result.End, ExitCode: result.ExitCode, Diagnostics: err.Error(),
 		})
 		isTransient := c.isLazy && (result.ExitCode == bench.ExitUnreachable || result.ExitCode == bench.ExitCorrupt)
 		if !isTransient || time.Now().After(deadline) {

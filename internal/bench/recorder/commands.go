@@ -18,6 +18,11 @@ func (c *client) newJSONCommand(ctx context.Context, args ...string) *exec.Cmd {
 	return c.NewCommand(ctx, append([]string{"--json"}, args...)...)
 }
 
+// newAdministrationCommand is newJSONCommand for repair and verify, which only the build under test may run.
+func (c *client) newAdministrationCommand(ctx context.Context, args ...string) *exec.Cmd {
+	return c.environment.NewCommand(ctx, c.environment.BKVPath, append([]string{"-C", c.Directory, "--json"}, args...)...)
+}
+
 // switchBranch changes the current branch. With a start revision, it creates the branch there.
 func (c *client) switchBranch(ctx context.Context, branch string, start ...string) error {
 	if branch == c.branch {
@@ -177,7 +182,7 @@ func (c *client) clone(ctx context.Context, servers []int, allBranches []string)
 // verify records the verification of one server, or of the repository if servers is empty.
 func (c *client) verify(ctx context.Context, servers []int) {
 	operation := &history.Operation{Kind: history.KindVerify, Servers: servers}
-	result := c.execute(operation, c.newJSONCommand(ctx, append([]string{"verify"}, c.getURLs(servers)...)...))
+	result := c.execute(operation, c.newAdministrationCommand(ctx, append([]string{"verify"}, c.getURLs(servers)...)...))
 	var report struct{ Problems []json.RawMessage }
 	if err := json.Unmarshal(result.Stdout, &report); err != nil {
 		operation.Problems = []string{fmt.Sprint("invalid output: ", err)}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/history"
 )
 
 // Values of Options.Phases.
@@ -31,7 +32,7 @@ type Options struct {
 	SelfHeal                  bool
 	SFTP, Agents              bool
 	ConnectionFaultRate       float64
-	OldBKVPath                string
+	OldBKVPath, OldRelease    string
 	Link                      bench.Link
 	Seed                      uint64
 	OutputPath                string
@@ -59,7 +60,9 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.Agents, "agents", false, `run "bkv agent" for each client, and kill and pause it during the load`)
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
 		"with --sftp, fraction of TCP segments at which a connection is reset, half-closed, held or black-holed")
-	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of release c79c3ca, for half of the clients")
+	flags.StringVar(&o.OldBKVPath, "old-bkv", "", "bkv program of an earlier release, for half of the clients")
+	flags.StringVar(&o.OldRelease, "old-release", history.FirstRelease,
+		"release of --old-bkv: "+history.FirstRelease+" or "+history.SecondRelease)
 	o.Link = bench.GetStandardLink()
 	o.Link.Latency, o.Link.StallRate, o.Link.Stall = 10*time.Millisecond, 0.003, 3*time.Second
 	o.Link.AddFlags(flags)
@@ -92,6 +95,8 @@ func (o *Options) validate() error {
 		return errors.New("--lock-timeout and --retry-timeout must be positive")
 	case (o.DiskLoss || o.BitRot) && (o.ServerCount < 2 || len(o.URLs) > 0):
 		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
+	case o.OldBKVPath != "" && o.OldRelease != history.FirstRelease && o.OldRelease != history.SecondRelease:
+		return fmt.Errorf("--old-release is %q; expected %s or %s", o.OldRelease, history.FirstRelease, history.SecondRelease)
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:
 		return errors.New("--self-heal requires --disk-loss or --bit-rot")
 	case o.Agents && !o.SFTP && len(o.URLs) == 0:

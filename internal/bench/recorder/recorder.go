@@ -178,7 +178,9 @@ func (r *recorder) openClients(ctx context.Context) error {
 	for index := range r.clients {
 		r.clients[index] = r.newClient(r.RepositoryDirectory, fmt.Sprint(r.Name, index))
 		r.clients[index].isLazy = index%4 == 3
-		r.clients[index].selectBuild((index+index/4)%2 == 0) // half of the full clones, and half of the lazy ones
+		if r.OldBKVPath != "" && (index+index/4)%2 == 0 { // half of the full clones, and half of the lazy ones
+			r.clients[index].BKVPath = r.OldBKVPath
+		}
 	}
 	if !r.clients[0].isSetUp() {
 		if err := r.createSharedBranch(ctx); err != nil {

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -35,7 +36,7 @@ func (r *recorder) startRemote(ctx context.Context) error {
 		return err
 	}
 	creator := r.newClient(r.environment.Root, ".")
-	creator.selectBuild(true)
+	creator.BKVPath = cmp.Or(r.OldBKVPath, creator.BKVPath)
 	_, err := creator.Run(ctx, append([]string{"remote", "init"}, r.urls...)...)
 	return err
 }
