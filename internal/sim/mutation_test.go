@@ -13,45 +13,63 @@ const (
 	maxMutationSeed = 1000
 )
 
-// mutation breaks one rule of the protocol in a copy of package remote, which only this test builds.
+// mutation breaks one rule of the protocol in a copy of the client, which only this test builds.
 type mutation struct {
 	name string
 	// expected matches the violation that the checks must report.
 	expected string
-	// The file runs statement, if the mutation is selected, before the statement that begins with anchor.
+	// The file, relative to the module, runs statement, if the mutation is selected, before the statement that begins with anchor.
 	fileName, anchor, statement string
 }
 
 func listMutations() []mutation {
 	return []mutation{
 		{"I2: truncate without a seal", "^I2: .* not durably sealed",
-			"rollback.go", "return state.Packs[id].IsSealed(", "return true"},
+			"internal/remote/rollback.go", "return state.Packs[id].IsSealed(", "return true"},
 		{"I2: truncate to the rollback copy", "^I2: .* whose committed length is",
-			"rollback.go", "if stored.epoch == epoch &&", "pack.final = stored.Lengths"},
+			"internal/remote/rollback.go", "if stored.epoch == epoch &&", "pack.final = stored.Lengths"},
 		{"I3: trust an acknowledged append", "^I3: ",
-			"packwriter.go", "hasMarker := func(", "return durable, nil"},
+			"internal/remote/packwriter.go", "hasMarker := func(", "return durable, nil"},
 		{"I3: trust a size without an acknowledgement", "^I3: ",
-			"packwriter.go", "isInterrupted := reliable.", "err = nil"},
+			"internal/remote/packwriter.go", "isInterrupted := reliable.", "err = nil"},
 		{"I4: report an unsynced head as saved", "^promise 1: ",
-			"view.go", "return ref.End <= s.view.getDurableSummary().Position.Offset", "return true"},
+			"internal/remote/view.go", "return ref.End <= s.view.getDurableSummary().Position.Offset", "return true"},
 		{"I4: take every record read as durable", "^I[24]: ",
-			"view.go", "s.Memory.Durable = lengthlog.SelectLater(", "s.view.durableCount = len(records)"},
+			"internal/remote/view.go", "s.Memory.Durable = lengthlog.SelectLater(", "s.view.durableCount = len(records)"},
 		{"I5: leave objects out without a confirmation", "^I5: ",
-			"plan.go", "isConfirmed := make(", "return true, nil"},
+			"internal/remote/plan.go", "isConfirmed := make(", "return true, nil"},
+		{"I6: move a local ref without checking its trees", "^I6: ",
+			"internal/mirror/fetch.go", "var batch []object.Hash\n\tfullBatches", "return nil"},
+		{"I6: do not push a lost head back", "^promise 1: .* has not pushed it back",
+			"remote_recovery.go", "return fetched.IsCompared &&", "return false"},
+		{"I7: trust a damaged checkpoint bucket", "^(I7|promise [12]): ",
+			"internal/lengthlog/checkpoint.go", "if ComputeDigest(data) != c.Buckets[index].Digest",
+			"c.Buckets[index].Digest = ComputeDigest(data)"},
+		{"I8: report one copy as saved", "^promise 1: .* is durable on 1",
+			"internal/mirror/push_result.go", "result.Status = Partial", "return PushResult{Status: Saved}, nil"},
+		{"I8: leave each head of a split on one server", "is split, and only one server has a ref",
+			"internal/repair/heads.go", "own := remote.Head{", "if !target.yieldsToPeer(head.Name) { return nil }"},
+		{"I9: return to service without a closure check", "^I9: .* verify fails|has not healed: .* missing object",
+			"internal/repair/closure.go", "capacity := semaphore.NewWeighted(", "return nil"},
+		{"I9: keep a stale server's diverged head", "^I9: .* is in service",
+			"internal/repair/heads.go", "return r.server.IsStale() && r.hasIntactPeer()", "return false"},
 		{"promise 3: push a diverged head", "^promise 3: ",
-			"history.go", "return headsDiverge, nil", "return commitIsNewer, nil"},
+			"internal/remote/history.go", "return headsDiverge, nil", "return commitIsNewer, nil"},
 	}
 }
 
 // mustBuildMutant builds the simulator with every mutation, each behind mutationVariable.
 func mustBuildMutant(t *testing.T) (executable string) {
-	directory := mustGetAbsolutePath(t, "../remote")
-	sources := overlay{filepath.Join(directory, "mutation.go"): fmt.Sprintf("package remote\nimport \"os\"\nvar mutation = os.Getenv(%q)\n", mutationVariable)}
+	sources := overlay{}
 	for _, m := range listMutations() {
+		path := mustGetAbsolutePath(t, "../../"+m.fileName)
 		replacement := fmt.Sprintf("if mutation == %q { %s }\n%s", m.name, m.statement, m.anchor)
-		if err := sources.replaceText(filepath.Join(directory, m.fileName), m.anchor, replacement); err != nil {
+		if err := sources.replaceText(path, m.anchor, replacement); err != nil {
 			t.Fatalf("mutation %q: %v", m.name, err)
 		}
+		packageClause := regexp.MustCompile(`(?m)^package \w+`).FindString(sources[path])
+		sources[filepath.Join(filepath.Dir(path), "mutation.go")] =
+			fmt.Sprintf("%s\nimport \"os\"\nvar mutation = os.Getenv(%q)\n", packageClause, mutationVariable)
 	}
 	executable = filepath.Join(t.TempDir(), "mutant.exe")
 	mustBuildSimulator(t, executable, sources)
@@ -63,6 +81,7 @@ func TestChecksCatchEachMutation(t *testing.T) {
 	executable := mustBuildMutant(t)
 	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			for seed := uint64(0); seed < maxMutationSeed; seed += batchSize {
 				for _, result := range runWorker(executable, []string{mutationVariable + "=" + m.name}, seed, seed+batchSize) {
 					if regexp.MustCompile(m.expected).MatchString(result.Violation) {
