@@ -73,15 +73,14 @@ func (w *world) addRandomClient() {
 
 // runWorkload runs random commands on clients under random faults.
 func (w *world) runWorkload(clients []*client) {
-	if len(w.servers) == 2 && w.drawBool(0.25) {
-		// The clients reach different servers, which splits the shared branch.
+	load := w.drawWorkload()
+	if load.isSplitting {
 		for index, c := range clients {
 			endTime := w.getElapsed() + w.drawDuration(time.Second, 30*time.Second)
 			c.partitions[index%2] = partition{until: endTime, plan: delivery{isRefused: true}}
 		}
 	}
 	w.isRecovering, w.rates, w.triggerBudget = false, w.drawRates(), 1+w.random.IntN(12)
-	load := w.drawWorkload()
 	if w.hasOnlyFullClones || (len(w.servers) == 2 && (load.equalShape != nil || w.drawBool(0.35))) {
 		load.planLosses(w.hasOnlyFullClones)
 	}
@@ -100,6 +99,7 @@ func (w *world) drawWorkload() *workload {
 		world: w, remainingCount: 4 + w.random.IntN(10), sharedRate: w.random.Float64(),
 		maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout), actions: map[int][]func(){},
 		localCorruptionRate: drawElement(w, 0, 0, 0, 0.3), ownPushRate: drawElement(w, 0.1, 0.2, 0.5),
+		isSplitting: len(w.servers) == 2 && w.drawBool(0.25),
 	}
 	if w.drawBool(0.2) {
 		load.equalShape = w.drawPushShape()
@@ -135,6 +135,8 @@ type workload struct {
 	maxDelay   time.Duration
 	// ownPushRate is the probability that a command only commits on the client's own branch and saves that.
 	ownPushRate float64
+	// isSplitting makes the clients reach different servers at first, and push the shared branch often.
+	isSplitting bool
 	// equalShape, if not nil, is the size of most pushes.
 	equalShape *pushShape
 	// localCorruptionRate is the probability that a file of a clone is corrupted before a command.
@@ -200,6 +202,8 @@ func (l *workload) startRandomCommand(c *client) *process {
 	}
 	commit := l.drawCommit()
 	switch choice := l.random.IntN(24); {
+	case l.isSplitting && l.drawBool(0.4):
+		return l.startCommand(c, "commit, push the shared branch", switchTo(sharedBranch), commit, pushBranch)
 	case l.equalShape != nil && l.drawBool(0.7):
 		return l.startEqualPush(c)
 	case l.drawBool(l.ownPushRate):
