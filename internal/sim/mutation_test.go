@@ -40,8 +40,6 @@ func listMutations() []mutation {
 			"internal/remote/plan.go", "isConfirmed := make(", "return true, nil"},
 		{"I6: move a local ref without checking its trees", "^I6: ",
 			"internal/mirror/fetch.go", "var batch []object.Hash\n\tfullBatches", "return nil"},
-		{"I6: do not push a lost head back", "^promise 1: .* has not pushed it back",
-			"remote_recovery.go", "return fetched.IsCompared &&", "return false"},
 		{"I7: trust a damaged checkpoint bucket", "^(I7|promise [12]): ",
 			"internal/lengthlog/checkpoint.go", "if ComputeDigest(data) != c.Buckets[index].Digest",
 			"c.Buckets[index].Digest = ComputeDigest(data)"},

@@ -30,11 +30,32 @@ func (l *workload) planLosses(includesAll bool) {
 		kinds = append(kinds, lossEmptyDisk, lossBitRot, lossBitRot)
 		servers = []*server{drawElement(l.world, l.servers...)}
 	}
+	if !includesAll && l.drawBool(0.15) {
+		l.divergeAfterRestore(servers[0])
+		if l.drawBool(0.7) {
+			return // a further restore would usually remove the diverged head
+		}
+	}
 	for _, s := range servers {
 		for range drawElement(l.world, 1, 1, 1, 2, 3) {
 			l.planLoss(s, drawElement(l.world, kinds...))
 		}
 	}
+}
+
+// divergeAfterRestore restores s to before a sync of the shared branch. Another client then pushes that branch while
+// it cannot reach the other server, and so cannot notice the restore. Any of these commands may fail.
+func (w *world) divergeAfterRestore(s *server) {
+	author, rival := w.clients[0], w.clients[1]
+	w.waitForExit(w.startCommand(rival, "sync", switchTo(sharedBranch), syncBranch))
+	backup := s.disk.copyFiles()
+	w.waitForExit(w.startCommand(author, "commit, sync", switchTo(sharedBranch), w.commitKeys(1), syncBranch))
+	w.countEvent("fault: push after an unnoticed restore")
+	w.restoreServer(s, backup)
+	w.runFor(s.downUntil - w.getElapsed())
+	reconnect := w.refuseConnections(rival, w.servers[1-s.index])
+	w.waitForExit(w.startCommand(rival, "commit, push", switchTo(sharedBranch), w.commitKeys(1), pushBranch))
+	reconnect()
 }
 
 func (l *workload) planLoss(s *server, kind string) {
