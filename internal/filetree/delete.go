@@ -65,8 +65,9 @@ func (d *Destination) deleteFiles(ctx context.Context, paths iter.Seq2[string, e
 	return deletedCount, nil
 }
 
-// listFiles yields the relative paths of the regular files of d. It enters the directories for whose
-// paths, which end in "/", shouldEnter returns true, unless they are reserved or access is denied.
+// listFiles yields the relative paths of the regular files and temporary directories of d. It enters the
+// directories for whose paths, which end in "/", shouldEnter returns true, unless they are reserved or
+// access is denied.
 func (d *Destination) listFiles(shouldEnter func(directory string) bool) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		err := filepath.WalkDir(d.directory, func(fullPath string, entry fs.DirEntry, err error) error {
@@ -76,6 +77,8 @@ func (d *Destination) listFiles(shouldEnter func(directory string) bool) iter.Se
 				return nil
 			case err != nil || entryPath == "":
 				return err
+			case entry.IsDir() && strings.HasPrefix(entry.Name(), temporaryPrefix) && !yield(entryPath, nil):
+				return fs.SkipAll
 			case entry.IsDir() && (isReservedName(entry.Name()) || !shouldEnter(entryPath+"/")):
 				return fs.SkipDir
 			case entry.Type().IsRegular() && !yield(entryPath, nil):

@@ -3,6 +3,7 @@ package filetree
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 func mustSucceed(t *testing.T, errs ...error) {
@@ -173,7 +175,8 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 		parent, err := openSubdirectory(destination.root, "runs")
 		mustSucceed(t, err)
 		defer parent.Close()
-		temporary, err := destination.writeTemporary(parent, nil, false, func(io.Writer) error { return nil })
+		scratchDirectory := destination.createTemporaryDirectory(parent)
+		temporary, err := destination.writeTemporary(parent, scratchDirectory, nil, false, func(io.Writer) error { return nil })
 		mustSucceed(t, err)
 		return destination, filepath.Join("runs", temporary.name)
 	}
@@ -206,5 +209,23 @@ func TestFileIsAbsentUntilComplete(t *testing.T) {
 	})
 	if entries, _ := os.ReadDir(directory); !errors.Is(err, io.ErrUnexpectedEOF) || len(entries) > 0 {
 		t.Errorf("WriteFile = %v and left %v, expected the error and no file", err, entries)
+	}
+}
+
+func TestLargeDirectoryKeepsNoScratchDirectory(t *testing.T) {
+	directory, keys := t.TempDir(), make([]string, maxCommitBatchLength+100)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("%05d", index)
+	}
+	writeKeys(t, directory, keys)
+	names, err := vfs.OS.ListDirectory(directory)
+	if err != nil || !slices.Equal(names, keys) {
+		t.Fatalf("the directory has %d entries (%v), expected the %d keys", len(names), err, len(keys))
+	}
+	contents, _ := readFiles(t, directory)
+	for _, key := range keys {
+		if contents[key] != key {
+			t.Fatalf("%s contains %q, expected its name", key, contents[key])
+		}
 	}
 }

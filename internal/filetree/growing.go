@@ -79,7 +79,7 @@ func (r *fileReader) startsWith(ctx context.Context, version value.Ref) bool {
 }
 
 // findCompleteLength returns the offset after the last line ending in the first size bytes. It returns size
-// for binary data, which it recognizes by a NUL byte, and for a last line of more than maxLineSize bytes.
+// for binary data, and for a last line of more than maxLineSize bytes.
 func (r *fileReader) findCompleteLength(size int64) (int64, error) {
 	offset := max(size-maxLineSize, 0)
 	tail, err := vfs.ReadRange(r, offset, size-offset)
@@ -87,21 +87,26 @@ func (r *fileReader) findCompleteLength(size int64) (int64, error) {
 		return 0, err
 	}
 	index := bytes.LastIndexAny(tail, "\r\n")
-	if bytes.IndexByte(tail, 0) >= 0 || (index < 0 && offset > 0) {
+	if isBinary(tail) || (index < 0 && offset > 0) {
 		return size, nil
 	}
 	return offset + int64(index) + 1, nil
 }
+
+func isBinary(data []byte) bool { return bytes.IndexByte(data, 0) >= 0 }
 
 // isPausedInLine reports whether the file ends inside a line, and a writer still has it open.
 func (r *fileReader) isPausedInLine(info fs.FileInfo) bool {
 	if info.Size() == 0 || getAge(info) >= maxWriterPause {
 		return false
 	}
-	var lastByte [1]byte
-	if _, err := r.file.ReadAt(lastByte[:], info.Size()-1); err != nil || lastByte[0] == '\n' || !r.source.hasWriter(r.path) {
+	// The last bytes rule out most files before hasWriter, whose first call lists every process.
+	const sampleSize = 2 << 10
+	length := min(info.Size(), sampleSize)
+	sample, err := vfs.ReadRange(r, info.Size()-length, length)
+	if err != nil || bytes.HasSuffix(sample, []byte("\n")) || isBinary(sample) || !r.source.hasWriter(r.path) {
 		return false
 	}
-	length, err := r.findCompleteLength(info.Size())
+	length, err = r.findCompleteLength(info.Size())
 	return err == nil && length < info.Size()
 }

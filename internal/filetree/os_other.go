@@ -20,4 +20,4 @@ func (*fileSystemSyncer) close()                  {}
 func copyAccessControlList(*os.File, string) error { return nil }
 
 // listFilesOpenForWriting returns no path, because only Linux has /proc/PID/fd.
-func listFilesOpenForWriting() map[string]bool { return nil }
+func listFilesOpenForWriting(string) map[string]bool { return nil }

@@ -109,9 +109,9 @@ func NewSource(directory string, target staging.Target, options ReadOptions) (*S
 	if err != nil {
 		return nil, failure.Errorf(failure.ErrInvalid, "%w", err)
 	}
-	getOpenFiles := sync.OnceValue(listFilesOpenForWriting)
+	getOpenFiles := sync.OnceValue(func() map[string]bool { return listFilesOpenForWriting(resolved) })
 	return &Source{
-		hasWriter:        func(relativePath string) bool { return getOpenFiles()[filepath.Join(resolved, relativePath)] },
+		hasWriter:        func(relativePath string) bool { return getOpenFiles()[relativePath] },
 		directory:        directory,
 		target:           target,
 		options:          options,

@@ -23,7 +23,7 @@ const minSeparateSyncSize = 1 << 20
 // ownerOnlyMode is the mode of a file that no other user can open.
 const ownerOnlyMode = 0o600
 
-// temporaryFile is a complete file in the directory of its final name.
+// temporaryFile is a complete file whose name is relative to the directory of its final name.
 type temporaryFile struct {
 	name string
 	size int64
@@ -36,12 +36,26 @@ func (t temporaryFile) syncAndClose() error {
 	return errors.Join(t.handle.Sync(), t.handle.Close())
 }
 
-// writeTemporary creates a file in parent with the output of writeContent. Unless replaced is nil, the
-// file gets its permissions and owner. Otherwise isPrivate gives it ownerOnlyMode.
-func (d *Destination) writeTemporary(parent *os.Root, replaced fs.FileInfo, isPrivate bool,
+func (d *Destination) getTemporaryName(number int64) string {
+	return d.lockName + "." + strconv.FormatInt(number, 10)
+}
+
+// createTemporaryDirectory returns the name of a new subdirectory of parent, or "" if it cannot be created.
+func (d *Destination) createTemporaryDirectory(parent *os.Root) string {
+	name := d.getTemporaryName(d.createdCount.Add(1))
+	if parent.Mkdir(name, 0o777) != nil {
+		return ""
+	}
+	d.pendingCount.Add(1)
+	return name
+}
+
+// writeTemporary creates a file with the output of writeContent in subdirectory, which may be "", of parent.
+// Unless replaced is nil, the file gets its permissions and owner. Otherwise isPrivate gives it ownerOnlyMode.
+func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, replaced fs.FileInfo, isPrivate bool,
 	writeContent func(io.Writer) error) (temporaryFile, error) {
 	number := d.createdCount.Add(1)
-	temporary := temporaryFile{name: d.lockName + "." + strconv.FormatInt(number, 10)}
+	temporary := temporaryFile{name: path.Join(subdirectory, d.getTemporaryName(number))}
 	mode := fs.FileMode(0o666)
 	if replaced != nil || isPrivate {
 		mode = ownerOnlyMode // nobody else may open it before it has its permissions
@@ -151,6 +165,6 @@ func (d *Destination) cleanKilledExports() {
 func (d *Destination) deleteTemporaryFiles(lockName string) error {
 	isTemporary := func(filePath string) bool { return strings.HasPrefix(path.Base(filePath), lockName+".") }
 	paths := pipeline.Filter(d.listFiles(func(string) bool { return true }), isTemporary)
-	_, err := d.deleteFiles(context.Background(), paths, d.root.Remove)
+	_, err := d.deleteFiles(context.Background(), paths, d.root.RemoveAll)
 	return err
 }

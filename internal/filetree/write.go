@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,8 @@ const (
 	writeGroupSize = 2 << 20
 	// commitBatchSize bounds the files that are synced and renamed together.
 	commitBatchSize = 256 << 20
+	// maxCommitBatchLength bounds their number, so that the renames start early.
+	maxCommitBatchLength = 8192
 )
 
 // maxConcurrentSyncCount bounds the files of one group that are being synced at once.
@@ -79,11 +82,15 @@ type pendingFile struct {
 	temporary temporaryFile
 	// replaced is the metadata of the regular file that was at that path, or nil.
 	replaced fs.FileInfo
+	// emptiedDirectory, unless it is "", is the scratch directory whose last file this is.
+	emptiedDirectory string
 }
 
 func getDiskUsage(entry tree.Entry) int64 { return fileOverhead + entry.Value.Size }
 
-func (f pendingFile) getDiskUsage() int64 { return getDiskUsage(f.entry) }
+func (f pendingFile) getBatchWeight() int64 {
+	return max(getDiskUsage(f.entry), commitBatchSize/maxCommitBatchLength)
+}
 
 func (w *directoryWriter) getPath(entry tree.Entry) string {
 	return string(entry.Key[len(w.options.StrippedPrefix):])
@@ -100,15 +107,21 @@ func (w *directoryWriter) writeEntries(ctx context.Context, entries iter.Seq2[tr
 	})
 	groups := pipeline.Group(validEntries, writeGroupSize, getDiskUsage)
 	pendingFiles := pipeline.Flatten(pipeline.Map(ctx, groups, w.writeGroup))
-	for batch, err := range pipeline.Group(pendingFiles, commitBatchSize, pendingFile.getDiskUsage) {
+	batches := pipeline.Group(pendingFiles, commitBatchSize, pendingFile.getBatchWeight)
+
+	// Each batch is renamed while the next one is written and synced.
+	renames, renameContext := errgroup.WithContext(ctx)
+	renames.SetLimit(1)
+	for batch, err := range batches {
+		if err = cmp.Or(err, renameContext.Err()); err == nil {
+			err = w.syncContents(batch)
+		}
 		if err != nil {
-			return err
+			return cmp.Or(renames.Wait(), err)
 		}
-		if err := w.commitFiles(ctx, batch); err != nil {
-			return err
-		}
+		renames.Go(func() error { return w.commitFiles(renameContext, batch) })
 	}
-	return nil
+	return renames.Wait()
 }
 
 func (w *directoryWriter) skipEntry(entry tree.Entry, reason string) {
@@ -157,18 +170,19 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 	files := make([]pendingFile, 0, len(changed))
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncCount)
+	scratchDirectory := w.createScratchDirectory(cursor, changed)
 	for index, entry := range changed {
 		copyValue := func(output io.Writer) error { return value.Copy(ctx, output, w.reader, entry.Value) }
 		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, _ string) error {
 			_, isPrivate := privateKeys[string(entry.Key)]
-			temporary, err := w.destination.writeTemporary(parent, replaced[index], isPrivate, copyValue)
+			temporary, err := w.destination.writeTemporary(parent, scratchDirectory, replaced[index], isPrivate, copyValue)
 			if err != nil {
 				return err
 			}
 			if temporary.handle != nil {
 				syncs.Go(temporary.syncAndClose)
 			}
-			files = append(files, pendingFile{entry, temporary, replaced[index]})
+			files = append(files, pendingFile{entry: entry, temporary: temporary, replaced: replaced[index]})
 			return nil
 		})
 		if err != nil {
@@ -176,7 +190,32 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 		}
 		w.options.AddProgress(entry.Value.Size)
 	}
+	if len(files) > 0 {
+		files[len(files)-1].emptiedDirectory = scratchDirectory
+	}
 	return files, syncs.Wait()
+}
+
+// createScratchDirectory returns the name of a new subdirectory for the temporary files of entries, if many
+// of them share one directory, and otherwise "". The kernel creates only one file at a time in a directory.
+func (w *directoryWriter) createScratchDirectory(cursor *directoryCursor, entries []tree.Entry) string {
+	const minEntryCount = 256
+	if len(entries) < minEntryCount {
+		return ""
+	}
+	getDirectory := func(entry tree.Entry) string {
+		directory, _ := path.Split(w.getPath(entry))
+		return directory
+	}
+	directory := getDirectory(entries[0])
+	if slices.ContainsFunc(entries, func(entry tree.Entry) bool { return getDirectory(entry) != directory }) {
+		return ""
+	}
+	parent, err := cursor.openDirectory(directory)
+	if err != nil {
+		return "" // writing the first file reports the cause
+	}
+	return w.destination.createTemporaryDirectory(parent)
 }
 
 // selectPrivate returns a map with those keys of entries that are in options.PrivateKeys.
@@ -219,66 +258,6 @@ func (w *directoryWriter) selectChanged(ctx context.Context, cursor *directoryCu
 	return changed, replaced, nil
 }
 
-// commitFiles gives files their final names, and makes them durable.
-func (w *directoryWriter) commitFiles(ctx context.Context, files []pendingFile) error {
-	paths := make([]string, len(files))
-	needsSyncAll := false
-	for index, file := range files {
-		paths[index] = w.getPath(file.entry)
-		needsSyncAll = needsSyncAll || file.temporary.handle == nil
-	}
-	// The content is durable before the rename, so that a power loss leaves no short file.
-	if needsSyncAll {
-		if err := w.destination.syncer.syncAll(); err != nil {
-			return err
-		}
-	}
-	if err := pipeline.ForEach(ctx, pipeline.IterateSlice(groupByDirectory(files)), w.renameGroup); err != nil {
-		return err
-	}
-	return w.destination.syncAncestors(ctx, paths)
-}
-
-// groupByDirectory splits files only where their directory changes. The kernel serializes the renames
-// in one directory, so concurrent ones only contend for its lock.
-func groupByDirectory(files []pendingFile) (groups [][]pendingFile) {
-	const minGroupLength = 64
-	getDirectory := func(file pendingFile) string { return path.Dir(string(file.entry.Key)) }
-	for len(files) > 0 {
-		length := min(minGroupLength, len(files))
-		for length < len(files) && getDirectory(files[length]) == getDirectory(files[length-1]) {
-			length++
-		}
-		groups = append(groups, files[:length])
-		files = files[length:]
-	}
-	return groups
-}
-
-func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) error {
-	cursor := &directoryCursor{root: w.destination.root}
-	defer cursor.close()
-	for _, file := range files {
-		err := w.runInParent(ctx, cursor, file.entry, func(parent *os.Root, name string) error {
-			if file.replaced != nil {
-				if info, err := parent.Lstat(name); err == nil && !isSameVersion(file.replaced, info) &&
-					hashFile(ctx, parent.OpenFile, name) != file.entry.Value {
-					return ErrEdited
-				}
-			}
-			err := w.destination.renameTemporary(parent, file.temporary, name)
-			if err == nil {
-				w.writtenCount.Add(1)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // WriteFile gives the file at filePath the output of writeContent, with the guarantees of Write. If
 // isPrivate is set, only its owner can open a new file.
 func WriteFile(ctx context.Context, filePath string, isPrivate bool, writeContent func(io.Writer) error) (err error) {
@@ -292,7 +271,7 @@ func WriteFile(ctx context.Context, filePath string, isPrivate bool, writeConten
 	if err != nil {
 		return err
 	}
-	temporary, err := d.writeTemporary(d.root, replaced, isPrivate, writeContent)
+	temporary, err := d.writeTemporary(d.root, "", replaced, isPrivate, writeContent)
 	if err != nil {
 		return err
 	}

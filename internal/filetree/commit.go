@@ -1,0 +1,73 @@
+package filetree
+
+import (
+	"context"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/pipeline"
+)
+
+// syncContents makes files durable before their renames, so that a power loss leaves no short file.
+func (w *directoryWriter) syncContents(files []pendingFile) error {
+	if slices.ContainsFunc(files, func(file pendingFile) bool { return file.temporary.handle == nil }) {
+		return w.destination.syncer.syncAll()
+	}
+	return nil
+}
+
+// commitFiles durably gives files their final names.
+func (w *directoryWriter) commitFiles(ctx context.Context, files []pendingFile) error {
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = w.getPath(file.entry)
+	}
+	if err := pipeline.ForEach(ctx, pipeline.IterateSlice(groupByDirectory(files)), w.renameGroup); err != nil {
+		return err
+	}
+	return w.destination.syncAncestors(ctx, paths)
+}
+
+// groupByDirectory splits files only where their directory changes. The kernel serializes the renames
+// in one directory, so concurrent ones only contend for its lock.
+func groupByDirectory(files []pendingFile) (groups [][]pendingFile) {
+	const minGroupLength = 64
+	getDirectory := func(file pendingFile) string { return path.Dir(string(file.entry.Key)) }
+	for len(files) > 0 {
+		length := min(minGroupLength, len(files))
+		for length < len(files) && getDirectory(files[length]) == getDirectory(files[length-1]) {
+			length++
+		}
+		groups = append(groups, files[:length])
+		files = files[length:]
+	}
+	return groups
+}
+
+func (w *directoryWriter) renameGroup(ctx context.Context, files []pendingFile) error {
+	cursor := &directoryCursor{root: w.destination.root}
+	defer cursor.close()
+	for _, file := range files {
+		err := w.runInParent(ctx, cursor, file.entry, func(parent *os.Root, name string) error {
+			if file.replaced != nil {
+				if info, err := parent.Lstat(name); err == nil && !isSameVersion(file.replaced, info) &&
+					hashFile(ctx, parent.OpenFile, name) != file.entry.Value {
+					return ErrEdited
+				}
+			}
+			err := w.destination.renameTemporary(parent, file.temporary, name)
+			if err == nil {
+				w.writtenCount.Add(1)
+			}
+			if file.emptiedDirectory != "" {
+				_ = w.destination.removeTemporary(parent, temporaryFile{name: file.emptiedDirectory}) // Close tries again
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
