@@ -101,12 +101,16 @@ func (r *fileReader) isPausedInLine(info fs.FileInfo) bool {
 		return false
 	}
 	// The last bytes rule out most files before hasWriter, whose first call lists every process.
-	const sampleSize = 2 << 10
-	length := min(info.Size(), sampleSize)
-	sample, err := vfs.ReadRange(r, info.Size()-length, length)
-	if err != nil || bytes.HasSuffix(sample, []byte("\n")) || isBinary(sample) || !r.source.hasWriter(r.path) {
+	for _, sampleSize := range []int64{1, 2 << 10} {
+		length := min(info.Size(), sampleSize)
+		sample, err := vfs.ReadRange(r, info.Size()-length, length)
+		if err != nil || bytes.HasSuffix(sample, []byte("\n")) || isBinary(sample) {
+			return false
+		}
+	}
+	if !r.source.hasWriter(r.path) {
 		return false
 	}
-	length, err = r.findCompleteLength(info.Size())
+	length, err := r.findCompleteLength(info.Size())
 	return err == nil && length < info.Size()
 }
