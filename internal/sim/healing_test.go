@@ -37,7 +37,9 @@ func (w *world) checkHealing() {
 		}
 		w.runUntilIdle()
 	}
-	w.healServers(healers)
+	if len(healers) == 0 || w.findDefect(healers[0]) != nil {
+		w.healServers(healers)
+	}
 	w.checkRedundancy()
 	for _, s := range w.servers {
 		s.hasLostData = false

@@ -54,6 +54,9 @@ func runSchedule(w *world) {
 			s.disk, s.lockChanges = s.disk.copyFiles(), nil // the kernel has had many minutes to write what was unsynced
 		}
 	}
+	if len(w.servers) == 2 && w.drawBool(0.05) {
+		w.checkPushWithHungDisk(drawElement(w, w.servers...))
+	}
 	w.countRecords()
 }
 
@@ -321,16 +324,16 @@ func (w *world) checkRecovery() {
 	}
 }
 
-// syncAllBranches saves every branch. Those of groups never move, and must be pushed together.
+// syncAllBranches saves every branch. Those that never move share one push, which keeps each group together.
 func syncAllBranches(p *process, r *bkv.Repository) error {
 	branches, err := r.ListBranches()
 	if err != nil {
 		return err
 	}
-	var groupBranches []string
+	var fixedBranches []string
 	for _, branch := range branches {
-		if strings.HasPrefix(branch.Name, groupPrefix) {
-			groupBranches = append(groupBranches, branch.Name)
+		if strings.HasPrefix(branch.Name, groupPrefix) || strings.HasPrefix(branch.Name, siblingPrefix) {
+			fixedBranches = append(fixedBranches, branch.Name)
 			continue
 		}
 		if err := switchTo(branch.Name)(p, r); err != nil {
@@ -340,10 +343,10 @@ func syncAllBranches(p *process, r *bkv.Repository) error {
 			return err
 		}
 	}
-	if len(groupBranches) == 0 {
+	if len(fixedBranches) == 0 {
 		return nil
 	}
-	return pushRefs(p, r, bkv.PushOptions{Branches: groupBranches})
+	return pushRefs(p, r, bkv.PushOptions{Branches: fixedBranches})
 }
 
 // Up to maxSweptPackCount packs, every lone push removes all uncommitted bytes. Beyond that, those
