@@ -21,7 +21,8 @@ func listFilesOpenForWriting(directory string) map[string]bool {
 	}
 	processes, _ := filepath.Glob("/proc/[0-9]*") // the pattern is valid
 	paths := map[string]bool{}
-	for path := range pipeline.Flatten(pipeline.Map(context.Background(), pipeline.IterateSlice(processes), listProcessFiles)) {
+	processFiles := pipeline.Map(context.Background(), pipeline.IterateSlice(processes), listProcessFiles)
+	for path := range pipeline.Flatten(processFiles) { //nolint:errcheck // listProcessFiles returns no error.
 		paths[path] = true
 	}
 	return paths
