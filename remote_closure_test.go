@@ -235,3 +235,25 @@ func TestUnreadableAncestorCreatesNoRecoveredBranch(t *testing.T) {
 	servers.expectIntact(author)
 	servers.expectNoRecoveredBranch()
 }
+
+func TestRepairInAnOutdatedCloneSendsNoRequestForEachCommit(t *testing.T) {
+	const commitCount = 1500
+	t.Parallel()
+	servers := startTestRemote(t, 2)
+	lab := servers.cloneFrom()
+	commitRandomValues(t, lab, "base", 1, 10)
+	expectPush(t, lab, PushSaved, nil)
+	operator := servers.cloneLazily()
+	var records strings.Builder
+	for index := range commitCount {
+		fmt.Fprintf(&records, "{\"key\":\"counter\",\"value\":\"%d\"}\n{\"commit\":\"%d\"}\n", index, index)
+	}
+	mustReturn(lab.ImportJSONLines(t.Context(), strings.NewReader(records.String()), ImportOptions{}))
+	expectPush(t, lab, PushSaved, nil)
+	mustSucceed(os.RemoveAll(filepath.Join(servers.roots[0], "packs")))
+
+	if result := expectRepair(t, operator, RepairOptions{}, nil); result.RequestCount >= commitCount {
+		t.Errorf("the repair sent %d requests for %d commits, expected fewer", result.RequestCount, commitCount)
+	}
+	servers.expectIntact(lab)
+}

@@ -20,9 +20,10 @@ type SliceInfo struct {
 }
 
 type sliceCommit struct {
-	hash     object.Hash
-	parents  []object.Hash
-	isInPart bool
+	hash       object.Hash
+	parents    []object.Hash
+	generation int64
+	isInPart   bool
 }
 
 func (i *SliceInfo) findCommit(id lengthlog.ID) (index int, found bool) {
@@ -43,6 +44,15 @@ func (i *SliceInfo) ListOuterParents() (parents []object.Hash) {
 		parents = append(parents, commit.parents...)
 	}
 	return slices.DeleteFunc(parents, func(parent object.Hash) bool { return i.Contains(GetCommitID(parent)) })
+}
+
+// DescribeCommit returns a commit with only its Parents and Generation, or nil unless the slice contains it.
+func (i *SliceInfo) DescribeCommit(commit lengthlog.ID) *object.Commit {
+	index, found := i.findCommit(commit)
+	if !found {
+		return nil
+	}
+	return &object.Commit{Parents: i.commits[index].parents, Generation: i.commits[index].generation}
 }
 
 // FindCommits returns the hashes of those of commits that the slice contains.
@@ -172,7 +182,7 @@ func (i *SliceInfo) addCommits(records []byte, isInPart bool) {
 	for entry := range scanRecords(records) {
 		kind, body, _ := pack.DecodeRecord(records[entry.Offset:][:entry.Length])
 		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
-			i.commits = append(i.commits, sliceCommit{entry.Hash, commit.Parents, isInPart})
+			i.commits = append(i.commits, sliceCommit{entry.Hash, commit.Parents, commit.Generation, isInPart})
 		}
 	}
 }

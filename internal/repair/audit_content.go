@@ -14,7 +14,7 @@ import (
 
 const (
 	// auditBatchSize is the number of bytes of slices whose tables are in memory at once.
-	auditBatchSize = 64 << 20
+	auditBatchSize = 24 << 20
 	// maxProblemCount is the number of corrupt objects beyond which only one is recorded for each slice.
 	maxProblemCount = 100_000
 )

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tree"
 )
 
 // This file is the closure check, which scrubbing, copying and verification share.
@@ -25,12 +27,13 @@ import (
 const (
 	// maxPendingCount bounds the objects that a check has visited and not yet looked up.
 	maxPendingCount = 1 << 16
-	// maxTableReadSize is the number of table bytes after which a lookup reads no further table at once.
-	maxTableReadSize = 2 << 20
 	// The concurrent checks have a total weight of maxCheckWeight. Each has 1, and 1 more for every
 	// tableBytesPerWeight bytes of its tables.
 	maxCheckWeight      = 64
 	tableBytesPerWeight = 128 << 10
+	// An upload's commits are prefetched in batches of commitBatchSize. Small ones are walked concurrently.
+	commitBatchSize      = 1024
+	maxParallelWalkCount = 16
 	// maxGapCount bounds the missing objects that are recorded for one upload, beyond one for each commit.
 	maxGapCount = 1000
 )
@@ -49,6 +52,8 @@ type uploadCheck struct {
 	// unlinkedParents are parents of commits that are neither in the upload nor among its links.
 	unlinkedParents []object.Hash
 
+	// mutex guards objects, gaps and pending, which are the objects to look up.
+	mutex   sync.Mutex
 	pending []gap
 }
 
@@ -83,72 +88,139 @@ func runChecks(ctx context.Context, reader object.Reader, checks []*uploadCheck)
 }
 
 func (c *uploadCheck) getWeight() int64 {
-	var tableBytes int64
-	for _, slice := range c.info.ListSlices() {
-		tableBytes += slice.TableLength
-	}
-	return min(1+tableBytes/tableBytesPerWeight, maxCheckWeight)
+	return min(1+c.getTableBytes()/tableBytesPerWeight, maxCheckWeight)
 }
 
-// walkCommits checks heads and their ancestors, up to the commits that the upload links to.
+func (c *uploadCheck) getTableBytes() (byteCount int64) {
+	for _, slice := range c.info.ListSlices() {
+		byteCount += slice.TableLength
+	}
+	return byteCount
+}
+
 func (c *uploadCheck) walkCommits(ctx context.Context, reader object.Reader) error {
+	if err := c.findCommits(ctx, reader); err != nil {
+		return err
+	}
+	walkCount := 1
+	if c.getTableBytes() < int64(len(c.commits))*tableBytesPerWeight {
+		walkCount = maxParallelWalkCount
+	}
+	for batch := range slices.Chunk(c.commits, commitBatchSize) {
+		if err := prefetchRoots(ctx, reader, batch); err != nil {
+			return err
+		}
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(walkCount)
+		for _, commit := range batch {
+			group.Go(func() error { return c.walkCommit(groupContext, reader, commit) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return c.lookUpPending(ctx)
+}
+
+// findCommits sets commits to heads and their ancestors, up to those that the upload links to or lacks.
+func (c *uploadCheck) findCommits(ctx context.Context, reader object.Reader) error {
 	isVisited := map[lengthlog.ID]bool{}
 	for _, link := range c.info.Header.ListCommitLinks() {
 		isVisited[link.Commit] = true
 	}
+	generations := map[object.Hash]int64{}
 	for queue := slices.Clone(c.heads); len(queue) > 0; queue = queue[1:] {
 		hash, id := queue[0], remote.GetCommitID(queue[0])
 		if isVisited[id] {
 			continue
 		}
 		isVisited[id] = true
-		if !c.info.Contains(id) { // a table may still list it, if only its record is corrupt
-			unlisted, err := c.objects.selectUnlisted(ctx, []gap{{hash: hash}})
-			if err != nil {
-				return err
-			}
-			if len(unlisted) > 0 {
-				c.unlinkedParents = append(c.unlinkedParents, hash)
-				continue
-			}
-		}
-		parents, err := c.walkCommit(ctx, reader, hash)
+		commit, isInUpload, err := c.describeCommit(ctx, reader, hash)
 		if err != nil {
 			return err
 		}
-		c.commits = append(c.commits, hash)
-		queue = append(queue, parents...)
+		if isInUpload {
+			c.commits = append(c.commits, hash)
+			generations[hash] = commit.Generation
+			queue = append(queue, commit.Parents...)
+		} else {
+			c.unlinkedParents = append(c.unlinkedParents, hash)
+		}
 	}
-	return c.lookUpPending(ctx)
+	// This is about the order in which the upload stores their objects.
+	slices.SortStableFunc(c.commits, func(a, b object.Hash) int { return cmp.Compare(generations[a], generations[b]) })
+	return nil
 }
 
-func (c *uploadCheck) walkCommit(ctx context.Context, source object.Reader, hash object.Hash,
-) (parents []object.Hash, err error) {
+// describeCommit returns the parents and the generation of a commit in the upload, if they can be read.
+func (c *uploadCheck) describeCommit(ctx context.Context, reader object.Reader, hash object.Hash,
+) (commit *object.Commit, isInUpload bool, err error) {
+	if commit := c.info.DescribeCommit(remote.GetCommitID(hash)); commit != nil {
+		return commit, true, nil
+	}
+	// A table still lists the commit if only its record is corrupt.
+	if unlisted, err := c.objects.selectUnlisted(ctx, []gap{{hash: hash}}); err != nil || len(unlisted) > 0 {
+		return nil, false, err
+	}
+	if commit, err = object.ReadCommit(ctx, reader, hash); remote.IsUnavailable(err) {
+		return &object.Commit{}, true, nil // walkCommit records the gap
+	}
+	return commit, true, err
+}
+
+// prefetchRoots requests commits, and then the roots of their trees, each in one batch.
+func prefetchRoots(ctx context.Context, reader object.Reader, commits []object.Hash) error {
+	if len(commits) == 1 {
+		return nil // its walk requests the root together with those of its parents
+	}
+	if err := reader.Prefetch(ctx, commits); err != nil {
+		return err
+	}
+	var roots []object.Hash
+	for _, hash := range commits {
+		commit, err := object.ReadCommit(ctx, reader, hash)
+		if err != nil && !remote.IsUnavailable(err) {
+			return err
+		}
+		if err == nil && commit.Tree != tree.EmptyRoot {
+			roots = append(roots, commit.Tree)
+		}
+	}
+	return reader.Prefetch(ctx, roots)
+}
+
+// walkCommit is safe for concurrent use.
+func (c *uploadCheck) walkCommit(ctx context.Context, source object.Reader, commit object.Hash) error {
+	requireObject := func(hash object.Hash, _ object.Kind) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.pending = append(c.pending, gap{commit: commit, hash: hash})
+		if len(c.pending) < maxPendingCount {
+			return nil
+		}
+		return c.lookUpPending(ctx)
+	}
+	if err := requireObject(commit, object.KindCommit); err != nil {
+		return err
+	}
 	reader := &missRecorder{Reader: source}
-	c.pending = append(c.pending, gap{commit: hash, hash: hash})
-	commit, err := object.ReadCommit(ctx, reader, hash)
-	if err == nil {
-		parents = commit.Parents
-		err = remote.WalkCommit(ctx, reader, hash, func(added object.Hash, _ object.Kind) error {
-			c.pending = append(c.pending, gap{commit: hash, hash: added})
-			if len(c.pending) < maxPendingCount {
-				return nil
-			}
-			return c.lookUpPending(ctx)
-		})
-	}
+	err := remote.WalkCommit(ctx, reader, commit, requireObject)
 	if !remote.IsUnavailable(err) {
-		return parents, err
+		return err
 	}
-	c.gaps = append(c.gaps, gap{commit: hash, hash: *cmp.Or(reader.missing.Load(), &hash), cause: err})
-	return parents, nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.gaps = append(c.gaps, gap{commit: commit, hash: *cmp.Or(reader.missing.Load(), &commit), cause: err})
+	return nil
 }
 
 func (c *uploadCheck) lookUpPending(ctx context.Context) error {
 	unlisted, err := c.objects.selectUnlisted(ctx, c.pending)
+	hasGap := map[object.Hash]bool{}
 	for _, next := range unlisted {
-		if len(c.gaps) < maxGapCount || c.gaps[len(c.gaps)-1].commit != next.commit {
+		if len(c.gaps) < maxGapCount || !hasGap[next.commit] {
 			c.gaps = append(c.gaps, next)
+			hasGap[next.commit] = true
 		}
 	}
 	c.pending = nil
@@ -168,67 +240,6 @@ func (r *missRecorder) Read(ctx context.Context, hash object.Hash) (object.Kind,
 		r.missing.CompareAndSwap(nil, new(hash))
 	}
 	return kind, body, err
-}
-
-// objectList is the set of the objects in hashes and in the tables of unread, which are slices of server.
-type objectList struct {
-	hashes []object.Hash
-	server *remote.Server
-	unread []lengthlog.Slice
-}
-
-// addSlice adds the objects of slice, whose table is read unless tables has it.
-func (l *objectList) addSlice(slice lengthlog.Slice, tables map[lengthlog.Slice][]object.Hash) {
-	if hashes, isRead := tables[slice]; isRead {
-		l.hashes = append(l.hashes, hashes...)
-	} else {
-		l.unread = append(l.unread, slice)
-	}
-}
-
-// selectUnlisted removes from needed the objects that l has.
-//
-// An upload stores its objects in the order of a walk. So the tables that have none of needed move to the end of
-// l.unread, and the calls of one walk together read each table about three times.
-func (l *objectList) selectUnlisted(ctx context.Context, needed []gap) ([]gap, error) {
-	isUnlisted := make(map[object.Hash]bool, len(needed))
-	for _, next := range needed {
-		isUnlisted[next.hash] = true
-	}
-	for _, hash := range l.hashes {
-		delete(isUnlisted, hash)
-	}
-	var matching, others []lengthlog.Slice
-	for len(l.unread) > 0 && len(isUnlisted) > 0 {
-		count := 0
-		for byteCount := int64(0); count < len(l.unread) && byteCount < maxTableReadSize; count++ {
-			byteCount += l.unread[count].TableLength
-		}
-		entries, err := l.server.ReadTables(ctx, l.unread[:count])
-		if err != nil {
-			return nil, err
-		}
-		countBefore := len(isUnlisted)
-		for _, entry := range entries {
-			delete(isUnlisted, entry.Hash)
-		}
-		if len(isUnlisted) < countBefore {
-			matching = append(matching, l.unread[:count]...)
-		} else {
-			others = append(others, l.unread[:count]...)
-		}
-		l.unread = l.unread[count:]
-	}
-	l.unread = slices.Concat(matching, l.unread, others)
-	return slices.DeleteFunc(needed, func(next gap) bool { return !isUnlisted[next.hash] }), nil
-}
-
-func listHashes(records []remote.ObjectRecord) []object.Hash {
-	hashes := make([]object.Hash, len(records))
-	for index, next := range records {
-		hashes[index] = next.Hash
-	}
-	return hashes
 }
 
 // newUploadChecks returns a check of each upload that links lead to, with those of their commits that it

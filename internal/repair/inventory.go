@@ -12,7 +12,7 @@ import (
 )
 
 // inventoryFlushCount is the number of objects whose index entries an inventory keeps in memory.
-const inventoryFlushCount = 1 << 18
+const inventoryFlushCount = 1 << 17
 
 // inventory is a temporary store of a server's intact commits, tree nodes and chunk lists. The closure check
 // needs no more, as it never reads a blob. It is safe for concurrent use.
