@@ -75,6 +75,8 @@ func DialAddresses(ctx context.Context, addresses []net.IPAddr, port string, max
 			if failureCount++; failureCount == len(addresses) {
 				return nil, classifyError(ctx, err)
 			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		case <-time.After(attemptDelay):
 		}
 	}
