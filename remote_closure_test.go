@@ -88,8 +88,7 @@ func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
 			expectPush(t, lab, PushSaved, nil)
 			lost, foreign := servers.pushEqualSlices(lab)
 			servers.overwriteSlice(0, lost, foreign)
-			dataPath := filepath.Join(servers.roots[0], "packs", foreign.Pack.String()+".data")
-			mustSucceed(os.Truncate(dataPath, foreign.DataOffset))
+			servers.editFiles(0, "format", zeroMiddle) // this takes the server out of service
 
 			healPair(servers)
 			if health := servers.getHealth(0); health != ServerHealthy {

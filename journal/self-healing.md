@@ -6,7 +6,7 @@ In c79c3ca a loss was inferred from positions that clients happened to quote, no
 contents, and only an operator could start a repair. That repair held the whole length record and slice graph in
 memory, judged data files by their size under `--quick`, and started no epoch unless it had evidence of a restore.
 Reproductions showed saved pushes with one copy for ever, and servers returned to service without saved data.
-This design replaces the one in [repair.md](repair.md).
+This design replaces the one in [repair.md](repair.md). [closure-check.md](closure-check.md) has its later corrections.
 
 ## What does the target already hold?
 

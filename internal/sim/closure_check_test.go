@@ -134,15 +134,7 @@ func TestRepairEndsIfATableIsCorruptedBehindTheScrub(t *testing.T) {
 	isCursorWrite := matchRequest(operationReplace, "buckets/cursors/scrub")
 	forEachRequest(t, 2, isCursorWrite, func(w *world, lab *client, hold func(*process) *request) {
 		s := w.servers[0]
-		w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
-		w.requireSuccess(w.startPush(lab, 20))
-		part := s.listDependencies(sharedRef)[2]
-		w.runUntilIdle()
-		w.killsBackgroundSteps = true
-		start := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
-		end := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
+		part, start, end := w.pushPartsAndOwnBranch(lab)
 		w.requireSuccess(w.startPush(lab, 1))
 		s.replaceDisk(s.disk, 0)
 		clear(s.disk.getData(lengthsPath)[start:end])
@@ -194,4 +186,20 @@ func TestRepairedServerStaysInServiceWithoutItsCheckpoints(t *testing.T) {
 		}
 		w.runCommand(first, "fetch", fetchEverything)
 	})
+}
+
+// pushPartsAndOwnBranch makes one push in parts and two small ones. It returns one of those parts on the first server,
+// and the range of the second push in that server's record.
+func (w *world) pushPartsAndOwnBranch(lab *client) (part lengthlog.Slice, start, end int) {
+	s := w.servers[0]
+	w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
+	w.requireSuccess(w.startPush(lab, 20))
+	part = s.listDependencies(sharedRef)[2]
+	w.runUntilIdle()
+	w.killsBackgroundSteps = true
+	start = len(s.disk.getData(lengthsPath))
+	w.pushOwnBranch(lab)
+	end = len(s.disk.getData(lengthsPath))
+	w.pushOwnBranch(lab)
+	return part, start, end
 }

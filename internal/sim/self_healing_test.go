@@ -124,15 +124,7 @@ func TestHealingIgnoresACheckpointThatContradictsTheNewEpoch(t *testing.T) {
 func TestHealingOfACorruptRecordEndsDespiteAPartWithoutATable(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
-		w.sizes.Part, w.sizes.CheckpointInterval = 300, 50
-		w.requireSuccess(w.startPush(lab, 20))
-		part := s.listDependencies(sharedRef)[2]
-		w.runUntilIdle()
-		w.killsBackgroundSteps = true
-		start := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
-		end := len(s.disk.getData(lengthsPath))
-		w.pushOwnBranch(lab)
+		part, start, end := w.pushPartsAndOwnBranch(lab)
 		s.replaceDisk(s.disk, 0)
 		clear(s.disk.getData(lengthsPath)[start:end])
 		s.disk.getData(getIndexPath(part.Pack))[part.GetTableOffset()] ^= 1

@@ -1,0 +1,61 @@
+# The closure check
+
+## The problem
+
+In e58a721 a scrub compared each slice with its own table, and followed links only after a heuristic had raised a
+suspicion. After a pack lost its end, its author's next push could fill the same ranges with a slice of equal lengths and
+an equal header. The server returned to service without a saved commit, and `repair` exited 0. A million simulated
+schedules missed this, as their pushes never had equal sizes. `verify` walked the closures, so it disagreed with `repair`.
+
+## Options
+
+| option | result |
+|---|---|
+| One more check for each known case: heads in their slices, parts of c79c3ca, parts without entries | Prototype. It fixed those cases, and the next million schedules found another. |
+| End `repair` with the walk of `verify` | Prototype: 7.3 to 8.7 s instead of 2.0 to 2.2 s at 30,000 pushes. It needs a set of all objects, so maintenance and `--quick` cannot use it. |
+| Look up each object in the object index | Rejected on paper: about one request for each object, and it trusts derived data. |
+| Check that each listed object is reachable from the upload's commits | Rejected on paper. It reads no parent, but shows foreign objects and not missing ones. |
+| **Check each upload against the objects that its commits add** | Chosen. |
+
+The chosen check is local, and the closure follows by induction. It replaced the search for lost entries, the test of a
+part's original records, the heuristic for foreign tables, and the selection of suspect links. `verify` no longer indexes
+blobs. Parents' nodes come from a 32 MiB cache, from the clone, or by hash from either server.
+
+It makes one property of writers binding: an upload repeats an object even if another slice has it. Servers that c79c3ca
+had filled pass, although its merged slices can omit links.
+
+## Cost
+
+Local directories, 4 cores of a busy machine, one run each. The pair is `bkv-bench age --pushes 100000`.
+
+| | e58a721 | with the check |
+|---|---|---|
+| filling an empty server | 25.6 s, 206 MiB | 35.6 s, 209 MiB |
+| scrubbing a stale server without `buckets/` | 7.6 s, 207 MiB | 13.2 s, 218 MiB |
+| `verify` | 30.4 s, 720 MiB | 14.3 s, 406 MiB |
+| filling with one push of 3 million small values | 4.8 s, 220 MiB, 1,073 requests | 13.0 s, 227 MiB, 49,689 requests |
+| `repair` of that pair | 2.5 s, 198 MiB | 18.1 s, 208 MiB |
+| `verify` of that pair | 21.1 s, 748 MiB | 5.9 s, 411 MiB |
+
+`repair --quick` with nothing to do reads 77 KB. The nodes of the large push exceed the cache, and are read again by hash.
+A step cannot stop within one upload's check.
+
+## Wrong guesses
+
+- The first version walked an upload's commits one after another. With a cold cache, a push of 3,000 commits took 18,284
+  requests, and over 60 s at 40 ms. Prefetching commits and roots in batches gave 12 s.
+- An unconditional check seemed to need no state. But after an accepted loss it would keep every refilled server out of
+  service, so those commits are recorded. They are excused only while no copy of the object is found.
+
+## Diverged heads
+
+[Self-healing](self-healing.md) kept a stale server's own head and put the saved one under `recovered/`. A later loss of the
+other disk then left the branch without a saved commit, so the intact server's head now wins. Servers in service got no
+`recovered/` branch, to avoid clutter. After an unnoticed restore either head may be saved, so both now get one.
+
+## Forged checkpoints
+
+A rollback truncates to lengths that come from the checkpoint. Only a replay from offset 0 refutes a forged one: a forger can
+also write locks, and entries that end a backward scan early. `maintain` and `repair` make that replay before a truncate.
+Pushes and background steps do not. It would cost the whole record for each abandoned push, and a forger with a lab's key can
+send the same truncate directly.
