@@ -202,7 +202,7 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 
 // changeRemote is updateConfig for an existing remote, once its transfers have ended.
 func (r *Repository) changeRemote(ctx context.Context, name string, change func(*remoteConfig, int) ([]store.RefUpdate, error)) error {
-	unlock, err := r.store.Lock(ctx, getRemoteLock(name))
+	unlock, err := r.lockRemote(ctx, name)
 	if err != nil {
 		return err
 	}

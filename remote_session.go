@@ -12,7 +12,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
@@ -143,10 +142,6 @@ func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.C
 	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
 }
 
-func getRemoteLock(remoteName string) string {
-	return "remote-" + lengthlog.ComputeDigest([]byte(remoteName)).String()
-}
-
 // transfer is a session that holds its remote's lock.
 type transfer struct {
 	*mirror.Session
@@ -163,7 +158,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	}
 	var need mirror.MaintenanceNeed
 	defer func(name string) { r.scheduleMaintenance(ctx, name, need) }(target.Name) // after unlock
-	unlock, err := r.store.Lock(ctx, getRemoteLock(target.Name))
+	unlock, err := r.lockRemote(ctx, target.Name)
 	if err != nil {
 		return TransferCounters{}, err
 	}

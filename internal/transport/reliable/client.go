@@ -135,7 +135,7 @@ func (c *Client) noteResult(start time.Time, isWrite bool, size int, err error) 
 	if size > smallSize {
 		return
 	}
-	elapsed := max(time.Since(start), time.Microsecond)
+	elapsed := max(min(time.Since(start), time.Since(c.current.loginEnd)), time.Microsecond)
 	estimate := &c.timing.ReadLatency
 	if isWrite {
 		estimate = &c.timing.WriteLatency

@@ -44,6 +44,7 @@ type connection struct {
 	loginStage, lastSignal transport.Signal
 	// waitStart is when the wait for progress began, and silenceStart the wait for any response.
 	waitStart, silenceStart time.Time
+	loginEnd                time.Time
 	// lostWait is that of the connections before this one. If they were only slow, it is as slow, and needs more time.
 	lostWait decayingPeak
 }
@@ -109,7 +110,7 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 		source.silenceStart = time.Now()
 	}
 	if source.lastSignal = signal; signal <= transport.SignalReady {
-		source.loginStage = signal
+		source.loginStage, source.loginEnd = signal, time.Now()
 	}
 	c.health.recordSignal(signal)
 	c.checkConnections()

@@ -1,7 +1,6 @@
 package reliable
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -13,7 +12,7 @@ import (
 // The time without progress after which a Monitor gives up a server depends on the evidence.
 const (
 	refusedTimeout = 250 * time.Millisecond
-	lostTimeout    = 600 * time.Millisecond
+	lostTimeout    = 700 * time.Millisecond
 	// unansweredTimeout covers six SYNs.
 	unansweredTimeout = 1600 * time.Millisecond
 	// A server that needs no login gets unconnectedTimeout until it has responded at all, connectedTimeout until
@@ -71,7 +70,7 @@ func (m Monitor) Run(ctx context.Context, operation func(context.Context) error)
 func (m Monitor) getTimeout() time.Duration {
 	timing, own, peer := m.Server.GetTiming(), m.Server.getHealth(), m.Peer.getHealth()
 	timeout, peerWait := defaultTimeout, peer.replyWait.getValue()
-	roundTripTime := cmp.Or(timing.GetRoundTripTime(), defaultLatency)
+	roundTripTime := timing.GetRoundTripTime()
 	switch isSerial := m.Server.config.IsSerial; {
 	case own.state == stateRefusing:
 		return refusedTimeout

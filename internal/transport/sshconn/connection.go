@@ -15,9 +15,13 @@ import (
 )
 
 const (
-	// The time between two checks of a silent connection is about one round trip, within these bounds.
+	// The time between two checks of a silent connection is about one round trip, within these bounds. It is
+	// at least 1/waitDivisor of the wait so far.
 	minCheckInterval = 45 * time.Millisecond
 	maxCheckInterval = 200 * time.Millisecond
+	waitDivisor      = 16
+	// maxProbeTime is the silence after which no further keepalive follows an unanswered one.
+	maxProbeTime = time.Second
 	// minTransferSize exceeds the size of a few keepalive messages, and minUploadSize that of a few small requests.
 	minTransferSize = 400
 	minUploadSize   = 2 << 10
@@ -35,8 +39,8 @@ type Connection struct {
 
 	onSignal    func(transport.Signal)
 	waitStarted chan struct{}
-	// silenceStart is the time of the last receipt, or the start of the current wait if that is later.
-	silenceStart atomic.Pointer[time.Time]
+	// waitStart is when the current wait began, and silenceStart the time of the last receipt if that is later.
+	waitStart, silenceStart atomic.Pointer[time.Time]
 
 	isLoggedIn, isWaiting, isKeepalivePending, isUnacknowledged atomic.Bool
 }
@@ -49,7 +53,8 @@ func (c *Connection) SetWaiting(isWaiting bool) {
 }
 
 func (c *Connection) startWait() {
-	c.silenceStart.Store(new(time.Now()))
+	c.waitStart.Store(new(time.Now()))
+	c.silenceStart.Store(c.waitStart.Load())
 	select {
 	case c.waitStarted <- struct{}{}:
 	default:
@@ -107,9 +112,8 @@ func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendSt
 				transitStart, nextCheck = time.Time{}, time.After(interval-silentTime)
 			} else {
 				state := getState()
-				interval = min(max(minCheckInterval, state.RoundTripBound/2), maxCheckInterval)
-				transitStart = c.checkSocket(state, transitStart)
-				nextCheck = time.After(min(max(interval, silentTime/8), maxCheckInterval))
+				interval = min(max(minCheckInterval, state.RoundTripBound/2, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
+				transitStart, nextCheck = c.checkSocket(state, transitStart), time.After(interval)
 			}
 		}
 		select {
@@ -135,7 +139,8 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 	case c.isUnacknowledged.Load():
 		c.sendSignal(transport.SignalAlive)
 	}
-	if c.isLoggedIn.Load() && !c.SendKeepalive() && state.QueueLength == 0 && state.RoundTripBound > 0 {
+	needsProbe := state.RoundTripBound > 0 && state.QueueLength == 0 && time.Since(*c.silenceStart.Load()) < maxProbeTime
+	if c.isLoggedIn.Load() && !c.SendKeepalive() && needsProbe {
 		go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
 	}
 	if c.isLoggedIn.Load() && state.QueueLength == 0 || state.ExpectsAcknowledgement {

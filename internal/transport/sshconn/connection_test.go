@@ -1,0 +1,72 @@
+package sshconn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/tcp"
+)
+
+// muteConnection counts keepalives, and answers none.
+type muteConnection struct {
+	ssh.Conn
+	closed       <-chan struct{}
+	requestCount atomic.Int64
+}
+
+func (c *muteConnection) SendRequest(string, bool, []byte) (bool, []byte, error) {
+	c.requestCount.Add(1)
+	<-c.closed
+	return false, nil, nil
+}
+
+func TestKernelStateBecomesSignals(t *testing.T) {
+	const queueLength = 1 << 20
+	unacknowledged := []transport.Signal{transport.SignalUnacknowledged}
+	for name, test := range map[string]struct {
+		getState func(elapsed time.Duration, keepaliveCount int64) tcp.SendState
+		expected []transport.Signal
+	}{
+		"loss during an upload": {func(time.Duration, int64) tcp.SendState {
+			return tcp.SendState{QueueLength: queueLength, ExpectsAcknowledgement: true}
+		}, unacknowledged},
+		"loss after the first keepalive": {func(_ time.Duration, keepaliveCount int64) tcp.SendState {
+			return tcp.SendState{ExpectsAcknowledgement: keepaliveCount > 1}
+		}, unacknowledged},
+		"loss that ends": {func(elapsed time.Duration, _ int64) tcp.SendState {
+			return tcp.SendState{ExpectsAcknowledgement: elapsed < time.Second}
+		}, []transport.Signal{transport.SignalUnacknowledged, transport.SignalAlive}},
+		"slow upload": {func(time.Duration, int64) tcp.SendState {
+			return tcp.SendState{QueueLength: queueLength, ExpectsAcknowledgement: true, LastAcknowledgement: time.Now()}
+		}, []transport.Signal{transport.SignalTransfer}},
+		"acknowledged pings": {func(time.Duration, int64) tcp.SendState {
+			return tcp.SendState{QueueLength: 200, ExpectsAcknowledgement: true, LastAcknowledgement: time.Now()}
+		}, nil},
+		"closed window": {func(time.Duration, int64) tcp.SendState { return tcp.SendState{QueueLength: queueLength} }, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			var signals []transport.Signal
+			server, start := &muteConnection{closed: ctx.Done()}, time.Now()
+			c := &Connection{Conn: server, onSignal: func(signal transport.Signal) { signals = append(signals, signal) }}
+			c.isLoggedIn.Store(true)
+			c.SetWaiting(true)
+			c.watchSocket(ctx, func() tcp.SendState {
+				state := test.getState(time.Since(start), server.requestCount.Load())
+				state.RoundTripBound = 80 * time.Millisecond
+				return state
+			})
+			if signals = slices.Compact(signals); !slices.Equal(signals, test.expected) {
+				t.Errorf("%s: the signals are %v, expected %v", name, signals, test.expected)
+			}
+		})
+	}
+}

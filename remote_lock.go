@@ -1,0 +1,75 @@
+package bkv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// heartbeatInterval is how often the holder of a remote's lock shows that it is running.
+	heartbeatInterval = 2 * time.Second
+	// minHeartbeatTimeout applies if the retry timeout is shorter.
+	minHeartbeatTimeout = 5 * heartbeatInterval
+)
+
+func getRemoteLock(remoteName string) string {
+	return "remote-" + lengthlog.ComputeDigest([]byte(remoteName)).String()
+}
+
+// lockRemote waits until the remote's other transfers have ended. It fails with ErrUnreachable if one of them is
+// paused: its lock cannot be taken over, since it would still move refs after it resumes.
+func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock func(), _ error) {
+	lockName := getRemoteLock(remoteName)
+	heartbeatName := lockName + ".heartbeat"
+	var goroutines sync.WaitGroup
+	waitContext, endWait := context.WithCancelCause(ctx)
+	goroutines.Go(func() { endWait(r.waitForMissingHeartbeat(waitContext, remoteName, heartbeatName)) })
+	unlockStore, err := r.store.Lock(waitContext, lockName)
+	endWait(nil)
+	goroutines.Wait()
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(waitContext)
+	}
+	if err != nil {
+		return nil, err
+	}
+	holdContext, endHold := context.WithCancel(ctx)
+	goroutines.Go(func() {
+		for reliable.Sleep(holdContext, heartbeatInterval) == nil {
+			// An error only makes waiting commands give up.
+			_ = r.store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
+		}
+	})
+	return func() {
+		endHold()
+		goroutines.Wait()
+		unlockStore()
+	}, nil
+}
+
+// waitForMissingHeartbeat returns an error once the file heartbeatName has stopped changing, or ctx is done.
+func (r *Repository) waitForMissingHeartbeat(ctx context.Context, remoteName, heartbeatName string) error {
+	timeout := max(cmp.Or(r.options.Remote.RetryTimeout, remote.DefaultRetryTimeout), minHeartbeatTimeout)
+	var lastHeartbeat []byte
+	for silentTime := time.Duration(0); silentTime < timeout; {
+		if err := reliable.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+		silentTime += heartbeatInterval
+		// The file is absent until a transfer has lasted for heartbeatInterval.
+		if heartbeat, _ := r.store.ReadFile(heartbeatName); !bytes.Equal(heartbeat, lastHeartbeat) {
+			lastHeartbeat, silentTime = heartbeat, 0
+		}
+	}
+	return failure.Errorf(ErrUnreachable, "another bkv process in %s has been paused for %s during a transfer with remote %q; "+
+		"resume or end it, and try again", r.directory, timeout, remoteName)
+}
