@@ -14,6 +14,8 @@ type unionMerger struct {
 	isList bool
 	style  lineStyle
 	writer lineWriter
+	// writtenTexts holds the lines of the result.
+	writtenTexts []string
 }
 
 func mergeUnion(texts versions[string]) (string, error) {
@@ -33,6 +35,9 @@ func mergeUnion(texts versions[string]) (string, error) {
 		m.writeReorderedList()
 	case err == nil:
 		err = m.writeHunks()
+	}
+	if err == nil {
+		err = m.checkSections()
 	}
 	return m.writer.finishText(), err
 }
@@ -154,6 +159,7 @@ func (m *unionMerger) writeHunks() error {
 func (m *unionMerger) writeLines(source, start, end int) {
 	m.writer.writeRange(m.lines[source], start, end)
 	if start < end {
+		m.writtenTexts = append(m.writtenTexts, m.lines[source].texts[start:end]...)
 		// An empty last line exists only through its terminator.
 		m.writer.style.hasFinalNewline = m.lines[source].texts[end-1] == "" || m.style.hasFinalNewline
 	}
