@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -144,11 +145,30 @@ func TestMergeLines(t *testing.T) {
 	})
 }
 
+// grid holds the cells of a table by row key.
+type grid map[string][3]string
+
+// hasContendedMove reports whether side moved one or all values from the row source of g to the row target, and
+// other changed one of those rows.
+func (g grid) hasContendedMove(side, other grid, source, target string) bool {
+	isChanged := func(key string) bool {
+		baseRow, inBase := g[key]
+		otherRow, inOther := other[key]
+		return inBase && (!inOther || otherRow != baseRow)
+	}
+	isMoved := side[target] == g[source] && side[source] != g[source] && g[target] != g[source]
+	for column, value := range g[source] {
+		isMoved = isMoved ||
+			value != "" && side[target][column] == value && side[source][column] != value && g[target][column] != value
+	}
+	return isMoved && (isChanged(source) || isChanged(target))
+}
+
 // TestRandomTablesMatchModel merges tables that encoding/csv wrote, and compares them cell by cell.
 func TestRandomTablesMatchModel(t *testing.T) {
-	type grid map[string][3]string
+	suspectedRows := regexp.MustCompile(`renumbered rows \(row "(\d)" as "(\d)"\)`)
 	texts := []string{"", "x", "a,b", "a;b", "q\"q", "l\nl", " s ", "é"}
-	cleanCount, suspectedCount := 0, 0
+	cleanCount := 0
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		edit := func(rows grid, count int) grid {
@@ -202,9 +222,8 @@ func TestRandomTablesMatchModel(t *testing.T) {
 		}
 		merged, err := newTableRule("id").Merge(encode(base), encode(left), encode(right))
 		// With so few distinct texts, a row often gets the value that another lost.
-		if isClean && err != nil && strings.Contains(err.Error(), "renumber") {
-			suspectedCount++
-			continue
+		if rows := suspectedRows.FindStringSubmatch(fmt.Sprint(err)); rows != nil && isClean {
+			isClean = !base.hasContendedMove(left, right, rows[1], rows[2]) && !base.hasContendedMove(right, left, rows[1], rows[2])
 		}
 		if (err == nil) != isClean {
 			t.Fatalf("seed %d: error %v, expected a clean merge: %v", seed, err, isClean)
@@ -227,8 +246,8 @@ func TestRandomTablesMatchModel(t *testing.T) {
 			t.Fatalf("seed %d: merged to %q, expected %q", seed, actual, expected)
 		}
 	}
-	if cleanCount < 1000 || suspectedCount > cleanCount/50 {
-		t.Errorf("%d merges were clean, and %d were suspected of renumbering", cleanCount, suspectedCount)
+	if cleanCount < 1000 {
+		t.Errorf("only %d merges were clean", cleanCount)
 	}
 }
 

@@ -61,9 +61,22 @@ func (m trackedTable) editRandomly(random *rand.Rand, side int) trackedTable {
 	return m
 }
 
+func hasUnshared(from, other []int) bool {
+	return slices.ContainsFunc(from, func(identity int) bool { return !slices.Contains(other, identity) })
+}
+
 func (m trackedTable) hasReplacedRows(base trackedTable) bool {
-	isDeleted := func(row int) bool { return !slices.Contains(m.rows, row) }
-	return slices.ContainsFunc(base.rows, isDeleted) && slices.Max(m.rows) > slices.Max(base.rows)
+	return hasUnshared(base.rows, m.rows) && hasUnshared(m.rows, base.rows)
+}
+
+// mayConflictWith reports whether docs/rules.md lets an edit of m conflict with other, although no cell has two
+// new values.
+func (m trackedTable) mayConflictWith(other, base trackedTable, rule *Rule) bool {
+	deletesColumn, addsColumn := hasUnshared(base.columns, m.columns), hasUnshared(m.columns, base.columns)
+	return len(m.titlePrefixes) > 0 || m.usesDecimalComma || m.isRewritten && !rule.IsNumeric ||
+		deletesColumn && (addsColumn || hasUnshared(other.rows, base.rows)) ||
+		addsColumn && hasUnshared(base.rows, other.rows) ||
+		rule.KeyColumns == nil && !slices.Equal(m.rows, base.rows)
 }
 
 func (m trackedTable) encodeTable() []byte {
@@ -146,14 +159,17 @@ func TestRestructuredTablesMergeCorrectlyOrConflict(t *testing.T) {
 			rule.KeyColumns = nil
 		}
 		merged, err := rule.Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
-		if err != nil {
-			continue
-		}
-		cleanCount++
 		expected, isClean := mergeTrackedValues(mapVersions(texts, func(text []byte) map[[2]int]int {
 			values, _ := decodeTrackedValues(string(text)) // encodeTable wrote it
 			return values
 		}))
+		if err != nil {
+			if isClean && !left.mayConflictWith(right, base, rule) && !right.mayConflictWith(left, base, rule) {
+				t.Errorf("seed %d: the independent edits %s conflict: %v", seed, texts, err)
+			}
+			continue
+		}
+		cleanCount++
 		if actual, err := decodeTrackedValues(string(merged)); err != nil || !isClean || !maps.Equal(actual, expected) {
 			t.Errorf("seed %d: %s merged to\n%s%v", seed, texts, merged, err)
 		}
