@@ -169,7 +169,7 @@ func (c *exclusionChecker) listOwnedCommits(
 		return base != head.Commit && slices.Contains(collectCommits(kept), base)
 	})
 	remoteName, branch, _ := strings.Cut(head.Name, "/")
-	firstBranches := c.readFirstBranches(ctx, remoteName)
+	firstBranches := c.getFirstBranches(ctx, remoteName)
 	owned := slices.DeleteFunc(shared, func(commit Hash) bool {
 		if firstBranch, found := firstBranches[commit]; found {
 			return firstBranch != branch
@@ -179,18 +179,28 @@ func (c *exclusionChecker) listOwnedCommits(
 	return owned, ctx.Err()
 }
 
-// readFirstBranches returns the branch to which each commit was first pushed. It is empty if there
-// is no remote of that name, or if the remote cannot be read.
-func (c *exclusionChecker) readFirstBranches(ctx context.Context, remoteName string) map[Hash]string {
+// getFirstBranches caches readFirstBranches. It is empty if the remote cannot be read.
+func (c *exclusionChecker) getFirstBranches(ctx context.Context, remoteName string) map[Hash]string {
 	if cached, found := c.firstBranches[remoteName]; found {
 		return cached
 	}
-	if _, err := c.repository.GetRemote(remoteName); err != nil {
-		return nil
-	}
-	entries, err := c.repository.ReadReflog(ctx, remoteName)
-	if err != nil && !errors.Is(err, ErrPartial) {
+	firstBranches, err := c.repository.readFirstBranches(ctx, remoteName)
+	if err != nil {
 		c.repository.options.Remote.warn("cannot tell to which branch the shared commits belong: " + err.Error())
+	}
+	c.firstBranches[remoteName] = firstBranches
+	return firstBranches
+}
+
+// readFirstBranches returns the branch to which each commit was first pushed. It is empty if there
+// is no remote of that name.
+func (r *Repository) readFirstBranches(ctx context.Context, remoteName string) (map[Hash]string, error) {
+	if _, err := r.GetRemote(remoteName); err != nil {
+		return nil, nil //nolint:nilerr // Without a remote, nothing was pushed.
+	}
+	entries, err := r.ReadReflog(ctx, remoteName)
+	if err != nil && !errors.Is(err, ErrPartial) {
+		return nil, err
 	}
 	firstBranches := map[Hash]string{}
 	for _, entry := range entries { // newest first, so the oldest entry remains
@@ -198,8 +208,7 @@ func (c *exclusionChecker) readFirstBranches(ctx context.Context, remoteName str
 			firstBranches[entry.Commit] = entry.Name
 		}
 	}
-	c.firstBranches[remoteName] = firstBranches
-	return firstBranches
+	return firstBranches, nil
 }
 
 // listContainingHeads returns the heads that contain one of commits.

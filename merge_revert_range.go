@@ -3,6 +3,7 @@ package bkv
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -37,7 +38,11 @@ func (r *Repository) checkRevertedRange(ctx context.Context, picked pickedChange
 	if err != nil {
 		return err
 	}
-	firstBranches := r.newExclusionChecker().readFirstBranches(ctx, cmp.Or(owner.remote, DefaultRemote))
+	firstBranches, err := r.readFirstBranches(ctx, cmp.Or(owner.remote, DefaultRemote))
+	if err != nil {
+		return fmt.Errorf("nothing was reverted, because only the remote's reflog shows whose commits the range has; "+
+			"`bkv revert %.12s --mainline %.12s` reverts them all: %w", picked.commit.Hash, picked.ancestor, err)
+	}
 	owner.branch = cmp.Or(owner.branch, firstBranches[picked.commit.Hash], sharingHeads[picked.commit.Hash].branch)
 	if owner.branch == "" || owner.branch == current.Name {
 		return nil // no other branch contains end

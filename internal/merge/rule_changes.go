@@ -11,7 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-const changedRuleReason = "a merged branch changes this key's rule in " + RulesKey +
+const changedRuleReason = "one of the branches changes this key's rule in " + RulesKey +
 	"; to accept that rule, pass it with --rules"
 
 // newRuleFilter returns a function that reports whether the merged rule of a key may apply in this merge. It keeps
