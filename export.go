@@ -131,8 +131,12 @@ func (s *Snapshot) ExportDirectory(ctx context.Context, directory string, option
 	}
 	err = errors.Join(e.writeAndRecord(ctx, directory, destination), destination.Close())
 	if err == nil && e.result.SkippedCount > 0 {
-		err = fmt.Errorf("%d of %d keys were skipped under %s; a .jsonl file can hold every key",
+		err = fmt.Errorf("%d of %d keys were skipped under %s",
 			e.result.SkippedCount, e.result.SkippedCount+e.result.KeyCount, directory)
+		isInvalidPath := func(skipped SkippedKey) bool { return skipped.Reason != filetree.ErrEdited.Error() }
+		if slices.ContainsFunc(e.result.Skipped, isInvalidPath) {
+			err = fmt.Errorf("%w; a .jsonl file can hold every key", err)
+		}
 	}
 	return e.result, err
 }
@@ -149,6 +153,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, directory string, destina
 		snapshot:          e.snapshot,
 		directory:         directory,
 		strippedPrefix:    e.strippedPrefix,
+		hasWriter:         destination.NewWriterTest(),
 		isForced:          e.options.Force,
 		corrections:       staging.NewSorter(getStoreDirectory(repository.directory)),
 	}

@@ -27,6 +27,7 @@ type exportRecorder struct {
 	// strippedPrefix starts each key, and is not part of its path.
 	strippedPrefix string
 	isForced       bool
+	hasWriter      func(relativePath string) bool
 
 	mutex sync.Mutex
 	// corrections are the edits that turn Record.Exporting into what the export has done.
@@ -105,6 +106,10 @@ func (x *exportRecorder) isEdited(ctx context.Context, entry tree.Entry) (bool, 
 	if x.isForced {
 		return false, nil
 	}
+	relativePath := string(entry.Key[len(x.strippedPrefix):])
+	if x.hasWriter(relativePath) {
+		return true, nil // its later writes would go to an unlinked file
+	}
 	repository := x.snapshot.repository
 	base, err := repository.getRecorded(ctx, x.record.Files, string(entry.Key))
 	if err != nil || (base.IsZero() && entry.Value.IsZero()) {
@@ -117,5 +122,5 @@ func (x *exportRecorder) isEdited(ctx context.Context, entry tree.Entry) (bool, 
 			return false, err
 		}
 	}
-	return !filetree.HasContent(ctx, x.directory, string(entry.Key[len(x.strippedPrefix):]), base), ctx.Err()
+	return !filetree.HasContent(ctx, x.directory, relativePath, base), ctx.Err()
 }

@@ -24,9 +24,14 @@ type fileMerger struct {
 	isForced   bool
 	getRules   func() (rules.Set, error)
 	getFork    func() (*branchFork, error)
+	// getFileTrees returns Record.Files of every directory.
+	getFileTrees func() ([]Hash, error)
 	// contentMutex limits the values in memory to those of one key.
 	contentMutex sync.Mutex
 }
+
+// errUnknownBase makes a file a conflict, since a guessed base could undo or omit an edit.
+var errUnknownBase = errors.New("their common version is unknown")
 
 // fileOutcome is the decision for one file.
 type fileOutcome struct {
@@ -54,6 +59,13 @@ func (r *Repository) newFileMerger(ctx context.Context, head headState, record b
 		return merge.ReadRules(ctx, r.objects, ref)
 	})
 	m.getFork = sync.OnceValues(func() (*branchFork, error) { return m.findFork(ctx) })
+	m.getFileTrees = sync.OnceValues(func() ([]Hash, error) {
+		index, err := r.readBaselineIndex()
+		if err != nil {
+			return nil, err
+		}
+		return index.ListFileTrees(ctx)
+	})
 	return m
 }
 
@@ -97,6 +109,8 @@ func (m *fileMerger) mergeFile(ctx context.Context, file tree.Entry, current, re
 	}
 	base, err := m.findBase(ctx, file.Key, current, recorded)
 	switch {
+	case errors.Is(err, errUnknownBase):
+		return newConflictOutcome(err.Error()), nil
 	case err != nil:
 		return fileOutcome{}, err
 	case base == current:
@@ -121,6 +135,9 @@ func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded
 	}
 	if recorded.IsZero() {
 		base, err = m.getValue(ctx, m.record.Initial, key)
+		if err == nil && base == current && !current.IsZero() {
+			err = m.checkOtherDirectories(ctx, key, current)
+		}
 	} else if recorded != baseline.Absent {
 		base = recorded
 	}
@@ -131,10 +148,30 @@ func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded
 	if err != nil || fork == nil {
 		return base, err
 	}
-	if forked, err := m.getValue(ctx, fork.recordedTree, key); err != nil || forked != base {
+	forked, forkedErr := m.getValue(ctx, fork.recordedTree, key)
+	common, commonErr := m.getValue(ctx, fork.baseTree, key)
+	switch err := cmp.Or(forkedErr, commonErr); {
+	case err != nil || forked == common:
 		return base, err
+	case base == forked || base == common:
+		return common, nil
 	}
-	return m.getValue(ctx, fork.baseTree, key)
+	return base, fmt.Errorf("%w, because the directory was last used on another branch", errUnknownBase)
+}
+
+// checkOtherDirectories returns errUnknownBase if some directories have an earlier version of key, and none has
+// current. A file without a record may then be a copy of such a version, or its directory may have been renamed.
+func (m *fileMerger) checkOtherDirectories(ctx context.Context, key []byte, current value.Ref) error {
+	roots, err := m.getFileTrees()
+	if err != nil {
+		return explainCorruptBaseline(err)
+	}
+	versions, err := tree.GetInTrees(ctx, m.repository.store, roots, key)
+	versions = slices.DeleteFunc(versions, value.Ref.IsZero)
+	if err != nil || len(versions) == 0 || slices.Contains(versions, current) {
+		return explainCorruptBaseline(err)
+	}
+	return fmt.Errorf("%w, because the file may be a copy from an outdated directory", errUnknownBase)
 }
 
 // findFork returns nil if the current branch contains Record.Commit, or if their merge base is ambiguous.

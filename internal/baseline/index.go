@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -66,6 +67,22 @@ func (x *Index) ReadRecord(ctx context.Context, mapping Mapping, root object.Has
 	record := NewRecord(root)
 	_, err := x.readEntry(ctx, recordPrefix+mapping.id, &record)
 	return record, err
+}
+
+// ListFileTrees returns the distinct Record.Files of all records.
+func (x *Index) ListFileTrees(ctx context.Context) (roots []object.Hash, _ error) {
+	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
+		if err != nil {
+			return nil, err
+		}
+		var record Record
+		if _, err := x.readEntry(ctx, string(entry.Key), &record); err != nil {
+			return nil, err
+		}
+		roots = append(roots, record.Files)
+	}
+	slices.SortFunc(roots, object.Hash.Compare)
+	return slices.Compact(roots), nil
 }
 
 // UpdateRecord applies the changes from before to after to the record of mapping.

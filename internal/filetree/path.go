@@ -21,7 +21,8 @@ import (
 const maxNameSize = 255
 
 // ErrEdited is the reason for which an export neither replaces nor deletes an edited file.
-var ErrEdited = errors.New("its file has changes that are not imported; import them first, or discard them with --force")
+var ErrEdited = errors.New("its file has changes that are not imported, or is open for writing; " +
+	"close and import it first, or discard the changes with --force")
 
 var (
 	errWrongType    = errors.New("a file or directory of the other type is already at its path")

@@ -57,7 +57,7 @@ type File struct {
 	IsGrowing bool
 	// IsObservation is set if the file was skipped because it is being written. Its value is not stored.
 	IsObservation bool
-	// IsPrivate is the result of the function IsPrivate.
+	// IsPrivate is set if the mode of the file or of one of its directories denies other users to read it.
 	IsPrivate bool
 }
 
@@ -86,6 +86,8 @@ type sourceFile struct {
 	// path is relative to the Source's directory.
 	path string
 	key  string
+	// isInPrivateDirectory is set if other users cannot enter the Source's directory, or one below it on path.
+	isInPrivateDirectory bool
 	// knownValue, unless it is zero, is a value that need not be stored for key.
 	knownValue value.Ref
 }
@@ -109,9 +111,8 @@ func NewSource(directory string, target staging.Target, options ReadOptions) (*S
 	if err != nil {
 		return nil, failure.Errorf(failure.ErrInvalid, "%w", err)
 	}
-	getOpenFiles := sync.OnceValue(func() map[string]bool { return listFilesOpenForWriting(resolved) })
 	return &Source{
-		hasWriter:        func(relativePath string) bool { return getOpenFiles()[relativePath] },
+		hasWriter:        newWriterTest(resolved),
 		directory:        directory,
 		target:           target,
 		options:          options,

@@ -128,7 +128,8 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 }
 
 func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
-	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), IsPrivate: IsPrivate(info)}
+	isPrivate := r.isInPrivateDirectory || IsPrivate(info)
+	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), IsPrivate: isPrivate}
 }
 
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.

@@ -22,7 +22,7 @@ var errStopped = errors.New("iteration stopped")
 // below the directory of s.
 func (s *Source) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 	return func(yield func(sourceFile, error) bool) {
-		w := walker{source: s, yield: yield}
+		w := walker{source: s, yield: yield, visibleCount: new(0)}
 		err := w.walkDirectory(ctx, "", s.options.Prefix)
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(sourceFile{}, err)
@@ -38,14 +38,31 @@ func (s *Source) listFiles(ctx context.Context) iter.Seq2[sourceFile, error] {
 type walker struct {
 	source *Source
 	yield  func(sourceFile, error) bool
+	// visibleCount is the number of visited entries that are neither hidden nor empty directories.
+	visibleCount         *int
+	isInPrivateDirectory bool
 }
 
 // walkDirectory visits the entries whose paths start with pathPrefix, which is empty or ends in "/".
 // Their keys start with keyPrefix. It returns a skipError if a subdirectory cannot be listed.
 func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string) error {
+	directory := filepath.Join(w.source.directory, pathPrefix)
+	if info, err := os.Stat(directory); err == nil && IsPrivate(info) { // listDirectory reports the error
+		w.isInPrivateDirectory = true
+		if err := ProtectStore(w.source.target.StoreDirectory, info); err != nil {
+			return &skipError{SkipUnreadable, err.Error()}
+		}
+	}
 	visitEntry := func(entry fs.DirEntry, keyName string) error {
 		file := sourceFile{path: pathPrefix + entry.Name(), key: keyPrefix + keyName}
+		file.isInPrivateDirectory = w.isInPrivateDirectory
+		previousCount := *w.visibleCount
 		err := w.visitEntry(ctx, entry, file)
+		if IsHidden(entry.Name()) {
+			*w.visibleCount = previousCount
+		} else if !entry.IsDir() || err != nil {
+			*w.visibleCount++
+		}
 		if w.source.skipFile(file, err) {
 			return nil
 		}
@@ -53,25 +70,19 @@ func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string)
 	}
 	// The key of a name outside ASCII depends on the other names, so it waits for the whole listing.
 	var unicodeEntries []fs.DirEntry
-	hasVisibleEntry := false
-	for entry, err := range listDirectory(filepath.Join(w.source.directory, pathPrefix)) {
+	initialCount := *w.visibleCount
+	for entry, err := range listDirectory(directory) {
 		if err != nil && pathPrefix == "" {
 			return failure.Errorf(failure.ErrInvalid, "%w", err)
 		}
 		if err != nil {
 			return newAccessError(err)
 		}
-		hasVisibleEntry = hasVisibleEntry || !IsHidden(entry.Name())
 		if !isASCII(entry.Name()) {
 			unicodeEntries = append(unicodeEntries, entry)
 		} else if err := visitEntry(entry, entry.Name()); err != nil {
 			return err
 		}
-	}
-	if !hasVisibleEntry && pathPrefix != "" {
-		w.source.mutex.Lock()
-		w.source.emptyDirectories[strings.TrimSuffix(keyPrefix, "/")] = true
-		w.source.mutex.Unlock()
 	}
 	keyNames, err := w.source.chooseKeyNames(ctx, keyPrefix, unicodeEntries)
 	if err != nil {
@@ -81,6 +92,11 @@ func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string)
 		if err := visitEntry(entry, keyNames[index]); err != nil {
 			return err
 		}
+	}
+	if *w.visibleCount == initialCount && pathPrefix != "" {
+		w.source.mutex.Lock()
+		w.source.emptyDirectories[strings.TrimSuffix(keyPrefix, "/")] = true
+		w.source.mutex.Unlock()
 	}
 	return nil
 }
