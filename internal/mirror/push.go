@@ -144,6 +144,7 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 		}
 		if peer := p.getPeer(m); peer != nil && current.hasHeads() {
 			p.attempts[peer].peer = m.Memory.Durable
+			p.attempts[peer].ExpectsNoContention = current.ForeignCommitCount == 0
 		}
 	}
 }

@@ -20,10 +20,10 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	}
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *member) error {
 		current := p.attempts[m]
-		if current.status != remote.Saved {
-			if err := current.Withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
-				return err
-			}
+		if current.status == remote.Saved {
+			defer m.StartWitness(ctx)()
+		} else if err := current.Withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
+			return err
 		}
 		return current.Verify(ctx)
 	})
@@ -70,9 +70,6 @@ func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Co
 func (p *pairPush) cleanUp(ctx context.Context) {
 	p.abortFailed()
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *member) error {
-		if p.attempts[m].status == remote.Saved {
-			defer m.StartWitness(ctx)()
-		}
 		err := p.attempts[m].CleanUp(ctx)
 		if remote.IsLoss(err) {
 			m.Warnf("%v", err)

@@ -25,6 +25,8 @@ type sliceContent struct {
 	isPart        bool
 	// dependencies are those of the slice's header.
 	dependencies []Link
+	// table is the result of encodeTable, after which no record is added.
+	table []byte
 }
 
 // newSliceContent returns empty content with room for size bytes and a last large record.
@@ -40,11 +42,15 @@ func (c *sliceContent) encode(header []byte) (data, index []byte) {
 }
 
 func (c *sliceContent) encodeTable() []byte {
+	if c.table != nil {
+		return c.table
+	}
 	entries := slices.Clone(c.entries)
 	for _, entryIndex := range c.commitIndexes {
 		entries[entryIndex].Offset += int64(len(c.data) - markerSize)
 	}
-	return pack.EncodeTable(entries)
+	c.table = pack.EncodeTable(entries)
+	return c.table
 }
 
 // getSplittableSize returns the size of all records but the last. A limit below it splits c.

@@ -53,6 +53,8 @@ type Memory struct {
 	IsProbed bool `json:",omitzero"`
 	// Latency is the shortest time that a request took in a recent session.
 	Latency time.Duration `json:",omitzero"`
+	// UploadRate is the bytes per second of the last large append, or 0.
+	UploadRate int64 `json:",omitzero"`
 	// Durable is the latest position that this client has proved durable (I4), and Witnessed the
 	// latest that another client has. Only Durable is acted on; both reveal a loss (I9).
 	Durable   lengthlog.Position `json:",omitzero"`

@@ -123,7 +123,7 @@ func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge 
 func (w *packWriter) appendProved(
 	ctx context.Context, file *sampleList, committed, durable int64, buffer []byte, isTooLarge splitTest,
 ) (appendResult, error) {
-	s, path := w.server, file.path
+	s, path, startTime := w.server, file.path, time.Now()
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
 	expected.Store(durable)
@@ -132,9 +132,16 @@ func (w *packWriter) appendProved(
 		copy(buffer, marker[:])
 		request := transport.Request{
 			Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true, HasDurableEntry: durable > 0,
+			BytesPerSecond: s.uploadRate.Load(),
 		}
 		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)
+		if isInterrupted && (attemptCount > 0 || ctx.Err() != nil) {
+			s.uploadRate.Store(0) // the link may have become too slow for packets of that size
+		}
+		if len(replies) > 0 {
+			s.recordUploadRate(length, replies[0].Duration)
+		}
 		if err == nil {
 			w.sizer.recordSuccess(length)
 			var start int64
@@ -166,7 +173,11 @@ func (w *packWriter) appendProved(
 			return appendResult{}, fmt.Errorf("upload to %s: %w", path, err)
 		}
 		if isInterrupted && isTooLarge != nil {
-			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
+			arrivedBytes := length / 2
+			if attemptCount > 0 || time.Since(startTime) >= maxRepeatTime { // otherwise the next attempt must not wait
+				arrivedBytes = w.estimateArrivedBytes(ctx, path, expected.Load(), length)
+			}
+			w.sizer.recordInterruption(arrivedBytes)
 			if isTooLarge(attemptCount + 1) {
 				return appendResult{}, errTooLarge
 			}
@@ -206,8 +217,8 @@ func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
 func (s *Server) sendAppend(
 	ctx context.Context, request transport.Request, expected *atomic.Int64, attemptCount int,
 ) ([]transport.Reply, error) {
-	if attemptCount > 0 && !s.Client.CanPipeline() {
-		// A concurrent size check usually tells where a retry lands, which saves locateAppend a round trip.
+	if attemptCount > 0 {
+		// A concurrent size check usually tells where a retry lands. Without pipelining that saves a round trip.
 		var check task
 		defer check.stop()
 		check.start(ctx, func(ctx context.Context) error {

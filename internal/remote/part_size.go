@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// initialPartSize applies until a part has been timed, and minTimedPartSize is the least afterwards: the
+	// initialPartSize is the least size until a part has been timed, and minTimedPartSize afterwards: the
 	// requests that prove and commit a part take about 2 KB.
 	initialPartSize  = 32 << 10
 	minTimedPartSize = 128 << 10
@@ -34,7 +34,7 @@ type partSizer struct {
 	maxSize int
 
 	mutex sync.Mutex
-	// timedSize is 0 until a part has been timed.
+	// timedSize follows the duration of the last part. Before that it follows Memory.UploadRate, and may be 0.
 	timedSize int
 	// intervals are the bytes that were sent before each recent interruption, and sentBytes those since.
 	intervals []int64
@@ -106,4 +106,13 @@ func (s *Server) getPartDuration(startTime time.Time) time.Duration {
 	roundTripTime := s.Client.GetTiming().GetRoundTripTime()
 	duration := max(minPartDuration+partRoundTripCount*roundTripTime, time.Since(startTime)/lossDivisor)
 	return min(duration, s.environment.LockTimeout/4)
+}
+
+// recordUploadRate measures the link by an append of byteCount bytes that took elapsed. It is safe for concurrent use.
+func (s *Server) recordUploadRate(byteCount int64, elapsed time.Duration) {
+	if byteCount >= initialPartSize {
+		// The round trip time varies, so a short append gives only a lower bound.
+		transferTime := max(elapsed-s.Client.GetTiming().GetRoundTripTime(), elapsed/4, time.Millisecond)
+		s.uploadRate.Store(int64(float64(byteCount) / transferTime.Seconds()))
+	}
 }

@@ -33,6 +33,8 @@ type Push struct {
 	UploadDelay time.Duration
 	// Flags are stored in the entries of later calls of Commit and Withdraw.
 	Flags PushFlags
+	// ExpectsNoContention makes Commit pipeline the listing of Verify, which is unused after contention.
+	ExpectsNoContention bool
 	// RefusedNames are the refs that made the status Refused.
 	RefusedNames []string
 	// ForeignCommitCount is the number of other clients' commit entries that arrived during the push.
@@ -65,7 +67,8 @@ type Push struct {
 	// earlySizeCheck covers the heads that the server had when it was last seen.
 	earlySizeCheck sizeCheck
 	// hasClaimedPacks is set by claimPacks.
-	hasClaimedPacks bool
+	hasClaimedPacks  bool
+	activityPrefetch activityPrefetch
 	// listing, if not nil, holds the unfinished pushes that Verify has found.
 	listing *activityListing
 }
@@ -291,6 +294,9 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 			followUps = append(followUps, writer.lock.newReleaseFollowUp())
 		}
 	}
+	if p.ExpectsNoContention && !p.isWithdrawn {
+		followUps = append(followUps, p.newListingFollowUp())
+	}
 	result, err := t.commit(ctx, entry, followUps...)
 	if err != nil {
 		return result, err
@@ -302,6 +308,9 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 		if record.Kind == lengthlog.KindCommit && !isSamePush(record.Push, p.id) {
 			p.ForeignCommitCount++
 		}
+	}
+	if result.outcome == lengthlog.Accepted && p.ForeignCommitCount == 0 && !p.ExpectsNoContention && !p.isWithdrawn {
+		p.newListingFollowUp().start(nil) // it overlaps the commit on the other server
 	}
 	if t.err == nil {
 		s.Memory.Parts = nil

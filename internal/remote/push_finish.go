@@ -58,12 +58,14 @@ func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
 // Abort stops all requests of the push, and leaves its locks for the next writer.
 func (p *Push) Abort() {
 	p.earlySizeCheck.stop()
+	p.activityPrefetch.stop()
 	for _, t := range p.listTransfers() {
 		t.stop()
 		for _, writer := range t.writers {
 			writer.lock.stop()
 		}
 	}
+	p.server.Memory.UploadRate = p.server.uploadRate.Load()
 }
 
 func (p *Push) listTransfers() []*transfer {
@@ -86,6 +88,26 @@ func (p *Push) deleteLocks(ctx context.Context) {
 	}
 }
 
+// activityPrefetch gets the replies to listActivityRequests.
+type activityPrefetch struct {
+	task
+	includesPacks bool
+	replies       []transport.Reply
+	endTime       time.Time
+}
+
+// newListingFollowUp returns the followUp that starts p.activityPrefetch.
+func (p *Push) newListingFollowUp() followUp {
+	prefetch := &p.activityPrefetch
+	prefetch.includesPacks = p.server.isSweepCheap()
+	requests := listActivityRequests(prefetch.includesPacks)
+	return prefetch.newFollowUp(p.background, requests, func(ctx context.Context, pipelined []transport.Reply) (err error) {
+		prefetch.replies, err = p.server.Client.CompleteRequests(ctx, requests, pipelined)
+		prefetch.endTime = time.Now()
+		return err
+	})
+}
+
 // Verify follows a push whose heads the server has. It returns a *LossError if the pack of a head that did not move
 // is short. After a push without contention it lists the unfinished pushes, and checks all packs if they are few.
 func (p *Push) Verify(ctx context.Context) error {
@@ -96,9 +118,13 @@ func (p *Push) Verify(ctx context.Context) error {
 	if p.status != Saved || p.ForeignCommitCount > 0 {
 		return nil
 	}
-	listing, err := s.listCheckedActivity(ctx, s.isSweepCheap(), nil)
+	prefetch := &p.activityPrefetch
+	if err := prefetch.wait(ctx); err != nil {
+		return err
+	}
+	listing, err := s.listCheckedActivity(ctx, prefetch.includesPacks, prefetch.replies)
 	if err == nil {
-		listing.activities = p.omitOwnActivity(listing.activities)
+		listing.activities, listing.clientTime = p.omitOwnActivity(listing.activities), prefetch.endTime
 		p.listing = &listing
 	}
 	return err

@@ -128,6 +128,8 @@ type Server struct {
 	replaysBeforeTruncation bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
+	// uploadRate is the current value of Memory.UploadRate.
+	uploadRate atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
@@ -147,6 +149,7 @@ func NewServer(url string, memory *Memory, environment Environment) (*Server, er
 		return nil, fmt.Errorf("read a random seed: %w", err)
 	}
 	s.random = mathrand.NewChaCha8(seed)
+	s.uploadRate.Store(max(memory.UploadRate, 0))
 	var err error
 	s.Client, err = reliable.New(reliable.Config{
 		Dial:         func(onReceive func(int)) (transport.Transport, error) { return environment.Dial(url, onReceive) },

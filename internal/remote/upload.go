@@ -98,6 +98,7 @@ func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID
 		startTimes:   map[lengthlog.Slice]time.Time{},
 		dependencies: map[lengthlog.Slice][]Link{},
 	}
+	u.sizer.timedSize = int(float64(s.uploadRate.Load()) * s.getPartDuration(u.startTime).Seconds() / laneCount)
 	for index, pack := range s.Memory.Packs[:min(len(s.Memory.Packs), laneCount)] {
 		u.lanes[index].pack = pack
 	}
@@ -190,7 +191,7 @@ func (u *upload) writeSlice(ctx context.Context, l *lane, content *sliceContent,
 	data, index := content.encode(header)
 	isTooLarge := func(failureCount int) bool {
 		// One fault in an ordinary push says little about the link, and splitting takes more round trips.
-		isCheap := !content.isPart && len(data) <= u.sizer.maxSize && time.Since(start) < maxRepeatTime
+		isCheap := !content.isPart && (len(data) <= u.sizer.maxSize || failureCount == 1) && time.Since(start) < maxRepeatTime
 		return (!isCheap || failureCount > maxRepeatCount) && u.sizer.isTooLarge(content.getSplittableSize())
 	}
 	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header), isTooLarge)

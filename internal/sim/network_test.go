@@ -41,6 +41,10 @@ type request struct {
 	replies         chan reply
 	// skipsEntrySync makes an append sync its file, but not the file's directory entry.
 	skipsEntrySync bool
+	// mustExist keeps an append from creating its file.
+	mustExist bool
+	// next, if not nil, is the request behind this one in a pipeline.
+	next *request
 
 	// session is nil unless the server is serial.
 	session *serialSession
@@ -51,6 +55,7 @@ type request struct {
 	// The state of an append that has begun to land.
 	file                               *file
 	writtenCount, endOffset, bootCount int
+	initialSize                        int64
 }
 
 type reply struct {
@@ -222,13 +227,26 @@ type connection struct {
 var _ transport.Transport = (*connection)(nil)
 
 func (c *connection) exchange(ctx context.Context, r *request) reply {
-	w := c.server.world
+	c.sendRequest(c.prepareRequest(ctx, r))
+	return c.waitForReply(r)
+}
+
+func (c *connection) prepareRequest(ctx context.Context, r *request) *request {
 	r.ctx, r.process, r.server, r.replies = ctx, c.process, c.server, make(chan reply, 1)
 	r.connection = c
+	return r
+}
+
+func (c *connection) sendRequest(r *request) {
+	w := c.server.world
 	w.inboxMutex.Lock()
 	w.requests = append(w.requests, r)
 	w.inboxMutex.Unlock()
 	w.wakeScheduler()
+}
+
+func (c *connection) waitForReply(r *request) reply {
+	ctx := r.ctx
 	select {
 	case result := <-r.replies:
 		if !errors.Is(result.err, transport.ErrNoConnection) {

@@ -197,7 +197,11 @@ func (p *process) Read(buffer []byte) (int, error) {
 }
 
 func (p *process) dialServer(url string, onReceive func(int)) (transport.Transport, error) {
-	return &connection{process: p, server: p.world.getServer(url), onReceive: onReceive}, nil
+	c := &connection{process: p, server: p.world.getServer(url), onReceive: onReceive}
+	if c.server.isSerial {
+		return serialConnection{c}, nil
+	}
+	return c, nil
 }
 
 func (w *world) getServer(url string) *server {

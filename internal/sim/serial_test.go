@@ -33,6 +33,10 @@ type queuedRequest struct {
 // enqueueRequest adds r to the session of its connection, which it opens if necessary.
 func (w *world) enqueueRequest(r *request, plan delivery) {
 	c := r.connection
+	if r.session != nil && r.session.isReset { // a pipeline does not continue in another session
+		r.replies <- reply{err: errConnectionReset}
+		return
+	}
 	if c.session == nil || c.session.isReset {
 		c.session = &serialSession{bootCount: r.server.bootCount}
 		plan.delay = w.scheduleHandshake(c, plan)
@@ -43,6 +47,7 @@ func (w *world) enqueueRequest(r *request, plan delivery) {
 	if len(session.queue) == 1 {
 		w.scheduleFirstRequest(session)
 	}
+	w.continuePipeline(r)
 }
 
 // scheduleHandshake returns the delay of a session's first request, whose delivery is plan.

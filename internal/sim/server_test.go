@@ -137,12 +137,15 @@ func (s *server) applyRequest(r *request) (result reply) {
 func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	if r.file == nil {
 		r.bootCount = s.bootCount
-		if r.file = s.disk[r.path]; r.file == nil {
+		if r.file = s.disk[r.path]; r.file == nil && r.mustExist {
+			return fs.ErrNotExist
+		} else if r.file == nil {
 			r.file = &file{hasUnsyncedEntry: true}
 			if err := s.disk.setEntry(r.path, r.file, s.getTime()); err != nil {
 				return err
 			}
 		}
+		r.initialSize = int64(len(r.file.data))
 	}
 	if r.bootCount != s.bootCount {
 		return errConnectionReset
@@ -220,7 +223,7 @@ func (s *server) syncAppend(r *request) error {
 		return errConnectionReset
 	}
 	r.file.durableLength = max(r.file.durableLength, min(r.endOffset, len(r.file.data)))
-	if !r.skipsEntrySync {
+	if !r.skipsEntrySync || r.initialSize == 0 {
 		r.file.hasUnsyncedEntry = false
 	}
 	return nil

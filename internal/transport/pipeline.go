@@ -6,18 +6,23 @@ import (
 )
 
 // Operation selects what a Request does.
-type Operation int
+type Operation string
 
 // The operations that a pipeline can contain. Each is that of the Transport method of the same name, except that
 // OperationMkdir and OperationDeleteDirectory need not be durable.
 const (
-	OperationStat Operation = iota
-	OperationList
-	OperationRead
-	OperationAppend
-	OperationMkdir
-	OperationDeleteDirectory
+	OperationStat            Operation = "stat"
+	OperationList            Operation = "list"
+	OperationRead            Operation = "read"
+	OperationAppend          Operation = "append"
+	OperationMkdir           Operation = "mkdir"
+	OperationDeleteDirectory Operation = "delete"
 )
+
+// IsWrite reports whether o modifies the server.
+func (o Operation) IsWrite() bool {
+	return o != OperationStat && o != OperationList && o != OperationRead
+}
 
 // Request is one operation with its arguments.
 type Request struct {
@@ -97,9 +102,6 @@ func SendRequest(ctx context.Context, server Transport, request Request) (reply 
 		reply.Data, err = server.Read(ctx, request.Path, request.Offset, request.Length)
 	case OperationAppend:
 		start := time.Now()
-		if appender, hasPieces := server.(PieceAppender); hasPieces && request.IsBulk {
-			return reply, appender.AppendInPieces(ctx, request.Path, request.Data)
-		}
 		err = server.Append(ctx, request.Path, request.Data)
 		reply.Duration = time.Since(start)
 	case OperationMkdir:

@@ -71,13 +71,6 @@ type Transport interface {
 	Close() error
 }
 
-// PieceAppender is a Transport whose Append reaches the file in as few writes as possible, so that it is
-// rarely interleaved with others, and which therefore shows no progress during an Append on a slow link.
-type PieceAppender interface {
-	// AppendInPieces is Append with writes so small that the server responds at short intervals.
-	AppendInPieces(ctx context.Context, path string, data []byte) error
-}
-
 // Options configure a Transport. The zero value is valid.
 type Options struct {
 	// Token is the bearer token for HTTP servers.

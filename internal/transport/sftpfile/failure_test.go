@@ -56,24 +56,26 @@ func TestReadOnlyKeyIsNamed(t *testing.T) {
 	ExpectError(t, client.Append(t.Context(), "file", []byte("data")), transport.ErrRejected, "read-only")
 }
 
-func TestPiecesAreSmallUntilTheRateIsMeasured(t *testing.T) {
+func TestPiecesAreSmallUntilTheRateIsKnown(t *testing.T) {
 	ctx, data := t.Context(), GenerateBytes(1, 32*minPieceSize)
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
 	MustSucceed(t, client.Append(ctx, "file", data))
 	const otherRequestCount = 4 // open, fstat, fsync and close
-	for rate, expectedCount := range map[float64]uint32{0: 32, 40 * minPieceSize: 8} {
-		client.session.pacer = uploadPacer{bytesPerSecond: rate}
-		firstID := client.session.nextID
-		MustSucceed(t, client.AppendInPieces(ctx, "file", data))
+	for rate, expectedCount := range map[int64]uint32{0: 28, 16 * minPieceSize: 8, 1 << 30: 1} {
+		client.session.pacer = uploadPacer{}
+		firstID, write := client.session.nextID, newBulkAppend(data)
+		write.BytesPerSecond = rate
+		_, err := client.RunPipeline(ctx, []transport.Request{write})
+		MustSucceed(t, err)
 		if count := client.session.nextID - firstID - otherRequestCount; count != expectedCount {
-			t.Errorf("%d writes at rate %g, expected %d", count, rate, expectedCount)
+			t.Errorf("%d writes at rate %d, expected %d", count, rate, expectedCount)
 		}
-		if client.session.pacer.bytesPerSecond == rate {
+		if client.session.pacer.bytesPerSecond == 0 {
 			t.Error("the append did not measure the rate")
 		}
 	}
-	if actual, err := client.Read(ctx, "file", 0, 1<<20); err != nil || !bytes.Equal(actual, bytes.Repeat(data, 3)) {
-		t.Errorf("Read = %d bytes, %v; expected three copies of the data", len(actual), err)
+	if actual, err := client.Read(ctx, "file", 0, 1<<20); err != nil || !bytes.Equal(actual, bytes.Repeat(data, 4)) {
+		t.Errorf("Read = %d bytes, %v; expected four copies of the data", len(actual), err)
 	}
 }
 

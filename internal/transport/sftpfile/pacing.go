@@ -12,16 +12,42 @@ const (
 	minSegmentDuration    = 150 * time.Millisecond
 	segmentRoundTripCount = 4
 	minSegmentSize        = 16 << 10
-	// While the rate is unknown, a write of up to maxUnsplitSize that has the connection to itself is one segment,
-	// so that an ordinary push takes one round trip. Other writes start with initialSegmentSize.
+	// A write that has the connection to itself is one segment if it has up to maxUnsplitSize bytes, or is expected
+	// to take up to maxUnsplitDuration, so that an ordinary push takes one round trip. While the rate is unknown,
+	// other writes start with initialSegmentSize.
 	maxUnsplitSize     = 2 << 20
+	maxUnsplitDuration = 2 * time.Second
 	initialSegmentSize = 64 << 10
 
-	// The server replies to each write packet, which is how a client sees that a slow upload progresses.
-	// A piece takes about pieceInterval at the measured rate, and has minPieceSize until that is known.
-	pieceInterval = 100 * time.Millisecond
-	minPieceSize  = 4 << 10
+	// The server replies to each write packet, which is how a client sees that a slow upload progresses. A piece takes
+	// about pieceInterval. While the rate is unknown, it is the bytes before it divided by pieceGrowthDivisor.
+	pieceInterval      = 250 * time.Millisecond
+	minPieceSize       = 4 << 10
+	pieceGrowthDivisor = 16
 )
+
+// segment is the part of a write that one batch sends.
+type segment struct {
+	data []byte
+	// offset is that of data in the whole write.
+	offset int
+	isLast bool
+	// bytesPerSecond is the expected rate, or 0 if that is unknown.
+	bytesPerSecond float64
+}
+
+// addPieces writes next to the file in slot 1, in packets of at most maxPieceSize bytes.
+func (b *batch) addPieces(next segment, maxPieceSize int) {
+	for position := 0; position < len(next.data); {
+		size := int(min(next.bytesPerSecond*pieceInterval.Seconds(), float64(maxPieceSize)))
+		if next.bytesPerSecond == 0 {
+			size = min((next.offset+position)/pieceGrowthDivisor, minPacketDataSize)
+		}
+		end := min(position+max(size, minPieceSize), len(next.data))
+		b.addWrites(1, int64(next.offset+position), next.data[position:end], maxPieceSize)
+		position = end
+	}
+}
 
 // uploadPacer measures the large writes of a session. It is safe for concurrent use.
 type uploadPacer struct {
@@ -40,20 +66,24 @@ func (p *uploadPacer) recordExchange(elapsed time.Duration) {
 	p.roundTripTime = min(cmp.Or(p.roundTripTime, elapsed), elapsed)
 }
 
-// startSegment returns the size of the next segment of remainingSize bytes. The caller must call finishSegment.
-func (p *uploadPacer) startSegment(remainingSize int) int {
+// startSegment returns the size and the expected rate of the next segment of remainingSize bytes. expectedRate, if
+// not 0, replaces the measured rate. The caller must call finishSegment.
+func (p *uploadPacer) startSegment(remainingSize int, expectedRate float64) (size int, bytesPerSecond float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	duration := minSegmentDuration + segmentRoundTripCount*p.roundTripTime
 	p.activeCount++
 	isNewUpload := p.activeCount == 1 && time.Since(p.lastEnd) > duration
-	switch {
-	case isNewUpload && remainingSize <= maxUnsplitSize:
-		return remainingSize
-	case isNewUpload || p.lastEnd.IsZero():
-		return min(initialSegmentSize, remainingSize)
+	if expectedRate == 0 && !isNewUpload {
+		expectedRate = p.bytesPerSecond
 	}
-	return int(min(max(p.bytesPerSecond*duration.Seconds(), minSegmentSize), float64(remainingSize)))
+	switch {
+	case isNewUpload && float64(remainingSize) <= max(maxUnsplitSize, expectedRate*maxUnsplitDuration.Seconds()):
+		return remainingSize, expectedRate
+	case expectedRate == 0:
+		return min(initialSegmentSize, remainingSize), 0
+	}
+	return int(min(max(expectedRate*duration.Seconds(), minSegmentSize), float64(remainingSize))), expectedRate
 }
 
 // finishSegment notes that a segment which began at start has stored byteCount bytes.
@@ -67,28 +97,22 @@ func (p *uploadPacer) finishSegment(byteCount int, start time.Time) {
 	}
 }
 
-func (s *session) getPieceSize() int {
-	s.pacer.mutex.Lock()
-	defer s.pacer.mutex.Unlock()
-	size := s.pacer.bytesPerSecond * pieceInterval.Seconds()
-	return int(min(max(size, minPieceSize), float64(s.packetDataSize)))
-}
-
-// sendSegments calls send for each segment of data in turn. offset is that of segment in data.
-func (s *session) sendSegments(data []byte, send func(segment []byte, offset int64, isLast bool) error) error {
+// sendSegments calls send for each segment of data in turn. expectedRate, if not 0, applies to the first.
+func (s *session) sendSegments(data []byte, expectedRate float64, send func(segment) error) error {
 	// Other servers than OpenSSH may treat each open as a new upload.
 	if len(data) <= minSegmentSize || !s.hasPredictableHandles {
-		return send(data, 0, true)
+		return send(segment{data: data, isLast: true, bytesPerSecond: expectedRate})
 	}
-	for offset := 0; offset < len(data); {
+	for offset := 0; offset < len(data); expectedRate = 0 {
 		start := time.Now()
-		end := offset + s.pacer.startSegment(len(data)-offset)
-		if err := send(data[offset:end], int64(offset), end == len(data)); err != nil {
+		size, bytesPerSecond := s.pacer.startSegment(len(data)-offset, expectedRate)
+		next := segment{data: data[offset:][:size], offset: offset, isLast: offset+size == len(data), bytesPerSecond: bytesPerSecond}
+		if err := send(next); err != nil {
 			s.pacer.finishSegment(0, start)
 			return err
 		}
-		s.pacer.finishSegment(end-offset, start)
-		offset = end
+		s.pacer.finishSegment(size, start)
+		offset += size
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/sshtest"
+	"github.com/cuvela/bkv/internal/transport"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -17,8 +18,8 @@ func listSegmentDurations(t *testing.T, size, bytesPerSecond int) (durations []t
 	synctest.Test(t, func(t *testing.T) {
 		s := &session{hasPredictableHandles: true}
 		s.pacer.recordExchange(roundTripTime)
-		MustSucceed(t, s.sendSegments(make([]byte, size), func(segment []byte, _ int64, _ bool) error {
-			duration := roundTripTime + time.Duration(len(segment))*time.Second/time.Duration(bytesPerSecond)
+		MustSucceed(t, s.sendSegments(make([]byte, size), 0, func(next segment) error {
+			duration := roundTripTime + time.Duration(len(next.data))*time.Second/time.Duration(bytesPerSecond)
 			durations = append(durations, duration)
 			time.Sleep(duration)
 			return nil
@@ -44,7 +45,8 @@ func TestSegmentedWritesStoreTheirData(t *testing.T) {
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
 	MustSucceed(t, client.Replace(ctx, "file", data))
 	client.session.pacer = uploadPacer{}
-	MustSucceed(t, client.AppendInPieces(ctx, "file", data))
+	_, err := client.RunPipeline(ctx, []transport.Request{newBulkAppend(data)})
+	MustSucceed(t, err)
 	actual, err := client.Read(ctx, "file", 0, 3*maxUnsplitSize)
 	if err != nil || !bytes.Equal(actual, bytes.Repeat(data, 2)) {
 		t.Errorf("Read = %d bytes, %v; expected two copies of the data", len(actual), err)

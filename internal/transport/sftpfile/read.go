@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"path"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -26,6 +27,8 @@ const (
 	initialReaddirCount = 16
 	readdirGrowth       = 16
 	maxReaddirCount     = 1 << 16
+	// pipelinedReaddirCount applies in a pipeline, whose caller lists a larger directory separately.
+	pipelinedReaddirCount = 3
 )
 
 var errNotRegularFile = errors.New("not a regular file")
@@ -59,31 +62,38 @@ func (t *Transport) List(ctx context.Context, name string) (entries []transport.
 	if err != nil {
 		return nil, err
 	}
-	visibleEntries := entries[:0]
-	for _, entry := range entries {
-		if !remotepath.IsTemporary(entry.Name) {
-			visibleEntries = append(visibleEntries, entry)
-		}
-	}
-	return visibleEntries, nil
+	return omitTemporaryFiles(entries), nil
+}
+
+func omitTemporaryFiles(entries []transport.FileInfo) []transport.FileInfo {
+	return slices.DeleteFunc(entries, func(entry transport.FileInfo) bool { return remotepath.IsTemporary(entry.Name) })
 }
 
 // listDirectory includes temporary files.
 func (s *session) listDirectory(ctx context.Context, serverPath string, readdirCount int) (entries []transport.FileInfo, isComplete bool, err error) {
 	var requests batch
-	requests.addOpendir(serverPath)
-	for range readdirCount {
-		requests.addRequest(request{packetType: typeReaddir, handleSlot: 1})
-	}
-	requests.addClose(1)
+	requests.addListing(serverPath, readdirCount)
 	replies, err := s.runBatch(ctx, requests)
 	if err != nil {
 		return nil, false, err
 	}
+	return decodeListing(replies)
+}
+
+func (b *batch) addListing(serverPath string, readdirCount int) {
+	b.addOpendir(serverPath)
+	for range readdirCount {
+		b.addRequest(request{packetType: typeReaddir, handleSlot: 1})
+	}
+	b.addClose(1)
+}
+
+// decodeListing decodes the replies to addListing.
+func decodeListing(replies []reply) (entries []transport.FileInfo, isComplete bool, err error) {
 	if err := replies[0].getError(typeHandle); err != nil {
 		return nil, false, err
 	}
-	for _, r := range replies[1 : 1+readdirCount] {
+	for _, r := range replies[1 : len(replies)-1] {
 		names, err := r.decodeNames()
 		if errors.Is(err, io.EOF) {
 			return entries, true, nil
@@ -130,17 +140,27 @@ func (t *Transport) Read(ctx context.Context, name string, offset, length int64)
 
 func (s *session) readRange(ctx context.Context, serverPath string, offset, length int64) (data []byte, fileSize int64, err error) {
 	var requests batch
-	requests.addOpen(1, serverPath, openRead)
-	requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-	packetSize := int64(s.packetDataSize)
-	for position := int64(0); position < length; position += packetSize {
-		requests.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(offset+position, int(min(packetSize, length-position)))})
-	}
-	requests.addClose(1)
+	requests.addRead(serverPath, offset, length, s.packetDataSize)
 	replies, batchErr := s.runBatch(ctx, requests)
 	if len(replies) < 2 {
 		return nil, 0, batchErr
 	}
+	data, fileSize, err = decodeRead(replies, offset, length, s.packetDataSize)
+	return data, fileSize, cmp.Or(batchErr, err)
+}
+
+func (b *batch) addRead(serverPath string, offset, length int64, packetSize int) {
+	b.addOpen(1, serverPath, openRead)
+	b.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	for position := int64(0); position < length; position += int64(packetSize) {
+		pieceSize := int(min(int64(packetSize), length-position))
+		b.addRequest(request{packetType: typeRead, handleSlot: 1, fields: encodeRange(offset+position, pieceSize)})
+	}
+	b.addClose(1)
+}
+
+// decodeRead decodes the replies to addRead, or the first two or more of them.
+func decodeRead(replies []reply, offset, length int64, packetSize int) (data []byte, fileSize int64, err error) {
 	info, err := replies[1].decodeAttributes()
 	if err := cmp.Or(replies[0].getError(typeHandle), err); err != nil {
 		return nil, 0, err
@@ -153,9 +173,12 @@ func (s *session) readRange(ctx context.Context, serverPath string, offset, leng
 	}
 	var pieces [][]byte
 	receivedSize := int64(0)
-	for _, r := range replies[2:min(len(replies), len(requests)-1)] {
+	for _, r := range replies[2:] {
+		if receivedSize == length {
+			break
+		}
 		var piece []byte
-		expectedSize := min(packetSize, length-receivedSize)
+		expectedSize := min(int64(packetSize), length-receivedSize)
 		if piece, err = r.decodeString(typeData); int64(len(piece)) > expectedSize {
 			piece, err = nil, errMalformedPacket
 		}
@@ -173,5 +196,5 @@ func (s *session) readRange(ctx context.Context, serverPath string, offset, leng
 	if errors.Is(err, errGenericFailure) {
 		err = failure.Errorf(transport.ErrUnreadable, "%w", err)
 	}
-	return bytes.Join(pieces, nil), info.Size, cmp.Or(batchErr, err)
+	return bytes.Join(pieces, nil), info.Size, err
 }

@@ -39,9 +39,9 @@ type Transport struct {
 }
 
 var (
-	_ transport.Observable    = (*Transport)(nil)
-	_ transport.Transport     = (*Transport)(nil)
-	_ transport.PieceAppender = (*Transport)(nil)
+	_ transport.Observable = (*Transport)(nil)
+	_ transport.Transport  = (*Transport)(nil)
+	_ transport.Pipeliner  = (*Transport)(nil)
 )
 
 // New returns a transport for sftp://[USER@]HOST[:PORT]/PATH. PATH is absolute, or relative to the

@@ -36,61 +36,8 @@ func (t *Transport) writeDurably(ctx context.Context, s *session, requests batch
 
 // Append implements transport.Transport.
 func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
-	return t.runWrite(ctx, "append", name, func(s *session) error {
-		return t.appendPackets(ctx, s, name, data, s.packetDataSize)
-	})
-}
-
-// AppendInPieces implements transport.PieceAppender.
-func (t *Transport) AppendInPieces(ctx context.Context, name string, data []byte) error {
-	return t.runWrite(ctx, "append", name, func(s *session) error {
-		return s.sendSegments(data, func(segment []byte, _ int64, isLast bool) error {
-			if isLast {
-				return t.appendPackets(ctx, s, name, segment, s.getPieceSize())
-			}
-			return t.appendUnsynced(ctx, s, name, segment)
-		})
-	})
-}
-
-// appendUnsynced appends a segment, which a later appendPackets makes durable.
-func (t *Transport) appendUnsynced(ctx context.Context, s *session, name string, segment []byte) error {
-	var requests batch
-	requests.addOpen(1, t.getServerPath(name), appendFlags)
-	statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-	requests.addWrites(1, 0, segment, s.getPieceSize())
-	requests.addClose(1)
-	replies, err := s.runBatch(ctx, requests)
-	if err = getBatchError(requests, replies, err); err != nil {
-		t.entries.removeEntry(name)
-		return err
-	}
-	if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
-		t.entries.removeEntry(name)
-	}
-	return nil
-}
-
-func (t *Transport) appendPackets(ctx context.Context, s *session, name string, data []byte, packetSize int) error {
-	var requests batch
-	requests.addOpen(1, t.getServerPath(name), appendFlags)
-	statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-	requests.addWrites(1, 0, data, packetSize)
-	requests.addSyncAndClose()
-	if isDurable, _ := t.entries.getEntry(name); !isDurable {
-		return t.writeDurably(ctx, s, requests, name)
-	}
-	replies, err := s.runBatch(ctx, requests)
-	if err = getBatchError(requests, replies, err); err != nil {
-		t.entries.removeEntry(name)
-		return err
-	}
-	if info, _ := replies[statIndex].decodeAttributes(); info.Size == 0 {
-		// The file may have been deleted, and created again by this append.
-		t.entries.removeEntry(name)
-		return t.writeDurably(ctx, s, nil, name)
-	}
-	return nil
+	_, err := t.RunPipeline(ctx, []transport.Request{{Operation: transport.OperationAppend, Path: name, Data: data}})
+	return err
 }
 
 // Replace implements transport.Transport. The rename is a second batch, because the server would
@@ -119,15 +66,15 @@ func (t *Transport) Replace(ctx context.Context, name string, data []byte) error
 
 // writeNewFile creates and syncs the file serverPath, which must not exist.
 func (s *session) writeNewFile(ctx context.Context, serverPath string, data []byte) error {
-	return s.sendSegments(data, func(segment []byte, offset int64, isLast bool) error {
+	return s.sendSegments(data, 0, func(next segment) error {
 		var requests batch
-		if offset == 0 {
+		if next.offset == 0 {
 			requests.addOpen(1, serverPath, openWrite|openCreate|openExclusive)
 		} else {
 			requests.addOpen(1, serverPath, openWrite)
 		}
-		requests.addWrites(1, offset, segment, s.getPieceSize())
-		if isLast {
+		requests.addPieces(next, s.packetDataSize)
+		if next.isLast {
 			requests.addSyncAndClose()
 		} else {
 			requests.addClose(1)

@@ -1,0 +1,193 @@
+package sftpfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"path"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/remotepath"
+)
+
+// pipeline is a batch of several operations.
+type pipeline struct {
+	requests   batch
+	operations []pipelinedOperation
+}
+
+// pipelinedOperation is the part of a pipeline that ends before the request at endIndex.
+type pipelinedOperation struct {
+	endIndex      int
+	decodeReplies func(replies []reply) (transport.Reply, error)
+}
+
+// RunPipeline implements transport.Pipeliner. Only the last segment of a bulk append shares its round trip with the
+// other requests.
+func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
+	first, others := requests[0], requests[1:]
+	for index, next := range requests {
+		if index > 0 && next.Operation == transport.OperationAppend {
+			return nil, failure.Errorf(transport.ErrRejected, "request %d of a pipeline is an append; only the first may be", index)
+		}
+		if err := errors.Join(remotepath.Validate(next.Path), remotepath.ValidateRange(next.Offset, next.Length)); err != nil {
+			return nil, err
+		}
+	}
+	run := t.runOperation
+	if first.Operation.IsWrite() {
+		run = t.runWrite
+	}
+	var laterErr error // run would describe it as a failure of the first request
+	err = run(ctx, string(first.Operation), first.Path, func(s *session) (err error) {
+		if first.Operation == transport.OperationAppend {
+			replies, err = t.runAppend(ctx, s, first, others)
+		} else {
+			replies, err = t.finishPipeline(ctx, s, pipeline{}, requests)
+		}
+		if len(replies) > 0 {
+			err, laterErr = nil, err
+		}
+		return err
+	})
+	return replies, cmp.Or(err, laterErr)
+}
+
+// runAppend is RunPipeline for an append and the requests that follow it.
+func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
+) (replies []transport.Reply, err error) {
+	start := time.Now()
+	flags := uint32(appendFlags)
+	if write.MustExist {
+		flags &^= openCreate
+	}
+	isCached, _ := t.entries.getEntry(write.Path)
+	hasDurableEntry := isCached || write.HasDurableEntry
+	var initial transport.FileInfo
+	sendSegment := func(next segment) (err error) {
+		var requests batch
+		requests.addOpen(1, t.getServerPath(write.Path), flags)
+		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
+		requests.addPieces(next, s.packetDataSize)
+		var pipelined []transport.Request
+		if next.isLast {
+			pipelined = following
+			requests.addSyncAndClose()
+		} else {
+			requests.addClose(1)
+		}
+		entrySyncIndex, syncsEntry := len(requests), next.isLast && !hasDurableEntry
+		if syncsEntry {
+			t.addEntrySyncs(&requests, write.Path)
+		}
+		decodeReplies := func(replies []reply) (transport.Reply, error) {
+			info, err := replies[statIndex].decodeAttributes()
+			if next.offset == 0 {
+				initial = info
+			}
+			// An empty file may have been deleted, and created again by this append.
+			hasDurableEntry = syncsEntry || (hasDurableEntry && info.Size > 0)
+			return transport.Reply{Info: initial, Duration: time.Since(start)}, cmp.Or(
+				getFirstError(requests, replies[:entrySyncIndex]), err,
+				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
+		}
+		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}}, pipelined)
+		return err
+	}
+	if write.IsBulk {
+		err = s.sendSegments(write.Data, float64(write.BytesPerSecond), sendSegment)
+	} else {
+		err = sendSegment(segment{data: write.Data, isLast: true, bytesPerSecond: math.Inf(1)})
+	}
+	if len(replies) > 0 && hasDurableEntry {
+		if !write.HasDurableEntry {
+			t.entries.addEntry(write.Path, false)
+		}
+		return replies, err
+	}
+	t.entries.removeEntry(write.Path)
+	if len(replies) == 0 {
+		return nil, err
+	}
+	if err := t.writeDurably(ctx, s, nil, write.Path); err != nil {
+		return nil, err
+	}
+	// The following requests have run before the append was durable, so they are repeated.
+	repeated, err := t.finishPipeline(ctx, s, pipeline{}, following)
+	return append(replies[:1], repeated...), err
+}
+
+// finishPipeline runs p followed by requests, none of which is an append. It returns the replies that precede the
+// first failure, and that failure.
+func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, requests []transport.Request,
+) (results []transport.Reply, err error) {
+	for _, next := range requests {
+		p.addOperation(s, t.getServerPath(next.Path), next)
+	}
+	if len(p.requests) == 0 {
+		return nil, nil
+	}
+	replies, batchErr := s.runBatch(ctx, p.requests)
+	startIndex := 0
+	for _, operation := range p.operations {
+		if len(replies) < operation.endIndex {
+			return results, getBatchError(p.requests[startIndex:], replies[startIndex:], batchErr)
+		}
+		result, err := operation.decodeReplies(replies[startIndex:operation.endIndex])
+		if err != nil {
+			return results, err
+		}
+		results, startIndex = append(results, result), operation.endIndex
+	}
+	return results, nil
+}
+
+var errLongListing = errors.New("the directory has too many entries for a pipelined listing")
+
+// addOperation adds any operation but an append.
+func (p *pipeline) addOperation(s *session, serverPath string, next transport.Request) {
+	var decodeReplies func([]reply) (transport.Reply, error)
+	switch next.Operation {
+	case transport.OperationStat:
+		p.requests.addPathRequest(typeStat, serverPath)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			info, err := replies[0].decodeAttributes()
+			info.Name = path.Base(next.Path)
+			return transport.Reply{Info: info}, err
+		}
+	case transport.OperationList:
+		p.requests.addListing(serverPath, pipelinedReaddirCount)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			entries, isComplete, err := decodeListing(replies)
+			if err == nil && !isComplete {
+				err = errLongListing
+			}
+			return transport.Reply{Entries: omitTemporaryFiles(entries)}, err
+		}
+	case transport.OperationRead:
+		p.requests.addRead(serverPath, next.Offset, next.Length, s.packetDataSize)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			data, _, err := decodeRead(replies, next.Offset, next.Length, s.packetDataSize)
+			return transport.Reply{Data: data}, err
+		}
+	case transport.OperationMkdir, transport.OperationDeleteDirectory:
+		packetType := byte(typeMkdir)
+		if next.Operation == transport.OperationDeleteDirectory {
+			packetType = typeRmdir
+		}
+		p.requests.addPathRequest(packetType, serverPath)
+		p.requests.addPathRequest(typeStat, serverPath)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			err := replies[0].getError(typeStatus)
+			if errors.Is(err, errGenericFailure) && replies[1].getError(typeAttributes) == nil {
+				err = fs.ErrExist
+			}
+			return transport.Reply{}, err
+		}
+	}
+	p.operations = append(p.operations, pipelinedOperation{len(p.requests), decodeReplies})
+}
