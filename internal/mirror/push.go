@@ -34,6 +34,10 @@ type attempt struct {
 	status remote.Status
 	// peer is the other server's durable position, for the commit entry to note.
 	peer lengthlog.Position
+	// earlyCommitPeer, if not nil, selects an early commit that notes this position instead.
+	earlyCommitPeer *lengthlog.Position
+	// previousRefs holds, for each head, what the server had before this push moved it.
+	previousRefs []remote.KnownRef
 	// skipsCleanUp is set after the failure of a step that does not decide the result.
 	skipsCleanUp bool
 }
@@ -59,18 +63,16 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 			ctx = withExtendedSilence(ctx)
 		}
 	}
+	movesOwnHeads := request.Mode == remote.PlainPush || request.Mode == remote.MergeablePush
+	expectsEarlyCommit := movesOwnHeads && s.PermitsEarlyCommit(request.Heads)
 	for _, m := range s.members {
 		for _, head := range request.Tracked {
 			m.Memory.SuggestRef(head.Name, head.Commit)
 		}
 		p.attempts[m] = &attempt{Push: m.NewPush(ctx, s.local, request.Heads, request.Mode)}
-		p.attempts[m].Flags = request.Flags
+		p.attempts[m].Flags, p.attempts[m].ExpectsEarlyCommit = request.Flags, expectsEarlyCommit
+		p.recordPreviousRefs(m)
 		defer p.attempts[m].Abort()
-		// The second server's commit comes two round trips after the first's. Its upload leaves that
-		// time to the first's, with which it may share a link (journal/push-storm.md).
-		if peer := s.getPeer(m); peer != nil && m.Memory.Format.Index == 1 {
-			p.attempts[m].UploadDelay = 2 * min(peer.Memory.Latency, m.Memory.Latency)
-		}
 	}
 	result, err := p.run(ctx)
 	if p.wasRefused && !result.WasRefused && len(s.listUsable()) > 0 {
@@ -80,22 +82,27 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 	return result, err
 }
 
-// run is the push.
+// run is the push. The round trips are those of a clone that pushes its own branch over SFTP. Other pushes have no
+// early commit, and take one more; without pipelining, each append takes two.
 func (p *pairPush) run(ctx context.Context) (PushResult, error) {
-	// Both servers show their format and checkpoint root, and the uploads start.
+	// Round trip 1, on both servers: append the slice and check its sizes, take the lock, and read the format and the
+	// checkpoint root.
 	p.runAll(ctx, p.beginOn)
+	p.planEarlyCommit()
 
-	// Both servers show the tail of their record.
+	// Round trip 2: read the tail of both records. On the first server that is the read-back of the early commit,
+	// whose entry expects the tokens of this clone's previous push.
 	p.runAll(ctx, p.checkOn)
 	if err := p.compareServers(ctx); err != nil {
 		p.reclaimSpace(ctx)
 		return PushResult{Status: Unknown}, err
 	}
 
-	// Each server in turn gets its entry, and shows it in the read-back.
+	// Round trip 3: append the entry on the second server, read it back, check the sizes and delete the lock.
 	p.yieldToLeader(ctx)
 	p.commitInOrder(ctx)
 
+	// A saved push already has the replies that these steps need, unless something must be rolled back.
 	p.verifyOrWithdraw(ctx)
 	result, err := p.getResult(ctx)
 	p.cleanUp(ctx)
@@ -105,7 +112,12 @@ func (p *pairPush) run(ctx context.Context) (PushResult, error) {
 func (p *pairPush) beginOn(ctx context.Context, m *member) error { return p.attempts[m].Begin(ctx) }
 
 func (p *pairPush) checkOn(ctx context.Context, m *member) (err error) {
-	p.attempts[m].status, err = p.attempts[m].Check(ctx)
+	current := p.attempts[m]
+	if current.earlyCommitPeer != nil {
+		current.status, err = current.CommitEarly(ctx, *current.earlyCommitPeer)
+	} else {
+		current.status, err = current.Check(ctx)
+	}
 	return err
 }
 
@@ -116,17 +128,19 @@ func (p *pairPush) isRefused() bool {
 // commitInOrder commits on one server after the other, so that racing pushes are decided on the
 // first. The uploads run at the same time.
 func (p *pairPush) commitInOrder(ctx context.Context) {
-	for _, m := range p.members {
-		if m.getError() != nil {
-			p.attempts[m].Abort()
-		} else if peer := p.getPeer(m); peer != nil && peer.getError() == nil {
-			p.attempts[m].peer = peer.Memory.Durable
-		}
+	p.abortFailed()
+	for _, m := range p.listUsable() {
+		p.informPeer(m)
 	}
 	if p.isRefused() {
 		return
 	}
-	p.flagCatchUps(ctx)
+	for _, m := range p.members {
+		p.recordPreviousRefs(m)
+	}
+	for _, m := range p.listUsable() {
+		p.flagCatchUp(ctx, m)
+	}
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
 	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
 	for _, m := range order {
@@ -142,10 +156,17 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 		if current.status == remote.Refused {
 			return
 		}
-		if peer := p.getPeer(m); peer != nil && current.hasHeads() {
-			p.attempts[peer].peer = m.Memory.Durable
-			p.attempts[peer].ExpectsNoContention = current.ForeignCommitCount == 0
+		if current.hasHeads() {
+			p.informPeer(m)
 		}
+	}
+}
+
+// informPeer passes what the push has seen on m to its attempt on the other server.
+func (p *pairPush) informPeer(m *member) {
+	if peer := p.getPeer(m); peer != nil {
+		p.attempts[peer].peer = m.Memory.Durable
+		p.attempts[peer].ExpectsNoContention = p.attempts[m].status == remote.Saved && p.attempts[m].ForeignCommitCount == 0
 	}
 }
 

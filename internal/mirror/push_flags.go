@@ -2,29 +2,38 @@ package mirror
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// flagCatchUps sets remote.FlagCatchUp for each server that is behind the other on a pushed ref. It reads
-// Memory, so it must run before the uploads proceed.
-func (p *pairPush) flagCatchUps(ctx context.Context) {
-	for _, m := range p.listUsable() {
-		isBehind := func(head remote.Head) bool { return p.lacksPeerHead(ctx, m, head.Name) }
-		if slices.ContainsFunc(p.heads, isBehind) {
-			p.attempts[m].Flags |= remote.FlagCatchUp
+// recordPreviousRefs copies the pushed refs from the Memory of m, unless the push has moved them. It must not run while
+// the upload to m proceeds.
+func (p *pairPush) recordPreviousRefs(m *member) {
+	if current := p.attempts[m]; current.status != remote.Saved {
+		current.previousRefs = nil
+		for _, head := range p.heads {
+			current.previousRefs = append(current.previousRefs, m.Memory.Refs[head.Name])
 		}
 	}
 }
 
-// lacksPeerHead reports whether the ref name on m may lack the head that the other server last showed.
-func (p *pairPush) lacksPeerHead(ctx context.Context, m *member, name string) bool {
+// flagCatchUp sets remote.FlagCatchUp for m if it is behind the other server on a pushed ref.
+func (p *pairPush) flagCatchUp(ctx context.Context, m *member) {
+	for headIndex := range p.heads {
+		if p.lacksPeerHead(ctx, m, headIndex) {
+			p.attempts[m].Flags |= remote.FlagCatchUp
+			return
+		}
+	}
+}
+
+// lacksPeerHead reports whether the ref of p.heads[headIndex] on m may lack the head that the other server last showed.
+func (p *pairPush) lacksPeerHead(ctx context.Context, m *member, headIndex int) bool {
 	peer := p.getPeer(m)
 	if peer == nil {
 		return false
 	}
-	head, peerRef := m.Memory.Refs[name].Head, peer.Memory.Refs[name]
+	head, peerRef := p.attempts[m].previousRefs[headIndex].Head, p.attempts[peer].previousRefs[headIndex]
 	if peerRef.Epoch == 0 || peerRef.Head == head {
 		return false
 	}

@@ -33,7 +33,7 @@ type followUp struct {
 
 // newEntry completes entry with the current epoch and the last durable position.
 func (s *Server) newEntry(entry lengthlog.Entry) lengthlog.Entry {
-	entry.Epoch = s.GetSummary().Position.Epoch
+	entry.Epoch = s.getEpoch()
 	if s.Memory.Durable.Epoch == entry.Epoch {
 		entry.Durable = s.Memory.Durable
 	}
@@ -80,8 +80,10 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipe
 func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) ([]lengthlog.ID, error) {
 	var nonces []lengthlog.ID
 	for backoff := s.Client.StartBackoff(); ; {
-		if err := s.confirmFence(ctx, entry.Epoch); err != nil {
-			return nonces, err
+		if s.view.pending == nil { // otherwise the entry has a durable epoch, or none
+			if err := s.confirmFence(ctx, entry.Epoch); err != nil {
+				return nonces, err
+			}
 		}
 		sent, err := s.appendAndReadBack(ctx, entry, followUps)
 		if nonces = append(nonces, sent.nonces...); err != nil {

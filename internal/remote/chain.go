@@ -186,6 +186,7 @@ func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func(
 	if w.isFull() && !w.isSplit {
 		unsplit := w.content
 		w.isSplit = true
+		w.upload.requestPermit()
 		w.startContent()
 		if err := unsplit.copyRecords(w.add); err != nil {
 			return err

@@ -169,7 +169,7 @@ func (s *Server) mayAdvanceCheckpoint() bool {
 // others have appended meanwhile. The caller must not use the view before apply or stop.
 func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog.Selection) (apply, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	durable, epoch := s.view.getDurableSummary().Position, s.GetSummary().Position.Epoch
+	durable, epoch := s.view.getDurableSummary().Position, s.getEpoch()
 	minOffset := s.GetSummary().Position.Offset + minAdvanceIntervalCount*s.environment.Sizes.CheckpointInterval
 	var next checkpointBase
 	var search sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/objectindex"
@@ -93,6 +94,12 @@ func (s *Server) beginWrites(ctx context.Context) error {
 }
 
 func (s *Server) renewCheckpoint(ctx context.Context) error {
+	// While the other record quotes only positions before the checkpoint, checking them costs every client a round trip.
+	var note sync.WaitGroup
+	defer note.Wait()
+	if position := s.GetDurableSummary().Position; s.NoteOnPeer != nil {
+		note.Go(func() { _ = s.NoteOnPeer(ctx, position) })
+	}
 	if err := s.WriteCheckpoint(ctx); err != nil || s.getTailLength() <= readWindow {
 		return err
 	}

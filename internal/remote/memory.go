@@ -62,6 +62,8 @@ type Memory struct {
 
 	// SavedAt is when a push last found its heads on every server of the remote.
 	SavedAt time.Time `json:",omitzero"`
+	// SavedPosition is Durable at that time, when the push had compared the servers.
+	SavedPosition lengthlog.Position `json:",omitzero"`
 
 	// Refs are the refs as last pushed or fetched.
 	Refs map[string]KnownRef `json:",omitempty"`
@@ -106,6 +108,11 @@ type KnownRef struct {
 	MayBeRefused bool `json:",omitzero"`
 	// Header is the slice's header, if this client wrote it.
 	Header []byte `json:",omitempty"`
+	// IsOwn is set if the token is that of this client's accepted update to Head. Another token may be that of a
+	// descendant of Head.
+	IsOwn bool `json:",omitzero"`
+	// IsShared is set if another client has written the ref since this client's update before its last.
+	IsShared bool `json:",omitzero"`
 }
 
 // IsDurable reports whether the entry behind r is known to be durable.
@@ -158,9 +165,12 @@ func (s *Server) rememberRef(name string, ref lengthlog.Ref, header []byte) {
 		memory.AddUnreferenced(known)
 		return
 	}
-	if previous := memory.Refs[name]; previous.Slice == ref.Slice && header == nil {
+	previous := memory.Refs[name]
+	if previous.Slice == ref.Slice && header == nil {
 		known.Header = previous.Header
 	}
+	known.IsOwn = previous.IsOwn && previous.Token == ref.Token && previous.Head == ref.Head
+	known.IsShared = previous.IsShared || (previous.IsOwn && !known.IsOwn)
 	memory.setRef(name, known)
 }
 
@@ -171,7 +181,9 @@ func (m *Memory) HasDurableHead(head Head) bool {
 }
 
 // NoteSaved records that a push has found its heads on every server.
-func (s *Server) NoteSaved() { s.Memory.SavedAt = s.environment.Now().UTC().Truncate(time.Second) }
+func (s *Server) NoteSaved() {
+	s.Memory.SavedAt, s.Memory.SavedPosition = s.environment.Now().UTC().Truncate(time.Second), s.Memory.Durable
+}
 
 // Compare orders heads by name, then by commit.
 func (h Head) Compare(other Head) int {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -26,11 +25,12 @@ const (
 	Saved
 )
 
-// Push saves heads on one server. The calls are Begin, Check, then Proceed and Commit or else Withdraw, then Verify
-// and CleanUp, and always Abort. The steps are separate so that a caller can order them across two servers.
+// Push saves heads on one server. The calls are Begin, Check or CommitEarly, then Proceed and Commit or else
+// Withdraw, then Verify and CleanUp, and always Abort. The steps are separate so that a caller
+// can order them across two servers.
 type Push struct {
-	// UploadDelay, if set before Begin, postpones an upload that starts early.
-	UploadDelay time.Duration
+	// ExpectsEarlyCommit makes Begin read what MatchesMemory needs.
+	ExpectsEarlyCommit bool
 	// Flags are stored in the entries of later calls of Commit and Withdraw.
 	Flags PushFlags
 	// ExpectsNoContention makes Commit pipeline the listing of Verify, which is unused after contention.
@@ -48,6 +48,8 @@ type Push struct {
 	// background is the context of uploads and locks, which run between the calls.
 	background context.Context
 
+	// selection names the refs and packs that the push reads.
+	selection lengthlog.Selection
 	// identified is closed once the server has shown the expected format.
 	identified chan struct{}
 	// needsBarrier is set if the upload that Begin has started relies on a provisional entry.
@@ -84,9 +86,9 @@ func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mode Pu
 // push will be accepted, it also starts the upload, which continues in the background.
 func (p *Push) Begin(ctx context.Context) error {
 	s := p.server
-	selection := lengthlog.Selection{AllRefs: len(s.Memory.Refs) == 0 && s.Memory.Format.IsZero(), Refs: p.getNames()}
+	p.selection = lengthlog.Selection{AllRefs: len(s.Memory.Refs) == 0 && s.Memory.Format.IsZero(), Refs: p.getNames()}
 	for _, pack := range s.Memory.Packs {
-		selection.Packs = append(selection.Packs, pack.ID)
+		p.selection.Packs = append(p.selection.Packs, pack.ID)
 	}
 	s.startSizeCheck(p.background, &p.earlySizeCheck, p.getUnmovedLengths())
 	if s.getProbe() != nil {
@@ -95,7 +97,7 @@ func (p *Push) Begin(ctx context.Context) error {
 	if err := p.startEarly(ctx); err != nil {
 		return err
 	}
-	if err := s.loadRoot(ctx, selection); err != nil {
+	if err := p.loadRoot(ctx); err != nil {
 		if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrInvalid) {
 			p.deleteLocks(ctx) // the directory belongs to another repository, or to none
 		}
@@ -108,10 +110,29 @@ func (p *Push) Begin(ctx context.Context) error {
 	return nil
 }
 
+// loadRoot is Server.loadRoot, concurrently with the requests of ExpectsEarlyCommit.
+func (p *Push) loadRoot(ctx context.Context) error {
+	s := p.server
+	var anchorCheck task
+	defer anchorCheck.stop()
+	hasAnchor := false
+	if position := s.Memory.getLatestPosition(); p.ExpectsEarlyCommit {
+		anchorCheck.start(ctx, func(ctx context.Context) (err error) {
+			p.startOffset, hasAnchor, err = s.readSizeAndAnchor(ctx, position)
+			return err
+		})
+	}
+	if err := s.loadRoot(ctx, p.selection); err != nil {
+		return err
+	}
+	err := anchorCheck.wait(ctx)
+	s.view.pending.hasAnchor = hasAnchor
+	return err
+}
+
 // Check reads the tail of the length record, in one round trip, and compares the server's refs with the heads.
 func (p *Push) Check(ctx context.Context) (Status, error) {
 	s := p.server
-	selection := s.view.pending.selection
 	defer p.startClockMeasurement(ctx)()
 	readTail := s.Refresh
 	if p.needsBarrier {
@@ -121,6 +142,12 @@ func (p *Push) Check(ctx context.Context) (Status, error) {
 		return Pending, err
 	}
 	p.startOffset = s.GetSummary().Position.Offset
+	return p.compareRefs(ctx)
+}
+
+// compareRefs follows the first read of the tail. It updates Memory, and sets the status unless that is Saved.
+func (p *Push) compareRefs(ctx context.Context) (Status, error) {
+	s, selection := p.server, p.selection
 	state, err := s.Resolve(ctx, selection)
 	if err != nil {
 		return Pending, err
@@ -132,7 +159,11 @@ func (p *Push) Check(ctx context.Context) (Status, error) {
 			}
 		}
 	}
-	if s.forgetSealedPacks(state, selection.Packs) {
+	hasSealedPack := s.forgetSealedPacks(state, selection.Packs)
+	if p.status == Saved {
+		return Saved, nil
+	}
+	if hasSealedPack {
 		p.discardTransfer()
 	}
 	return p.classify(ctx, state)
@@ -317,9 +348,9 @@ func (p *Push) commitSlices(ctx context.Context, entry lengthlog.Entry) (commitR
 	}
 	for _, step := range t.plan.steps {
 		ref := result.record.GetRef(lengthlog.Update{Head: step.Commit, Slice: step.result.Slice})
-		hasUpdate := slices.ContainsFunc(entry.Updates, func(update lengthlog.Update) bool { return update.Name == step.Name })
-		if result.outcome == lengthlog.Accepted && hasUpdate {
-			s.rememberRef(step.Name, ref, step.result.Header)
+		updateIndex := slices.IndexFunc(entry.Updates, func(update lengthlog.Update) bool { return update.Name == step.Name })
+		if result.outcome == lengthlog.Accepted && updateIndex >= 0 {
+			p.rememberAccepted(entry.Updates[updateIndex], ref, step.result.Header)
 		} else if !t.isRemembered && len(step.commits) > 0 && step.result.Header != nil {
 			s.rememberRef("", ref, nil)
 		}

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // transfer is a plan with its running upload.
@@ -19,6 +18,8 @@ type transfer struct {
 	cancel       context.CancelFunc
 	done         chan struct{}
 	err          error
+	// isSent is set once every slice of the plan is proved.
+	isSent atomic.Bool
 	// markAwaited ends commitWhileWaiting.
 	markAwaited context.CancelFunc
 }
@@ -48,12 +49,12 @@ func (p *Push) startEarly(ctx context.Context) error {
 	if slices.ContainsFunc(early.relied, func(h *holder) bool { return h.Epoch != durable.Epoch }) {
 		return nil
 	}
-	p.startTransfer(early, durable.Epoch, p.UploadDelay)
+	p.startTransfer(early, durable.Epoch)
 	p.needsBarrier = early.needsBarrier(durable)
 	return nil
 }
 
-func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
+func (p *Push) startTransfer(plan *plan, epoch int64) {
 	p.claimPacks(plan)
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
 	t.identified = p.identified
@@ -64,10 +65,8 @@ func (p *Push) startTransfer(plan *plan, epoch int64, delay time.Duration) {
 	parts := slices.Clone(p.server.Memory.Parts)
 	go func() {
 		defer close(t.done)
-		if t.err = reliable.Sleep(ctx, delay); t.err == nil {
-			t.err = t.sendPlan(ctx, plan, parts)
-		}
-		if t.err == nil {
+		if t.err = t.sendPlan(ctx, plan, parts); t.err == nil {
+			t.isSent.Store(true)
 			t.err = t.commitWhileWaiting(ctx, idleContext)
 		}
 	}()
@@ -141,7 +140,7 @@ func (p *Push) Proceed(ctx context.Context) error {
 		epoch := s.GetSummary().Position.Epoch
 		isConfirmed, err := s.confirmPlan(ctx, p.local, next)
 		if err == nil && isConfirmed {
-			p.startTransfer(next, epoch, 0)
+			p.startTransfer(next, epoch)
 			p.current.isConfirmed = true
 			p.current.permit(true)
 		} else if err == nil {

@@ -52,6 +52,9 @@ type upload struct {
 	decided    chan struct{}
 	isStopped  bool
 	decideOnce sync.Once
+	// requestPermit closes permitRequested, once the upload waits for permit or is known to have several parts.
+	requestPermit   func()
+	permitRequested chan struct{}
 
 	freeLanes  chan struct{}
 	commitSlot chan struct{}
@@ -98,6 +101,8 @@ func (s *Server) newUpload(ctx context.Context, local Local, pushID lengthlog.ID
 		startTimes:   map[lengthlog.Slice]time.Time{},
 		dependencies: map[lengthlog.Slice][]Link{},
 	}
+	u.permitRequested = make(chan struct{})
+	u.requestPermit = sync.OnceFunc(func() { close(u.permitRequested) })
 	u.sizer.timedSize = int(float64(s.uploadRate.Load()) * s.getPartDuration(u.startTime).Seconds() / laneCount)
 	for index, pack := range s.Memory.Packs[:min(len(s.Memory.Packs), laneCount)] {
 		u.lanes[index].pack = pack
@@ -115,6 +120,7 @@ func (u *upload) permit(isPermitted bool) {
 }
 
 func (u *upload) waitForPermit(ctx context.Context) error {
+	u.requestPermit()
 	select {
 	case <-u.decided:
 		if u.isStopped {

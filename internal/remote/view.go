@@ -45,6 +45,14 @@ func (s *Server) GetFormat() Format { return s.view.format }
 // GetSummary returns the state at the end of the records read so far.
 func (s *Server) GetSummary() lengthlog.Summary { return s.view.replay.GetSummary() }
 
+// getEpoch returns the epoch of the records read so far or, before the tail has been read, that of Memory.
+func (s *Server) getEpoch() int64 {
+	if s.view.pending != nil {
+		return s.Memory.Durable.Epoch
+	}
+	return s.GetSummary().Position.Epoch
+}
+
 func (v *view) getDurableSummary() lengthlog.Summary { return v.replay.GetSummaryAfter(v.durableCount) }
 
 // IsDurable reports whether ref, as Resolve returned it, lies in the durable prefix.

@@ -10,7 +10,7 @@ import (
 func TestConflictWithAnOfferThatIsAlsoAHeadEndsTheSync(t *testing.T) {
 	runSyncWorld(t, 0, func(w *world, first *client) {
 		author, leader := w.addClone(false), w.addClone(false)
-		isSecondCommit := func(r *request) bool { return r.server.index == 1 && isCommitAppend(r) }
+		isSecondCommit := func(r *request) bool { return r.server.index == 1 && isCommitAppend(r) && hasUpdate(r) }
 
 		// The author loses a race, so its commit becomes an offer on both servers.
 		w.refuseConnections(first, w.servers[1])

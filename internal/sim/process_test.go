@@ -101,6 +101,8 @@ type process struct {
 	uploads []*request
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
+	// hasRequestedTail is set from a request for the tail of server0 until the next read of its format.
+	hasRequestedTail bool
 	// savedCount is the length of history.saved when the process started.
 	savedCount int
 	isFinished bool

@@ -13,7 +13,7 @@ func TestSyncCompletesOnTheIntactServerIfTheOtherIsEmptied(t *testing.T) {
 	forEachRequest(t, 2, isAnyRequest, func(w *world, first *client, hold func(*process) *request) {
 		lab := w.addClone(false)
 		p := w.startCommand(lab, "commit, sync", w.commitKeys(1), syncBranch)
-		upload := w.holdRequest(p, matchRequest(operationAppend, ".data"))
+		upload := w.holdRequest(p, func(r *request) bool { return r.server.index == 0 && matchRequest(operationAppend, ".data")(r) })
 		w.pauseProcess(p, w.retryTimeout/10)
 		w.requireStatus(w.startPush(first, 1), bkv.PushSaved)
 		w.deliverRequest(upload, delivery{})
