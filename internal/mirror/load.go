@@ -45,11 +45,14 @@ func (s *Session) Create(ctx context.Context) error {
 func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error {
 	s.clearErrors()
 	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
-	return s.compareServers(ctx)
+	return s.compareServers(ctx, s.runOn)
 }
 
+// A stepRunner is Session.runOn, or a variant of it.
+type stepRunner func(ctx context.Context, members []*member, step func(context.Context, *member) error)
+
 // checkPeers checks freshly loaded servers against each other. It writes nothing.
-func (s *Session) checkPeers(ctx context.Context) error {
+func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 	if len(s.members) < 2 {
 		return nil
 	}
@@ -64,7 +67,7 @@ func (s *Session) checkPeers(ctx context.Context) error {
 			checked = append(checked, m)
 		}
 	}
-	s.runOn(ctx, checked, func(ctx context.Context, m *member) error {
+	runOn(ctx, checked, func(ctx context.Context, m *member) error {
 		return m.CheckPeerSummary(ctx, peerSummaries[m])
 	})
 	return nil
@@ -82,8 +85,8 @@ func (m *member) hasShownRecord() bool {
 }
 
 // compareServers checks freshly loaded servers against each other, and marks those that lost data.
-func (s *Session) compareServers(ctx context.Context) error {
-	if err := s.checkPeers(ctx); err != nil {
+func (s *Session) compareServers(ctx context.Context, runOn stepRunner) error {
+	if err := s.checkPeers(ctx, runOn); err != nil {
 		return err
 	}
 	s.markLosses(ctx)

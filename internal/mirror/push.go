@@ -32,6 +32,8 @@ type pairPush struct {
 type attempt struct {
 	*remote.Push
 	status remote.Status
+	// isChecked is set once checkOn has run.
+	isChecked bool
 	// peer is the other server's durable position, for the commit entry to note.
 	peer lengthlog.Position
 	// earlyCommitPeer, if not nil, selects an early commit that notes this position instead.
@@ -87,13 +89,13 @@ func (s *Session) pushToUsable(ctx context.Context, request PushRequest) (PushRe
 func (p *pairPush) run(ctx context.Context) (PushResult, error) {
 	// Round trip 1, on both servers: append the slice and check its sizes, take the lock, and read the format and the
 	// checkpoint root.
-	p.runAll(ctx, p.beginOn)
+	p.runRound(ctx, p.listUsable(), p.beginOn)
 	p.planEarlyCommit()
 
 	// Round trip 2: read the tail of both records. On the first server that is the read-back of the early commit,
 	// whose entry expects the tokens of this clone's previous push.
-	p.runAll(ctx, p.checkOn)
-	if err := p.compareServers(ctx); err != nil {
+	p.runRound(ctx, p.listUsable(), p.checkOn)
+	if err := p.compareServers(ctx, p.runRound); err != nil {
 		p.reclaimSpace(ctx)
 		return PushResult{Status: Unknown}, err
 	}
@@ -113,6 +115,10 @@ func (p *pairPush) beginOn(ctx context.Context, m *member) error { return p.atte
 
 func (p *pairPush) checkOn(ctx context.Context, m *member) (err error) {
 	current := p.attempts[m]
+	if current.isChecked {
+		return nil
+	}
+	current.isChecked = true
 	if current.earlyCommitPeer != nil {
 		current.status, err = current.CommitEarly(ctx, *current.earlyCommitPeer)
 	} else {
@@ -142,20 +148,17 @@ func (p *pairPush) commitInOrder(ctx context.Context) {
 		p.flagCatchUp(ctx, m)
 	}
 	order := slices.DeleteFunc(p.listUsable(), func(m *member) bool { return p.attempts[m].status != remote.Pending })
-	p.runOn(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
+	p.runRound(ctx, order, func(ctx context.Context, m *member) error { return p.attempts[m].Proceed(ctx) })
 	for _, m := range order {
-		if m.getError() != nil || p.withholdTag(m) {
+		if m.getError() != nil || p.attempts[m].status != remote.Pending || p.isRefused() || p.withholdTag(m) {
 			continue
 		}
 		current := p.attempts[m]
 		p.flagSingleCopy(m)
-		p.runOn(ctx, []*member{m}, func(ctx context.Context, _ *member) (err error) {
+		p.runRound(ctx, []*member{m}, func(ctx context.Context, _ *member) (err error) {
 			current.status, err = current.Commit(ctx, current.peer)
 			return err
 		})
-		if current.status == remote.Refused {
-			return
-		}
 		if current.hasHeads() {
 			p.informPeer(m)
 		}

@@ -30,7 +30,8 @@ func (s *Session) PermitsEarlyCommit(heads []remote.Head) bool {
 func (p *pairPush) planEarlyCommit() {
 	usable := p.listUsable()
 	isUnexpected := func(m *member) bool {
-		return !p.attempts[m].ExpectsEarlyCommit || !p.attempts[m].MatchesMemory(p.getPeer(m).Memory)
+		current := p.attempts[m]
+		return !current.ExpectsEarlyCommit || current.isChecked || !current.MatchesMemory(p.getPeer(m).Memory)
 	}
 	if len(usable) == 2 && !slices.ContainsFunc(usable, isUnexpected) {
 		// A later position of the second server could replace evidence of a loss that no client has checked yet.

@@ -20,7 +20,7 @@ type LoadedServer struct {
 func (s *Session) LoadServers(ctx context.Context, selection lengthlog.Selection) ([]LoadedServer, error) {
 	s.clearErrors()
 	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
-	if err := cmp.Or(s.checkPeers(ctx), context.Cause(ctx)); err != nil {
+	if err := cmp.Or(s.checkPeers(ctx, s.runOn), context.Cause(ctx)); err != nil {
 		return nil, err
 	}
 	var servers []LoadedServer

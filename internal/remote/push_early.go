@@ -92,7 +92,12 @@ func (t *transfer) waitForShortUpload(ctx context.Context) bool {
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	return t.isSent.Load()
+	select {
+	case <-t.sent:
+		return true
+	default:
+		return false
+	}
 }
 
 // rememberAccepted records ref, which the accepted update of this push has produced.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,8 +17,8 @@ type transfer struct {
 	cancel       context.CancelFunc
 	done         chan struct{}
 	err          error
-	// isSent is set once every slice of the plan is proved.
-	isSent atomic.Bool
+	// sent is closed once every slice of the plan is proved.
+	sent chan struct{}
 	// markAwaited ends commitWhileWaiting.
 	markAwaited context.CancelFunc
 }
@@ -57,7 +56,7 @@ func (p *Push) startEarly(ctx context.Context) error {
 func (p *Push) startTransfer(plan *plan, epoch int64) {
 	p.claimPacks(plan)
 	t := &transfer{upload: p.server.newUpload(p.background, p.local, p.id, epoch), plan: plan, done: make(chan struct{})}
-	t.identified = p.identified
+	t.identified, t.sent = p.identified, make(chan struct{})
 	var ctx context.Context
 	ctx, t.cancel = context.WithCancel(p.background)
 	idleContext, markAwaited := context.WithCancel(ctx)
@@ -66,7 +65,7 @@ func (p *Push) startTransfer(plan *plan, epoch int64) {
 	go func() {
 		defer close(t.done)
 		if t.err = t.sendPlan(ctx, plan, parts); t.err == nil {
-			t.isSent.Store(true)
+			close(t.sent)
 			t.err = t.commitWhileWaiting(ctx, idleContext)
 		}
 	}()
@@ -148,6 +147,17 @@ func (p *Push) Proceed(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// WaitForUpload returns once an upload that Proceed has permitted has ended, or once ctx has.
+func (p *Push) WaitForUpload(ctx context.Context) {
+	if t := p.current; t != nil && t.isConfirmed {
+		select {
+		case <-t.sent:
+		case <-t.done:
+		case <-ctx.Done():
 		}
 	}
 }
