@@ -112,11 +112,11 @@ type SyncOptions struct {
 
 // SyncResult describes a sync.
 type SyncResult struct {
-	// Status is that of the last push. It is empty if a pull failed before any push.
+	// Status is that of the last push. It is empty if the first pull failed.
 	Status PushStatus
 	// Merge is the result of the last merge that did something, or else of the last one.
 	Merge MergeResult
-	// RoundCount is the number of pulls.
+	// RoundCount is the number of pulls, or 1 if the first push has made a pull unnecessary.
 	RoundCount int
 	TransferCounters
 }
@@ -162,6 +162,11 @@ type syncRun struct {
 
 func (s *syncRun) run(ctx context.Context) error {
 	name := branchNamespace + s.branch
+	if isDone, err := s.pushBeforePull(ctx, name); isDone || err != nil {
+		return err
+	}
+	savedCheck := s.StartSavedCheck(ctx, name)
+	defer savedCheck.Stop()
 	s.queue = s.NewOfferQueue(name)
 	for refusalCounts := map[Hash]int{}; ; {
 		mode, err := s.pull(ctx)
@@ -176,6 +181,10 @@ func (s *syncRun) run(ctx context.Context) error {
 		if err != nil || !found {
 			s.result.Status = PushUpToDate
 			return cmp.Or(err, readErr)
+		}
+		if s.result.Status == "" && savedCheck.ConfirmSaved(ctx, commit) {
+			s.result.Status = PushUpToDate
+			return readErr
 		}
 		head := remote.Head{Name: name, Commit: commit}
 		wasRefused, err := s.pushHead(ctx, head, mode)
@@ -199,6 +208,27 @@ func (s *syncRun) run(ctx context.Context) error {
 			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
 		}
 	}
+}
+
+// pushBeforePull pushes a new commit on the ref name if this clone seems to be its only writer. If every server that
+// answers then has that commit as its head, a pull would change nothing, and the sync is done.
+func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool, err error) {
+	commit, found, err := s.repository.store.GetRef(name)
+	head := remote.Head{Name: name, Commit: commit}
+	hasMergeInputs := s.options.Rules != nil || len(s.options.Resolutions) > 0 // only a merge validates them
+	if err != nil || !found || hasMergeInputs || !s.PermitsEarlyCommit([]remote.Head{head}) {
+		return false, err
+	}
+	wasRefused, err := s.pushHead(ctx, head, remote.PlainPush)
+	if s.result.Status == PushUnknown || s.result.Status == "" {
+		return true, err
+	}
+	if wasRefused || !s.HasPushedHead(head) {
+		s.result.Status = ""
+		return false, context.Cause(ctx)
+	}
+	s.result.Merge, s.result.RoundCount = MergeResult{Status: MergeUpToDate, Previous: commit, Commit: commit}, 1
+	return true, err
 }
 
 func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode remote.PushMode) (wasRefused bool, err error) {

@@ -38,3 +38,11 @@ func (p *pairPush) planEarlyCommit() {
 		p.attempts[usable[0]].earlyCommitPeer = new(usable[1].Memory.SavedPosition)
 	}
 }
+
+// HasPushedHead follows Push. It reports whether that push has moved the ref to head on each usable server.
+func (s *Session) HasPushedHead(head remote.Head) bool {
+	return !slices.ContainsFunc(s.listUsable(), func(m *member) bool {
+		known := m.Memory.Refs[head.Name]
+		return !known.IsOwn || known.Head != head.Commit
+	})
+}

@@ -69,6 +69,9 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 	if err != nil {
 		return err
 	}
+	if len(selection.Packs) == 0 && s.Memory.Durable.Offset > checkpoint.getSummary().Position.Offset {
+		selection.Packs = s.Memory.listPackIDs() // the tail probably has entries of this client, which name them
+	}
 	s.view.pending = &pendingLoad{
 		selection: selection, remembered: s.Memory.getLatestPosition(), witness: decodeWitness(witness, format.Server),
 	}

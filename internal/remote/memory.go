@@ -99,6 +99,13 @@ func (m *Memory) getLatestPosition() lengthlog.Position {
 	return lengthlog.SelectLater(m.Durable, m.Witnessed)
 }
 
+func (m *Memory) listPackIDs() (ids []lengthlog.ID) {
+	for _, pack := range m.Packs {
+		ids = append(ids, pack.ID)
+	}
+	return ids
+}
+
 // KnownRef is a head whose closure the server held in Epoch.
 type KnownRef struct {
 	lengthlog.Ref

@@ -87,9 +87,7 @@ func (s *Server) NewPush(ctx context.Context, local Local, heads []Head, mode Pu
 func (p *Push) Begin(ctx context.Context) error {
 	s := p.server
 	p.selection = lengthlog.Selection{AllRefs: len(s.Memory.Refs) == 0 && s.Memory.Format.IsZero(), Refs: p.getNames()}
-	for _, pack := range s.Memory.Packs {
-		p.selection.Packs = append(p.selection.Packs, pack.ID)
-	}
+	p.selection.Packs = s.Memory.listPackIDs()
 	s.startSizeCheck(p.background, &p.earlySizeCheck, p.getUnmovedLengths())
 	if s.getProbe() != nil {
 		s.Memory.Packs = nil // a new pack waits for the probe
@@ -127,6 +125,7 @@ func (p *Push) loadRoot(ctx context.Context) error {
 	}
 	err := anchorCheck.wait(ctx)
 	s.view.pending.hasAnchor = hasAnchor
+	s.view.pending.selection.AllPacks = s.isSweepCheap() // for Verify
 	return err
 }
 

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// requestCounts describes the requests of one process.
+type requestCounts struct {
+	roundTripCount int
+	// appendCounts and requestCounts are by server.
+	appendCounts, requestCounts [2]int
+}
+
+// runInLockstep runs p to its end in lockstep: it holds requests until p waits for replies, and then delivers them all.
+// plan returns the delivery of each.
+func (w *world) runInLockstep(p *process, plan func(*request) delivery) (counts requestCounts) {
+	for _, s := range w.servers {
+		s.latency, s.syncLatency = 100*time.Microsecond, 100*time.Microsecond
+	}
+	var held []*request
+	w.intercept = func(r *request) bool {
+		if r.process != p {
+			return false
+		}
+		counts.requestCounts[r.server.index]++
+		if r.operation == operationAppend {
+			counts.appendCounts[r.server.index]++
+		}
+		isPipelined := r.session != nil
+		if !isPipelined {
+			held = append(held, r)
+		}
+		return !isPipelined
+	}
+	for w.runFor(10 * time.Millisecond); !p.isFinished; w.runFor(10 * time.Millisecond) {
+		round := held
+		held = nil
+		for _, r := range round {
+			w.deliverRequest(r, plan(r))
+		}
+		counts.roundTripCount += min(len(round), 1)
+	}
+	w.intercept = nil
+	w.requireSuccess(p)
+	return counts
+}
+
+func deliverPromptly(*request) delivery { return delivery{} }
+
+func TestRoundTripCounts(t *testing.T) {
+	runBeforeEarlyCommit(t, true, func(w *world, author *client) {
+		w.killsBackgroundSteps = true
+		expectCounts := func(name string, p *process, roundTripCount, appendCount int) {
+			actual := w.runInLockstep(p, deliverPromptly)
+			if actual.roundTripCount != roundTripCount || actual.appendCounts != [2]int{appendCount, appendCount} {
+				t.Errorf("%s: %+v, expected %d round trips and %d appends on each server", name, actual, roundTripCount, appendCount)
+			}
+		}
+		expectCounts("push", w.startPush(author, 1), 3, 3)
+		expectCounts("sync of a new commit", w.startCommand(author, "sync", w.commitKeys(1), syncBranch), 3, 3)
+		expectCounts("idle sync", w.startCommand(author, "sync", syncBranch), 2, 0)
+
+		other := w.addClone(false)
+		w.pushOwnBranch(other)
+		w.runCommand(other, "maintain", runCompleteUpkeep)
+		expectCounts("idle sync after a checkpoint", w.startCommand(author, "sync", syncBranch), 2, 0)
+		expectCounts("push after a checkpoint", w.startPush(author, 1), 3, 3)
+
+		w.runCommand(author, "switch", switchTo(author.branch))
+		expectCounts("first push of a branch", w.startPush(author, 1), 4, 3)
+		expectCounts("second push of a branch", w.startPush(author, 1), 3, 3)
+		w.killsBackgroundSteps = false
+	})
+}
+
+// The login of the new connection is not counted.
+func TestResetDuringAnAppendCostsOneRoundTrip(t *testing.T) {
+	for serverIndex := range 2 {
+		for _, pathPart := range []string{".data", lengthsPath} {
+			runBeforeEarlyCommit(t, true, func(w *world, author *client) {
+				isReset := false
+				counts := w.runInLockstep(w.startPush(author, 1), func(r *request) delivery {
+					isTarget := !isReset && r.server.index == serverIndex && matchRequest(operationAppend, pathPart)(r)
+					isReset = isReset || isTarget
+					return delivery{isTorn: isTarget}
+				})
+				if !isReset || counts.roundTripCount > 4 {
+					t.Errorf("reset at %s of server%d: %+v, expected at most 4 round trips", pathPart, serverIndex, counts)
+				}
+			})
+		}
+	}
+}
