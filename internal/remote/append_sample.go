@@ -10,8 +10,8 @@ import (
 )
 
 // A restore can remove proved appends. The size of the file then shows the loss, unless the remains of failed
-// attempts extend it again. So once a pack may have received such remains, each commit also reads back both ends
-// of the appends that it commits, and of the last one that was committed before.
+// attempts, or the appends of a copied clone, extend it again. So each commit also reads back both ends of the
+// appends that it commits. After a failed attempt, that includes the last append that was committed before.
 
 // AppendSample identifies a proved append by its first and last bytes.
 type AppendSample struct {
@@ -68,8 +68,8 @@ func (l *sampleList) listExpected(length int64) (ranges []expectedBytes) {
 			ranges = append(ranges, expectedBytes{l.path, offset, content[:]})
 		}
 	}
-	for _, sample := range l.samples {
-		if l.hasUnprovedBytes && sample.End > 0 && sample.End <= length {
+	for index, sample := range l.samples {
+		if (index > 0 || l.hasUnprovedBytes) && sample.End > 0 && sample.End <= length {
 			addRange(sample.Start, sample.Marker)
 			addRange(sample.End-markerSize, sample.Suffix)
 		}

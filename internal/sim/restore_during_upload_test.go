@@ -50,6 +50,25 @@ func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
 	})
 }
 
+// A copy of the clone appends a longer slice at the offsets of the lost one.
+func TestPushIsNotSavedIfACopiedCloneReplacesItsLostSlice(t *testing.T) {
+	runDirected(t, 2, func(w *world, lab *client) {
+		w.runUntilIdle()
+		s, copied := w.servers[0], w.copyClient(lab)
+		backup := s.disk.copyFiles()
+		p := w.startPush(lab, 1)
+		entry := w.holdRequest(p, isCommitAppend)
+		w.pauseProcess(p, time.Second)
+		s.replaceDisk(backup, 0)
+		rival := w.startPush(copied, 30)
+		w.holdRequest(rival, isCommitAppend)
+		w.killProcess(rival)
+		w.deliverRequest(entry, delivery{})
+		w.requireStatus(p, bkv.PushPartial)
+		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
+	})
+}
+
 // holdSliceAppends returns, undelivered, the two appends of the slice at sliceIndex among those that p sends to s.
 func (w *world) holdSliceAppends(p *process, s *server, sliceIndex int) (held []*request) {
 	matches := skipMatches(2*sliceIndex, matchRequest(operationAppend, "packs/"))
