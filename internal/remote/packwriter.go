@@ -123,7 +123,7 @@ func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge 
 func (w *packWriter) appendProved(
 	ctx context.Context, file *sampleList, committed, durable int64, buffer []byte, isTooLarge splitTest,
 ) (appendResult, error) {
-	s, path, startTime := w.server, file.path, time.Now()
+	s, path := w.server, file.path
 	length, displacementCount := int64(len(buffer)), 0
 	var expected atomic.Int64
 	expected.Store(durable)
@@ -172,12 +172,9 @@ func (w *packWriter) appendProved(
 		if err := backoff.Wait(ctx, err); err != nil {
 			return appendResult{}, fmt.Errorf("upload to %s: %w", path, err)
 		}
-		if isInterrupted && isTooLarge != nil {
-			arrivedBytes := length / 2
-			if attemptCount > 0 || time.Since(startTime) >= maxRepeatTime { // otherwise the next attempt must not wait
-				arrivedBytes = w.estimateArrivedBytes(ctx, path, expected.Load(), length)
-			}
-			w.sizer.recordInterruption(arrivedBytes)
+		isShort := length <= max(int64(w.sizer.maxSize), request.BytesPerSecond*int64(maxRepeatTime/time.Second))
+		if isInterrupted && isTooLarge != nil && (!isShort || !w.sizer.takeFirstInterruption()) {
+			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
 			if isTooLarge(attemptCount + 1) {
 				return appendResult{}, errTooLarge
 			}

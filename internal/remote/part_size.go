@@ -3,6 +3,7 @@ package remote
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,7 +32,8 @@ const (
 // partSizer chooses the size of parts from the rate of the link, and from how many bytes it moves between
 // interruptions. It is safe for concurrent use.
 type partSizer struct {
-	maxSize int
+	maxSize        int
+	wasInterrupted atomic.Bool
 
 	mutex sync.Mutex
 	// timedSize follows the duration of the last part. Before that it follows Memory.UploadRate, and may be 0.
@@ -82,6 +84,10 @@ func (p *partSizer) recordSuccess(length int64) {
 	defer p.mutex.Unlock()
 	p.sentBytes += length
 }
+
+// takeFirstInterruption returns true only from its first call. One fault says nothing about the link, so a short
+// append is repeated at once and whole.
+func (p *partSizer) takeFirstInterruption() bool { return !p.wasInterrupted.Swap(true) }
 
 // recordInterruption notes that an append was interrupted after arrivedBytes.
 func (p *partSizer) recordInterruption(arrivedBytes int64) {

@@ -196,8 +196,8 @@ func (u *upload) writeSlice(ctx context.Context, l *lane, content *sliceContent,
 	start := time.Now()
 	data, index := content.encode(header)
 	isTooLarge := func(failureCount int) bool {
-		// One fault in an ordinary push says little about the link, and splitting takes more round trips.
-		isCheap := !content.isPart && (len(data) <= u.sizer.maxSize || failureCount == 1) && time.Since(start) < maxRepeatTime
+		// A few faults in an ordinary push say little about the link, and splitting takes more round trips.
+		isCheap := !content.isPart && len(data) <= u.sizer.maxSize && time.Since(start) < maxRepeatTime
 		return (!isCheap || failureCount > maxRepeatCount) && u.sizer.isTooLarge(content.getSplittableSize())
 	}
 	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header), isTooLarge)
