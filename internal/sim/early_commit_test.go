@@ -90,13 +90,7 @@ func TestLazyCloneDownloadsAPushThatStartedDuringAnOutage(t *testing.T) {
 		w.runCommand(reader, "pull", pullBranches(""))
 		w.servers[0].replaceDisk(newDisk(), 0)
 		reconnect()
-		w.runCommand(reader, "read the local branch", func(p *process, r *bkv.Repository) error {
-			current, err := r.GetCurrentBranch()
-			if err == nil {
-				_, err = readSnapshot(p, r, current.Commit, 1)
-			}
-			return err
-		})
+		w.runCommand(reader, "read the local branch", readLocalValues)
 	})
 }
 

@@ -77,7 +77,11 @@ func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 
 			reader := w.addClient()
 			reader.isLazy = isLazy
-			w.runCommand(reader, "clone, read", readValues(1), func(p *process, r *bkv.Repository) error {
+			read := readValues(1)
+			if isLazy {
+				read = readLocalValues // its remote branch has the head whose only copy is corrupt
+			}
+			w.runCommand(reader, "clone, read", read, func(p *process, r *bkv.Repository) error {
 				branches, err := r.ListBranches()
 				if err == nil && (len(branches) != 1 || branches[0].Commit != expected) {
 					return fmt.Errorf("the branches are %v, expected one at %s", branches, expected)
@@ -86,4 +90,17 @@ func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// readLocalValues reads and checks every value of the current branch.
+func readLocalValues(p *process, r *bkv.Repository) error {
+	current, err := r.GetCurrentBranch()
+	if err != nil {
+		return err
+	}
+	values, err := readSnapshot(p, r, current.Commit, 1)
+	if err == nil {
+		p.addCheck(func() { p.world.checkValues(p, current.Commit, values) })
+	}
+	return err
 }
