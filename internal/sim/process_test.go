@@ -36,6 +36,8 @@ type client struct {
 	forbidsPartial bool
 	// isFirstRelease has an effect only in the simulator. See first_release_test.go.
 	isFirstRelease bool
+	// repeatsOwnPush makes the next random command a push that can commit early.
+	repeatsOwnPush bool
 	// hasCorruptFile is set once a local file has been corrupted, and hasCorruptObjects while that may
 	// make commands fail.
 	hasCorruptFile, hasCorruptObjects bool

@@ -38,11 +38,13 @@ func runSchedule(w *world) {
 	if w.drawBool(0.5) || w.hasOnlyFullClones {
 		w.runCommand(w.clients[0], "first push", w.commitKeys(3), pushBranch)
 	}
-	if w.drawBool(0.7) {
+	if w.drawBool(0.85) {
 		// A push can commit early only if the same clone has saved the previous head of its branch.
 		for _, c := range w.clients[:2] {
 			w.pushOwnBranch(c)
+			c.repeatsOwnPush = w.drawBool(0.9)
 		}
+		w.pushOwnBranch(w.clients[0]) // the faults then also meet the state that an early commit leaves
 	}
 
 	// A second round has faults on servers that have been repaired, and restores from before that repair.
@@ -103,6 +105,11 @@ func (w *world) drawWorkload() *workload {
 		maxDelay: drawElement(w, 50*time.Millisecond, 3*w.lockTimeout), actions: map[int][]func(){},
 		localCorruptionRate: drawElement(w, 0, 0, 0, 0.3), ownPushRate: drawElement(w, 0.1, 0.2, 0.5),
 		isSplitting: len(w.servers) == 2 && w.drawBool(0.25),
+	}
+	for _, c := range w.clients {
+		if c.repeatsOwnPush {
+			load.remainingCount++
+		}
 	}
 	if w.drawBool(0.2) {
 		load.equalShape = w.drawPushShape()
@@ -205,6 +212,9 @@ func (l *workload) startRandomCommand(c *client) *process {
 	}
 	commit := l.drawCommit()
 	switch choice := l.random.IntN(24); {
+	case c.repeatsOwnPush:
+		c.repeatsOwnPush = l.drawBool(0.3)
+		return l.startCommand(c, "commit, repeat the own push", l.commitKeys(1), drawElement(l.world, pushBranch, syncBranch))
 	case l.isSplitting && l.drawBool(0.4):
 		return l.startCommand(c, "commit, push the shared branch", switchTo(sharedBranch), commit, pushBranch)
 	case l.equalShape != nil && l.drawBool(0.7):
