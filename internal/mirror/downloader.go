@@ -166,6 +166,7 @@ func (d *Downloader) download(ctx context.Context, order []*source, missing []ob
 			damage = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverDamage)
 			if !d.isQuiet {
 				next.Warnf("%v", serverDamage)
+				d.session.addCorruptObjects(next.member, missing)
 			}
 		}
 		hints = nil

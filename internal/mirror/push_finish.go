@@ -77,6 +77,7 @@ func (p *pairPush) cleanUp(ctx context.Context) {
 		return err
 	})
 	p.reportSingleCopy(ctx)
+	p.runIgnoringFailures(ctx, p.rewriteCorruptObjects)
 	p.markLosses(ctx)
 	p.reclaimSpace(ctx)
 	for _, m := range p.listUsable() {
