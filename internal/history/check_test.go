@@ -294,6 +294,10 @@ func TestCheckDetectsViolations(t *testing.T) {
 			r.splitAfterRestore()
 			r.get("list split").Received = onMain("x")
 		}},
+		{"intact server takes a diverged head", PromiseSaved, func(r *record) {
+			r.splitAfterRestore()
+			r.get("list split").Servers = pair
+		}},
 		{"stale server keeps its diverged head", PromiseSaved, func(r *record) {
 			r.splitAfterRestore()
 			fetch := r.add("fetch", Operation{Kind: KindFetch, Servers: pair, StaleServers: server0, Received: onMain("d")})

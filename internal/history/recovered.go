@@ -73,11 +73,20 @@ func (c *checker) isKeptBesideSplit(save headEvent, head Head, read *Operation) 
 		name, isRecovered := parseRecoveredName(other)
 		return isRecovered && name == head.Branch && c.graph.isAncestor(save.commit, other.Commit)
 	})
-	return isKept && c.graph.haveDiverged(save.commit, head.Commit) &&
-		slices.ContainsFunc(c.diskLosses, func(loss *Operation) bool {
-			isBetween := !c.precedes(loss, save.Operation) && !c.precedes(read, loss)
-			return loss.Kind == KindOldDisk && slices.ContainsFunc(read.Servers, loss.isOnlyOn) && isBetween && !c.wasNoticed(loss)
-		})
+	losses := slices.DeleteFunc(slices.Clone(c.diskLosses), func(loss *Operation) bool {
+		return c.precedes(loss, save.Operation) || c.precedes(read, loss)
+	})
+	isUnnoticedRestore := func(loss *Operation) bool {
+		return loss.Kind == KindOldDisk && slices.ContainsFunc(read.Servers, loss.isOnlyOn) && !c.wasNoticed(loss)
+	}
+	if !isKept || !c.graph.haveDiverged(save.commit, head.Commit) || !slices.ContainsFunc(losses, isUnnoticedRestore) {
+		return false
+	}
+	// A server that has lost nothing must still have the saved commit on the branch itself.
+	isIntact := func(server int) bool {
+		return !slices.ContainsFunc(losses, func(loss *Operation) bool { return loss.isOnlyOn(server) })
+	}
+	return !slices.ContainsFunc(read.listReadServers(), isIntact) || c.graph.isAncestorOfAny(save.commit, read.getReceived(head.Branch))
 }
 
 // wasNoticed reports whether any command has reported the server of loss as stale during it.
