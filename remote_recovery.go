@@ -98,7 +98,7 @@ func (r *recovery) addKnownRefs(patterns mirror.Patterns) (mirror.Patterns, erro
 	for _, tag := range state.ListRefs(tagNamespace) {
 		names = append(names, tag.Name)
 	}
-	return slices.Concat(patterns, slices.DeleteFunc(slices.Compact(names), patterns.Matches)), nil
+	return slices.Concat(patterns, slices.DeleteFunc(slices.Compact(names), patterns.NewMatcher())), nil
 }
 
 // pushBack pushes each of fetched.Missing to its own ref if that is a fast-forward, and otherwise to a new branch.

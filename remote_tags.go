@@ -43,10 +43,11 @@ func (t *transfer) storeTags(fetched mirror.FetchResult, patterns mirror.Pattern
 			changes.applyFetched(ref)
 		}
 	}
+	isSelected := patterns.NewMatcher()
 	if fetched.IsComplete && t.repository.isLazy() {
 		// A lazy clone lacks the objects of a lost tag, so it could neither read nor push it.
 		for _, tag := range state.ListRefs(tagNamespace) {
-			if !isListed[tag.Name] && patterns.Matches(tag.Name) && changes.isProvisional(tag.Name) {
+			if !isListed[tag.Name] && isSelected(tag.Name) && changes.isProvisional(tag.Name) {
 				changes.warnOfTag(tag.Name, "at commit %.12s was never saved, and is deleted", tag.Hash)
 				changes.setTag(tag.Name, Hash{}, false)
 			}

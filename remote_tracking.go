@@ -146,8 +146,9 @@ func (t *transfer) fetchAndTrack(ctx context.Context, patterns mirror.Patterns) 
 	if err != nil {
 		return mirror.FetchResult{}, err
 	}
+	isSelected := patterns.NewMatcher()
 	expected := slices.DeleteFunc(listExpectedHeads(changes.state, t.remote.Name), func(head remote.Head) bool {
-		return !patterns.Matches(head.Name)
+		return !isSelected(head.Name)
 	})
 	fetched, err := t.Fetch(ctx, patterns, expected)
 	if err != nil {

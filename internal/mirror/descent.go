@@ -45,9 +45,10 @@ func (s *Session) checkRemainingServer(ctx context.Context, patterns Patterns, r
 	if s.isEveryServerUsable() {
 		return
 	}
+	isSelected := patterns.NewMatcher()
 	s.runAll(ctx, func(ctx context.Context, m *member) error {
 		for _, name := range slices.Sorted(maps.Keys(m.Memory.Refs)) {
-			if !patterns.Matches(name) || refs[m][name].Head == m.Memory.Refs[name].Head {
+			if !isSelected(name) || refs[m][name].Head == m.Memory.Refs[name].Head {
 				continue
 			}
 			if err := m.CheckKnownRef(ctx, name); err != nil {
@@ -72,10 +73,11 @@ func (s *Session) findMissingHeads(
 			wasSaved[head] = false
 		}
 	}
+	isSelected := patterns.NewMatcher()
 	for _, m := range s.members {
 		for name, known := range m.Memory.Refs {
 			head := remote.Head{Name: name, Commit: known.Head}
-			if known.Epoch != 0 && !isCurrent(head) && patterns.Matches(name) && s.wasOnPeer(ctx, m, head) {
+			if known.Epoch != 0 && !isCurrent(head) && isSelected(name) && s.wasOnPeer(ctx, m, head) {
 				wasSaved[head] = true
 			}
 		}

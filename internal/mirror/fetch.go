@@ -86,10 +86,11 @@ func (s *Session) Fetch(ctx context.Context, patterns Patterns, tracked []remote
 		m.Memory.Fetched = nil
 		maps.DeleteFunc(m.Memory.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return s.local.Graph.Contains(head) })
 	}
+	isSelected := patterns.NewMatcher()
 	for _, m := range usable {
 		maps.DeleteFunc(m.Memory.Refs, func(name string, _ remote.KnownRef) bool {
 			_, found := refs[m][name]
-			return !found && patterns.Matches(name)
+			return !found && isSelected(name)
 		})
 		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
 			// Without the history, nothing else shows that the server holds the previous head.

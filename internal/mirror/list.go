@@ -39,9 +39,21 @@ func (p Patterns) getSelection() lengthlog.Selection {
 	return lengthlog.Selection{Refs: p}
 }
 
-// Matches reports whether p selects the ref name.
-func (p Patterns) Matches(name string) bool {
-	return slices.ContainsFunc(p, func(pattern string) bool { return refname.Match(pattern, name) })
+// NewMatcher returns a function that reports whether p selects the ref name. Its cost grows only with the number
+// of globs, since p may name each ref of a remote.
+func (p Patterns) NewMatcher() func(name string) bool {
+	isNamed := map[string]bool{}
+	var globs []string
+	for _, pattern := range p {
+		if refname.IsPattern(pattern) {
+			globs = append(globs, pattern)
+		} else {
+			isNamed[pattern] = true
+		}
+	}
+	return func(name string) bool {
+		return isNamed[name] || slices.ContainsFunc(globs, func(glob string) bool { return refname.Match(glob, name) })
+	}
 }
 
 // serverRefs are the selected refs of each server.
@@ -49,7 +61,8 @@ type serverRefs map[*member]map[string]lengthlog.Ref
 
 func (m *member) selectRefs(ctx context.Context, patterns Patterns) (map[string]lengthlog.Ref, error) {
 	state, err := m.Resolve(ctx, patterns.getSelection())
-	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !patterns.Matches(name) })
+	isSelected := patterns.NewMatcher()
+	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !isSelected(name) })
 	return state.Refs, err
 }
 

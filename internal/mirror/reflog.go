@@ -26,7 +26,7 @@ func (s *Session) ListRefMoves(ctx context.Context, patterns Patterns) ([]RefMov
 	}
 	lists := make([][]remote.RefMove, len(s.members))
 	s.runAll(ctx, func(ctx context.Context, m *member) error {
-		moves, err := m.ListRefMoves(ctx, patterns.Matches)
+		moves, err := m.ListRefMoves(ctx, patterns.NewMatcher())
 		if err == nil {
 			lists[slices.Index(s.members, m)] = moves
 		}
