@@ -83,7 +83,9 @@ func (s *Session) RequireReplayForTruncation() {
 func (s *Session) RecordPositions(other *Session) {
 	for _, m := range s.members {
 		for _, source := range other.members {
-			if source.URL == m.URL {
+			// A server that was refused for its format has the positions of another record.
+			hasKnownFormat := !m.Memory.Format.IsZero() && source.GetFormat() == m.Memory.Format
+			if source.URL == m.URL && hasKnownFormat {
 				m.Memory.Witnessed = lengthlog.SelectLater(m.Memory.Witnessed, source.GetDurableSummary().Position)
 			}
 		}
