@@ -10,7 +10,7 @@ import (
 const (
 	mutationVariable = "BKV_SIMULATION_MUTATION"
 	// maxMutationSeed bounds the search for a schedule that catches a mutation.
-	maxMutationSeed = 3000
+	maxMutationSeed = 1000
 )
 
 // mutation breaks one rule of the protocol in a copy of the client, which only this test builds.
