@@ -43,6 +43,8 @@ type request struct {
 	skipsEntrySync bool
 	// mustExist keeps an append from creating its file.
 	mustExist bool
+	// isPing marks a request that needs no disk, and whose reply is no progress.
+	isPing bool
 	// next, if not nil, is the request behind this one in a pipeline.
 	next *request
 
@@ -135,7 +137,7 @@ func (w *world) landRequest(r *request, plan delivery) {
 		w.sendReply(r, delivery{}, reply{err: transport.ErrNoConnection})
 	case plan.isDropped:
 		w.sendReply(r, plan, reply{err: errConnectionReset})
-	case s.getRemainingHang() > 0:
+	case s.getRemainingHang() > 0 && !r.isPing:
 		w.scheduleEvent(s.getRemainingHang(), func() { w.landRequest(r, plan) })
 	case r.operation == operationAppend:
 		w.continueAppend(r, plan)
@@ -201,7 +203,7 @@ func (w *world) sendReply(r *request, plan delivery, result reply) {
 		if r.operation == operationRead && r.path == lengthsPath && (result.err == nil || len(result.data) > 0) {
 			r.process.hasReadRecord[r.server.index] = true
 		}
-		if r.session != nil && r.ctx.Err() != nil && result.err == nil {
+		if r.session != nil && r.ctx.Err() != nil && result.err == nil && !r.isPing {
 			r.connection.onReceive(len(result.data)) // a serial connection also receives the replies that nobody awaits
 		}
 		r.replies <- result
@@ -221,6 +223,8 @@ type connection struct {
 	process   *process
 	server    *server
 	onReceive func(byteCount int)
+	// onSignal is nil unless the server is serial.
+	onSignal func(transport.Signal)
 	// session belongs to the scheduler.
 	session *serialSession
 }
@@ -250,7 +254,9 @@ func (c *connection) waitForReply(r *request) reply {
 	ctx := r.ctx
 	select {
 	case result := <-r.replies:
-		if !errors.Is(result.err, transport.ErrNoConnection) {
+		// An observable connection reports only replies, and any other also reports a reset.
+		isSerialReset := c.onSignal != nil && errors.Is(result.err, errConnectionReset) && len(result.data) == 0
+		if !errors.Is(result.err, transport.ErrNoConnection) && !r.isPing && !isSerialReset {
 			c.onReceive(len(result.data) + 40*len(result.entries))
 		}
 		return result

@@ -7,8 +7,10 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// handshakeRoundCount is the number of round trips before a serial session takes its first request.
-const handshakeRoundCount = 4
+// handshakeSignals has a signal for each round trip before a serial session takes its first request.
+var handshakeSignals = []transport.Signal{
+	transport.SignalConnected, transport.SignalLoginStep, transport.SignalLoginStep, transport.SignalReady,
+}
 
 // serialSession is one SFTP connection. The server runs its requests in order and replies in order, so a
 // late request delays all later ones, and a lost reply is the last that the client would have received.
@@ -53,12 +55,13 @@ func (w *world) enqueueRequest(r *request, plan delivery) {
 // scheduleHandshake returns the delay of a session's first request, whose delivery is plan.
 func (w *world) scheduleHandshake(c *connection, plan delivery) time.Duration {
 	w.countEvent("protocol: serial connection opened")
+	w.sendSignal(c, transport.SignalDialing)
 	if c.server.isDown() || plan.isRefused || plan.isDropped {
 		return plan.delay
 	}
-	for range handshakeRoundCount {
+	for _, signal := range handshakeSignals {
 		plan.delay += 2 * w.drawLatency(c.server)
-		w.scheduleEvent(plan.delay, func() { c.onReceive(0) })
+		w.scheduleEvent(plan.delay, func() { w.sendSignal(c, signal) })
 	}
 	return plan.delay
 }
@@ -72,6 +75,7 @@ func (w *world) scheduleFirstRequest(session *serialSession) {
 		}
 		next.plan.isDropped = next.plan.isDropped || session.dropsRequests
 		w.landRequest(next.request, next.plan)
+		w.scheduleKeepalive(next.request)
 	})
 }
 
@@ -83,6 +87,7 @@ func (w *world) finishFirstRequest(session *serialSession, plan delivery, result
 	case plan.isReplyLost:
 		w.countEvent("fault: serial connection dead")
 		session.isMute, session.dropsRequests = true, w.drawBool(0.5)
+		w.reportDeadPath(session.queue[0].connection)
 	case isBroken || (plan.isReplyError && w.drawBool(0.5)): // otherwise the server continues after an error
 		w.countEvent("fault: serial connection reset")
 		session.isReset = true
