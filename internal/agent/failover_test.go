@@ -99,3 +99,32 @@ func TestConnectionIsNotReusedAfterItsHostHasMoved(t *testing.T) {
 		f.expectLoginCount(index + 1)
 	}
 }
+
+func TestPoolInterpretsSignalsAcrossConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	pool := f.newPool(f.proxy.GetOptions())
+	first := f.openTransport(pool, Foreground)
+	MustSucceed(t, errors.Join(first.Mkdir(t.Context(), "directory"), f.runOperation(pool, Foreground), first.Close()))
+	f.waitUntilIdle(pool, 2)
+	signals := make(chan transport.Signal, 10)
+	var used []*connection
+	for range 2 {
+		l := newLease(t.Context(), func(signal transport.Signal) { signals <- signal })
+		_, err := pool.leaseExisting(getOnlyKey(pool), l)
+		MustSucceed(t, err)
+		used = append(used, l.connection)
+		l.connection.recordSignal(transport.SignalDelayed) // Only the first has a standby.
+	}
+	if len(signals) != 1 || <-signals != transport.SignalUnacknowledged {
+		t.Fatal("a delayed acknowledgement must start a race exactly if there is a standby")
+	}
+	for index, expected := range []transport.Signal{transport.SignalDialing, transport.SignalHostLost} {
+		used[index].recordSignal(transport.SignalUnacknowledged)
+		<-signals
+		used[index].recordSignal(transport.SignalDialing)
+		if actual := <-signals; actual != expected {
+			t.Errorf("a dial after %d lost connections has the signal %d, expected %d", index+1, actual, expected)
+		}
+	}
+}

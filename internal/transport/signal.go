@@ -24,7 +24,9 @@ const (
 	SignalSyncing
 	// SignalTransfer means that part of a large request or reply has arrived.
 	SignalTransfer
-	// SignalUnacknowledged means that the TCP acknowledgement of sent data is overdue.
+	// SignalDelayed means that the TCP acknowledgement of sent data is late, although a queue may explain that.
+	SignalDelayed
+	// SignalUnacknowledged means that it is later than the recent queues of the path explain.
 	SignalUnacknowledged
 )
 

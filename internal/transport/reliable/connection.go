@@ -100,6 +100,8 @@ func (c *Client) recordSignal(source *connection, signal transport.Signal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch signal {
+	case transport.SignalDelayed: // Only the pool knows whether a race would need a login.
+		return
 	case transport.SignalUnacknowledged:
 		if source.loginStage < transport.SignalLoginStep {
 			return // A full accept queue drops the first segments of a connection.

@@ -55,7 +55,7 @@ func (h *health) recordSignal(signal transport.Signal) {
 		if h.state == stateUnknown || h.state == stateResponding && signal == transport.SignalUnacknowledged {
 			h.state, h.silenceStart = stateUnanswered, time.Now()
 		}
-	case transport.SignalReady: // A kept connection is ready without any response.
+	case transport.SignalReady, transport.SignalDelayed: // A kept connection is ready without any response.
 	}
 }
 

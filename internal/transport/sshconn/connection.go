@@ -42,7 +42,9 @@ type Connection struct {
 	// waitStart is when the current wait began, and silenceStart the time of the last receipt if that is later.
 	waitStart, silenceStart atomic.Pointer[time.Time]
 
-	isLoggedIn, isWaiting, isKeepalivePending, isUnacknowledged atomic.Bool
+	isLoggedIn, isWaiting, isKeepalivePending atomic.Bool
+	// isDelayed follows transport.SignalDelayed, and both follow transport.SignalUnacknowledged.
+	isDelayed, isUnacknowledged atomic.Bool
 }
 
 // SetWaiting says whether the caller expects bytes from the server. Only then is the connection checked.
@@ -92,7 +94,7 @@ func (c *Connection) openSocket(ctx context.Context, hostName, port string) (net
 	c.HostName, c.HostAddress = hostName, socket.RemoteAddr().(*net.TCPAddr).IP
 	go func() {
 		c.watchSocket(ctx, func() tcp.SendState { return tcp.GetSendState(socket) })
-		if c.isUnacknowledged.Load() {
+		if c.isDelayed.Load() {
 			// Otherwise the kernel would keep sending, and the data could land inside its own repetition.
 			_ = socket.(*net.TCPConn).SetLinger(0) // It fails only after Close.
 		}
@@ -112,7 +114,8 @@ func (c *Connection) watchSocket(ctx context.Context, getState func() tcp.SendSt
 				transitStart, nextCheck = time.Time{}, time.After(interval-silentTime)
 			} else {
 				state := getState()
-				interval = min(max(minCheckInterval, state.RoundTripBound/2, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
+				interval = min(state.RoundTripBound, state.AcknowledgementBound) / 2
+				interval = min(max(minCheckInterval, interval, time.Since(*c.waitStart.Load())/waitDivisor), maxCheckInterval)
 				transitStart, nextCheck = c.checkSocket(state, transitStart), time.After(interval)
 			}
 		}
@@ -130,13 +133,17 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 	isInTransit := state.ExpectsAcknowledgement && !transitStart.IsZero()
 	switch {
 	case isInTransit && state.LastAcknowledgement.Before(transitStart):
-		if time.Since(transitStart) >= max(state.RoundTripBound, 2*minCheckInterval) && !c.isUnacknowledged.Load() {
+		switch transitTime := time.Since(transitStart); {
+		case transitTime < 2*minCheckInterval || c.isUnacknowledged.Load():
+		case transitTime >= state.RoundTripBound:
 			c.sendSignal(transport.SignalUnacknowledged)
+		case transitTime >= state.AcknowledgementBound && !c.isDelayed.Load():
+			c.sendSignal(transport.SignalDelayed)
 		}
 		return transitStart
 	case isInTransit && state.QueueLength >= minUploadSize:
 		c.sendSignal(transport.SignalTransfer)
-	case c.isUnacknowledged.Load():
+	case c.isDelayed.Load():
 		c.sendSignal(transport.SignalAlive)
 	}
 	needsProbe := state.RoundTripBound > 0 && state.QueueLength == 0 && time.Since(*c.silenceStart.Load()) < maxProbeTime
@@ -151,6 +158,7 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 
 func (c *Connection) sendSignal(signal transport.Signal) {
 	c.isUnacknowledged.Store(signal == transport.SignalUnacknowledged)
+	c.isDelayed.Store(signal == transport.SignalUnacknowledged || signal == transport.SignalDelayed)
 	c.onSignal(signal)
 }
 

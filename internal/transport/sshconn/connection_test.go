@@ -43,6 +43,9 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 		"loss that ends": {func(elapsed time.Duration, _ int64) tcp.SendState {
 			return tcp.SendState{ExpectsAcknowledgement: elapsed < time.Second}
 		}, []transport.Signal{transport.SignalUnacknowledged, transport.SignalAlive}},
+		"loss behind a queue": {func(time.Duration, int64) tcp.SendState {
+			return tcp.SendState{ExpectsAcknowledgement: true, RoundTripBound: time.Second}
+		}, []transport.Signal{transport.SignalDelayed, transport.SignalUnacknowledged}},
 		"slow upload": {func(time.Duration, int64) tcp.SendState {
 			return tcp.SendState{QueueLength: queueLength, ExpectsAcknowledgement: true, LastAcknowledgement: time.Now()}
 		}, []transport.Signal{transport.SignalTransfer}},
@@ -61,7 +64,8 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 			c.SetWaiting(true)
 			c.watchSocket(ctx, func() tcp.SendState {
 				state := test.getState(time.Since(start), server.requestCount.Load())
-				state.RoundTripBound = 80 * time.Millisecond
+				state.AcknowledgementBound = 80 * time.Millisecond
+				state.RoundTripBound += state.AcknowledgementBound
 				return state
 			})
 			if signals = slices.Compact(signals); !slices.Equal(signals, test.expected) {
