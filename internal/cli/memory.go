@@ -41,6 +41,9 @@ func tuneRuntime(commandName string) {
 			runtime.GOMAXPROCS(1)
 		}
 	}
+	if commandName == "agent" && os.Getenv("GOMAXPROCS") == "" {
+		threadCount = 1 // A reply passes through several goroutines, and waking a thread for each costs more than their work.
+	}
 	time.AfterFunc(delay, func() {
 		runtime.GOMAXPROCS(threadCount)
 		if commandName != "maintain" { // its large buffers would overshoot the limit on a busy machine
