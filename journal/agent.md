@@ -28,9 +28,14 @@ command logs in itself, so no error crosses the socket. The same pool serves a `
   packet or an open handle is closed: a leaked handle would make the next command's predicted handle name the wrong file.
 - **Credentials.** The command resolves its own configuration and keys, and sends their digest. That keeps the cost of `ssh -G`
   in a warm push where it applies, and any edit of `known_hosts` costs one login.
-- **Connections die together.** A replacement for a stalled connection must not be an idle one that the same router has dropped,
-  or the doubling delays of `reliable` end in a false `partial`. After a stall of 500 ms, the idle ones of that class are closed.
-  HTTP connections have a similar rule, and are not lent, since they cost no login.
+- **Connections die together.** At first, a stall of 500 ms closed the idle connections of its class. Now an idle one must answer a
+  ping before it replaces another, and the agent keeps one as a standby ([failure-detection.md](failure-detection.md)).
+  HTTP connections still have such a rule, and are not lent, since they cost no login.
+- **The name is resolved before each lease.** Sessions outlive sshd's listener, so a push could exit 0 on a machine that the name had
+  left. A periodic lookup would leave a window, and 600 agents would send hundreds of queries a second. A failed lookup fails the
+  lease, as it would fail a login. The cost is one lookup for each warm command whose URL has a name.
+- **The relay's buffer is 64 KiB.** A default `bufio.Reader` split every upload into SSH packets of 4 KiB. In a prototype, the fix took
+  the agent's CPU time for a standard push from 23 to 16 ms, and one thread took that for a small push from 5.9 to 4.7 ms.
 - **Maintenance has its own class** of connections, opened on demand. Otherwise the step that follows a push would hold the one
   warm connection when the next push starts.
 - **Suspend.** Ages use the larger of the monotonic and the wall clock. Only a backdated timestamp tests that, not a real suspend.
@@ -60,8 +65,6 @@ A push took 1.31 s with a paused agent, against 0.8 s with none. An idle agent h
 **300 standard pushes gained nothing here.** The servers' CPU time for warm standard pushes varies by a factor of 4, and sshd's
 logs show no login by a push. The guess that the 4 KiB write packets cause it was wrong: with 256 KiB, 50 pushes took the same
 time and CPU. Contention in the shared kernel is the next guess, and was not profiled.
-
-A black-holed connection costs a push up to 9 s, warm or cold, as it did before the pool.
 
 ## Faults
 

@@ -2,38 +2,88 @@
 
 ## Problem
 
-Over SFTP, all requests share one connection. c79c3ca replaced it only after a cancelled request, so hedges and
-pings queued behind a dead connection, and the server counted as dead. A slow upload or a slow fsync looked the same.
+Over SFTP, all requests share one connection, so a dead connection, a slow upload, a slow fsync and a dead server all look
+like silence. c79c3ca gave up the server: of 66 pushes with one connection black-holed or its process stopped, 44 failed.
 
-All figures are from real OpenSSH servers behind a proxy, with faults injected into `sftp-server` by `LD_PRELOAD`.
-The machine was shared and often overloaded, so the times are upper bounds.
+e58a721 opened a second connection after 2 s, kept the first, and polled the file's size. All 66 then succeeded, but a black
+hole cost 7 s, which decided the p99 of a storm (9.2 to 9.7 s). It also counted every SSH byte as progress, so a hung disk
+blocked a push for ever, and it reported a busy server as dead.
+
+Unless stated otherwise, figures are from two OpenSSH servers in network namespaces, behind TUN links of 40 ms, on one shared and
+often overloaded machine. [failure-detection.md](../docs/failure-detection.md) has the resulting rules.
 
 ## Replacing a connection
 
 | option | outcome |
 |---|---|
-| Close the connection after some seconds without a response | Not built. With a 7 s fsync, every attempt would be ended before its reply. |
-| SSH keepalive requests | Not built. sshd answers them while its `sftp-server` is stopped. |
-| **Open a second connection, and keep the first until its requests end** | Chosen. Nothing has to distinguish dead from slow. |
+| Close it after a timeout | Not built. With a 7 s fsync, every attempt would be ended before its reply. |
+| Open a second one, and keep the first (e58a721) | 7 s. Two appends to one pack must not overlap, so it needs the size polls. |
+| The pool races another connection, beside the old timeouts (prototype) | p99 1.5 s, with the faster push. Two detectors, and neither sees a paused agent quickly. |
+| **The connection reports signals, and `reliable` races another one** | Chosen. A black hole becomes a reset, and serial requests need no hedges or polls. |
 
-The delay is 2 s plus two round trips, or twice the longest wait that ended in a response. It doubles while
-replacements do not help. The pair's monitor adds it to its own timeout, so a server fails only if a new connection
-gets no response either. All of this is now in `internal/transport/reliable`.
+The aim was no growth in lines, and was missed: the change adds about 850 outside tests. HTTP keeps its size polls, as an append there has
+only one reply.
 
-One connection was black-holed, or its server process stopped, at 66 points of pushes to one or two servers:
+The slowest of 20 small warm pushes, of which up to 10 get a reset or a black hole from nftables, in three rounds. Without
+faults it takes 0.36 to 0.48 s.
 
-| build | exit 0 | exit 5 | exit 6 |
-|---|---|---|---|
-| c79c3ca | 22 | 29 | 15 |
-| new | 66 | 0 | 0 |
+| build | seconds |
+|---|---|
+| complete | 0.62, 0.59, 0.62 |
+| without the standby | 1.25, 1.09, 1.23 |
+| without `TCP_INFO` (at a higher load: 0.61 to 1.10 without faults) | 1.26, 1.54, 1.29 |
+| complete, and the standby dies too | 1.37, 1.31, 1.32 |
 
-With 7 s added to every fsync, eight pushes of up to 9 MB all exited 0, and sent their data once. They took 78 to
-275 s, since one connection runs its fsyncs in sequence. An earlier run of the largest was ended at 280 s.
+- **The standby** gains 0.6 s. It doubles an agent's logins and idle sessions: 600 agents held 2,400 sshd processes and 2.1 GB.
+- **Queues.** In a storm, the smoothed round trip is mostly other labs' queue. Behind a shared queue of about 1 s, the median time to a
+  replacement was 0.96 s. Starting the race after two minimal round trips, if a standby makes it free, gave 0.58 s, and 33 instead of 29
+  replacements. The slowest pushes of five rounds took 2.23 to 2.37 instead of 2.25 to 3.07 s; a noisier run with 40 pushers showed no
+  difference. A lower threshold for all races gained nothing and added 10% more logins.
+- **A proxy's black hole** acknowledges segments. If it takes the standby too, a standard push takes 2.7 to 2.8 s instead of 0.6 to 0.9 s.
+- **A buffering proxy** looks the same. The prototype waited 3 s until the link had proved fast. Padded pings need no history, but cost
+  bytes: 700 KB at 16 KB/s take 48 s and 1.05x the bytes (e58a721: 46 s, 1.03x), and 136 KB at 3 KB/s 57 s and 1.23x (53 s, 1.13x).
+  That was 1.65x at first. The pings were the wrong guess, and a rate estimate from them gave only 1.50x: the cause was five keepalives a second.
+- Counting any acknowledged data as an upload's progress hid a hung disk again, because the monitor's pings were acknowledged.
 
-The cost: a server that answers reads but never completes an fsync is reported after about 70 s, instead of 22 to 33 s.
-The first version took up to 242 s, because it doubled an already learned delay for every attempt.
-Extra connections could also add to an overload. With 300 simultaneous pushes, the 99th percentile of the first round
-was 2.9, 4.1 and 3.5 s, against 3.4, 3.6 and 3.7 s for c79c3ca. That build included other changes too.
+| other cases | e58a721 | now |
+|---|---|---|
+| 200 KB at 0.1 Mbit/s, 600 ms and 2% loss | 23 to 24 s | 24 to 26 s |
+| 800 KB at 150 ms and 0.5% loss, 12 pushes | 1.4 to 2.8 s | 1.4 to 2.6 s |
+| 800 KB at 10% loss, 10 pushes | 0.9 to 2.1 s | 0.9 to 1.5 s; one upload was repeated |
+| 7 s added to every fsync | 120 s; 3 more logins | 99 s; no upload was repeated |
+| the agent is paused during a push | 9.1 s | 2.5 s |
+| the SFTP process is stopped; the disk hangs | never ends | 2.0 s; exit 5 after 7.3 s |
+
+With 300 pushers on separate machines and one fault in twenty, the first version of the detector, with the seven round trips of e58a721's push, had:
+
+| p99 (slowest), s | no faults | faults |
+|---|---|---|
+| standard, warm | 2.08, 1.84, 1.68 | 2.11, 2.08, 2.02 (2.72) |
+| the same if the standby dies too | 1.61, 1.66 | 2.47, 2.36 (3.10) |
+| small, warm | 0.83, 0.67, 0.60 | 0.66, 0.68, 0.76 (0.87) |
+| standard, cold | 2.63, 2.64 | 3.74, 3.56 (8.10) |
+
+Rounds without injected faults repeated 0 to 17 requests, probably after the replacement of a connection that had lost packets.
+
+## Giving up a server
+
+Unanswered SYNs alone gave a prototype 34 false partials in 450 pushes, since a full accept queue looks like a silent host. Three things
+separate them: a new SYN every 300 ms, the acknowledgements on established connections, and other labs' entries on the other server.
+
+| case | e58a721 | now |
+|---|---|---|
+| 450 cold pushes, one server on one core with a backlog of 6 | 63 false partials; slowest 17.9 s | none; 12.1 s |
+| one silent server, a lone push: warm (0.37 s with both); cold (0.92 s) | | 0.9 to 1.1 s; 1.9 s |
+| the same in a warm storm on separate machines, p99 (1.34 and 1.91 s with both) | 6 to 7 s | 2.48, 2.66 s |
+
+The warm figures are for a limit of 0.6 s. It is now 0.7 s, as a margin against queues.
+
+After an outage of 70 s, 600 agents made their 1,200 logins within 85 s, at no more than 21 a second, and the accept queue never overflowed.
+
+## A paused holder of the clone's lock
+
+Taking the lock over is unsafe, since the holder still moves refs after it resumes, and a plain timeout would fail a command behind a long
+transfer. So the holder writes a heartbeat every 2 s, and a waiter exits 6 without one.
 
 ## Slow links
 

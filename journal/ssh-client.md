@@ -40,3 +40,14 @@ Backing off in the watcher alone was rejected: if one server of a pair rejects t
 
 A connection that is closed before the server's version no longer counts as a response. A sync with one blocking server then
 ends as partial after 11 s; before, it waited until the block ended or its retries timed out.
+
+## A cheaper login
+
+| change | gain | kept |
+|---|---|---|
+| `TCP_QUICKACK` until the session starts, as sshd 9.2 uses Nagle's algorithm until then | 40 ms in a prototype; the fastest of seven `ls-remote` at 40 ms took 670 instead of 706 ms | yes |
+| P-256 before X25519, where the server lacks ML-KEM | 33 instead of 37 ms of server CPU time (prototype) | yes |
+| no "none" authentication, and no query for the key | two round trips (prototype) | no: it needs a fork of `x/crypto` |
+
+`net.Dialer` tries a second address of the same family only after a share of its deadline, which is at least 2 s. Overlapping
+attempts every 300 ms reach a live second address in 0.4 s, and the same loop repeats the SYN to a full accept queue.
