@@ -106,11 +106,14 @@ func (p *mergePrefetcher) descendLevel(ctx context.Context) error {
 
 // addSpans queues the children of parent, and records the endpoints of a comparison.
 func (p *mergePrefetcher) addSpans(parent prefetchSpan, children []*span) {
+	// An item that lies between two keys of its enclosing leaf is the only child, and remains part of its run.
+	isSameItem := len(children) == 1 && parent.getEnclosingLeaf() != nil
 	for index, child := range children {
 		if child.complete {
 			continue
 		}
-		p.next = append(p.next, prefetchSpan{child, parent.pairIndex, parent.isMerge, index == 0 || index == len(children)-1})
+		isEdge := (index == 0 || index == len(children)-1) && (parent.isEdge || !isSameItem)
+		p.next = append(p.next, prefetchSpan{child, parent.pairIndex, parent.isMerge, isEdge})
 		for _, current := range child.items {
 			if current == nil || parent.isMerge || parent.pairIndex == destinationIndex {
 				continue
@@ -124,10 +127,24 @@ func (p *mergePrefetcher) addSpans(parent prefetchSpan, children []*span) {
 	}
 }
 
-// hasForeignEndpoint reports whether the changes of another pair begin or end within candidate or at its lower bound.
+// getEnclosingLeaf returns the base's leaf if that is read first, because it encloses the side's item, or else nil.
+func (s prefetchSpan) getEnclosingLeaf() *item {
+	if s.span == nil || s.isFinal || !s.isSelected[baseIndex] || s.items[baseIndex].level != 0 {
+		return nil
+	}
+	return s.items[baseIndex]
+}
+
+// hasForeignEndpoint reports whether the changes of another pair begin or end within candidate or its enclosing leaf,
+// or at the lower bound.
 func (p *mergePrefetcher) hasForeignEndpoint(candidate prefetchSpan) bool {
-	index := sort.Search(len(p.endpoints), func(index int) bool { return bytes.Compare(p.endpoints[index].key, candidate.lower) >= 0 })
-	for ; index < len(p.endpoints) && bytes.Compare(p.endpoints[index].key, candidate.upper) <= 0; index++ {
+	keys := candidate.keyRange
+	if leaf := candidate.getEnclosingLeaf(); leaf != nil {
+		keys.lower = slices.MinFunc([][]byte{keys.lower, leaf.first}, bytes.Compare)
+		keys.upper = slices.MaxFunc([][]byte{keys.upper, leaf.last}, bytes.Compare)
+	}
+	index := sort.Search(len(p.endpoints), func(index int) bool { return bytes.Compare(p.endpoints[index].key, keys.lower) >= 0 })
+	for ; index < len(p.endpoints) && bytes.Compare(p.endpoints[index].key, keys.upper) <= 0; index++ {
 		if p.endpoints[index].pairIndex != candidate.pairIndex {
 			return true
 		}
