@@ -24,9 +24,9 @@ const (
 	maxLossCount = 2
 	// maxOfferAge is the age beyond which an offer that precedes a sync is ignored.
 	maxOfferAge = 30 * time.Second
-	// A poll reads every newer offer again, so each rank adds pollIntervalPerRank.
+	// Each rank adds pollIntervalPerRank, so that a server's load grows only with the logarithm of the queue's length.
 	minPollInterval     = 20 * time.Millisecond
-	pollIntervalPerRank = 2 * time.Millisecond
+	pollIntervalPerRank = 300 * time.Microsecond
 )
 
 // OfferQueue follows the offers for one branch during one sync. The author of the oldest offer, the
@@ -176,17 +176,16 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 		watch.merged, watch.scanned = map[object.Hash]bool{}, map[lengthlog.Slice]bool{}
 	}
 	for isFirst := true; ; isFirst = false {
-		s.runAll(ctx, func(ctx context.Context, m *member) (err error) {
+		s.runAll(ctx, func(ctx context.Context, m *member) error {
 			if !isFirst {
-				err = m.Refresh(ctx)
+				if mayHaveChanged, err := m.PollRefs(ctx, q.name); err != nil || !mayHaveChanged {
+					return err
+				}
 			}
-			if err == nil {
-				err = q.observeServer(ctx, m)
+			if err := q.observeServer(ctx, m); err != nil {
+				return err
 			}
-			if err == nil {
-				err = q.scanHead(ctx, m)
-			}
-			return err
+			return q.scanHead(ctx, m)
 		})
 		usable := s.listUsable()
 		if len(usable) == 0 {

@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -113,4 +115,18 @@ func (p *Push) IsLeaderWaiting() bool {
 // GetOfferAge returns the age of offer. It is wrong by the difference between two machines' clocks.
 func (s *Server) GetOfferAge(offer Offer) time.Duration {
 	return s.environment.Now().Sub(time.Unix(offer.Time, 0))
+}
+
+// PollRefs reads the records after the last one in the view, and reports whether one may update a ref of names.
+// Unlike Refresh it does not read the provisional records again, so what it shows is only a hint (I4).
+func (s *Server) PollRefs(ctx context.Context, names ...string) (mayHaveChanged bool, err error) {
+	previousCount := len(s.view.replay.Records)
+	err = s.readRecords(ctx, &s.view.replay, keepEntries)
+	if errors.Is(err, errAnchorMismatch) || (err == nil && s.checkSummary() != nil) {
+		return true, s.Refresh(ctx) // a power loss may have removed provisional records
+	}
+	isSelected := func(update lengthlog.Update) bool { return slices.Contains(names, update.Name) }
+	return slices.ContainsFunc(s.view.replay.Records[previousCount:], func(record lengthlog.Record) bool {
+		return slices.ContainsFunc(record.Updates, isSelected)
+	}), err
 }
