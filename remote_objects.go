@@ -73,6 +73,21 @@ func withoutDownloads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, offlineKey{}, true)
 }
 
+type transferDownloaderKey struct{}
+
+// transferDownloader downloads from the remote at urls on the connections of a transfer.
+type transferDownloader struct {
+	*mirror.Downloader
+	urls []string
+}
+
+// withOwnDownloads returns a context, valid until t ends, under which a lazy clone downloads from the remote of t on
+// the connections of t. Other connections would each need a login.
+func (t *transfer) withOwnDownloads(ctx context.Context) context.Context {
+	downloader := t.NewDownloader(t.repository.getLazyObjects())
+	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{downloader, t.remote.URLs})
+}
+
 // Read implements object.Reader.
 func (o *lazyObjects) Read(ctx context.Context, hash Hash) (object.Kind, []byte, error) {
 	kind, body, err := o.Store.Read(ctx, hash)
@@ -100,7 +115,11 @@ func (o *lazyObjects) Prefetch(ctx context.Context, hashes []Hash) error {
 	}
 	defer o.releaseDownloaders(set)
 	var firstErr error
-	for _, downloader := range set.downloaders {
+	borrowed, isBorrowed := ctx.Value(transferDownloaderKey{}).(transferDownloader)
+	for index, downloader := range set.downloaders {
+		if isBorrowed && slices.Equal(borrowed.urls, set.remotes[index].URLs) {
+			downloader = borrowed.Downloader
+		}
 		if err = downloader.Prefetch(ctx, absent); err == nil {
 			return nil
 		}

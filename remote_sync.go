@@ -49,6 +49,7 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 		if result.Updated = updated; err != nil {
 			return err
 		}
+		ctx := t.withOwnDownloads(ctx)
 		heads, mergeOptions, err := t.selectHeads(ctx, listing, branch, options.Merge)
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 	if err != nil {
 		return remote.PlainPush, err
 	}
-	err = s.mergeOrRestore(ctx, listing)
+	err = s.mergeOrRestore(s.withOwnDownloads(ctx), listing)
 	// A leader merges under the stored rules, and also unrelated histories. The caller must permit both.
 	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
