@@ -49,9 +49,9 @@ type offerWatch struct {
 	offers map[object.Hash]remote.Offer
 	// durable holds statements that were in the durable prefix when they were read.
 	durable map[object.Hash]remote.Offer
-	// merged holds some ancestors of the heads whose slices are in scanned.
-	scanned map[lengthlog.Slice]bool
-	merged  map[object.Hash]bool
+	// merged holds some ancestors of scannedHead, and of the heads before it.
+	scannedHead object.Hash
+	merged      map[object.Hash]bool
 }
 
 // NewOfferQueue returns the queue of the ref name. It performs no I/O.
@@ -125,10 +125,11 @@ func (q *OfferQueue) HasPendingOffers(ctx context.Context) bool {
 // scanHead notes which commits the head of m has merged.
 func (q *OfferQueue) scanHead(ctx context.Context, m *member) error {
 	watch := q.watches[m]
-	if watch.ref.Head.IsZero() || watch.scanned[watch.ref.Slice] {
+	if watch.ref.Head.IsZero() || watch.ref.Head == watch.scannedHead {
 		return nil
 	}
-	merged, err := m.ListMerged(ctx, q.session.local, watch.ref, watch.scanned)
+	watch.scannedHead = watch.ref.Head
+	merged, err := m.ListMerged(ctx, q.session.local, watch.ref)
 	for head := range merged {
 		watch.merged[head] = true
 	}
@@ -173,7 +174,7 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 	progressTime, leastBacklog := time.Now(), math.MaxInt
 	for _, watch := range q.watches {
 		// A power loss may have removed the heads that an earlier call saw.
-		watch.merged, watch.scanned = map[object.Hash]bool{}, map[lengthlog.Slice]bool{}
+		watch.merged, watch.scannedHead = map[object.Hash]bool{}, object.Hash{}
 	}
 	for isFirst := true; ; isFirst = false {
 		s.runAll(ctx, func(ctx context.Context, m *member) error {

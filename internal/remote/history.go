@@ -40,7 +40,7 @@ func (s *Server) compareHeadOnce(ctx context.Context, local Local, ref lengthlog
 	}
 	history := local.Graph
 	if !local.HasHistory(ref.Head) {
-		if merged, err := s.ListMerged(ctx, local, ref, map[lengthlog.Slice]bool{}); err != nil || merged[commit] {
+		if merged, err := s.ListMerged(ctx, local, ref); err != nil || merged[commit] {
 			return serverHasCommit, err
 		}
 		commits, err := s.readHistory(ctx, local, ref, commit)

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -17,22 +18,31 @@ const (
 	maxMergedRoundCount = 5
 )
 
+// recentCommits caches what ListMerged has read in one session. It is safe for concurrent use.
+type recentCommits struct {
+	objects object.Memory
+	// scanned has each lengthlog.Slice whose commits are in objects.
+	scanned sync.Map
+}
+
 // ListMerged returns some ancestors of ref's head: the commits of its recent pushes, and their parents.
-// It reads none of the offers that those merge, of which there may be hundreds. It skips the slices in
-// scanned, and adds those that it reads.
-func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref, scanned map[lengthlog.Slice]bool) (map[object.Hash]bool, error) {
+// It reads none of the offers that those merge, of which there may be hundreds, and no slice twice.
+func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref) (map[object.Hash]bool, error) {
 	var (
 		queue     []lengthlog.Slice
+		scanned   []lengthlog.Slice
 		stack     []object.Hash
 		extents   []fileRange
-		commits   = &object.Memory{}
+		commits   = &s.recentCommits.objects
+		isQueued  = map[lengthlog.Slice]bool{}
 		store     = newMemoryWriter(commits)
 		hasCommit = local.newCommitFilter(s.ListReadableHeads(local))
 		isOffered = s.getOfferedSlices()
 	)
 	enqueue := func(link Link) {
-		if link.HasCommits && !scanned[link.Slice] && !hasCommit(link) {
-			scanned[link.Slice], queue = true, append(queue, link.Slice)
+		_, isScanned := s.recentCommits.scanned.Load(link.Slice)
+		if link.HasCommits && !isScanned && !isQueued[link.Slice] && !hasCommit(link) {
+			isQueued[link.Slice], queue = true, append(queue, link.Slice)
 		}
 	}
 	for _, recent := range s.listRecentRefs(ref) {
@@ -53,6 +63,7 @@ func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref,
 			if header == nil {
 				continue // it is damaged
 			}
+			scanned = append(scanned, round[index])
 			ranges, err := s.storeEmbedded(round[index], header, store)
 			if extents = append(extents, ranges...); err != nil {
 				return nil, err
@@ -71,6 +82,9 @@ func (s *Server) ListMerged(ctx context.Context, local Local, ref lengthlog.Ref,
 	}
 	if err := ignoreDamage(s.readExtents(ctx, extents, store, nil)); err != nil {
 		return nil, err
+	}
+	for _, slice := range scanned {
+		s.recentCommits.scanned.Store(slice, nil)
 	}
 	merged := map[object.Hash]bool{}
 	for len(stack) > 0 {

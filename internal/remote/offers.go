@@ -33,7 +33,7 @@ func (p *Push) compareRecent(ctx context.Context, ref lengthlog.Ref, commit obje
 	if p.mode == CombinedPush {
 		return headsDiverge, nil
 	}
-	merged, err := p.server.ListMerged(ctx, p.local, ref, map[lengthlog.Slice]bool{})
+	merged, err := p.server.ListMerged(ctx, p.local, ref)
 	if merged[commit] {
 		return serverHasCommit, nil
 	}

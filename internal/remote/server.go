@@ -137,6 +137,8 @@ type Server struct {
 	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
 	undecided activityListing
 
+	recentCommits recentCommits
+
 	randomMutex sync.Mutex
 	random      *mathrand.ChaCha8
 }
