@@ -14,7 +14,8 @@ const (
 	maxReadSize     = 2 << 20
 	maxReadingBytes = 12 << 20
 	// maxReadCount bounds the requests in progress. A call with more than manyRangesCount ranges may
-	// have maxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB.
+	// have maxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB. So may any call
+	// on a pipelined connection, where a request does not need a connection of its own.
 	maxReadCount     = 64
 	maxBulkReadCount = 256
 	manyRangesCount  = 512
@@ -34,7 +35,7 @@ func (r fileRange) getEnd() int64 { return r.offset + r.length }
 // safe for concurrent use.
 func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int64, visit func(fileRange, []byte) error) error {
 	readCount := int64(maxReadCount)
-	if len(ranges) > manyRangesCount {
+	if len(ranges) > manyRangesCount || s.Client.CanPipeline() {
 		readCount = maxBulkReadCount
 	}
 	return s.readRangesAtOnce(ctx, readCount, ranges, maxGap, visit)
