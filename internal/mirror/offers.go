@@ -17,6 +17,8 @@ const (
 	// times without progress. The author at rank r waits log2(1+r) times that.
 	minTakeoverDelay     = time.Second
 	takeoverRequestCount = 20
+	// Each unmerged offer adds takeoverDelayPerOffer, as it makes the leader's merge take longer.
+	takeoverDelayPerOffer = 10 * time.Millisecond
 	// inFlightFactor is the part of that delay which a push has to reach the second server.
 	inFlightFactor = 0.25
 	// yieldFactor is the part of it for which a plain push yields to a leader that has lost maxLossCount races.
@@ -146,6 +148,13 @@ func (q *OfferQueue) countLacking(servers []*member, head object.Hash) (count in
 	return count
 }
 
+// countUnmerged returns the number of offers on m that are not known to be merged, up to the size of one batch.
+func (q *OfferQueue) countUnmerged(m *member) int {
+	watch := q.watches[m]
+	unmerged := slices.DeleteFunc(slices.Clone(watch.order), func(head object.Hash) bool { return watch.merged[head] })
+	return min(len(q.listPending([]*member{m}, unmerged)), maxBatchSize)
+}
+
 // getRank returns the number of unmerged offers before commit's, and a backlog that decreases whenever
 // one of them, or commit, is merged on a server.
 func (q *OfferQueue) getRank(servers []*member, commit object.Hash) (rank, backlog int) {
@@ -204,7 +213,11 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 		if lackingCount < len(usable) {
 			factor = max(factor, inFlightFactor)
 		}
-		if time.Since(progressTime) >= usable[0].getTakeoverDelay(factor) {
+		takeoverDelay := usable[0].getTakeoverDelay(factor)
+		if rank > 0 {
+			takeoverDelay += time.Duration(q.countUnmerged(usable[0])) * takeoverDelayPerOffer
+		}
+		if time.Since(progressTime) >= takeoverDelay {
 			return false, nil
 		}
 		interval := minPollInterval + time.Duration(rank)*pollIntervalPerRank
