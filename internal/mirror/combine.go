@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -36,6 +37,8 @@ type combiner struct {
 	commit     object.Hash
 	overlay    *overlay
 	downloader *Downloader
+	// catalogReads end with the context of pushUntilMerged.
+	catalogReads sync.WaitGroup
 	// previous is the last merge, and batch holds the offers in it.
 	previous object.Hash
 	batch    []object.Hash
@@ -70,7 +73,10 @@ func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, err
 		c.cloneHeads[m] = knownHeads{maps.Clone(m.Memory.Refs), slices.Clone(m.Memory.Unreferenced)}
 		defer func() { *m.Memory = c.getCloneMemory(m) }()
 	}
-	err := c.pushUntilMerged(ctx)
+	mergeContext, cancel := context.WithCancel(ctx)
+	defer c.catalogReads.Wait()
+	defer cancel()
+	err := c.pushUntilMerged(mergeContext)
 	if err == nil || errors.Is(err, failure.ErrUnreachable) {
 		return err == nil, err
 	}
@@ -170,6 +176,7 @@ func (c *combiner) loadCommits(ctx context.Context, servers []*member) (offers [
 	offers = slices.DeleteFunc(c.queue.listPending(servers, first.order), func(head object.Hash) bool {
 		return c.skipped[head] || c.queue.countLacking(servers, head) == 0
 	})
+	defer c.prepareLookups(ctx, offers)()
 	for _, m := range servers {
 		refs := []lengthlog.Ref{c.queue.watches[m].ref}
 		if m == servers[0] {
@@ -201,6 +208,31 @@ func (c *combiner) loadCommits(ctx context.Context, servers []*member) (offers [
 		}
 	}
 	return slices.DeleteFunc(offers, func(head object.Hash) bool { return c.skipped[head] }), nil
+}
+
+// prepareLookups starts to read, on each usable server, what locates the nodes of the new ones among offers. The
+// returned function waits for their tables. The catalogs, which a merge may not need, continue in the background.
+func (c *combiner) prepareLookups(ctx context.Context, offers []object.Hash) (wait func()) {
+	offers = slices.DeleteFunc(slices.Clone(offers), c.local.Graph.Contains)
+	var tableReads sync.WaitGroup
+	for _, source := range c.downloader.sources {
+		if source.getError() != nil || len(offers) == 0 {
+			continue
+		}
+		var offered []lengthlog.Slice
+		for _, head := range offers {
+			offered = append(offered, c.queue.watches[source.member].offers[head].Slice)
+		}
+		c.catalogReads.Go(func() { source.finder.ReadCatalog(ctx) })
+		tableReads.Go(func() {
+			// The next push finds out for itself whether the server has failed.
+			_ = c.runMonitored(ctx, source.member, func(ctx context.Context, _ *member) error {
+				source.finder.AddSlices(ctx, offered)
+				return nil
+			})
+		})
+	}
+	return tableReads.Wait
 }
 
 // mergeOffers merges heads, the leader's commit, and as many of offers as cause no conflict.

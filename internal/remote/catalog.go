@@ -82,7 +82,7 @@ func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Ha
 	group.Go(func() error {
 		uncovered, err := c.listUncovered(ctx)
 		if err == nil {
-			locations, err = finder.searchTables(ctx, uncovered[:min(len(uncovered), sliceBatchSize)], hashes)
+			locations, err = finder.searchTables(ctx, finder.listFirstCandidates(uncovered), hashes)
 		}
 		if err == nil && onFound != nil {
 			onFound(hashes, locations)
@@ -105,4 +105,29 @@ func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Ha
 		locations[index] = slices.Concat(locations[index], indexed[index])
 	}
 	return locations, gap, nil
+}
+
+// ReadCatalog reads ahead what the first download needs. That download meets any error again.
+func (f *Finder) ReadCatalog(ctx context.Context) {
+	if current, err := f.getCatalog(ctx, nil); err == nil {
+		_, _ = current.listUncovered(ctx)
+	}
+}
+
+// AddSlices makes later downloads search added together with the catalog, which may predate them. It reads their
+// tables ahead, and a download meets any error again.
+func (f *Finder) AddSlices(ctx context.Context, added []lengthlog.Slice) {
+	f.mutex.Lock()
+	f.addedSlices = append(f.addedSlices, added...)
+	f.mutex.Unlock()
+	_, _ = f.searchTables(ctx, added, nil)
+}
+
+// listFirstCandidates returns the slices that a lookup searches beside the index.
+func (f *Finder) listFirstCandidates(uncovered []lengthlog.Slice) []lengthlog.Slice {
+	newest := uncovered[:min(len(uncovered), sliceBatchSize)]
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isNewest := func(slice lengthlog.Slice) bool { return slices.Contains(newest, slice) }
+	return slices.Concat(newest, slices.DeleteFunc(slices.Clone(f.addedSlices), isNewest))
 }

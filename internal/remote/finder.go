@@ -42,6 +42,7 @@ type Finder struct {
 	mutex       sync.Mutex
 	tables      map[lengthlog.Slice][]pack.Entry
 	cachedCount int
+	addedSlices []lengthlog.Slice
 	// following holds the records that followed the object of the last single download.
 	following map[object.Hash][]byte
 }
