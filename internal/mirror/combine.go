@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -21,6 +22,8 @@ const (
 	maxBatchSize = 512
 	// A merge of more than minReusedBatchSize offers that loses a race is extended, not computed again.
 	minReusedBatchSize = 8
+	// minLateOfferCount is the number of new offers for which a leader extends its merge before the push.
+	minLateOfferCount = 4
 	// A slice of up to maxWholeSliceSize bytes is read whole, as long as that takes about wholeSliceBudget
 	// bytes in all. Its nodes then need no lookup.
 	maxWholeSliceSize = 64 << 10
@@ -39,9 +42,10 @@ type combiner struct {
 	downloader *Downloader
 	// catalogReads end with the context of pushUntilMerged.
 	catalogReads sync.WaitGroup
-	// previous is the last merge, and batch holds the offers in it.
-	previous object.Hash
-	batch    []object.Hash
+	startTime    time.Time
+	// merged is the last merge, and batch holds the offers in it.
+	merged object.Hash
+	batch  []object.Hash
 	// skipped are the offers that are left to their authors.
 	skipped map[object.Hash]bool
 	// cloneHeads are the heads in each Memory before Combine. The clone lacks the closures of later ones.
@@ -59,7 +63,7 @@ type knownHeads struct {
 // after a conflict of commit, the caller merges for itself.
 func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, error) {
 	c := &combiner{
-		Session: &Session{members: q.session.members}, queue: q, commit: commit,
+		Session: &Session{members: q.session.members}, queue: q, commit: commit, startTime: time.Now(),
 		overlay: newOverlay(q.session.local.Store), skipped: map[object.Hash]bool{}, cloneHeads: map[*member]knownHeads{},
 	}
 	c.downloader = c.NewDownloader(c.overlay)
@@ -101,23 +105,16 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 	var pushedRefs []lengthlog.Ref
 	for mayWait, lossCount := false, 0; ; {
 		c.runAll(ctx, func(ctx context.Context, m *member) error {
-			err := c.queue.renewOffer(ctx, m, c.commit, lossCount >= maxLossCount)
-			if err == nil {
-				err = m.Refresh(ctx)
+			if err := c.queue.renewOffer(ctx, m, c.commit, lossCount >= maxLossCount); err != nil {
+				return err
 			}
-			if err == nil {
-				err = c.queue.observeServer(ctx, m)
-			}
-			return err
+			return c.queue.refreshWatch(ctx, m)
 		})
 		usable := c.listUsable()
 		if len(usable) == 0 {
 			return c.getFailure(ctx)
 		}
-		var refs []lengthlog.Ref
-		for _, m := range usable {
-			refs = append(refs, c.queue.watches[m].ref)
-		}
+		refs := c.listRefs(usable)
 		if slices.Equal(refs, pushedRefs) {
 			return errNotCombined // no race explains the last push's failure
 		}
@@ -138,18 +135,18 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 				}
 			}
 		}
-		merged, err := c.mergeOffers(ctx, heads, offers)
-		if err == nil {
-			err = c.local.Graph.Add(ctx, merged)
+		err = c.mergeOffers(ctx, heads, offers)
+		if err == nil && lossCount == 0 {
+			err = c.mergeLateOffers(ctx, usable)
 		}
 		if err == nil {
-			err = c.storeHistory(ctx, merged)
+			err = c.storeHistory(ctx, c.merged)
 		}
 		if err != nil {
 			return err
 		}
-		c.rememberHolders(usable)
-		result, err := c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: merged}}, Mode: remote.CombinedPush})
+		c.rememberHolders(usable, refs)
+		result, err := c.pushToUsable(ctx, PushRequest{Heads: []remote.Head{{Name: c.queue.name, Commit: c.merged}}, Mode: remote.CombinedPush})
 		if err == nil || (result.Status == Partial && !result.WasRefused) {
 			return nil
 		}
@@ -170,12 +167,24 @@ func (c *combiner) isInAll(ctx context.Context, commit object.Hash, heads []obje
 	return true, nil
 }
 
-// loadCommits adds the heads of servers to the graph, and also the offers that it returns.
-func (c *combiner) loadCommits(ctx context.Context, servers []*member) (offers []object.Hash, err error) {
-	first := c.queue.watches[servers[0]]
-	offers = slices.DeleteFunc(c.queue.listPending(servers, first.order), func(head object.Hash) bool {
+// listRefs returns the state of the branch on each of servers.
+func (c *combiner) listRefs(servers []*member) (refs []lengthlog.Ref) {
+	for _, m := range servers {
+		refs = append(refs, c.queue.watches[m].ref)
+	}
+	return refs
+}
+
+// listOffers returns the offers on all of servers that may still need a merge, oldest first.
+func (c *combiner) listOffers(servers []*member) []object.Hash {
+	return slices.DeleteFunc(c.queue.listPending(servers, c.queue.watches[servers[0]].order), func(head object.Hash) bool {
 		return c.skipped[head] || c.queue.countLacking(servers, head) == 0
 	})
+}
+
+// loadCommits adds the heads of servers to the graph, and also the offers that it returns.
+func (c *combiner) loadCommits(ctx context.Context, servers []*member) ([]object.Hash, error) {
+	first, offers := c.queue.watches[servers[0]], c.listOffers(servers)
 	defer c.prepareLookups(ctx, offers)()
 	for _, m := range servers {
 		refs := []lengthlog.Ref{c.queue.watches[m].ref}
@@ -235,42 +244,77 @@ func (c *combiner) prepareLookups(ctx context.Context, offers []object.Hash) (wa
 	return tableReads.Wait
 }
 
-// mergeOffers merges heads, the leader's commit, and as many of offers as cause no conflict.
-func (c *combiner) mergeOffers(ctx context.Context, heads, offers []object.Hash) (object.Hash, error) {
-	var err error
-	offers = slices.DeleteFunc(offers, func(offer object.Hash) (isMerged bool) {
-		if err == nil {
-			isMerged, err = c.isInAll(ctx, offer, heads[:min(len(heads), 1)])
-		}
-		return isMerged && len(heads) > 0
-	})
+// mergeOffers sets c.merged to a merge of heads, the leader's commit, and as many of offers as cause no conflict.
+func (c *combiner) mergeOffers(ctx context.Context, heads, offers []object.Hash) error {
+	offers, err := c.deleteMerged(ctx, offers, heads[:min(len(heads), 1)])
 	if err != nil {
-		return object.Hash{}, err
+		return err
 	}
-	// A partial push can make an offered commit a server's head, which the merge cannot omit.
-	required := append(slices.Clone(heads), c.commit)
-	offers = slices.DeleteFunc(offers, func(offer object.Hash) bool { return slices.Contains(required, offer) })
-	offers = offers[:min(len(offers), maxBatchSize)]
-	if len(c.batch) > minReusedBatchSize && len(offers) >= len(c.batch) && slices.Equal(offers[:len(c.batch)], c.batch) {
-		if result, err := c.mergeCommits(ctx, append(slices.Clone(heads), c.previous)); err == nil && result.Status != merge.StatusConflict {
-			c.previous = result.Commit
-			return c.previous, nil
+	isSettled := func(offer object.Hash) bool { return !slices.Contains(offers, offer) }
+	if len(c.batch) > minReusedBatchSize && !slices.ContainsFunc(c.batch, isSettled) &&
+		c.extendMerge(ctx, append(slices.Clone(heads), c.merged), nil) == nil {
+		return nil
+	}
+	c.batch = nil
+	return c.extendMerge(ctx, append(slices.Clone(heads), c.commit), offers)
+}
+
+// mergeLateOffers extends c.merged by the offers that have arrived meanwhile, for as long as they are many. That takes
+// a fraction of the round trips that their own leader would need. It leaves half of the takeover delay for the push.
+func (c *combiner) mergeLateOffers(ctx context.Context, servers []*member) error {
+	first, refs := servers[0], c.listRefs(servers)
+	for {
+		c.runAll(ctx, c.queue.refreshWatch)
+		late := slices.DeleteFunc(c.listOffers(servers), c.local.Graph.Contains)
+		isOutdated := len(c.listUsable()) < len(servers) || !slices.Equal(c.listRefs(servers), refs)
+		isOverdue := time.Since(c.startTime) > (first.getTakeoverDelay(1)+c.queue.getBatchDelay(first))/2
+		if isOutdated || isOverdue || len(late) < minLateOfferCount || len(c.batch) >= maxBatchSize {
+			return nil
+		}
+		offers, err := c.loadCommits(ctx, servers)
+		if err == nil {
+			offers, err = c.deleteMerged(ctx, offers, []object.Hash{c.merged})
+		}
+		if err == nil {
+			err = c.extendMerge(ctx, []object.Hash{c.merged}, offers)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+// deleteMerged deletes from offers the ancestors of each of heads, unless heads is empty.
+func (c *combiner) deleteMerged(ctx context.Context, offers, heads []object.Hash) (_ []object.Hash, err error) {
+	offers = slices.DeleteFunc(offers, func(offer object.Hash) (isMerged bool) {
+		if err == nil && len(heads) > 0 {
+			isMerged, err = c.isInAll(ctx, offer, heads)
+		}
+		return isMerged
+	})
+	return offers, err
+}
+
+// extendMerge sets c.merged to a merge of required and of as many of offers as cause no conflict, which it adds to
+// c.batch.
+func (c *combiner) extendMerge(ctx context.Context, required, offers []object.Hash) error {
+	// A partial push can make an offered commit a server's head, which the merge cannot omit.
+	offers = slices.DeleteFunc(offers, func(offer object.Hash) bool { return slices.Contains(required, offer) })
+	offers = offers[:min(len(offers), maxBatchSize-len(c.batch))]
 	for {
 		result, err := c.mergeCommits(ctx, slices.Concat(required, offers))
 		if err == nil && result.Status != merge.StatusConflict {
-			c.previous, c.batch = result.Commit, offers
-			return c.previous, nil
+			c.merged, c.batch = result.Commit, append(c.batch, offers...)
+			return c.local.Graph.Add(ctx, c.merged)
 		}
 		if len(offers) == 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable) {
-			return object.Hash{}, errors.Join(errNotCombined, err)
+			return errors.Join(errNotCombined, err)
 		}
 		omitted := slices.DeleteFunc(result.ListConflictingCommits(), func(commit object.Hash) bool {
 			return !slices.Contains(offers, commit)
 		})
 		if len(omitted) == 0 && err == nil {
-			return object.Hash{}, errNotCombined // the required commits conflict with each other
+			return errNotCombined // the required commits conflict with each other
 		} else if len(omitted) == 0 {
 			omitted = offers[len(offers)/2:] // err names no offer, so the newer half is omitted
 		}
@@ -330,9 +374,10 @@ func (c *combiner) storeHistory(ctx context.Context, merged object.Hash) error {
 	return clone.Store.Flush()
 }
 
-// rememberHolders notes what each of servers holds, so that the push sends only the merge.
-func (c *combiner) rememberHolders(servers []*member) {
-	for _, m := range servers {
+// rememberHolders notes what each of servers holds, so that the push sends only the merge. refs are their
+// merged heads.
+func (c *combiner) rememberHolders(servers []*member, refs []lengthlog.Ref) {
+	for index, m := range servers {
 		watch, isKnown := c.queue.watches[m], map[object.Hash]bool{}
 		for _, known := range m.Memory.Unreferenced {
 			isKnown[known.Head] = true
@@ -342,8 +387,8 @@ func (c *combiner) rememberHolders(servers []*member) {
 				m.Memory.Unreferenced = append(m.Memory.Unreferenced, watch.offers[head].KnownRef)
 			}
 		}
-		if !watch.ref.Head.IsZero() {
-			m.RememberRef(c.queue.name, watch.ref)
+		if !refs[index].Head.IsZero() {
+			m.RememberRef(c.queue.name, refs[index])
 		}
 	}
 }

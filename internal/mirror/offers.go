@@ -96,6 +96,13 @@ func (q *OfferQueue) observeServer(ctx context.Context, m *member) error {
 	return nil
 }
 
+func (q *OfferQueue) refreshWatch(ctx context.Context, m *member) error {
+	if err := m.Refresh(ctx); err != nil {
+		return err
+	}
+	return q.observeServer(ctx, m)
+}
+
 // isOffered reports whether every one of servers has an offer of head.
 func (q *OfferQueue) isOffered(servers []*member, head object.Hash) bool {
 	return !slices.ContainsFunc(servers, func(m *member) bool {
@@ -148,11 +155,31 @@ func (q *OfferQueue) countLacking(servers []*member, head object.Hash) (count in
 	return count
 }
 
-// countUnmerged returns the number of offers on m that are not known to be merged, up to the size of one batch.
-func (q *OfferQueue) countUnmerged(m *member) int {
+// getBatchDelay returns the time that a leader is given for the unmerged offers on m.
+func (q *OfferQueue) getBatchDelay(m *member) time.Duration {
+	return time.Duration(min(len(q.listUnmerged(m)), maxBatchSize)) * takeoverDelayPerOffer
+}
+
+// listUnmerged returns the pending offers on m that are not known to be merged there, oldest first.
+func (q *OfferQueue) listUnmerged(m *member) []object.Hash {
 	watch := q.watches[m]
 	unmerged := slices.DeleteFunc(slices.Clone(watch.order), func(head object.Hash) bool { return watch.merged[head] })
-	return min(len(q.listPending([]*member{m}, unmerged)), maxBatchSize)
+	return q.listPending([]*member{m}, unmerged)
+}
+
+// computeTakeoverDelay returns the time without progress after which the author of commit, at rank, leads.
+func (q *OfferQueue) computeTakeoverDelay(servers []*member, commit object.Hash, rank int) time.Duration {
+	first := servers[0]
+	if rank > 0 {
+		return first.getTakeoverDelay(math.Log2(float64(1+rank))) + q.getBatchDelay(first)
+	}
+	// An older offer, or the merge of commit, that only one server has may be about to reach the other.
+	order, unmerged := q.watches[first].order, q.listUnmerged(first)
+	hasOlderOffer := len(unmerged) > 0 && slices.Index(order, unmerged[0]) < slices.Index(order, commit)
+	if hasOlderOffer || q.countLacking(servers, commit) < len(servers) {
+		return first.getTakeoverDelay(inFlightFactor)
+	}
+	return 0
 }
 
 // getRank returns the number of unmerged offers before commit's, and a backlog that decreases whenever
@@ -209,15 +236,7 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 		if backlog < leastBacklog {
 			progressTime, leastBacklog = time.Now(), backlog
 		}
-		factor := math.Log2(float64(1 + rank))
-		if lackingCount < len(usable) {
-			factor = max(factor, inFlightFactor)
-		}
-		takeoverDelay := usable[0].getTakeoverDelay(factor)
-		if rank > 0 {
-			takeoverDelay += time.Duration(q.countUnmerged(usable[0])) * takeoverDelayPerOffer
-		}
-		if time.Since(progressTime) >= takeoverDelay {
+		if time.Since(progressTime) >= q.computeTakeoverDelay(usable, commit, rank) {
 			return false, nil
 		}
 		interval := minPollInterval + time.Duration(rank)*pollIntervalPerRank
