@@ -72,6 +72,8 @@ func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, err
 		Store: c.overlay, Graph: q.session.local.Graph.Fork(c.downloader), Reader: c.downloader, IsLazy: true,
 		SaveMemory: c.saveCloneMemory,
 	}
+	c.maintenanceNeed = q.session.maintenanceNeed
+	defer func() { q.session.maintenanceNeed = c.maintenanceNeed }()
 	defer q.session.saveMemories()
 	for _, m := range c.members {
 		c.cloneHeads[m] = knownHeads{maps.Clone(m.Memory.Refs), slices.Clone(m.Memory.Unreferenced)}

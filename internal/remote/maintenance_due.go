@@ -13,14 +13,16 @@ const busySampleTime = 250 * time.Millisecond
 
 // IsMaintenanceDue reports whether this client should run a maintenance step. It is due for the push
 // whose commit entry is the first to pass a multiple of the checkpoint interval, so under contention a
-// few clients are chosen without any agreement. An uncontended push also replaces a chosen client that died.
+// few clients are chosen without any agreement. An uncontended push also replaces a chosen client that died,
+// and a leader acts for the authors of offers, who are never chosen.
 func (p *Push) IsMaintenanceDue() bool {
 	s := p.server
 	interval := s.environment.Sizes.CheckpointInterval
 	if !p.hasCommitted {
 		return false
 	}
-	if s.hasUndecidedPushes() || (p.ForeignCommitCount == 0 && s.getTailLength() > interval+interval/4) {
+	actsForOthers := p.ForeignCommitCount == 0 || p.mode == CombinedPush
+	if s.hasUndecidedPushes() || (actsForOthers && s.getTailLength() > interval+interval/4) {
 		return true
 	}
 	previousEnd := s.view.replay.Base.Position.Offset
