@@ -24,6 +24,14 @@ const MaxRulesSize = rules.MaxFileSize
 // Rules says, by key pattern, how to merge values that two sides changed differently.
 type Rules struct{ set rules.Set }
 
+// getSet returns nil, which selects the stored rules, only if r is nil.
+func (r *Rules) getSet() rules.Set {
+	if r == nil {
+		return nil
+	}
+	return append(rules.Set{}, r.set...)
+}
+
 // ParseRules reads a rules file, as docs/rules.md describes it. A malformed one is ErrInvalid.
 func ParseRules(toml []byte) (*Rules, error) {
 	set, err := rules.Parse(toml)
@@ -111,14 +119,12 @@ func validateResolution(resolution Resolution) error {
 
 func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (merge.Options, error) {
 	converted := merge.Options{
+		Rules:             options.Rules.getSet(),
 		Resolutions:       map[string]merge.Resolution{},
 		DiscardCleanEdits: options.DiscardCleanEdits,
 		AllowUnrelated:    options.AllowUnrelated,
 		DryRun:            options.DryRun,
 		IsLazy:            r.isLazy(),
-	}
-	if options.Rules != nil {
-		converted.Rules = append(rules.Set{}, options.Rules.set...)
 	}
 	for _, resolution := range options.Resolutions {
 		if err := validateResolution(resolution); err != nil {

@@ -168,7 +168,7 @@ func (s *syncRun) run(ctx context.Context) error {
 	}
 	savedCheck := s.StartSavedCheck(ctx, name)
 	defer savedCheck.Stop()
-	s.queue = s.NewOfferQueue(name)
+	s.queue = s.NewOfferQueue(name, s.options.Rules.getSet())
 	for refusalCounts := map[Hash]int{}; ; {
 		mode, err := s.pull(ctx)
 		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {

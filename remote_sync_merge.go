@@ -29,8 +29,8 @@ func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
 		return remote.PlainPush, err
 	}
 	err = s.mergeOrRestore(s.withOwnDownloads(ctx), listing)
-	// A leader merges under the stored rules, and also unrelated histories. The caller must permit both.
-	hasOwnOptions := s.options.Rules != nil || len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
+	// A leader creates a merge commit without resolutions, also of unrelated histories. The caller must permit that.
+	hasOwnOptions := len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
 	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !allowsUnrelated) {
 		return remote.PlainPush, err

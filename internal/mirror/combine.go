@@ -58,7 +58,7 @@ type knownHeads struct {
 }
 
 // Combine follows WaitForMerge. It pushes merges of commit, the servers' heads and the other offers,
-// under the stored rules, until every usable server's head contains commit. It moves no local
+// under the queue's rules, until every usable server's head contains commit. It moves no local
 // ref, and needs the whole history of commit. If it returns false without an error, as it does
 // after a conflict of commit, the caller merges for itself.
 func (q *OfferQueue) Combine(ctx context.Context, commit object.Hash) (bool, error) {
@@ -106,12 +106,7 @@ func (c *combiner) saveCloneMemory(server *remote.Server) error {
 func (c *combiner) pushUntilMerged(ctx context.Context) error {
 	var pushedRefs []lengthlog.Ref
 	for mayWait, lossCount := false, 0; ; {
-		c.runAll(ctx, func(ctx context.Context, m *member) error {
-			if err := c.queue.renewOffer(ctx, m, c.commit, lossCount >= maxLossCount); err != nil {
-				return err
-			}
-			return c.queue.refreshWatch(ctx, m)
-		})
+		c.renewAndRefresh(ctx, lossCount >= maxLossCount)
 		usable := c.listUsable()
 		if len(usable) == 0 {
 			return c.getFailure(ctx)
@@ -154,6 +149,20 @@ func (c *combiner) pushUntilMerged(ctx context.Context) error {
 		}
 		pushedRefs, mayWait, lossCount = refs, result.Status == Refused, lossCount+1
 	}
+}
+
+// renewAndRefresh calls renewOffer on each usable server, and reads its state again.
+func (c *combiner) renewAndRefresh(ctx context.Context, isStarving bool) {
+	var flags remote.PushFlags
+	if !c.isEveryServerUsable() {
+		flags = remote.FlagSingleCopy
+	}
+	c.runAll(ctx, func(ctx context.Context, m *member) error {
+		if err := c.queue.renewOffer(ctx, m, c.commit, isStarving, flags); err != nil {
+			return err
+		}
+		return c.queue.refreshWatch(ctx, m)
+	})
 }
 
 // isInAll reports whether commit is an ancestor of each of heads, where zero is an absent branch.
@@ -338,7 +347,8 @@ func (c *combiner) mergeCommits(ctx context.Context, commits []object.Hash) (mer
 		object.Reader
 		object.Writer
 	}{c.downloader, c}
-	return merge.Merge(ctx, objects, c.local.Graph, commits[0], others, merge.Options{AllowUnrelated: true, IsLazy: true})
+	options := merge.Options{Rules: c.queue.rules, AllowUnrelated: true, IsLazy: true}
+	return merge.Merge(ctx, objects, c.local.Graph, commits[0], others, options)
 }
 
 // Write implements object.Writer for the objects that a merge creates. The leader's clone stores them, as the

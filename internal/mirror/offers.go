@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -21,7 +22,7 @@ const (
 	takeoverDelayPerOffer = 10 * time.Millisecond
 	// inFlightFactor is the part of that delay which a push has to reach the second server.
 	inFlightFactor = 0.25
-	// yieldFactor is the part of it for which a plain push yields to a leader that has lost maxLossCount races.
+	// yieldFactor is the part of it for which another push yields to a leader that has lost maxLossCount races.
 	yieldFactor  = 0.5
 	maxLossCount = 2
 	// maxOfferAge is the age beyond which an offer that precedes a sync is ignored.
@@ -37,6 +38,7 @@ const (
 type OfferQueue struct {
 	session *Session
 	name    string
+	rules   rules.Set
 	watches map[*member]*offerWatch
 	// isStoredByLeader has the commits that Combine, and not a fetch, has added to the clone.
 	isStoredByLeader map[object.Hash]bool
@@ -56,10 +58,18 @@ type offerWatch struct {
 	merged      map[object.Hash]bool
 }
 
-// NewOfferQueue returns the queue of the ref name. It performs no I/O.
-func (s *Session) NewOfferQueue(name string) *OfferQueue {
-	q := &OfferQueue{session: s, name: name, watches: map[*member]*offerWatch{}, isStoredByLeader: map[object.Hash]bool{}}
+// NewOfferQueue returns the queue of the syncs of the ref name that have mergeRules, where nil selects the stored
+// rules. The session's later offers join that queue. It performs no I/O.
+func (s *Session) NewOfferQueue(name string, mergeRules rules.Set) *OfferQueue {
+	q := &OfferQueue{
+		session: s, name: name, rules: mergeRules,
+		watches: map[*member]*offerWatch{}, isStoredByLeader: map[object.Hash]bool{},
+	}
 	for _, m := range s.members {
+		if mergeRules != nil {
+			digest := mergeRules.ComputeDigest()
+			m.OfferRules = lengthlog.ComputeDigest(digest[:])
+		}
 		q.watches[m] = &offerWatch{offers: map[object.Hash]remote.Offer{}, durable: map[object.Hash]remote.Offer{}}
 	}
 	return q
@@ -215,7 +225,7 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 	for isFirst := true; ; isFirst = false {
 		s.runAll(ctx, func(ctx context.Context, m *member) error {
 			if !isFirst {
-				if mayHaveChanged, err := m.PollRefs(ctx, q.name); err != nil || !mayHaveChanged {
+				if mayHaveChanged, err := m.PollOffers(ctx, q.name); err != nil || !mayHaveChanged {
 					return err
 				}
 			}
@@ -247,20 +257,27 @@ func (q *OfferQueue) WaitForMerge(ctx context.Context, commit object.Hash) (bool
 }
 
 // renewOffer offers commit again if a checkpoint hides it, so that newer syncs wait behind it and merge
-// it, or with isStarving, so that plain pushes yield.
-func (q *OfferQueue) renewOffer(ctx context.Context, m *member, commit object.Hash, isStarving bool) error {
+// it, or with isStarving, so that other pushes yield.
+func (q *OfferQueue) renewOffer(
+	ctx context.Context, m *member, commit object.Hash, isStarving bool, flags remote.PushFlags,
+) error {
 	watch := q.watches[m]
 	if offer, found := watch.durable[commit]; found && (isStarving || m.IsCheckpointed(watch.offers[commit])) {
 		offer.IsRetracted = false
-		return m.RestateOffer(ctx, q.name, offer)
+		return m.RestateOffer(ctx, q.name, offer, flags)
 	}
 	return nil
 }
 
-// yieldToLeader delays a plain push once, for a leader that cannot finish a merge between two pushes.
+// yieldToLeader delays a push once, for a leader that cannot finish a merge between two pushes.
 func (p *pairPush) yieldToLeader(ctx context.Context) {
-	if first := p.listUsable()[0]; !p.isRefused() && p.attempts[first].IsLeaderWaiting() {
-		_ = reliable.Sleep(ctx, first.getTakeoverDelay(yieldFactor)) // the commit reports a cancellation
+	usable := p.listUsable()
+	isLeaderWaiting := func(m *member) bool {
+		p.flagSingleCopy(m)
+		return p.attempts[m].IsLeaderWaiting()
+	}
+	if !p.isRefused() && slices.ContainsFunc(usable, isLeaderWaiting) {
+		_ = reliable.Sleep(ctx, usable[0].getTakeoverDelay(yieldFactor)) // the commit reports a cancellation
 	}
 }
 
@@ -273,7 +290,7 @@ func (q *OfferQueue) Retract(ctx context.Context, commits []object.Hash) {
 		for _, commit := range commits {
 			if offer, found := q.watches[m].durable[commit]; found {
 				offer.IsRetracted = true
-				_ = m.RestateOffer(ctx, q.name, offer)
+				_ = m.RestateOffer(ctx, q.name, offer, 0)
 			}
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -27,6 +28,36 @@ const (
 )
 
 func (m PushMode) isMergeable() bool { return m == MergeablePush || m == OfferOnlyPush }
+
+// getOfferPrefix returns the start of the names under which heads are offered for the ref name with explicit rules.
+func getOfferPrefix(name string) string {
+	return lengthlog.TagPrefix + "offers/" + lengthlog.ComputeDigest([]byte(name)).String() + "/"
+}
+
+// getOfferName returns the ref whose refused updates are this session's offers for the ref name. A client with other
+// rules, or of an earlier release, does not read them.
+func (s *Server) getOfferName(name string) string {
+	if s.OfferRules.IsZero() {
+		return name
+	}
+	return getOfferPrefix(name) + s.OfferRules.String()
+}
+
+// needsOfferEntry reports whether Withdraw must offer the heads. A refused attempt to move a ref is an offer itself,
+// but only under the stored rules.
+func (p *Push) needsOfferEntry() bool {
+	return p.mode.isMergeable() && len(p.updates) > 0 && (!p.hasCommitted || !p.server.OfferRules.IsZero())
+}
+
+// markOffer makes entry an offer if it is refused, as far as the mode of p and the session's rules permit.
+func (p *Push) markOffer(entry *lengthlog.Entry) {
+	entry.Mergeable = p.mode.isMergeable() && (p.isWithdrawn || p.server.OfferRules.IsZero())
+	for index := 0; p.isWithdrawn && index < len(entry.Updates); index++ {
+		update := &entry.Updates[index]
+		update.Name = p.server.getOfferName(update.Name)
+		update.Expected = p.server.drawID() // no ref has this token, so the entry is refused
+	}
+}
 
 // compareRecent is compareHead for a head that is absent locally, from its most recent slices alone.
 func (p *Push) compareRecent(ctx context.Context, ref lengthlog.Ref, commit object.Hash) (headOrder, error) {
@@ -52,6 +83,7 @@ type Offer struct {
 
 // ListOffers returns, oldest first, the offers and retractions for the ref name since the checkpoint.
 func (s *Server) ListOffers(ctx context.Context, name string) (offers []Offer, err error) {
+	name = s.getOfferName(name)
 	state, err := s.Resolve(ctx, lengthlog.Selection{Refs: []string{name}})
 	if err != nil {
 		return nil, err
@@ -74,11 +106,11 @@ func (s *Server) IsCheckpointed(offer Offer) bool {
 
 // RestateOffer appends offer again, or its retraction if offer.IsRetracted. It must be an offer that
 // this client has seen in the durable prefix (I5).
-func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer) error {
+func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer, flags PushFlags) error {
 	entry := s.newEntry(lengthlog.Entry{
-		Push: s.drawID(), Mergeable: !offer.IsRetracted,
+		Push: annotation{flags: flags}.annotateID(s.drawID()), Mergeable: !offer.IsRetracted,
 		// No ref has this token, so the entry is refused.
-		Updates: []lengthlog.Update{{Name: name, Expected: s.drawID(), Head: offer.Head, Slice: offer.Slice}},
+		Updates: []lengthlog.Update{{Name: s.getOfferName(name), Expected: s.drawID(), Head: offer.Head, Slice: offer.Slice}},
 	})
 	if entry.Epoch != offer.Epoch {
 		return nil
@@ -87,24 +119,21 @@ func (s *Server) RestateOffer(ctx context.Context, name string, offer Offer) err
 	return err
 }
 
-// IsLeaderWaiting follows Check. It reports whether a sync has renewed an unmerged offer for a ref of
-// this PlainPush since the ref's last move but one. A leader does so when it keeps losing races.
+// IsLeaderWaiting follows Check. It reports whether a sync has renewed an unmerged offer for a ref of p since that
+// ref's second most recent update. A leader does so when it keeps losing races.
 func (p *Push) IsLeaderWaiting() bool {
-	s := p.server
-	if p.mode != PlainPush || p.status != Pending {
+	if p.status != Pending {
 		return false
 	}
-	records := s.view.replay.Records
+	records := p.server.view.replay.Records
 	for _, update := range p.updates[:min(len(p.updates), maxPreviousRefCount)] {
 		token, moveCount := update.Expected, 0
 		for index := len(records) - 1; index >= 0 && moveCount < 2 && !token.IsZero(); index-- {
-			record := &records[index]
-			if len(record.Updates) != 1 || record.Updates[0].Name != update.Name {
-				continue
-			}
-			if record.Nonce == token {
+			switch record := &records[index]; {
+			case len(record.Updates) != 1:
+			case record.Nonce == token:
 				token, moveCount = record.Updates[0].Expected, moveCount+1
-			} else if record.Mergeable && len(record.Slices) == 0 && !p.local.HasHistory(record.Updates[0].Head) {
+			case p.isCompetingRenewal(record, update.Name):
 				return true
 			}
 		}
@@ -112,20 +141,34 @@ func (p *Push) IsLeaderWaiting() bool {
 	return false
 }
 
+// isCompetingRenewal reports whether record renews an offer for the ref name that p's sync will not merge.
+func (p *Push) isCompetingRenewal(record *lengthlog.Record, name string) bool {
+	offer := record.Updates[0]
+	isRenewal := record.Mergeable && len(record.Slices) == 0
+	if !isRenewal || (offer.Name != name && !strings.HasPrefix(offer.Name, getOfferPrefix(name))) {
+		return false
+	}
+	stamp, _ := decodeAnnotation(record.Push)
+	isOnFewerServers := stamp.flags&FlagSingleCopy > p.Flags&FlagSingleCopy
+	isInSameQueue := p.mode != PlainPush && offer.Name == p.server.getOfferName(name) && !isOnFewerServers
+	return !isInSameQueue && !p.local.HasHistory(offer.Head)
+}
+
 // GetOfferAge returns the age of offer. It is wrong by the difference between two machines' clocks.
 func (s *Server) GetOfferAge(offer Offer) time.Duration {
 	return s.environment.Now().Sub(time.Unix(offer.Time, 0))
 }
 
-// PollRefs reads the records after the last one in the view, and reports whether one may update a ref of names.
-// Unlike Refresh it does not read the provisional records again, so what it shows is only a hint (I4).
-func (s *Server) PollRefs(ctx context.Context, names ...string) (mayHaveChanged bool, err error) {
+// PollOffers reads the records after the last one in the view, and reports whether one concerns the ref name or its
+// offers. Unlike Refresh it does not read the provisional records again, so what it shows is only a hint (I4).
+func (s *Server) PollOffers(ctx context.Context, name string) (mayHaveChanged bool, err error) {
 	previousCount := len(s.view.replay.Records)
 	err = s.readRecords(ctx, &s.view.replay, keepEntries)
 	if errors.Is(err, errAnchorMismatch) || (err == nil && s.checkSummary() != nil) {
 		return true, s.Refresh(ctx) // a power loss may have removed provisional records
 	}
-	isSelected := func(update lengthlog.Update) bool { return slices.Contains(names, update.Name) }
+	offerName := s.getOfferName(name)
+	isSelected := func(update lengthlog.Update) bool { return update.Name == name || update.Name == offerName }
 	return slices.ContainsFunc(s.view.replay.Records[previousCount:], func(record lengthlog.Record) bool {
 		return slices.ContainsFunc(record.Updates, isSelected)
 	}), err

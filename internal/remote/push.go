@@ -300,7 +300,7 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 	if err := t.wait(ctx); err != nil {
 		return commitResult{}, err
 	}
-	entry := lengthlog.Entry{Peer: peer, Mergeable: p.mode.isMergeable()}
+	entry := lengthlog.Entry{Peer: peer}
 	for _, update := range p.updates {
 		step := t.plan.getStep(update.Name)
 		if step == nil {
@@ -309,6 +309,7 @@ func (p *Push) commitTransfer(ctx context.Context, peer lengthlog.Position) (com
 		update.Slice = step.result.Slice
 		entry.Updates = append(entry.Updates, update)
 	}
+	p.markOffer(&entry)
 	p.hasCommitted = p.hasCommitted || !p.isWithdrawn
 	return p.commitSlices(ctx, entry)
 }

@@ -23,12 +23,9 @@ func (p *Push) Withdraw(ctx context.Context, peer lengthlog.Position) error {
 }
 
 func (p *Push) withdraw(ctx context.Context, peer lengthlog.Position) error {
-	if p.mode.isMergeable() && len(p.updates) > 0 && !p.hasCommitted {
+	if p.needsOfferEntry() {
 		if err := p.Proceed(ctx); err != nil {
 			return err
-		}
-		for index := range p.updates {
-			p.updates[index].Expected = p.server.drawID() // no ref has this token, so the entry is refused
 		}
 		_, err := p.commitTransfer(ctx, peer)
 		return err

@@ -117,6 +117,9 @@ type Server struct {
 	NoteOnPeer func(ctx context.Context, position lengthlog.Position) error
 	// Alternative, if not nil, is the other server of the pair, and lets FetchSlices fail with ErrSlowerServer.
 	Alternative *Server
+	// OfferRules identifies the merge rules of the offers that this session reads and writes. It is zero for the
+	// stored rules.
+	OfferRules lengthlog.ID
 
 	environment Environment
 	view        view

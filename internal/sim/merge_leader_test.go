@@ -74,17 +74,13 @@ func TestSyncsAreCombinedWhileOneServerIsDown(t *testing.T) {
 			for _, c := range clients {
 				defer w.refuseConnections(c, w.servers[downIndex])()
 			}
-			heads, start := map[bkv.Hash]bool{}, w.getElapsed()
-			w.intercept = func(*request) bool {
-				heads[w.servers[1-downIndex].getDurableHead(sharedRef)] = true
-				return false
-			}
-			for _, p := range w.startSyncs(clients) {
+			start, syncs := w.getElapsed(), w.startSyncs(clients)
+			moveCount := w.countMoves(w.servers[1-downIndex], syncs)
+			for _, p := range syncs {
 				w.requireStatus(p, bkv.PushPartial)
 				w.require(errors.Is(p.err, bkv.ErrPartial), "%s ended with %v, expected ErrPartial", p.name, p.err)
 			}
-			w.intercept = nil
-			w.require(len(heads)-1 <= maxMoveCount, "the branch moved %d times, expected at most %d", len(heads)-1, maxMoveCount)
+			w.require(moveCount <= maxMoveCount, "the branch moved %d times, expected at most %d", moveCount, maxMoveCount)
 			w.require(w.getElapsed()-start < 4*time.Second, "the syncs took %s, expected less than 4s", w.getElapsed()-start)
 		})
 	}
