@@ -85,3 +85,20 @@ func TestSyncsAreCombinedWhileOneServerIsDown(t *testing.T) {
 		})
 	}
 }
+
+// The leader's first download is delayed until the other syncs have made their offers.
+func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
+	runDirected(t, 2, func(w *world, winner *client) {
+		s, followers := w.servers[0], w.addClones(24)
+		leader := w.startSyncs(w.addClones(1))[0]
+		w.loseRace(leader, winner, w.commitKeys(1))
+		winnersData := getDataPath(s.getDurableRefs()[sharedRef].Slice.Pack)
+		w.deliverRequest(w.holdRequest(leader, matchRequest(operationRead, winnersData)), delivery{})
+		w.pauseProcess(leader, 400*time.Millisecond)
+		syncs := append(w.startSyncs(followers), leader)
+		moveCount := w.countMoves(s, syncs)
+		w.require(moveCount == 1, "the branch moved %d times, expected 1", moveCount)
+		w.runUntilIdle()
+		w.require(s.disk["buckets/checkpoint"] != nil, "no maintenance step has written a checkpoint")
+	})
+}
