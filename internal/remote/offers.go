@@ -34,6 +34,14 @@ func getOfferPrefix(name string) string {
 	return lengthlog.TagPrefix + "offers/" + lengthlog.ComputeDigest([]byte(name)).String() + "/"
 }
 
+// newRefMatcher returns a function that reports whether an update is of the ref name, or an offer for it.
+func newRefMatcher(name string) func(lengthlog.Update) bool {
+	prefix := getOfferPrefix(name)
+	return func(update lengthlog.Update) bool {
+		return update.Name == name || strings.HasPrefix(update.Name, prefix)
+	}
+}
+
 // getOfferName returns the ref whose refused updates are this session's offers for the ref name. A client with other
 // rules, or of an earlier release, does not read them.
 func (s *Server) getOfferName(name string) string {
@@ -145,7 +153,7 @@ func (p *Push) IsLeaderWaiting() bool {
 func (p *Push) isCompetingRenewal(record *lengthlog.Record, name string) bool {
 	offer := record.Updates[0]
 	isRenewal := record.Mergeable && len(record.Slices) == 0
-	if !isRenewal || (offer.Name != name && !strings.HasPrefix(offer.Name, getOfferPrefix(name))) {
+	if !isRenewal || !newRefMatcher(name)(offer) {
 		return false
 	}
 	stamp, _ := decodeAnnotation(record.Push)

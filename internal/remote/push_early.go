@@ -112,7 +112,7 @@ func (p *Push) rememberAccepted(update lengthlog.Update, ref lengthlog.Ref, head
 
 // hasRivalEntry reports whether another push has named the ref of update since the entry that update replaces.
 func (p *Push) hasRivalEntry(update lengthlog.Update) bool {
-	hasName := func(other lengthlog.Update) bool { return other.Name == update.Name }
+	hasName := newRefMatcher(update.Name)
 	for _, record := range slices.Backward(p.server.view.replay.Records) {
 		if record.Nonce == update.Expected {
 			break

@@ -90,7 +90,6 @@ func TestOfferIsNotMergedUnderOtherRules(t *testing.T) {
 
 // No leader of the other syncs can merge the outsider's offer.
 func TestSyncOutsideTheQueueDoesNotStarve(t *testing.T) {
-	const duration, limit = 20 * time.Second, 8 * time.Second
 	for name, startOutsider := range map[string]func(*world, *client) *process{
 		"own rules": func(w *world, c *client) *process {
 			return w.startCommand(c, "commit, sync", w.commitKeys(1), syncWithRules(unionRules, nil))
@@ -98,40 +97,46 @@ func TestSyncOutsideTheQueueDoesNotStarve(t *testing.T) {
 		"first server only":  func(w *world, c *client) *process { return w.startPartialSync(c, w.servers[1]) },
 		"second server only": func(w *world, c *client) *process { return w.startPartialSync(c, w.servers[0]) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			runSyncWorld(t, 0, func(w *world, _ *client) {
-				outsider, rivals := w.addClone(true), w.addClones(2)
-				end := w.getElapsed() + duration
-				var startNext func(c *client)
-				startNext = func(c *client) {
-					w.startSyncs([]*client{c})[0].onExit = func() {
-						if w.getElapsed() < end {
-							startNext(c)
-						}
-					}
-				}
-				for _, c := range rivals {
+		for rivalCount := 1; rivalCount <= 2; rivalCount++ {
+			t.Run(fmt.Sprint(name, " ", rivalCount), func(t *testing.T) { checkOutsiderFinishes(t, rivalCount, startOutsider) })
+		}
+	}
+}
+
+// checkOutsiderFinishes requires that a sync ends long before rivalCount clones stop syncing in a loop.
+func checkOutsiderFinishes(t *testing.T, rivalCount int, startOutsider func(*world, *client) *process) {
+	const duration, limit = 20 * time.Second, 8 * time.Second
+	runSyncWorld(t, 0, func(w *world, _ *client) {
+		outsider, rivals := w.addClone(true), w.addClones(rivalCount)
+		end := w.getElapsed() + duration
+		var startNext func(c *client)
+		startNext = func(c *client) {
+			w.startSyncs([]*client{c})[0].onExit = func() {
+				if w.getElapsed() < end {
 					startNext(c)
 				}
-				w.runFor(time.Second)
-				start, p := w.getElapsed(), startOutsider(w, outsider)
-				w.intercept = func(r *request) bool { // the outsider is farther from the servers
-					if r.process == p {
-						plan := w.drawDelivery(r)
-						plan.delay += 2 * r.server.latency
-						w.deliverRequest(r, plan)
-					}
-					return r.process == p
-				}
-				w.requireSuccess(p)
-				elapsed := w.getElapsed() - start
-				t.Logf("the sync took %s", elapsed)
-				w.require(elapsed < limit, "the sync took %s, expected less than %s", elapsed, limit)
-				end = 0
-				w.runUntilIdle()
-			})
-		})
-	}
+			}
+		}
+		for _, c := range rivals {
+			startNext(c)
+		}
+		w.runFor(time.Second)
+		start, p := w.getElapsed(), startOutsider(w, outsider)
+		w.intercept = func(r *request) bool { // the outsider is farther from the servers
+			if r.process == p {
+				plan := w.drawDelivery(r)
+				plan.delay += 2 * r.server.latency
+				w.deliverRequest(r, plan)
+			}
+			return r.process == p
+		}
+		w.requireSuccess(p)
+		elapsed := w.getElapsed() - start
+		t.Logf("the sync took %s", elapsed)
+		w.require(elapsed < limit, "the sync took %s, expected less than %s", elapsed, limit)
+		end = 0
+		w.runUntilIdle()
+	})
 }
 
 // startPartialSync starts a sync of c, for which unreachable refuses connections.
