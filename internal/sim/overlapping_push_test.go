@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 )
@@ -39,6 +40,8 @@ func (s *server) hasCompletedPush(p *process, head savedHead) bool {
 		return true
 	case s.holdsHead(head) && s.hasUploads(s.disk, p, head):
 		return true
+	case p.status == bkv.PushPartial && s.hasRecovered(head) && s.hasUploads(s.disk, p, head):
+		return true // before p exited, a repair has given the branch the intact server's head
 	}
 	return slices.ContainsFunc(s.lostDisks, func(lost lostDisk) bool {
 		if p.number > lost.lastProcess {
