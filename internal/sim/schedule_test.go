@@ -293,7 +293,12 @@ func (w *world) checkRecovery() {
 		}
 	}
 	for _, c := range w.listClones() {
-		w.runCommand(c, "sync all branches", verifyClone, syncAllBranches)
+		p := w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
+		if w.hasLostData() { // see noticeOldBitRot
+			w.checkHealing()
+			p = w.startCommand(c, "sync all branches", syncAllBranches)
+		}
+		w.requireSuccess(p)
 	}
 	for _, head := range w.history.committed {
 		w.requireHolders(head, w.countHolders(head), len(w.servers))

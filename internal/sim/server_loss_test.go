@@ -82,7 +82,7 @@ func (l *workload) planLoss(s *server, kind string) {
 			l.restoreServer(s, newDisk())
 		case lossBitRot:
 			s.hasHadBitRot = true
-			l.restoreServer(s, l.corruptFiles(s.disk.copyFiles()))
+			l.restoreServer(s, l.corruptFiles(s))
 		default:
 			l.restoreServer(s, l.shortenPackFile(s.disk.copyFiles(), kind == lossMissingPack))
 		}
@@ -169,8 +169,9 @@ func (d disk) listNonemptyFiles(prefixes ...string) []string {
 	})
 }
 
-// corruptFiles changes a few ranges of the files that cannot be recomputed, and returns contents.
-func (w *world) corruptFiles(contents disk) disk {
+// corruptFiles returns the contents of s with a few changed ranges in the files that cannot be recomputed.
+func (w *world) corruptFiles(s *server) disk {
+	contents := s.disk.copyFiles()
 	names := contents.listNonemptyFiles(lengthsPath, formatPath, "packs/")
 	for range min(1+w.random.IntN(3), len(names)) {
 		name := drawElement(w, names...)
@@ -178,9 +179,12 @@ func (w *world) corruptFiles(contents disk) disk {
 		offset := w.random.IntN(len(data))
 		w.tracef("FAULT bit rot at %d of %s", offset, name)
 		data[offset] ^= 1 << w.random.IntN(8)
+		end := offset + 1
 		if w.drawBool(0.5) {
-			clear(data[offset:min(offset+500, len(data))])
+			end = min(offset+500, len(data))
+			clear(data[offset:end])
 		}
+		s.corruptRanges = append(s.corruptRanges, corruptRange{name, int64(offset), int64(end)})
 	}
 	return contents
 }
