@@ -146,14 +146,24 @@ func (c *Connection) checkSocket(state tcp.SendState, transitStart time.Time) ti
 	case c.isDelayed.Load():
 		c.sendSignal(transport.SignalAlive)
 	}
-	needsProbe := state.RoundTripBound > 0 && state.QueueLength == 0 && time.Since(*c.silenceStart.Load()) < maxProbeTime
-	if c.isLoggedIn.Load() && !c.SendKeepalive() && needsProbe {
-		go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
-	}
-	if c.isLoggedIn.Load() && state.QueueLength == 0 || state.ExpectsAcknowledgement {
+	if c.sendProbe(state) || state.ExpectsAcknowledgement {
 		return time.Now()
 	}
 	return time.Time{}
+}
+
+// sendProbe sends a keepalive if one is useful, and reports whether it did.
+func (c *Connection) sendProbe(state tcp.SendState) bool {
+	switch {
+	case !c.isLoggedIn.Load():
+		return false
+	case c.SendKeepalive():
+		return true
+	case state.RoundTripBound == 0 || state.QueueLength > 0 || time.Since(*c.silenceStart.Load()) >= maxProbeTime:
+		return false
+	}
+	go c.SendRequest(keepaliveRequest, false, nil) //nolint:errcheck // Only its acknowledgement matters.
+	return true
 }
 
 func (c *Connection) sendSignal(signal transport.Signal) {

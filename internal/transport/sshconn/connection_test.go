@@ -29,6 +29,7 @@ func (c *muteConnection) SendRequest(string, bool, []byte) (bool, []byte, error)
 
 func TestKernelStateBecomesSignals(t *testing.T) {
 	const queueLength = 1 << 20
+	var hasSentRequest atomic.Bool
 	unacknowledged := []transport.Signal{transport.SignalUnacknowledged}
 	for name, test := range map[string]struct {
 		getState func(elapsed time.Duration, keepaliveCount int64) tcp.SendState
@@ -51,6 +52,9 @@ func TestKernelStateBecomesSignals(t *testing.T) {
 		}, []transport.Signal{transport.SignalTransfer}},
 		"acknowledged pings": {func(time.Duration, int64) tcp.SendState {
 			return tcp.SendState{QueueLength: 200, ExpectsAcknowledgement: true, LastAcknowledgement: time.Now()}
+		}, nil},
+		"request after the last keepalive": {func(elapsed time.Duration, _ int64) tcp.SendState {
+			return tcp.SendState{ExpectsAcknowledgement: elapsed > 2*time.Second && !hasSentRequest.Swap(true)}
 		}, nil},
 		"closed window": {func(time.Duration, int64) tcp.SendState { return tcp.SendState{QueueLength: queueLength} }, nil},
 	} {

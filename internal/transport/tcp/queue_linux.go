@@ -10,6 +10,9 @@ func getSendQueueLength(descriptor int) (int, error) {
 	return unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
 }
 
+// maxClockTick is the error of the kernel's timestamps, which must not make an acknowledgement look older.
+const maxClockTick = 10 * time.Millisecond
+
 func getSendState(descriptor int) SendState {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -24,7 +27,7 @@ func getSendState(descriptor int) SendState {
 		QueueLength:          queueLength,
 		// A segment that this machine's own firewall drops counts as not sent.
 		ExpectsAcknowledgement: info.Unacked > 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss,
-		LastAcknowledgement:    time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond),
+		LastAcknowledgement:    time.Now().Add(maxClockTick - time.Duration(info.Last_ack_recv)*time.Millisecond),
 		RoundTripBound:         time.Duration(info.Rtt+max(info.Rtt, 4*info.Rttvar)) * time.Microsecond,
 	}
 }
