@@ -18,12 +18,16 @@ const (
 )
 
 // pushShape fixes the size of a push.
-type pushShape struct{ keyCount, valueSize int }
+type pushShape struct {
+	keyCount, valueSize int
+	hasParts            bool
+}
 
-// drawPushShape returns the shape of a push of one slice, or of one with a part for each value.
+// drawPushShape returns the shape of a push of one slice, or of one with a part for each value. Only the
+// first release gives equal parts equal headers.
 func (w *world) drawPushShape() *pushShape {
-	if w.drawBool(0.4) {
-		return &pushShape{keyCount: 4 + w.random.IntN(4), valueSize: w.sizes.Part}
+	if w.hasFirstRelease || w.drawBool(0.15) {
+		return &pushShape{keyCount: 4 + w.random.IntN(4), valueSize: w.sizes.Part, hasParts: true}
 	}
 	return &pushShape{keyCount: 1 + w.random.IntN(2), valueSize: 100}
 }
@@ -32,7 +36,7 @@ func (w *world) drawPushShape() *pushShape {
 func (l *workload) startEqualPush(c *client) *process {
 	l.countEvent("command: push of equal size")
 	steps := []step{switchTo(c.branch)}
-	if hasParts := l.equalShape.valueSize >= l.sizes.Part; !hasParts || l.drawBool(0.5) {
+	if !l.equalShape.hasParts || l.drawBool(0.5) {
 		steps = append(steps, switchTo(siblingPrefix+l.drawName()))
 	}
 	return l.startCommand(c, "commit, push of equal size", append(steps, l.commitShape(*l.equalShape), pushBranch)...)

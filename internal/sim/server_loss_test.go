@@ -13,6 +13,7 @@ const (
 	lossOldDisk     = "old disk"
 	lossCopiedFiles = "backup copied file by file"
 	lossOldPacks    = "packs older than the record"
+	lossDeletedPack = "both files of a pack missing"
 	lossMissingPack = "missing pack file"
 	lossShortPack   = "short pack file"
 	lossEmptyDisk   = "empty disk"
@@ -23,7 +24,11 @@ const (
 func (l *workload) planLosses(includesAll bool) {
 	kinds := []string{lossOldDisk, lossOldDisk, lossCopiedFiles, lossCopiedFiles, lossOldPacks, lossMissingPack, lossShortPack}
 	if l.equalShape != nil {
-		kinds = append(kinds, slices.Repeat([]string{lossOldPacks}, 6)...)
+		kind := lossOldPacks
+		if l.equalShape.hasParts {
+			kind = lossDeletedPack // the slice that links to the lost parts is often in another pack
+		}
+		kinds = append(kinds, slices.Repeat([]string{kind}, 8)...)
 	}
 	servers := l.servers
 	if !includesAll {
@@ -78,6 +83,8 @@ func (l *workload) planLoss(s *server, kind string) {
 			l.restoreServer(s, backup.copyFiles())
 		case lossOldPacks:
 			l.restoreServer(s, combineDisks(s.disk, backup))
+		case lossDeletedPack:
+			l.restoreServer(s, l.deletePack(s.disk.copyFiles()))
 		case lossEmptyDisk:
 			l.restoreServer(s, newDisk())
 		case lossBitRot:
@@ -185,6 +192,17 @@ func (w *world) corruptFiles(s *server) disk {
 			clear(data[offset:end])
 		}
 		s.corruptRanges = append(s.corruptRanges, corruptRange{name, int64(offset), int64(end)})
+	}
+	return contents
+}
+
+// deletePack deletes both files of one pack, if there is any, and returns contents.
+func (w *world) deletePack(contents disk) disk {
+	if names := contents.listNonemptyFiles("packs/"); len(names) > 0 {
+		id, _ := parsePackPath(drawElement(w, names...))
+		w.tracef("FAULT pack %s is deleted", id)
+		delete(contents, getDataPath(id))
+		delete(contents, getIndexPath(id))
 	}
 	return contents
 }
