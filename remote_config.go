@@ -168,7 +168,7 @@ func (r *Repository) changeURLs(name string, previous, next []string) (updates [
 		return nil, err
 	}
 	for _, head := range append(listExpectedHeads(state, name), keptHeads.listHeads(state, name)...) {
-		hasSeenHead := func(memory *remote.Memory) bool { return memory.Refs[head.Name].Head == head.Commit }
+		hasSeenHead := func(memory *remote.ServerState) bool { return memory.Refs[head.Name].Head == head.Commit }
 		if !slices.ContainsFunc(memories, hasSeenHead) {
 			updates = append(updates, keptHeads.addHead(name, head), pendingHeads.deleteHead(name, head))
 		} else if keptHeads.containsHead(state, name, head) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
@@ -29,7 +30,7 @@ type RemoteListing struct {
 	Tags     []RemoteRef `json:"tags,omitempty"`
 }
 
-func newRemoteListing(refs []mirror.Ref) (listing RemoteListing) {
+func newRemoteListing(refs []fetch.Ref) (listing RemoteListing) {
 	for _, ref := range refs {
 		if name, isBranch := strings.CutPrefix(ref.Name, branchNamespace); isBranch {
 			listing.Branches = append(listing.Branches, RemoteRef{name, ref.Head, ref.SplitHead})
@@ -62,7 +63,7 @@ func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteL
 
 func listAndClose(ctx context.Context, session *mirror.Session) (RemoteListing, error) {
 	defer session.Close()
-	refs, err := session.List(ctx, mirror.Patterns{"*"})
+	refs, err := fetch.ListRefs(ctx, session, fetch.Patterns{"*"})
 	if err != nil {
 		return RemoteListing{}, err
 	}
@@ -135,7 +136,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 // can be read and has the named branches.
 func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (TransferCounters, error) {
 	return r.runTransfer(ctx, options.Remote, func(t *transfer) error {
-		refs, err := t.List(ctx, t.getPatterns(options.Branches))
+		refs, err := fetch.ListRefs(ctx, t.Session, t.getPatterns(options.Branches))
 		if err != nil {
 			return err
 		}
@@ -174,10 +175,10 @@ func validateBranchPatterns(patterns []string) error {
 }
 
 // getPatterns returns the refs that branches select, or those of a plain fetch if it is empty.
-func (t *transfer) getPatterns(branches []string) (patterns mirror.Patterns) {
+func (t *transfer) getPatterns(branches []string) (patterns fetch.Patterns) {
 	if len(branches) == 0 {
 		if branches = t.remote.Branches; len(branches) == 0 {
-			return mirror.Patterns{"*"}
+			return fetch.Patterns{"*"}
 		}
 	}
 	for _, branch := range branches {
@@ -211,7 +212,7 @@ func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
 
 // fetch returns the selected refs of the remote, and the branches among them that moved. If some refs are
 // corrupt, it updates and returns the others, with ErrCorrupt.
-func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
+func (t *transfer) fetch(ctx context.Context, patterns fetch.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
 	r := t.repository
 	if !r.isLazy() {
 		r.indexRefs(ctx)
@@ -223,7 +224,7 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 	recovery := &recovery{transfer: t, wasSaved: map[remote.Head]bool{}}
 	fetched, err := recovery.fetchAndRecover(ctx, patterns)
 	var corruptionErr error
-	if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt {
+	if corrupt, isCorrupt := errors.AsType[*fetch.CorruptRefsError](err); isCorrupt {
 		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
 		fetched, err = recovery.fetchAndRecover(ctx, patterns)
 	}
@@ -233,7 +234,7 @@ func (t *transfer) fetch(ctx context.Context, patterns mirror.Patterns) (listing
 	if err != nil {
 		return listing, nil, errors.Join(corruptionErr, err, recovery.lossErr)
 	}
-	listing = newRemoteListing(slices.DeleteFunc(fetched.Refs, func(ref mirror.Ref) bool {
+	listing = newRemoteListing(slices.DeleteFunc(fetched.Refs, func(ref fetch.Ref) bool {
 		name, isBranch := t.getTrackingName(ref.Name)
 		return isBranch && r.isMergedRecoveredBranch(ctx, name, ref.Head) && !slices.Contains(patterns, ref.Name)
 	}))

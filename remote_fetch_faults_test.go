@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -212,8 +212,8 @@ func TestReadErrorLeavesAGapInTheObjectIndex(t *testing.T) {
 	}{{true, 2}, {false, 1}} {
 		isUnreadable.Store(expected.isUnreadable)
 		session := mustReturn(maintainer.openReadOnlySession(""))
-		mustSucceed(session.BeginMaintenance(ctx))
-		mustSucceed(session.Maintain(ctx, remote.MaintenanceScope{IsComplete: true}))
+		mustSucceed(maintenance.LoadServers(ctx, session))
+		mustSucceed(maintenance.MaintainServers(ctx, session, maintenance.Scope{IsComplete: true}))
 		session.Close()
 		for index := range 3 {
 			if _, err := servers.cloneLazily().Get(ctx, "main", fmt.Sprintf("push%d/0", index)); err != nil {

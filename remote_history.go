@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -31,7 +32,7 @@ func (r *Repository) ensureHistory(ctx context.Context, commits ...Hash) error {
 		if openErr != nil {
 			return openErr
 		}
-		err = session.FetchHistory(ctx, commits)
+		err = fetch.CompleteHistory(ctx, session, commits)
 		session.Close()
 		r.getLazyObjects().addCounters(session.GetCounters())
 		if err == nil {
@@ -77,7 +78,7 @@ func (t *transfer) ensurePushHistory(ctx context.Context, heads []remote.Head) e
 	if !r.isLazy() {
 		return nil
 	}
-	commits, known := make([]Hash, len(heads)), t.ListKnownHeads()
+	commits, known := make([]Hash, len(heads)), fetch.ListKnownHeads(t.Session)
 	for index, head := range heads {
 		commits[index] = head.Commit
 	}

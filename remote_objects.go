@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/store"
@@ -35,7 +36,7 @@ type lazyObjects struct {
 type downloaderSet struct {
 	remotes     []Remote
 	sessions    []*mirror.Session
-	downloaders []*mirror.Downloader
+	downloaders []*fetch.Downloader
 	// referenceCount is the number of downloads in progress.
 	referenceCount int
 }
@@ -77,14 +78,14 @@ type transferDownloaderKey struct{}
 
 // transferDownloader downloads from the remote at urls on the connections of a transfer.
 type transferDownloader struct {
-	*mirror.Downloader
+	*fetch.Downloader
 	urls []string
 }
 
 // withOwnDownloads returns a context, valid until t ends, under which a lazy clone downloads from the remote of t on
 // the connections of t. Other connections would each need a login.
 func (t *transfer) withOwnDownloads(ctx context.Context) context.Context {
-	downloader := t.NewDownloader(t.repository.getLazyObjects())
+	downloader := fetch.NewDownloader(t.Session, t.repository.getLazyObjects())
 	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{downloader, t.remote.URLs})
 }
 
@@ -105,7 +106,7 @@ func (o *lazyObjects) Prefetch(ctx context.Context, hashes []Hash) error {
 	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || !o.isProbablyLazy() {
 		return nil
 	}
-	absent, err := mirror.ListAbsent(o, hashes)
+	absent, err := fetch.ListAbsent(o, hashes)
 	if err != nil || len(absent) == 0 {
 		return err
 	}
@@ -161,7 +162,7 @@ func (o *lazyObjects) acquireDownloaders() (*downloaderSet, error) {
 			return nil, err
 		}
 		for _, session := range set.sessions {
-			set.downloaders = append(set.downloaders, session.NewDownloader(o))
+			set.downloaders = append(set.downloaders, fetch.NewDownloader(session, o))
 		}
 		o.downloaderSets = append(o.downloaderSets, set)
 	}

@@ -8,26 +8,27 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // PushStatus is the outcome of a push.
-type PushStatus = mirror.Status
+type PushStatus = push.Status
 
 // The outcomes of a push.
 const (
 	// PushSaved means that every server of the remote durably has the commits.
-	PushSaved = mirror.Saved
+	PushSaved = push.Saved
 	// PushUpToDate means that every server had them already.
-	PushUpToDate = mirror.UpToDate
+	PushUpToDate = push.UpToDate
 	// PushRefused goes with ErrRefused: the push would have dropped a commit, and moved no branch.
-	PushRefused = mirror.Refused
+	PushRefused = push.Refused
 	// PushPartial goes with ErrPartial: one server of a pair has the commits.
-	PushPartial = mirror.Partial
+	PushPartial = push.Partial
 	// PushUnknown goes with any other error of the transfer. Pushing again is safe.
-	PushUnknown = mirror.Unknown
+	PushUnknown = push.Unknown
 )
 
 // PushOptions configures Push. The zero value pushes the current branch to the default remote.
@@ -60,7 +61,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.push(ctx, heads, remote.PlainPush)
+		pushed, err := t.push(ctx, heads, push.Plain)
 		result.Status = pushed.Status
 		return err
 	})
@@ -109,18 +110,18 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 	return slices.Compact(heads), nil
 }
 
-func (t *transfer) push(ctx context.Context, heads []remote.Head, mode remote.PushMode) (mirror.PushResult, error) {
-	return t.runPush(ctx, mirror.PushRequest{Heads: heads, Mode: mode})
+func (t *transfer) push(ctx context.Context, heads []remote.Head, mode push.Mode) (push.Result, error) {
+	return t.runPush(ctx, push.Request{Heads: heads, Mode: mode})
 }
 
 // runPush sets request.Tracked, pushes, and advances the tracking refs.
-func (t *transfer) runPush(ctx context.Context, request mirror.PushRequest) (mirror.PushResult, error) {
+func (t *transfer) runPush(ctx context.Context, request push.Request) (push.Result, error) {
 	state, err := t.repository.store.GetState()
 	if err == nil {
 		err = t.ensurePushHistory(ctx, request.Heads)
 	}
 	if err != nil {
-		return mirror.PushResult{}, err
+		return push.Result{}, err
 	}
 	// A process that was killed before its fsync leaves a commit that is visible but not durable, and the
 	// clone must keep what it pushes. A clone whose disk fails must still be able to push.
@@ -128,7 +129,7 @@ func (t *transfer) runPush(ctx context.Context, request mirror.PushRequest) (mir
 		t.repository.options.Remote.warn("cannot make the local commits durable: " + err.Error())
 	}
 	request.Tracked = listTrackingHeads(state, t.remote.Name)
-	result, err := t.Push(ctx, request)
+	result, err := push.Run(ctx, t.Session, request)
 	if result.Status == PushRefused || result.Status == PushUnknown {
 		return result, err
 	}
@@ -142,7 +143,7 @@ func (t *transfer) runPush(ctx context.Context, request mirror.PushRequest) (mir
 // getSavedState returns, without contacting the remote, the newest commit of branch that every
 // server was last seen to have, and when a push last ended as saved. Either may be zero.
 func (r *Repository) getSavedState(ctx context.Context, target Remote, branch string) (commit Hash, savedAt time.Time, err error) {
-	memories, err := mirror.ReadMemories(r.store, target.Name, target.URLs)
+	memories, err := mirror.ReadStates(r.store, target.Name, target.URLs)
 	if err != nil {
 		return Hash{}, time.Time{}, err
 	}

@@ -8,8 +8,9 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -32,7 +33,7 @@ type recovery struct {
 // fetchAndRecover is fetchAndTrack, and pushes back the heads that no server has. A reader cannot tell a
 // restore from a power loss, or know that a partial push was never completed, so it treats every head that
 // it has seen on a server as saved. A push that fails is a warning: a fetch needs no write access.
-func (r *recovery) fetchAndRecover(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
+func (r *recovery) fetchAndRecover(ctx context.Context, patterns fetch.Patterns) (fetch.Result, error) {
 	fetched, err := r.fetchRefs(ctx, patterns)
 	if err != nil || !hasLostHeads(fetched) {
 		return fetched, err
@@ -48,7 +49,7 @@ func (r *recovery) fetchAndRecover(ctx context.Context, patterns mirror.Patterns
 }
 
 // fetchRefs is fetchAndTrack, and updates r.wasSaved.
-func (r *recovery) fetchRefs(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
+func (r *recovery) fetchRefs(ctx context.Context, patterns fetch.Patterns) (fetch.Result, error) {
 	fetched, err := r.fetchAndTrack(ctx, patterns)
 	for _, missing := range fetched.Missing {
 		if missing.WasSaved {
@@ -58,20 +59,20 @@ func (r *recovery) fetchRefs(ctx context.Context, patterns mirror.Patterns) (mir
 	return fetched, err
 }
 
-func hasLostHeads(fetched mirror.FetchResult) bool {
+func hasLostHeads(fetched fetch.Result) bool {
 	return fetched.IsCompared && len(fetched.Missing) > 0
 }
 
 // recoverHeads pushes back all lost heads that this clone knows, selected by patterns or not, in one push.
 // Readers would otherwise see a part of a lost push of several refs.
-func (r *recovery) recoverHeads(ctx context.Context, patterns mirror.Patterns) error {
+func (r *recovery) recoverHeads(ctx context.Context, patterns fetch.Patterns) error {
 	patterns, err := r.addKnownRefs(patterns)
 	if err != nil {
 		return err
 	}
 	for roundCount := 0; roundCount < maxRecoveryRoundCount && !r.hasFailed; roundCount++ {
 		fetched, err := r.fetchRefs(ctx, patterns)
-		if corrupt, isCorrupt := errors.AsType[*mirror.CorruptRefsError](err); isCorrupt {
+		if corrupt, isCorrupt := errors.AsType[*fetch.CorruptRefsError](err); isCorrupt {
 			patterns = corrupt.SelectIntact(patterns)
 			continue
 		}
@@ -86,12 +87,12 @@ func (r *recovery) recoverHeads(ctx context.Context, patterns mirror.Patterns) e
 }
 
 // addKnownRefs returns patterns, extended by the names of the expected heads and of the local tags.
-func (r *recovery) addKnownRefs(patterns mirror.Patterns) (mirror.Patterns, error) {
+func (r *recovery) addKnownRefs(patterns fetch.Patterns) (fetch.Patterns, error) {
 	state, err := r.repository.store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	var names mirror.Patterns
+	var names fetch.Patterns
 	for _, head := range listExpectedHeads(state, r.remote.Name) {
 		names = append(names, head.Name)
 	}
@@ -102,12 +103,12 @@ func (r *recovery) addKnownRefs(patterns mirror.Patterns) (mirror.Patterns, erro
 }
 
 // pushBack pushes each of fetched.Missing to its own ref if that is a fast-forward, and otherwise to a new branch.
-func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult) error {
+func (r *recovery) pushBack(ctx context.Context, fetched fetch.Result) error {
 	heads, err := r.chooseTargets(ctx, fetched)
 	if err != nil {
 		return err
 	}
-	pushed, err := r.runPush(ctx, mirror.PushRequest{Heads: heads, Flags: remote.FlagCatchUp})
+	pushed, err := r.runPush(ctx, push.Request{Heads: heads, Flags: remote.FlagCatchUp})
 	switch {
 	case err == nil || pushed.Status == PushPartial:
 		var updates []store.RefUpdate
@@ -126,7 +127,7 @@ func (r *recovery) pushBack(ctx context.Context, fetched mirror.FetchResult) err
 }
 
 // chooseTargets returns, for each of fetched.Missing, its commit with the ref to push it to.
-func (r *recovery) chooseTargets(ctx context.Context, fetched mirror.FetchResult) (heads []remote.Head, err error) {
+func (r *recovery) chooseTargets(ctx context.Context, fetched fetch.Result) (heads []remote.Head, err error) {
 	isTaken := map[string]bool{}
 	for _, head := range fetched.Missing {
 		ref := fetched.GetRef(head.Name)
@@ -147,7 +148,7 @@ func (r *recovery) chooseTargets(ctx context.Context, fetched mirror.FetchResult
 
 // keepIncompleteHeads follows a push of fetched.Missing that failed on a missing object. It calls keepIncomplete
 // for each head that has such an object, so that the next round pushes the others.
-func (r *recovery) keepIncompleteHeads(ctx context.Context, fetched mirror.FetchResult) error {
+func (r *recovery) keepIncompleteHeads(ctx context.Context, fetched fetch.Result) error {
 	if len(fetched.Missing) == 1 {
 		return r.keepIncomplete(fetched.Missing[0])
 	}
@@ -183,7 +184,7 @@ func (r *Repository) downloadRange(ctx context.Context, head Hash, bases []Hash)
 }
 
 // keepIncomplete moves head, some of whose objects are neither here nor on a server, to keptHeads.
-func (r *recovery) keepIncomplete(head mirror.MissingHead) error {
+func (r *recovery) keepIncomplete(head fetch.MissingHead) error {
 	kept := keptHeads.addHead(r.remote.Name, head.Head)
 	advice := "this lazy clone lacks its objects and keeps it as " + kept.Name +
 		"; run `bkv fetch` in a clone that has them"
@@ -197,7 +198,7 @@ func (r *recovery) keepIncomplete(head mirror.MissingHead) error {
 
 // reportPending warns of the heads that are still missing. It returns fetched with each tracking ref that
 // has stayed ahead of the servers in place of their ref, so that a pull merges the saved commit.
-func (r *recovery) reportPending(fetched mirror.FetchResult) (mirror.FetchResult, error) {
+func (r *recovery) reportPending(fetched fetch.Result) (fetch.Result, error) {
 	for _, head := range fetched.Missing {
 		r.warnOfHead(head, "this clone keeps it as "+pendingHeads.getRefName(r.remote.Name, head.Head)+
 			", and each fetch tries to push it back")
@@ -207,17 +208,17 @@ func (r *recovery) reportPending(fetched mirror.FetchResult) (mirror.FetchResult
 			return fetched, err
 		}
 		if isBranch && tracked == head.Commit {
-			fetched.SetRef(mirror.Ref{Name: head.Name, Head: head.Commit})
+			fetched.SetRef(fetch.Ref{Name: head.Name, Head: head.Commit})
 		}
 	}
 	return fetched, nil
 }
 
-func (r *recovery) describeHead(head mirror.MissingHead, outcome string) string {
+func (r *recovery) describeHead(head fetch.MissingHead, outcome string) string {
 	return fmt.Sprintf("remote %s has lost commit %.12s of %s; %s", r.remote.Name, head.Commit, head.Name, outcome)
 }
 
-func (r *recovery) warnOfHead(head mirror.MissingHead, outcome string) {
+func (r *recovery) warnOfHead(head fetch.MissingHead, outcome string) {
 	r.repository.options.Remote.warn(r.describeHead(head, outcome))
 }
 

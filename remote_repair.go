@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
@@ -109,7 +110,7 @@ func (r *Repository) listSavedTags(session *mirror.Session) (tags []remote.Head,
 		return nil, err
 	}
 	for _, tag := range state.ListRefs(tagNamespace) {
-		hasHadTag := func(server *remote.Server) bool { return server.Memory.Refs[tag.Name].Head == tag.Hash }
+		hasHadTag := func(server *remote.Server) bool { return server.State.Refs[tag.Name].Head == tag.Hash }
 		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(session.ListServers(), hasHadTag) {
 			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
 		}
@@ -145,7 +146,7 @@ func (r *Repository) repairLocalObjects(ctx context.Context, session *mirror.Ses
 		return VerifyResult{}, err
 	}
 	cache := &replacingCache{Store: r.store}
-	downloader := session.NewDownloader(cache)
+	downloader := fetch.NewDownloader(session, cache)
 	for isTried := (map[Hash]bool{{}: true}); ; {
 		result, verifyErr := r.Verify(ctx)
 		var hashes []Hash

@@ -8,27 +8,27 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repair"
 )
 
 // ServerStatus describes one server: its health, its lag behind the other, its locks and its bytes.
-type ServerStatus = mirror.ServerStatus
+type ServerStatus = fetch.ServerStatus
 
 // ServerHealth is the condition of a server.
-type ServerHealth = mirror.Health
+type ServerHealth = fetch.Health
 
 // The conditions of a server.
 const (
-	ServerHealthy = mirror.Healthy
+	ServerHealthy = fetch.Healthy
 	// ServerBehind means that the other server has a newer head, which Repair copies.
-	ServerBehind = mirror.Behind
+	ServerBehind = fetch.Behind
 	// ServerSplit means that a ref has diverged between the servers. Sync merges a branch.
-	ServerSplit = mirror.Split
+	ServerSplit = fetch.Split
 	// ServerLost means that the server has lost data, or that its repair has not finished.
-	ServerLost        = mirror.Lost
-	ServerUnreachable = mirror.Unreachable
+	ServerLost        = fetch.Lost
+	ServerUnreachable = fetch.Unreachable
 )
 
 // GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
@@ -39,7 +39,7 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 		return nil, err
 	}
 	defer session.Close()
-	return session.GetStatus(ctx, repair.ReadProgress)
+	return fetch.GetStatus(ctx, session, repair.ReadProgress)
 }
 
 // GetRemoteStatus describes the servers of the named remote, and changes nothing locally.
@@ -49,7 +49,7 @@ func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]
 		return nil, err
 	}
 	defer session.Close()
-	return session.GetStatus(ctx, repair.ReadProgress)
+	return fetch.GetStatus(ctx, session, repair.ReadProgress)
 }
 
 // ReflogEntry is one move of a remote's branch, or the creation of a tag.
@@ -78,7 +78,7 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 		return nil, err
 	}
 	defer session.Close()
-	moves, err := session.ListRefMoves(ctx, (&transfer{}).getPatterns(branches))
+	moves, err := fetch.ListRefMoves(ctx, session, (&transfer{}).getPatterns(branches))
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,9 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/mergequeue"
+	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -41,7 +43,7 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 		if err := validateBranchPatterns([]string{branch}); err != nil {
 			return err
 		}
-		patterns := mirror.Patterns{branchNamespace + branch}
+		patterns := fetch.Patterns{branchNamespace + branch}
 		if options.Branch == "" {
 			patterns = append(patterns, t.getPatterns(nil)...)
 		}
@@ -154,7 +156,7 @@ type syncRun struct {
 	branch  string
 	options MergeOptions
 	result  *SyncResult
-	queue   *mirror.OfferQueue
+	queue   *mergequeue.Queue
 	offered []Hash
 	// The merges since the last commit of another writer have moved the local branch from unmergedHead
 	// to mergedHead.
@@ -166,13 +168,13 @@ func (s *syncRun) run(ctx context.Context) error {
 	if isDone, err := s.pushBeforePull(ctx, name); isDone || err != nil {
 		return err
 	}
-	savedCheck := s.StartSavedCheck(ctx, name)
+	savedCheck := push.StartSavedCheck(ctx, s.Session, name)
 	defer savedCheck.Stop()
-	s.queue = s.NewOfferQueue(name, s.options.Rules.getSet())
+	s.queue = mergequeue.New(s.Session, name, s.options.Rules.getSet())
 	for refusalCounts := map[Hash]int{}; ; {
 		mode, err := s.pull(ctx)
 		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
-			s.queue.Retract(ctx, s.offered)
+			s.queue.Cancel(ctx, s.offered)
 		}
 		if err != nil {
 			return err
@@ -189,14 +191,14 @@ func (s *syncRun) run(ctx context.Context) error {
 		}
 		head := remote.Head{Name: name, Commit: commit}
 		wasRefused, err := s.pushHead(ctx, head, mode)
-		if wasRefused && mode != remote.PlainPush {
+		if wasRefused && mode != push.Plain {
 			s.offered = append(s.offered, commit)
 			if isMerged, mergeErr := s.completeOffer(ctx, commit); mergeErr != nil {
 				s.result.Status = PushUnknown // the offer may still be merged
 				return mergeErr
 			} else if isMerged {
 				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
-				wasRefused, err = s.pushHead(ctx, head, remote.PlainPush)
+				wasRefused, err = s.pushHead(ctx, head, push.Plain)
 			}
 		}
 		if err == nil && s.result.Status == PushUpToDate {
@@ -217,14 +219,14 @@ func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool,
 	commit, found, err := s.repository.store.GetRef(name)
 	head := remote.Head{Name: name, Commit: commit}
 	hasMergeInputs := s.options.Rules != nil || len(s.options.Resolutions) > 0 // only a merge validates them
-	if err != nil || !found || hasMergeInputs || !s.PermitsEarlyCommit([]remote.Head{head}) {
+	if err != nil || !found || hasMergeInputs || !push.PermitsEarlyCommit(s.Session, []remote.Head{head}) {
 		return false, err
 	}
-	wasRefused, err := s.pushHead(ctx, head, remote.PlainPush)
+	wasRefused, err := s.pushHead(ctx, head, push.Plain)
 	if s.result.Status == PushUnknown || s.result.Status == "" {
 		return true, err
 	}
-	if wasRefused || !s.HasPushedHead(head) {
+	if wasRefused || !push.HasPushedHead(s.Session, head) {
 		s.result.Status = ""
 		return false, context.Cause(ctx)
 	}
@@ -232,7 +234,7 @@ func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool,
 	return true, err
 }
 
-func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode remote.PushMode) (wasRefused bool, err error) {
+func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
 	pushed, err := s.push(ctx, []remote.Head{head}, mode)
 	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
 		s.result.Status = PushSaved

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/push"
 )
 
 // completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
@@ -22,24 +22,24 @@ func (s *syncRun) completeOffer(ctx context.Context, commit Hash) (isMerged bool
 }
 
 // pull merges the remote branch, and returns the mode of the push that follows.
-func (s *syncRun) pull(ctx context.Context) (remote.PushMode, error) {
+func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
 	s.result.RoundCount++
-	listing, _, err := s.fetch(ctx, mirror.Patterns{branchNamespace + s.branch})
+	listing, _, err := s.fetch(ctx, fetch.Patterns{branchNamespace + s.branch})
 	if err != nil {
-		return remote.PlainPush, err
+		return push.Plain, err
 	}
 	err = s.mergeOrRestore(s.withOwnDownloads(ctx), listing)
 	// A leader creates a merge commit without resolutions, also of unrelated histories. The caller must permit that.
 	hasOwnOptions := len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
 	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !allowsUnrelated) {
-		return remote.PlainPush, err
+		return push.Plain, err
 	}
 	// A push that overtook the waiting syncs would make their leader start again.
 	if s.queue.HasPendingOffers(ctx) && len(s.offered) == 0 {
-		return remote.OfferOnlyPush, nil
+		return push.OfferOnly, nil
 	}
-	return remote.MergeablePush, nil
+	return push.Mergeable, nil
 }
 
 // mergeOrRestore merges the fetched branch. If that is refused, it undoes the merges of the earlier

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -30,7 +30,7 @@ type tagChanges struct {
 }
 
 // storeTags updates the local tags from a fetch of patterns. It changes no tag that is not provisional.
-func (t *transfer) storeTags(fetched mirror.FetchResult, patterns mirror.Patterns) error {
+func (t *transfer) storeTags(fetched fetch.Result, patterns fetch.Patterns) error {
 	state, err := t.repository.store.GetState()
 	if err != nil {
 		return err
@@ -59,9 +59,9 @@ func (t *transfer) storeTags(fetched mirror.FetchResult, patterns mirror.Pattern
 	return t.repository.store.UpdateRefs(changes.updates, changes.options...)
 }
 
-func (c *tagChanges) applyFetched(tag mirror.Ref) {
+func (c *tagChanges) applyFetched(tag fetch.Ref) {
 	previous, found := c.state.GetRef(tag.Name)
-	isSaved := c.IsSavedTag(remote.Head{Name: tag.Name, Commit: tag.Head})
+	isSaved := fetch.IsSavedTag(c.Session, remote.Head{Name: tag.Name, Commit: tag.Head})
 	isReplaceable := !found || (c.isProvisional(tag.Name) && c.isComplete)
 	switch {
 	case !tag.SplitHead.IsZero() || (previous != tag.Head && !isReplaceable):

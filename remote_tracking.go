@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
@@ -141,16 +141,16 @@ func (c *trackingChanges) releaseHead(head remote.Head) {
 
 // fetchAndTrack fetches the selected refs and moves their tracking refs. The result's Missing lists only
 // the heads that are now in pendingHeads.
-func (t *transfer) fetchAndTrack(ctx context.Context, patterns mirror.Patterns) (mirror.FetchResult, error) {
+func (t *transfer) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (fetch.Result, error) {
 	changes, err := t.newTrackingChanges()
 	if err != nil {
-		return mirror.FetchResult{}, err
+		return fetch.Result{}, err
 	}
 	isSelected := patterns.NewMatcher()
 	expected := slices.DeleteFunc(listExpectedHeads(changes.state, t.remote.Name), func(head remote.Head) bool {
 		return !isSelected(head.Name)
 	})
-	fetched, err := t.Fetch(ctx, patterns, expected)
+	fetched, err := fetch.Run(ctx, t.Session, patterns, expected)
 	if err != nil {
 		return fetched, err
 	}
@@ -178,7 +178,7 @@ func (t *transfer) fetchAndTrack(ctx context.Context, patterns mirror.Patterns) 
 }
 
 // addPendingHeads adds to pendingHeads, and returns, those of missing that this clone may push back.
-func (c *trackingChanges) addPendingHeads(missing []mirror.MissingHead) (pending []mirror.MissingHead, err error) {
+func (c *trackingChanges) addPendingHeads(missing []fetch.MissingHead) (pending []fetch.MissingHead, err error) {
 	for _, head := range missing {
 		isLocal, err := c.repository.store.Has(head.Commit)
 		if err != nil {
@@ -202,7 +202,7 @@ func (t *transfer) warnOfKeptHead(head remote.Head) {
 
 // trackFetched moves the tracking refs of ref, whose Head is zero if the servers that were read lack it.
 func (c *trackingChanges) trackFetched(
-	ctx context.Context, ref mirror.Ref, isMissing map[remote.Head]bool, isCompared bool,
+	ctx context.Context, ref fetch.Ref, isMissing map[remote.Head]bool, isCompared bool,
 ) error {
 	name, isBranch := c.getTrackingName(ref.Name)
 	if !isBranch {
@@ -224,7 +224,7 @@ func (c *trackingChanges) trackFetched(
 }
 
 // isFastForward reports whether commit contains every head of ref. History that no server has counts as a no.
-func (r *Repository) isFastForward(ctx context.Context, ref mirror.Ref, commit Hash) (bool, error) {
+func (r *Repository) isFastForward(ctx context.Context, ref fetch.Ref, commit Hash) (bool, error) {
 	for _, head := range []Hash{ref.Head, ref.SplitHead} {
 		if head.IsZero() {
 			continue
@@ -265,7 +265,7 @@ func (t *transfer) trackPushed(ctx context.Context, heads []remote.Head, status 
 // replaceIfContained applies update to a tracking ref, unless the pushed head lacks that ref's commit.
 func (c *trackingChanges) replaceIfContained(ctx context.Context, pushed remote.Head, update store.RefUpdate) error {
 	previous, _ := c.state.GetRef(update.Name)
-	isContained, err := c.repository.isFastForward(ctx, mirror.Ref{Head: previous}, pushed.Commit)
+	isContained, err := c.repository.isFastForward(ctx, fetch.Ref{Head: previous}, pushed.Commit)
 	if isContained {
 		c.releaseHead(remote.Head{Name: pushed.Name, Commit: previous})
 		c.addUpdate(update)

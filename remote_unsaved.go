@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
@@ -64,7 +65,7 @@ func (r *Repository) listUnsaved(ctx context.Context, commits []Hash) ([]Hash, e
 		return nil, err
 	}
 	defer func() { r.getLazyObjects().addCounters(closeSessions(sessions)) }()
-	search := mirror.UnsavedSearch{
+	search := fetch.UnsavedSearch{
 		Sessions:     sessions,
 		Local:        remote.Local{Store: r.store, Reader: r.objects},
 		IsKnownSafe:  func(commit Hash) bool { return safe.containsCommit(ctx, commit) },
@@ -133,7 +134,7 @@ func (r *Repository) readSafeHeads() (*safeHeads, error) {
 	}
 	remotes, err := r.ListRemotes()
 	for _, source := range remotes {
-		memories, err := mirror.ReadMemories(r.store, source.Name, source.URLs)
+		memories, err := mirror.ReadStates(r.store, source.Name, source.URLs)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +145,7 @@ func (r *Repository) readSafeHeads() (*safeHeads, error) {
 	return safe, err
 }
 
-func listSeenHeads(memories []*remote.Memory) [][]Hash {
+func listSeenHeads(memories []*remote.ServerState) [][]Hash {
 	heads := make([][]Hash, len(memories))
 	for index, memory := range memories {
 		for _, known := range memory.Refs {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/repair"
+	"github.com/cuvela/bkv/internal/verify"
 )
 
 // VerifyRemoteOptions configures VerifyRemote.
@@ -16,7 +16,7 @@ type VerifyRemoteOptions struct {
 }
 
 // Comparison counts the objects that only one of two copies holds. Such objects are not damage.
-type Comparison = repair.Comparison
+type Comparison = verify.Comparison
 
 // RemoteVerifyResult is the outcome of VerifyRemote. Its counts are totals of all servers.
 type RemoteVerifyResult struct {
@@ -36,7 +36,7 @@ func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOption
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	return verifyAndClose(ctx, session, repair.VerifyOptions{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
+	return verifyAndClose(ctx, session, verify.Options{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
 }
 
 var errWalkStopped = errors.New("the walk was stopped")
@@ -48,7 +48,7 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	request := repair.VerifyOptions{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
+	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {
@@ -63,9 +63,9 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	return verifyAndClose(ctx, session, request)
 }
 
-func verifyAndClose(ctx context.Context, session *mirror.Session, request repair.VerifyOptions) (RemoteVerifyResult, error) {
+func verifyAndClose(ctx context.Context, session *mirror.Session, request verify.Options) (RemoteVerifyResult, error) {
 	defer session.Close()
-	verified, err := repair.Verify(ctx, session, request)
+	verified, err := verify.Run(ctx, session, request)
 	counters := session.GetCounters()
 	return RemoteVerifyResult{
 		VerifyResult: VerifyResult{
@@ -77,7 +77,7 @@ func verifyAndClose(ctx context.Context, session *mirror.Session, request repair
 }
 
 // convertProblems returns the first MaxProblems of problems. The result is never nil.
-func convertProblems(problems []repair.Problem) []Problem {
+func convertProblems(problems []mirror.Problem) []Problem {
 	converted := make([]Problem, min(len(problems), MaxProblems))
 	for index := range converted {
 		problem := problems[index]

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/timeline"
@@ -99,12 +100,12 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 // findHeadAtDate returns the head of branch at the valid date dateText, or zero if the branch did not exist.
 func findHeadAtDate(ctx context.Context, session *mirror.Session, branch, dateText string) (Hash, error) {
 	isRelative := boundDate(dateText, timeline.NewInstant(0)) != boundDate(dateText, timeline.NewInstant(1))
-	records, err := session.ReadTimelines(ctx, branchNamespace+branch, isRelative)
+	records, err := fetch.ReadTimelines(ctx, session, branchNamespace+branch, isRelative)
 	if err != nil {
 		return Hash{}, err
 	}
 	date := boundDate(dateText, timeline.BoundCurrentTime(records))
-	candidates, err := session.FindCandidates(ctx, records, date)
+	candidates, err := fetch.FindCandidates(ctx, session, records, date)
 	if err != nil || candidates.IsCertain() {
 		return candidates.Heads[0], err
 	}

@@ -7,7 +7,7 @@ import (
 	"iter"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -177,7 +177,7 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	// The walk is sequential, so the index lookups, which cost more, run beside it.
 	groups := pipeline.Group(added, lookupsPerTask, func(Hash) int64 { return 1 })
 	for hash, err := range pipeline.Flatten(pipeline.Map(ctx, groups, func(_ context.Context, hashes []Hash) ([]Hash, error) {
-		return mirror.ListAbsent(localStore, hashes)
+		return fetch.ListAbsent(localStore, hashes)
 	})) {
 		if err != nil {
 			return err

@@ -25,6 +25,9 @@ type Slice struct {
 	DataLength   int64
 }
 
+// GetSize returns the total length of the slice's header, table and data.
+func (s Slice) GetSize() int64 { return s.HeaderLength + s.TableLength + s.DataLength }
+
 // GetTableOffset returns the offset of the object table in the index file.
 func (s Slice) GetTableOffset() int64 { return s.IndexOffset + s.HeaderLength }
 

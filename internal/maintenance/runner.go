@@ -52,10 +52,10 @@ func (r *Runner) getName() string { return "maintenance-" + r.TransferLock }
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 	err = r.runExclusively(ctx, func(session *mirror.Session) error {
-		if session.IsLeftToLaterPush(ctx) {
+		if isLeftToLaterPush(ctx, session) {
 			return nil
 		}
-		scope := remote.MaintenanceScope{Duration: backgroundDuration, MayWait: true}
+		scope := Scope{Duration: backgroundDuration, MayWait: true}
 		hasMore, err = r.repeatStep(ctx, func(stepContext context.Context) (bool, error) {
 			return r.runStep(stepContext, ctx, session, scope)
 		})
@@ -68,7 +68,7 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 func (r *Runner) RunInline(ctx context.Context) error {
 	return r.runExclusively(ctx, func(session *mirror.Session) error {
 		_, err := r.runYielding(ctx, minOverlap, func(stepContext context.Context) (bool, error) {
-			return r.runStep(stepContext, ctx, session, remote.MaintenanceScope{Duration: inlineDuration})
+			return r.runStep(stepContext, ctx, session, Scope{Duration: inlineDuration})
 		})
 		if errors.Is(err, errYielded) {
 			return nil

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
 )
 
@@ -23,13 +22,13 @@ import (
 func (r *Runner) RunComplete(ctx context.Context, session *mirror.Session) error {
 	session.RequireReplayForTruncation()
 	maintainServers := func() error {
-		if err := session.BeginMaintenance(ctx); err != nil {
+		if err := LoadServers(ctx, session); err != nil {
 			return err
 		}
-		return session.Maintain(ctx, remote.MaintenanceScope{IsComplete: true, MayWait: true})
+		return MaintainServers(ctx, session, Scope{IsComplete: true, MayWait: true})
 	}
 	err := maintainServers()
-	if (err != nil && !session.HasRepairableLoss()) || session.IsReadOnly() {
+	if (err != nil && !session.HasRepairableLoss()) || isReadOnly(session) {
 		return err
 	}
 	if _, repairErr := r.runRepairStep(ctx, session, 0); repairErr != nil || err == nil {
@@ -49,18 +48,18 @@ func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, dur
 
 // runStep runs one step, and reports whether another should follow at once. Unlike ctx, leaseContext does not
 // end when the step yields to a transfer.
-func (r *Runner) runStep(ctx, leaseContext context.Context, session *mirror.Session, scope remote.MaintenanceScope,
+func (r *Runner) runStep(ctx, leaseContext context.Context, session *mirror.Session, scope Scope,
 ) (hasMore bool, err error) {
-	if err := session.BeginMaintenance(ctx); err != nil {
+	if err := LoadServers(ctx, session); err != nil {
 		return false, err
 	}
-	releaseLease, hasLease := session.AcquireLease(leaseContext, scope.Duration)
+	releaseLease, hasLease := acquireLease(leaseContext, session, scope.Duration)
 	defer releaseLease()
 
 	// Every push reads the record after the checkpoint, so a checkpoint does not wait for the lease.
 	scope.OnlyCheckpoint = !hasLease
-	err = session.Maintain(ctx, scope)
-	if session.IsReadOnly() {
+	err = MaintainServers(ctx, session, scope)
+	if isReadOnly(session) {
 		return false, nil
 	}
 	if !hasLease || errors.Is(err, failure.ErrUnreachable) {

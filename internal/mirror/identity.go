@@ -11,27 +11,27 @@ import (
 
 // checkPair fails if the formats that two servers have shown, in this session or earlier, are not those
 // of one pair.
-func checkPair(first, second *member) error {
+func checkPair(first, second *Member) error {
 	err := findPairMismatch(first, second)
 	if err == nil {
 		return nil
 	}
-	for _, m := range []*member{first, second} {
+	for _, m := range []*Member{first, second} {
 		if m.isNew {
-			*m.Memory = remote.Memory{} // otherwise a corrected URL would be expected to have this identity
+			*m.State = remote.ServerState{} // otherwise a corrected URL would be expected to have this identity
 		}
 	}
 	return err
 }
 
-func findPairMismatch(first, second *member) error {
-	for _, m := range []*member{first, second} {
+func findPairMismatch(first, second *Member) error {
+	for _, m := range []*Member{first, second} {
 		if m.getKnownFormat().Count == 1 {
 			return newSingleServerError(m.URL)
 		}
-		isOtherServer := errors.Is(m.getError(), failure.ErrInvalid) || remote.IsUnavailable(m.getError())
-		if m.Memory.IsFormatAssumed && m.GetFormat().IsZero() && isOtherServer {
-			return failure.Errorf(failure.ErrInvalid, "%s", m.getError().Error())
+		isOtherServer := errors.Is(m.GetError(), failure.ErrInvalid) || remote.IsUnavailable(m.GetError())
+		if m.State.IsFormatAssumed && m.GetFormat().IsZero() && isOtherServer {
+			return failure.Errorf(failure.ErrInvalid, "%s", m.GetError().Error())
 		}
 	}
 	one, other := first.getKnownFormat(), second.getKnownFormat()
@@ -42,7 +42,7 @@ func findPairMismatch(first, second *member) error {
 		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
 }
 
-func (m *member) getKnownFormat() remote.Format { return cmp.Or(m.GetFormat(), m.Memory.Format) }
+func (m *Member) getKnownFormat() remote.Format { return cmp.Or(m.GetFormat(), m.State.Format) }
 
 func newSingleServerError(url string) error {
 	return failure.Errorf(failure.ErrInvalid, "%s is a remote of one server, and takes no second URL; for two copies, "+
@@ -51,7 +51,7 @@ func newSingleServerError(url string) error {
 
 // IsUninitialized reports whether every server answers that it has no format file.
 func (s *Session) IsUninitialized(ctx context.Context) bool {
-	for _, m := range s.members {
+	for _, m := range s.Members {
 		if _, err := m.ReadFormat(ctx); !remote.IsUninitialized(err) {
 			return false
 		}

@@ -10,64 +10,64 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// markTimeout bounds the marking of a stale server, which the next client can also do.
-const markTimeout = 5 * time.Second
+// OptionalWriteTimeout bounds a write whose failure does not change the result, such as that of a stale flag.
+const OptionalWriteTimeout = 5 * time.Second
 
 // Create initializes an empty remote.
 func (s *Session) Create(ctx context.Context) error {
-	repository := s.members[0].DrawRepositoryID()
-	for index, m := range s.members {
+	repository := s.Members[0].GenerateRepositoryID()
+	for index, m := range s.Members {
 		err := m.Claim(ctx, repository)
 		if err == nil && index == 1 {
 			// Two URLs of one directory would both be claimed, and hold a single copy.
-			err = m.RequireDistinct(ctx, s.members[0].Server)
+			err = m.RequireDistinct(ctx, s.Members[0].Server)
 		}
 		if err != nil {
 			if !errors.Is(err, failure.ErrUnreachable) {
 				index++
 			}
-			for _, claimed := range s.members[:index] {
+			for _, claimed := range s.Members[:index] {
 				claimed.ReleaseClaim(ctx, repository)
 			}
-			m.setError(err)
-			return m.getError()
+			m.SetError(err)
+			return m.GetError()
 		}
 	}
-	for index, m := range s.members {
-		if m.setError(m.Create(ctx, remote.NewFormat(repository, index, len(s.members)), 1)); m.getError() != nil {
-			return m.getError()
+	for index, m := range s.Members {
+		if m.SetError(m.Create(ctx, remote.NewFormat(repository, index, len(s.Members)), 1)); m.GetError() != nil {
+			return m.GetError()
 		}
 	}
 	return nil
 }
 
-// load begins an operation: it reads the state of every server, and fails if none can be trusted.
-func (s *Session) load(ctx context.Context, selection lengthlog.Selection) error {
-	s.clearErrors()
-	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
-	return s.compareServers(ctx, s.runOn)
+// Load begins an operation: it reads the state of every server, and fails if none can be trusted.
+func (s *Session) Load(ctx context.Context, selection lengthlog.Selection) error {
+	s.ClearErrors()
+	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
+	return s.CompareServers(ctx, s.RunOn)
 }
 
-// A stepRunner is Session.runOn, or a variant of it.
-type stepRunner func(ctx context.Context, members []*member, step func(context.Context, *member) error)
+// A stepRunner is Session.RunOn, or a variant of it.
+type stepRunner func(ctx context.Context, members []*Member, step func(context.Context, *Member) error)
 
 // checkPeers checks freshly loaded servers against each other. It writes nothing.
 func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
-	if len(s.members) < 2 {
+	if len(s.Members) < 2 {
 		return nil
 	}
-	if err := checkPair(s.members[0], s.members[1]); err != nil {
+	if err := checkPair(s.Members[0], s.Members[1]); err != nil {
 		return err
 	}
-	peerSummaries := map[*member]lengthlog.Summary{}
-	var checked []*member
-	for _, m := range s.listUsable() {
-		if peer := s.getPeer(m); peer.hasShownRecord() {
+	peerSummaries := map[*Member]lengthlog.Summary{}
+	var checked []*Member
+	for _, m := range s.ListUsable() {
+		if peer := s.GetPeer(m); peer.hasShownRecord() {
 			peerSummaries[m] = peer.GetSummary()
 			checked = append(checked, m)
 		}
 	}
-	runOn(ctx, checked, func(ctx context.Context, m *member) error {
+	runOn(ctx, checked, func(ctx context.Context, m *Member) error {
 		return m.CheckPeerSummary(ctx, peerSummaries[m])
 	})
 	return nil
@@ -75,8 +75,8 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 
 // hasShownRecord reports whether the current operation has read the format and the length record of m.
 // The record of a server that has lost data is still evidence about the other server.
-func (m *member) hasShownRecord() bool {
-	err := m.getError()
+func (m *Member) hasShownRecord() bool {
+	err := m.GetError()
 	if err == nil {
 		return true
 	}
@@ -84,43 +84,43 @@ func (m *member) hasShownRecord() bool {
 	return remote.IsLoss(err) && hasFormat && m.GetSummary().Position.Epoch > 0
 }
 
-// compareServers checks freshly loaded servers against each other, and marks those that lost data.
-func (s *Session) compareServers(ctx context.Context, runOn stepRunner) error {
+// CompareServers checks freshly loaded servers against each other, and flags those that lost data.
+func (s *Session) CompareServers(ctx context.Context, runOn stepRunner) error {
 	if err := s.checkPeers(ctx, runOn); err != nil {
 		return err
 	}
-	s.markLosses(ctx)
-	usable := s.listUsable()
+	s.FlagLosses(ctx)
+	usable := s.ListUsable()
 	if len(usable) == 0 {
-		return s.getFailure(ctx)
+		return s.GetFailure(ctx)
 	}
 	for _, m := range usable {
 		m.wasCompared = true
-		m.Memory.IsFormatAssumed = false
+		m.State.IsFormatAssumed = false
 	}
 	// A server that never answered is expected to be as quick as the other from now on.
-	if peer := s.getPeer(usable[0]); peer != nil && peer.Memory.Latency == 0 {
-		peer.Memory.Latency = usable[0].Memory.Latency
+	if peer := s.GetPeer(usable[0]); peer != nil && peer.State.Latency == 0 {
+		peer.State.Latency = usable[0].State.Latency
 	}
 	return context.Cause(ctx)
 }
 
-// markLosses appends a mark to every reachable record for each server found to have lost data (I9).
-func (s *Session) markLosses(ctx context.Context) {
-	for _, m := range s.members {
+// FlagLosses appends a stale flag to every reachable record for each server found to have lost data (I9).
+func (s *Session) FlagLosses(ctx context.Context) {
+	for _, m := range s.Members {
 		var loss *remote.LossError
-		if !errors.As(m.getError(), &loss) || loss.IsEvident {
+		if !errors.As(m.GetError(), &loss) || loss.IsVisibleToAll {
 			continue
 		}
-		loss.IsEvident = true
+		loss.IsVisibleToAll = true
 		if loss.Epoch != 0 && loss.Epoch < m.GetSummary().Position.Epoch {
 			continue // a repair has dealt with it since
 		}
-		// A client without write access cannot mark, and still does not trust the server.
-		markContext, cancel := context.WithTimeout(ctx, markTimeout)
-		_ = m.MarkStale(markContext)
-		if peer := s.getPeer(m); peer != nil && peer.getError() == nil {
-			_ = peer.MarkPeerStale(markContext, max(loss.Epoch, m.GetHighestEpoch()))
+		// A client without write access cannot set the flag, and still does not trust the server.
+		flagContext, cancel := context.WithTimeout(ctx, OptionalWriteTimeout)
+		_ = m.SetStaleFlag(flagContext)
+		if peer := s.GetPeer(m); peer != nil && peer.GetError() == nil {
+			_ = peer.SetPeerStaleFlag(flagContext, max(loss.Epoch, m.GetHighestEpoch()))
 		}
 		cancel()
 	}

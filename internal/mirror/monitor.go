@@ -10,15 +10,15 @@ const pingPath = "format"
 
 type extendedSilenceKey struct{}
 
-// withExtendedSilence marks an operation that has nothing to do but wait for an unresponsive server.
-func withExtendedSilence(ctx context.Context) context.Context {
+// WithExtendedSilence marks an operation that has nothing to do but wait for an unresponsive server.
+func WithExtendedSilence(ctx context.Context) context.Context {
 	return context.WithValue(ctx, extendedSilenceKey{}, true)
 }
 
-// runMonitored runs step, and cancels it if m is unresponsive while the other server answers. It is safe
+// RunMonitored runs step, and cancels it if m is unresponsive while the other server answers. It is safe
 // for concurrent use.
-func (s *Session) runMonitored(ctx context.Context, m *member, step func(context.Context, *member) error) error {
-	peer := s.getPeer(m)
+func (s *Session) RunMonitored(ctx context.Context, m *Member, step func(context.Context, *Member) error) error {
+	peer := s.GetPeer(m)
 	if peer == nil {
 		return step(ctx, m)
 	}
@@ -27,7 +27,7 @@ func (s *Session) runMonitored(ctx context.Context, m *member, step func(context
 		Peer:           peer.Client,
 		PingPath:       pingPath,
 		IsExtended:     ctx.Value(extendedSilenceKey{}) != nil,
-		HasPeerFailed:  func() bool { return peer.getError() != nil },
+		HasPeerFailed:  func() bool { return peer.GetError() != nil },
 		IsUsedByOthers: peer.NewPairActivityCheck(),
 	}
 	return monitor.Run(ctx, func(ctx context.Context) error { return step(ctx, m) })

@@ -18,77 +18,78 @@ type LoadedServer struct {
 // LoadServers begins an operation that also deals with servers that have lost data. It reads every
 // server, and checks the two of a pair against each other. It writes nothing.
 func (s *Session) LoadServers(ctx context.Context, selection lengthlog.Selection) ([]LoadedServer, error) {
-	s.clearErrors()
-	s.runAll(ctx, func(ctx context.Context, m *member) error { return m.Load(ctx, selection) })
-	if err := cmp.Or(s.checkPeers(ctx, s.runOn), context.Cause(ctx)); err != nil {
+	s.ClearErrors()
+	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
+	if err := cmp.Or(s.checkPeers(ctx, s.RunOn), context.Cause(ctx)); err != nil {
 		return nil, err
 	}
 	var servers []LoadedServer
 	hasRemote := false
-	for _, m := range s.members {
-		err := m.getError()
-		isUnknown := remote.IsUninitialized(err) && m.Memory.Format.IsZero()
+	for _, m := range s.Members {
+		err := m.GetError()
+		isUnknown := remote.IsUninitialized(err) && m.State.Format.IsZero()
 		hasRemote = hasRemote || err == nil || (remote.IsLoss(err) && !isUnknown)
 		servers = append(servers, LoadedServer{m.Server, err})
 	}
 	if !hasRemote {
-		return nil, s.getFailure(ctx)
+		return nil, s.GetFailure(ctx)
 	}
 	return servers, nil
 }
 
 // ListServers returns the session's servers in the order of their URLs.
 func (s *Session) ListServers() (servers []*remote.Server) {
-	for _, m := range s.members {
+	for _, m := range s.Members {
 		servers = append(servers, m.Server)
 	}
 	return servers
 }
 
-// GetLocal returns the session's repository.
-func (s *Session) GetLocal() remote.Local { return s.local }
-
-// FlagLosses sets the stale flag of each server that the last operation found to have lost data.
-func (s *Session) FlagLosses(ctx context.Context) { s.markLosses(ctx) }
-
 // FindOtherHead returns the head of the fetched ref name on a usable server where that is not commit. The
 // head is zero if that server lacks the ref.
 func (s *Session) FindOtherHead(name string, commit object.Hash) (head object.Hash, found bool) {
-	for _, m := range s.listUsable() {
-		if known := m.Memory.Refs[name]; known.Head != commit {
+	for _, m := range s.ListUsable() {
+		if known := m.State.Refs[name]; known.Head != commit {
 			return known.Head, true
 		}
 	}
 	return object.Hash{}, false
 }
 
-// DeleteKnownHeads removes heads from Memory, so that a fetch no longer expects the servers to have them.
+// DeleteKnownHeads removes heads from ServerState, so that a fetch no longer expects the servers to have them.
 func (s *Session) DeleteKnownHeads(heads []remote.Head) {
-	for _, m := range s.members {
+	for _, m := range s.Members {
 		for _, head := range heads {
-			delete(m.Memory.Refs, head.Name)
+			delete(m.State.Refs, head.Name)
 		}
 	}
-	s.saveMemories()
+	s.SaveStates()
 }
 
 // RequireReplayForTruncation calls that method on each server.
 func (s *Session) RequireReplayForTruncation() {
-	for _, m := range s.members {
+	for _, m := range s.Members {
 		m.RequireReplayForTruncation()
 	}
 }
 
-// RecordPositions adds to Memory the durable positions that other, a session that stores no Memory, has reached.
+// RecordPositions adds to ServerState the durable positions that other, a session that stores no ServerState, has
+// reached.
 func (s *Session) RecordPositions(other *Session) {
-	for _, m := range s.members {
-		for _, source := range other.members {
+	for _, m := range s.Members {
+		for _, source := range other.Members {
 			// A server that was refused for its format has the positions of another record.
-			hasKnownFormat := !m.Memory.Format.IsZero() && source.GetFormat() == m.Memory.Format
+			hasKnownFormat := !m.State.Format.IsZero() && source.GetFormat() == m.State.Format
 			if source.URL == m.URL && hasKnownFormat {
-				m.Memory.Witnessed = lengthlog.SelectLater(m.Memory.Witnessed, source.GetDurableSummary().Position)
+				m.State.Witnessed = lengthlog.SelectLater(m.State.Witnessed, source.GetDurableSummary().Position)
 			}
 		}
 	}
-	s.saveMemories()
+	s.SaveStates()
+}
+
+// Problem is corruption on one server.
+type Problem struct {
+	URL string
+	remote.Problem
 }

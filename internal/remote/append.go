@@ -13,6 +13,12 @@ import (
 
 var errTornEntry = errors.New("the entry was torn by other appends")
 
+// maxUpdateCount bounds the updates of one entry of MoveRefs.
+const maxUpdateCount = 2048
+
+// ErrPackSealed means that an entry had no effect, because of a seal or a later epoch.
+var ErrPackSealed = errors.New("a pack was sealed during the upload")
+
 // attempts are the nonces under which one entry was sent.
 type attempts struct {
 	nonces       []lengthlog.ID
@@ -21,34 +27,36 @@ type attempts struct {
 	replies []transport.Reply
 }
 
-// followUp is work that must follow the acknowledgement of an entry.
-type followUp struct {
-	// requests are pipelined behind the entry, where the transport allows that.
-	requests []transport.Request
-	// start is called after each acknowledgement with the replies to leading requests, and must send the others.
-	start func(pipelined []transport.Reply)
+// FollowUp is work that must follow the acknowledgement of an entry.
+type FollowUp struct {
+	// Requests are pipelined behind the entry, where the transport allows that.
+	Requests []transport.Request
+	// Start is called after each acknowledgement with the replies to leading requests, and must send the others.
+	Start func(pipelined []transport.Reply)
 	// movesView is set if start may change the offset of the read-back, which is then not pipelined.
 	movesView bool
 }
 
-// newEntry completes entry with the current epoch and the last durable position.
-func (s *Server) newEntry(entry lengthlog.Entry) lengthlog.Entry {
+// NewEntry completes entry with the current epoch and the last durable position.
+func (s *Server) NewEntry(entry lengthlog.Entry) lengthlog.Entry {
 	entry.Epoch = s.getEpoch()
-	if s.Memory.Durable.Epoch == entry.Epoch {
-		entry.Durable = s.Memory.Durable
+	if s.State.Durable.Epoch == entry.Epoch {
+		entry.Durable = s.State.Durable
 	}
 	return entry
 }
 
 // appendAttempts sends entry, with a new nonce each time, until one append is acknowledged. Each attempt is
 // followed by pipelined. It is safe for concurrent use.
-func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipelined ...transport.Request) (attempts, error) {
+func (s *Server) appendAttempts(
+	ctx context.Context, entry lengthlog.Entry, pipelined ...transport.Request,
+) (attempts, error) {
 	var mutex sync.Mutex
 	var nonces []lengthlog.ID
 	request := reliable.Request{IsWrite: true, Size: 256 * (len(entry.Updates) + len(entry.Slices))}
 	sent, err := reliable.Run(ctx, s.Client, request, func(ctx context.Context) (attempts, error) {
 		attempt := entry
-		attempt.Nonce = s.drawID()
+		attempt.Nonce = s.GenerateID()
 		encoded, err := attempt.Encode()
 		if err != nil {
 			return attempts{}, err
@@ -58,7 +66,7 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipe
 		mutex.Unlock()
 		// A server enters service by an entry of another kind, whose append makes the directory entry durable.
 		write := transport.Request{
-			Operation: transport.OperationAppend, Path: lengthsPath, Data: encoded,
+			Operation: transport.OperationAppend, Path: LengthsPath, Data: encoded,
 			HasDurableEntry: entry.Kind == lengthlog.KindCommit,
 		}
 		replies, err := s.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
@@ -69,7 +77,7 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipe
 	})
 	sent.nonces = nonces
 	if errors.Is(err, transport.ErrSyncFailed) {
-		// Entries that are readable now may vanish, so no later append proves a durable prefix (I4).
+		// Entries that are readable now may be lost, so no later append proves a durable prefix (I4).
 		return sent, &LossError{Cause: err}
 	}
 	return sent, err
@@ -77,7 +85,9 @@ func (s *Server) appendAttempts(ctx context.Context, entry lengthlog.Entry, pipe
 
 // appendEntry appends entry and reads back until the durable prefix ends with one of its attempts. The read-back
 // completes a pending load. It returns the nonces of all attempts.
-func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) ([]lengthlog.ID, error) {
+func (s *Server) appendEntry(
+	ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp,
+) ([]lengthlog.ID, error) {
 	var nonces []lengthlog.ID
 	for backoff := s.Client.StartBackoff(); ; {
 		if s.view.pending == nil { // otherwise the entry has a durable epoch, or none
@@ -100,18 +110,18 @@ func (s *Server) appendEntry(ctx context.Context, entry lengthlog.Entry, followU
 
 // appendAndReadBack appends entry, and then reads the tail and starts followUps. With pipelining that takes one
 // round trip.
-func (s *Server) appendAndReadBack(ctx context.Context, entry lengthlog.Entry, followUps []followUp) (attempts, error) {
+func (s *Server) appendAndReadBack(ctx context.Context, entry lengthlog.Entry, followUps []FollowUp) (attempts, error) {
 	var tail []transport.Reply
-	if !slices.ContainsFunc(followUps, func(next followUp) bool { return next.movesView }) {
-		readBack := followUp{
-			requests: []transport.Request{s.getTailRequest()},
-			start:    func(pipelined []transport.Reply) { tail = pipelined },
+	if !slices.ContainsFunc(followUps, func(next FollowUp) bool { return next.movesView }) {
+		readBack := FollowUp{
+			Requests: []transport.Request{s.getTailRequest()},
+			Start:    func(pipelined []transport.Reply) { tail = pipelined },
 		}
-		followUps = append([]followUp{readBack}, followUps...)
+		followUps = append([]FollowUp{readBack}, followUps...)
 	}
 	var requests []transport.Request
 	for _, next := range followUps {
-		requests = append(requests, next.requests...)
+		requests = append(requests, next.Requests...)
 	}
 	waitForPrefetch := s.startPrefetch(ctx)
 	sent, err := s.appendAttempts(ctx, entry, requests...)
@@ -121,31 +131,31 @@ func (s *Server) appendAndReadBack(ctx context.Context, entry lengthlog.Entry, f
 	}
 	replies := sent.replies
 	for _, next := range followUps {
-		replyCount := min(len(next.requests), len(replies))
-		next.start(replies[:replyCount])
+		replyCount := min(len(next.Requests), len(replies))
+		next.Start(replies[:replyCount])
 		replies = replies[replyCount:]
 	}
 	return sent, s.readTail(ctx, tail)
 }
 
-// appendBarrier makes every record read so far either durable or absent from the view.
-func (s *Server) appendBarrier(ctx context.Context) error {
+// AppendBarrier makes every record read so far either durable or absent from the view.
+func (s *Server) AppendBarrier(ctx context.Context) error {
 	_, err := s.appendEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindBarrier})
 	return err
 }
 
-// commitResult is the durable effect of all attempts at one commit entry.
-type commitResult struct {
-	outcome lengthlog.Outcome
-	// record is the attempt that had the outcome, unless that is Voided.
-	record lengthlog.Record
+// CommitResult is the durable effect of all attempts at one commit entry.
+type CommitResult struct {
+	Outcome lengthlog.Outcome
+	// Record is the attempt that had the outcome, unless that is Voided.
+	Record lengthlog.Record
 	// state holds the entry's refs and packs after the durable prefix.
-	state State
+	state ResolvedState
 }
 
-// commitEntry appends a commit entry. The outcome can understate the effect, if a newer checkpoint
+// CommitEntry appends a commit entry. The outcome can understate the effect, if a newer checkpoint
 // has absorbed the attempts; sending the entry again is always harmless.
-func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...followUp) (commitResult, error) {
+func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp) (CommitResult, error) {
 	s.measureClockForCopy(ctx, entry)
 	entry = s.stampEntry(entry)
 	var selection lengthlog.Selection
@@ -159,20 +169,56 @@ func (s *Server) commitEntry(ctx context.Context, entry lengthlog.Entry, followU
 	if !entry.Mergeable && s.mayAdvanceCheckpoint() {
 		skipRecords, stop := s.startCheckpointAdvance(ctx, selection)
 		defer stop()
-		followUps = append(followUps, followUp{start: func([]transport.Reply) { skipRecords() }, movesView: true})
+		followUps = append(followUps, FollowUp{Start: func([]transport.Reply) { skipRecords() }, movesView: true})
 	}
 	nonces, err := s.appendEntry(ctx, entry, followUps...)
 	if err != nil {
-		return commitResult{}, err
+		return CommitResult{}, err
 	}
-	var result commitResult
-	if result.state, err = s.resolve(ctx, selection, true); err != nil {
+	var result CommitResult
+	if result.state, err = s.ResolveDurablePrefix(ctx, selection); err != nil {
 		return result, err
 	}
 	for index, record := range s.view.replay.Records[:s.view.durableCount] {
-		if outcome := result.state.outcomes[index]; outcome > result.outcome && slices.Contains(nonces, record.Nonce) {
-			result.outcome, result.record = outcome, record
+		if outcome := result.state.outcomes[index]; outcome > result.Outcome && slices.Contains(nonces, record.Nonce) {
+			result.Outcome, result.Record = outcome, record
 		}
 	}
 	return result, nil
+}
+
+// SendCommitEntry appends a commit entry whose outcome does not matter, without a read-back.
+func (s *Server) SendCommitEntry(ctx context.Context, entry lengthlog.Entry) error {
+	_, err := s.appendAttempts(ctx, s.stampEntry(entry))
+	return err
+}
+
+// MoveRefs appends updates, whose slices must be durably committed, in entries by author. It leaves out
+// those whose refs have changed, and returns the number of the others. peer is a durable position of the
+// other server, or zero.
+func (s *Server) MoveRefs(ctx context.Context, updates []lengthlog.Update, author string, peer lengthlog.Position,
+) (movedCount int, err error) {
+	for batch := range slices.Chunk(updates, maxUpdateCount) {
+		for len(batch) > 0 {
+			entry := s.NewEntry(lengthlog.Entry{Push: s.GenerateID(), Author: author, Updates: batch, Peer: peer})
+			if entry.Epoch != s.GetCopyEpoch() {
+				return movedCount, ErrPackSealed
+			}
+			result, err := s.CommitEntry(ctx, entry)
+			if err != nil {
+				return movedCount, err
+			}
+			if result.Outcome == lengthlog.Voided {
+				return movedCount, ErrPackSealed
+			}
+			if result.Outcome == lengthlog.Accepted {
+				movedCount += len(batch)
+				break
+			}
+			batch = slices.DeleteFunc(slices.Clone(batch), func(update lengthlog.Update) bool {
+				return result.state.Refs[update.Name].Token != update.Expected
+			})
+		}
+	}
+	return movedCount, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -17,7 +16,7 @@ import (
 
 const (
 	// latestCheckpointPath holds a copy of the root of the latest checkpoint file.
-	latestCheckpointPath = bucketsDirectory + "/checkpoint"
+	latestCheckpointPath = BucketsDirectory + "/checkpoint"
 	checkpointPrefix     = "checkpoint-"
 	// keptCheckpointCount covers the checkpoints that sessions in progress are likely to read.
 	keptCheckpointCount = 8
@@ -28,8 +27,6 @@ const (
 	minAdvanceIntervalCount = 8
 	// minPipelinedAdvanceAge applies where that costs a round trip, as it separates the read-back from the append.
 	minPipelinedAdvanceAge = 4 * time.Second
-	// maxBucketGap is the number of unneeded bytes that is cheaper to read than another request.
-	maxBucketGap = 512
 )
 
 var errUnusableCheckpoint = errors.New("unusable checkpoint")
@@ -81,11 +78,11 @@ func (s *Server) readLatestCheckpoint(ctx context.Context) (checkpointBase, erro
 	return s.readCheckpoint(ctx, latestCheckpointPath)
 }
 
-// readCheckpoint returns the zero value for a file that is missing or damaged (I7).
+// readCheckpoint returns the zero value for a file that is missing or corrupt (I7).
 func (s *Server) readCheckpoint(ctx context.Context, path string) (checkpointBase, error) {
 	data, err := s.Client.Read(ctx, path, 0, lengthlog.MaxRootSize)
 	if err != nil {
-		return checkpointBase{}, ignoreAbsence(err)
+		return checkpointBase{}, IgnoreAbsence(err)
 	}
 	if checkpoint, err := lengthlog.DecodeCheckpoint(data); err == nil {
 		return newCheckpointBase(checkpoint), nil
@@ -93,16 +90,9 @@ func (s *Server) readCheckpoint(ctx context.Context, path string) (checkpointBas
 	return checkpointBase{}, nil
 }
 
-func ignoreAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 // listCheckpoints returns the names of the checkpoint files, newest first.
 func (s *Server) listCheckpoints(ctx context.Context) ([]string, error) {
-	entries, err := s.Client.List(ctx, bucketsDirectory)
+	entries, err := s.Client.List(ctx, BucketsDirectory)
 	var names []string
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name, checkpointPrefix) && !strings.ContainsAny(entry.Name, `/\`) {
@@ -111,7 +101,7 @@ func (s *Server) listCheckpoints(ctx context.Context) ([]string, error) {
 	}
 	slices.Sort(names)
 	slices.Reverse(names)
-	return names, ignoreAbsence(err)
+	return names, IgnoreAbsence(err)
 }
 
 // replaceCheckpoint moves the view to the newest usable checkpoint file, or to offset 0, and reads
@@ -133,7 +123,7 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 		if slices.Contains(rejected, name) {
 			continue
 		}
-		if base, err = s.readCheckpoint(ctx, bucketsDirectory+"/"+name); err != nil {
+		if base, err = s.readCheckpoint(ctx, BucketsDirectory+"/"+name); err != nil {
 			return err
 		}
 		if base.Checkpoint == nil || base.Server != s.view.format.Server {
@@ -164,8 +154,8 @@ func (s *Server) mayAdvanceCheckpoint() bool {
 	return !s.view.loadedAt.IsZero() && time.Since(s.view.loadedAt) >= minAge
 }
 
-// startCheckpointAdvance looks, beside the caller's append, for a checkpoint far beyond that of an old
-// view. apply moves the view to it, so that the read-back of a slow push in a crowd skips what the
+// startCheckpointAdvance looks, concurrently with the caller's append, for a checkpoint far beyond that of an old
+// view. apply moves the view to it, so that the read-back of a slow push under contention skips what the
 // others have appended meanwhile. The caller must not use the view before apply or stop.
 func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog.Selection) (apply, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -200,23 +190,23 @@ func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog
 	return apply, func() { cancel(); search.Wait() }
 }
 
-// loadBuckets adds the buckets for selection to base, from Memory's cache where a digest matches.
+// loadBuckets adds the buckets for selection to base, from ServerState's cache where a digest matches.
 func (s *Server) loadBuckets(ctx context.Context, base *checkpointBase, selection lengthlog.Selection) error {
 	if base.Checkpoint == nil {
 		return nil
 	}
-	path := bucketsDirectory + "/" + getCheckpointName(base.Summary.Position)
+	path := BucketsDirectory + "/" + getCheckpointName(base.Summary.Position)
 	indexes := slices.DeleteFunc(base.SelectBuckets(selection), func(index int) bool { return base.loaded[index] })
 	contents := make([][]byte, len(indexes))
-	var ranges []fileRange
+	var ranges []FileRange
 	for position, index := range indexes {
 		bucket := base.Buckets[index]
-		if contents[position] = s.Memory.Buckets[bucket.Digest]; contents[position] == nil && bucket.Length > 0 {
-			ranges = append(ranges, fileRange{path: path, offset: bucket.Offset, length: bucket.Length, index: position})
+		if contents[position] = s.State.Buckets[bucket.Digest]; contents[position] == nil && bucket.Length > 0 {
+			ranges = append(ranges, FileRange{Path: path, Offset: bucket.Offset, Length: bucket.Length, Index: position})
 		}
 	}
-	err := s.readRanges(ctx, ranges, maxBucketGap, func(part fileRange, data []byte) error {
-		contents[part.index] = data
+	err := s.ReadRanges(ctx, ranges, MaxRangeGap, func(part FileRange, data []byte) error {
+		contents[part.Index] = data
 		return nil
 	})
 	if err != nil {
@@ -241,16 +231,16 @@ func (s *Server) cacheBuckets(base *checkpointBase, indexes []int, contents [][]
 		digest := base.Buckets[index].Digest
 		if position, found := slices.BinarySearch(indexes, index); found {
 			cache[digest] = contents[position]
-		} else if content, found := s.Memory.Buckets[digest]; found {
+		} else if content, found := s.State.Buckets[digest]; found {
 			cache[digest] = content
 		}
 	}
-	s.Memory.Buckets = cache
+	s.State.Buckets = cache
 }
 
-// WriteCheckpoint writes a checkpoint at the end of the durable prefix, and deletes superseded ones.
-func (s *Server) WriteCheckpoint(ctx context.Context) error {
-	state, err := s.resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true}, true)
+// writeCheckpoint writes a checkpoint at the end of the durable prefix, and deletes superseded ones.
+func (s *Server) writeCheckpoint(ctx context.Context) error {
+	state, err := s.ResolveDurablePrefix(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true})
 	if err != nil {
 		return err
 	}
@@ -259,14 +249,14 @@ func (s *Server) WriteCheckpoint(ctx context.Context) error {
 		return nil // the view was read again after another client had started an epoch
 	}
 	if summary.DamageOffset != 0 {
-		return failure.Errorf(failure.ErrCorrupt, "%q has no intact durable prefix to checkpoint", lengthsPath)
+		return failure.Errorf(failure.ErrCorrupt, "%q has no intact durable prefix to checkpoint", LengthsPath)
 	}
 	file, rootLength := lengthlog.EncodeCheckpoint(s.view.format.Server, summary, state.Tables)
 	name := getCheckpointName(summary.Position)
-	if err := s.makeDirectory(ctx, bucketsDirectory); err != nil {
+	if err := s.makeDirectory(ctx, BucketsDirectory); err != nil {
 		return err
 	}
-	if err := s.Client.Replace(ctx, bucketsDirectory+"/"+name, file); err != nil {
+	if err := s.Client.Replace(ctx, BucketsDirectory+"/"+name, file); err != nil {
 		return err
 	}
 	// Another client's newer checkpoint keeps the pointer. This is only an optimization: a late
@@ -288,7 +278,7 @@ func (s *Server) WriteCheckpoint(ctx context.Context) error {
 		names = slices.DeleteFunc(names, s.isOfEarlierEpoch)
 	}
 	for _, superseded := range names[min(keptCheckpointCount, len(names)):] {
-		if err := s.Client.Delete(ctx, bucketsDirectory+"/"+superseded); err != nil {
+		if err := s.Client.Delete(ctx, BucketsDirectory+"/"+superseded); err != nil {
 			return err
 		}
 	}
@@ -301,8 +291,23 @@ func (s *Server) AdvanceCheckpoint(ctx context.Context, minLength int64) error {
 	if s.GetDurableSummary().Position.Offset-s.view.replay.Base.Position.Offset < minLength {
 		return nil
 	}
-	if err := s.WriteCheckpoint(ctx); err != nil {
+	if err := s.writeCheckpoint(ctx); err != nil {
 		return err
 	}
+	return s.checkRecords(ctx, s.replaceCheckpoint(ctx, false))
+}
+
+// RenewCheckpoint is WriteCheckpoint, and also records the checkpoint's position on the other server.
+func (s *Server) RenewCheckpoint(ctx context.Context) error {
+	// While the other record has only peer positions before the checkpoint, checking them costs every client a round trip.
+	var peerWrite sync.WaitGroup
+	defer peerWrite.Wait()
+	if position := s.GetDurableSummary().Position; s.RecordOnPeer != nil {
+		peerWrite.Go(func() { _ = s.RecordOnPeer(ctx, position) })
+	}
+	if err := s.writeCheckpoint(ctx); err != nil || s.GetTailLength() <= ReadWindow {
+		return err
+	}
+	// The entries of a long tail take much memory, and the new checkpoint makes them unnecessary.
 	return s.checkRecords(ctx, s.replaceCheckpoint(ctx, false))
 }

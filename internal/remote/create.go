@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,11 +13,11 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// claimsDirectory holds one directory for each attempt to create the remote, named by repository ID.
-const claimsDirectory = "claims"
+// ClaimsDirectory holds one directory for each attempt to create the remote, named by repository ID.
+const ClaimsDirectory = "claims"
 
-// DrawRepositoryID returns the ID for a new remote.
-func (s *Server) DrawRepositoryID() lengthlog.ID { return s.drawID() }
+// GenerateRepositoryID returns the ID for a new remote.
+func (s *Server) GenerateRepositoryID() lengthlog.ID { return s.GenerateID() }
 
 // Claim reserves the server's directory for a new repository. The directory must be absent or
 // empty, and safe for appends.
@@ -29,24 +28,24 @@ func (s *Server) Claim(ctx context.Context, repository lengthlog.ID) error {
 	if err := s.makeDirectory(ctx, "."); err != nil {
 		return err
 	}
-	if err := s.probeStorage(ctx); err != nil {
+	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
-	if err := s.requireOnlyEntry(ctx, ".", claimsDirectory); err != nil {
+	if err := s.requireOnlyEntry(ctx, ".", ClaimsDirectory); err != nil {
 		return err
 	}
-	for _, path := range []string{claimsDirectory, claimsDirectory + "/" + repository.String()} {
+	for _, path := range []string{ClaimsDirectory, ClaimsDirectory + "/" + repository.String()} {
 		if err := s.makeDirectory(ctx, path); err != nil {
 			return err
 		}
 	}
-	return s.requireOnlyEntry(ctx, claimsDirectory, repository.String())
+	return s.requireOnlyEntry(ctx, ClaimsDirectory, repository.String())
 }
 
 // ReleaseClaim undoes Claim, as far as the server answers.
 func (s *Server) ReleaseClaim(ctx context.Context, repository lengthlog.ID) {
-	if s.Client.Delete(ctx, claimsDirectory+"/"+repository.String()) == nil {
-		_ = s.Client.Delete(ctx, claimsDirectory) // fails if another client has a claim
+	if s.Client.Delete(ctx, ClaimsDirectory+"/"+repository.String()) == nil {
+		_ = s.Client.Delete(ctx, ClaimsDirectory) // fails if another client has a claim
 	}
 }
 
@@ -55,7 +54,7 @@ func (s *Server) requireOnlyEntry(ctx context.Context, directory, name string) e
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == formatPath }) {
+	if slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == FormatPath }) {
 		return failure.Errorf(failure.ErrInvalid, "a remote exists here already; clone it, or choose another directory")
 	}
 	for _, entry := range entries {
@@ -81,7 +80,7 @@ func (s *Server) RestoreDirectories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{claimsDirectory, packsDirectory, locksDirectory, bucketsDirectory} {
+	for _, name := range []string{ClaimsDirectory, PacksDirectory, locksDirectory, BucketsDirectory} {
 		if !slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == name }) {
 			return s.makeDirectories(ctx, s.view.format)
 		}
@@ -90,8 +89,8 @@ func (s *Server) RestoreDirectories(ctx context.Context) error {
 }
 
 func (s *Server) makeDirectories(ctx context.Context, format Format) error {
-	claimPath := claimsDirectory + "/" + format.Repository.String()
-	for _, path := range []string{".", claimsDirectory, claimPath, packsDirectory, locksDirectory, bucketsDirectory} {
+	claimPath := ClaimsDirectory + "/" + format.Repository.String()
+	for _, path := range []string{".", ClaimsDirectory, claimPath, PacksDirectory, locksDirectory, BucketsDirectory} {
 		if err := s.makeDirectory(ctx, path); err != nil {
 			return err
 		}
@@ -116,22 +115,12 @@ func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
 	if err != nil {
 		return err
 	}
-	return s.Client.Replace(ctx, formatPath, append(encoded, '\n'))
-}
-
-func (s *Server) writeReserve(ctx context.Context) error {
-	// Random bytes, because a compressing file system would not reserve room for a repeated one.
-	var reserve bytes.Buffer
-	for reserve.Len() < s.environment.Sizes.Reserve {
-		id := s.drawID()
-		reserve.Write(id[:])
-	}
-	return s.Client.Replace(ctx, reservePath, reserve.Bytes())
+	return s.Client.Replace(ctx, FormatPath, append(encoded, '\n'))
 }
 
 // RequireDistinct fails if s and other, which are both claimed, are the same directory.
 func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
-	path := claimsDirectory + "/" + s.drawID().String()
+	path := ClaimsDirectory + "/" + s.GenerateID().String()
 	if err := other.makeDirectory(ctx, path); err != nil {
 		return err
 	}
@@ -142,7 +131,7 @@ func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
 	if statErr == nil {
 		return failure.Errorf(failure.ErrInvalid, "this is the same directory as %s; a pair needs two servers", other.URL)
 	}
-	return ignoreAbsence(statErr)
+	return IgnoreAbsence(statErr)
 }
 
 // requireOwnDirectory fails if a directory without a valid format holds anything that the server with
@@ -150,25 +139,25 @@ func (s *Server) RequireDistinct(ctx context.Context, other *Server) error {
 func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 	refuse := func(name string) error {
 		return failure.Errorf(failure.ErrInvalid, "the directory has no valid %q file and holds %q, which is not part of this remote; "+
-			"check the URL, or empty the directory", formatPath, name)
+			"check the URL, or empty the directory", FormatPath, name)
 	}
 	entries, err := s.Client.List(ctx, ".")
-	if err := ignoreAbsence(err); err != nil {
+	if err := IgnoreAbsence(err); err != nil {
 		return err
 	}
 	hasFormat := false
 	for _, entry := range entries {
-		names := []string{formatPath, lengthsPath, reservePath}
+		names := []string{FormatPath, LengthsPath, ReservePath}
 		if entry.IsDir {
-			names = []string{packsDirectory, locksDirectory, bucketsDirectory, claimsDirectory, "lost+found"}
+			names = []string{PacksDirectory, locksDirectory, BucketsDirectory, ClaimsDirectory, "lost+found"}
 		}
 		if !slices.Contains(names, entry.Name) && !strings.HasPrefix(entry.Name, ".") {
 			return refuse(entry.Name)
 		}
-		hasFormat = hasFormat || entry.Name == formatPath
+		hasFormat = hasFormat || entry.Name == FormatPath
 	}
-	claims, err := s.Client.List(ctx, claimsDirectory)
-	if err := ignoreAbsence(err); err != nil {
+	claims, err := s.Client.List(ctx, ClaimsDirectory)
+	if err := IgnoreAbsence(err); err != nil {
 		return err
 	}
 	isClaimed := false
@@ -176,7 +165,7 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 		isClaimed = isClaimed || claim.Name == format.Repository.String()
 	}
 	if !isClaimed && len(claims) > 0 {
-		return refuse(claimsDirectory + "/" + claims[0].Name)
+		return refuse(ClaimsDirectory + "/" + claims[0].Name)
 	}
 	// Create writes the record before the format file, so the record is read after the listing.
 	if err := s.replayRecord(ctx, lengthlog.Position{}); err != nil {
@@ -191,7 +180,7 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 		if err != nil && !IsLoss(err) {
 			return err
 		}
-		return refuse(formatPath)
+		return refuse(FormatPath)
 	}
 	checkpoint, err := s.readLatestCheckpoint(ctx)
 	if checkpoint.Checkpoint != nil && checkpoint.Server != format.Server {

@@ -17,7 +17,7 @@ import (
 // data (I7), so a missing or corrupt one only repeats work.
 
 const (
-	cursorsDirectory = bucketsDirectory + "/cursors"
+	cursorsDirectory = BucketsDirectory + "/cursors"
 	maxCursorSize    = 64 << 20
 )
 
@@ -29,7 +29,7 @@ func (s *Server) getCursorDigest(body []byte) lengthlog.ID {
 func (s *Server) ListCursors(ctx context.Context) ([]transport.FileInfo, error) {
 	files, err := s.Client.List(ctx, cursorsDirectory)
 	isForeign := func(file transport.FileInfo) bool { return file.IsDir || strings.ContainsAny(file.Name, `/\`) }
-	return slices.DeleteFunc(files, isForeign), ignoreAbsence(err)
+	return slices.DeleteFunc(files, isForeign), IgnoreAbsence(err)
 }
 
 // ReadCursor decodes the named cursor file into cursor, and reports whether the file is valid.
@@ -38,7 +38,7 @@ func (s *Server) ReadCursor(ctx context.Context, name string, cursor any) (isVal
 	var digest lengthlog.ID
 	body := data[copy(digest[:], data):]
 	if err != nil || digest != s.getCursorDigest(body) {
-		return false, ignoreAbsence(err)
+		return false, IgnoreAbsence(err)
 	}
 	return json.Unmarshal(body, cursor) == nil, nil
 }
@@ -50,7 +50,7 @@ func (s *Server) WriteCursor(ctx context.Context, name string, cursor any) error
 		return err
 	}
 	digest := s.getCursorDigest(body)
-	return s.replaceDerivedFile(ctx, cursorsDirectory+"/"+name, append(digest[:], body...))
+	return s.ReplaceDerivedFile(ctx, cursorsDirectory+"/"+name, append(digest[:], body...))
 }
 
 // DeleteCursor deletes the named cursor file.
@@ -58,12 +58,12 @@ func (s *Server) DeleteCursor(ctx context.Context, name string) error {
 	return s.Client.Delete(ctx, cursorsDirectory+"/"+name)
 }
 
-// replaceDerivedFile replaces a file in bucketsDirectory or in a subdirectory, and creates them if necessary.
-func (s *Server) replaceDerivedFile(ctx context.Context, filePath string, data []byte) error {
+// ReplaceDerivedFile replaces a file in BucketsDirectory or in a subdirectory, and creates them if necessary.
+func (s *Server) ReplaceDerivedFile(ctx context.Context, filePath string, data []byte) error {
 	if err := s.Client.Replace(ctx, filePath, data); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, directory := range []string{bucketsDirectory, path.Dir(filePath)} {
+	for _, directory := range []string{BucketsDirectory, path.Dir(filePath)} {
 		if err := s.makeDirectory(ctx, directory); err != nil {
 			return err
 		}
@@ -77,5 +77,5 @@ func (s *Server) ListLockNames(ctx context.Context) (names []string, err error) 
 	for _, lock := range locks {
 		names = append(names, lock.Name)
 	}
-	return names, ignoreAbsence(err)
+	return names, IgnoreAbsence(err)
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,17 @@ import (
 )
 
 // BeginRepair lets the session use a server that StartEpoch has flagged, until end is called. Meanwhile
-// the session works on a copy of Memory, and in packs of its own, since a push of this clone may run.
+// the session works on a copy of ServerState, and in packs of its own, since a push of this clone may run.
 func (s *Server) BeginRepair() (end func()) {
-	memory, author := s.Memory, s.environment.Author
-	private := *memory
+	state, author := s.State, s.environment.Author
+	private := *state
 	private.Packs, private.Parts = nil, nil
-	s.Memory, s.environment.Author, s.isRepairing = &private, lengthlog.CopyAuthor, true
-	return func() { s.Memory, s.environment.Author, s.isRepairing, s.copyEpoch = memory, author, false, 0 }
+	s.State, s.environment.Author, s.isRepairing = &private, lengthlog.CopyAuthor, true
+	return func() { s.State, s.environment.Author, s.isRepairing, s.copyEpoch = state, author, false, 0 }
 }
+
+// IsRepairing reports whether BeginRepair is in effect.
+func (s *Server) IsRepairing() bool { return s.isRepairing }
 
 // getEpochNonce returns the nonce with which Create starts epoch. A client can thus tell from a summary
 // alone that the stale flag is the epoch's own, and that no loss has been found since.
@@ -35,13 +39,13 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	if IsLoss(err) {
 		err = s.admitDirectory(ctx, format)
 	} else if err == nil && current != format {
-		s.Memory.Format = format
+		s.State.Format = format
 		err = s.checkFormat(current)
 	}
 	if err != nil {
 		return err
 	}
-	if err := s.probeStorage(ctx); err != nil {
+	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
 	highestEpoch, err := s.findHighestEpoch(ctx, format)
@@ -52,10 +56,10 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 		return err
 	}
 	// The position in this entry contradicts any checkpoint that has entries which the record has lost.
-	if err := s.QuotePeer(ctx, lengthlog.Position{}); err != nil {
+	if err := s.AppendPeerPosition(ctx, lengthlog.Position{}); err != nil {
 		return err
 	}
-	return s.WriteCheckpoint(ctx)
+	return s.writeCheckpoint(ctx)
 }
 
 // admitDirectory prepares a directory without a valid format file to become the server of format.
@@ -63,7 +67,7 @@ func (s *Server) admitDirectory(ctx context.Context, format Format) error {
 	if err := s.requireOwnDirectory(ctx, format); err != nil {
 		return err
 	}
-	s.Memory.IsProbed = false // the disk may be another one
+	s.State.IsProbed = false // the disk may be another one
 	return s.makeDirectory(ctx, ".")
 }
 
@@ -92,7 +96,7 @@ func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.I
 		return err
 	}
 	send := func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, s.Client.Append(ctx, lengthsPath, encoded)
+		return struct{}{}, s.Client.Append(ctx, LengthsPath, encoded)
 	}
 	// Another append can tear both copies of an acknowledged entry, so the epoch is read back.
 	for backoff := s.Client.StartBackoff(); ; {
@@ -101,7 +105,7 @@ func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.I
 		}
 		s.view.replay.Rewind(s.view.durableCount)
 		err := s.readRecords(ctx, &s.view.replay, keepEntries)
-		if errors.Is(err, errAnchorMismatch) {
+		if errors.Is(err, ErrAnchorMismatch) {
 			err = s.replayRecord(ctx, lengthlog.Position{})
 		}
 		if err != nil || s.GetSummary().Position.Epoch >= epoch {
@@ -117,7 +121,7 @@ func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.I
 // in transit, then have no effect. Clients start new packs, and link only to the slices of current refs.
 func (s *Server) Fence(ctx context.Context) error {
 	epoch := s.GetDurableSummary().Position.Epoch + 1
-	if err := s.probeStorage(ctx); err != nil {
+	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
 	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, epoch, lengthlog.GetFenceNonce(epoch)) }); err != nil {
@@ -126,7 +130,7 @@ func (s *Server) Fence(ctx context.Context) error {
 	if s.copyEpoch == epoch-1 {
 		s.copyEpoch = epoch
 	}
-	if err := s.appendBarrier(ctx); err != nil {
+	if err := s.AppendBarrier(ctx); err != nil {
 		return err
 	}
 	return s.CompleteFence(ctx)
@@ -136,12 +140,12 @@ func (s *Server) Fence(ctx context.Context) error {
 // makes the fence durable: a power loss could otherwise keep the entry alone, which counts as corruption.
 func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
 	if s.GetSummary().Mark == lengthlog.GetFenceNonce(epoch) && s.GetDurableSummary().Position.Epoch < epoch {
-		if err := s.appendBarrier(ctx); err != nil {
+		if err := s.AppendBarrier(ctx); err != nil {
 			return err
 		}
 	}
 	if s.GetSummary().Position.Epoch < epoch {
-		return errPackSealed
+		return ErrPackSealed
 	}
 	return nil
 }
@@ -153,7 +157,7 @@ func (s *Server) CompleteFence(ctx context.Context) error {
 	if mark.IsZero() || mark != s.GetSummary().Mark || s.IsStale() {
 		return nil
 	}
-	if err := s.WriteCheckpoint(ctx); err != nil && !errors.Is(err, transport.ErrNoSpace) {
+	if err := s.writeCheckpoint(ctx); err != nil && !errors.Is(err, transport.ErrNoSpace) {
 		return err
 	}
 	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark})
@@ -161,11 +165,11 @@ func (s *Server) CompleteFence(ctx context.Context) error {
 
 // appendRepairEntry completes entry and appends it, also as the first write of a session or to a full disk.
 func (s *Server) appendRepairEntry(ctx context.Context, entry lengthlog.Entry) error {
-	if err := s.probeStorage(ctx); err != nil {
+	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
 	return s.useReserve(ctx, func() error {
-		_, err := s.appendEntry(ctx, s.newEntry(entry))
+		_, err := s.appendEntry(ctx, s.NewEntry(entry))
 		return err
 	})
 }
@@ -190,8 +194,8 @@ func (s *Server) hasFenceOverLoss() bool {
 	return false
 }
 
-// QuotePeer appends an entry whose only effect is to record peer, a durable position of the other server.
-func (s *Server) QuotePeer(ctx context.Context, peer lengthlog.Position) error {
+// AppendPeerPosition appends an entry whose only effect is to record peer, a durable position of the other server.
+func (s *Server) AppendPeerPosition(ctx context.Context, peer lengthlog.Position) error {
 	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
 }
 
@@ -203,23 +207,23 @@ func (s *Server) RecordPeerEpoch(ctx context.Context, peer lengthlog.Position) e
 
 // ClearStaleFlag ends the repair that StartEpoch began with epoch. It has no effect after a further loss.
 func (s *Server) ClearStaleFlag(ctx context.Context, epoch int64) error {
-	entry := s.newEntry(lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: s.getEpochNonce(epoch)})
+	entry := s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: s.getEpochNonce(epoch)})
 	if _, err := s.appendEntry(ctx, entry); err != nil {
 		return err
 	}
 	if s.IsStale() {
-		return &LossError{Cause: errors.New("another repair has started a later epoch"), IsEvident: true}
+		return &LossError{Cause: errors.New("another repair has started a later epoch"), IsVisibleToAll: true}
 	}
 	// The heads of the earlier checkpoints have been restored, or their loss has been accepted.
 	names, err := s.listCheckpoints(ctx)
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, names, func(ctx context.Context, name string) error {
+	return ForEach(ctx, names, func(ctx context.Context, name string) error {
 		if !s.isOfEarlierEpoch(name) {
 			return nil
 		}
-		return s.Client.Delete(ctx, bucketsDirectory+"/"+name)
+		return s.Client.Delete(ctx, BucketsDirectory+"/"+name)
 	})
 }
 
@@ -234,7 +238,7 @@ func (s *Server) ReadEarlierRefs(ctx context.Context) (tables []map[string]lengt
 		if parseCheckpointEpoch(name) >= epoch {
 			continue
 		}
-		checkpoint, err := s.readCheckpoint(ctx, bucketsDirectory+"/"+name)
+		checkpoint, err := s.readCheckpoint(ctx, BucketsDirectory+"/"+name)
 		if err != nil {
 			return nil, err
 		}
@@ -250,3 +254,11 @@ func (s *Server) ReadEarlierRefs(ctx context.Context) (tables []map[string]lengt
 	}
 	return tables, nil
 }
+
+// PinCopyEpoch makes upload.WriteCopies, upload.WriteCommits and MoveRefs fail with upload.IsPackLost once another
+// client has started an epoch. Any read can move the view to the epoch of another disk, which lacks the slices that
+// the caller has found (I5). It needs BeginRepair.
+func (s *Server) PinCopyEpoch() { s.copyEpoch = s.GetSummary().Position.Epoch }
+
+// GetCopyEpoch returns the epoch that PinCopyEpoch has pinned, or else the current one.
+func (s *Server) GetCopyEpoch() int64 { return cmp.Or(s.copyEpoch, s.GetSummary().Position.Epoch) }

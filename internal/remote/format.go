@@ -17,14 +17,12 @@ import (
 const (
 	formatVersion = 1
 	maxFormatSize = 4 << 10
-	// reserveSize is room for a few thousand seals.
-	reserveSize = 256 << 10
 )
 
 // errNoFormat marks a directory without a format file.
 var errNoFormat = errors.New("no format file")
 
-var errDamagedFormat = errors.New("the format file is damaged")
+var errCorruptFormat = errors.New("the format file is damaged")
 
 // Format is the content of a server's format file.
 type Format struct {
@@ -51,11 +49,11 @@ func (f Format) computeDigest() lengthlog.ID {
 // IsZero reports whether f is the zero value.
 func (f Format) IsZero() bool { return f == Format{} }
 
-// ReadFormat reads the format file. A missing or damaged one is a *LossError.
+// ReadFormat reads the format file. A missing or corrupt one is a *LossError.
 func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
-	for range 2 { // a damaged reply is not a damaged file
+	for range 2 { // a corrupt reply is not a corrupt file
 		var data []byte
-		if data, err = s.Client.Read(ctx, formatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
+		if data, err = s.Client.Read(ctx, FormatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
 			return Format{}, s.describeMissingFormat(ctx)
 		} else if err != nil {
 			return Format{}, err
@@ -70,14 +68,14 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 // describeMissingFormat returns the *LossError for a directory without a format file. An append in transit can
 // create the length record in an empty directory, but no claim.
 func (s *Server) describeMissingFormat(ctx context.Context) error {
-	for _, path := range []string{claimsDirectory, lengthsPath} {
+	for _, path := range []string{ClaimsDirectory, LengthsPath} {
 		if _, err := s.Client.Stat(ctx, path); errors.Is(err, fs.ErrNotExist) {
-			return &LossError{Cause: errEmptyDirectory, IsEvident: true}
+			return &LossError{Cause: errEmptyDirectory, IsVisibleToAll: true}
 		} else if err != nil {
 			return err
 		}
 	}
-	return &LossError{Cause: errNoFormat, IsEvident: true}
+	return &LossError{Cause: errNoFormat, IsVisibleToAll: true}
 }
 
 var errEmptyDirectory = fmt.Errorf("%w", errNoFormat)
@@ -98,7 +96,7 @@ func decodeFormat(data []byte) (format Format, err error) {
 		return Format{}, failure.Errorf(transport.ErrRejected,
 			"the remote has format version %d, and this program reads version %d; upgrade bkv", format.Version, formatVersion)
 	}
-	return Format{}, &LossError{Cause: errDamagedFormat, IsEvident: true}
+	return Format{}, &LossError{Cause: errCorruptFormat, IsVisibleToAll: true}
 }
 
 // IsUninitialized reports whether err is the error of ReadFormat for a missing file.
@@ -107,26 +105,26 @@ func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }
 // Probe checks that a server's storage is safe for appends.
 type Probe func(ctx context.Context, client *reliable.Client) error
 
-// probeStorage runs the probe, unless this client has run it before.
-func (s *Server) probeStorage(ctx context.Context) error {
-	if probe := s.getProbe(); probe != nil {
+// ProbeStorage runs the probe, unless this client has run it before.
+func (s *Server) ProbeStorage(ctx context.Context) error {
+	if probe := s.GetProbe(); probe != nil {
 		if err := probe(ctx, s.Client); err != nil {
 			return err
 		}
-		s.Memory.IsProbed = true
+		s.State.IsProbed = true
 	}
 	return nil
 }
 
-// getProbe returns the probe that must pass before the next write, or nil.
-func (s *Server) getProbe() Probe {
-	if s.Memory.IsProbed || s.environment.GetProbe == nil {
+// GetProbe returns the probe that must pass before the next write, or nil.
+func (s *Server) GetProbe() Probe {
+	if s.State.IsProbed || s.environment.GetProbe == nil {
 		return nil
 	}
 	return s.environment.GetProbe(s.URL)
 }
 
-// IsFormatLost reports whether err is the error of ReadFormat for a missing or damaged file.
+// IsFormatLost reports whether err is the error of ReadFormat for a missing or corrupt file.
 func IsFormatLost(err error) bool {
-	return errors.Is(err, errNoFormat) || errors.Is(err, errDamagedFormat)
+	return errors.Is(err, errNoFormat) || errors.Is(err, errCorruptFormat)
 }

@@ -19,20 +19,20 @@ func mustEncodeFormat(t *testing.T, format Format) []byte {
 	return append(data, '\n')
 }
 
-func TestBitRotInTheVersionAndAnotherFieldIsDamage(t *testing.T) {
+func TestBitRotInTheVersionAndAnotherFieldIsCorruption(t *testing.T) {
 	format := NewFormat(lengthlog.ID{1, 2, 3}, 1, 2)
 	format.Version ^= 2
 	original := mustEncodeFormat(t, format)
 	for bitIndex := range 8 * len(original) {
 		data := slices.Clone(original)
 		data[bitIndex/8] ^= 1 << (bitIndex % 8)
-		if decoded, err := decodeFormat(data); !errors.Is(err, errDamagedFormat) && decoded != NewFormat(format.Repository, 1, 2) {
+		if decoded, err := decodeFormat(data); !errors.Is(err, errCorruptFormat) && decoded != NewFormat(format.Repository, 1, 2) {
 			t.Errorf("decodeFormat(%q) = %v, %v; expected errDamagedFormat", data, decoded, err)
 		}
 	}
 }
 
-func TestNewerFormatIsRejectedAndIsNoDamage(t *testing.T) {
+func TestNewerFormatIsRejectedAndIsNoCorruption(t *testing.T) {
 	newer := NewFormat(lengthlog.ID{1, 2, 3}, 1, 2)
 	newer.Version++
 	newer.Server = newer.computeDigest()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
@@ -11,8 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// ErrDamagedHeader marks a slice header that is missing or does not match its digest.
-var ErrDamagedHeader = errors.New("damaged slice header")
+// ErrCorruptHeader marks a slice header that is missing or does not match its digest.
+var ErrCorruptHeader = errors.New("damaged slice header")
 
 // Link refers from one slice to an earlier one on the same server.
 type Link struct {
@@ -38,7 +39,7 @@ func GetCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:
 type Header struct {
 	CommitLength int64
 	// Depth is the number of earlier pushes in this branch's chain of slices. A part belongs to no
-	// chain, and has computeTableDigest here.
+	// chain, and has ComputeTableDigest here.
 	Depth int64
 	// Dependencies, transitively, hold the rest of the closure.
 	Dependencies []Link
@@ -50,14 +51,15 @@ type Header struct {
 	Span    int64
 }
 
-// computeTableDigest returns 56 bits of the hash of a part's table. They make the header digests of parts
+// ComputeTableDigest returns 56 bits of the hash of a part's table. They make the header digests of parts
 // differ, so that a link does not match another part that is appended to the same range after a restore.
-func computeTableDigest(table []byte) int64 {
+func ComputeTableDigest(table []byte) int64 {
 	digest := lengthlog.ComputeDigest(table)
 	return int64(binary.BigEndian.Uint64(digest[:]) >> 8)
 }
 
-func (h *Header) encode() []byte {
+// Encode returns the stored form of h.
+func (h *Header) Encode() []byte {
 	buffer := codec.AppendInt(codec.AppendInt(nil, h.CommitLength), h.Depth)
 	for _, links := range [][]Link{h.Dependencies, h.Skips} {
 		buffer = codec.AppendInt(buffer, len(links))
@@ -72,8 +74,8 @@ func (h *Header) encode() []byte {
 	return buffer
 }
 
-// decodeHeader verifies and parses the header of slice.
-func decodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
+// DecodeHeader verifies and parses the header of slice.
+func DecodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
 	decoder := codec.NewDecoder(data)
 	header := &Header{CommitLength: int64(decoder.ReadBounded(int(slice.DataLength))), Depth: decoder.ReadInt()}
 	for _, links := range []*[]Link{&header.Dependencies, &header.Skips} {
@@ -90,31 +92,31 @@ func decodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
 		header.Commits = decoder.ReadRaw(max(decoder.Len(), 1))
 	}
 	if decoder.Finish("slice header") != nil || lengthlog.ComputeDigest(data) != slice.HeaderDigest {
-		return nil, failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrDamagedHeader, slice.IndexOffset, getIndexPath(slice.Pack))
+		return nil, failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrCorruptHeader, slice.IndexOffset, GetIndexPath(slice.Pack))
 	}
 	return header, nil
 }
 
-// readHeader reads one header, twice if the first reply is damaged. It is safe for concurrent use.
-func (s *Server) readHeader(ctx context.Context, slice lengthlog.Slice) (header *Header, err error) {
+// ReadHeader reads one header, twice if the first reply is corrupt. It is safe for concurrent use.
+func (s *Server) ReadHeader(ctx context.Context, slice lengthlog.Slice) (header *Header, err error) {
 	for range 2 {
-		data, readErr := s.Client.ReadImmutable(ctx, getIndexPath(slice.Pack), slice.IndexOffset, slice.HeaderLength)
-		if readErr = ignoreAbsence(readErr); readErr != nil {
+		data, readErr := s.Client.ReadImmutable(ctx, GetIndexPath(slice.Pack), slice.IndexOffset, slice.HeaderLength)
+		if readErr = IgnoreAbsence(readErr); readErr != nil {
 			return nil, readErr
 		}
-		if header, err = decodeHeader(slice, data); err == nil {
+		if header, err = DecodeHeader(slice, data); err == nil {
 			break
 		}
 	}
 	return header, err
 }
 
-// extendChain makes h the successor of the slice behind parent, whose header is parentHeader.
+// ExtendChain makes h the successor of the slice behind parent, whose header is parentHeader.
 //
 // The skip links lead to the 3 previous slices, the 3 previous multiples of 4, and the depths that
 // result from clearing or lowering the higher base-4 digits. A walk of n slices then takes about
 // log4(n) + 2 round trips.
-func (h *Header) extendChain(parent Link, parentHeader *Header) {
+func (h *Header) ExtendChain(parent Link, parentHeader *Header) {
 	h.Depth, parent.Depth = parentHeader.Depth+1, parentHeader.Depth
 	for _, link := range append([]Link{parent}, parentHeader.Skips...) {
 		isKept := h.Depth-link.Depth <= 3 || (link.Depth%4 == 0 && h.Depth-link.Depth <= 12)
@@ -128,3 +130,68 @@ func (h *Header) extendChain(parent Link, parentHeader *Header) {
 }
 
 const maxSkipCount = 64
+
+// Translate returns the header of a copy of h's slice. getTarget returns the slice that stands for one of
+// h's dependencies on the copy's server, with its header unless it is a part.
+func (h *Header) Translate(getTarget func(Link) (lengthlog.Slice, *Header)) *Header {
+	translated := &Header{}
+	for _, link := range h.Dependencies {
+		var header *Header
+		link.Slice, header = getTarget(link)
+		translated.Dependencies = append(translated.Dependencies, link)
+		if header != nil && len(h.Skips) > 0 && len(translated.Skips) == 0 && link.Commit == h.Skips[0].Commit {
+			translated.ExtendChain(link, header)
+		}
+	}
+	// The embedded commits of a span are valid only if the skip link at its start has the same commit.
+	if start := h.getSpanStart(h.Span); h.Span == 0 || (!start.IsZero() && start == translated.getSpanStart(h.Span)) {
+		translated.Span, translated.Commits = h.Span, h.Commits
+	}
+	return translated
+}
+
+func (h *Header) getSpanStart(span int64) lengthlog.ID {
+	for _, link := range h.Skips {
+		if link.Depth == h.Depth-span {
+			return link.Commit
+		}
+	}
+	return lengthlog.ID{}
+}
+
+// GetSliceID identifies a slice. Its header digest does not: the headers of parts are alike.
+func GetSliceID(slice lengthlog.Slice) lengthlog.ID {
+	return lengthlog.ComputeDigest(slice.Append(nil))
+}
+
+// NewReplacementHeader returns the header of a replacement of original.
+func NewReplacementHeader(original lengthlog.Slice) *Header {
+	return &Header{Skips: []Link{{Slice: original}}}
+}
+
+// IsReplacement reports whether h is a result of NewReplacementHeader. No other header has a skip link at
+// depth 0.
+func (h *Header) IsReplacement() bool {
+	return h.Depth == 0 && len(h.Skips) == 1 && len(h.Dependencies) == 0
+}
+
+// ListParts returns the dependencies that are parts of a large upload.
+func (h *Header) ListParts() (parts []lengthlog.Slice) {
+	for _, link := range h.Dependencies {
+		if link.Commit.IsZero() {
+			parts = append(parts, link.Slice)
+		}
+	}
+	return parts
+}
+
+// ListCommitLinks returns the dependencies that are not parts.
+func (h *Header) ListCommitLinks() []Link {
+	return slices.DeleteFunc(slices.Clone(h.Dependencies), func(link Link) bool { return link.Commit.IsZero() })
+}
+
+// IsWholeReplacement reports whether replacement has as many objects as original. After an accepted loss,
+// e58a721 wrote replacements with fewer.
+func IsWholeReplacement(replacement, original lengthlog.Slice) bool {
+	return replacement.TableLength == original.TableLength
+}

@@ -12,7 +12,7 @@ func TestSkipLinksKeepWalksShort(t *testing.T) {
 	const chainLength = 50_000
 	headers := make([]Header, chainLength+1)
 	for depth := 1; depth <= chainLength; depth++ {
-		headers[depth].extendChain(Link{}, &headers[depth-1])
+		headers[depth].ExtendChain(Link{}, &headers[depth-1])
 	}
 	countRounds := func(head, known int64) (roundCount int) {
 		seen := map[int64]bool{head: true}
@@ -44,10 +44,10 @@ func TestSkipLinksKeepWalksShort(t *testing.T) {
 
 func FuzzDecodeHeader(f *testing.F) {
 	link := NewLink(lengthlog.Slice{DataLength: 5}, object.Hash{1})
-	f.Add((&Header{CommitLength: 3, Depth: 1, Dependencies: []Link{link}, Skips: []Link{link}}).encode())
+	f.Add((&Header{CommitLength: 3, Depth: 1, Dependencies: []Link{link}, Skips: []Link{link}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		header, err := decodeHeader(lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data), DataLength: 100}, data)
-		if err == nil && !reflect.DeepEqual(header.encode(), data) {
+		header, err := DecodeHeader(lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data), DataLength: 100}, data)
+		if err == nil && !reflect.DeepEqual(header.Encode(), data) {
 			t.Errorf("%x is not the encoding of %+v", data, header)
 		}
 	})

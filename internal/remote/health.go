@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // LossError reports a server that has lost data, or whose repair is unfinished (I9). It matches
@@ -17,11 +18,12 @@ type LossError struct {
 	Cause error
 	// Epoch is the latest epoch that the server is known to have had, or 0.
 	Epoch int64
-	// IsEvident is set if every client sees the loss by itself, so that no mark is needed.
-	IsEvident bool
+	// IsVisibleToAll is set if every client sees the loss by itself, so that no stale flag is needed.
+	IsVisibleToAll bool
 }
 
-func newLossError(format string, args ...any) *LossError {
+// NewLossError returns a LossError whose Cause is formatted as by fmt.Errorf.
+func NewLossError(format string, args ...any) *LossError {
 	return &LossError{Cause: fmt.Errorf(format, args...)}
 }
 
@@ -29,7 +31,7 @@ func (e *LossError) Error() string {
 	return fmt.Sprintf("the server has lost data (%v); run `bkv repair`", e.Cause)
 }
 
-// Problem is a damaged or missing file, part of a file, or object.
+// Problem is a corrupt or missing file, part of a file, or object.
 type Problem struct {
 	// Path is relative to the server's directory. Object is zero unless the problem concerns one.
 	Path    string
@@ -39,9 +41,9 @@ type Problem struct {
 
 // GetProblem returns e as a problem of the file that shows it.
 func (e *LossError) GetProblem() Problem {
-	problem := Problem{Path: lengthsPath, Message: fmt.Sprintf("the server has lost data: %v", e.Cause)}
+	problem := Problem{Path: LengthsPath, Message: fmt.Sprintf("the server has lost data: %v", e.Cause)}
 	if IsFormatLost(e) {
-		problem.Path = formatPath
+		problem.Path = FormatPath
 	}
 	return problem
 }
@@ -51,11 +53,11 @@ func (e *LossError) Unwrap() []error { return []error{failure.ErrCorrupt, e.Caus
 // checkRecords decides whether the records just read can be trusted. readErr is that read's error.
 // Whatever a checkpoint or a single reply could explain is settled by a replay from offset 0.
 func (s *Server) checkRecords(ctx context.Context, readErr error) error {
-	if readErr != nil && !errors.Is(readErr, errAnchorMismatch) {
+	if readErr != nil && !errors.Is(readErr, ErrAnchorMismatch) {
 		return readErr
 	}
 	if readErr != nil || (s.GetSummary().DamageOffset != 0 && !s.isOutOfService()) {
-		if err := s.ReplayFromStart(ctx); err != nil {
+		if err := s.replayFromStart(ctx); err != nil {
 			return err
 		}
 	}
@@ -75,14 +77,14 @@ func (s *Server) isOutOfService() bool {
 func (s *Server) checkSummary() error {
 	switch summary := s.GetSummary(); {
 	case s.isOutOfService():
-		return &LossError{Cause: errors.New("it is marked as stale, or is being repaired"), IsEvident: true}
+		return &LossError{Cause: errors.New("it is marked as stale, or is being repaired"), IsVisibleToAll: true}
 	case summary.DamageOffset != 0:
-		return newLossError("the entry of %q that ends at offset %d is of an unknown type or contradicts the entries before it",
-			lengthsPath, summary.DamageOffset)
+		return NewLossError("the entry of %q that ends at offset %d is of an unknown type or contradicts the entries before it",
+			LengthsPath, summary.DamageOffset)
 	case summary.Position.Epoch == 0:
-		return newLossError("%q is missing, or lacks its first entry", lengthsPath)
+		return NewLossError("%q is missing, or lacks its first entry", LengthsPath)
 	case s.hasFenceOverLoss():
-		return newLossError("a delayed request of a repair has cleared its stale flag")
+		return NewLossError("a delayed request of a repair has cleared its stale flag")
 	}
 	return nil
 }
@@ -99,13 +101,13 @@ func (s *Server) restoreDurable(position lengthlog.Position) error {
 }
 
 func newPositionError(position lengthlog.Position) error {
-	err := newLossError("%q no longer has the %d bytes that were durable in epoch %d", lengthsPath, position.Offset, position.Epoch)
+	err := NewLossError("%q no longer has the %d bytes that were durable in epoch %d", LengthsPath, position.Offset, position.Epoch)
 	err.Epoch = position.Epoch
 	return err
 }
 
-// CheckPosition returns a *LossError unless the record has a prefix that is known to have been durable.
-func (s *Server) CheckPosition(ctx context.Context, position lengthlog.Position) error {
+// checkPosition returns a *LossError unless the record has a prefix that is known to have been durable.
+func (s *Server) checkPosition(ctx context.Context, position lengthlog.Position) error {
 	verdict := s.view.replay.CheckPosition(position)
 	if verdict == lengthlog.Mismatched {
 		// The position may be newer than the last read.
@@ -125,7 +127,7 @@ func (s *Server) CheckPosition(ctx context.Context, position lengthlog.Position)
 		return newPositionError(position)
 	}
 	// The checkpoint may be wrong, or only the bytes of the anchor may be corrupt.
-	if err := s.ReplayFromStart(ctx, position); err != nil {
+	if err := s.replayFromStart(ctx, position); err != nil {
 		return err
 	}
 	return s.checkSummary()
@@ -134,7 +136,7 @@ func (s *Server) CheckPosition(ctx context.Context, position lengthlog.Position)
 // CheckPeerSummary checks this server against what the other server's record says about it.
 func (s *Server) CheckPeerSummary(ctx context.Context, peer lengthlog.Summary) error {
 	if peer.PeerStaleEpoch >= s.GetSummary().Position.Epoch {
-		// The mark may be older than a repair that finished after the last read.
+		// The flag may be older than a repair that finished after the last read.
 		if err := s.Refresh(ctx); err != nil {
 			return err
 		}
@@ -146,18 +148,18 @@ func (s *Server) CheckPeerSummary(ctx context.Context, peer lengthlog.Summary) e
 	if peer.Peer == s.view.checkedPosition {
 		return nil
 	}
-	s.Memory.Witnessed = lengthlog.SelectLater(s.Memory.Witnessed, peer.Peer)
-	return s.CheckPosition(ctx, peer.Peer)
+	s.State.Witnessed = lengthlog.SelectLater(s.State.Witnessed, peer.Peer)
+	return s.checkPosition(ctx, peer.Peer)
 }
 
 // GetHighestEpoch returns the latest epoch that this client has evidence of.
 func (s *Server) GetHighestEpoch() int64 {
-	return max(s.GetSummary().Position.Epoch, s.Memory.Durable.Epoch, s.Memory.Witnessed.Epoch)
+	return max(s.GetSummary().Position.Epoch, s.State.Durable.Epoch, s.State.Witnessed.Epoch)
 }
 
-// MarkStale tells every later client that this server has lost data, unless its record says so. During a
+// SetStaleFlag tells every later client that this server has lost data, unless its record says so. During a
 // repair it replaces the flag that StartEpoch has set, so that only a repair in a later epoch can clear it.
-func (s *Server) MarkStale(ctx context.Context) error {
+func (s *Server) SetStaleFlag(ctx context.Context) error {
 	summary := s.GetSummary()
 	if s.view.format.IsZero() || s.isOutOfService() || summary.Position.Epoch == 0 {
 		return nil
@@ -166,25 +168,25 @@ func (s *Server) MarkStale(ctx context.Context) error {
 	return err
 }
 
-// FlagLoss calls MarkStale if err is a loss that no Load would show, and returns err.
+// FlagLoss calls SetStaleFlag if err is a loss that no Load would show, and returns err.
 func (s *Server) FlagLoss(ctx context.Context, err error) error {
 	var loss *LossError
-	if errors.As(err, &loss) && !loss.IsEvident {
-		return cmp.Or(s.MarkStale(ctx), err)
+	if errors.As(err, &loss) && !loss.IsVisibleToAll {
+		return cmp.Or(s.SetStaleFlag(ctx), err)
 	}
 	return err
 }
 
-// MarkPeerStale tells every later client that the other server has lost data in epoch.
-func (s *Server) MarkPeerStale(ctx context.Context, epoch int64) error {
+// SetPeerStaleFlag tells every later client that the other server has lost data in epoch.
+func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 	if s.GetSummary().PeerStaleEpoch >= epoch {
 		return nil
 	}
-	_, err := s.appendEntry(ctx, s.newEntry(lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch}))
+	_, err := s.appendEntry(ctx, s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch}))
 	return err
 }
 
-// IsUnavailable reports whether err says that an object or a slice is damaged or missing, as opposed
+// IsUnavailable reports whether err says that an object or a slice is corrupt or missing, as opposed
 // to a failure of a server as a whole.
 func IsUnavailable(err error) bool {
 	var loss *LossError
@@ -195,4 +197,11 @@ func IsUnavailable(err error) bool {
 func IsLoss(err error) bool {
 	var loss *LossError
 	return errors.As(err, &loss)
+}
+
+// IsWriteRefused reports whether err is that of a write to a server that is read-only for this client, is
+// full, or has storage that the probe rejects.
+func IsWriteRefused(err error) bool {
+	return errors.Is(err, transport.ErrRejected) || errors.Is(err, transport.ErrNoSpace) ||
+		errors.Is(err, failure.ErrInvalid)
 }

@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 )
 
 // HasEntry reports whether the loaded record has, in its current epoch, the entry behind known.
@@ -12,27 +14,27 @@ func (s *Server) HasEntry(ctx context.Context, known KnownRef) (bool, error) {
 	case known.Epoch != s.GetSummary().Position.Epoch:
 		return false, nil
 	case known.IsDurable():
-		return true, nil // Load has checked Memory.Durable
+		return true, nil // Load has checked ServerState.Durable
 	case known.End > s.view.replay.Base.Position.Offset:
-		return !s.HasVanished(known.Ref), nil
+		return !s.IsEntryLost(known.Ref), nil
 	}
-	frame, err := s.readLengths(ctx, known.Start, known.End-known.Start)
+	frame, err := s.ReadLengths(ctx, known.Start, known.End-known.Start)
 	return lengthlog.HasNonce(frame, known.Token), err
 }
 
-// CheckKnownRef returns a *LossError if the server no longer has the slice of Memory.Refs[name]. That holds
+// CheckKnownRef returns a *LossError if the server no longer has the slice of ServerState.Refs[name]. That holds
 // even if the ref's entry was only provisional: a power loss can remove such an entry, but its slice was
 // durable first (I3), and only a sealed pack is truncated (I2).
 func (s *Server) CheckKnownRef(ctx context.Context, name string) error {
-	known := s.Memory.Refs[name]
+	known := s.State.Refs[name]
 	if known.Epoch != s.GetSummary().Position.Epoch {
 		return nil
 	}
 	if hasEntry, err := s.HasEntry(ctx, known); hasEntry || err != nil {
 		return err
 	}
-	info, err := s.Client.Stat(ctx, getIndexPath(known.Slice.Pack))
-	if err := ignoreAbsence(err); err != nil || info.Size >= known.Slice.GetTableOffset() {
+	info, err := s.Client.Stat(ctx, GetIndexPath(known.Slice.Pack))
+	if err := IgnoreAbsence(err); err != nil || info.Size >= known.Slice.GetTableOffset() {
 		return err
 	}
 
@@ -45,7 +47,36 @@ func (s *Server) CheckKnownRef(ctx context.Context, name string) error {
 	if err != nil || position.Epoch != known.Epoch || state.Packs[known.Slice.Pack].IsSealed(position) {
 		return err
 	}
-	loss := newLossError("%q no longer has commit %s of %q", getIndexPath(known.Slice.Pack), known.Head, name)
+	loss := NewLossError("%q no longer has commit %s of %q", GetIndexPath(known.Slice.Pack), known.Head, name)
 	loss.Epoch = known.Epoch
 	return loss
+}
+
+// IsEntryLost reports whether the entry behind ref, which an earlier read showed, is now absent.
+func (s *Server) IsEntryLost(ref lengthlog.Ref) bool {
+	count := s.view.replay.CountRecordsBefore(ref.End)
+	return ref.End > s.view.replay.Base.Position.Offset && (count == 0 || s.view.replay.Records[count-1].Nonce != ref.Token)
+}
+
+// Compare orders heads by name, then by commit.
+func (h Head) Compare(other Head) int {
+	return cmp.Or(cmp.Compare(h.Name, other.Name), h.Commit.Compare(other.Commit))
+}
+
+// Head is a ref with the commit that it should point at.
+type Head struct {
+	// Name includes lengthlog.BranchPrefix or lengthlog.TagPrefix.
+	Name   string
+	Commit object.Hash
+}
+
+// IsReportedDurable reports whether this client or another one has seen the entry behind ref durable. peer
+// is the peer position in the other server's record, or zero.
+func (s *Server) IsReportedDurable(ref lengthlog.Ref, peer lengthlog.Position) bool {
+	covers := func(position lengthlog.Position) bool {
+		return position.Epoch == s.GetSummary().Position.Epoch && ref.End <= position.Offset &&
+			s.view.replay.CheckPosition(position) == lengthlog.Matched
+	}
+	isCovered := s.IsDurable(ref) || covers(s.GetSummary().Quoted) || covers(s.view.witness) || covers(peer)
+	return isCovered && !s.IsEntryLost(ref)
 }

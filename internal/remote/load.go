@@ -16,13 +16,13 @@ import (
 // pendingLoad is the state of a load between its two round trips.
 type pendingLoad struct {
 	selection lengthlog.Selection
-	// remembered is the latest position in Memory, and hasAnchor is set once the record has shown its anchor.
-	remembered lengthlog.Position
-	hasAnchor  bool
-	witness    lengthlog.Position
+	// recorded is the latest position in ServerState, and hasAnchor is set once the record has shown its anchor.
+	recorded  lengthlog.Position
+	hasAnchor bool
+	witness   lengthlog.Position
 }
 
-// Load reads the server's state, in two round trips, and checks it against Memory. It prefetches
+// Load reads the server's state, in two round trips, and checks it against ServerState. It prefetches
 // the checkpoint buckets for selection. A server that cannot be trusted gives a *LossError.
 func (s *Server) Load(ctx context.Context, selection lengthlog.Selection) error {
 	if err := s.loadRoot(ctx, selection); err != nil {
@@ -69,11 +69,11 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 	if err != nil {
 		return err
 	}
-	if len(selection.Packs) == 0 && s.Memory.Durable.Offset > checkpoint.getSummary().Position.Offset {
-		selection.Packs = s.Memory.listPackIDs() // the tail probably has entries of this client, which name them
+	if len(selection.Packs) == 0 && s.State.Durable.Offset > checkpoint.getSummary().Position.Offset {
+		selection.Packs = s.State.ListPackIDs() // the tail probably has entries of this client, which name them
 	}
 	s.view.pending = &pendingLoad{
-		selection: selection, remembered: s.Memory.getLatestPosition(), witness: decodeWitness(witness, format.Server),
+		selection: selection, recorded: s.State.getLatestPosition(), witness: decodeWitness(witness, format.Server),
 	}
 	return nil
 }
@@ -86,10 +86,10 @@ func (s *Server) startPrefetch(ctx context.Context) (wait func()) {
 	if pending == nil {
 		return group.Wait
 	}
-	// After an error, Resolve and CheckPosition repeat these requests.
+	// After an error, Resolve and checkPosition repeat these requests.
 	group.Go(func() { _ = s.loadBuckets(ctx, &checkpoint, pending.selection) })
-	if !pending.hasAnchor && s.view.replay.CheckPosition(pending.remembered) == lengthlog.BeforeBase {
-		group.Go(func() { pending.hasAnchor, _ = s.readAnchor(ctx, pending.remembered) })
+	if !pending.hasAnchor && s.view.replay.CheckPosition(pending.recorded) == lengthlog.BeforeBase {
+		group.Go(func() { pending.hasAnchor, _ = s.readAnchor(ctx, pending.recorded) })
 	}
 	return group.Wait
 }
@@ -110,30 +110,30 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 	if err := s.checkRecords(ctx, err); err != nil {
 		return err
 	}
-	if !pending.hasAnchor || s.view.replay.CheckPosition(pending.remembered) != lengthlog.BeforeBase {
-		if err := s.CheckPosition(ctx, pending.remembered); err != nil {
+	if !pending.hasAnchor || s.view.replay.CheckPosition(pending.recorded) != lengthlog.BeforeBase {
+		if err := s.checkPosition(ctx, pending.recorded); err != nil {
 			return err
 		}
 	}
 	if s.view.replay.CheckPosition(pending.witness) == lengthlog.Mismatched {
-		if err := s.CheckPosition(ctx, pending.witness); err != nil {
+		if err := s.checkPosition(ctx, pending.witness); err != nil {
 			return err
 		}
 	}
-	if s.Memory.Durable.Epoch == s.GetSummary().Position.Epoch {
-		s.view.durableCount = s.view.replay.CountRecordsBefore(s.Memory.Durable.Offset)
+	if s.State.Durable.Epoch == s.GetSummary().Position.Epoch {
+		s.view.durableCount = s.view.replay.CountRecordsBefore(s.State.Durable.Offset)
 	}
-	s.view.checkedPosition, s.view.witness = pending.remembered, pending.witness
+	s.view.checkedPosition, s.view.witness = pending.recorded, pending.witness
 	s.advanceDurable(lengthlog.ID{})
-	if latency := s.Client.GetTiming().MinLatency; latency > s.Memory.Latency*3/2 || latency < s.Memory.Latency/2 {
-		s.Memory.Latency = latency
+	if latency := s.Client.GetTiming().MinLatency; latency > s.State.Latency*3/2 || latency < s.State.Latency/2 {
+		s.State.Latency = latency
 	}
-	s.Memory.Format = format
+	s.State.Format = format
 	return nil
 }
 
 func (s *Server) checkFormat(format Format) error {
-	expected := s.Memory.Format
+	expected := s.State.Format
 	switch {
 	case expected.IsZero() || expected == format:
 		return nil
@@ -143,4 +143,54 @@ func (s *Server) checkFormat(format Format) error {
 	}
 	return failure.Errorf(failure.ErrCorrupt, "the server holds repository %s, expected %s; check the URL, or add it as another remote",
 		format.Repository, expected.Repository)
+}
+
+// BeginLoad is the first round trip of Load, for a push. The next Refresh, or the read-back of the next entry,
+// completes the load. With readsAnchor it also reads what MatchesState needs, and returns the size of the length
+// record.
+func (s *Server) BeginLoad(
+	ctx context.Context, selection lengthlog.Selection, readsAnchor bool,
+) (recordSize int64, err error) {
+	var anchorCheck Task
+	defer anchorCheck.Stop()
+	hasAnchor := false
+	if position := s.State.getLatestPosition(); readsAnchor {
+		anchorCheck.Start(ctx, func(ctx context.Context) (err error) {
+			recordSize, hasAnchor, err = s.readSizeAndAnchor(ctx, position)
+			return err
+		})
+	}
+	if err := s.loadRoot(ctx, selection); err != nil {
+		return 0, err
+	}
+	err = anchorCheck.Wait(ctx)
+	s.view.pending.hasAnchor = hasAnchor
+	s.view.pending.selection.AllPacks = s.IsSweepCheap() // for ListCheckedPacks
+	return recordSize, err
+}
+
+// readSizeAndAnchor returns the size of the length record, and whether it has the anchor of position.
+func (s *Server) readSizeAndAnchor(
+	ctx context.Context, position lengthlog.Position,
+) (size int64, hasAnchor bool, err error) {
+	replies, err := s.Client.CompleteRequests(ctx, []transport.Request{
+		transport.NewStatRequest(LengthsPath),
+		transport.NewReadRequest(LengthsPath, position.Offset-lengthlog.AnchorSize, lengthlog.AnchorSize),
+	}, nil)
+	return replies[0].Info.Size, err == nil && position.MatchesAnchor(replies[1].Data), err
+}
+
+// MatchesState follows a BeginLoad that has returned recordSize. It reports whether the checkpoint root and the
+// anchor agree with ServerState, and show no loss on this server or on the other one, whose ServerState is peer.
+func (s *Server) MatchesState(recordSize int64, peer *ServerState) bool {
+	base, summary := s.view.base, s.GetSummary()
+	tailLength := recordSize - summary.Position.Offset
+	if !s.view.pending.hasAnchor || tailLength < 0 || tailLength >= ReadWindow {
+		return false
+	}
+	if base.Checkpoint == nil {
+		return true
+	}
+	hasLoss := summary.IsStale() || summary.DamageOffset != 0 || summary.PeerStaleEpoch >= peer.SavedPosition.Epoch
+	return base.Server == s.view.format.Server && summary.Position.Epoch == s.State.Durable.Epoch && !hasLoss
 }

@@ -19,11 +19,11 @@ import (
 
 const shortMarkerInfix = ".short-"
 
-// packLengths holds lengths by pack ID.
-type packLengths map[lengthlog.ID]lengthlog.Lengths
+// PackLengths holds lengths by pack ID.
+type PackLengths map[lengthlog.ID]lengthlog.Lengths
 
-// addSlice extends the lengths of slice's pack to the end of slice.
-func (l packLengths) addSlice(slice lengthlog.Slice) {
+// AddSlice extends the lengths of slice's pack to the end of slice.
+func (l PackLengths) AddSlice(slice lengthlog.Slice) {
 	l[slice.Pack] = l[slice.Pack].Extend(slice.GetLengths())
 }
 
@@ -41,7 +41,7 @@ func limitLengths(lengths, limits lengthlog.Lengths) lengthlog.Lengths {
 }
 
 func (p shortPack) getMarkerPath() string {
-	return fmt.Sprintf("%s/%s%s%d-%d", packsDirectory, p.id, shortMarkerInfix, p.sizes.Data, p.sizes.Index)
+	return fmt.Sprintf("%s/%s%s%d-%d", PacksDirectory, p.id, shortMarkerInfix, p.sizes.Data, p.sizes.Index)
 }
 
 // isAcceptedBy reports whether entry is a marker of p whose sizes the files still reach. Only the bytes
@@ -62,15 +62,15 @@ func newShortPackError(packs []shortPack) error {
 		return nil
 	}
 	first := packs[0]
-	path, size, committed := getDataPath(first.id), first.sizes.Data, first.committed.Data
+	path, size, committed := GetDataPath(first.id), first.sizes.Data, first.committed.Data
 	if size == committed {
-		path, size, committed = getIndexPath(first.id), first.sizes.Index, first.committed.Index
+		path, size, committed = GetIndexPath(first.id), first.sizes.Index, first.committed.Index
 	}
 	description := fmt.Sprintf("%s has %d of its %d committed bytes", path, size, committed)
 	if len(packs) > 1 {
 		description += fmt.Sprintf(", and %d packs are short in all", len(packs))
 	}
-	return newLossError("%s", description)
+	return NewLossError("%s", description)
 }
 
 // CheckPackSizes returns a *LossError if any pack is short and has not been accepted. It writes nothing.
@@ -83,6 +83,18 @@ func (s *Server) CheckPackSizes(ctx context.Context) error {
 	return newShortPackError(packs)
 }
 
+// CountMissingBytes is CheckPackSizes for a listing of all packs, and also returns the bytes that the short ones lack.
+func (s *Server) CountMissingBytes(ctx context.Context, packInfos []*PackFileInfo) (byteCount int64, err error) {
+	packs, err := s.findShortPacks(ctx, packInfos)
+	if err != nil {
+		return 0, err
+	}
+	for _, pack := range packs {
+		byteCount += pack.committed.Data - pack.sizes.Data + pack.committed.Index - pack.sizes.Index
+	}
+	return byteCount, newShortPackError(packs)
+}
+
 // AcceptShortPacks writes a marker for each pack that CheckPackSizes reports. The caller must have
 // restored their content elsewhere, or must keep the server flagged as stale until it has.
 func (s *Server) AcceptShortPacks(ctx context.Context) error {
@@ -90,39 +102,39 @@ func (s *Server) AcceptShortPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return forEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
+	return ForEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
 		return s.makeDirectory(ctx, pack.getMarkerPath())
 	})
 }
 
 // AcceptRemoval writes markers by which it is no loss if a pack later ends before its slice in unneeded.
 func (s *Server) AcceptRemoval(ctx context.Context, unneeded []lengthlog.Slice) error {
-	return forEach(ctx, unneeded, func(ctx context.Context, slice lengthlog.Slice) error {
-		sizes := lengthlog.Lengths{Data: slice.DataOffset - markerSize, Index: slice.IndexOffset - markerSize}
+	return ForEach(ctx, unneeded, func(ctx context.Context, slice lengthlog.Slice) error {
+		sizes := lengthlog.Lengths{Data: slice.DataOffset - MarkerSize, Index: slice.IndexOffset - MarkerSize}
 		return s.makeDirectory(ctx, shortPack{id: slice.Pack, sizes: sizes}.getMarkerPath())
 	})
 }
 
 func (s *Server) listShortPacks(ctx context.Context) ([]shortPack, error) {
-	activities, _, err := s.ListActivity(ctx, true)
+	packInfos, _, err := s.ListPackFiles(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	return s.findShortPacks(ctx, activities)
+	return s.findShortPacks(ctx, packInfos)
 }
 
 // findShortPacks returns the short packs that have not been accepted. activities is a listing of all
 // packs. It only selects the packs to examine, as it may be older than the state or omit a file.
-func (s *Server) findShortPacks(ctx context.Context, activities []*Activity) ([]shortPack, error) {
+func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) ([]shortPack, error) {
 	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
 	if err != nil {
 		return nil, err
 	}
-	listed := packLengths{}
-	for _, activity := range activities {
-		listed[activity.Pack] = activity.Sizes
+	listed := PackLengths{}
+	for _, packInfo := range packInfos {
+		listed[packInfo.Pack] = packInfo.Sizes
 	}
-	candidates := packLengths{}
+	candidates := PackLengths{}
 	for id, pack := range state.Packs {
 		if !listed[id].Covers(pack.Lengths) {
 			candidates[id] = pack.Lengths
@@ -151,10 +163,10 @@ func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]
 	}), nil
 }
 
-// checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
+// CheckCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
 // accepted. The error counts only if those lengths are durably committed. pipelined may hold replies to
-// listSizeRequests. It is safe for concurrent use.
-func (s *Server) checkCommittedLengths(ctx context.Context, committed packLengths, pipelined ...transport.Reply) error {
+// ListSizeRequests. It is safe for concurrent use.
+func (s *Server) CheckCommittedLengths(ctx context.Context, committed PackLengths, pipelined ...transport.Reply) error {
 	packs, err := s.examinePacks(ctx, committed, pipelined...)
 	if err != nil {
 		return err
@@ -162,21 +174,23 @@ func (s *Server) checkCommittedLengths(ctx context.Context, committed packLength
 	return newShortPackError(packs)
 }
 
-func (l packLengths) listIDs() []lengthlog.ID {
+func (l PackLengths) listIDs() []lengthlog.ID {
 	return slices.SortedFunc(maps.Keys(l), lengthlog.ID.Compare)
 }
 
-// listSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
-func (l packLengths) listSizeRequests() (requests []transport.Request) {
+// ListSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
+func (l PackLengths) ListSizeRequests() (requests []transport.Request) {
 	for _, id := range l.listIDs() {
-		requests = append(requests, transport.NewStatRequest(getDataPath(id)), transport.NewStatRequest(getIndexPath(id)))
+		requests = append(requests, transport.NewStatRequest(GetDataPath(id)), transport.NewStatRequest(GetIndexPath(id)))
 	}
 	return requests
 }
 
 // examinePacks returns, in ID order, the packs that do not reach the given lengths and have not been accepted.
-func (s *Server) examinePacks(ctx context.Context, committed packLengths, pipelined ...transport.Reply) ([]shortPack, error) {
-	replies, err := s.Client.CompleteRequests(ctx, committed.listSizeRequests(), pipelined)
+func (s *Server) examinePacks(
+	ctx context.Context, committed PackLengths, pipelined ...transport.Reply,
+) ([]shortPack, error) {
+	replies, err := s.Client.CompleteRequests(ctx, committed.ListSizeRequests(), pipelined)
 	if err != nil {
 		return nil, err
 	}
@@ -194,12 +208,12 @@ func (s *Server) examinePacks(ctx context.Context, committed packLengths, pipeli
 // name. The directory is listed only for the others, as a late append may have extended an accepted pack.
 func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]shortPack, error) {
 	var hasExactMarker sync.Map
-	err := forEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
+	err := ForEach(ctx, packs, func(ctx context.Context, pack shortPack) error {
 		_, err := s.Client.Stat(ctx, pack.getMarkerPath())
 		if err == nil {
 			hasExactMarker.Store(pack.id, true)
 		}
-		return ignoreAbsence(err)
+		return IgnoreAbsence(err)
 	})
 	packs = slices.DeleteFunc(packs, func(pack shortPack) bool {
 		_, found := hasExactMarker.Load(pack.id)
@@ -208,44 +222,27 @@ func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]sh
 	if err != nil || len(packs) == 0 {
 		return nil, err
 	}
-	entries, err := s.Client.List(ctx, packsDirectory)
+	entries, err := s.Client.List(ctx, PacksDirectory)
 	isAccepted := func(pack shortPack) bool { return slices.ContainsFunc(entries, pack.isAcceptedBy) }
-	return slices.DeleteFunc(packs, isAccepted), ignoreAbsence(err)
+	return slices.DeleteFunc(packs, isAccepted), IgnoreAbsence(err)
 }
 
-// sizeCheck is a call of checkCommittedLengths that starts from Memory, before the server's state has been read.
-type sizeCheck struct {
-	task
-	lengths packLengths
+// SizeCheck is a call of CheckCommittedLengths that starts from ServerState, before the server's state has been read.
+type SizeCheck struct {
+	Task
+	lengths PackLengths
 }
 
-func (s *Server) startSizeCheck(ctx context.Context, check *sizeCheck, lengths packLengths) {
+// StartSizeCheck starts check for lengths in the background.
+func (s *Server) StartSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) {
 	check.lengths = lengths
-	check.start(ctx, func(ctx context.Context) error { return s.checkCommittedLengths(ctx, lengths) })
+	check.Start(ctx, func(ctx context.Context) error { return s.CheckCommittedLengths(ctx, lengths) })
 }
 
-// finishSizeCheck is checkCommittedLengths, and sends no request if check has passed with the same lengths.
-func (s *Server) finishSizeCheck(ctx context.Context, check *sizeCheck, lengths packLengths) error {
-	if maps.Equal(check.lengths, lengths) && check.wait(ctx) == nil {
+// FinishSizeCheck is CheckCommittedLengths, and sends no request if check has passed with the same lengths.
+func (s *Server) FinishSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) error {
+	if maps.Equal(check.lengths, lengths) && check.Wait(ctx) == nil {
 		return nil
 	}
-	return s.checkCommittedLengths(ctx, lengths)
-}
-
-// getUnmovedLengths returns the ends of the slices that, by Memory, hold the heads which p does not move.
-func (p *Push) getUnmovedLengths() packLengths {
-	isMoved := map[string]bool{}
-	for _, update := range p.updates {
-		isMoved[update.Name] = true
-	}
-	lengths := packLengths{}
-	for _, head := range p.heads {
-		known := p.server.Memory.Refs[head.Name]
-		// Until the state has been read, only an equal head is expected to stay.
-		isUnmoved := !isMoved[head.Name] && (p.status != Pending || known.Head == head.Commit)
-		if isUnmoved && !known.Slice.Pack.IsZero() {
-			lengths.addSlice(known.Slice)
-		}
-	}
-	return lengths
+	return s.CheckCommittedLengths(ctx, lengths)
 }

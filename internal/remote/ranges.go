@@ -7,70 +7,83 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 const (
 	// maxReadSize bounds a coalesced read, and maxReadingBytes the reads in progress.
 	maxReadSize     = 2 << 20
 	maxReadingBytes = 12 << 20
-	// maxReadCount bounds the requests in progress. A call with more than manyRangesCount ranges may
-	// have maxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB. So may any call
+	// MaxReadCount bounds the requests in progress. A call with more than manyRangesCount ranges may
+	// have MaxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB. So may any call
 	// on a pipelined connection, where a request does not need a connection of its own.
-	maxReadCount     = 64
-	maxBulkReadCount = 256
+	MaxReadCount     = 64
+	MaxBulkReadCount = 256
 	manyRangesCount  = 512
 )
 
-// fileRange is a range of committed or otherwise immutable bytes. index is the caller's.
-type fileRange struct {
-	path           string
-	offset, length int64
-	index          int
+// MaxRangeGap is the number of unneeded bytes that is cheaper to read than another request.
+const MaxRangeGap = 512
+
+// MarkerSize is the length of the nonce with which every append to a pack begins.
+const MarkerSize = 8
+
+// FileRange is a range of committed or otherwise immutable bytes. index is the caller's.
+type FileRange struct {
+	Path           string
+	Offset, Length int64
+	Index          int
 }
 
-func (r fileRange) getEnd() int64 { return r.offset + r.length }
+// GetEnd returns the offset after the last byte of r.
+func (r FileRange) GetEnd() int64 { return r.Offset + r.Length }
 
-// readRanges calls visit, concurrently, with the content of each range. Ranges that are at most
+// ReadRanges calls visit, concurrently, with the content of each range. Ranges that are at most
 // maxGap apart share a request. Content is short, or empty, if its file is short or missing. It is
 // safe for concurrent use.
-func (s *Server) readRanges(ctx context.Context, ranges []fileRange, maxGap int64, visit func(fileRange, []byte) error) error {
-	readCount := int64(maxReadCount)
+func (s *Server) ReadRanges(
+	ctx context.Context, ranges []FileRange, maxGap int64, visit func(FileRange, []byte) error,
+) error {
+	readCount := int64(MaxReadCount)
 	if len(ranges) > manyRangesCount || s.Client.CanPipeline() {
-		readCount = maxBulkReadCount
+		readCount = MaxBulkReadCount
 	}
-	return s.readRangesAtOnce(ctx, readCount, ranges, maxGap, visit)
+	return s.ReadRangesAtOnce(ctx, readCount, ranges, maxGap, visit)
 }
 
-// readRangesAtOnce is readRanges with up to readCount requests in progress.
-func (s *Server) readRangesAtOnce(ctx context.Context, readCount int64, ranges []fileRange, maxGap int64, visit func(fileRange, []byte) error) error {
-	slices.SortFunc(ranges, func(a, b fileRange) int {
-		return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.offset, b.offset), cmp.Compare(a.index, b.index))
+// ReadRangesAtOnce is ReadRanges with up to readCount requests in progress.
+func (s *Server) ReadRangesAtOnce(
+	ctx context.Context, readCount int64, ranges []FileRange, maxGap int64, visit func(FileRange, []byte) error,
+) error {
+	slices.SortFunc(ranges, func(a, b FileRange) int {
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Index, b.Index))
 	})
 	group, groupContext := errgroup.WithContext(ctx)
 	budget := semaphore.NewWeighted(maxReadingBytes)
 	for len(ranges) > 0 {
 		span, count := ranges[0], 1
 		for _, next := range ranges[1:] {
-			if next.path != span.path || next.offset > span.getEnd()+maxGap || next.getEnd()-span.offset > maxReadSize {
+			if next.Path != span.Path || next.Offset > span.GetEnd()+maxGap || next.GetEnd()-span.Offset > maxReadSize {
 				break
 			}
-			span.length, count = max(span.length, next.getEnd()-span.offset), count+1
+			span.Length, count = max(span.Length, next.GetEnd()-span.Offset), count+1
 		}
 		members := ranges[:count]
 		ranges = ranges[count:]
-		weight := min(max(span.length, maxReadingBytes/readCount), maxReadingBytes)
+		weight := min(max(span.Length, maxReadingBytes/readCount), maxReadingBytes)
 		if budget.Acquire(groupContext, weight) != nil {
 			break
 		}
 		group.Go(func() error {
 			defer budget.Release(weight)
-			data, err := s.Client.ReadImmutable(groupContext, span.path, span.offset, span.length)
-			if err := ignoreAbsence(err); err != nil {
+			data, err := s.Client.ReadImmutable(groupContext, span.Path, span.Offset, span.Length)
+			if err := IgnoreAbsence(err); err != nil {
 				return err
 			}
 			for _, member := range members {
 				size := int64(len(data))
-				start, end := min(member.offset-span.offset, size), min(member.getEnd()-span.offset, size)
+				start, end := min(member.Offset-span.Offset, size), min(member.GetEnd()-span.Offset, size)
 				if err := visit(member, data[start:end:end]); err != nil {
 					return err
 				}
@@ -79,4 +92,14 @@ func (s *Server) readRangesAtOnce(ctx context.Context, readCount int64, ranges [
 		})
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
+}
+
+// GetTableRange returns the range of the object table of slice.
+func GetTableRange(slice lengthlog.Slice, index int) FileRange {
+	return FileRange{Path: GetIndexPath(slice.Pack), Offset: slice.GetTableOffset(), Length: slice.TableLength, Index: index}
+}
+
+// GetDataRange returns the range of the last length bytes of a slice's data extent.
+func GetDataRange(slice lengthlog.Slice, length int64, index int) FileRange {
+	return FileRange{Path: GetDataPath(slice.Pack), Offset: slice.DataOffset + slice.DataLength - length, Length: length, Index: index}
 }

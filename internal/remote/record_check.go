@@ -22,30 +22,30 @@ func AreTablesEqual(first, second lengthlog.Tables) bool {
 // a loss. Otherwise it replaces the checkpoints if their state is not that of the replay.
 func (s *Server) CheckWholeRecord(ctx context.Context) (isCorrupt bool, err error) {
 	selection := lengthlog.Selection{AllRefs: true, AllPacks: true}
-	stored, err := s.resolve(ctx, selection, true)
+	stored, err := s.ResolveDurablePrefix(ctx, selection)
 	if err != nil {
 		return false, err
 	}
 	previous := s.view
-	var replayed State
+	var replayed ResolvedState
 	if err = s.ReloadWithoutCheckpoint(ctx); err == nil {
-		replayed, err = s.resolve(ctx, selection, true)
+		replayed, err = s.ResolveDurablePrefix(ctx, selection)
 	}
 	isSamePrefix := s.GetDurableSummary().Position.Hash == previous.getDurableSummary().Position.Hash
 	if err == nil && isSamePrefix && !AreTablesEqual(stored.Tables, replayed.Tables) {
-		s.Warnf("the checkpoint contradicts %q, and is replaced", lengthsPath)
+		s.Warnf("the checkpoint contradicts %q, and is replaced", LengthsPath)
 		return false, s.replaceAllCheckpoints(ctx)
 	}
 	s.view = previous
-	if loss := (*LossError)(nil); errors.As(err, &loss) && !loss.IsEvident {
+	if loss := (*LossError)(nil); errors.As(err, &loss) && !loss.IsVisibleToAll {
 		return true, nil
 	}
 	return false, err
 }
 
-// ReloadWithoutCheckpoint is ReplayFromStart, and also returns a *LossError if the replayed state shows a loss.
+// ReloadWithoutCheckpoint is replayFromStart, and also returns a *LossError if the replayed state shows a loss.
 func (s *Server) ReloadWithoutCheckpoint(ctx context.Context) error {
-	if err := s.ReplayFromStart(ctx); err != nil {
+	if err := s.replayFromStart(ctx); err != nil {
 		return err
 	}
 	return s.checkSummary()
@@ -61,12 +61,12 @@ func (s *Server) replaceAllCheckpoints(ctx context.Context) error {
 	}
 	paths := []string{latestCheckpointPath}
 	for _, name := range names {
-		paths = append(paths, bucketsDirectory+"/"+name)
+		paths = append(paths, BucketsDirectory+"/"+name)
 	}
-	if err := forEach(ctx, paths, s.Client.Delete); err != nil {
+	if err := ForEach(ctx, paths, s.Client.Delete); err != nil {
 		return err
 	}
-	return s.WriteCheckpoint(ctx)
+	return s.writeCheckpoint(ctx)
 }
 
 // RequireReplayForTruncation makes the session's rollbacks confirm each final length by a replay of the whole record.
@@ -90,9 +90,9 @@ func (s *Server) cancelUnconfirmedTruncations(ctx context.Context, sealed []*sea
 		return err
 	}
 	for _, pack := range sealed {
-		actual := replayed.Packs[pack.id]
+		actual := replayed.Packs[pack.ID]
 		if pack.needsTruncation() && (!actual.IsSealed(replayedPosition) || !pack.final.Covers(actual.Lengths)) {
-			s.Warnf("%s is not truncated, because the checkpoint contradicts %q; run `bkv repair`", getDataPath(pack.id), lengthsPath)
+			s.Warnf("%s is not truncated, because the checkpoint contradicts %q; run `bkv repair`", GetDataPath(pack.ID), LengthsPath)
 			pack.truncations = nil
 		}
 	}

@@ -2,18 +2,22 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// ReplayFromStart discards the checkpoint and replays the whole length record. It returns a *LossError
+// ErrEndOfRange lets the visit function of ScanRecords end the scan without an error.
+var ErrEndOfRange = errors.New("end of the requested range")
+
+// replayFromStart discards the checkpoint and replays the whole length record. It returns a *LossError
 // unless the record has the view's durable prefix and each of positions.
-func (s *Server) ReplayFromStart(ctx context.Context, positions ...lengthlog.Position) error {
+func (s *Server) replayFromStart(ctx context.Context, positions ...lengthlog.Position) error {
 	return s.replayRecord(ctx, s.GetDurableSummary().Position, positions...)
 }
 
-// replayRecord is ReplayFromStart for a given durable prefix. It applies old records to the view's base
+// replayRecord is replayFromStart for a given durable prefix. It applies old records to the view's base
 // tables and releases them, so its memory does not grow with the record.
 func (s *Server) replayRecord(ctx context.Context, durable lengthlog.Position, positions ...lengthlog.Position) error {
 	base := checkpointBase{tables: lengthlog.NewTables(), rejected: s.view.base.rejected}
@@ -50,13 +54,13 @@ func (s *Server) replayRecord(ctx context.Context, durable lengthlog.Position, p
 }
 
 // countReleasableRecords returns the number of records that an entry calls durable, without the last
-// readWindow bytes, against which the positions in the next entries are checked.
+// ReadWindow bytes, against which the positions in the next entries are checked.
 func countReleasableRecords(replay *lengthlog.Replay) int {
 	var durableOffset int64
 	for _, record := range replay.Records {
 		durableOffset = max(durableOffset, min(record.Durable.Offset, record.Start))
 	}
-	return replay.CountRecordsBefore(min(durableOffset, replay.GetLength()-readWindow))
+	return replay.CountRecordsBefore(min(durableOffset, replay.GetLength()-ReadWindow))
 }
 
 // ReadRecordWindow returns the records after from: at least one unless none ends by endOffset, and those
@@ -69,12 +73,12 @@ func (s *Server) ReadRecordWindow(ctx context.Context, from lengthlog.Summary, e
 		if count := len(replay.Records); count > 1 {
 			return replay.Records[:count-1], nil
 		}
-		data, err := s.readLengths(ctx, replay.GetLength(), min(windowSize, endOffset-replay.GetLength()))
+		data, err := s.ReadLengths(ctx, replay.GetLength(), min(windowSize, endOffset-replay.GetLength()))
 		if err != nil {
 			return nil, err
 		}
 		if len(data) == 0 {
-			return nil, newLossError("%q has %d bytes, and had at least %d", lengthsPath, replay.GetLength(), endOffset)
+			return nil, NewLossError("%q has %d bytes, and had at least %d", LengthsPath, replay.GetLength(), endOffset)
 		}
 		replay.Feed(data)
 	}
@@ -100,7 +104,7 @@ func (s *Server) ResolveDurable(ctx context.Context) (lengthlog.Tables, error) {
 			return lengthlog.Tables{}, err
 		}
 	}
-	state, err := s.resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true}, true)
+	state, err := s.ResolveDurablePrefix(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true})
 	return state.Tables, err
 }
 
@@ -112,4 +116,35 @@ func (s *Server) RefreshAndFind(ctx context.Context, position lengthlog.Position
 	// The hash also matches if the last entry has lost its second copy.
 	hasLastByte := replay.GetSummaryAfter(replay.CountRecordsBefore(position.Offset)).Position.Offset >= position.Offset
 	return hasLastByte && replay.CheckPosition(position) == lengthlog.Matched, err
+}
+
+// ScanRecords calls visit for each record after from, in constant memory. The records' corruption offsets
+// are meaningless, and so are their running hashes unless from is the zero position. It stops after
+// endOffset, unless that is negative. It is safe for concurrent use.
+func (s *Server) ScanRecords(
+	ctx context.Context, from lengthlog.Position, endOffset int64, visit func(*lengthlog.Record) error,
+) error {
+	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: from}}
+	visitRecords := func(count int) error {
+		for index := range count {
+			record := &replay.Records[index]
+			if endOffset >= 0 && record.End > endOffset {
+				return ErrEndOfRange
+			}
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+		replay.Discard(max(count, 0))
+		return nil
+	}
+	// The last record of a window waits for the next, which may hold its second copy.
+	err := s.readRecords(ctx, &replay, func(*lengthlog.Replay) error { return visitRecords(len(replay.Records) - 1) })
+	if err == nil {
+		err = visitRecords(len(replay.Records))
+	}
+	if errors.Is(err, ErrEndOfRange) {
+		return nil
+	}
+	return err
 }

@@ -42,22 +42,22 @@ func TestReplayFromStartKeepsOnlyTheEndOfTheRecord(t *testing.T) {
 	dial := func(_ string, onReceive func(int)) (transport.Transport, error) {
 		return local.NewUnsynced(root, transport.Options{OnReceive: onReceive}), nil
 	}
-	server, err := NewServer(root, &Memory{}, Environment{Dial: dial})
+	server, err := NewServer(root, &ServerState{}, Environment{Dial: dial})
 	MustSucceed(t, err)
 	defer server.Close()
-	encoded, lastToken := encodeLongRecord(t, 8*readWindow)
-	MustSucceed(t, server.Client.Replace(ctx, lengthsPath, encoded))
+	encoded, lastToken := encodeLongRecord(t, 8*ReadWindow)
+	MustSucceed(t, server.Client.Replace(ctx, LengthsPath, encoded))
 
-	MustSucceed(t, server.ReplayFromStart(ctx))
-	if keptLength := int64(len(encoded)) - server.view.replay.Base.Position.Offset; keptLength > 2*readWindow {
-		t.Errorf("the view has the entries of %d bytes, expected at most %d", keptLength, 2*readWindow)
+	MustSucceed(t, server.replayFromStart(ctx))
+	if keptLength := int64(len(encoded)) - server.view.replay.Base.Position.Offset; keptLength > 2*ReadWindow {
+		t.Errorf("the view has the entries of %d bytes, expected at most %d", keptLength, 2*ReadWindow)
 	}
 	state, err := server.Resolve(ctx, lengthlog.Selection{AllRefs: true})
 	if token := state.Refs["heads/main"].Token; err != nil || token != lastToken {
 		t.Errorf("heads/main has the token %s (%v), expected %s", token, err, lastToken)
 	}
-	released := lengthlog.Position{Epoch: 1, Offset: readWindow / 2}
-	if err := server.ReplayFromStart(ctx, released); !IsLoss(err) {
+	released := lengthlog.Position{Epoch: 1, Offset: ReadWindow / 2}
+	if err := server.replayFromStart(ctx, released); !IsLoss(err) {
 		t.Errorf("the replay with a wrong position among the released entries gave %v, expected a loss", err)
 	}
 }

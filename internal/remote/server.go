@@ -1,6 +1,3 @@
-// Package remote implements the protocol with one file server: reading its state, push, fetch,
-// rollback and maintenance. docs/format.md describes the layout, and docs/architecture.md the invariants
-// I1 to I9 that comments here refer to.
 package remote
 
 import (
@@ -19,19 +16,6 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
-
-// Paths on a server.
-const (
-	formatPath       = "format"
-	lengthsPath      = "lengths"
-	reservePath      = "reserve"
-	packsDirectory   = "packs"
-	locksDirectory   = "locks"
-	bucketsDirectory = "buckets"
-)
-
-func getDataPath(pack lengthlog.ID) string  { return packsDirectory + "/" + pack.String() + ".data" }
-func getIndexPath(pack lengthlog.ID) string { return packsDirectory + "/" + pack.String() + ".index" }
 
 // Defaults of Environment.
 const (
@@ -101,7 +85,7 @@ func (e Environment) applyDefaults() Environment {
 	e.Sizes.Pack = cmp.Or(e.Sizes.Pack, 1<<30)
 	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, DefaultCheckpointInterval)
 	e.Sizes.EagerHistory = cmp.Or(e.Sizes.EagerHistory, 96<<10)
-	e.Sizes.Reserve = cmp.Or(e.Sizes.Reserve, reserveSize)
+	e.Sizes.Reserve = cmp.Or(e.Sizes.Reserve, ReserveSize)
 	return e
 }
 
@@ -109,17 +93,21 @@ func (e Environment) applyDefaults() Environment {
 // that say otherwise.
 type Server struct {
 	URL string
-	// Memory is what this client keeps about the server between sessions.
-	Memory *Memory
+	// ServerState is what this client keeps about the server between sessions.
+	State *ServerState
 	// Client is safe for concurrent use.
 	Client *reliable.Client
-	// NoteOnPeer, if not nil, calls NotePeerPosition on the other server of the pair.
-	NoteOnPeer func(ctx context.Context, position lengthlog.Position) error
-	// Alternative, if not nil, is the other server of the pair, and lets FetchSlices fail with ErrSlowerServer.
+	// RecordOnPeer, if not nil, calls RecordPeerPosition on the other server of the pair.
+	RecordOnPeer func(ctx context.Context, position lengthlog.Position) error
+	// Alternative, if not nil, is the other server of the pair, and lets download.FetchSlices fail with
+	// download.ErrSlowerServer.
 	Alternative *Server
 	// OfferRules identifies the merge rules of the offers that this session reads and writes. It is zero for the
 	// stored rules.
 	OfferRules lengthlog.ID
+
+	// RecentCommits is filled and read by package download.
+	RecentCommits CommitCache
 
 	environment Environment
 	view        view
@@ -131,68 +119,68 @@ type Server struct {
 	replaysBeforeTruncation bool
 
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
-	// uploadRate is the current value of Memory.UploadRate.
+	// uploadRate is the current value of ServerState.UploadRate.
 	uploadRate atomic.Int64
 	// clockOffset, once observed, is the server's clock minus the client's.
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
 	isDiskFull atomic.Bool
 	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
-	undecided activityListing
-
-	recentCommits recentCommits
+	undecided PackListing
 
 	randomMutex sync.Mutex
 	random      *mathrand.ChaCha8
 }
 
 // NewServer returns a session that reads and updates memory. It performs no I/O.
-func NewServer(url string, memory *Memory, environment Environment) (*Server, error) {
-	s := &Server{URL: url, Memory: memory, environment: environment.applyDefaults()}
+func NewServer(url string, state *ServerState, environment Environment) (*Server, error) {
+	s := &Server{URL: url, State: state, environment: environment.applyDefaults()}
 	var seed [32]byte
 	if _, err := io.ReadFull(s.environment.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read a random seed: %w", err)
 	}
 	s.random = mathrand.NewChaCha8(seed)
-	s.uploadRate.Store(max(memory.UploadRate, 0))
+	s.uploadRate.Store(max(state.UploadRate, 0))
 	var err error
 	s.Client, err = reliable.New(reliable.Config{
 		Dial:         func(onReceive func(int)) (transport.Transport, error) { return environment.Dial(url, onReceive) },
 		RetryTimeout: s.environment.RetryTimeout,
-		Latency:      memory.Latency,
+		Latency:      state.Latency,
 		IsSerial:     environment.IsSerial != nil && environment.IsSerial(url),
-		DrawDuration: s.DrawDuration,
+		DrawDuration: s.GenerateDuration,
 	})
 	return s, err
 }
 
-// forkSession returns a session with its own view and memory, on the connections of s. It must not be
-// closed. forkSession is safe for concurrent use.
-func (s *Server) forkSession(memory *Memory) *Server {
+// ForkSession returns a session with its own view and memory, on the connections of s. It must not be
+// closed. ForkSession is safe for concurrent use.
+func (s *Server) ForkSession(state *ServerState) *Server {
 	var seed [32]byte
 	s.randomMutex.Lock()
 	defer s.randomMutex.Unlock()
 	_, _ = s.random.Read(seed[:]) // ChaCha8 never fails
 	random := mathrand.NewChaCha8(seed)
-	return &Server{URL: s.URL, Memory: memory, Client: s.Client, environment: s.environment, random: random}
+	return &Server{URL: s.URL, State: state, Client: s.Client, environment: s.environment, random: random}
 }
 
 // Close ends the session.
 func (s *Server) Close() error { return s.Client.Close() }
 
-func (s *Server) drawUint64() uint64 {
+// GenerateUint64 returns a random number. It is safe for concurrent use.
+func (s *Server) GenerateUint64() uint64 {
 	s.randomMutex.Lock()
 	defer s.randomMutex.Unlock()
 	return s.random.Uint64()
 }
 
-// DrawDuration returns a random duration in [0, limit). It is safe for concurrent use.
-func (s *Server) DrawDuration(limit time.Duration) time.Duration {
-	return time.Duration(s.drawUint64() % uint64(limit))
+// GenerateDuration returns a random duration in [0, limit). It is safe for concurrent use.
+func (s *Server) GenerateDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.GenerateUint64() % uint64(limit))
 }
 
-func (s *Server) drawID() (id lengthlog.ID) {
-	binary.BigEndian.PutUint64(id[:], s.drawUint64()|1)
+// GenerateID returns a random ID that is not zero. It is safe for concurrent use.
+func (s *Server) GenerateID() (id lengthlog.ID) {
+	binary.BigEndian.PutUint64(id[:], s.GenerateUint64()|1)
 	return id
 }
 
@@ -201,51 +189,14 @@ func (s *Server) Warnf(format string, args ...any) {
 	s.environment.OnWarning(s.URL + ": " + fmt.Sprintf(format, args...))
 }
 
-// Counters are the totals of a transfer.
-type Counters struct {
-	// ObjectCount and DataBytes count the records that were sent or received.
-	ObjectCount int64 `json:"object_count"`
-	DataBytes   int64 `json:"data_bytes"`
-	// IndexBytes counts every other byte received.
-	IndexBytes   int64 `json:"index_bytes"`
-	RequestCount int64 `json:"request_count"`
-	RetryCount   int64 `json:"retry_count"`
-}
-
-// Add adds other to c.
-func (c *Counters) Add(other Counters) {
-	c.ObjectCount += other.ObjectCount
-	c.DataBytes += other.DataBytes
-	c.IndexBytes += other.IndexBytes
-	c.RequestCount += other.RequestCount
-	c.RetryCount += other.RetryCount
-}
-
-// GetCounters returns the session's totals. It is safe for concurrent use.
-func (s *Server) GetCounters() Counters {
-	counters := s.Client.GetCounters()
-	return Counters{
-		ObjectCount:  s.objectCount.Load(),
-		DataBytes:    s.dataBytes.Load(),
-		IndexBytes:   counters.ReceivedBytes - s.receivedDataBytes.Load(),
-		RequestCount: counters.Requests,
-		RetryCount:   counters.Retries,
-	}
-}
-
-// Subtract returns the growth of c since earlier.
-func (c Counters) Subtract(earlier Counters) Counters {
-	return Counters{
-		ObjectCount:  c.ObjectCount - earlier.ObjectCount,
-		DataBytes:    c.DataBytes - earlier.DataBytes,
-		IndexBytes:   c.IndexBytes - earlier.IndexBytes,
-		RequestCount: c.RequestCount - earlier.RequestCount,
-		RetryCount:   c.RetryCount - earlier.RetryCount,
-	}
-}
-
 // GetSizes returns the session's thresholds.
 func (s *Server) GetSizes() Sizes { return s.environment.Sizes }
 
-// ReportProgress adds byteCount to both the planned and the transferred bytes. It is safe for concurrent use.
-func (s *Server) ReportProgress(byteCount int64) { s.environment.OnProgress(byteCount, byteCount) }
+// GetLockTimeout returns Environment.LockTimeout.
+func (s *Server) GetLockTimeout() time.Duration { return s.environment.LockTimeout }
+
+// GetClientTime returns the result of Environment.Now.
+func (s *Server) GetClientTime() time.Time { return s.environment.Now() }
+
+// NeedsEarlyTotal returns Environment.NeedsEarlyTotal.
+func (s *Server) NeedsEarlyTotal() bool { return s.environment.NeedsEarlyTotal }

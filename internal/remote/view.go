@@ -13,11 +13,12 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// readWindow is the length of one read of the length record.
-const readWindow = 1 << 20
+// ReadWindow is the length of one read of the length record.
+const ReadWindow = 1 << 20
 
 var (
-	errAnchorMismatch = errors.New("the length record does not continue the position already read")
+	// ErrAnchorMismatch means that the bytes before the start of a read are not those of the position already read.
+	ErrAnchorMismatch = errors.New("the length record does not continue the position already read")
 	errZeroedReply    = errors.New("two reads of the length record differ")
 )
 
@@ -31,7 +32,7 @@ type view struct {
 	// durableCount is the number of records in the durable prefix (I4). Later ones are provisional,
 	// and every refresh reads them again.
 	durableCount int
-	// checkedPosition is the position from Memory that Load has found in the record.
+	// checkedPosition is the position from ServerState that Load has found in the record.
 	checkedPosition lengthlog.Position
 	// loadedAt is when Load chose the checkpoint, and zero if something else did.
 	loadedAt time.Time
@@ -45,10 +46,10 @@ func (s *Server) GetFormat() Format { return s.view.format }
 // GetSummary returns the state at the end of the records read so far.
 func (s *Server) GetSummary() lengthlog.Summary { return s.view.replay.GetSummary() }
 
-// getEpoch returns the epoch of the records read so far or, before the tail has been read, that of Memory.
+// getEpoch returns the epoch of the records read so far or, before the tail has been read, that of ServerState.
 func (s *Server) getEpoch() int64 {
 	if s.view.pending != nil {
-		return s.Memory.Durable.Epoch
+		return s.State.Durable.Epoch
 	}
 	return s.GetSummary().Position.Epoch
 }
@@ -64,10 +65,21 @@ func (s *Server) IsDurable(ref lengthlog.Ref) bool {
 // so that a caller that continues does not take its durable prefix for the server's state.
 func (s *Server) Refresh(ctx context.Context) error { return s.readTail(ctx, nil) }
 
+// PollRecords reads and returns the records after the last one in the view. It does not read the provisional records
+// again, so the result is only a hint (I4). If the file contradicts the view, it calls Refresh instead.
+func (s *Server) PollRecords(ctx context.Context) (added []lengthlog.Record, isRefreshed bool, err error) {
+	previousCount := len(s.view.replay.Records)
+	err = s.readRecords(ctx, &s.view.replay, keepEntries)
+	if errors.Is(err, ErrAnchorMismatch) || (err == nil && s.checkSummary() != nil) {
+		return nil, true, s.Refresh(ctx) // a power loss may have removed provisional records
+	}
+	return s.GetRecords()[previousCount:], false, err
+}
+
 // getTailRequest returns the first request of readTail.
 func (s *Server) getTailRequest() transport.Request {
 	offset := s.view.getDurableSummary().Position.Offset
-	return transport.NewReadRequest(lengthsPath, max(offset-lengthlog.AnchorSize, 0), readWindow)
+	return transport.NewReadRequest(LengthsPath, max(offset-lengthlog.AnchorSize, 0), ReadWindow)
 }
 
 // readTail completes a pending load, and otherwise is Refresh. pipelined may hold the reply to getTailRequest.
@@ -94,8 +106,8 @@ func (s *Server) advanceDurable(acknowledged lengthlog.ID) (found bool) {
 			s.view.durableCount = max(s.view.durableCount, index+1)
 		}
 	}
-	s.Memory.Durable = lengthlog.SelectLater(s.Memory.Durable, s.view.getDurableSummary().Position)
-	s.Memory.Witnessed = lengthlog.SelectLater(s.Memory.Witnessed, s.GetSummary().Quoted)
+	s.State.Durable = lengthlog.SelectLater(s.State.Durable, s.view.getDurableSummary().Position)
+	s.State.Witnessed = lengthlog.SelectLater(s.State.Witnessed, s.GetSummary().Quoted)
 	return found
 }
 
@@ -116,16 +128,16 @@ func (s *Server) readRecords(
 	start := replay.GetSummary().Position
 	overlap := min(start.Offset, lengthlog.AnchorSize)
 	for {
-		data, err := s.readLengths(ctx, replay.GetLength()-overlap, readWindow, pipelined...)
+		data, err := s.ReadLengths(ctx, replay.GetLength()-overlap, ReadWindow, pipelined...)
 		if err != nil {
 			return err
 		}
 		pipelined = nil
 		if overlap > 0 && !start.MatchesAnchor(data) {
-			return failure.Errorf(failure.ErrCorrupt, "%w", errAnchorMismatch)
+			return failure.Errorf(failure.ErrCorrupt, "%w", ErrAnchorMismatch)
 		}
 		replay.Feed(data[overlap:])
-		if overlap = 0; len(data) < readWindow {
+		if overlap = 0; len(data) < ReadWindow {
 			return nil
 		}
 		if err := afterWindow(replay); err != nil {
@@ -134,15 +146,15 @@ func (s *Server) readRecords(
 	}
 }
 
-// readLengths reads a range of the length record. No entry contains a zero byte, so a reply with
+// ReadLengths reads a range of the length record. No entry contains a zero byte, so a reply with
 // one is accepted only if a second read gives the same bytes. pipelined may hold a first reply.
-func (s *Server) readLengths(ctx context.Context, offset, length int64, pipelined ...transport.Reply) ([]byte, error) {
+func (s *Server) ReadLengths(ctx context.Context, offset, length int64, pipelined ...transport.Reply) ([]byte, error) {
 	if len(pipelined) > 0 && bytes.IndexByte(pipelined[0].Data, 0) < 0 {
 		return pipelined[0].Data, nil
 	}
 	var previous []byte
 	for backoff := s.Client.StartBackoff(); ; {
-		data, err := s.Client.Read(ctx, lengthsPath, offset, length)
+		data, err := s.Client.Read(ctx, LengthsPath, offset, length)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, nil
 		}
@@ -160,25 +172,33 @@ func (s *Server) readLengths(ctx context.Context, offset, length int64, pipeline
 }
 
 func (s *Server) readAnchor(ctx context.Context, position lengthlog.Position) (bool, error) {
-	data, err := s.readLengths(ctx, position.Offset-lengthlog.AnchorSize, lengthlog.AnchorSize)
+	data, err := s.ReadLengths(ctx, position.Offset-lengthlog.AnchorSize, lengthlog.AnchorSize)
 	return position.MatchesAnchor(data), err
 }
 
-// State is the part of a server's state that a selection names. Other refs and packs may be present
+// ResolvedState is the part of a server's state that a selection names. Other refs and packs may be present
 // in its tables, with wrong values.
-type State struct {
+type ResolvedState struct {
 	lengthlog.Tables
 	// outcomes holds the outcome of each commit record that affects the selection, by index.
 	outcomes map[int]lengthlog.Outcome
 }
 
+// GetOutcome returns the outcome of the element of Server.GetRecords at index, if that affects the selection.
+func (s ResolvedState) GetOutcome(index int) lengthlog.Outcome { return s.outcomes[index] }
+
 // Resolve returns the state after all records read so far, provisional ones included.
-func (s *Server) Resolve(ctx context.Context, selection lengthlog.Selection) (State, error) {
+func (s *Server) Resolve(ctx context.Context, selection lengthlog.Selection) (ResolvedState, error) {
 	return s.resolve(ctx, selection, false)
 }
 
+// ResolveDurablePrefix returns the state after the durable prefix (I4).
+func (s *Server) ResolveDurablePrefix(ctx context.Context, selection lengthlog.Selection) (ResolvedState, error) {
+	return s.resolve(ctx, selection, true)
+}
+
 // resolve is Resolve. With isDurable it returns the state after the durable prefix.
-func (s *Server) resolve(ctx context.Context, selection lengthlog.Selection, isDurable bool) (State, error) {
+func (s *Server) resolve(ctx context.Context, selection lengthlog.Selection, isDurable bool) (ResolvedState, error) {
 	for {
 		records := s.view.replay.Records
 		if isDurable {
@@ -187,17 +207,42 @@ func (s *Server) resolve(ctx context.Context, selection lengthlog.Selection, isD
 		expanded, indexes := selection.Expand(records)
 		err := s.loadBuckets(ctx, &s.view.base, expanded)
 		if err == nil {
-			state := State{Tables: s.view.base.cloneTables(), outcomes: map[int]lengthlog.Outcome{}}
+			state := ResolvedState{Tables: s.view.base.cloneTables(), outcomes: map[int]lengthlog.Outcome{}}
 			for _, index := range indexes {
 				state.outcomes[index] = state.Apply(&records[index])
 			}
 			return state, nil
 		}
 		if !errors.Is(err, errUnusableCheckpoint) {
-			return State{}, err
+			return ResolvedState{}, err
 		}
 		if err := s.checkRecords(ctx, s.replaceCheckpoint(ctx, true)); err != nil {
-			return State{}, err
+			return ResolvedState{}, err
 		}
 	}
+}
+
+// GetRecords returns the records after the checkpoint, provisional ones included. The result is read-only, and valid
+// until the next read of the length record.
+func (s *Server) GetRecords() []lengthlog.Record { return slices.Clip(s.view.replay.Records) }
+
+// GetProvisionalRecords returns the part of GetRecords that follows the durable prefix.
+func (s *Server) GetProvisionalRecords() []lengthlog.Record {
+	return s.GetRecords()[s.view.durableCount:]
+}
+
+// CountRecordsBefore returns the number of GetRecords that end at or before offset.
+func (s *Server) CountRecordsBefore(offset int64) int {
+	return s.view.replay.CountRecordsBefore(offset)
+}
+
+// GetBaseOffset returns the offset in the length record at which GetRecords begins.
+func (s *Server) GetBaseOffset() int64 { return s.view.replay.Base.Position.Offset }
+
+// IsLoadPending reports whether BeginLoad has run, and the tail has not been read since.
+func (s *Server) IsLoadPending() bool { return s.view.pending != nil }
+
+// GetTailLength returns the number of bytes of the length record after the loaded checkpoint.
+func (s *Server) GetTailLength() int64 {
+	return s.GetSummary().Position.Offset - s.view.base.getSummary().Position.Offset
 }

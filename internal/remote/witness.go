@@ -7,15 +7,15 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// Damage to the last entries of the length record looks like an unfinished append, and no later entry
+// Corruption of the last entries of the length record looks like an unfinished append, and no later entry
 // contradicts it. In a pair the other server still has those pushes. A single server instead keeps a
 // durable position in a second file, so that a client that has not seen the entries notices their loss.
 const (
-	witnessPath    = bucketsDirectory + "/witness"
+	witnessPath    = BucketsDirectory + "/witness"
 	maxWitnessSize = 1 << 10
 )
 
-// StartWitness stores the durable position on a server that has no mirror, beside the caller's requests.
+// StartWitness stores the durable position on a server that has no mirror, concurrently with the caller's requests.
 // An old or missing witness only detects less (I7), so a failure is ignored.
 func (s *Server) StartWitness(ctx context.Context) (wait func()) {
 	if s.view.format.Count != 1 {
@@ -37,14 +37,14 @@ func getWitnessChecksum(server lengthlog.ID, body []byte) lengthlog.ID {
 // readWitness returns the content of the witness file, if the server may have one. It must be read before
 // the length record that it is compared with.
 func (s *Server) readWitness(ctx context.Context) ([]byte, error) {
-	if s.Memory.Format.Count > 1 {
+	if s.State.Format.Count > 1 {
 		return nil, nil
 	}
 	data, err := s.Client.Read(ctx, witnessPath, 0, maxWitnessSize)
-	return data, ignoreAbsence(err)
+	return data, IgnoreAbsence(err)
 }
 
-// decodeWitness returns the zero position for content that is damaged, or of another server.
+// decodeWitness returns the zero position for content that is corrupt, or of another server.
 func decodeWitness(data []byte, server lengthlog.ID) lengthlog.Position {
 	var checksum lengthlog.ID
 	decoder := codec.NewDecoder(data)

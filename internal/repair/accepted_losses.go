@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // acceptedLossesName is the cursor file with the commits whose lost objects an administrator has given up. Without
@@ -15,21 +17,21 @@ const acceptedLossesName = "accepted-losses"
 
 // areLossesAccepted reports whether each commit in gaps, which are those of an upload of source, lacks an object of
 // which no copy is left, and that loss is accepted. If so, it records that on every server.
-func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []gap) (bool, error) {
+func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []closure.Gap) (bool, error) {
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return false, err
 	}
 	var commits []lengthlog.ID
 	missing := map[lengthlog.ID][]object.Hash{}
 	for _, next := range gaps {
-		commit := remote.GetCommitID(next.commit)
+		commit := remote.GetCommitID(next.Commit)
 		if !s.acceptedLosses[commit] && !s.dropsLostObjects[source.server.URL] {
 			return false, nil
 		}
 		commits = append(commits, commit)
-		missing[commit] = append(missing[commit], next.hash)
+		missing[commit] = append(missing[commit], next.Hash)
 	}
-	for _, commit := range removeDuplicates(commits) {
+	for _, commit := range sliceutil.RemoveDuplicates(commits) {
 		if err := s.local.Reader.Prefetch(ctx, missing[commit]); !remote.IsUnavailable(err) {
 			return false, err
 		}

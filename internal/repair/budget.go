@@ -14,9 +14,6 @@ const (
 	maxBatchPartCount = 12
 	// maxBatchCount bounds the slices of a batch, which one entry commits.
 	maxBatchCount = 1000
-	// minWindowSize and maxWindowSize bound the part of a record that is read at once.
-	minWindowSize = 2 << 10
-	maxWindowSize = 512 << 10
 )
 
 // errOutOfTime ends a step whose progress has been stored.
@@ -54,10 +51,4 @@ func (b *budget) recordBatch(byteCount int64, start time.Time) {
 		fittingSize = max(fittingSize, b.batchSize) // the time of a small batch is mostly latency
 	}
 	b.batchSize = min(max(fittingSize, b.minBatchSize), 4*b.batchSize, b.maxBatchSize)
-}
-
-// getWindowSize returns the number of bytes of a record that name at least batchSize bytes of slices, as
-// far as memory allows. The smallest slices are about 16 times as long as their entries.
-func getWindowSize(batchSize int64) int64 {
-	return min(max(batchSize/16, minWindowSize), maxWindowSize)
 }

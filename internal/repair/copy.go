@@ -12,10 +12,10 @@ import (
 
 // copyResult is the result of copyClosures.
 type copyResult struct {
-	// holders has the target's holder of each root whose closure it now has, and causes says why it lacks
+	// closureSlices has the target's closure slice of each root whose closure it now has, and causes says why it lacks
 	// each of the others.
-	holders map[lengthlog.ID]lengthlog.Slice
-	causes  map[lengthlog.ID]error
+	closureSlices map[lengthlog.ID]lengthlog.Slice
+	causes        map[lengthlog.ID]error
 	// sliceCount is the number of slices that were written.
 	sliceCount int
 }
@@ -25,7 +25,7 @@ var errNoCopy = errors.New("neither a server nor this clone has an intact copy")
 // copyClosures gives target the closures of roots. It copies whole slices wherever a server has them,
 // and writes the other commits object by object. It moves no ref.
 func (s *step) copyClosures(ctx context.Context, target *replica, roots []reference) (copyResult, error) {
-	result := copyResult{holders: map[lengthlog.ID]lengthlog.Slice{}, causes: map[lengthlog.ID]error{}}
+	result := copyResult{closureSlices: map[lengthlog.ID]lengthlog.Slice{}, causes: map[lengthlog.ID]error{}}
 	isRebuilt := map[lengthlog.ID]bool{}
 	for {
 		plan, err := newCopyPlan(ctx, target, roots)
@@ -42,9 +42,9 @@ func (s *step) copyClosures(ctx context.Context, target *replica, roots []refere
 		}
 
 		roots = slices.DeleteFunc(slices.Clone(roots), func(root reference) bool {
-			found := plan.getHolder(root.Commit)
+			found := plan.getClosureSlice(root.Commit)
 			if found.header != nil {
-				result.holders[root.Commit] = found.slice
+				result.closureSlices[root.Commit] = found.slice
 			}
 			return found.header != nil
 		})

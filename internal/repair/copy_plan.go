@@ -11,6 +11,8 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // maxPlanSize bounds the slices of one plan. Copies in the order of the record stay far below it.
@@ -54,14 +56,14 @@ type sourceSlice struct {
 	slice  lengthlog.Slice
 }
 
-// planNode is a holder on source that is to be copied with its parts.
+// planNode is a closure slice on source that is to be copied with its parts.
 type planNode struct {
 	source *replica
-	info   *remote.SliceInfo
+	info   *download.SliceInfo
 	// commits are those for which it is needed.
 	commits []lengthlog.ID
 	// copied is the copy on the target. Its header is nil until that is written.
-	copied holder
+	copied closureSlice
 }
 
 // copyPlan says how a target obtains the closures of some commits.
@@ -69,7 +71,7 @@ type copyPlan struct {
 	target    *replica
 	startTime time.Time
 	// Each commit that the plan has reached is in one of held, nodes and unavailable.
-	held        map[lengthlog.ID]holder
+	held        map[lengthlog.ID]closureSlice
 	nodes       map[lengthlog.ID]*planNode
 	unavailable []reference
 	bySlice     map[sourceSlice]*planNode
@@ -78,7 +80,7 @@ type copyPlan struct {
 // newCopyPlan follows the links from roots until it reaches commits that target holds.
 func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copyPlan, error) {
 	p := &copyPlan{
-		target: target, startTime: time.Now(), held: map[lengthlog.ID]holder{},
+		target: target, startTime: time.Now(), held: map[lengthlog.ID]closureSlice{},
 		nodes: map[lengthlog.ID]*planNode{}, bySlice: map[sourceSlice]*planNode{},
 	}
 	isReached := map[lengthlog.ID]bool{}
@@ -90,7 +92,7 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 			hashes[next.Commit] = cmp.Or(hashes[next.Commit], next.hash)
 			return wasReached
 		})
-		held, err := target.findHolders(ctx, listCommitIDs(pending))
+		held, err := target.findClosureSlices(ctx, listCommitIDs(pending))
 		if err != nil {
 			return nil, err
 		}
@@ -112,7 +114,7 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 }
 
 // listReferences returns the commits that the slice of info, which is on server, depends on.
-func listReferences(server *replica, info *remote.SliceInfo) (references []reference) {
+func listReferences(server *replica, info *download.SliceInfo) (references []reference) {
 	parents := map[lengthlog.ID]object.Hash{}
 	for _, parent := range info.ListOuterParents() {
 		parents[remote.GetCommitID(parent)] = parent
@@ -124,7 +126,7 @@ func listReferences(server *replica, info *remote.SliceInfo) (references []refer
 }
 
 // addSources finds a slice to copy for each of pending, and returns the new nodes. It prefers the linked
-// slice on the other server, then any holder there. Last comes the linked slice on the target itself,
+// slice on the other server, then any closure slice there. Last comes the linked slice on the target itself,
 // which may be intact although the record has lost its entry.
 func (p *copyPlan) addSources(ctx context.Context, pending []reference) (added []*planNode, err error) {
 	tryCandidates := func(source *replica, getCandidate func(reference) (lengthlog.Slice, bool)) error {
@@ -140,12 +142,12 @@ func (p *copyPlan) addSources(ctx context.Context, pending []reference) (added [
 		if err := tryLinks(peer); err != nil {
 			return nil, err
 		}
-		holders, err := peer.findHolders(ctx, listCommitIDs(pending))
+		closureSlices, err := peer.findClosureSlices(ctx, listCommitIDs(pending))
 		if err != nil {
 			return nil, err
 		}
 		err = tryCandidates(peer, func(next reference) (lengthlog.Slice, bool) {
-			found, isHeld := holders[next.Commit]
+			found, isHeld := closureSlices[next.Commit]
 			return found.slice, isHeld
 		})
 		if err != nil {
@@ -169,7 +171,7 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 			commits[slice] = append(commits[slice], next.Commit)
 		}
 	}
-	infos, err := source.server.ReadSliceInfos(ctx, removeDuplicates(candidates))
+	infos, err := download.ReadSliceInfos(ctx, source.server, sliceutil.RemoveDuplicates(candidates))
 	if err != nil {
 		return nil, err
 	}
@@ -226,8 +228,8 @@ func (p *copyPlan) sortNodes(roots []reference) (sorted []*planNode) {
 	return sorted
 }
 
-// getHolder returns the target's holder of commit. Its header is nil if there is none yet.
-func (p *copyPlan) getHolder(commit lengthlog.ID) holder {
+// getClosureSlice returns the target's closure slice of commit. Its header is nil if there is none yet.
+func (p *copyPlan) getClosureSlice(commit lengthlog.ID) closureSlice {
 	if node := p.nodes[commit]; node != nil {
 		return node.copied
 	}

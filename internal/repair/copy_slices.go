@@ -8,18 +8,21 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
 // errUncopyable means that a slice has been added to the uncopyable ones of its server.
 var errUncopyable = errors.New("a slice lacks an object")
 
-// copyItem is one slice to copy: the holder of node, or else a part.
+// copyItem is one slice to copy: the closure slice of node, or else a part.
 type copyItem struct {
 	sourceSlice
 	node    *planNode
-	records []remote.ObjectRecord
+	records []download.ObjectRecord
 }
 
 // sliceCopier executes a copyPlan.
@@ -48,7 +51,7 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 		var batch []copyItem
 		var byteCount int64
 		for len(items) > 0 && byteCount < budget.batchSize && len(batch) < maxBatchCount {
-			byteCount += getSize(items[0].slice)
+			byteCount += items[0].slice.GetSize()
 			batch, items = append(batch, items[0]), items[1:]
 		}
 		start := time.Now()
@@ -70,10 +73,6 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 		previous = batch
 	}
 	return nil
-}
-
-func getSize(slice lengthlog.Slice) int64 {
-	return slice.HeaderLength + slice.TableLength + slice.DataLength
 }
 
 // listItems returns the slices of nodes, each after its parts. It leaves out the parts that the target
@@ -116,7 +115,7 @@ func (c *sliceCopier) listSources() []*replica {
 // findEqualParts adds to c.parts those of parts, which are on source, that the target has too.
 func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts []lengthlog.Slice) error {
 	target := c.plan.target
-	keys, err := source.server.ReadPartKeys(ctx, parts)
+	keys, err := download.ReadPartKeys(ctx, source.server, parts)
 	if err != nil {
 		return err
 	}
@@ -135,7 +134,7 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 			candidates = append(candidates, usable[0])
 		}
 	}
-	headers, err := target.server.ReadHeaders(ctx, candidates)
+	headers, err := download.ReadHeaders(ctx, target.server, candidates)
 	if err != nil {
 		return err
 	}
@@ -145,14 +144,14 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 		}
 	}
 	// The slice index finds a copy by the commits in its parts, and ignores their replacements.
-	corrupt, err := listCorruptSlices(ctx, target.server, withCommits, nil)
+	corrupt, err := closure.ListCorruptSlices(ctx, target.server, withCommits, nil)
 	if err != nil {
 		return err
 	}
 
 	// Equal tables do not suffice, as an append to a short index file can give a part the table of another.
-	expected, sourceErr := source.server.ReadDataSuffixes(ctx, originals)
-	actual, targetErr := target.server.ReadDataSuffixes(ctx, candidates)
+	expected, sourceErr := download.ReadDataSuffixes(ctx, source.server, originals)
+	actual, targetErr := download.ReadDataSuffixes(ctx, target.server, candidates)
 	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return err
 	}
@@ -175,11 +174,11 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 				items = append(items, &batch[index])
 			}
 		}
-		err := source.server.CheckSlices(ctx, selected, func(index int, checked *remote.CheckedSlice) (err error) {
+		err := download.CheckSlices(ctx, source.server, selected, func(index int, checked *download.CheckedSlice) (err error) {
 			if items[index].records, err = c.step.completeRecords(ctx, source, checked); err != nil {
 				return err
 			}
-			return storeMetadata(items[index].records, c.step.metadata.addRecord)
+			return closure.StoreMetadata(items[index].records, c.step.metadata.addRecord)
 		})
 		if err != nil {
 			return err
@@ -202,8 +201,8 @@ func excludeUnreadItems(batch []copyItem) (err error) {
 // completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
 // the clone in place of the corrupt ones. It returns nil if some object has no intact copy, unless that
 // loss has been accepted.
-func (s *step) completeRecords(ctx context.Context, r *replica, checked *remote.CheckedSlice,
-) ([]remote.ObjectRecord, error) {
+func (s *step) completeRecords(ctx context.Context, r *replica, checked *download.CheckedSlice,
+) ([]download.ObjectRecord, error) {
 	if !checked.IsListed {
 		return nil, nil
 	}
@@ -230,12 +229,12 @@ func (s *step) completeRecords(ctx context.Context, r *replica, checked *remote.
 	return nil, nil
 }
 
-// checkBatch runs the closure check on the holders that the target would get from batch, and returns the check of
-// each. The earlier batches must have been written.
-func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*planNode]*uploadCheck, error) {
-	var checks []*uploadCheck
-	checksByNode := map[*planNode]*uploadCheck{}
-	unwritten := map[sourceSlice][]remote.ObjectRecord{}
+// checkBatch runs the closure check on the closure slices that the target would get from batch, and returns the check
+// of each. The earlier batches must have been written.
+func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*planNode]*closure.Check, error) {
+	var checks []*closure.Check
+	checksByNode := map[*planNode]*closure.Check{}
+	unwritten := map[sourceSlice][]download.ObjectRecord{}
 	for _, item := range batch {
 		unwritten[item.sourceSlice] = item.records
 		if item.node != nil {
@@ -243,7 +242,7 @@ func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*pl
 			checks = append(checks, checksByNode[item.node])
 		}
 	}
-	if err := runChecks(ctx, c.step.metadata, checks); err != nil {
+	if err := closure.RunChecks(ctx, c.step.metadata, checks); err != nil {
 		return nil, err
 	}
 	var batchErr error
@@ -264,20 +263,20 @@ func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*pl
 }
 
 // newCopyCheck returns the check of the copy of node, which consists of unwritten slices and of parts on the target.
-func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]remote.ObjectRecord) *uploadCheck {
-	objects := objectList{server: c.plan.target.server}
+func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]download.ObjectRecord) *closure.Check {
+	objects := closure.ObjectList{Server: c.plan.target.server}
 	for _, slice := range node.info.ListSlices() {
 		original := sourceSlice{node.source, slice}
 		if records, isUnwritten := unwritten[original]; isUnwritten {
-			objects.hashes = append(objects.hashes, listHashes(records)...)
+			objects.Hashes = append(objects.Hashes, closure.ListHashes(records)...)
 			continue
 		}
 		for _, link := range c.splitParts[original] {
-			objects.unread = append(objects.unread, link.Slice)
+			objects.Unread = append(objects.Unread, link.Slice)
 		}
-		objects.unread = append(objects.unread, c.parts[original])
+		objects.Unread = append(objects.Unread, c.parts[original])
 	}
-	return &uploadCheck{info: node.info, heads: node.info.FindCommits(node.commits), objects: objects}
+	return &closure.Check{Info: node.info, Heads: node.info.FindCommits(node.commits), Objects: objects}
 }
 
 func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
@@ -296,7 +295,7 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 			c.parts[item.sourceSlice] = written
 		}
 	}
-	copies := make([]remote.SliceCopy, len(batch))
+	copies := make([]upload.SliceCopy, len(batch))
 	for index, item := range batch {
 		copies[index].Records = item.records
 		copies[index].OnSplit = func(parts []remote.Link) {
@@ -313,13 +312,13 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 		}
 	}
 	target := c.plan.target
-	written, err := target.server.WriteCopies(ctx, copies)
+	written, err := upload.WriteCopies(ctx, target.server, copies)
 	if err != nil {
 		return err
 	}
 	setCopy(batch[len(batch)-1], written[len(batch)-1])
 	for node, check := range checks {
-		target.addCompleteLinks(node.copied.slice, check.commits)
+		target.addCompleteLinks(node.copied.slice, check.Commits)
 	}
 	c.sliceCount += len(batch)
 	return target.finishWrite(ctx)
@@ -334,7 +333,7 @@ func (c *sliceCopier) translateHeader(node *planNode) *remote.Header {
 		if link.Commit.IsZero() {
 			return c.parts[sourceSlice{node.source, link.Slice}], nil
 		}
-		found := c.plan.getHolder(link.Commit)
+		found := c.plan.getClosureSlice(link.Commit)
 		return found.slice, found.header
 	})
 	header := node.copied.header

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // restoreEarlierHeads restores the heads that no server's refs show any more. While a server is intact it
@@ -52,22 +53,22 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, error) {
 	heads := slices.Clone(s.options.Tracked)
 	for _, other := range s.replicas {
-		memory := other.server.Memory
-		for _, name := range slices.Sorted(maps.Keys(memory.Refs)) {
-			if head := (remote.Head{Name: name, Commit: memory.Refs[name].Head}); memory.HasDurableHead(head) {
+		state := other.server.State
+		for _, name := range slices.Sorted(maps.Keys(state.Refs)) {
+			if head := (remote.Head{Name: name, Commit: state.Refs[name].Head}); state.HasDurableHead(head) {
 				heads = append(heads, head)
 			}
 		}
 	}
 	var candidates []candidate
-	for _, head := range removeDuplicates(heads) {
+	for _, head := range sliceutil.RemoveDuplicates(heads) {
 		// A tag reaches the second server only from the first, so that the two cannot differ.
 		isTagOfSecond := isTag(head.Name) && r.server.GetFormat().Index == 1
 		if isTagOfSecond || r.tables.Refs[head.Name].Head == head.Commit {
 			continue
 		}
-		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.Memory.Refs[head.Name].Slice})
-		wasSaved := r.peer != nil && r.server.Memory.HasDurableHead(head) && r.peer.server.Memory.HasDurableHead(head)
+		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.State.Refs[head.Name].Slice})
+		wasSaved := r.peer != nil && r.server.State.HasDurableHead(head) && r.peer.server.State.HasDurableHead(head)
 		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved
 		candidates = append(candidates, next)
 	}
@@ -79,10 +80,10 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	}
 	// The history since an old head may be very long. An intact server that holds the head's commit has
 	// not lost it, so that history is read only if the clone has it.
-	holders, err := intact.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
+	closureSlices, err := intact.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
 	return slices.DeleteFunc(candidates, func(next candidate) bool {
 		current, hasRef := intact.tables.Refs[next.name]
-		return hasRef && len(holders[next.Commit]) > 0 && !s.local.Graph.Contains(current.Head)
+		return hasRef && len(closureSlices[next.Commit]) > 0 && !s.local.Graph.Contains(current.Head)
 	}), err
 }
 
@@ -112,7 +113,7 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 }
 
 // lenientReplay replays a record that lacks entries. An author expects only a token that it has seen on
-// the ref, except in a merge offer, its retraction or a label. So the first entry that expects a token
+// the ref, except in a merge offer, its cancellation or a label. So the first entry that expects a token
 // was accepted, even if the entry that set the token is gone.
 type lenientReplay struct {
 	packs lengthlog.Tables

@@ -17,7 +17,7 @@ func TestRetractedOfferIsNotSalvaged(t *testing.T) {
 	for index, entry := range []lengthlog.Entry{
 		newCommit(100, saved, false), // the entry with the token that it expects has been lost
 		newCommit(101, offered, true),
-		newCommit(102, offered, false), // the retraction
+		newCommit(102, offered, false), // the cancellation
 	} {
 		entry.Nonce = lengthlog.ID{byte(index + 1)}
 		if err := replay.applyRecord(&lengthlog.Record{Entry: &entry}); err != nil {

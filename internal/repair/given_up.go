@@ -8,11 +8,12 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // rewriteGivenUpHeads returns those of candidates that r, which is in service, can restore with their closures.
-// An accepted loss moves a ref back, and may leave holders of its later commits that lack the lost objects. A
-// ref must not move to such a holder (I5), so these commits are written again.
+// An accepted loss moves a ref back, and may leave closure slices of its later commits that lack the lost objects. A
+// ref must not move to such a closure slice (I5), so these commits are written again.
 func (s *step) rewriteGivenUpHeads(ctx context.Context, r *replica, candidates []candidate,
 ) (restorable []candidate, err error) {
 	history := s.newHistory()
@@ -30,7 +31,8 @@ func (s *step) rewriteGivenUpHeads(ctx context.Context, r *replica, candidates [
 	return restorable, nil
 }
 
-// rewriteUnreferencedCommits writes a new holder of head on each server that holds some of its unreferenced commits.
+// rewriteUnreferencedCommits writes a new closure slice of head on each server that holds some of its unreferenced
+// commits.
 func (s *step) rewriteUnreferencedCommits(ctx context.Context, history history, head remote.Head) error {
 	commits, err := s.listUnreferencedCommits(ctx, history, head)
 	if err != nil {
@@ -41,8 +43,8 @@ func (s *step) rewriteUnreferencedCommits(ctx context.Context, history history, 
 		keys[index] = remote.GetCommitID(commit)
 	}
 	for _, r := range s.replicas {
-		holders, err := r.findHolders(ctx, keys)
-		if err == nil && len(holders) > 0 {
+		closureSlices, err := r.findClosureSlices(ctx, keys)
+		if err == nil && len(closureSlices) > 0 {
 			err = s.rebuildCommit(ctx, r, head.Commit, commits...)
 		}
 		if err != nil {
@@ -66,7 +68,7 @@ func (s *step) listUnreferencedCommits(ctx context.Context, history history, hea
 	if len(currentHeads) == 0 || slices.Contains(currentHeads, head.Commit) {
 		return nil, nil
 	}
-	currentHeads = removeDuplicates(append(currentHeads, s.listFetchedHeads()...))
+	currentHeads = sliceutil.RemoveDuplicates(append(currentHeads, s.listFetchedHeads()...))
 	isVisited := map[object.Hash]bool{}
 	for queue := []object.Hash{head.Commit}; len(queue) > 0; queue = queue[1:] {
 		hash := queue[0]

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // maxRaceCount bounds the attempts of restoreHeads that fail because another client moves a ref first.
@@ -80,27 +81,29 @@ func (p *refPlan) getHead(name string) object.Hash {
 	return cmp.Or(p.updates[name].Head, p.target.tables.Refs[name].Head)
 }
 
-func (p *refPlan) moveRef(head remote.Head, holder lengthlog.Slice) {
+func (p *refPlan) moveRef(head remote.Head, closureSlice lengthlog.Slice) {
 	token := p.target.tables.Refs[head.Name].Token
-	p.updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: holder}
+	p.updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: closureSlice}
 }
 
 // addRecoveredBranch adds a branch that keeps head, unless the target has that branch.
-func (p *refPlan) addRecoveredBranch(head remote.Head, holder lengthlog.Slice) {
+func (p *refPlan) addRecoveredBranch(head remote.Head, closureSlice lengthlog.Slice) {
 	if name := remote.GetRecoveredName(head); p.getHead(name).IsZero() {
-		p.moveRef(remote.Head{Name: name, Commit: head.Commit}, holder)
+		p.moveRef(remote.Head{Name: name, Commit: head.Commit}, closureSlice)
 		p.target.server.Warnf("%s has diverged, and its head %s is kept as %s; merge that", head.Name, head.Commit, name)
 	}
 }
 
 // planUpdate adds to plan what makes its target include next.
-func (s *step) planUpdate(ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult) error {
+func (s *step) planUpdate(
+	ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult,
+) error {
 	target, head := plan.target, next.getHead()
 	order, err := history.compareHeads(ctx, head.Name, plan.getHead(head.Name), head.Commit)
 	if err != nil || order == isIncluded {
 		return err
 	}
-	holder, isHeld := copied.holders[next.Commit]
+	closureSlice, isHeld := copied.closureSlices[next.Commit]
 	if !isHeld {
 		target.addLostHead(next, copied.causes[next.Commit])
 		return nil
@@ -111,10 +114,10 @@ func (s *step) planUpdate(ctx context.Context, history history, plan *refPlan, n
 	}
 	delete(target.lostHeads, head)
 	if order == isDescendant {
-		plan.moveRef(head, holder)
+		plan.moveRef(head, closureSlice)
 		return nil
 	}
-	return s.planDivergedHead(ctx, plan, next, holder)
+	return s.planDivergedHead(ctx, plan, next, closureSlice)
 }
 
 // errUndecidedHead says why a head that the server holds has no ref yet.
@@ -131,28 +134,30 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 // If next is the other server's head, either head may be a saved one, so both get a ref on both servers (I8). A sync
 // of the branch merges them. But the head of a stale target was not saved if an intact server lacks it, so there
 // next takes its place.
-func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, holder lengthlog.Slice) error {
+func (s *step) planDivergedHead(
+	ctx context.Context, plan *refPlan, next candidate, closureSlice lengthlog.Slice,
+) error {
 	target, head := plan.target, next.getHead()
 	if target.peer == nil || target.peer.tables.Refs[head.Name].Head != head.Commit {
 		s.result.Superseded = append(s.result.Superseded, head)
-		plan.addRecoveredBranch(head, holder)
+		plan.addRecoveredBranch(head, closureSlice)
 		return nil
 	}
 	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
-	holders, err := target.findHolders(ctx, []lengthlog.ID{remote.GetCommitID(own.Commit)})
+	closureSlices, err := target.findClosureSlices(ctx, []lengthlog.ID{remote.GetCommitID(own.Commit)})
 	if err != nil {
 		return err
 	}
-	ownHolder, isOwnHeld := holders[remote.GetCommitID(own.Commit)]
+	ownClosureSlice, isOwnHeld := closureSlices[remote.GetCommitID(own.Commit)]
 	if isOwnHeld {
-		plan.addRecoveredBranch(own, ownHolder.slice)
+		plan.addRecoveredBranch(own, ownClosureSlice.slice)
 	}
 	switch {
 	case !target.yieldsToPeer(head.Name):
-		s.result.Splits = removeDuplicates(append(s.result.Splits, head.Name))
-		plan.addRecoveredBranch(head, holder)
+		s.result.Splits = sliceutil.RemoveDuplicates(append(s.result.Splits, head.Name))
+		plan.addRecoveredBranch(head, closureSlice)
 	case isOwnHeld || isTag(head.Name):
-		plan.moveRef(head, holder)
+		plan.moveRef(head, closureSlice)
 		plan.author = replacementAuthor
 	default:
 		target.addLostHead(next, errUndecidedHead) // the author of own can still restore that

@@ -4,13 +4,16 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// holder is a slice that holds a commit and, with its dependencies, that commit's closure.
-type holder struct {
+// closureSlice is a slice that holds a commit and, with its dependencies, that commit's closure.
+type closureSlice struct {
 	slice  lengthlog.Slice
 	header *remote.Header
 }
@@ -36,17 +39,7 @@ func listValues(found map[lengthlog.ID][]lengthlog.Slice, keys []lengthlog.ID) (
 	for _, key := range keys {
 		values = append(values, found[key]...)
 	}
-	return removeDuplicates(values)
-}
-
-// removeDuplicates keeps the first occurrence of each of values, in place.
-func removeDuplicates[T comparable](values []T) []T {
-	isSeen := make(map[T]bool, len(values))
-	return slices.DeleteFunc(values, func(value T) bool {
-		isDuplicate := isSeen[value]
-		isSeen[value] = true
-		return isDuplicate
-	})
+	return sliceutil.RemoveDuplicates(values)
 }
 
 // linkID identifies a link by its slice and its commit.
@@ -56,31 +49,35 @@ func getLinkID(slice lengthlog.Slice, commit lengthlog.ID) linkID {
 	return linkID{remote.GetSliceID(slice), commit}
 }
 
-// findHolders returns, for each of commits that has one, the newest holder that passes the closure check.
-func (r *replica) findHolders(ctx context.Context, commits []lengthlog.ID) (map[lengthlog.ID]holder, error) {
+// findClosureSlices returns, for each of commits that has one, the newest closure slice that passes the closure check.
+func (r *replica) findClosureSlices(
+	ctx context.Context, commits []lengthlog.ID,
+) (map[lengthlog.ID]closureSlice, error) {
 	found, err := r.findSlices(ctx, commits)
 	if err != nil {
 		return nil, err
 	}
-	holders := map[lengthlog.ID]holder{}
+	closureSlices := map[lengthlog.ID]closureSlice{}
 	for rank := 0; ; rank++ {
 		var links []remote.Link
 		for _, commit := range commits {
-			if rank < len(found[commit]) && holders[commit].header == nil {
+			if rank < len(found[commit]) && closureSlices[commit].header == nil {
 				links = append(links, remote.Link{Slice: found[commit][rank], Commit: commit})
 			}
 		}
 		if len(links) == 0 {
-			return holders, nil
+			return closureSlices, nil
 		}
-		if err := r.addCompleteHolders(ctx, links, holders); err != nil {
+		if err := r.addCompleteClosureSlices(ctx, links, closureSlices); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// addCompleteHolders adds to holders each of links whose upload contains its commit, and is complete.
-func (r *replica) addCompleteHolders(ctx context.Context, links []remote.Link, holders map[lengthlog.ID]holder) error {
+// addCompleteClosureSlices adds to closureSlices each of links whose upload contains its commit, and is complete.
+func (r *replica) addCompleteClosureSlices(
+	ctx context.Context, links []remote.Link, closureSlices map[lengthlog.ID]closureSlice,
+) error {
 	var known []lengthlog.Slice
 	var knownCommits []lengthlog.ID
 	var unknown []remote.Link
@@ -92,77 +89,77 @@ func (r *replica) addCompleteHolders(ctx context.Context, links []remote.Link, h
 			unknown = append(unknown, link)
 		}
 	}
-	headers, err := r.server.ReadHeaders(ctx, known)
+	headers, err := download.ReadHeaders(ctx, r.server, known)
 	if err != nil {
 		return err
 	}
 	for index, header := range headers {
 		if header != nil {
-			holders[knownCommits[index]] = holder{known[index], header}
+			closureSlices[knownCommits[index]] = closureSlice{known[index], header}
 		}
 	}
-	checks, err := newUploadChecks(ctx, r.server, unknown)
+	checks, err := closure.NewChecks(ctx, r.server, unknown)
 	if err != nil {
 		return err
 	}
 	complete, err := r.selectCompleteUploads(ctx, checks)
 	for _, link := range unknown {
 		if info := complete[link.Slice]; info != nil && info.Contains(link.Commit) {
-			holders[link.Commit] = holder{link.Slice, info.Header}
+			closureSlices[link.Commit] = closureSlice{link.Slice, info.Header}
 		}
 	}
 	return err
 }
 
 // selectCompleteUploads runs checks, which are of r's uploads, and returns the readable and complete ones.
-func (r *replica) selectCompleteUploads(ctx context.Context, checks []*uploadCheck,
-) (map[lengthlog.Slice]*remote.SliceInfo, error) {
+func (r *replica) selectCompleteUploads(ctx context.Context, checks []*closure.Check,
+) (map[lengthlog.Slice]*download.SliceInfo, error) {
 	var lastSlices, parts []lengthlog.Slice
 	for _, check := range checks {
-		lastSlices = append(lastSlices, check.info.Slice)
-		parts = append(parts, check.info.Header.ListParts()...)
+		lastSlices = append(lastSlices, check.Info.Slice)
+		parts = append(parts, check.Info.Header.ListParts()...)
 	}
 	isLost, err := r.findLostSlices(ctx, lastSlices, parts)
 	if err != nil {
 		return nil, err
 	}
-	checks = slices.DeleteFunc(slices.Clone(checks), func(check *uploadCheck) bool {
-		return slices.ContainsFunc(check.info.ListSlices(), isLost)
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check *closure.Check) bool {
+		return slices.ContainsFunc(check.Info.ListSlices(), isLost)
 	})
-	if err := runChecks(ctx, r.step.metadata, checks); err != nil {
+	if err := closure.RunChecks(ctx, r.step.metadata, checks); err != nil {
 		return nil, err
 	}
-	complete := map[lengthlog.Slice]*remote.SliceInfo{}
+	complete := map[lengthlog.Slice]*download.SliceInfo{}
 	for _, check := range checks {
 		isComplete, err := r.isComplete(ctx, r, check)
 		if err != nil {
 			return nil, err
 		}
 		if isComplete {
-			complete[check.info.Slice] = check.info
-			r.addCompleteLinks(check.info.Slice, check.commits)
+			complete[check.Info.Slice] = check.Info
+			r.addCompleteLinks(check.Info.Slice, check.Commits)
 		}
 	}
 	return complete, nil
 }
 
-// isComplete reports whether r can use the upload of a finished check as a holder. The upload is on source.
-func (r *replica) isComplete(ctx context.Context, source *replica, check *uploadCheck) (bool, error) {
-	if len(check.gaps) > 0 {
-		if isAccepted, err := r.step.areLossesAccepted(ctx, source, check.gaps); err != nil || !isAccepted {
+// isComplete reports whether r can use the upload of a finished check as a closure slice. The upload is on source.
+func (r *replica) isComplete(ctx context.Context, source *replica, check *closure.Check) (bool, error) {
+	if len(check.Gaps) > 0 {
+		if isAccepted, err := r.step.areLossesAccepted(ctx, source, check.Gaps); err != nil || !isAccepted {
 			return false, err
 		}
 	}
 	// A parent without a link is lost with its part, unless a repair by c79c3ca has omitted that link.
-	for _, parent := range check.unlinkedParents {
+	for _, parent := range check.UnlinkedParents {
 		commit := remote.GetCommitID(parent)
 		if r.isSearchingFor[commit] {
 			return false, nil
 		}
 		r.isSearchingFor[commit] = true
-		holders, err := r.findHolders(ctx, []lengthlog.ID{commit})
+		closureSlices, err := r.findClosureSlices(ctx, []lengthlog.ID{commit})
 		delete(r.isSearchingFor, commit)
-		if err != nil || len(holders) == 0 {
+		if err != nil || len(closureSlices) == 0 {
 			return false, err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/remote/upload"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -85,8 +87,8 @@ func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
 	for _, next := range r.scrub.Missing {
 		missing = append(missing, next.Link.Commit)
 	}
-	holders, err := r.peer.findHolders(ctx, slices.Concat(heads, missing))
-	isHeld := func(commit lengthlog.ID) bool { return holders[commit].header != nil }
+	closureSlices, err := r.peer.findClosureSlices(ctx, slices.Concat(heads, missing))
+	isHeld := func(commit lengthlog.ID) bool { return closureSlices[commit].header != nil }
 	return len(slices.DeleteFunc(heads, isHeld)) == 0 && !slices.ContainsFunc(missing, isHeld), err
 }
 
@@ -129,12 +131,12 @@ func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.P
 
 // dropLostObjects returns the records of checked, a slice of r, without those of which no copy is left.
 // It returns nil if one of those is a commit, as the slice would then not hold it.
-func dropLostObjects(ctx context.Context, r *replica, checked *remote.CheckedSlice) ([]remote.ObjectRecord, error) {
-	headers, err := r.server.ReadHeaders(ctx, []lengthlog.Slice{checked.Slice})
+func dropLostObjects(ctx context.Context, r *replica, checked *download.CheckedSlice) ([]download.ObjectRecord, error) {
+	headers, err := download.ReadHeaders(ctx, r.server, []lengthlog.Slice{checked.Slice})
 	if err != nil || headers[0] == nil {
 		return nil, err
 	}
-	var records []remote.ObjectRecord
+	var records []download.ObjectRecord
 	var commitLength int64
 	for _, next := range checked.Records {
 		if next.Record == nil {
@@ -202,12 +204,12 @@ func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (l
 			return lengthlog.Ref{}, err
 		}
 	}
-	holders, err := r.findHolders(ctx, listCommitIDs(heads))
+	closureSlices, err := r.findClosureSlices(ctx, listCommitIDs(heads))
 	if err != nil {
 		return lengthlog.Ref{}, err
 	}
 	for _, head := range slices.Backward(heads) {
-		if found := holders[head.Commit]; found.header != nil {
+		if found := closureSlices[head.Commit]; found.header != nil {
 			return lengthlog.Ref{Head: head.hash, Slice: found.slice}, nil
 		}
 	}
@@ -220,15 +222,15 @@ func (s *step) selectCopyableHeads(ctx context.Context, target *replica, heads [
 	if _, err := s.copyClosures(ctx, target, heads); err != nil && !errors.Is(err, errPlanTooLarge) {
 		return nil, err
 	}
-	holders, err := target.findHolders(ctx, listCommitIDs(heads))
-	return slices.DeleteFunc(heads, func(head reference) bool { return holders[head.Commit].header == nil }), err
+	closureSlices, err := target.findClosureSlices(ctx, listCommitIDs(heads))
+	return slices.DeleteFunc(heads, func(head reference) bool { return closureSlices[head.Commit].header == nil }), err
 }
 
 func writeEmptyCommit(ctx context.Context, r *replica) (lengthlog.Ref, error) {
 	body := (&object.Commit{Tree: tree.EmptyRoot, Generation: 1, Author: lossAuthor, Message: "Replace a lost history"}).Encode()
 	hash := object.ComputeHash(object.KindCommit, body)
-	written, err := r.server.WriteCopies(ctx, []remote.SliceCopy{{
-		Records: []remote.ObjectRecord{{Hash: hash, Record: pack.AppendRecord(nil, object.KindCommit, body)}},
+	written, err := upload.WriteCopies(ctx, r.server, []upload.SliceCopy{{
+		Records: []download.ObjectRecord{{Hash: hash, Record: pack.AppendRecord(nil, object.KindCommit, body)}},
 		Commit:  remote.GetCommitID(hash),
 	}})
 	if err != nil {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// findLostSlices returns a function that reports whether no holder may consist of one of lastSlices or parts.
-// The check of a holder and the reuse of a part share it. If they could disagree, a step would repeat a copy
+// findLostSlices returns a function that reports whether no closure slice may consist of one of lastSlices or parts.
+// The check of a closure slice and the reuse of a part share it. If they could disagree, a step would repeat a copy
 // without end.
 func (r *replica) findLostSlices(ctx context.Context, lastSlices, parts []lengthlog.Slice,
 ) (isLost func(lengthlog.Slice) bool, err error) {
@@ -27,7 +30,7 @@ func (r *replica) findLostSlices(ctx context.Context, lastSlices, parts []length
 // findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
 // such a part, and a new object index would lack it.
 func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
-	keys, err := r.server.ReadPartKeys(ctx, parts)
+	keys, err := download.ReadPartKeys(ctx, r.server, parts)
 	if err != nil {
 		return nil, err
 	}
@@ -61,15 +64,15 @@ func (r *replica) isUnreadable(slice lengthlog.Slice) bool {
 
 // hashSlicesOfCorruptPacks hashes those of selected that are in CorruptPacks, for isUnreadable.
 func (r *replica) hashSlicesOfCorruptPacks(ctx context.Context, selected []lengthlog.Slice) error {
-	selected = slices.DeleteFunc(removeDuplicates(slices.Clone(selected)), func(slice lengthlog.Slice) bool {
+	selected = slices.DeleteFunc(sliceutil.RemoveDuplicates(slices.Clone(selected)), func(slice lengthlog.Slice) bool {
 		_, isChecked := r.isReadable[slice]
 		return isChecked || !r.scrub.CorruptPacks[slice.Pack]
 	})
-	headers, err := r.server.ReadHeaders(ctx, selected)
+	headers, err := download.ReadHeaders(ctx, r.server, selected)
 	if err != nil {
 		return err
 	}
-	corrupt, err := listCorruptSlices(ctx, r.server, selected, nil)
+	corrupt, err := closure.ListCorruptSlices(ctx, r.server, selected, nil)
 	if err != nil {
 		return err
 	}
@@ -99,20 +102,14 @@ func (r *replica) findReplacements(ctx context.Context, originals []lengthlog.Sl
 	if err != nil {
 		return nil, err
 	}
-	corrupt, err := listCorruptSlices(ctx, r.server, listValues(found, keys), nil)
+	corrupt, err := closure.ListCorruptSlices(ctx, r.server, listValues(found, keys), nil)
 	replacements := map[lengthlog.Slice]lengthlog.Slice{}
 	for index, original := range originals {
 		for _, candidate := range found[keys[index]] {
-			if isWholeReplacement(candidate, original) && !slices.Contains(corrupt, candidate) {
+			if remote.IsWholeReplacement(candidate, original) && !slices.Contains(corrupt, candidate) {
 				replacements[original] = candidate
 			}
 		}
 	}
 	return replacements, err
-}
-
-// isWholeReplacement reports whether replacement has as many objects as original. After an accepted loss,
-// e58a721 wrote replacements with fewer.
-func isWholeReplacement(replacement, original lengthlog.Slice) bool {
-	return replacement.TableLength == original.TableLength
 }

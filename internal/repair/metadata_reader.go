@@ -8,7 +8,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // recently hashed or copied, then the clone, and then each server. It is safe for concurrent use.
 type metadataReader struct {
 	local   object.Reader
-	finders []*remote.Finder
+	finders []*download.Finder
 
 	mutex             sync.Mutex
 	current, previous map[object.Hash][]byte
@@ -34,7 +35,7 @@ type metadataReader struct {
 func newMetadataReader(local object.Reader, replicas []*replica) *metadataReader {
 	m := &metadataReader{local: local, current: map[object.Hash][]byte{}}
 	for _, r := range slices.Backward(replicas) {
-		m.finders = append(m.finders, r.server.NewUncountedFinder())
+		m.finders = append(m.finders, download.NewUncountedFinder(r.server))
 	}
 	return m
 }
@@ -96,10 +97,11 @@ func (m *metadataReader) Prefetch(ctx context.Context, hashes []object.Hash) err
 		_, _, err := m.readCached(ctx, hash)
 		return err == nil
 	})
-	return m.downloadRecords(ctx, removeDuplicates(absent), m.addRecord)
+	return m.downloadRecords(ctx, sliceutil.RemoveDuplicates(absent), m.addRecord)
 }
 
-func (m *metadataReader) downloadRecords(ctx context.Context, hashes []object.Hash, store func(object.Hash, []byte) error,
+func (m *metadataReader) downloadRecords(
+	ctx context.Context, hashes []object.Hash, store func(object.Hash, []byte) error,
 ) (err error) {
 	for _, finder := range m.finders {
 		if len(hashes) == 0 || err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -43,8 +44,8 @@ func (s *step) openReplicas(ctx context.Context) error {
 		}
 	}
 
-	s.local = s.session.GetLocal()
-	s.local.Reader = s.session.NewQuietDownloader(s.local.Store)
+	s.local = s.session.Local
+	s.local.Reader = fetch.NewQuietDownloader(s.session, s.local.Store)
 	s.servers, s.replicas = servers, nil
 	for _, loaded := range servers {
 		if loaded.Err != nil || (loaded.Server.IsStale() && !s.mayRestore(servers, loaded)) {
@@ -176,5 +177,5 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 
 // getKnownFormat returns the format that server has, or had when this client last saw it.
 func getKnownFormat(server *remote.Server) remote.Format {
-	return cmp.Or(server.GetFormat(), server.Memory.Format)
+	return cmp.Or(server.GetFormat(), server.State.Format)
 }

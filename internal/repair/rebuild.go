@@ -8,14 +8,16 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
 // rebuildBatchSize is the number of commits that are looked up, and of objects that are downloaded, at once.
 const rebuildBatchSize = 1024
 
-// rebuildCommit writes a holder of head and of those of its ancestors that target lacks. It takes each
+// rebuildCommit writes a closure slice of head and of those of its ancestors that target lacks. It takes each
 // object from the clone, or by hash from either server, so it needs no intact slice. That takes several
-// round trips for each commit that the clone lacks. The commits in untrusted are written even if they have holders.
+// round trips for each commit that the clone lacks. The commits in untrusted are written even if they have closure
+// slices.
 func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.Hash, untrusted ...object.Hash) error {
 	commits, dependencies, err := s.listLackedCommits(ctx, target, head, untrusted)
 	if err != nil || len(commits) == 0 {
@@ -27,29 +29,29 @@ func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.H
 			return err
 		}
 	}
-	if err := target.server.WriteCommits(ctx, s.local, commits, dependencies); err != nil {
+	if err := upload.WriteCommits(ctx, target.server, s.local, commits, dependencies); err != nil {
 		return err
 	}
 	return target.finishWrite(ctx)
 }
 
 // listLackedCommits returns the ancestors of head, inclusive, that target lacks, with parents first. It
-// also returns their other parents, each with its holder.
+// also returns their other parents, each with its closure slice.
 func (s *step) listLackedCommits(ctx context.Context, target *replica, head object.Hash, untrusted []object.Hash,
 ) (commits []object.Hash, dependencies []lengthlog.Ref, err error) {
-	holders := map[object.Hash]holder{}
+	closureSlices := map[object.Hash]closureSlice{}
 	for _, hash := range untrusted {
-		holders[hash] = holder{}
+		closureSlices[hash] = closureSlice{}
 	}
 	generations := map[object.Hash]int64{head: 0}
 	for queue := []object.Hash{head}; len(queue) > 0; queue = queue[1:] {
 		hash := queue[0]
-		if _, isKnown := holders[hash]; !isKnown {
-			if err := s.lookUpAncestors(ctx, target, queue, holders); err != nil {
+		if _, isKnown := closureSlices[hash]; !isKnown {
+			if err := s.lookUpAncestors(ctx, target, queue, closureSlices); err != nil {
 				return nil, nil, err
 			}
 		}
-		if found := holders[hash]; found.header != nil {
+		if found := closureSlices[hash]; found.header != nil {
 			dependencies = append(dependencies, lengthlog.Ref{Head: hash, Slice: found.slice})
 			continue
 		}
@@ -70,27 +72,28 @@ func (s *step) listLackedCommits(ctx context.Context, target *replica, head obje
 	return commits, dependencies, nil
 }
 
-// lookUpAncestors adds to holders the target's holder, or the zero value, for one batch of commits: the
+// lookUpAncestors adds to closureSlices the target's closure slice, or the zero value, for one batch of commits: the
 // start of queue, and then those of its ancestors that the clone has.
-func (s *step) lookUpAncestors(ctx context.Context, target *replica, queue []object.Hash, holders map[object.Hash]holder,
+func (s *step) lookUpAncestors(
+	ctx context.Context, target *replica, queue []object.Hash, closureSlices map[object.Hash]closureSlice,
 ) error {
 	var batch []object.Hash
 	var keys []lengthlog.ID
 	for pending := slices.Clone(queue); len(pending) > 0 && len(batch) < rebuildBatchSize; pending = pending[1:] {
 		hash := pending[0]
-		if _, isKnown := holders[hash]; isKnown {
+		if _, isKnown := closureSlices[hash]; isKnown {
 			continue
 		}
-		holders[hash] = holder{}
+		closureSlices[hash] = closureSlice{}
 		batch = append(batch, hash)
 		keys = append(keys, remote.GetCommitID(hash))
 		if commit, err := object.ReadCommit(ctx, s.local.Store, hash); err == nil {
 			pending = append(pending, commit.Parents...)
 		}
 	}
-	found, err := target.findHolders(ctx, keys)
+	found, err := target.findClosureSlices(ctx, keys)
 	for index, hash := range batch {
-		holders[hash] = found[keys[index]]
+		closureSlices[hash] = found[keys[index]]
 	}
 	return err
 }

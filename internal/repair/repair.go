@@ -9,13 +9,13 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/upload"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -60,13 +60,7 @@ type Result struct {
 	// Superseded are the earlier heads whose loss was accepted, or that were kept as other branches.
 	Superseded []remote.Head
 	// Problems are what could not be repaired.
-	Problems []Problem
-}
-
-// Problem is corruption on one server.
-type Problem struct {
-	URL string
-	remote.Problem
+	Problems []mirror.Problem
 }
 
 func (r *Result) getReport(url string) *ServerRepair {
@@ -126,9 +120,9 @@ func beginRepair(session *mirror.Session) (end func()) {
 func (s *step) runWithRestarts(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := s.run(ctx)
-		isOutdated := remote.IsLoss(err) || errors.Is(err, reliable.ErrAbsentOnServer) || remote.IsPackLost(err)
+		isOutdated := remote.IsLoss(err) || errors.Is(err, reliable.ErrAbsentOnServer) || upload.IsPackLost(err)
 		switch {
-		case remote.IsPackLost(err) && attemptCount == maxAttemptCount:
+		case upload.IsPackLost(err) && attemptCount == maxAttemptCount:
 			return failure.Errorf(failure.ErrUnreachable, "other clients interfered %d times; run the command again: %s",
 				attemptCount, err.Error())
 		case !isOutdated || errors.Is(err, errNoIntactPeer) || attemptCount == maxAttemptCount:
@@ -154,21 +148,7 @@ func (s *step) getOutcome() error {
 		return failure.Errorf(failure.ErrCorrupt,
 			"problems remain, %d in all; run `bkv repair` in a clone that has the objects", len(s.result.Problems))
 	case len(s.replicas) < max(len(s.servers), first.GetFormat().Count):
-		return newPartialError(s.servers, first, "repaired")
+		return mirror.NewLoadedPartialError(s.servers, first, "repaired")
 	}
 	return nil
-}
-
-// newPartialError returns the error of an operation that was done on completed alone, one of servers.
-func newPartialError(servers []mirror.LoadedServer, completed *remote.Server, participle string) error {
-	reason := "the URL of the other server of the pair was not given"
-	causes := map[string]error{}
-	for _, loaded := range servers {
-		if loaded.Err != nil {
-			reason = loaded.Err.Error()
-			causes[loaded.Server.URL] = errors.Unwrap(loaded.Err)
-		}
-	}
-	message := fmt.Sprintf("only %s was %s: %s", completed.URL, participle, reason)
-	return &failure.PartialError{Message: message, CompletedURL: completed.URL, Causes: causes}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
 // replaceSlices gives each of corrupt, whose headers are intact, a replacement and its pointer. It records
@@ -23,7 +25,7 @@ func (s *step) replaceSlices(ctx context.Context, r *replica, corrupt []lengthlo
 	for len(pending) > 0 {
 		count := 0
 		for byteCount := int64(0); count < min(len(pending), maxBatchCount) && byteCount < s.budget.maxBatchSize; count++ {
-			byteCount += getSize(pending[count])
+			byteCount += pending[count].GetSize()
 		}
 		if err := s.writeReplacements(ctx, r, pending[:count], replacements); err != nil {
 			return err
@@ -36,7 +38,7 @@ func (s *step) replaceSlices(ctx context.Context, r *replica, corrupt []lengthlo
 		if !isReplaced {
 			continue
 		}
-		if err := r.server.WritePointer(ctx, original, replacement); err != nil {
+		if err := download.WritePointer(ctx, r.server, original, replacement); err != nil {
 			return err
 		}
 	}
@@ -48,8 +50,8 @@ func (s *step) replaceSlices(ctx context.Context, r *replica, corrupt []lengthlo
 func (s *step) writeReplacements(ctx context.Context, r *replica, originals []lengthlog.Slice,
 	replacements map[lengthlog.Slice]lengthlog.Slice,
 ) error {
-	contents := make([][]remote.ObjectRecord, len(originals))
-	err := r.server.CheckSlices(ctx, originals, func(index int, checked *remote.CheckedSlice) (err error) {
+	contents := make([][]download.ObjectRecord, len(originals))
+	err := download.CheckSlices(ctx, r.server, originals, func(index int, checked *download.CheckedSlice) (err error) {
 		if !checked.IsShort {
 			contents[index], err = s.completeRecords(ctx, r, checked)
 		}
@@ -61,19 +63,19 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	if err != nil {
 		return err
 	}
-	var copies []remote.SliceCopy
+	var copies []upload.SliceCopy
 	var replaced []lengthlog.Slice
 	for index, original := range originals {
 		if contents[index] != nil {
 			getHeader := func([]lengthlog.Slice) *remote.Header { return remote.NewReplacementHeader(original) }
-			copies = append(copies, remote.SliceCopy{Records: contents[index], GetHeader: getHeader})
+			copies = append(copies, upload.SliceCopy{Records: contents[index], GetHeader: getHeader})
 			replaced = append(replaced, original)
 		}
 	}
 	if len(copies) == 0 {
 		return nil
 	}
-	written, err := r.server.WriteCopies(ctx, copies)
+	written, err := upload.WriteCopies(ctx, r.server, copies)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
 )
 
 // maxTailIntervalCount is the number of checkpoint intervals that a step appends between two checkpoints.
@@ -36,7 +37,7 @@ type replica struct {
 	// tables is the durable state at summary.
 	tables  lengthlog.Tables
 	summary lengthlog.Summary
-	index   *remote.SliceIndex
+	index   *download.SliceIndex
 	scrub   scrubCursor
 	// wasStale is set if the server was out of service when the step began.
 	wasStale bool
@@ -49,7 +50,7 @@ type replica struct {
 	// completeLinks have passed the closure check, and namedParts are parts whose entries the scrub has read.
 	completeLinks recentSet[linkID]
 	namedParts    recentSet[lengthlog.Slice]
-	// isSearchingFor has the commits of the calls of findHolders that isComplete has in progress.
+	// isSearchingFor has the commits of the calls of findClosureSlices that isComplete has in progress.
 	isSearchingFor map[lengthlog.ID]bool
 	// acceptedLossCount is the number of commits in the server's acceptedLossesName file.
 	acceptedLossCount int
@@ -67,7 +68,7 @@ func (s *step) openReplica(ctx context.Context, server *remote.Server) (r *repli
 	}
 	server.PinCopyEpoch()
 	// The index and the cursor are read first, so that the durable prefix includes their positions.
-	if r.index, err = server.OpenSliceIndex(ctx); err != nil {
+	if r.index, err = download.OpenSliceIndex(ctx, server); err != nil {
 		return nil, err
 	}
 	if r.scrub, err = readScrubCursor(ctx, server); err != nil {
@@ -91,7 +92,7 @@ func (r *replica) updateTables(ctx context.Context) (err error) {
 		return err
 	}
 	if epoch := r.server.GetSummary().Position.Epoch; r.server.IsStale() && epoch != r.summary.Position.Epoch {
-		return &remote.LossError{Cause: fmt.Errorf("another repair has started epoch %d", epoch), IsEvident: true}
+		return &remote.LossError{Cause: fmt.Errorf("another repair has started epoch %d", epoch), IsVisibleToAll: true}
 	}
 	r.summary = r.server.GetDurableSummary()
 	return nil
@@ -110,7 +111,7 @@ func (r *replica) finishWrite(ctx context.Context) error {
 	if err != nil || !hasExtended {
 		return err
 	}
-	return r.server.MaintainIndex(ctx, false)
+	return download.MaintainIndex(ctx, r.server, false)
 }
 
 // hasIntactPeer reports whether the other server has lost nothing, and so has every saved head (I8).
@@ -136,7 +137,7 @@ func (r *replica) fence(ctx context.Context) error {
 	if err := r.updateTables(ctx); err != nil || r.peer == nil {
 		return err
 	}
-	return r.peer.server.QuotePeer(ctx, r.summary.Position)
+	return r.peer.server.AppendPeerPosition(ctx, r.summary.Position)
 }
 
 func (r *replica) reportEpochToPeer(ctx context.Context) error {
@@ -186,7 +187,7 @@ func (r *replica) moveRefs(ctx context.Context, updates map[string]lengthlog.Upd
 
 func (r *replica) rollBackAbandoned(ctx context.Context) error {
 	// RollBackAbandoned takes the server's time from the last append, which may precede a long scrub.
-	if err := r.server.QuotePeer(ctx, lengthlog.Position{}); err != nil {
+	if err := r.server.AppendPeerPosition(ctx, lengthlog.Position{}); err != nil {
 		return err
 	}
 	err := r.server.RollBackAbandoned(ctx, true)

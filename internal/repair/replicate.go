@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -102,9 +104,9 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 	if cursor != nil || err != nil {
 		return cursor, err
 	}
-	commits := removeDuplicates(listCommitIDs(listCandidateReferences(heads)))
-	holders, err := target.findHolders(ctx, commits)
-	if len(holders) == len(commits) && !target.wasStale {
+	commits := sliceutil.RemoveDuplicates(listCommitIDs(listCandidateReferences(heads)))
+	closureSlices, err := target.findClosureSlices(ctx, commits)
+	if len(closureSlices) == len(commits) && !target.wasStale {
 		return end, err
 	}
 	return newReplicationCursor(lengthlog.Summary{}, nil), err
@@ -141,7 +143,7 @@ func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *
 	}
 	endOffset := end.Source.Position.Offset
 	for cursor.Source.Position.Offset < endOffset {
-		records, err := target.peer.server.ReadRecordWindow(ctx, cursor.Source, endOffset, getWindowSize(s.budget.maxBatchSize))
+		records, err := target.peer.server.ReadRecordWindow(ctx, cursor.Source, endOffset, closure.GetWindowSize(s.budget.maxBatchSize))
 		if err != nil {
 			return err
 		}
@@ -204,7 +206,7 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 		return err
 	}
 	for name, update := range updates {
-		slice, isHeld := result.holders[remote.GetCommitID(update.Head)]
+		slice, isHeld := result.closureSlices[remote.GetCommitID(update.Head)]
 		update.Slice = slice
 		updates[name] = update
 		if !isHeld || !isSelected[name] || update.Head == target.tables.Refs[name].Head {

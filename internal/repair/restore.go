@@ -7,10 +7,13 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// restoreCommits gives r a complete holder of each commit in optional and required, as far as it can. It adds the
-// others among required to the missing commits. The result leaves out the references that need no other holder.
+// restoreCommits gives r a complete closure slice of each commit in optional and required, as far as it can. It adds
+// the others among required to the missing commits. The result leaves out the references that need no other closure
+// slice.
 func (s *step) restoreCommits(ctx context.Context, r *replica, optional, required []reference) (copyResult, error) {
 	broken, err := r.selectBrokenLinks(ctx, slices.Concat(optional, required))
 	if err != nil || len(broken) == 0 {
@@ -29,7 +32,7 @@ func (s *step) restoreCommits(ctx context.Context, r *replica, optional, require
 		if !isRequired[needed.Link] {
 			continue
 		}
-		if substitute, isHeld := result.holders[needed.Commit]; isHeld {
+		if substitute, isHeld := result.closureSlices[needed.Commit]; isHeld {
 			r.scrub.SubstitutePacks[substitute.Pack] = true
 		} else {
 			r.scrub.addMissing(needed, result.causes[needed.Commit])
@@ -39,7 +42,8 @@ func (s *step) restoreCommits(ctx context.Context, r *replica, optional, require
 }
 
 // selectBrokenLinks removes from references, whose slices the scrub has passed, each whose slice is a complete
-// holder of its commit. The scrub has checked every indexed holder, and has recorded the packs of those that failed.
+// closure slice of its commit. The scrub has checked every indexed closure slice, and has recorded the packs of those
+// that failed.
 func (r *replica) selectBrokenLinks(ctx context.Context, references []reference) ([]reference, error) {
 	references = slices.DeleteFunc(references, func(next reference) bool {
 		return r.completeLinks.contains(getLinkID(next.Slice, next.Commit))
@@ -49,16 +53,16 @@ func (r *replica) selectBrokenLinks(ctx context.Context, references []reference)
 	if err != nil {
 		return nil, err
 	}
-	var holders []lengthlog.Slice
+	var closureSlices []lengthlog.Slice
 	for _, next := range undecided {
 		if slices.Contains(indexed[next.Commit], next.Slice) {
-			holders = append(holders, next.Slice)
+			closureSlices = append(closureSlices, next.Slice)
 		}
 		r.scrub.IsRecordCorrupt = r.scrub.IsRecordCorrupt || (len(indexed[next.Commit]) == 0 && r.server.IsStale())
 	}
-	// Another upload may have filled the ranges of a holder since it was indexed.
-	infos, err := r.server.ReadSliceInfos(ctx, removeDuplicates(holders))
-	infosBySlice := map[lengthlog.Slice]*remote.SliceInfo{}
+	// Another upload may have filled the ranges of a closure slice since it was indexed.
+	infos, err := download.ReadSliceInfos(ctx, r.server, sliceutil.RemoveDuplicates(closureSlices))
+	infosBySlice := map[lengthlog.Slice]*download.SliceInfo{}
 	for _, info := range infos {
 		infosBySlice[info.Slice] = info
 	}
@@ -67,7 +71,7 @@ func (r *replica) selectBrokenLinks(ctx context.Context, references []reference)
 	}), err
 }
 
-// restoreRefSlices moves each ref whose slice is no complete holder of its head to one that is.
+// restoreRefSlices moves each ref whose slice is no complete closure slice of its head to one that is.
 func (s *step) restoreRefSlices(ctx context.Context, r *replica) error {
 	refs := maps.Clone(r.tables.Refs)
 	var heads []reference
@@ -80,7 +84,7 @@ func (s *step) restoreRefSlices(ctx context.Context, r *replica) error {
 	}
 	updates := map[string]lengthlog.Update{}
 	for name, ref := range refs {
-		if slice, isHeld := result.holders[remote.GetCommitID(ref.Head)]; isHeld && slice != ref.Slice {
+		if slice, isHeld := result.closureSlices[remote.GetCommitID(ref.Head)]; isHeld && slice != ref.Slice {
 			updates[name] = lengthlog.Update{Name: name, Expected: ref.Token, Head: ref.Head, Slice: slice}
 		}
 	}

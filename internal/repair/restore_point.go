@@ -5,6 +5,7 @@ import (
 	"context"
 	"sort"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
@@ -13,7 +14,7 @@ import (
 // copies all slices that were committed between the restore and its own epoch.
 
 // findRestorePoint returns an offset of r's record before which no restore took place, and whether the
-// other server's record shows one. That is the last position that it quotes before one that r has lost.
+// other server's record shows one. That is the last position of r in the peer's record that r still contains.
 func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestored bool, err error) {
 	if r.peer == nil {
 		return 0, false, nil
@@ -32,7 +33,7 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 		}
 	}
 	for from := cursor.Source; ; {
-		records, err := r.peer.server.ReadRecordWindow(ctx, from, r.peer.summary.Position.Offset, maxWindowSize)
+		records, err := r.peer.server.ReadRecordWindow(ctx, from, r.peer.summary.Position.Offset, closure.MaxWindowSize)
 		if err != nil || len(records) == 0 {
 			return 0, false, err
 		}

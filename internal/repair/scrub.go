@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -88,7 +89,7 @@ func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) err
 	isFromStart := cursor.Replayed.Position.Offset == 0
 	cursor.StepBytes = 0
 	for !cursor.IsComplete {
-		records, err := readBatch(ctx, r.server, cursor.Replayed, r.summary.Position.Offset, s.budget.batchSize)
+		records, err := closure.ReadBatch(ctx, r.server, cursor.Replayed, r.summary.Position.Offset, s.budget.batchSize)
 		if err != nil {
 			return err
 		}

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
 )
 
 // scrubRecords checks what records commit, restores what is missing, and advances the cursor.
@@ -20,28 +21,28 @@ func (s *step) scrubRecords(ctx context.Context, r *replica, records []lengthlog
 	if err != nil {
 		return err
 	}
-	checks := batch.newChecks()
+	checks := batch.NewChecks()
 	complete, err := r.selectCompleteUploads(ctx, checks)
 	if err != nil {
 		return err
 	}
 	for _, check := range checks {
-		if complete[check.info.Slice] == nil {
-			r.recordCorruption(check.info.Slice)
+		if complete[check.Info.Slice] == nil {
+			r.recordCorruption(check.Info.Slice)
 		}
 	}
 
 	// The heads of updates are restored too, although only links and current refs need them. Each copy
 	// then builds on the one before, and no plan grows with the length of a lost history.
 	var optional, required []reference
-	for _, update := range batch.updates {
+	for _, update := range batch.Updates {
 		if cursor.SubstitutePacks[update.Slice.Pack] {
 			required = append(required, getReference(r, update))
 		} else {
 			optional = append(optional, getReference(r, update))
 		}
 	}
-	for _, info := range batch.infos {
+	for _, info := range batch.Infos {
 		if info.Header != nil {
 			required = append(required, listReferences(r, info)...)
 		}
@@ -55,18 +56,18 @@ func (s *step) scrubRecords(ctx context.Context, r *replica, records []lengthlog
 
 // scrubSlices hashes the slices that records commit. It replaces the corrupt ones that it can, and records the
 // corruption of the others.
-func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.Record) (*hashedBatch, error) {
+func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.Record) (*closure.HashedBatch, error) {
 	start := time.Now()
-	batch, err := hashBatch(ctx, r.server, r.tables, records, func(checked *remote.CheckedSlice) error {
-		return storeMetadata(checked.Records, s.metadata.addRecord)
+	batch, err := closure.HashBatch(ctx, r.server, r.tables, records, func(checked *download.CheckedSlice) error {
+		return closure.StoreMetadata(checked.Records, s.metadata.addRecord)
 	})
 	if err != nil {
 		return nil, err
 	}
 	clear(r.isReadable)
 	var byteCount int64
-	for _, info := range batch.infos {
-		byteCount += getSize(info.Slice)
+	for _, info := range batch.Infos {
+		byteCount += info.GetSize()
 		r.isReadable[info.Slice] = info.Header != nil
 		if info.Header != nil && len(info.Header.Dependencies) == 0 {
 			r.namedParts.add(info.Slice)
@@ -75,18 +76,18 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.
 	s.budget.recordBatch(byteCount, start)
 	r.scrub.StepBytes += byteCount
 	r.report.CheckedBytes += byteCount
-	if err := s.replaceSlices(ctx, r, slices.DeleteFunc(batch.corrupt, r.isUnreadable)); err != nil {
+	if err := s.replaceSlices(ctx, r, slices.DeleteFunc(batch.Corrupt, r.isUnreadable)); err != nil {
 		return nil, err
 	}
 
 	needsFence := false
-	for _, info := range batch.infos {
+	for _, info := range batch.Infos {
 		if r.isUnreadable(info.Slice) || r.scrub.isUntrusted(info.Slice) {
 			r.recordCorruption(info.Slice)
 		}
 		needsFence = needsFence || (r.isUnreadable(info.Slice) && r.tables.Packs[info.Pack].Epoch == r.summary.Position.Epoch)
 	}
-	// Clients remember the slices of the current epoch, and would link to an unreadable one.
+	// Clients store the slices of the current epoch, and would link to an unreadable one.
 	if needsFence && r.mayFence() {
 		return batch, r.fence(ctx)
 	}

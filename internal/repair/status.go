@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
 // ReadProgress returns how far scrubbing and replication have come on server. peer is the other server, or
 // nil. Both must have been loaded, although they may be stale.
-func ReadProgress(ctx context.Context, server, peer *remote.Server) (progress mirror.RepairProgress, err error) {
+func ReadProgress(ctx context.Context, server, peer *remote.Server) (progress fetch.RepairProgress, err error) {
 	cursor, err := readScrubCursor(ctx, server)
 	if err != nil {
 		return progress, err

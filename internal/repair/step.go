@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -178,13 +179,13 @@ func (s *step) finishCommand(ctx context.Context, r *replica) error {
 		if err := r.rollBackAbandoned(ctx); err != nil {
 			return err
 		}
-		if err := r.server.MaintainIndex(ctx, !s.options.IsQuick); err != nil {
+		if err := download.MaintainIndex(ctx, r.server, !s.options.IsQuick); err != nil {
 			return err
 		}
 	}
 	problems, err := r.listProblems(ctx)
 	for _, problem := range problems {
-		s.result.Problems = append(s.result.Problems, Problem{r.server.URL, problem})
+		s.result.Problems = append(s.result.Problems, mirror.Problem{URL: r.server.URL, Problem: problem})
 	}
 	return err
 }

@@ -24,13 +24,13 @@ func mustAddFirstRelease(t *testing.T, sources overlay) {
 		// It truncates without a note on the other server, and without reading the seal again.
 		{"remote/rollback.go", "confirmSeals", "s", "true, nil"},
 		// It appends to the pack of an interrupted or paused push.
-		{"remote/pack_reuse.go", "claimPacks", "p.server", ""},
+		{"push/pack_reuse.go", "claimPacks", "p.server", ""},
 		// It takes an unfinished fence for the stale flag.
 		{"remote/health.go", "IsStale", "s", "!s.GetSummary().Mark.IsZero()"},
 		// It creates a tag on the second server without the first.
-		{"mirror/tags.go", "withholdTag", "m", "false"},
+		{"push/tags.go", "withholdTag", "m", "false"},
 		// Its maintenance neither scrubs nor replicates.
-		{"mirror/maintenance_need.go", "HasRepairableLoss", "s.members[0]", "false"},
+		{"mirror/maintenance_need.go", "HasRepairableLoss", "s.Members[0]", "false"},
 		{"repair/repair.go", "RunStep", "session.ListServers()[0]", "false, nil"},
 	} {
 		statement := fmt.Sprintf("if %s.IsFirstRelease() { return %s }", change.server, change.results)
@@ -40,8 +40,8 @@ func mustAddFirstRelease(t *testing.T, sources overlay) {
 		}
 	}
 	// The headers of its parts have no table digest.
-	const anchor = "slice, err := u.writeSlice(w.ctx, l, content, header.encode())"
-	err := sources.replaceText(mustGetAbsolutePath(t, "../remote/chain.go"), anchor, "if u.server.IsFirstRelease() { header.Depth = 0 };"+anchor)
+	const anchor = "slice, err := u.writeSlice(w.ctx, l, content, header.Encode())"
+	err := sources.replaceText(mustGetAbsolutePath(t, "../remote/upload/chain.go"), anchor, "if u.server.IsFirstRelease() { header.Depth = 0 };"+anchor)
 	if err != nil {
 		t.Fatal(err)
 	}

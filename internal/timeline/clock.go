@@ -12,11 +12,11 @@ const MaxSkew = 2
 const (
 	// maxAppendDelay is the time in seconds by which an entry may be appended after it was dated.
 	maxAppendDelay = 600
-	// NeighborCount is the number of readings on each side of a move that a Record should include.
+	// NeighborCount is the number of samples on each side of a move that a Record should include.
 	NeighborCount = 16
 	// minOverrulingCount is the number of clocks that, if they agree with each other, overrule the server's.
 	minOverrulingCount = 5
-	// maxCountedClockCount bounds the contradicting clocks that are counted for one reading.
+	// maxCountedClockCount bounds the contradicting clocks that are counted for one sample.
 	maxCountedClockCount = 32
 )
 
@@ -37,7 +37,7 @@ func (i Interval) admitsTime(time int64) bool {
 	return i.Earliest-time <= MaxSkew && time-MaxSkew <= i.Latest
 }
 
-// Source says how a Reading's ServerTime was obtained.
+// Source says how a ClockSample's ServerTime was obtained.
 type Source uint8
 
 // The sources of a server's time.
@@ -50,44 +50,44 @@ const (
 	Observed
 )
 
-// Reading holds the times that clocks showed for one entry, in non-negative Unix seconds.
-type Reading struct {
+// ClockSample holds the times that clocks showed for one entry, in non-negative Unix seconds.
+type ClockSample struct {
 	// Clock names the machine that ClientTime is from.
 	Clock                  string
 	ClientTime, ServerTime int64
 	Source                 Source
 }
 
-func (r Reading) getOffset() int64 { return r.ServerTime - r.ClientTime }
+func (r ClockSample) getOffset() int64 { return r.ServerTime - r.ClientTime }
 
 func isWithin(difference, limit int64) bool { return -limit <= difference && difference <= limit }
 
-func (r Reading) isAgreed() bool { return r.Source != Unknown && isWithin(r.getOffset(), MaxSkew) }
+func (r ClockSample) isAgreed() bool { return r.Source != Unknown && isWithin(r.getOffset(), MaxSkew) }
 
 // IsDisputed reports whether r has two times that differ by more than MaxSkew.
-func (r Reading) IsDisputed() bool { return r.Source != Unknown && !r.isAgreed() }
+func (r ClockSample) IsDisputed() bool { return r.Source != Unknown && !r.isAgreed() }
 
-// boundTimes returns the interval in which each of readings, which are in record order, was really taken.
-func boundTimes(readings []Reading) []Interval {
-	isTrusted, isOverruled := selectTrusted(readings)
+// boundTimes returns the interval in which each of samples, which are in record order, was really taken.
+func boundTimes(samples []ClockSample) []Interval {
+	isTrusted, isOverruled := selectTrusted(samples)
 
 	// Clients' clocks alone never settle a dispute, as any number of them may be wrong.
-	agreedBounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) {
-		return NewInstant(readings[index].ClientTime), isTrusted[index] && readings[index].isAgreed()
+	agreedBounds := boundByNeighbors(len(samples), func(index int) (Interval, bool) {
+		return NewInstant(samples[index].ClientTime), isTrusted[index] && samples[index].isAgreed()
 	})
-	intervals := make([]Interval, len(readings))
-	for index, reading := range readings {
+	intervals := make([]Interval, len(samples))
+	for index, sample := range samples {
 		switch {
 		case isTrusted[index]:
-			intervals[index] = NewInstant(reading.ClientTime)
-		case reading.IsDisputed() && !isOverruled[index]:
-			intervals[index] = settleDispute(reading, agreedBounds[index])
+			intervals[index] = NewInstant(sample.ClientTime)
+		case sample.IsDisputed() && !isOverruled[index]:
+			intervals[index] = settleDispute(sample, agreedBounds[index])
 		default:
 			intervals[index] = unbounded
 		}
 	}
 
-	bounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) { return intervals[index], true })
+	bounds := boundByNeighbors(len(samples), func(index int) (Interval, bool) { return intervals[index], true })
 	for index, bound := range bounds {
 		if intervals[index] == unbounded {
 			intervals[index] = NewInstant(bound.Earliest).Extend(bound.Latest)
@@ -96,43 +96,43 @@ func boundTimes(readings []Reading) []Interval {
 	return intervals
 }
 
-// selectTrusted reports for each of readings whether its ClientTime is taken as true, and whether other
+// selectTrusted reports for each of samples whether its ClientTime is taken as true, and whether other
 // clients overrule its ServerTime.
-func selectTrusted(readings []Reading) (isTrusted, isOverruled []bool) {
-	isTrusted, isOverruled = make([]bool, len(readings)), make([]bool, len(readings))
+func selectTrusted(samples []ClockSample) (isTrusted, isOverruled []bool) {
+	isTrusted, isOverruled = make([]bool, len(samples)), make([]bool, len(samples))
 	var confirmed, unconfirmed []int
-	for index, reading := range readings {
-		isOverruled[index] = reading.IsDisputed() && isServerOverruled(readings, index)
-		if reading.isAgreed() && reading.Source == Observed {
+	for index, sample := range samples {
+		isOverruled[index] = sample.IsDisputed() && isServerOverruled(samples, index)
+		if sample.isAgreed() && sample.Source == Observed {
 			confirmed = append(confirmed, index)
-		} else if !reading.IsDisputed() || isOverruled[index] {
+		} else if !sample.IsDisputed() || isOverruled[index] {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}
-	for _, index := range removeContradicted(readings, confirmed, maxAppendDelay) {
+	for _, index := range removeContradicted(samples, confirmed, maxAppendDelay) {
 		isTrusted[index] = true
 	}
-	bounds := boundByNeighbors(len(readings), func(index int) (Interval, bool) {
-		return NewInstant(readings[index].ClientTime), isTrusted[index]
+	bounds := boundByNeighbors(len(samples), func(index int) (Interval, bool) {
+		return NewInstant(samples[index].ClientTime), isTrusted[index]
 	})
 	unconfirmed = slices.DeleteFunc(unconfirmed, func(index int) bool {
-		return !bounds[index].admitsTime(readings[index].ClientTime)
+		return !bounds[index].admitsTime(samples[index].ClientTime)
 	})
-	for _, index := range removeContradicted(readings, unconfirmed, MaxSkew) {
+	for _, index := range removeContradicted(samples, unconfirmed, MaxSkew) {
 		isTrusted[index] = true
 	}
 	return isTrusted, isOverruled
 }
 
-// isServerOverruled reports whether, around the disputed reading at index, no client agrees with the server
-// and minOverrulingCount clients agree with that reading.
-func isServerOverruled(readings []Reading, index int) bool {
+// isServerOverruled reports whether, around the disputed sample at index, no client agrees with the server
+// and minOverrulingCount clients agree with that sample.
+func isServerOverruled(samples []ClockSample, index int) bool {
 	var clocks []string
-	for _, neighbor := range readings[max(index-NeighborCount, 0):min(index+NeighborCount+1, len(readings))] {
+	for _, neighbor := range samples[max(index-NeighborCount, 0):min(index+NeighborCount+1, len(samples))] {
 		if neighbor.isAgreed() {
 			return false
 		}
-		hasSameOffset := isWithin(neighbor.getOffset()-readings[index].getOffset(), MaxSkew)
+		hasSameOffset := isWithin(neighbor.getOffset()-samples[index].getOffset(), MaxSkew)
 		if neighbor.Source != Unknown && hasSameOffset && !slices.Contains(clocks, neighbor.Clock) {
 			clocks = append(clocks, neighbor.Clock)
 		}
@@ -140,16 +140,16 @@ func isServerOverruled(readings []Reading, index int) bool {
 	return len(clocks) >= minOverrulingCount
 }
 
-// settleDispute returns the interval that spans those of reading's two times that bounds admits.
-func settleDispute(reading Reading, bounds Interval) Interval {
-	server := Interval{reading.ServerTime, reading.ServerTime + 1} // a file's time may be rounded down
-	isClientAdmitted, isServerAdmitted := bounds.admitsTime(reading.ClientTime), bounds.admitsTime(reading.ServerTime)
+// settleDispute returns the interval that spans those of sample's two times that bounds admits.
+func settleDispute(sample ClockSample, bounds Interval) Interval {
+	server := Interval{sample.ServerTime, sample.ServerTime + 1} // a file's time may be rounded down
+	isClientAdmitted, isServerAdmitted := bounds.admitsTime(sample.ClientTime), bounds.admitsTime(sample.ServerTime)
 	switch {
 	case isClientAdmitted && isServerAdmitted:
-		return server.Extend(reading.ClientTime)
+		return server.Extend(sample.ClientTime)
 	case isClientAdmitted:
-		return NewInstant(reading.ClientTime)
-	case isServerAdmitted && reading.Source == Observed:
+		return NewInstant(sample.ClientTime)
+	case isServerAdmitted && sample.Source == Observed:
 		return server
 	}
 	return bounds
@@ -177,9 +177,9 @@ func boundByNeighbors(count int, getInterval func(index int) (Interval, bool)) [
 
 // removeContradicted removes members of indexes until the ClientTime of none exceeds that of a later one by
 // more than tolerance. It begins with those that the most clocks contradict, and removes both sides of a tie.
-func removeContradicted(readings []Reading, indexes []int, tolerance int64) []int {
+func removeContradicted(samples []ClockSample, indexes []int, tolerance int64) []int {
 	for len(indexes) > 0 {
-		counts := countContradictions(readings, indexes, tolerance)
+		counts := countContradictions(samples, indexes, tolerance)
 		maxCount := slices.Max(counts)
 		if maxCount == 0 {
 			break
@@ -197,14 +197,14 @@ func removeContradicted(readings []Reading, indexes []int, tolerance int64) []in
 
 // countContradictions returns, for each of indexes, the number of clocks that showed a later time before
 // it, plus the number that showed an earlier time after it.
-func countContradictions(readings []Reading, indexes []int, tolerance int64) []int {
+func countContradictions(samples []ClockSample, indexes []int, tolerance int64) []int {
 	counts := make([]int, len(indexes))
 	var before, after clockMaxima
 	for position, index := range indexes {
-		counts[position] += before.addTime(readings[index].Clock, readings[index].ClientTime, tolerance)
+		counts[position] += before.addTime(samples[index].Clock, samples[index].ClientTime, tolerance)
 	}
 	for position, index := range slices.Backward(indexes) {
-		counts[position] += after.addTime(readings[index].Clock, -readings[index].ClientTime, tolerance)
+		counts[position] += after.addTime(samples[index].Clock, -samples[index].ClientTime, tolerance)
 	}
 	return counts
 }

@@ -17,8 +17,8 @@ import (
 type Move struct {
 	// Head equals that of the previous move if this one only delimits a gap.
 	Head object.Hash
-	// ReadingIndex is the index in Record.Readings of the move's time.
-	ReadingIndex int
+	// SampleIndex is the index in Record.Samples of the move's time.
+	SampleIndex int
 	// FollowsGap is set if the record may lack moves between the previous move and this one.
 	FollowsGap bool
 	// LostHead, if not zero, is an earlier head of the branch that Head does not descend from.
@@ -27,9 +27,9 @@ type Move struct {
 
 // Record is what one server shows about a branch.
 type Record struct {
-	// Readings are in record order. The last one is the reader's own, which it took after the others.
-	Readings []Reading
-	Moves    []Move
+	// Samples are in record order. The last one is the reader's own, which it took after the others.
+	Samples []ClockSample
+	Moves   []Move
 }
 
 // IsAncestorFunc reports whether ancestor equals descendant or is one of its ancestors. Neither is zero.
@@ -58,22 +58,22 @@ func (c Candidates) IsCertain() bool { return len(c.Heads) == 1 && !c.HasGap }
 // BoundCurrentTime returns the interval of the time at which records were read. It is the reader's own time
 // if a server agrees with that.
 func BoundCurrentTime(records []Record) Interval {
-	bounds := NewInstant(records[0].getOwnReading().ClientTime)
+	bounds := NewInstant(records[0].getOwnSample().ClientTime)
 	for _, record := range records {
-		switch own := record.getOwnReading(); {
+		switch own := record.getOwnSample(); {
 		case own.isAgreed():
 			return NewInstant(own.ClientTime)
 		case own.Source != Unknown:
 			bounds = bounds.Extend(own.ServerTime).Extend(own.ServerTime + 1)
-		case len(record.Readings) > 1:
+		case len(record.Samples) > 1:
 			// Only the newest entry shows that the reader's clock is not ahead.
-			bounds = bounds.Extend(boundTimes(record.Readings)[len(record.Readings)-2].Earliest)
+			bounds = bounds.Extend(boundTimes(record.Samples)[len(record.Samples)-2].Earliest)
 		}
 	}
 	return bounds
 }
 
-func (r Record) getOwnReading() Reading { return r.Readings[len(r.Readings)-1] }
+func (r Record) getOwnSample() ClockSample { return r.Samples[len(r.Samples)-1] }
 
 // FindCandidates returns the heads that the branch may have had during date, from one record or from the two
 // of a pair. As in a fetch, the head of a pair is the newer one of its servers.
@@ -136,7 +136,7 @@ func (e estimate) prevailsOver(other estimate, isAncestor IsAncestorFunc) bool {
 func (e estimate) hasBetterTime(other estimate, head object.Hash) bool {
 	move, found := e.record.findMove(head)
 	otherMove, isInOther := other.record.findMove(head)
-	return found && (e.record.Readings[move.ReadingIndex].Source != Unknown || !isInOther || otherMove.FollowsGap)
+	return found && (e.record.Samples[move.SampleIndex].Source != Unknown || !isInOther || otherMove.FollowsGap)
 }
 
 // findMove returns the move that set head.
@@ -166,15 +166,15 @@ func (r Record) GetHead(moveCount int) object.Hash {
 }
 
 func (r Record) findCandidates(date Interval, isAncestor IsAncestorFunc) (candidates Candidates) {
-	times := boundTimes(r.Readings)
+	times := boundTimes(r.Samples)
 	// Between minCount and maxCount moves precede the date.
 	minCount, maxCount := len(r.Moves), 0
 	var lostHeadIndexes []int
 	for index, move := range r.Moves {
-		if times[move.ReadingIndex].Latest > date.Earliest {
+		if times[move.SampleIndex].Latest > date.Earliest {
 			minCount = min(minCount, index)
 		}
-		if times[move.ReadingIndex].Earliest <= date.Latest {
+		if times[move.SampleIndex].Earliest <= date.Latest {
 			maxCount = index + 1
 		}
 		if !move.LostHead.IsZero() {

@@ -19,7 +19,7 @@ func isEarlierHead(ancestor, descendant object.Hash) bool { return ancestor.Comp
 
 // generateRecord returns a record of entryCount moves at random intervals, and the true time of each.
 func generateRecord(
-	random *rand.Rand, entryCount int, readClocks func(index int, time int64) Reading,
+	random *rand.Rand, entryCount int, readClocks func(index int, time int64) ClockSample,
 ) (Record, []int64) {
 	var record Record
 	var times []int64
@@ -27,8 +27,8 @@ func generateRecord(
 	for index := range entryCount {
 		time += 20 + random.Int64N(1<<random.IntN(20))
 		times = append(times, time)
-		record.Readings = append(record.Readings, readClocks(index, time))
-		record.Moves = append(record.Moves, Move{Head: object.Hash{byte(index + 1)}, ReadingIndex: index})
+		record.Samples = append(record.Samples, readClocks(index, time))
+		record.Moves = append(record.Moves, Move{Head: object.Hash{byte(index + 1)}, SampleIndex: index})
 	}
 	return record, times
 }
@@ -58,9 +58,9 @@ func generateOffset(random *rand.Rand) int64 {
 func TestAnyClientClocksAreSafeWithARightServer(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		record, times := generateRecord(random, 1+random.IntN(30), func(_ int, time int64) Reading {
+		record, times := generateRecord(random, 1+random.IntN(30), func(_ int, time int64) ClockSample {
 			offset := random.Int64N(2) * generateOffset(random)
-			return Reading{fmt.Sprint(random.IntN(5)), time + offset, time, Observed}
+			return ClockSample{fmt.Sprint(random.IntN(5)), time + offset, time, Observed}
 		})
 		countCertainDates(t, seed, record, times)
 	}
@@ -70,11 +70,11 @@ func TestAnyServerClockIsSafeWithRightClients(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		offset := generateOffset(random)
-		record, times := generateRecord(random, 1+random.IntN(30), func(_ int, time int64) Reading {
+		record, times := generateRecord(random, 1+random.IntN(30), func(_ int, time int64) ClockSample {
 			if random.IntN(8) == 0 {
 				offset = random.Int64N(2) * generateOffset(random)
 			}
-			return Reading{fmt.Sprint(random.IntN(5)), time, time + offset, Source(random.IntN(3))}
+			return ClockSample{fmt.Sprint(random.IntN(5)), time, time + offset, Source(random.IntN(3))}
 		})
 		countCertainDates(t, seed, record, times)
 	}
@@ -85,9 +85,9 @@ func TestOrderAloneExposesAMinorityOfWrongClocks(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		offsets := [10]int64{4: -10 * year, 5: 10 * year}
-		record, times := generateRecord(random, entryCount, func(index int, time int64) Reading {
+		record, times := generateRecord(random, entryCount, func(index int, time int64) ClockSample {
 			clock := index % len(offsets)
-			return Reading{Clock: fmt.Sprint(clock), ClientTime: time + offsets[clock]}
+			return ClockSample{Clock: fmt.Sprint(clock), ClientTime: time + offsets[clock]}
 		})
 		// Of every ten intervals between moves, three border on a wrong clock.
 		if count, expected := countCertainDates(t, seed, record, times), 2*entryCount*7/10; count != expected {
@@ -98,7 +98,7 @@ func TestOrderAloneExposesAMinorityOfWrongClocks(t *testing.T) {
 
 func TestDivergedServersGiveBothHeads(t *testing.T) {
 	newRecord := func(head object.Hash) Record {
-		return Record{Readings: []Reading{{ClientTime: startTime}}, Moves: []Move{{Head: head}}}
+		return Record{Samples: []ClockSample{{ClientTime: startTime}}, Moves: []Move{{Head: head}}}
 	}
 	records := []Record{newRecord(object.Hash{1}), newRecord(object.Hash{2})}
 	candidates := FindCandidates(records, NewInstant(startTime), func(_, _ object.Hash) bool { return false })

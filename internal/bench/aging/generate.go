@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/maintenance"
 )
 
 // Options configure Generate.
@@ -81,10 +81,10 @@ func pushAll(ctx context.Context, environment *bench.Environment, options Option
 				return err
 			case upkeep.TryLock():
 				defer upkeep.Unlock()
-				return pusher.session.Maintain(ctx, remote.MaintenanceScope{Duration: time.Minute})
+				return maintenance.MaintainServers(ctx, pusher.session, maintenance.Scope{Duration: time.Minute})
 			case checkpoint.TryLock():
 				defer checkpoint.Unlock()
-				return pusher.session.Maintain(ctx, remote.MaintenanceScope{OnlyCheckpoint: true})
+				return maintenance.MaintainServers(ctx, pusher.session, maintenance.Scope{OnlyCheckpoint: true})
 			}
 			return nil
 		})

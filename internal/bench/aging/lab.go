@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/tree"
@@ -116,7 +117,7 @@ func (l *lab) pushNextCommit(ctx context.Context) (isUpkeepDue bool, err error) 
 	if err := l.commitKeys(ctx, branch, keys); err != nil {
 		return false, err
 	}
-	_, err = l.session.Push(ctx, mirror.PushRequest{Heads: []remote.Head{{Name: lengthlog.BranchPrefix + branch, Commit: l.headHash}}})
+	_, err = push.Run(ctx, l.session, push.Request{Heads: []remote.Head{{Name: lengthlog.BranchPrefix + branch, Commit: l.headHash}}})
 	if err != nil {
 		return false, fmt.Errorf("push commit %d of %s: %w", l.head.Generation, branch, err)
 	}

@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// MissingHead is a head that the remote once had, and that the ref of no usable server contains now.
+type MissingHead struct {
+	remote.Head
+	// WasSaved is set if this client has seen the head on every server. Without it, the head may still
+	// have been saved.
+	WasSaved bool
+}
+
+// wasOnPeer reports whether every server of the remote other than m was last seen to contain head.
+func wasOnPeer(ctx context.Context, session *mirror.Session, m *mirror.Member, head remote.Head) bool {
+	peer := session.GetPeer(m)
+	if peer == nil {
+		return m.State.Format.Count == 1
+	}
+	known := peer.State.Refs[head.Name]
+	if known.Epoch == 0 {
+		return false
+	}
+	if isTag(head.Name) || !session.Local.Graph.Contains(known.Head) {
+		return known.Head == head.Commit
+	}
+	isAncestor, err := session.Local.Graph.IsAncestor(ctx, head.Commit, known.Head)
+	return err == nil && isAncestor
+}
+
+func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
+
+// checkRemainingServer checks the only usable server of a pair against the refs last seen on it. Nothing
+// else shows the loss of its newest entries, which no later entry has reported as durable.
+func checkRemainingServer(ctx context.Context, session *mirror.Session, patterns Patterns, refs serverRefs) {
+	if session.IsEveryServerUsable() {
+		return
+	}
+	isSelected := patterns.NewMatcher()
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
+		for _, name := range slices.Sorted(maps.Keys(m.State.Refs)) {
+			if !isSelected(name) || refs[m][name].Head == m.State.Refs[name].Head {
+				continue
+			}
+			if err := m.CheckKnownRef(ctx, name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// findMissingHeads returns those of tracked, and of the saved heads in ServerState, that no usable server has.
+func findMissingHeads(
+	ctx context.Context, session *mirror.Session, patterns Patterns, refs serverRefs, tracked []remote.Head,
+) (missing []MissingHead) {
+	usable := session.ListUsable()
+	isCurrent := func(head remote.Head) bool {
+		return slices.ContainsFunc(usable, func(m *mirror.Member) bool { return refs[m][head.Name].Head == head.Commit })
+	}
+	wasSaved := map[remote.Head]bool{}
+	for _, head := range tracked {
+		if !isCurrent(head) {
+			wasSaved[head] = false
+		}
+	}
+	isSelected := patterns.NewMatcher()
+	for _, m := range session.Members {
+		for name, known := range m.State.Refs {
+			head := remote.Head{Name: name, Commit: known.Head}
+			if known.Epoch != 0 && !isCurrent(head) && isSelected(name) && wasOnPeer(ctx, session, m, head) {
+				wasSaved[head] = true
+			}
+		}
+	}
+	heads := slices.SortedFunc(maps.Keys(wasSaved), remote.Head.Compare)
+	for _, m := range usable {
+		if len(heads) == 0 {
+			break
+		}
+		session.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, m *mirror.Member) error {
+			remaining, err := selectMissing(ctx, session, m, refs[m], heads)
+			if err == nil {
+				heads = remaining
+			}
+			return err
+		})
+	}
+	for _, head := range heads {
+		missing = append(missing, MissingHead{Head: head, WasSaved: wasSaved[head]})
+	}
+	return missing
+}
+
+// warnOfMissingHeads reports each head in missing for each usable server.
+func warnOfMissingHeads(session *mirror.Session, missing []MissingHead) {
+	for _, head := range missing {
+		for _, m := range session.ListUsable() {
+			m.Warnf("%q no longer has commit %s; run `bkv fetch` to push it back", head.Name, head.Commit)
+		}
+	}
+}
+
+// selectMissing returns the heads that the refs of m do not contain.
+func selectMissing(
+	ctx context.Context, session *mirror.Session, m *mirror.Member, refs map[string]lengthlog.Ref, heads []remote.Head,
+) (missing []remote.Head, err error) {
+	for _, head := range heads {
+		isContained, err := containsHead(ctx, session, m, refs[head.Name], head)
+		if err != nil {
+			return nil, err
+		}
+		if !isContained {
+			missing = append(missing, head)
+		}
+	}
+	return missing, nil
+}
+
+// containsHead reports whether current, the ref head.Name of m, equals head.Commit or descends from it.
+func containsHead(
+	ctx context.Context, session *mirror.Session, m *mirror.Member, current lengthlog.Ref, head remote.Head,
+) (bool, error) {
+	if current.Head == head.Commit || current.Head.IsZero() || isTag(head.Name) {
+		return current.Head == head.Commit, nil
+	}
+	_, isDeferred := m.State.Deferred[current.Head]
+	if session.Local.Graph.Contains(current.Head) || (!isDeferred && session.Local.HasHistory(current.Head)) {
+		return session.Local.Graph.IsAncestor(ctx, head.Commit, current.Head)
+	}
+
+	// The commits in between are not local. Within one record, a ref only moves to descendants.
+	if known := m.State.Refs[head.Name]; known.Head == head.Commit {
+		if hasEntry, err := m.HasEntry(ctx, known); hasEntry || err != nil {
+			return hasEntry, err
+		}
+	}
+	if isDeferred {
+		options := download.CommitOptions{Known: append(download.ListReadableHeads(m.Server, session.Local), head.Commit)}
+		if err := fetchCommits(ctx, m, session.Local, []lengthlog.Ref{current}, options); err != nil {
+			return false, err
+		}
+	}
+	downloader := NewDownloader(session, &memoryCache{Memory: object.Memory{Base: session.Local.Store}})
+	return graph.New(downloader).IsAncestor(ctx, head.Commit, current.Head)
+}

@@ -1,0 +1,193 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// minSplitCount is the number of objects from which a download uses both servers.
+const minSplitCount = 256
+
+// Cache holds downloaded objects.
+type Cache interface {
+	object.Reader
+	Has(hash object.Hash) (bool, error)
+	WriteRecord(hash object.Hash, record []byte) error
+}
+
+// Downloader is an object.Reader that downloads into a cache what the cache lacks, from either
+// server (I6). It is safe for concurrent use, also concurrently with the session's operations.
+type Downloader struct {
+	session *mirror.Session
+	cache   Cache
+	sources []*source
+	// walkedHeads are the heads whose recent history a lazy fetch has read from one server.
+	walkedHeads map[object.Hash]bool
+	// isQuiet suppresses the warnings of corruption, for a caller that reports it in another way.
+	isQuiet bool
+}
+
+type source struct {
+	*mirror.Member
+	finder *download.Finder
+	// hasFailed puts the server last until it serves a request again.
+	hasFailed atomic.Bool
+}
+
+var _ object.Reader = (*Downloader)(nil)
+
+// NewDownloader returns a Downloader. It performs no I/O.
+func NewDownloader(session *mirror.Session, cache Cache) *Downloader {
+	d := &Downloader{session: session, cache: cache, walkedHeads: map[object.Hash]bool{}}
+	for _, m := range session.Members {
+		next := &source{Member: m, finder: download.NewFinder(m.Server)}
+		next.hasFailed.Store(m.GetError() != nil)
+		d.sources = append(d.sources, next)
+	}
+	return d
+}
+
+// NewQuietDownloader returns a Downloader that does not warn of corruption.
+func NewQuietDownloader(session *mirror.Session, cache Cache) *Downloader {
+	d := NewDownloader(session, cache)
+	d.isQuiet = true
+	return d
+}
+
+// GetFinder returns the Finder through which d downloads from m.
+func (d *Downloader) GetFinder(m *mirror.Member) *download.Finder {
+	return d.sources[slices.Index(d.session.Members, m)].finder
+}
+
+// NewMemoryCache returns a Cache that adds objects to base in memory.
+func NewMemoryCache(base object.Reader) Cache { return &memoryCache{Memory: object.Memory{Base: base}} }
+
+// Read implements object.Reader.
+func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := d.cache.Read(ctx, hash)
+	if !errors.Is(err, object.ErrMissing) {
+		return kind, body, err
+	}
+	if err := d.Prefetch(ctx, []object.Hash{hash}); err != nil {
+		return 0, nil, err
+	}
+	return d.cache.Read(ctx, hash)
+}
+
+// Prefetch implements object.Reader. It fails unless every object is in the cache afterwards.
+func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
+	missing, err := ListAbsent(d.cache, hashes)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	order := d.sortSources(nil)
+	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
+		return d.download(ctx, order, missing, nil)
+	}
+	// The split is by hash, so that only half of each server's index is read.
+	var halves [2][]object.Hash
+	for _, hash := range missing {
+		halves[hash[0]>>7] = append(halves[hash[0]>>7], hash)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.download(ctx, order, halves[0], nil) })
+	group.Go(func() error { return d.download(ctx, []*source{order[1], order[0]}, halves[1], nil) })
+	return group.Wait()
+}
+
+// ListAbsent returns the distinct hashes that cache lacks, in their order.
+func ListAbsent(cache Cache, hashes []object.Hash) (absent []object.Hash, err error) {
+	var seen map[object.Hash]bool
+	for _, hash := range hashes {
+		if found, err := cache.Has(hash); err != nil {
+			return nil, err
+		} else if !found && !seen[hash] {
+			if seen == nil {
+				seen = map[object.Hash]bool{}
+			}
+			seen[hash], absent = true, append(absent, hash)
+		}
+	}
+	return absent, nil
+}
+
+// sortSources returns the sources with first, or else one that has not failed, in front.
+func (d *Downloader) sortSources(first *mirror.Member) []*source {
+	order := slices.Clone(d.sources)
+	if last := order[len(order)-1]; last.Member == first || (first == nil && order[0].hasFailed.Load()) {
+		slices.Reverse(order)
+	}
+	return order
+}
+
+// downloadHeads downloads the head commits of refs on m, which are usually in the refs' own slices.
+func (d *Downloader) downloadHeads(ctx context.Context, m *mirror.Member, refs []lengthlog.Ref) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRefCount)
+	for _, ref := range refs {
+		group.Go(func() error {
+			missing, err := ListAbsent(d.cache, []object.Hash{ref.Head})
+			if err != nil || len(missing) == 0 {
+				return err
+			}
+			return d.download(ctx, d.sortSources(m), missing, []lengthlog.Slice{ref.Slice})
+		})
+	}
+	return group.Wait()
+}
+
+// download asks each source in turn for what is still missing. hints are slices on the first.
+func (d *Downloader) download(
+	ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice,
+) error {
+	var requestErr, corruption error
+	startTime := time.Now()
+	for _, next := range order {
+		// While the first server was silent, this one was tried too. Refusals of an earlier outage prove nothing.
+		if errors.Is(requestErr, failure.ErrUnreachable) && next.Client.HasRefusedSince(startTime) {
+			break
+		}
+		var serverCorruption error
+		err := d.session.RunMonitored(ctx, next.Member, func(ctx context.Context, _ *mirror.Member) (err error) {
+			missing, serverCorruption, err = next.finder.Download(ctx, missing, hints, d.cache.WriteRecord)
+			return err
+		})
+		if len(missing) == 0 && err == nil {
+			next.hasFailed.Store(false)
+			return nil
+		}
+		if next.hasFailed.Store(true); err != nil {
+			requestErr = fmt.Errorf("%s: %w", next.URL, err)
+		} else if serverCorruption != nil {
+			corruption = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverCorruption)
+			if !d.isQuiet {
+				next.Warnf("%v", serverCorruption)
+				d.session.AddCorruptObjects(next.Member, missing)
+			}
+		}
+		hints = nil
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	// The server that did not answer may have an intact copy.
+	if requestErr != nil {
+		return fmt.Errorf("cannot download data that this clone does not hold: %w", requestErr)
+	}
+	if corruption != nil {
+		return corruption
+	}
+	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
+}

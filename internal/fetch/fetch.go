@@ -1,0 +1,316 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// closureBatchSize is the number of objects whose presence is checked, and repaired, at once.
+const closureBatchSize = 4096
+
+// maxParallelBatchCount bounds the batches of one commit that are checked at once.
+const maxParallelBatchCount = 8
+
+// graphBatchSize is the number of commits that are added to the graph at once.
+const graphBatchSize = 1 << 17
+
+// Result is the result of Run.
+type Result struct {
+	// Refs are in name order.
+	Refs []Ref
+	// Missing are the selected heads, tracked or recorded as saved, that no server that was read contains.
+	Missing []MissingHead
+	// IsComplete is set if every server of the remote was read.
+	IsComplete bool
+	// IsCompared is set if IsComplete is, or if the other server has lost data and its record was compared.
+	IsCompared bool
+}
+
+func (r Result) findRef(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(r.Refs, name, func(ref Ref, name string) int { return cmp.Compare(ref.Name, name) })
+}
+
+// GetRef returns the named ref. Its Head is zero if no server that was read has it.
+func (r Result) GetRef(name string) Ref {
+	if index, found := r.findRef(name); found {
+		return r.Refs[index]
+	}
+	return Ref{Name: name}
+}
+
+// SetRef adds ref to r.Refs, or replaces the ref of the same name.
+func (r *Result) SetRef(ref Ref) {
+	if index, found := r.findRef(ref.Name); found {
+		r.Refs[index] = ref
+	} else {
+		r.Refs = slices.Insert(r.Refs, index, ref)
+	}
+}
+
+// Run makes the heads of the selected refs durable in the local store, with their closures unless
+// that is lazy. It succeeds if one server can be read; see CheckReadComplete. tracked are earlier heads
+// of the selected refs. If the corruption of some refs makes it fail, it returns a *CorruptRefsError.
+func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracked []remote.Head) (Result, error) {
+	defer session.SaveStates()
+	refs, err := loadRefs(ctx, session, patterns)
+	if err != nil {
+		return Result{}, err
+	}
+	downloader := NewDownloader(session, session.Local.Store)
+	runInFetchOrder(ctx, session, getFetchOrder(session, refs), func(ctx context.Context, m *mirror.Member) error {
+		return fetchFrom(ctx, session, m, patterns, refs, downloader)
+	})
+	if err := excludeCorruptHistories(ctx, session, refs, session.Local.Graph); err != nil {
+		return Result{}, err
+	}
+	missing := findMissingHeads(ctx, session, patterns, refs, tracked)
+	session.FlagLosses(ctx)
+	usable := session.ListUsable()
+	if len(usable) == 0 {
+		return Result{}, diagnoseFetchFailure(ctx, session, refs)
+	}
+	for _, m := range session.Members {
+		m.State.Fetched = nil
+		maps.DeleteFunc(m.State.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return session.Local.Graph.Contains(head) })
+	}
+	isSelected := patterns.NewMatcher()
+	for _, m := range usable {
+		maps.DeleteFunc(m.State.Refs, func(name string, _ remote.KnownRef) bool {
+			_, found := refs[m][name]
+			return !found && isSelected(name)
+		})
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			// Without the history, nothing else shows that the server holds the previous head.
+			if previous := m.State.Refs[name]; session.Local.IsLazy && previous.Epoch != 0 && previous.Head != refs[m][name].Head && !session.Local.Graph.Contains(refs[m][name].Head) {
+				m.State.AddUnreferenced(previous)
+			}
+			m.RecordRef(name, refs[m][name])
+		}
+	}
+	combined, err := combineRefs(ctx, session, refs, session.Local.Graph)
+	return Result{
+		Refs: combined, Missing: missing, IsComplete: session.IsEveryServerUsable(), IsCompared: session.IsEveryServerCompared(),
+	}, err
+}
+
+// runInFetchOrder runs fetch on each server of order in turn. If the first is much slower than the
+// second, it stops there and comes last instead.
+func runInFetchOrder(
+	ctx context.Context, session *mirror.Session, order []*mirror.Member, fetch func(context.Context, *mirror.Member) error,
+) {
+	if len(order) == 2 {
+		order[0].Alternative = order[1].Server
+	}
+	for ; len(order) > 0; order = order[1:] {
+		session.RunOn(ctx, order[:1], func(ctx context.Context, m *mirror.Member) error {
+			err := fetch(ctx, m)
+			m.Alternative = nil
+			if errors.Is(err, download.ErrSlowerServer) {
+				order = append(order, m)
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+// getFetchOrder puts first the server that supplies the objects that both have.
+func getFetchOrder(session *mirror.Session, refs serverRefs) []*mirror.Member {
+	order := session.ListUsable()
+	if len(order) < 2 {
+		return order
+	}
+	first, second := order[0], order[1]
+	firstLatency, secondLatency := first.Client.GetTiming().FirstLatency, second.Client.GetTiming().FirstLatency
+	var isReversed bool
+	switch {
+	case len(first.State.Fetched) != len(second.State.Fetched): // an interrupted fetch continues
+		isReversed = len(second.State.Fetched) > len(first.State.Fetched)
+	case !maps.EqualFunc(refs[first], refs[second], func(a, b lengthlog.Ref) bool { return a.Head == b.Head }):
+		// The first server is usually the one that is ahead.
+	case max(firstLatency, secondLatency) > 2*min(firstLatency, secondLatency)+10*time.Millisecond:
+		isReversed = secondLatency < firstLatency
+	default:
+		isReversed = first.GenerateDuration(2) == 0
+	}
+	if isReversed {
+		slices.Reverse(order)
+	}
+	return order
+}
+
+// fetchFrom stores the heads of m. If their objects are missing because a power loss has removed a
+// provisional entry (I4), it replaces refs[m] and starts again.
+func fetchFrom(
+	ctx context.Context, session *mirror.Session, m *mirror.Member, patterns Patterns, refs serverRefs, downloader *Downloader,
+) error {
+	for {
+		err := storeHeads(ctx, session, m, refs, downloader)
+		if !errors.Is(err, failure.ErrCorrupt) {
+			return err
+		}
+		// Only a change to a provisional ref can explain the failure, and each pass makes one.
+		if refreshErr := m.Refresh(ctx); refreshErr != nil {
+			return refreshErr
+		}
+		if !slices.ContainsFunc(slices.Collect(maps.Values(refs[m])), m.IsEntryLost) {
+			return err
+		}
+		if refs[m], err = selectRefs(ctx, m, patterns); err != nil {
+			return err
+		}
+	}
+}
+
+// listNewRefs returns, in name order, the refs whose heads the graph lacks.
+func listNewRefs(session *mirror.Session, refs map[string]lengthlog.Ref) (newRefs []lengthlog.Ref) {
+	for _, name := range slices.Sorted(maps.Keys(refs)) {
+		if !session.Local.Graph.Contains(refs[name].Head) {
+			newRefs = append(newRefs, refs[name])
+		}
+	}
+	return newRefs
+}
+
+// GetLinks returns the link to the slice of each of refs.
+func GetLinks(refs []lengthlog.Ref) (links []remote.Link) {
+	for _, ref := range refs {
+		links = append(links, remote.NewLink(ref.Slice, ref.Head))
+	}
+	return links
+}
+
+// GetHeads returns the head of each of refs.
+func GetHeads(refs []lengthlog.Ref) (heads []object.Hash) {
+	for _, ref := range refs {
+		heads = append(heads, ref.Head)
+	}
+	return heads
+}
+
+func storeHeads(
+	ctx context.Context, session *mirror.Session, m *mirror.Member, refs serverRefs, downloader *Downloader,
+) error {
+	if session.Local.IsLazy {
+		return storeHeadsLazily(ctx, session, m, refs, downloader)
+	}
+	newRefs := listNewRefs(session, refs[m])
+	if len(newRefs) == 0 {
+		return nil
+	}
+	corruption := download.FetchSlices(ctx, m.Server, session.Local, GetLinks(newRefs))
+	if corruption != nil && !errors.Is(corruption, failure.ErrCorrupt) {
+		return corruption
+	}
+	if corruption != nil {
+		m.Warnf("%v; run `bkv repair`", corruption)
+		// A corrupt header hides whole slices, which the other server supplies faster in bulk.
+		if peer := session.GetPeer(m); peer != nil && peer.GetError() == nil && errors.Is(corruption, remote.ErrCorruptHeader) {
+			_ = session.RunMonitored(ctx, peer, func(ctx context.Context, _ *mirror.Member) error {
+				return download.FetchSlices(ctx, peer.Server, session.Local, GetLinks(listNewRefs(session, refs[peer])))
+			})
+		}
+	}
+	err := completeClosures(ctx, session, GetHeads(newRefs), downloader)
+	if corruption != nil && errors.Is(err, object.ErrMissing) {
+		return fmt.Errorf("%w: %w", corruption, err)
+	}
+	return err
+}
+
+// completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
+// and only then makes the commits durable and adds them to the graph (I6).
+func completeClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) error {
+	commits, err := listUnindexed(ctx, session, heads, downloader)
+	if err != nil {
+		return err
+	}
+	if !session.Local.IsLazy {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for _, commit := range commits {
+			if ctx.Err() == nil {
+				group.Go(func() error { return completeTree(ctx, commit.hash, downloader) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(context.Cause(ctx), session.Local.Store.Flush()); err != nil {
+		return err
+	}
+	// Oldest first, so that each call adds about one batch, and needs memory for no more.
+	slices.SortFunc(commits, func(a, b datedCommit) int { return cmp.Compare(a.time, b.time) })
+	for len(commits) > graphBatchSize {
+		var batch []object.Hash
+		for _, commit := range commits[:graphBatchSize] {
+			if commit.time != 0 { // a merge has no time
+				batch = append(batch, commit.hash)
+			}
+		}
+		if err := session.Local.Graph.Add(ctx, batch...); err != nil {
+			return err
+		}
+		commits = commits[graphBatchSize:]
+	}
+	return session.Local.Graph.Add(ctx, heads...)
+}
+
+type datedCommit struct {
+	hash object.Hash
+	time int64
+}
+
+// listUnindexed returns the ancestors of heads that the graph lacks, and downloads those that are absent.
+func listUnindexed(
+	ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader,
+) (commits []datedCommit, err error) {
+	seen := map[object.Hash]struct{}{}
+	for stack := slices.Clone(heads); len(stack) > 0; {
+		hash := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if _, isSeen := seen[hash]; isSeen || session.Local.Graph.Contains(hash) {
+			continue
+		}
+		commit, err := object.ReadCommit(ctx, downloader, hash)
+		if err != nil {
+			return nil, err
+		}
+		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)
+	}
+	return commits, nil
+}
+
+func completeTree(ctx context.Context, commit object.Hash, downloader *Downloader) error {
+	var batch []object.Hash
+	fullBatches, batchContext := errgroup.WithContext(ctx)
+	fullBatches.SetLimit(maxParallelBatchCount)
+	err := remote.WalkCommit(batchContext, downloader, commit, func(hash object.Hash, _ object.Kind) error {
+		if batch = append(batch, hash); len(batch) == closureBatchSize {
+			full := batch
+			batch = nil
+			fullBatches.Go(func() error { return downloader.Prefetch(batchContext, full) })
+		}
+		return nil
+	})
+	if err == nil {
+		err = downloader.Prefetch(batchContext, batch)
+	}
+	return cmp.Or(fullBatches.Wait(), err)
+}

@@ -1,0 +1,255 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// maxParallelRefCount bounds the refs whose heads are read at once.
+const maxParallelRefCount = 32
+
+// Ref is a ref of the remote as a whole.
+type Ref struct {
+	// Name includes lengthlog.BranchPrefix or lengthlog.TagPrefix.
+	Name string
+	// Head is the newest of the servers' heads. If they have diverged, Head is the first server's
+	// and SplitHead the second's.
+	Head, SplitHead object.Hash
+}
+
+// Patterns select refs by full name or by glob, as refname.Match defines it.
+type Patterns []string
+
+func (p Patterns) getSelection() lengthlog.Selection {
+	if slices.ContainsFunc(p, refname.IsPattern) {
+		return lengthlog.Selection{AllRefs: true}
+	}
+	return lengthlog.Selection{Refs: p}
+}
+
+// NewMatcher returns a function that reports whether p selects the ref name. Its cost grows only with the number
+// of globs, since p may name each ref of a remote.
+func (p Patterns) NewMatcher() func(name string) bool {
+	isNamed := map[string]bool{}
+	var globs []string
+	for _, pattern := range p {
+		if refname.IsPattern(pattern) {
+			globs = append(globs, pattern)
+		} else {
+			isNamed[pattern] = true
+		}
+	}
+	return func(name string) bool {
+		return isNamed[name] || slices.ContainsFunc(globs, func(glob string) bool { return refname.Match(glob, name) })
+	}
+}
+
+// serverRefs are the selected refs of each server.
+type serverRefs map[*mirror.Member]map[string]lengthlog.Ref
+
+func selectRefs(ctx context.Context, m *mirror.Member, patterns Patterns) (map[string]lengthlog.Ref, error) {
+	state, err := m.Resolve(ctx, patterns.getSelection())
+	isSelected := patterns.NewMatcher()
+	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !isSelected(name) })
+	return state.Refs, err
+}
+
+// loadRefs begins an operation, and returns the selected refs of the usable servers.
+func loadRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (serverRefs, error) {
+	if err := session.Load(ctx, patterns.getSelection()); err != nil {
+		return nil, err
+	}
+	selected := make([]map[string]lengthlog.Ref, len(session.Members))
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
+		selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, patterns)
+		return err
+	})
+	refs := serverRefs{}
+	for _, m := range session.ListUsable() {
+		refs[m] = selected[slices.Index(session.Members, m)]
+	}
+	checkRemainingServer(ctx, session, patterns, refs)
+	if len(session.ListUsable()) == 0 {
+		session.FlagLosses(ctx)
+		return nil, session.GetFailure(ctx)
+	}
+	recordLag(session, refs)
+	return refs, nil
+}
+
+// pairRefs returns the refs of the usable servers in name order, with a SplitHead wherever they differ.
+func pairRefs(session *mirror.Session, refs serverRefs) []Ref {
+	byName := map[string]Ref{}
+	for _, m := range session.ListUsable() {
+		for name, ref := range refs[m] {
+			if previous, found := byName[name]; !found {
+				byName[name] = Ref{Name: name, Head: ref.Head}
+			} else if previous.Head != ref.Head {
+				byName[name] = Ref{Name: name, Head: previous.Head, SplitHead: ref.Head}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b Ref) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// combineRefs returns the refs of the usable servers in name order, each with its newest head.
+func combineRefs(ctx context.Context, session *mirror.Session, refs serverRefs, history *graph.Graph) ([]Ref, error) {
+	combined := pairRefs(session, refs)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRefCount)
+	for index := range combined {
+		ref := &combined[index]
+		if ref.SplitHead.IsZero() || strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
+			continue
+		}
+		group.Go(func() error {
+			for _, pair := range [][2]object.Hash{{ref.SplitHead, ref.Head}, {ref.Head, ref.SplitHead}} {
+				if isAncestor, err := history.IsAncestor(ctx, pair[0], pair[1]); err != nil {
+					return err
+				} else if isAncestor {
+					ref.Head, ref.SplitHead = pair[1], object.Hash{}
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return combined, group.Wait()
+}
+
+// ListRefs returns the selected refs. It stores no object. It succeeds if one server can be read; see
+// CheckReadComplete.
+func ListRefs(ctx context.Context, session *mirror.Session, patterns Patterns) ([]Ref, error) {
+	defer session.SaveStates()
+	for previous := (serverRefs{}); ; {
+		refs, err := loadRefs(ctx, session, patterns)
+		if err != nil {
+			return nil, err
+		}
+		missing := findMissingHeads(ctx, session, patterns, refs, nil)
+		ordered, err := orderIntactRefs(ctx, session, refs)
+		// A power loss can remove a provisional head while its history is being read (I4).
+		if (errors.Is(err, failure.ErrCorrupt) || refs.hasCorruptServer()) && !maps.EqualFunc(refs, previous, maps.Equal) {
+			previous = refs
+			continue
+		}
+		if len(session.ListUsable()) == 0 {
+			return nil, session.GetFailure(ctx)
+		}
+		warnOfMissingHeads(session, missing)
+		return omitMergedRecoveredRefs(ctx, session, patterns, refs, ordered), err
+	}
+}
+
+// hasCorruptServer reports whether a server of r has failed on a corrupt or missing object.
+func (r serverRefs) hasCorruptServer() bool {
+	for m := range r {
+		if hasCorruptObject(m) {
+			return true
+		}
+	}
+	return false
+}
+
+// excludeCorruptHistories makes a server unusable if combineRefs cannot order one of its heads, because an
+// ancestor has no intact copy. The fetch of a full clone has already excluded such a server.
+func excludeCorruptHistories(
+	ctx context.Context, session *mirror.Session, refs serverRefs, history *graph.Graph,
+) error {
+	if _, err := combineRefs(ctx, session, refs, history); !errors.Is(err, failure.ErrCorrupt) {
+		return err
+	}
+	paired := pairRefs(session, refs)
+	for _, m := range session.ListUsable() {
+		var heads []object.Hash
+		for _, ref := range paired {
+			if !ref.SplitHead.IsZero() && !isTag(ref.Name) {
+				heads = append(heads, refs[m][ref.Name].Head)
+			}
+		}
+		if err := history.Add(ctx, heads...); errors.Is(err, failure.ErrCorrupt) {
+			m.SetError(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// orderIntactRefs is orderRefs without the servers that excludeCorruptHistories makes unusable.
+func orderIntactRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([]Ref, error) {
+	if ordered, err := orderRefs(ctx, session, refs); !errors.Is(err, failure.ErrCorrupt) {
+		return ordered, err
+	}
+	history := graph.New(NewQuietDownloader(session, NewMemoryCache(session.Local.Store)))
+	if err := excludeCorruptHistories(ctx, session, refs, history); err != nil {
+		return nil, err
+	}
+	return combineRefs(ctx, session, refs, history)
+}
+
+// orderRefs is combineRefs with a history that it reads into memory.
+func orderRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([]Ref, error) {
+	downloader := NewDownloader(session, &memoryCache{Memory: object.Memory{Base: session.Local.Store}})
+	for _, m := range session.ListUsable() {
+		var differing []lengthlog.Ref
+		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
+			if other, found := refs[session.GetPeer(m)][name]; found && other.Head != refs[m][name].Head {
+				differing = append(differing, refs[m][name])
+			}
+		}
+		if err := downloader.downloadHeads(ctx, m, differing); err != nil {
+			return nil, err
+		}
+	}
+	return combineRefs(ctx, session, refs, graph.New(downloader))
+}
+
+// memoryCache is a Cache in memory.
+type memoryCache struct{ object.Memory }
+
+func (c *memoryCache) Has(hash object.Hash) (bool, error) {
+	_, _, err := c.Read(context.Background(), hash)
+	if errors.Is(err, object.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (c *memoryCache) WriteRecord(_ object.Hash, record []byte) error {
+	return pack.CopyRecord(c, record)
+}
+
+// recordLag makes a step due if the servers differ on one of refs, and no push in progress explains that.
+func recordLag(session *mirror.Session, refs serverRefs) {
+	if len(refs) < 2 {
+		return
+	}
+	for m, ownRefs := range refs {
+		peer := session.GetPeer(m)
+		for name, ref := range ownRefs {
+			peerRef := refs[peer][name]
+			if ref.Head == peerRef.Head {
+				continue
+			}
+			isRecent, isSingleCopy := m.DescribePush(ref)
+			isPeerRecent, _ := peer.DescribePush(peerRef)
+			if isSingleCopy || (!isRecent && !isPeerRecent) {
+				session.AddMaintenanceNeed(mirror.MaintenanceNeed{IsDue: true})
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// Health is the condition of a server.
+type Health string
+
+// The conditions of a server.
+const (
+	Healthy Health = "ok"
+	// Behind means that the other server has a newer head, and Split that a ref has diverged.
+	Behind Health = "behind"
+	Split  Health = "split"
+	// Lost means that the server has lost data, or that its repair has not finished.
+	Lost Health = "lost"
+	// Unreachable means that the server did not answer, or that it refused the requests.
+	Unreachable Health = "unreachable"
+)
+
+// ServerStatus describes one server.
+type ServerStatus struct {
+	URL    string `json:"url"`
+	Health Health `json:"health"`
+	// Reason is set if the server is lost or unreachable. The fields after it may then be zero.
+	Reason string `json:"reason,omitempty"`
+	// Epoch is 1, plus the number of times that the server has been restored.
+	Epoch    int64 `json:"epoch"`
+	RefCount int   `json:"ref_count"`
+	// BehindRefs and SplitRefs are full names, such as heads/main.
+	BehindRefs []string `json:"behind_refs,omitempty"`
+	SplitRefs  []string `json:"split_refs,omitempty"`
+	Usage
+	RepairProgress
+}
+
+// RepairProgress says how far the maintenance that keeps two verified copies has come on one server.
+type RepairProgress struct {
+	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
+	// if the server lacks no head.
+	ReplicatedPercent int `json:"replicated_percent"`
+	// ScrubbedPercent is the part of the server's own record whose objects the current pass has hashed.
+	ScrubbedPercent int `json:"scrubbed_percent"`
+	// LastScrubTime is when a pass last ended, on the clock of the client that ended it.
+	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
+	// MissingCommitCount is the number of commits of which the pass has found no intact copy, and of lost
+	// heads that keep the server out of service.
+	MissingCommitCount int `json:"missing_commit_count"`
+}
+
+// A ProgressFunc reads the RepairProgress of server. peer is the other server, or nil.
+type ProgressFunc func(ctx context.Context, server, peer *remote.Server) (RepairProgress, error)
+
+// GetStatus describes every server. A server that cannot be used is a status, not an error.
+func GetStatus(ctx context.Context, session *mirror.Session, readProgress ProgressFunc) ([]ServerStatus, error) {
+	statuses := make([]ServerStatus, len(session.Members))
+	refs, err := loadRefs(ctx, session, Patterns{"*"})
+	var combined []Ref
+	if err == nil {
+		combined, err = orderReadableRefs(ctx, session, refs)
+	}
+	isNew := func(m *mirror.Member) bool { return remote.IsUninitialized(m.GetError()) && m.State.Format.IsZero() }
+	if err != nil && (len(session.ListUsable()) > 0 || ctx.Err() != nil || !slices.ContainsFunc(session.Members, func(m *mirror.Member) bool { return !isNew(m) })) {
+		return nil, err
+	}
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
+		statuses[slices.Index(session.Members, m)].Usage, err = readUsage(ctx, m.Server)
+		return err
+	})
+	session.FlagLosses(ctx)
+	for index, m := range session.Members {
+		status := &statuses[index]
+		status.URL, status.Epoch, status.RefCount = m.URL, m.GetSummary().Position.Epoch, len(refs[m])
+		for _, ref := range combined {
+			if !ref.SplitHead.IsZero() {
+				status.SplitRefs = append(status.SplitRefs, ref.Name)
+			} else if refs[m] != nil && refs[m][ref.Name].Head != ref.Head {
+				status.BehindRefs = append(status.BehindRefs, ref.Name)
+			}
+		}
+		status.setHealth(m.GetError())
+		addRepairProgress(ctx, session, m, status, readProgress)
+	}
+	return statuses, context.Cause(ctx)
+}
+
+// orderReadableRefs is orderRefs, except that a ref whose history is corrupt counts as split.
+func orderReadableRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([]Ref, error) {
+	combined, err := orderRefs(ctx, session, refs)
+	if !errors.Is(err, failure.ErrCorrupt) {
+		return combined, err
+	}
+	combined = pairRefs(session, refs)
+	for index, ref := range combined {
+		if ref.SplitHead.IsZero() {
+			continue
+		}
+		selected := serverRefs{}
+		for m := range refs {
+			selected[m] = map[string]lengthlog.Ref{ref.Name: refs[m][ref.Name]}
+		}
+		switch ordered, err := orderRefs(ctx, session, selected); {
+		case err == nil:
+			combined[index] = ordered[0]
+		case !errors.Is(err, failure.ErrCorrupt):
+			return nil, err
+		}
+	}
+	return combined, nil
+}
+
+func (s *ServerStatus) setHealth(err error) {
+	var loss *remote.LossError
+	switch {
+	case errors.As(err, &loss):
+		s.Health, s.Reason = Lost, loss.Cause.Error()
+	case err != nil:
+		s.Health, s.Reason = Unreachable, errors.Unwrap(err).Error()
+	case len(s.SplitRefs) > 0:
+		s.Health = Split
+	case len(s.BehindRefs) > 0:
+		s.Health = Behind
+	default:
+		s.Health = Healthy
+	}
+}
+
+func addRepairProgress(
+	ctx context.Context, session *mirror.Session, m *mirror.Member, status *ServerStatus, readProgress ProgressFunc,
+) {
+	if status.Health == Unreachable || m.GetFormat().IsZero() {
+		return
+	}
+	var peer *remote.Server
+	if other := session.GetPeer(m); other != nil {
+		peer = other.Server
+	}
+	var err error
+	if status.RepairProgress, err = readProgress(ctx, m.Server, peer); err != nil {
+		m.Warnf("cannot read the progress of maintenance: %v", err)
+	}
+	if status.Health != Lost && len(status.BehindRefs) == 0 {
+		status.ReplicatedPercent = 100
+	}
+}

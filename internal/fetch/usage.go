@@ -1,0 +1,68 @@
+package fetch
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// Usage describes a server's packs, locks and derived files.
+type Usage struct {
+	PackCount      int   `json:"pack_count"`
+	CommittedBytes int64 `json:"committed_bytes"`
+	// UncommittedBytes belong to pushes that are in progress, or have not been rolled back yet.
+	UncommittedBytes int64 `json:"uncommitted_bytes"`
+	// MissingBytes are committed, but beyond the ends of their files, and no repair has replaced them.
+	MissingBytes int64 `json:"missing_bytes"`
+	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
+	LockCount      int `json:"lock_count"`
+	StaleLockCount int `json:"stale_lock_count"`
+	// CheckpointLagBytes and IndexLagBytes are the bytes of the length record after the latest checkpoint,
+	// and after the end of the object index. Maintenance keeps both at a few KiB.
+	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
+	IndexLagBytes      int64 `json:"index_lag_bytes"`
+}
+
+// readUsage lists the packs and locks. It writes nothing, so it judges the age of a lock by this
+// machine's clock, unless the server's is known to be later. The state must have been loaded.
+// If a pack is short, it returns the usage with a *remote.LossError.
+func readUsage(ctx context.Context, server *remote.Server) (usage Usage, err error) {
+	state, err := server.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+	if err != nil {
+		return usage, err
+	}
+	packInfos, now, err := server.ListPackFiles(ctx, true)
+	if err != nil {
+		return usage, err
+	}
+	if ownTime := server.GetClientTime(); ownTime.After(now) {
+		now = ownTime
+	}
+	for _, packInfo := range packInfos {
+		committed := state.Packs[packInfo.Pack].Lengths
+		usage.UncommittedBytes += getExcess(packInfo.Sizes, committed)
+		if usage.LockCount += len(packInfo.Locks); now.Sub(packInfo.LastProgress) > server.GetLockTimeout() {
+			usage.StaleLockCount += len(packInfo.Locks)
+		}
+	}
+	for _, pack := range state.Packs {
+		if pack.Index > 0 {
+			usage.PackCount, usage.CommittedBytes = usage.PackCount+1, usage.CommittedBytes+pack.Data+pack.Index
+		}
+	}
+	index, err := download.OpenIndex(ctx, server)
+	if err != nil {
+		return usage, err
+	}
+	usage.CheckpointLagBytes = server.GetTailLength()
+	usage.IndexLagBytes = max(server.GetSummary().Position.Offset-index.GetCursor().Offset, 0)
+	usage.MissingBytes, err = server.CountMissingBytes(ctx, packInfos)
+	return usage, err
+}
+
+// getExcess returns the number of bytes by which lengths exceed limits.
+func getExcess(lengths, limits lengthlog.Lengths) int64 {
+	return max(lengths.Data-limits.Data, 0) + max(lengths.Index-limits.Index, 0)
+}

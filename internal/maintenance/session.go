@@ -1,0 +1,92 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// busyStepPeriod is the number of maintenance steps of which one runs while a burst of pushes lasts.
+const busyStepPeriod = 16
+
+const busySampleTime = 250 * time.Millisecond
+
+// isLeftToLaterPush reports whether some server's record grows so fast that this step is not needed.
+func isLeftToLaterPush(ctx context.Context, session *mirror.Session) bool {
+	var isLeft atomic.Bool
+	session.ClearErrors()
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
+		isBusy, err := isServerBusy(ctx, m.Server)
+		isLeft.CompareAndSwap(false, isBusy)
+		return err
+	})
+	return isLeft.Load() && session.Members[0].GenerateDuration(busyStepPeriod) != 0
+}
+
+// LoadServers reads the state of every server. It fails if none is usable, unless a repair is due.
+func LoadServers(ctx context.Context, session *mirror.Session) error {
+	if err := session.Load(ctx, lengthlog.Selection{}); err != nil && !session.HasRepairableLoss() {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// acquireLease is acquireServerLease on the first server, stale or not, that LoadServers reached.
+func acquireLease(
+	ctx context.Context, session *mirror.Session, releaseTimeout time.Duration,
+) (release func(), isAcquired bool) {
+	for index := range 2 {
+		for _, m := range session.Members {
+			if m.HasAnswered() && !m.GetFormat().IsZero() && m.GetFormat().Index == index {
+				return acquireServerLease(ctx, m.Server, releaseTimeout)
+			}
+		}
+	}
+	return func() {}, true
+}
+
+// MaintainServers is maintainServer on the servers that the previous operation could use.
+func MaintainServers(ctx context.Context, session *mirror.Session, scope Scope) error {
+	defer session.SaveStates()
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error { return maintainServer(ctx, m.Server, scope) })
+	session.FlagLosses(ctx)
+	// Every push and fetch reports an outage or a loss, so a step does not if it can do anything at all.
+	isReported := func(m *mirror.Member) bool {
+		isExpected := m.HasAnswered() || errors.Is(m.GetError(), failure.ErrUnreachable)
+		return m.GetError() != nil && (scope.IsComplete || !isExpected)
+	}
+	switch hasFailure := slices.ContainsFunc(session.Members, isReported); {
+	case len(session.ListUsable()) == 0 && (hasFailure || !session.HasRepairableLoss()):
+		return session.GetFailure(ctx)
+	case hasFailure:
+		return failure.Errorf(failure.ErrPartial, "maintenance was done on one server only: %s", session.GetFailure(ctx).Error())
+	}
+	return nil
+}
+
+// isReadOnly reports whether a server has refused the last MaintainServers for lack of write access.
+func isReadOnly(session *mirror.Session) bool {
+	return slices.ContainsFunc(session.Members, func(m *mirror.Member) bool { return errors.Is(m.GetError(), errReadOnly) })
+}
+
+// isServerBusy reports whether the length record grows by a checkpoint interval within busySampleTime. Another
+// push has then been chosen for a later step.
+func isServerBusy(ctx context.Context, server *remote.Server) (bool, error) {
+	before, err := server.Client.Stat(ctx, remote.LengthsPath)
+	if err == nil {
+		err = reliable.Sleep(ctx, busySampleTime)
+	}
+	if err != nil {
+		return false, err
+	}
+	after, err := server.Client.Stat(ctx, remote.LengthsPath)
+	return after.Size-before.Size >= server.GetSizes().CheckpointInterval, err
+}

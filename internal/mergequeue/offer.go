@@ -1,0 +1,80 @@
+package mergequeue
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/push"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// offerEntry is a head that its author permits any client to merge. The server holds its closure if the
+// entry behind it is durable, which a plan confirms.
+type offerEntry struct {
+	remote.KnownRef
+	// time is on the author's clock, in Unix seconds.
+	time int64
+	// isCancelled is set if the entry instead ends an earlier offer of the same head.
+	isCancelled bool
+}
+
+// listOffers returns, oldest first, the offers and cancellations for the ref name since the checkpoint.
+func listOffers(ctx context.Context, server *remote.Server, name string) (offers []offerEntry, err error) {
+	name = push.GetOfferName(server, name)
+	state, err := server.Resolve(ctx, lengthlog.Selection{Refs: []string{name}})
+	if err != nil {
+		return nil, err
+	}
+	records := server.GetRecords()
+	for index := range records {
+		record := &records[index]
+		if len(record.Updates) == 1 && record.Updates[0].Name == name &&
+			state.GetOutcome(index) == lengthlog.Refused && record.Epoch == server.GetSummary().Position.Epoch {
+			known := remote.KnownRef{Ref: record.GetRef(record.Updates[0]), Epoch: record.Epoch}
+			offers = append(offers, offerEntry{KnownRef: known, time: record.Time, isCancelled: !record.Mergeable})
+		}
+	}
+	return offers, nil
+}
+
+// isCheckpointed reports whether offer precedes the loaded checkpoint, so that other clients miss it.
+func isCheckpointed(server *remote.Server, offer offerEntry) bool {
+	return offer.End <= server.GetBaseOffset()
+}
+
+// appendOffer appends offer again, or its cancellation if offer.isCancelled. It must be an offer that
+// this client has seen in the durable prefix (I5).
+func appendOffer(
+	ctx context.Context, server *remote.Server, name string, offer offerEntry, flags remote.PushFlags,
+) error {
+	entry := server.NewEntry(lengthlog.Entry{
+		Push: remote.Annotation{Flags: flags}.AnnotateID(server.GenerateID()), Mergeable: !offer.isCancelled,
+		// No ref has this token, so the entry is refused.
+		Updates: []lengthlog.Update{{Name: push.GetOfferName(server, name), Expected: server.GenerateID(), Head: offer.Head, Slice: offer.Slice}},
+	})
+	if entry.Epoch != offer.Epoch {
+		return nil
+	}
+	return server.SendCommitEntry(ctx, entry)
+}
+
+// getOfferAge returns the age of offer. It is wrong by the difference between two machines' clocks.
+func getOfferAge(server *remote.Server, offer offerEntry) time.Duration {
+	return server.GetClientTime().Sub(time.Unix(offer.time, 0))
+}
+
+// pollOffers reads the records after the last one in the view, and reports whether one concerns the ref name or its
+// offers. Unlike Refresh it does not read the provisional records again, so what it shows is only a hint (I4).
+func pollOffers(ctx context.Context, server *remote.Server, name string) (mayHaveChanged bool, err error) {
+	added, isRefreshed, err := server.PollRecords(ctx)
+	if isRefreshed {
+		return true, err
+	}
+	offerName := push.GetOfferName(server, name)
+	isSelected := func(update lengthlog.Update) bool { return update.Name == name || update.Name == offerName }
+	return slices.ContainsFunc(added, func(record lengthlog.Record) bool {
+		return slices.ContainsFunc(record.Updates, isSelected)
+	}), err
+}

@@ -1,0 +1,210 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// Config describes a session.
+type Config struct {
+	// URLs are one server, or the two of a pair in any order.
+	URLs        []string
+	Environment remote.Environment
+	// Local is the repository. Its SaveState is set by Open. Listing needs none.
+	Local remote.Local
+	// Files, if not nil, keeps ServerState between sessions, in files whose names begin with Name.
+	Files Files
+	Name  string
+	// AllowPartial makes CheckReadComplete accept a read of one server of a pair.
+	AllowPartial bool
+}
+
+// Session is one operation, or a few in sequence, on a remote. Sessions that write the same Files
+// under the same Name must not overlap.
+type Session struct {
+	// Members are the servers, in the order of Config.URLs. The slice is read-only.
+	Members []*Member
+	// Local is the repository.
+	Local remote.Local
+
+	config Config
+	// maintenanceNeed accumulates until TakeMaintenanceNeed.
+	maintenanceNeed *MaintenanceNeed
+	mayMaintain     bool
+}
+
+// Member is a server of a session, with its failure in the current operation.
+type Member struct {
+	*remote.Server
+	fileName   string
+	savedState []byte
+	// isNew is set if no earlier session has seen the server.
+	isNew bool
+	// wasCompared is set once the current operation has loaded the server and found no loss of data.
+	wasCompared bool
+	// failure, once set, excludes the server from the rest of the operation.
+	failure atomic.Pointer[error]
+}
+
+// GetError returns the error that has made m unusable in the current operation, or nil. It is safe for concurrent use.
+func (m *Member) GetError() error {
+	if err := m.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// SetError makes m unusable for the rest of the operation, unless err is nil. It is safe for concurrent use.
+func (m *Member) SetError(err error) {
+	if err != nil {
+		err = fmt.Errorf("%s: %w", m.URL, err)
+		m.failure.Store(&err)
+	}
+}
+
+// Open returns a session. It does not contact the servers.
+func Open(config Config) (*Session, error) {
+	if count := len(config.URLs); count < 1 || count > 2 || (count == 2 && config.URLs[0] == config.URLs[1]) {
+		return nil, failure.Errorf(failure.ErrInvalid, "a remote has one URL, or two different ones")
+	}
+	if config.Environment.LockTimeout < 0 || config.Environment.RetryTimeout < 0 {
+		return nil, failure.Errorf(failure.ErrInvalid, "LockTimeout and RetryTimeout must not be negative")
+	}
+	s := &Session{config: config, Local: config.Local, maintenanceNeed: &MaintenanceNeed{}}
+	s.Local.SaveState = func(server *remote.Server) error {
+		return s.saveState(s.Members[slices.IndexFunc(s.Members, func(m *Member) bool { return m.Server == server })])
+	}
+	for index, url := range config.URLs {
+		m := &Member{fileName: getStateFileName(config.Name, url)}
+		state, encoded, err := readState(config.Files, m.fileName, getIndexedFileName(config.Name, index))
+		if err == nil {
+			m.savedState, m.isNew = encoded, state.Format.IsZero()
+			m.Server, err = remote.NewServer(url, state, config.Environment)
+		}
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		s.Members = append(s.Members, m)
+	}
+	s.connectPeers()
+	return s, nil
+}
+
+// Fork returns a session that shares the servers and the MaintenanceNeed of s, and writes no local file. The caller
+// must set its Local, and must not close it.
+func (s *Session) Fork() *Session {
+	return &Session{Members: s.Members, maintenanceNeed: s.maintenanceNeed}
+}
+
+// Close closes the connections.
+func (s *Session) Close() {
+	for _, m := range s.Members {
+		m.Close()
+	}
+}
+
+// GetCounters returns the totals of all servers.
+func (s *Session) GetCounters() (total remote.Counters) {
+	for _, m := range s.Members {
+		total.Add(m.GetCounters())
+	}
+	return total
+}
+
+// ListUsable returns the servers that have not failed, in commit order once they are loaded.
+func (s *Session) ListUsable() []*Member {
+	usable := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m.GetError() != nil })
+	slices.SortStableFunc(usable, func(a, b *Member) int { return cmp.Compare(a.State.Format.Index, b.State.Format.Index) })
+	return usable
+}
+
+// GetPeer returns the other server, or nil.
+func (s *Session) GetPeer(m *Member) *Member {
+	for _, other := range s.Members {
+		if other != m {
+			return other
+		}
+	}
+	return nil
+}
+
+// RunAll runs step on every usable server at once. A server whose step fails becomes unusable.
+func (s *Session) RunAll(ctx context.Context, step func(context.Context, *Member) error) {
+	s.RunOn(ctx, s.ListUsable(), step)
+}
+
+// RunOn is RunAll for the given members.
+func (s *Session) RunOn(ctx context.Context, members []*Member, step func(context.Context, *Member) error) {
+	var group sync.WaitGroup
+	for _, m := range members {
+		group.Go(func() {
+			err := s.RunMonitored(ctx, m, step)
+			if errors.Is(err, reliable.ErrAbsentOnServer) && !errors.Is(err, failure.ErrCorrupt) && !m.GetFormat().IsZero() {
+				err = &remote.LossError{Cause: err, IsVisibleToAll: true} // its disk was replaced during the step
+			}
+			m.SetError(err)
+		})
+	}
+	group.Wait()
+}
+
+// ClearErrors lets a new operation try every server again.
+func (s *Session) ClearErrors() {
+	for _, m := range s.Members {
+		m.failure.Store(nil)
+		m.wasCompared = false
+	}
+}
+
+// GetFailure returns the error of an operation that no server completed.
+func (s *Session) GetFailure(ctx context.Context) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	var decisive error
+	message, isNew := "", true
+	for _, m := range s.Members {
+		err := m.GetError()
+		if err == nil {
+			continue
+		}
+		isNew = isNew && remote.IsUninitialized(err) && m.State.Format.IsZero()
+		if message != "" {
+			message += "; "
+		}
+		if message += err.Error(); decisive == nil || errors.Is(decisive, failure.ErrUnreachable) {
+			decisive = err
+		}
+	}
+	if isNew {
+		failed := s.Members[max(0, slices.IndexFunc(s.Members, func(m *Member) bool { return m.GetError() != nil }))]
+		return failure.Errorf(failure.ErrInvalid, "%s holds no remote; check the URL, create one with `bkv remote init`, "+
+			"or run `bkv repair` in an existing clone if the server's disk was replaced", failed.URL)
+	}
+	return failure.Errorf(decisive, "%s", message)
+}
+
+// warnOfFailures reports the servers that an operation did without.
+func (s *Session) warnOfFailures() {
+	for _, m := range s.Members {
+		if err := m.GetError(); err != nil {
+			m.Warnf("not used: %v", errors.Unwrap(err))
+		}
+	}
+}
+
+// IsEveryServerUsable reports whether the session has every server of the remote, and none has failed.
+func (s *Session) IsEveryServerUsable() bool {
+	usable := s.ListUsable()
+	return len(usable) > 0 && len(usable) == usable[0].GetFormat().Count
+}

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// Files stores each server's remote.ServerState. A missing file is fs.ErrNotExist, and a corrupt one
+// failure.ErrCorrupt.
+type Files interface {
+	ReadFile(name string) ([]byte, error)
+	WriteFile(name string, data []byte, isDurable bool) error
+}
+
+// ReadOnlyFiles discards writes, for a session that runs concurrently with another on the same Files.
+type ReadOnlyFiles struct{ Files }
+
+// WriteFile implements Files.
+func (ReadOnlyFiles) WriteFile(string, []byte, bool) error { return nil }
+
+// getStateFileName returns the name of the file for one URL of the named remote. A copy of a server
+// differs from a restored server only by its URL, so evidence never passes from one URL to another.
+func getStateFileName(name, url string) string {
+	return fmt.Sprintf("server-%s-%s", lengthlog.ComputeDigest([]byte(name)), lengthlog.ComputeDigest([]byte(url)))
+}
+
+// getIndexedFileName returns the name under which the first release stored the ServerState of the URL at index.
+func getIndexedFileName(name string, index int) string {
+	return fmt.Sprintf("server-%s-%d", lengthlog.ComputeDigest([]byte(name)), index)
+}
+
+// readState returns the ServerState in the first of fileNames that exists, with its encoding. It is empty if
+// there is no such file, or if that is corrupt.
+func readState(files Files, fileNames ...string) (*remote.ServerState, []byte, error) {
+	if files == nil || len(fileNames) == 0 {
+		return &remote.ServerState{}, nil, nil
+	}
+	encoded, err := files.ReadFile(fileNames[0])
+	if errors.Is(err, fs.ErrNotExist) {
+		return readState(files, fileNames[1:]...)
+	}
+	if err != nil && !errors.Is(err, failure.ErrCorrupt) {
+		return nil, nil, err
+	}
+	state := &remote.ServerState{}
+	if err != nil || json.Unmarshal(encoded, state) != nil {
+		return &remote.ServerState{}, nil, nil
+	}
+	// A ref without an epoch is the suggestion of an earlier push, and was never seen at this URL.
+	maps.DeleteFunc(state.Refs, func(_ string, known remote.KnownRef) bool { return known.Epoch == 0 })
+	return state, encoded, nil
+}
+
+func writeStateDurably(files Files, fileName string, state *remote.ServerState) error {
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return files.WriteFile(fileName, encoded, true)
+}
+
+func (s *Session) saveState(m *Member) error { return s.WriteState(m, m.State) }
+
+// WriteState stores state as that of m, without a sync.
+func (s *Session) WriteState(m *Member, state *remote.ServerState) error {
+	if s.config.Files == nil {
+		return nil
+	}
+	encoded, err := json.Marshal(state)
+	if err != nil || bytes.Equal(encoded, m.savedState) {
+		return err
+	}
+	if err := s.config.Files.WriteFile(m.fileName, encoded, false); err != nil {
+		return fmt.Errorf("store the state of %s: %w", m.URL, err)
+	}
+	m.savedState = encoded
+	return nil
+}
+
+// SaveStates ends an operation. Its result stands even if they cannot be stored.
+func (s *Session) SaveStates() {
+	for _, m := range s.Members {
+		if err := errors.Join(s.saveState(m), s.saveLossFlag(m)); err != nil {
+			m.Warnf("%v", err)
+		}
+	}
+}
+
+// ReadStates returns what is stored about each of urls, the servers of the named remote.
+func ReadStates(files Files, name string, urls []string) (states []*remote.ServerState, err error) {
+	for index, url := range urls {
+		state, _, err := readState(files, getStateFileName(name, url), getIndexedFileName(name, index))
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// ChangeURLs prepares the files of the named remote for a change of its URLs from previous to next, and
+// returns the ServerState of each of next. Either list is empty for a remote that is added or removed. A URL
+// keeps its ServerState, also for a later return to it. The files stay valid for previous, in case of a crash.
+func ChangeURLs(files Files, name string, previous, next []string) (states []*remote.ServerState, err error) {
+	previousStates, err := ReadStates(files, name, previous)
+	if err != nil {
+		return nil, err
+	}
+	var replaced []*remote.ServerState
+	for index, url := range previous {
+		state := previousStates[index]
+		if state.Format.Count == 1 && len(next) == 2 {
+			return nil, newSingleServerError(url)
+		}
+		if err := moveState(files, state, getIndexedFileName(name, index), getStateFileName(name, url)); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(next, url) {
+			replaced = append(replaced, state)
+		}
+	}
+	for _, url := range next {
+		state, _, err := readState(files, getStateFileName(name, url))
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(previous, url) {
+			states = append(states, state)
+			continue
+		}
+		assumed := &remote.ServerState{}
+		if len(replaced) > 0 {
+			assumed, replaced = replaced[0].CopyForOtherURL(), replaced[1:]
+		}
+		isUnused := state.Format.IsZero() && assumed.Format.IsZero()
+		if !isUnused && !isOfSameRepository(state, previousStates) {
+			state = assumed
+			if err := writeStateDurably(files, getStateFileName(name, url), state); err != nil {
+				return nil, err
+			}
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// moveState stores memory in the file destination, and then empties the file source.
+func moveState(files Files, state *remote.ServerState, source, destination string) error {
+	if err := writeStateDurably(files, destination, state); err != nil {
+		return err
+	}
+	return writeStateDurably(files, source, &remote.ServerState{})
+}
+
+// isOfSameRepository reports whether the URL of memory was seen to hold the repository of one of others.
+func isOfSameRepository(state *remote.ServerState, others []*remote.ServerState) bool {
+	if state.Format.IsZero() || state.IsFormatAssumed {
+		return false
+	}
+	return slices.ContainsFunc(others, func(other *remote.ServerState) bool {
+		return other.Format.Repository == state.Format.Repository
+	})
+}

@@ -1,0 +1,98 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// verifyOrWithdraw is the last step that can change the result of a push, which it does only for a loss of data.
+func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
+	p.wasRefused = p.isRefused()
+	p.excludeStale()
+	p.abortFailed()
+	for _, m := range p.ListUsable() {
+		p.flagSingleCopy(m) // it reads the views of both servers, which the concurrent steps modify
+	}
+	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
+		current := p.attempts[m]
+		if current.status == serverSaved {
+			defer m.StartWitness(ctx)()
+		} else if err := current.withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
+			return err
+		}
+		return current.verify(ctx)
+	})
+}
+
+// excludeStale excludes a server that lost data after it had the heads. A repair flags the other server's
+// record before it copies that one's heads, so it either copies this push or is seen here.
+func (p *pairPush) excludeStale() {
+	for _, m := range p.ListUsable() {
+		peer := p.GetPeer(m)
+		if peer != nil && p.attempts[m].hasHeads() && peer.GetSummary().PeerStaleEpoch >= m.GetSummary().Position.Epoch {
+			m.SetError(failure.Errorf(failure.ErrCorrupt, "the server lost data during the push"))
+		}
+	}
+}
+
+// abortFailed stops the background requests to the servers that have failed.
+func (p *pairPush) abortFailed() {
+	for _, m := range p.Members {
+		if m.GetError() != nil {
+			p.attempts[m].abort()
+		}
+	}
+}
+
+// runIgnoringFailures is RunAll for a step that the next push can make up for. An error other than a loss of data is a
+// warning, and makes later calls skip that server.
+func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Context, *mirror.Member) error) {
+	remaining := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].skipsCleanUp })
+	p.RunOn(ctx, remaining, func(ctx context.Context, m *mirror.Member) error {
+		err := step(ctx, m)
+		if err == nil || remote.IsLoss(err) {
+			return err
+		}
+		p.attempts[m].skipsCleanUp = true
+		p.attempts[m].abort()
+		m.Warnf("clean-up is left to the next push: %v", err)
+		return nil
+	})
+}
+
+// cleanUp follows the result of the push. It releases the locks, rolls back what is uncommitted or abandoned, and
+// records each loss of data.
+func (p *pairPush) cleanUp(ctx context.Context) {
+	p.abortFailed()
+	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
+		err := p.attempts[m].cleanUp(ctx)
+		if remote.IsLoss(err) {
+			m.Warnf("%v", err)
+		}
+		return err
+	})
+	p.reportSingleCopy(ctx)
+	p.runIgnoringFailures(ctx, p.rewriteCorruptObjects)
+	p.FlagLosses(ctx)
+	p.reclaimSpace(ctx)
+	for _, m := range p.ListUsable() {
+		p.recordMaintenanceNeed(m)
+	}
+}
+
+// reclaimSpace rolls back this push and abandoned ones on a server whose disk is full.
+func (p *pairPush) reclaimSpace(ctx context.Context) {
+	for _, m := range p.Members {
+		if errors.Is(m.GetError(), transport.ErrNoSpace) {
+			if err := p.attempts[m].reclaimSpace(ctx); err != nil {
+				m.Warnf("cannot roll back unfinished pushes: %v", err)
+			}
+		}
+	}
+}

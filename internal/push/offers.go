@@ -1,0 +1,146 @@
+package push
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// The author of the second offer takes over after minTakeoverDelay and takeoverRequestCount request
+	// times without progress. The author at rank r waits log2(1+r) times that.
+	minTakeoverDelay     = time.Second
+	takeoverRequestCount = 20
+	// yieldFactor is the part of it for which another push yields to a leader that has lost mergequeue.maxLossCount races.
+	yieldFactor = 0.5
+)
+
+// Mode says what a push does if a ref has moved.
+type Mode int
+
+// The modes of a push. All but Plain may be refused although an old ancestor of the server's head
+// is the pushed commit, because they do not read the history of that head.
+const (
+	// Plain is refused, and nobody may merge its heads.
+	Plain Mode = iota
+	// Mergeable is refused, and leaves its heads as offers.
+	Mergeable
+	// OfferOnly leaves its heads as offers even if it could move the refs.
+	OfferOnly
+	// Combined is a Plain of a merge that its caller will compute again after a refusal.
+	Combined
+)
+
+func (m Mode) isMergeable() bool { return m == Mergeable || m == OfferOnly }
+
+// getOfferPrefix returns the start of the names under which heads are offered for the ref name with explicit rules.
+func getOfferPrefix(name string) string {
+	return lengthlog.TagPrefix + "offers/" + lengthlog.ComputeDigest([]byte(name)).String() + "/"
+}
+
+// newRefMatcher returns a function that reports whether an update is of the ref name, or an offer for it.
+func newRefMatcher(name string) func(lengthlog.Update) bool {
+	prefix := getOfferPrefix(name)
+	return func(update lengthlog.Update) bool {
+		return update.Name == name || strings.HasPrefix(update.Name, prefix)
+	}
+}
+
+// GetOfferName returns the ref whose refused updates are this session's offers for the ref name. A client with other
+// rules, or of an earlier release, does not read them.
+func GetOfferName(server *remote.Server, name string) string {
+	if server.OfferRules.IsZero() {
+		return name
+	}
+	return getOfferPrefix(name) + server.OfferRules.String()
+}
+
+// needsOfferEntry reports whether withdraw must offer the heads. A refused attempt to move a ref is an offer itself,
+// but only under the stored rules.
+func (p *serverPush) needsOfferEntry() bool {
+	return p.mode.isMergeable() && len(p.updates) > 0 && (!p.hasCommitted || !p.server.OfferRules.IsZero())
+}
+
+// markOffer makes entry an offer if it is refused, as far as the mode of p and the session's rules permit.
+func (p *serverPush) markOffer(entry *lengthlog.Entry) {
+	entry.Mergeable = p.mode.isMergeable() && (p.isWithdrawn || p.server.OfferRules.IsZero())
+	for index := 0; p.isWithdrawn && index < len(entry.Updates); index++ {
+		update := &entry.Updates[index]
+		update.Name = GetOfferName(p.server, update.Name)
+		update.Expected = p.server.GenerateID() // no ref has this token, so the entry is refused
+	}
+}
+
+// compareRecent is download.CompareHead for a head that is absent locally, from its most recent slices alone.
+func (p *serverPush) compareRecent(
+	ctx context.Context, ref lengthlog.Ref, commit object.Hash,
+) (download.HeadOrder, error) {
+	if p.mode == Combined {
+		return download.HeadsDiverge, nil
+	}
+	merged, err := download.ListMerged(ctx, p.server, p.local, ref)
+	if merged[commit] {
+		return download.ServerHasCommit, nil
+	}
+	return download.HeadsDiverge, err
+}
+
+// isLeaderWaiting follows check. It reports whether a sync has renewed an unmerged offer for a ref of p since that
+// ref's second most recent update. A leader does so when it keeps losing races.
+func (p *serverPush) isLeaderWaiting() bool {
+	if p.status != serverPending {
+		return false
+	}
+	records := p.server.GetRecords()
+	for _, update := range p.updates[:min(len(p.updates), download.MaxPreviousRefCount)] {
+		token, moveCount := update.Expected, 0
+		for index := len(records) - 1; index >= 0 && moveCount < 2 && !token.IsZero(); index-- {
+			switch record := &records[index]; {
+			case len(record.Updates) != 1:
+			case record.Nonce == token:
+				token, moveCount = record.Updates[0].Expected, moveCount+1
+			case p.isCompetingRenewal(record, update.Name):
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isCompetingRenewal reports whether record renews an offer for the ref name that p's sync will not merge.
+func (p *serverPush) isCompetingRenewal(record *lengthlog.Record, name string) bool {
+	offer := record.Updates[0]
+	isRenewal := record.Mergeable && len(record.Slices) == 0
+	if !isRenewal || !newRefMatcher(name)(offer) {
+		return false
+	}
+	stamp, _ := remote.DecodeAnnotation(record.Push)
+	isOnFewerServers := stamp.Flags&remote.FlagSingleCopy > p.flags&remote.FlagSingleCopy
+	isInSameQueue := p.mode != Plain && offer.Name == GetOfferName(p.server, name) && !isOnFewerServers
+	return !isInSameQueue && !p.local.HasHistory(offer.Head)
+}
+
+// GetTakeoverDelay returns factor times the time without progress on m after which a second leader takes over.
+func GetTakeoverDelay(m *mirror.Member, factor float64) time.Duration {
+	return time.Duration(factor * float64(minTakeoverDelay+takeoverRequestCount*m.Client.GetTiming().MinLatency))
+}
+
+// yieldToLeader delays a push once, for a leader that cannot finish a merge between two pushes.
+func (p *pairPush) yieldToLeader(ctx context.Context) {
+	usable := p.ListUsable()
+	isLeaderWaiting := func(m *mirror.Member) bool {
+		p.flagSingleCopy(m)
+		return p.attempts[m].isLeaderWaiting()
+	}
+	if !p.isRefused() && slices.ContainsFunc(usable, isLeaderWaiting) {
+		_ = reliable.Sleep(ctx, GetTakeoverDelay(usable[0], yieldFactor)) // the commit reports a cancellation
+	}
+}

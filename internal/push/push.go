@@ -1,0 +1,179 @@
+package push
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// Request is the argument of Run.
+type Request struct {
+	Heads []remote.Head
+	// Tracked are the heads last fetched or pushed, which the servers probably have.
+	Tracked []remote.Head
+	Mode    Mode
+	// Flags are set in every entry of the push.
+	Flags remote.PushFlags
+}
+
+// pairPush is one call of Run.
+type pairPush struct {
+	*mirror.Session
+	attempts map[*mirror.Member]*attempt
+	heads    []remote.Head
+	// withheldTag, if not empty, is a tag because of which the second server was not committed to.
+	withheldTag string
+	// wasRefused is set if a server had refused when the commits ended.
+	wasRefused bool
+}
+
+type attempt struct {
+	*serverPush
+	status serverStatus
+	// isChecked is set once checkOn has run.
+	isChecked bool
+	// peer is the other server's durable position, for the commit entry to record.
+	peer lengthlog.Position
+	// earlyCommitPeer, if not nil, selects an early commit that records this position instead.
+	earlyCommitPeer *lengthlog.Position
+	// previousRefs holds, for each head, what the server had before this push moved it.
+	previousRefs []remote.KnownRef
+	// skipsCleanUp is set after the failure of a step that does not decide the result.
+	skipsCleanUp bool
+}
+
+func (a *attempt) hasHeads() bool { return a.status == serverSaved || a.status == serverUpToDate }
+
+// Run saves heads on every server, all or nothing on each. The error matches failure.ErrRefused or
+// failure.ErrPartial for those results.
+func Run(ctx context.Context, session *mirror.Session, request Request) (Result, error) {
+	session.ClearErrors()
+	session.AllowMaintenance()
+	defer session.SaveStates()
+	return RunOnUsable(ctx, session, request)
+}
+
+// RunOnUsable is Run without the servers that have failed.
+func RunOnUsable(ctx context.Context, session *mirror.Session, request Request) (Result, error) {
+	p := &pairPush{Session: session, attempts: map[*mirror.Member]*attempt{}, heads: request.Heads}
+	for _, m := range session.Members {
+		// A repeated push that only the other server still needs waits longer for it.
+		if !slices.ContainsFunc(request.Heads, func(head remote.Head) bool { return !m.State.HasDurableHead(head) }) &&
+			slices.ContainsFunc(request.Heads, func(head remote.Head) bool {
+				return session.GetPeer(m) != nil && !session.GetPeer(m).State.HasDurableHead(head)
+			}) {
+			ctx = mirror.WithExtendedSilence(ctx)
+		}
+	}
+	movesOwnHeads := request.Mode == Plain || request.Mode == Mergeable
+	expectsEarlyCommit := movesOwnHeads && PermitsEarlyCommit(session, request.Heads)
+	for _, m := range session.Members {
+		for _, head := range request.Tracked {
+			m.State.SuggestRef(head.Name, head.Commit)
+		}
+		p.attempts[m] = &attempt{serverPush: newServerPush(ctx, m.Server, session.Local, request.Heads, request.Mode)}
+		p.attempts[m].flags, p.attempts[m].expectsEarlyCommit = request.Flags, expectsEarlyCommit
+		p.recordPreviousRefs(m)
+		defer p.attempts[m].abort()
+	}
+	result, err := p.run(ctx)
+	if p.wasRefused && !result.WasRefused && len(session.ListUsable()) > 0 {
+		// The server that refused has since lost data, and the other one was never asked to commit.
+		return RunOnUsable(ctx, session, request)
+	}
+	return result, err
+}
+
+// run is the push. The round trips are those of a clone that pushes its own branch over SFTP. Other pushes have no
+// early commit, and take one more; without pipelining, each append takes two.
+func (p *pairPush) run(ctx context.Context) (Result, error) {
+	// Round trip 1, on both servers: append the slice and check its sizes, take the lock, and read the format and the
+	// checkpoint root.
+	p.runRound(ctx, p.ListUsable(), p.beginOn)
+	p.planEarlyCommit()
+
+	// Round trip 2: read the tail of both records. On the first server that is the read-back of the early commit,
+	// whose entry expects the tokens of this clone's previous push.
+	p.runRound(ctx, p.ListUsable(), p.checkOn)
+	if err := p.CompareServers(ctx, p.runRound); err != nil {
+		p.reclaimSpace(ctx)
+		return Result{Status: Unknown}, err
+	}
+
+	// Round trip 3: append the entry on the second server, read it back, check the sizes and delete the lock.
+	p.yieldToLeader(ctx)
+	p.commitInOrder(ctx)
+
+	// A saved push already has the replies that these steps need, unless something must be rolled back.
+	p.verifyOrWithdraw(ctx)
+	result, err := p.getResult(ctx)
+	p.cleanUp(ctx)
+	return result, err
+}
+
+func (p *pairPush) beginOn(ctx context.Context, m *mirror.Member) error {
+	return p.attempts[m].begin(ctx)
+}
+
+func (p *pairPush) checkOn(ctx context.Context, m *mirror.Member) (err error) {
+	current := p.attempts[m]
+	if current.isChecked {
+		return nil
+	}
+	current.isChecked = true
+	if current.earlyCommitPeer != nil {
+		current.status, err = current.commitEarly(ctx, *current.earlyCommitPeer)
+	} else {
+		current.status, err = current.check(ctx)
+	}
+	return err
+}
+
+func (p *pairPush) isRefused() bool {
+	return slices.ContainsFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status == serverRefused })
+}
+
+// commitInOrder commits on one server after the other, so that racing pushes are decided on the
+// first. The uploads run at the same time.
+func (p *pairPush) commitInOrder(ctx context.Context) {
+	p.abortFailed()
+	for _, m := range p.ListUsable() {
+		p.informPeer(m)
+	}
+	if p.isRefused() {
+		return
+	}
+	for _, m := range p.Members {
+		p.recordPreviousRefs(m)
+	}
+	for _, m := range p.ListUsable() {
+		p.flagCatchUp(ctx, m)
+	}
+	order := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
+	p.runRound(ctx, order, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].proceed(ctx) })
+	for _, m := range order {
+		if m.GetError() != nil || p.attempts[m].status != serverPending || p.isRefused() || p.withholdTag(m) {
+			continue
+		}
+		current := p.attempts[m]
+		p.flagSingleCopy(m)
+		p.runRound(ctx, []*mirror.Member{m}, func(ctx context.Context, _ *mirror.Member) (err error) {
+			current.status, err = current.commit(ctx, current.peer)
+			return err
+		})
+		if current.hasHeads() {
+			p.informPeer(m)
+		}
+	}
+}
+
+// informPeer passes what the push has seen on m to its attempt on the other server.
+func (p *pairPush) informPeer(m *mirror.Member) {
+	if peer := p.GetPeer(m); peer != nil {
+		p.attempts[peer].peer = m.State.Durable
+		p.attempts[peer].expectsNoContention = p.attempts[m].status == serverSaved && p.attempts[m].concurrentCommitCount == 0
+	}
+}

@@ -1,0 +1,110 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// Status is the result of a push.
+type Status string
+
+// The results of a push.
+const (
+	// Saved means that every server durably has every head, and UpToDate that each had before.
+	Saved    Status = "saved"
+	UpToDate Status = "up-to-date"
+	// Refused means that the push would drop a commit, and that no ref moved.
+	Refused Status = "refused"
+	// Partial means that one server of a pair has the heads.
+	Partial Status = "partial"
+	// Unknown means that no server is known to have the heads.
+	Unknown Status = "unknown"
+)
+
+// Result is the result of Run, which is also meaningful with an error.
+type Result struct {
+	Status Status
+	// WasRefused is set if some server refused, so that only a merge can complete the push.
+	WasRefused bool
+}
+
+func (p *pairPush) getResult(ctx context.Context) (Result, error) {
+	result := Result{Status: UpToDate, WasRefused: p.isRefused()}
+	var completed, refusers []*mirror.Member
+	var refusedNames []string
+	isUncertain := false
+	for _, m := range p.Members {
+		current := p.attempts[m]
+		if m.GetError() != nil {
+			isUncertain = isUncertain || current.hasWritten()
+			continue
+		}
+		if current.hasHeads() {
+			completed = append(completed, m)
+		} else if current.status == serverRefused {
+			refusers, refusedNames = append(refusers, m), current.refusedNames
+		}
+		if current.status == serverSaved {
+			result.Status = Saved
+		}
+	}
+
+	switch {
+	case len(completed) > 0 && len(completed) == completed[0].GetFormat().Count:
+		for _, m := range completed {
+			m.RecordSaved()
+		}
+		return result, nil
+	case len(completed) > 0:
+		result.Status = Partial
+		return result, p.newPartialPushError(completed[0])
+	case len(refusers) > 0 && !isUncertain:
+		result.Status = Refused
+		return result, failure.Errorf(failure.ErrRefused, "push refused: %s %s", refusers[0].URL, describeRefusal(refusedNames))
+	}
+	result.Status = Unknown
+	err := p.GetFailure(ctx)
+	if p.withheldTag != "" {
+		err = p.newWithheldTagError()
+	}
+	if isUncertain {
+		err = fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", err)
+	}
+	return result, err
+}
+
+// newPartialPushError returns the error of a push that only completed has saved.
+func (p *pairPush) newPartialPushError(completed *mirror.Member) error {
+	const format = "saved on %s only: %v; %s"
+	peer := p.GetPeer(completed)
+	switch {
+	case peer == nil:
+		return p.NewPartialError(completed, format, completed.URL,
+			"this clone has only one URL of the pair", "give it both with `bkv remote set-url`")
+	case peer.GetError() == nil:
+		refusal := failure.Errorf(failure.ErrRefused, "%s %s", peer.URL, describeRefusal(p.attempts[peer].refusedNames))
+		partial := p.NewPartialError(completed, "saved on %s only: %v", completed.URL, refusal)
+		partial.Causes[peer.URL] = refusal
+		return partial
+	case errors.Is(peer.GetError(), transport.ErrRejected):
+		// No retry can succeed, so the error also has the class of its cause.
+		partial := p.NewPartialError(completed, format, completed.URL, peer.GetError(), "then push again")
+		return failure.Errorf(peer.GetError(), "%w", partial)
+	}
+	return p.NewPartialError(completed, format, completed.URL, peer.GetError(), "push again to complete it")
+}
+
+func describeRefusal(names []string) string {
+	if tag, isTag := strings.CutPrefix(names[0], lengthlog.TagPrefix); isTag {
+		return fmt.Sprintf("has tag %q at another commit, and tags never move; choose another name", tag)
+	}
+	return fmt.Sprintf("has commits on %q that this clone's branch lacks; run `bkv sync`, or `bkv pull` and push again",
+		strings.TrimPrefix(names[0], lengthlog.BranchPrefix))
+}

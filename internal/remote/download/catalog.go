@@ -1,0 +1,134 @@
+package download
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// sharedValue is computed by its first user, while the others wait. A failure is not kept.
+type sharedValue[T any] struct {
+	slot  chan struct{}
+	value *T
+}
+
+func newSharedValue[T any]() *sharedValue[T] { return &sharedValue[T]{slot: make(chan struct{}, 1)} }
+
+// get returns the value, which it computes if it is absent or still outdated.
+func (v *sharedValue[T]) get(ctx context.Context, outdated *T, compute func() (T, error)) (*T, error) {
+	select {
+	case v.slot <- struct{}{}:
+		defer func() { <-v.slot }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if v.value == nil || v.value == outdated {
+		value, err := compute()
+		if err != nil {
+			return nil, err
+		}
+		v.value = &value
+	}
+	return v.value, nil
+}
+
+// catalog is the object index with the slices after its cursor.
+type catalog struct {
+	server    *remote.Server
+	index     *objectindex.Index
+	cursor    objectindex.Cursor
+	uncovered *sharedValue[[]lengthlog.Slice]
+}
+
+// getCatalog returns the catalog, which it reads again if it is still outdated. The first one takes the
+// manifest on trust, which saves a round trip: a wrong index can only make an object seem absent.
+func (f *Finder) getCatalog(ctx context.Context, outdated *catalog) (*catalog, error) {
+	return f.catalog.get(ctx, outdated, func() (current catalog, err error) {
+		current = catalog{server: f.server, uncovered: newSharedValue[[]lengthlog.Slice]()}
+		verify := newCursorCheck(f.server)
+		if outdated == nil {
+			verify = func(context.Context, objectindex.Cursor) (bool, error) { return true, nil }
+		}
+		if current.index, err = objectindex.Open(ctx, immutableReader{f.server.Client}, objectindex.Directory, verify); err == nil {
+			current.cursor = current.index.GetCursor()
+		}
+		return current, err
+	})
+}
+
+// listUncovered returns the slices after the cursor, newest first.
+func (c *catalog) listUncovered(ctx context.Context) ([]lengthlog.Slice, error) {
+	uncovered, err := c.uncovered.get(ctx, nil, func() ([]lengthlog.Slice, error) { return listNamedSlices(ctx, c.server, c.cursor, -1) })
+	if err != nil {
+		return nil, err
+	}
+	return *uncovered, nil
+}
+
+// locate returns the locations of each of hashes in the index and in the newest uncovered slices, and any
+// part of the index that could not be read. Unless isExhaustive, it may leave out further copies, and it
+// passes partial results to onFound if that is not nil.
+func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Hash, isExhaustive bool,
+	onFound func([]object.Hash, [][]objectindex.Location),
+) (locations [][]objectindex.Location, gap *objectindex.IncompleteError, err error) {
+	var group errgroup.Group
+	group.Go(func() error {
+		uncovered, err := c.listUncovered(ctx)
+		if err == nil {
+			locations, err = finder.searchTables(ctx, finder.listFirstCandidates(uncovered), hashes)
+		}
+		if err == nil && onFound != nil {
+			onFound(hashes, locations)
+		}
+		return err
+	})
+	var indexed [][]objectindex.Location
+	if isExhaustive {
+		indexed, err = c.index.Lookup(ctx, c.cursor, hashes)
+	} else {
+		indexed, err = c.index.LookupAny(ctx, c.cursor, hashes, onFound)
+	}
+	if errors.As(err, &gap) {
+		err = nil
+	}
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, nil, err
+	}
+	for index := range indexed {
+		locations[index] = slices.Concat(locations[index], indexed[index])
+	}
+	return locations, gap, nil
+}
+
+// ReadCatalog reads ahead what the first download needs. That download meets any error again.
+func (f *Finder) ReadCatalog(ctx context.Context) {
+	if current, err := f.getCatalog(ctx, nil); err == nil {
+		_, _ = current.listUncovered(ctx)
+	}
+}
+
+// AddSlices makes later downloads search added together with the catalog, which may predate them. It reads their
+// tables ahead, and a download meets any error again.
+func (f *Finder) AddSlices(ctx context.Context, added []lengthlog.Slice) {
+	f.mutex.Lock()
+	f.addedSlices = append(f.addedSlices, added...)
+	f.mutex.Unlock()
+	_, _ = f.searchTables(ctx, added, nil)
+}
+
+// listFirstCandidates returns the slices that a lookup searches in addition to the index.
+func (f *Finder) listFirstCandidates(uncovered []lengthlog.Slice) []lengthlog.Slice {
+	newest := uncovered[:min(len(uncovered), sliceBatchSize)]
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isNewest := func(slice lengthlog.Slice) bool { return slices.Contains(newest, slice) }
+	return slices.Concat(newest, slices.DeleteFunc(slices.Clone(f.addedSlices), isNewest))
+}

@@ -1,0 +1,325 @@
+package download
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+const (
+	// sliceBatchSize is the number of slices outside the index that are searched at once.
+	sliceBatchSize = 256
+	// A download of more than manyObjectsCount objects reads across gaps to save requests.
+	manyObjectsCount = 256
+	maxObjectGap     = 2 << 10
+
+	// A push stores a node before its children, and values in key order. So the readAheadSize bytes
+	// after an object often hold the next ones that are needed, which then need no lookup.
+	readAheadSize = 16 << 10
+	// A large download looks up every sampleStride-th object first, if it would otherwise read more
+	// than minSampledIndexSize bytes of the index, and goes on while each yields minSampleYield objects.
+	sampleStride        = 32
+	minSampledIndexSize = 1 << 20
+	minSampleYield      = 4
+)
+
+// Finder downloads objects by hash: through the object index, and the tables of the slices that the
+// index does not cover. Every object is verified, so a Finder needs no Load and can use a stale
+// server. It is safe for concurrent use.
+type Finder struct {
+	server  *remote.Server
+	catalog *sharedValue[catalog]
+
+	mutex       sync.Mutex
+	tables      map[lengthlog.Slice][]pack.Entry
+	cachedCount int
+	addedSlices []lengthlog.Slice
+	// following holds the records that followed the object of the last single download.
+	following map[object.Hash][]byte
+}
+
+// NewFinder returns a Finder. It performs no I/O.
+func NewFinder(server *remote.Server) *Finder {
+	return &Finder{server: server, catalog: newSharedValue[catalog](), tables: map[lengthlog.Slice][]pack.Entry{}}
+}
+
+// Download passes the record of each of hashes, which are distinct, to store, concurrently. It returns
+// the hashes of which the server has no intact copy. If it has a corrupt one, corruption names the file
+// and the object. hints are slices to search first.
+func (f *Finder) Download(
+	ctx context.Context, hashes []object.Hash, hints []lengthlog.Slice, store func(object.Hash, []byte) error,
+) (missing []object.Hash, corruption, err error) {
+	d := &search{finder: f, store: store, missing: slices.Clone(hashes), pending: make(map[object.Hash]bool, len(hashes))}
+	for _, hash := range hashes {
+		d.pending[hash] = true
+	}
+	f.mutex.Lock()
+	following := f.following
+	f.mutex.Unlock()
+	for index := 0; err == nil && len(following) > 0 && index < len(hashes); index++ {
+		if record := following[hashes[index]]; record != nil {
+			err = d.accept(hashes[index], record)
+		}
+	}
+	if d.updateMissing(); err == nil {
+		if len(d.missing) == 1 {
+			hints = append(f.listCachedSlices(d.missing[0]), hints...)
+		}
+		err = d.searchSlices(ctx, hints)
+	}
+	// A second pass finds what was pushed after the catalog was read, and tries every copy of an object.
+	var current *catalog
+	for pass := 0; pass < 2 && len(d.missing) > 0 && err == nil; pass++ {
+		if current, err = f.getCatalog(ctx, current); err == nil {
+			err = d.searchCatalog(ctx, current, pass > 0)
+		}
+	}
+	if len(d.missing) == 0 {
+		return nil, nil, err
+	}
+	return d.missing, d.corruption, err
+}
+
+// search is one call of Download.
+type search struct {
+	finder *Finder
+	store  recordFunc
+	// missing lists, in the caller's order, the hashes that were pending after the last reads.
+	missing []object.Hash
+
+	mutex      sync.Mutex
+	pending    map[object.Hash]bool
+	corruption error
+}
+
+func (d *search) isPending(hash object.Hash) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pending[hash]
+}
+
+func (d *search) updateMissing() {
+	d.missing = slices.DeleteFunc(d.missing, func(hash object.Hash) bool { return !d.pending[hash] })
+}
+
+// accept stores the verified record of hash, if that is pending.
+func (d *search) accept(hash object.Hash, record []byte) error {
+	d.mutex.Lock()
+	isPending := d.pending[hash]
+	delete(d.pending, hash)
+	d.mutex.Unlock()
+	if !isPending {
+		return nil
+	}
+	d.finder.server.ReportProgress(0, int64(len(record)))
+	d.finder.server.RecordReceived(1, int64(len(record)))
+	err := d.store(hash, record)
+	if err != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.pending[hash] = true
+	}
+	return err
+}
+
+func (d *search) searchCatalog(ctx context.Context, current *catalog, isExhaustive bool) error {
+	for !isExhaustive && len(d.missing) >= manyObjectsCount && current.index.GetUncachedBytes() > minSampledIndexSize {
+		var samples []object.Hash
+		for chunk := range slices.Chunk(d.missing, sampleStride) {
+			samples = append(samples, chunk[0])
+		}
+		countBefore := len(d.missing)
+		if _, err := d.searchIndex(ctx, current, samples, false); err != nil {
+			return err
+		}
+		if countBefore-len(d.missing) < minSampleYield*len(samples) {
+			break
+		}
+	}
+	gap, err := d.searchIndex(ctx, current, d.missing, isExhaustive)
+	if err != nil || len(d.missing) == 0 {
+		return err
+	}
+	uncovered, err := current.listUncovered(ctx)
+	if err == nil {
+		err = d.searchSlices(ctx, uncovered[min(len(uncovered), sliceBatchSize):])
+	}
+	if err != nil || gap == nil || len(d.missing) == 0 {
+		return err
+	}
+	inGap, err := listNamedSlices(ctx, d.finder.server, gap.From, gap.EndOffset)
+	if err != nil {
+		return err
+	}
+	return d.searchSlices(ctx, inGap)
+}
+
+// searchIndex downloads those of hashes that the index or the newest uncovered slices hold. It returns
+// any part of the index that could not be read.
+func (d *search) searchIndex(
+	ctx context.Context, current *catalog, hashes []object.Hash, isExhaustive bool,
+) (gap *objectindex.IncompleteError, err error) {
+	if len(hashes) == 0 {
+		return nil, nil
+	}
+	defer d.updateMissing()
+	isSample := len(hashes) < len(d.missing)
+	searchContext, cancelSearch := context.WithCancel(ctx)
+	defer cancelSearch()
+
+	// A few objects are read as each is located, and the search ends once all have arrived. So they do
+	// not wait for the retries of searches elsewhere. Many objects are read together, in fewer requests.
+	var earlyReads errgroup.Group
+	var onFound func([]object.Hash, [][]objectindex.Location)
+	if !isExhaustive && len(hashes) <= manyObjectsCount {
+		var requested sync.Map
+		onFound = func(found []object.Hash, locations [][]objectindex.Location) {
+			locations = slices.Clone(locations)
+			for index, hash := range found {
+				if len(locations[index]) > 0 {
+					if _, isRequested := requested.LoadOrStore(hash, true); isRequested {
+						locations[index] = nil
+					}
+				}
+			}
+			earlyReads.Go(func() error {
+				err := d.readLocations(ctx, found, locations, isSample)
+				if err != nil || !slices.ContainsFunc(hashes, d.isPending) {
+					cancelSearch()
+				}
+				return err
+			})
+		}
+	}
+	locations, gap, err := current.locate(searchContext, d.finder, hashes, isExhaustive, onFound)
+	if err := earlyReads.Wait(); err != nil || !slices.ContainsFunc(hashes, d.isPending) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, err
+	}
+	return gap, d.readLocations(ctx, hashes, locations, isSample)
+}
+
+func (d *search) searchSlices(ctx context.Context, candidates []lengthlog.Slice) error {
+	for batch := range slices.Chunk(candidates, sliceBatchSize) {
+		if len(d.missing) == 0 {
+			break
+		}
+		locations, err := d.finder.searchTables(ctx, batch, d.missing)
+		if err == nil {
+			err = d.readLocations(ctx, d.missing, locations, false)
+		}
+		if d.updateMissing(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLocations tries the locations of each of hashes in turn. It reads ahead for a sample, and for
+// the only missing object. It is safe for concurrent use.
+func (d *search) readLocations(
+	ctx context.Context, hashes []object.Hash, locations [][]objectindex.Location, isSample bool,
+) error {
+	var readAhead, maxGap int64
+	isSingle := len(d.missing) == 1
+	if isSingle || isSample {
+		readAhead = readAheadSize
+	}
+	for attempt := 0; ; attempt++ {
+		var ranges []remote.FileRange
+		for index, candidates := range locations {
+			if attempt < len(candidates) && d.isPending(hashes[index]) {
+				location := candidates[attempt]
+				ranges = append(ranges, remote.FileRange{Path: remote.GetDataPath(location.Pack), Offset: location.Offset, Length: int64(min(location.Length, pack.MaxRecordSize)) + readAhead, Index: index})
+			}
+		}
+		if len(ranges) == 0 {
+			return nil
+		} else if len(ranges) > manyObjectsCount {
+			maxGap = maxObjectGap
+		}
+		err := d.finder.server.ReadRangesAtOnce(ctx, remote.MaxBulkReadCount, ranges, maxGap, func(location remote.FileRange, data []byte) error {
+			hash, length := hashes[location.Index], min(location.Length-readAhead, int64(len(data)))
+			_, _, err := pack.VerifyRecord(data[:length], hash)
+			if err != nil { // only the reply may be corrupt
+				if data, err = d.finder.server.Client.ReadImmutable(ctx, location.Path, location.Offset, length); remote.IgnoreAbsence(err) != nil {
+					return err
+				}
+				length = int64(len(data))
+				_, _, err = pack.VerifyRecord(data, hash)
+			}
+			if err != nil && length == 0 {
+				return nil // a slice that an entry names may have been rolled back
+			} else if err != nil {
+				d.mutex.Lock()
+				defer d.mutex.Unlock()
+				d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is damaged", hash, location.Offset, location.Path)
+				return nil
+			}
+			if err := d.accept(hash, data[:length]); err != nil {
+				return err
+			}
+			return d.acceptFollowing(data[length:], isSingle)
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// acceptFollowing stores the pending objects among the records at the start of data. With isKept, the
+// next download can use the others. They may be uncommitted, but only their hash ever selects them.
+func (d *search) acceptFollowing(data []byte, isKept bool) error {
+	following := map[object.Hash][]byte{}
+	for hash, record := range scanAcrossSlices(data) {
+		if isKept {
+			following[hash] = record
+		} else if err := d.accept(hash, record); err != nil {
+			return err
+		}
+	}
+	if isKept {
+		d.finder.mutex.Lock()
+		defer d.finder.mutex.Unlock()
+		d.finder.following = following
+	}
+	return nil
+}
+
+// scanAcrossSlices yields the records at the start of data, which is any part of a data file. It guesses
+// that a marker, and then another slice, follows the last of a sequence of commits.
+func scanAcrossSlices(data []byte) iter.Seq2[object.Hash, []byte] {
+	return func(yield func(object.Hash, []byte) bool) {
+		for len(data) > 0 {
+			rest := data
+			data = nil
+			for entry := range pack.ScanRecords(rest) {
+				record, after := rest[entry.Offset:][:entry.Length], rest[entry.Offset+int64(entry.Length):]
+				if entry.Hash.IsZero() || !yield(entry.Hash, record) {
+					return
+				}
+				if pack.GetRecordKind(record) == object.KindCommit && len(after) > remote.MarkerSize && pack.GetRecordKind(after) != object.KindCommit {
+					data = after[remote.MarkerSize:]
+					break
+				}
+			}
+		}
+	}
+}
+
+// NewUncountedFinder returns a Finder whose downloads count as Counters.IndexBytes, and not as transferred objects.
+func NewUncountedFinder(server *remote.Server) *Finder {
+	return NewFinder(server.ForkSession(&remote.ServerState{}))
+}

@@ -1,0 +1,120 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// HeadOrder is the relation between a server's head and a local commit.
+type HeadOrder int
+
+// The results of CompareHead.
+const (
+	ServerHasCommit HeadOrder = iota // the head equals the commit or descends from it
+	CommitIsNewer
+	HeadsDiverge
+)
+
+// CompareHead relates a server's head to commit. It reads the head's history, without storing it,
+// if local lacks that. After ErrLostEntry the caller resolves the ref again.
+func CompareHead(
+	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
+) (HeadOrder, error) {
+	order, err := compareHeadOnce(ctx, server, local, ref, commit)
+	if errors.Is(err, object.ErrMissing) {
+		// A commit that was corrupt in a reply can still decode, and then has another hash.
+		order, err = compareHeadOnce(ctx, server, local, ref, commit)
+	}
+	return order, checkLostEntry(ctx, server, ref, err)
+}
+
+func compareHeadOnce(
+	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
+) (HeadOrder, error) {
+	if ref.Head == commit {
+		return ServerHasCommit, nil
+	}
+	history := local.Graph
+	if !local.HasHistory(ref.Head) {
+		if merged, err := ListMerged(ctx, server, local, ref); err != nil || merged[commit] {
+			return ServerHasCommit, err
+		}
+		commits, err := readHistory(ctx, server, local, ref, commit)
+		if err != nil {
+			return 0, fmt.Errorf("read the history of %s: %w", ref.Head, err)
+		}
+		history = graph.New(commits)
+	}
+	if isAncestor, err := history.IsAncestor(ctx, ref.Head, commit); err != nil || isAncestor {
+		return CommitIsNewer, err
+	}
+	if isAncestor, err := history.IsAncestor(ctx, commit, ref.Head); err != nil || isAncestor {
+		return ServerHasCommit, err
+	}
+	return HeadsDiverge, nil
+}
+
+func ignoreCorruption(err error) error {
+	if errors.Is(err, failure.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+func newMemoryWriter(objects *object.Memory) recordFunc {
+	return func(_ object.Hash, record []byte) error { return pack.CopyRecord(objects, record) }
+}
+
+// readHistory returns a reader of the local objects and the commits from ref back to local ones.
+func readHistory(
+	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
+) (object.Reader, error) {
+	known := ListReadableHeads(server, local)
+	if local.HasHistory(commit) {
+		known = append(known, commit)
+	}
+	commits := &object.Memory{Base: local.Reader}
+	return commits, walkCommits(ctx, server, local, []remote.Link{remote.NewLink(ref.Slice, ref.Head)}, CommitOptions{Known: known}, newMemoryWriter(commits))
+}
+
+// ListReadableHeads returns the recorded heads that a lazy clone has, whether or not it has their
+// ancestors. A full clone needs none of them, as its graph contains them.
+func ListReadableHeads(server *remote.Server, local remote.Local) (heads []object.Hash) {
+	if !local.IsLazy {
+		return nil
+	}
+	for _, ref := range slices.AppendSeq(slices.Clone(server.State.Unreferenced), maps.Values(server.State.Refs)) {
+		if local.Has(ref.Head) {
+			heads = append(heads, ref.Head)
+		}
+	}
+	return heads
+}
+
+// checkLostEntry returns ErrLostEntry if err, from a read of ref's objects, is explained by a power
+// loss that has removed the provisional entry behind ref (I4). It may refresh the view.
+func checkLostEntry(ctx context.Context, server *remote.Server, ref lengthlog.Ref, err error) error {
+	if !remote.IsUnavailable(err) || server.IsDurable(ref) {
+		return err
+	}
+	if err := server.Refresh(ctx); err != nil {
+		return err
+	}
+	if server.IsEntryLost(ref) {
+		return ErrLostEntry
+	}
+	return err
+}
+
+// ErrLostEntry means that a power loss has removed a provisional entry that the caller had read (I4).
+var ErrLostEntry = errors.New("a provisional entry has vanished")

@@ -1,0 +1,235 @@
+package download
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+const (
+	// minBackwardWindow is the length of a PushHistory's first read of the length record. Later ones double.
+	minBackwardWindow = 32 << 10
+	// maxMirroredPushCount ends the backward scan. A pair that has taken so many pushes on both servers has
+	// had the time to replicate the earlier ones.
+	maxMirroredPushCount = 1024
+)
+
+// Upload describes a slice, and the push that has committed it.
+type Upload struct {
+	Slice lengthlog.Slice
+	// IsSingleCopy is set if the record shows that the push did not reach the other server of a pair.
+	IsSingleCopy bool
+	// IsProvisional is set unless some client has reported the push's last entry as durable.
+	IsProvisional bool
+}
+
+// pushSummary summarizes the entries of one push.
+type pushSummary struct {
+	// start is the offset of its first entry, and last has the token and offsets of its last entry.
+	start int64
+	last  lengthlog.Ref
+	flags remote.PushFlags
+	// The other fields matter for a push without annotations.
+	isAnnotated, isRepair, quotesPeer, startsWithDurablePosition bool
+}
+
+func (p *pushSummary) isSingleCopy() bool {
+	if p.isAnnotated {
+		return p.flags&remote.FlagSingleCopy != 0
+	}
+	// A push records a position of the other server if it has reached it. The exception is a clone's first push to a
+	// remote without a checkpoint, which has no durable position on either server.
+	return !p.quotesPeer && !p.isRepair && p.startsWithDurablePosition
+}
+
+// PushHistory finds the pushes that have stored commits on a server. It reads the length record backward
+// from the end that Load has read, and only as far as necessary.
+type PushHistory struct {
+	server *remote.Server
+	finder *Finder
+
+	// The entries from scannedOffset on have been read, and window is the length of the next read.
+	scannedOffset, window int64
+	pushes                map[pushKey]*pushSummary
+	slicesByPack          map[lengthlog.ID][]scannedSlice
+	mirroredCount         int
+}
+
+type pushKey struct {
+	number uint64
+	author string
+}
+
+type scannedSlice struct {
+	lengthlog.Slice
+	push *pushSummary
+}
+
+// NewPushHistory follows Load. It performs no I/O.
+func NewPushHistory(server *remote.Server) *PushHistory {
+	return &PushHistory{
+		server: server, finder: NewFinder(server), scannedOffset: server.GetSummary().Position.Offset, window: minBackwardWindow,
+		pushes: map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{},
+	}
+}
+
+// LocateCommits returns some committed locations of each of commits, and none for a commit that the server lacks.
+func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) ([][]objectindex.Location, error) {
+	// An outdated catalog as the argument makes getCatalog check the index against the record.
+	current, err := h.finder.getCatalog(ctx, &catalog{})
+	if err != nil {
+		return nil, err
+	}
+	locations, gap, err := current.locate(ctx, h.finder, commits, false, nil)
+	if err == nil {
+		err = h.dropUncommitted(ctx, locations)
+	}
+	isAbsent := func(found []objectindex.Location) bool { return len(found) == 0 }
+	if err != nil || !slices.ContainsFunc(locations, isAbsent) {
+		return locations, err
+	}
+	unsearched, err := current.listUnsearched(ctx, gap)
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(unsearched, sliceBatchSize) {
+		found, err := h.finder.searchTables(ctx, batch, commits)
+		if err == nil {
+			err = h.dropUncommitted(ctx, found)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for index := range found {
+			locations[index] = append(locations[index], found[index]...)
+		}
+		if !slices.ContainsFunc(locations, isAbsent) {
+			break
+		}
+	}
+	return locations, nil
+}
+
+// dropUncommitted deletes the locations beyond their packs' committed lengths. An entry without effect names
+// such slices, and a rollback removes them.
+func (h *PushHistory) dropUncommitted(ctx context.Context, locations [][]objectindex.Location) error {
+	var packs []lengthlog.ID
+	for _, location := range slices.Concat(locations...) {
+		packs = append(packs, location.Pack)
+	}
+	state, err := h.server.Resolve(ctx, lengthlog.Selection{Packs: packs})
+	if err != nil {
+		return err
+	}
+	isUncommitted := func(location objectindex.Location) bool { return location.Offset >= state.Packs[location.Pack].Data }
+	for index := range locations {
+		locations[index] = slices.DeleteFunc(locations[index], isUncommitted)
+	}
+	return nil
+}
+
+// listUnsearched returns the slices that locate has not searched. gap is its result.
+func (c *catalog) listUnsearched(ctx context.Context, gap *objectindex.IncompleteError) ([]lengthlog.Slice, error) {
+	uncovered, err := c.listUncovered(ctx)
+	older := uncovered[min(len(uncovered), sliceBatchSize):]
+	if err != nil || gap == nil {
+		return older, err
+	}
+	inGap, err := listNamedSlices(ctx, c.server, gap.From, gap.EndOffset)
+	return slices.Concat(older, inGap), err
+}
+
+// FindUpload returns the upload that contains location, or nil if that is older than maxMirroredPushCount
+// pushes that were sent to both servers.
+func (h *PushHistory) FindUpload(ctx context.Context, location objectindex.Location) (*Upload, error) {
+	for {
+		slice, push := h.findScannedSlice(location)
+		isScanComplete := h.scannedOffset == 0 || h.mirroredCount >= maxMirroredPushCount
+		if push == nil && isScanComplete {
+			return nil, nil
+		}
+		// Without annotations the first entry of the push matters too, and may precede the scanned ones.
+		if push != nil && (isScanComplete || push.isAnnotated || push.start-h.scannedOffset >= minBackwardWindow) {
+			isDurable := h.server.IsReportedDurable(push.last, lengthlog.Position{})
+			return &Upload{Slice: slice, IsSingleCopy: push.isSingleCopy(), IsProvisional: !isDurable}, nil
+		}
+		if err := h.scanWindow(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (h *PushHistory) findScannedSlice(location objectindex.Location) (lengthlog.Slice, *pushSummary) {
+	for _, scanned := range h.slicesByPack[location.Pack] {
+		if offset := location.Offset - scanned.DataOffset; offset >= 0 && offset < scanned.DataLength {
+			return scanned.Slice, scanned.push
+		}
+	}
+	return lengthlog.Slice{}, nil
+}
+
+// ReadUploadSize returns the data length of slice and its parts.
+func ReadUploadSize(ctx context.Context, server *remote.Server, slice lengthlog.Slice) (int64, error) {
+	header, err := server.ReadHeader(ctx, slice)
+	if err != nil {
+		return 0, err
+	}
+	size := slice.DataLength
+	for _, link := range header.Dependencies {
+		if link.Commit.IsZero() {
+			size += link.DataLength
+		}
+	}
+	return size, nil
+}
+
+// scanWindow reads the entries that precede scannedOffset by up to window bytes.
+func (h *PushHistory) scanWindow(ctx context.Context) error {
+	offset := max(h.scannedOffset-h.window, 0)
+	data, err := h.server.ReadLengths(ctx, offset, h.scannedOffset-offset)
+	if err != nil {
+		return err
+	}
+	// Without the state at offset, only the entries themselves are meaningful, and not their effects.
+	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: lengthlog.Position{Offset: offset}}}
+	replay.Feed(data)
+	for index := len(replay.Records) - 1; index >= 0; index-- {
+		if replay.Records[index].Kind == lengthlog.KindCommit {
+			h.addRecord(&replay.Records[index])
+		}
+	}
+	const maxWindow = 2 * lengthlog.MaxFrameSize
+	if offset > 0 && len(replay.Records) > 0 {
+		h.scannedOffset = replay.Records[0].Start // the window may begin inside a frame
+	} else if offset == 0 || h.window == maxWindow {
+		h.scannedOffset = offset
+	}
+	h.window = min(2*h.window, maxWindow)
+	return nil
+}
+
+// addRecord adds a commit entry that precedes all those added so far.
+func (h *PushHistory) addRecord(record *lengthlog.Record) {
+	key := pushKey{remote.GetPushNumber(record.Push), record.Author}
+	push, isKnown := h.pushes[key]
+	if !isKnown {
+		push = &pushSummary{last: record.GetRef(lengthlog.Update{})}
+		h.pushes[key] = push
+	}
+	stamp, isAnnotated := remote.DecodeAnnotation(record.Push)
+	push.flags |= stamp.Flags
+	push.isAnnotated = isAnnotated
+	push.isRepair = push.isRepair || remote.HasRepairLabel(record)
+	push.quotesPeer = push.quotesPeer || record.Peer.Offset > 0
+	push.start, push.startsWithDurablePosition = record.Start, record.Durable.Offset > 0
+	for _, slice := range record.Slices {
+		h.slicesByPack[slice.Pack] = append(h.slicesByPack[slice.Pack], scannedSlice{slice, push})
+	}
+	if !isKnown && len(record.Updates) > 0 && !push.isSingleCopy() {
+		h.mirroredCount++
+	}
+}

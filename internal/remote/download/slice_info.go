@@ -1,0 +1,210 @@
+package download
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// SliceInfo is the header of a slice with the commits in the slice and in its parts.
+type SliceInfo struct {
+	lengthlog.Slice
+	// Header is nil if it is corrupt.
+	Header *remote.Header
+	// commits are those that could be read, in order of their hashes.
+	commits []sliceCommit
+}
+
+type sliceCommit struct {
+	hash       object.Hash
+	parents    []object.Hash
+	generation int64
+	isInPart   bool
+}
+
+func (i *SliceInfo) findCommit(id lengthlog.ID) (index int, found bool) {
+	return slices.BinarySearchFunc(i.commits, id, func(commit sliceCommit, id lengthlog.ID) int {
+		return remote.GetCommitID(commit.hash).Compare(id)
+	})
+}
+
+// Contains reports whether commit, a hash prefix as in a Link, is in the slice or in one of its parts.
+func (i *SliceInfo) Contains(commit lengthlog.ID) bool {
+	_, found := i.findCommit(commit)
+	return found
+}
+
+// ListOuterParents returns those parents of the slice's commits that are not among them.
+func (i *SliceInfo) ListOuterParents() (parents []object.Hash) {
+	for _, commit := range i.commits {
+		parents = append(parents, commit.parents...)
+	}
+	return slices.DeleteFunc(parents, func(parent object.Hash) bool { return i.Contains(remote.GetCommitID(parent)) })
+}
+
+// DescribeCommit returns a commit with only its Parents and Generation, or nil unless the slice contains it.
+func (i *SliceInfo) DescribeCommit(commit lengthlog.ID) *object.Commit {
+	index, found := i.findCommit(commit)
+	if !found {
+		return nil
+	}
+	return &object.Commit{Parents: i.commits[index].parents, Generation: i.commits[index].generation}
+}
+
+// FindCommits returns the hashes of those of commits that the slice contains.
+func (i *SliceInfo) FindCommits(commits []lengthlog.ID) (hashes []object.Hash) {
+	for _, commit := range commits {
+		if index, found := i.findCommit(commit); found {
+			hashes = append(hashes, i.commits[index].hash)
+		}
+	}
+	return hashes
+}
+
+// ListSlices returns the slice's parts, and then the slice. Its header must be intact.
+func (i *SliceInfo) ListSlices() []lengthlog.Slice { return append(i.Header.ListParts(), i.Slice) }
+
+// isClosureSlice reports whether the slice is the last of an upload, as its links or one of updates show.
+func (i *SliceInfo) isClosureSlice(updates []lengthlog.Update) bool {
+	namesSlice := func(update lengthlog.Update) bool { return update.Slice == i.Slice }
+	return i.Header != nil && (len(i.Header.ListCommitLinks()) > 0 || slices.ContainsFunc(updates, namesSlice))
+}
+
+// ListHeldCommits returns the commits whose closures the slice leads to: those in its own extent, the heads
+// that updates give it, and their ancestors in its parts. A part that was reused from an interrupted push
+// may also have later commits, whose closures the slice does not lead to.
+func (i *SliceInfo) ListHeldCommits(updates []lengthlog.Update) (held []object.Hash) {
+	if !i.isClosureSlice(updates) {
+		return nil
+	}
+	var pending []object.Hash
+	for _, commit := range i.commits {
+		if !commit.isInPart {
+			pending = append(pending, commit.hash)
+		}
+	}
+	for _, update := range updates {
+		if update.Slice == i.Slice {
+			pending = append(pending, update.Head)
+		}
+	}
+	isHeld := make([]bool, len(i.commits))
+	for ; len(pending) > 0; pending = pending[1:] {
+		if index, found := i.findCommit(remote.GetCommitID(pending[0])); found && !isHeld[index] {
+			isHeld[index] = true
+			held = append(held, i.commits[index].hash)
+			pending = append(pending, i.commits[index].parents...)
+		}
+	}
+	return held
+}
+
+// ReadHeaders returns the header of each of selected, or nil if it is corrupt. It is safe for concurrent use.
+func ReadHeaders(ctx context.Context, server *remote.Server, selected []lengthlog.Slice) ([]*remote.Header, error) {
+	headers := make([]*remote.Header, len(selected))
+	return headers, readHeaders(ctx, server, selected, func(index int, header *remote.Header, _ error) error {
+		headers[index] = header
+		return nil
+	})
+}
+
+// ReadSliceInfos describes each of selected. It is safe for concurrent use.
+func ReadSliceInfos(ctx context.Context, server *remote.Server, selected []lengthlog.Slice) ([]*SliceInfo, error) {
+	headers, err := ReadHeaders(ctx, server, selected)
+	if err != nil {
+		return nil, err
+	}
+	infos := make([]*SliceInfo, len(selected))
+	var extents []remote.FileRange
+	var parts []lengthlog.Slice
+	var ownerIndexes []int
+	for index, header := range headers {
+		infos[index] = &SliceInfo{Slice: selected[index], Header: header}
+		if header == nil {
+			continue
+		}
+		if header.Span == 0 && len(header.Commits) > 0 {
+			infos[index].addCommits(header.Commits, false)
+			continue
+		}
+		extents = append(extents, remote.GetDataRange(selected[index], header.CommitLength, index))
+		for _, link := range header.Dependencies {
+			if link.Commit.IsZero() && link.HasCommits {
+				parts = append(parts, link.Slice)
+				ownerIndexes = append(ownerIndexes, index)
+			}
+		}
+	}
+	partHeaders, err := ReadHeaders(ctx, server, parts)
+	if err != nil {
+		return nil, err
+	}
+	for index, header := range partHeaders {
+		if header != nil {
+			extents = append(extents, remote.GetDataRange(parts[index], header.CommitLength, ownerIndexes[index]))
+		}
+	}
+	extents = slices.DeleteFunc(extents, func(extent remote.FileRange) bool { return extent.Length == 0 })
+	var mutex sync.Mutex
+	err = server.ReadRanges(ctx, extents, maxObjectGap, func(extent remote.FileRange, data []byte) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		info := infos[extent.Index]
+		info.addCommits(data, extent != remote.GetDataRange(info.Slice, info.Header.CommitLength, extent.Index))
+		return nil
+	})
+	for _, info := range infos {
+		slices.SortFunc(info.commits, func(a, b sliceCommit) int { return a.hash.Compare(b.hash) })
+	}
+	return infos, err
+}
+
+func (i *SliceInfo) addCommits(records []byte, isInPart bool) {
+	for entry := range pack.ScanRecords(records) {
+		kind, body, _ := pack.DecodeRecord(records[entry.Offset:][:entry.Length])
+		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
+			i.commits = append(i.commits, sliceCommit{entry.Hash, commit.Parents, commit.Generation, isInPart})
+		}
+	}
+}
+
+// ReadPartKeys returns the digest of the object table of each of parts. Parts with equal digests hold the
+// same objects, also on different servers. The key of a corrupt table is zero.
+func ReadPartKeys(ctx context.Context, server *remote.Server, parts []lengthlog.Slice) ([]lengthlog.ID, error) {
+	keys := make([]lengthlog.ID, len(parts))
+	ranges := make([]remote.FileRange, len(parts))
+	for index, part := range parts {
+		ranges[index] = remote.GetTableRange(part, index)
+	}
+	return keys, server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
+		entries, err := pack.DecodeTable(data)
+		if err != nil {
+			entries, err = readTable(ctx, server, parts[table.Index])
+		}
+		if entries != nil {
+			keys[table.Index] = lengthlog.ComputeDigest(pack.EncodeTable(entries))
+		}
+		return err
+	})
+}
+
+// dataSuffixLength is the number of bytes that ReadDataSuffixes returns for a slice that has as many.
+const dataSuffixLength = 64
+
+// ReadDataSuffixes returns the last bytes of the data extent of each of selected.
+func ReadDataSuffixes(ctx context.Context, server *remote.Server, selected []lengthlog.Slice) ([]string, error) {
+	suffixes := make([]string, len(selected))
+	ranges := make([]remote.FileRange, len(selected))
+	for index, slice := range selected {
+		ranges[index] = remote.GetDataRange(slice, min(slice.DataLength, dataSuffixLength), index)
+	}
+	return suffixes, server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(suffix remote.FileRange, data []byte) error {
+		suffixes[suffix.Index] = string(data)
+		return nil
+	})
+}

@@ -1,0 +1,71 @@
+package remote
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// Store is the local object store. Its Read never downloads.
+type Store interface {
+	object.Reader
+	Has(hash object.Hash) (bool, error)
+	AppendRecord(buffer []byte, hash object.Hash) ([]byte, error)
+	WriteRecord(hash object.Hash, record []byte) error
+	Flush() error
+}
+
+// Local is the local repository. Unless it is lazy, a commit that Graph contains has its whole
+// closure in Store. If it is lazy, such a commit has only its ancestor commits there.
+type Local struct {
+	Store Store
+	Graph *graph.Graph
+	// Reader reads from Store and, in a lazy clone, downloads what is absent.
+	Reader object.Reader
+	IsLazy bool
+	// SaveState stores a server's ServerState, so that a long transfer can be resumed.
+	SaveState func(server *Server) error
+}
+
+// HasHistory reports whether ancestry queries on commit can be answered without a walk of slices.
+func (l Local) HasHistory(commit object.Hash) bool {
+	return l.Graph.Contains(commit) || (l.IsLazy && l.Has(commit))
+}
+
+// Has treats an unreadable index as absence: the read that follows reports the error.
+func (l Local) Has(hash object.Hash) bool {
+	found, err := l.Store.Has(hash)
+	return found && err == nil
+}
+
+// CommitCache caches the commits of recent pushes for one session. It is safe for concurrent use.
+type CommitCache struct {
+	Objects object.Memory
+	// Scanned has each lengthlog.Slice whose commits are in objects.
+	Scanned sync.Map
+}
+
+// WalkCommit visits the objects of a commit's tree that its parents' trees may lack.
+func WalkCommit(
+	ctx context.Context, reader object.Reader, hash object.Hash, visit func(object.Hash, object.Kind) error,
+) error {
+	commit, err := object.ReadCommit(ctx, reader, hash)
+	if err != nil {
+		return err
+	}
+	if err := reader.Prefetch(ctx, commit.Parents); err != nil {
+		return err
+	}
+	bases := make([]object.Hash, len(commit.Parents))
+	for index, parentHash := range commit.Parents {
+		parent, err := object.ReadCommit(ctx, reader, parentHash)
+		if err != nil {
+			return err
+		}
+		bases[index] = parent.Tree
+	}
+	return tree.WalkAdded(ctx, reader, commit.Tree, bases, visit)
+}

@@ -1,0 +1,51 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// ReserveSize is room for a few thousand seals.
+const ReserveSize = 256 << 10
+
+func (s *Server) writeReserve(ctx context.Context) error {
+	// Random bytes, because a compressing file system would not reserve room for a repeated one.
+	var reserve bytes.Buffer
+	for reserve.Len() < s.environment.Sizes.Reserve {
+		id := s.GenerateID()
+		reserve.Write(id[:])
+	}
+	return s.Client.Replace(ctx, ReservePath, reserve.Bytes())
+}
+
+// RestoreReserve writes the reserve file if a full disk has used it up.
+func (s *Server) RestoreReserve(ctx context.Context) error {
+	if _, err := s.Client.Stat(ctx, ReservePath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.writeReserve(ctx)
+}
+
+// useReserve runs write, and again after deleting the reserve file if the disk is full.
+func (s *Server) useReserve(ctx context.Context, write func() error) error {
+	if err := write(); !errors.Is(err, transport.ErrNoSpace) {
+		return err
+	}
+	s.RecordFullDisk()
+	if err := s.Client.Delete(ctx, ReservePath); err != nil {
+		return err
+	}
+	return write()
+}
+
+// ForceBarrier is AppendBarrier, and deletes the reserve file if the disk is full.
+func (s *Server) ForceBarrier(ctx context.Context) error {
+	return s.useReserve(ctx, func() error { return s.AppendBarrier(ctx) })
+}
+
+// RecordFullDisk lets the session's rollbacks truncate although the other server is unavailable.
+func (s *Server) RecordFullDisk() { s.isDiskFull.Store(true) }

@@ -1,0 +1,198 @@
+package remote
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// ServerState is what a client keeps about one server, as JSON. Losing it, or restoring an old copy of
+// it, costs time and the evidence of what the server once held, but never a wrong result.
+type ServerState struct {
+	// Format is the server's identity when it was first seen.
+	Format Format `json:",omitzero"`
+	// IsFormatAssumed is set while Format is that of a replaced URL, and has not been read at this one.
+	IsFormatAssumed bool `json:",omitzero"`
+	// IsProbed is set once the storage has passed the probe.
+	IsProbed bool `json:",omitzero"`
+	// Latency is the shortest time that a request took in a recent session.
+	Latency time.Duration `json:",omitzero"`
+	// UploadRate is the bytes per second of the last large append, or 0.
+	UploadRate int64 `json:",omitzero"`
+	// Durable is the latest position that this client has proved durable (I4), and Witnessed the
+	// latest that another client has. Only Durable is acted on; both reveal a loss (I9).
+	Durable   lengthlog.Position `json:",omitzero"`
+	Witnessed lengthlog.Position `json:",omitzero"`
+
+	// SavedAt is when a push last found its heads on every server of the remote.
+	SavedAt time.Time `json:",omitzero"`
+	// SavedPosition is Durable at that time, when the push had compared the servers.
+	SavedPosition lengthlog.Position `json:",omitzero"`
+
+	// Refs are the refs as last pushed or fetched.
+	Refs map[string]KnownRef `json:",omitempty"`
+	// Unreferenced are heads that a refused push or a merge offer left committed, newest last.
+	Unreferenced []KnownRef `json:",omitempty"`
+
+	// Packs are this client's packs, one for each slot, and Parts the committed parts of an
+	// unfinished push. Both are valid only in PackEpoch.
+	PackEpoch int64     `json:",omitzero"`
+	Packs     []OwnPack `json:",omitempty"`
+	Parts     []Link    `json:",omitempty"`
+	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
+	HasUnfinishedPush bool `json:",omitzero"`
+
+	// Fetched identifies the slices that an unfinished fetch has stored.
+	Fetched []lengthlog.ID `json:",omitempty"`
+	// Deferred are the heads whose history a lazy clone has not fetched.
+	Deferred map[object.Hash]lengthlog.Slice `json:",omitempty"`
+	// Buckets caches the ref buckets of the latest checkpoint by digest.
+	Buckets map[lengthlog.ID][]byte `json:",omitempty"`
+}
+
+// CopyForOtherURL returns the initial ServerState of a URL that replaces that of m. It has the identity that the
+// server must have and the hints for a lazy clone, but no evidence of what the server holds.
+func (m *ServerState) CopyForOtherURL() *ServerState {
+	return &ServerState{
+		Format: m.Format, IsFormatAssumed: !m.Format.IsZero(), SavedAt: m.SavedAt, Deferred: maps.Clone(m.Deferred),
+	}
+}
+
+// getLatestPosition returns the latest position that the server's record is known to have had durably.
+func (m *ServerState) getLatestPosition() lengthlog.Position {
+	return lengthlog.SelectLater(m.Durable, m.Witnessed)
+}
+
+// ListPackIDs returns the ID of each of m.Packs.
+func (m *ServerState) ListPackIDs() (ids []lengthlog.ID) {
+	for _, pack := range m.Packs {
+		ids = append(ids, pack.ID)
+	}
+	return ids
+}
+
+// KnownRef is a head whose closure the server held in Epoch.
+type KnownRef struct {
+	lengthlog.Ref
+	Epoch int64
+	// MayBeRefused is set if the entry was found to be durable without a replay. The server then holds
+	// the closure, but a power loss may have removed an earlier entry that the update depended on.
+	MayBeRefused bool `json:",omitzero"`
+	// Header is the slice's header, if this client wrote it.
+	Header []byte `json:",omitempty"`
+	// IsOwn is set if the token is that of this client's accepted update to Head. Another token may be that of a
+	// descendant of Head.
+	IsOwn bool `json:",omitzero"`
+	// IsShared is set if another client has written the ref since this client's update before its last.
+	IsShared bool `json:",omitzero"`
+}
+
+// IsDurable reports whether the entry behind r is known to be durable.
+func (r KnownRef) IsDurable() bool { return r.Epoch != 0 && r.End == 0 }
+
+// OwnPack is a pack that this client appends to, with its committed lengths.
+type OwnPack struct {
+	ID lengthlog.ID
+	lengthlog.Lengths
+	// LastData and LastIndex are the appends that end at those lengths, or zero.
+	LastData  AppendSample `json:",omitzero"`
+	LastIndex AppendSample `json:",omitzero"`
+}
+
+// maxUnreferencedCount bounds ServerState.Unreferenced, above the heads that one sync merges.
+const maxUnreferencedCount = 1024
+
+// SuggestRef records that the server probably has head under name. A push checks that before it relies on it.
+func (m *ServerState) SuggestRef(name string, head object.Hash) {
+	if _, found := m.Refs[name]; !found {
+		m.SetRef(name, KnownRef{Ref: lengthlog.Ref{Head: head}})
+	}
+}
+
+// SetRef sets m.Refs[name].
+func (m *ServerState) SetRef(name string, ref KnownRef) {
+	if m.Refs == nil {
+		m.Refs = map[string]KnownRef{}
+	}
+	m.Refs[name] = ref
+}
+
+// AddUnreferenced records a head that the server holds, although no ref may point at it.
+func (m *ServerState) AddUnreferenced(known KnownRef) {
+	known.Header = nil
+	m.Unreferenced = append(m.Unreferenced[max(len(m.Unreferenced)-maxUnreferencedCount, 0):], known)
+}
+
+// RecordRef records that the server holds ref under name, or under no name if name is empty.
+func (s *Server) RecordRef(name string, ref lengthlog.Ref) {
+	s.RecordUploadedRef(name, ref, nil)
+}
+
+// RecordUploadedRef is RecordRef, and also keeps header, the encoded header of a slice that this client has written.
+func (s *Server) RecordUploadedRef(name string, ref lengthlog.Ref, header []byte) {
+	known := KnownRef{Ref: ref, Epoch: s.GetSummary().Position.Epoch, Header: header}
+	if s.IsDurable(ref) && !s.IsEntryLost(ref) {
+		known.Start, known.End = 0, 0
+	}
+	state := s.State
+	if name == "" {
+		state.AddUnreferenced(known)
+		return
+	}
+	previous := state.Refs[name]
+	if previous.Slice == ref.Slice && header == nil {
+		known.Header = previous.Header
+	}
+	known.IsOwn = previous.IsOwn && previous.Token == ref.Token && previous.Head == ref.Head
+	known.IsShared = previous.IsShared || (previous.IsOwn && !known.IsOwn)
+	state.SetRef(name, known)
+}
+
+// HasDurableHead reports whether head was durable on the server when it was last seen.
+func (m *ServerState) HasDurableHead(head Head) bool {
+	known := m.Refs[head.Name]
+	return known.Head == head.Commit && known.IsDurable() && !known.MayBeRefused
+}
+
+// RecordSaved records that a push has found its heads on every server.
+func (s *Server) RecordSaved() {
+	s.State.SavedAt, s.State.SavedPosition = s.environment.Now().UTC().Truncate(time.Second), s.State.Durable
+}
+
+// A restore can remove verified appends. The size of the file then shows the loss, unless the remains of failed
+// attempts, or the appends of a copied clone, extend it again. So each commit also reads back both ends of the
+// appends that it commits. After a failed attempt, that includes the last append that was committed before.
+
+// AppendSample identifies a verified append by its first and last bytes.
+type AppendSample struct {
+	Start, End     int64
+	Marker, Suffix lengthlog.ID
+}
+
+// DeleteOwnPacks deletes ids from ServerState.Packs, so that this client no longer appends to them.
+func (s *Server) DeleteOwnPacks(ids ...lengthlog.ID) {
+	s.State.Packs = slices.DeleteFunc(s.State.Packs, func(pack OwnPack) bool { return slices.Contains(ids, pack.ID) })
+}
+
+// DeleteSealedPacks removes the sealed ones among packs from ServerState, and reports whether there were any.
+func (s *Server) DeleteSealedPacks(state ResolvedState, packs []lengthlog.ID) bool {
+	count := len(s.State.Packs)
+	s.State.Packs = slices.DeleteFunc(s.State.Packs, func(pack OwnPack) bool {
+		return slices.Contains(packs, pack.ID) && state.Packs[pack.ID].IsSealed(s.GetSummary().Position)
+	})
+	return len(s.State.Packs) < count
+}
+
+// PermitsEarlyCommit reports whether head is a new head for a branch of which this clone has made the last move,
+// durably and in the current epoch, and which seems to have no other writer.
+func (m *ServerState) PermitsEarlyCommit(head Head) bool {
+	known := m.Refs[head.Name]
+	isCurrent := known.Epoch == m.getLatestPosition().Epoch && known.Epoch == m.SavedPosition.Epoch
+	isSoleWriter := known.IsOwn && !known.IsShared && !m.HasUnfinishedPush
+	return strings.HasPrefix(head.Name, lengthlog.BranchPrefix) && known.Head != head.Commit &&
+		known.IsDurable() && !known.MayBeRefused && isCurrent && isSoleWriter
+}

@@ -1,0 +1,110 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// expectedBytes is what a file must contain at offset.
+type expectedBytes struct {
+	path    string
+	offset  int64
+	content []byte
+}
+
+// sampleList holds the samples of one pack file. It is safe for concurrent use.
+type sampleList struct {
+	path string
+
+	mutex sync.Mutex
+	// samples are in file order. The first is that of the last committed append, or zero.
+	samples []remote.AppendSample
+	// hasUnverifiedBytes is set once the file may have received other bytes than those of samples.
+	hasUnverifiedBytes bool
+}
+
+func newSampleList(path string, committed remote.AppendSample) *sampleList {
+	return &sampleList{path: path, samples: []remote.AppendSample{committed}}
+}
+
+// addSample records that buffer has been verified at start.
+func (l *sampleList) addSample(start int64, buffer []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.samples = append(l.samples, remote.AppendSample{
+		Start: start, End: start + int64(len(buffer)),
+		Marker: lengthlog.ID(buffer), Suffix: lengthlog.ID(buffer[len(buffer)-remote.MarkerSize:]),
+	})
+}
+
+func (l *sampleList) recordUnverifiedBytes() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasUnverifiedBytes = true
+}
+
+// listExpected returns the ranges that a commit of length bytes must read back.
+func (l *sampleList) listExpected(length int64) (ranges []expectedBytes) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	addRange := func(offset int64, content lengthlog.ID) {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].offset+int64(len(ranges[last].content)) == offset {
+			ranges[last].content = append(ranges[last].content, content[:]...)
+		} else {
+			ranges = append(ranges, expectedBytes{l.path, offset, content[:]})
+		}
+	}
+	for index, sample := range l.samples {
+		if (index > 0 || l.hasUnverifiedBytes) && sample.End > 0 && sample.End <= length {
+			addRange(sample.Start, sample.Marker)
+			addRange(sample.End-remote.MarkerSize, sample.Suffix)
+		}
+	}
+	return ranges
+}
+
+// recordCommit follows a commit of length bytes, and returns the last sample within them.
+func (l *sampleList) recordCommit(length int64) remote.AppendSample {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.samples) > 1 && l.samples[1].End <= length {
+		l.samples = l.samples[1:]
+	}
+	return l.samples[0]
+}
+
+func listReadRequests(ranges []expectedBytes) (requests []transport.Request) {
+	for _, expected := range ranges {
+		requests = append(requests, transport.NewReadRequest(expected.path, expected.offset, int64(len(expected.content))))
+	}
+	return requests
+}
+
+// checkExpectedBytes returns a *remote.LossError unless the files have each of ranges. pipelined may hold replies to
+// listReadRequests. It is safe for concurrent use.
+func checkExpectedBytes(
+	ctx context.Context, server *remote.Server, ranges []expectedBytes, pipelined []transport.Reply,
+) error {
+	for range 2 { // a corrupt reply is not a corrupt file
+		replies, err := server.Client.CompleteRequests(ctx, listReadRequests(ranges), pipelined)
+		if err != nil {
+			return err
+		}
+		var mismatched []expectedBytes
+		for index, expected := range ranges {
+			if !bytes.Equal(replies[index].Data, expected.content) {
+				mismatched = append(mismatched, expected)
+			}
+		}
+		if len(mismatched) == 0 {
+			return nil
+		}
+		ranges, pipelined = mismatched, nil
+	}
+	return remote.NewLossError("%s no longer has the bytes that were durable at offset %d", ranges[0].path, ranges[0].offset)
+}

@@ -1,0 +1,188 @@
+package upload
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+const (
+	// maxSentCount and maxResumedCount bound the sets of objects that are not sent again. Beyond
+	// them an object may be stored twice.
+	maxSentCount    = 1 << 20
+	maxResumedCount = 4 << 20
+	// relayBatchSize is the number of objects that a lazy clone downloads at once to send them on.
+	relayBatchSize = 256
+)
+
+// shortHash is enough of a hash to identify an object among those of one push.
+type shortHash [16]byte
+
+// sender writes the steps of a plan.
+type sender struct {
+	upload *upload
+	// parts are those of an interrupted push, and resumed maps their objects to their indexes.
+	parts   []remote.Link
+	resumed map[shortHash]int32
+}
+
+// sendPlan writes a slice for each step that has commits. parts are committed parts to reuse.
+func (u *upload) sendPlan(ctx context.Context, p *Plan, parts []remote.Link) error {
+	s := &sender{upload: u, parts: parts}
+	steps := slices.DeleteFunc(slices.Clone(p.steps), func(step *planStep) bool { return len(step.commits) == 0 })
+	if len(steps) == 0 {
+		return nil
+	}
+	if err := s.readParts(ctx); err != nil {
+		return err
+	}
+	if u.server.NeedsEarlyTotal() {
+		defer s.startCount(ctx, steps)()
+	}
+	for _, step := range steps {
+		if err := s.sendStep(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sender) readParts(ctx context.Context) error {
+	s.resumed = map[shortHash]int32{}
+	var mutex sync.Mutex
+	ranges := make([]remote.FileRange, len(s.parts))
+	for index, part := range s.parts {
+		ranges[index] = remote.GetTableRange(part.Slice, index)
+	}
+	return s.upload.server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
+		entries, _ := pack.DecodeTable(data) // the objects of a corrupt table are sent again
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries[:min(len(entries), maxResumedCount-len(s.resumed))] {
+			key := shortHash(entry.Hash[:])
+			s.resumed[key] = max(s.resumed[key], int32(table.Index))
+		}
+		return nil
+	})
+}
+
+func (s *sender) sendStep(ctx context.Context, step *planStep) error {
+	var header remote.Header
+	var chainLookup sync.WaitGroup
+	defer chainLookup.Wait()
+	lookupContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, dependency := range step.dependencies {
+		source := dependency.closureSlice
+		if source.name == step.Name && source.Head == dependency.commit {
+			chainLookup.Go(func() { s.extendChain(lookupContext, &header, source) })
+			break
+		}
+	}
+
+	usedParts := map[int32]bool{}
+	source := func(ctx context.Context, chain *chainWriter) error {
+		return s.addObjects(ctx, chain, step.commits, usedParts)
+	}
+	slice, encodedHeader, err := s.upload.writeChain(ctx, source, func() remote.Header {
+		chainLookup.Wait()
+		header.EmbedCommits(ctx, s.upload.local.Store, step.commits)
+		for _, dependency := range step.dependencies {
+			header.Dependencies = append(header.Dependencies, remote.NewLink(dependency.closureSlice.Slice, dependency.commit))
+		}
+		for _, index := range slices.Sorted(maps.Keys(usedParts)) {
+			header.Dependencies = append(header.Dependencies, s.parts[index])
+		}
+		return header
+	})
+	if err == nil {
+		step.result.Slice, step.result.Header = slice, encodedHeader
+	}
+	return err
+}
+
+// extendChain gives header its skip links. They are hints, so a failure leaves it without them.
+func (s *sender) extendChain(ctx context.Context, header *remote.Header, parent *closureSlice) {
+	parentHeader, err := remote.DecodeHeader(parent.Slice, parent.Header)
+	if err != nil {
+		parentHeader, err = s.upload.server.ReadHeader(ctx, parent.Slice)
+	}
+	if err == nil {
+		header.ExtendChain(remote.NewLink(parent.Slice, parent.Head), parentHeader)
+	}
+}
+
+// addObjects adds what commits add to their parents' trees, and then the commits.
+func (s *sender) addObjects(
+	ctx context.Context, chain *chainWriter, commits []object.Hash, usedParts map[int32]bool,
+) error {
+	local := s.upload.local
+	var (
+		hashes []object.Hash
+		kinds  []object.Kind
+	)
+	flush := func() error {
+		if err := local.Reader.Prefetch(ctx, hashes); err != nil {
+			return err
+		}
+		for index, hash := range hashes {
+			appendRecord := func(buffer []byte) ([]byte, error) { return local.Store.AppendRecord(buffer, hash) }
+			if err := chain.add(hash, kinds[index], appendRecord); err != nil {
+				return err
+			}
+		}
+		hashes, kinds = hashes[:0], kinds[:0]
+		return context.Cause(ctx)
+	}
+	err := s.walkUnsent(ctx, commits, usedParts, func(hash object.Hash, kind object.Kind) error {
+		if hashes, kinds = append(hashes, hash), append(kinds, kind); len(hashes) < relayBatchSize {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// walkUnsent visits the objects of addObjects, except those in resumed parts, which it records in usedParts.
+func (s *sender) walkUnsent(
+	ctx context.Context, commits []object.Hash, usedParts map[int32]bool, visitUnsent func(object.Hash, object.Kind) error,
+) error {
+	sent := map[shortHash]struct{}{}
+	visit := func(hash object.Hash, kind object.Kind) error {
+		key := shortHash(hash[:])
+		if _, found := sent[key]; found {
+			return nil
+		}
+		if index, found := s.resumed[key]; found {
+			usedParts[index] = true
+			return nil
+		}
+		if len(sent) == maxSentCount {
+			clear(sent)
+		}
+		sent[key] = struct{}{}
+		return visitUnsent(hash, kind)
+	}
+	if err := prefetchRelayed(ctx, s.upload.local, commits); err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		if err := remote.WalkCommit(ctx, s.upload.local.Reader, commit, visit); err != nil {
+			return err
+		}
+	}
+	for _, commit := range commits {
+		if err := visit(commit, object.KindCommit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

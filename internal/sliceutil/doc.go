@@ -1,0 +1,2 @@
+// Package sliceutil has the operations on Go slices that the standard library lacks.
+package sliceutil

@@ -1,0 +1,80 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// audit is the verification of one server.
+type audit struct {
+	server *remote.Server
+	// replayed is the state after the records read so far, and tables the refs and packs at that position.
+	replayed lengthlog.Summary
+	tables   lengthlog.Tables
+
+	objectCount atomic.Int64
+	commitCount int64
+	problems    []remote.Problem
+}
+
+// checkServer checks a server as far as it goes, and returns the reason not to use it, if there is one.
+func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, options Options) error {
+	a.server = loaded.Server
+	if loaded.Err != nil && !remote.IsLoss(loaded.Err) {
+		return loaded.Err
+	}
+	loss := loaded.Err
+	var state remote.ResolvedState
+	if loss == nil {
+		loss = a.server.CheckPackSizes(ctx)
+	}
+	if loss == nil && !options.IsQuick {
+		state, loss = a.server.Resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true})
+	}
+	err := loss
+	if summary := a.server.GetSummary(); !options.IsQuick && summary.Position.Offset > 0 && (loss == nil || remote.IsLoss(loss)) {
+		err = a.checkContent(ctx, summary.Position.Offset, options.TemporaryDirectory)
+		if loss != nil {
+			err = loss
+		} else if err == nil || remote.IsLoss(err) {
+			err = a.confirmFindings(ctx, summary.Position, cmp.Or(err, a.compareState(summary, state.Tables)))
+		}
+	}
+	if !remote.IsLoss(err) && errors.Is(err, fs.ErrNotExist) && remote.IsLoss(a.server.Refresh(ctx)) {
+		return errRecordChanged // its disk was replaced meanwhile
+	}
+	if err != nil && loaded.Err == nil {
+		return fmt.Errorf("%s: %w", a.server.URL, err)
+	}
+	return err
+}
+
+// compareState returns a *remote.LossError unless the replay has given the same state as the checkpoint
+// and the records after it.
+func (a *audit) compareState(summary lengthlog.Summary, tables lengthlog.Tables) error {
+	if a.replayed.Position.Hash == summary.Position.Hash && remote.AreTablesEqual(a.tables, tables) {
+		return nil
+	}
+	return &remote.LossError{Cause: errors.New("the length record does not give the state that its checkpoint has")}
+}
+
+// confirmFindings returns loss, or errRecordChanged if the findings may be due to provisional entries up to
+// position that the server no longer has.
+func (a *audit) confirmFindings(ctx context.Context, position lengthlog.Position, loss error) error {
+	if loss == nil && len(a.problems) == 0 {
+		return nil
+	}
+	isUnchanged, err := a.server.RefreshAndFind(ctx, position)
+	if err == nil && !isUnchanged {
+		return errRecordChanged
+	}
+	return cmp.Or(err, loss)
+}

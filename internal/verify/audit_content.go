@@ -1,0 +1,236 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/closure"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+const (
+	// auditBatchSize is the number of bytes of slices whose tables are in memory at once.
+	auditBatchSize = 24 << 20
+	// recheckBatchCount is the number of uploads that recheckUnheld checks at once.
+	recheckBatchCount = 1000
+	// maxProblemCount is the number of corrupt objects beyond which only one is recorded for each slice.
+	maxProblemCount = 100_000
+)
+
+// contentAudit replays a record from offset 0, hashes every committed slice, and runs the closure check on every
+// upload. It then reports each ancestor of a head that no readable and complete upload has.
+type contentAudit struct {
+	*audit
+	metadata *inventory
+	// isNamed has the remote.GetSliceID of each committed slice, and isHeld the remote.GetCommitID of each commit that
+	// has passed.
+	isNamed, isHeld map[lengthlog.ID]bool
+	// unheld lead to commits that had not passed when they were read.
+	unheld []remote.Link
+	// causes says why a commit has not passed.
+	causes map[lengthlog.ID][]remote.Problem
+
+	mutex                   sync.Mutex
+	corrupt                 map[lengthlog.Slice][]remote.Problem
+	corruptCount            int
+	lostHeaders, isReplaced map[lengthlog.Slice]bool
+}
+
+// checkContent sets problems for the slices and refs of the record up to endOffset.
+func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDirectory string) error {
+	metadata, err := openInventory(temporaryDirectory)
+	if err != nil {
+		return err
+	}
+	defer metadata.remove()
+	a.tables = lengthlog.NewTables()
+	content := &contentAudit{
+		audit: a, metadata: metadata, isNamed: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
+		causes: map[lengthlog.ID][]remote.Problem{}, corrupt: map[lengthlog.Slice][]remote.Problem{},
+		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{},
+	}
+	for {
+		records, err := closure.ReadBatch(ctx, a.server, a.replayed, endOffset, auditBatchSize)
+		if err != nil {
+			return err
+		}
+		if len(records) == 0 {
+			break
+		}
+		for index := range records {
+			a.tables.Apply(&records[index])
+		}
+		if err := content.checkRecords(ctx, records); err != nil {
+			return err
+		}
+		a.replayed = records[len(records)-1].After
+	}
+	if err := content.recheckUnheld(ctx); err != nil {
+		return err
+	}
+	return content.reportUnheldAncestors(ctx)
+}
+
+func (a *contentAudit) checkRecords(ctx context.Context, records []lengthlog.Record) error {
+	batch, err := closure.HashBatch(ctx, a.server, a.tables, records, a.addSlice)
+	if err != nil {
+		return err
+	}
+	var links []remote.Link
+	for _, update := range batch.Updates {
+		links = append(links, remote.NewLink(update.Slice, update.Head))
+	}
+	for _, info := range batch.Infos {
+		a.isNamed[remote.GetSliceID(info.Slice)] = true
+		switch {
+		case info.Header == nil:
+			a.lostHeaders[info.Slice] = true
+		case !info.Header.IsReplacement():
+			links = append(links, info.Header.ListCommitLinks()...)
+		case a.corrupt[info.Slice] == nil && remote.IsWholeReplacement(info.Slice, info.Header.Skips[0].Slice):
+			a.isReplaced[info.Header.Skips[0].Slice] = true
+		}
+	}
+	checks := batch.NewChecks()
+	for _, check := range checks {
+		for _, head := range check.Heads {
+			links = append(links, remote.NewLink(check.Info.Slice, head))
+		}
+	}
+	err = a.checkUploads(ctx, checks)
+	a.unheld = append(a.unheld, slices.DeleteFunc(links, a.hasPassed)...)
+	return err
+}
+
+func (a *contentAudit) hasPassed(link remote.Link) bool { return a.isHeld[link.Commit] }
+
+// addSlice is safe for concurrent use.
+func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
+	a.objectCount.Add(int64(len(checked.Records) - len(checked.ListCorrupt())))
+	if problems := checked.ListProblems(); len(problems) > 0 {
+		a.mutex.Lock()
+		if a.corruptCount >= maxProblemCount {
+			problems = slices.Clone(problems[:1])
+		}
+		a.corrupt[checked.Slice] = problems
+		a.corruptCount += len(problems)
+		a.mutex.Unlock()
+	}
+	return closure.StoreMetadata(checked.Records, a.metadata.addRecord)
+}
+
+// listSliceProblems returns what makes any of selected unreadable.
+func (a *contentAudit) listSliceProblems(selected ...lengthlog.Slice) (problems []remote.Problem) {
+	for _, slice := range selected {
+		if !a.isNamed[remote.GetSliceID(slice)] {
+			problems = append(problems, download.NewEntryProblem(slice))
+		}
+		if a.lostHeaders[slice] {
+			problems = append(problems, download.NewHeaderProblem(slice))
+		}
+		if !a.isReplaced[slice] {
+			problems = append(problems, a.corrupt[slice]...)
+		}
+	}
+	return problems
+}
+
+// checkUploads runs checks, and adds each of their commits to isHeld or to causes.
+func (a *contentAudit) checkUploads(ctx context.Context, checks []*closure.Check) error {
+	if err := closure.RunChecks(ctx, a.metadata, checks); err != nil {
+		return err
+	}
+	for _, check := range checks {
+		sliceProblems := a.listSliceProblems(check.Info.ListSlices()...)
+		gapProblems := map[object.Hash][]remote.Problem{}
+		for _, next := range check.Gaps {
+			gapProblems[next.Commit] = append(gapProblems[next.Commit], next.GetProblem())
+		}
+		for _, commit := range check.Commits {
+			switch id := remote.GetCommitID(commit); {
+			case len(sliceProblems) > 0:
+				a.causes[id] = sliceProblems
+			case len(gapProblems[commit]) > 0:
+				a.causes[id] = gapProblems[commit]
+			default:
+				a.isHeld[id] = true
+			}
+		}
+	}
+	return nil
+}
+
+// recheckUnheld checks the uploads of unheld again, since a repair appends what an earlier upload lacks.
+func (a *contentAudit) recheckUnheld(ctx context.Context) error {
+	for links := range slices.Chunk(sliceutil.RemoveDuplicates(a.unheld), recheckBatchCount) {
+		links = slices.DeleteFunc(links, a.hasPassed)
+		for _, link := range links {
+			if a.causes[link.Commit] == nil {
+				a.causes[link.Commit] = a.listSliceProblems(link.Slice)
+			}
+		}
+		checks, err := closure.NewChecks(ctx, a.server, links)
+		if err != nil {
+			return err
+		}
+		if err := a.checkUploads(ctx, checks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *contentAudit) reportUnheldAncestors(ctx context.Context) error {
+	var queue []object.Hash
+	for _, name := range slices.Sorted(maps.Keys(a.tables.Refs)) {
+		queue = append(queue, a.tables.Refs[name].Head)
+	}
+	isVisited, isReported := map[lengthlog.ID]bool{}, map[remote.Problem]bool{}
+	var problems []remote.Problem
+	for ; len(queue) > 0; queue = queue[1:] {
+		hash, id := queue[0], remote.GetCommitID(queue[0])
+		if isVisited[id] {
+			continue
+		}
+		isVisited[id] = true
+		if commit, err := object.ReadCommit(ctx, a.metadata, hash); err == nil {
+			queue = append(queue, commit.Parents...)
+		} else if !remote.IsUnavailable(err) {
+			return err
+		}
+		if a.isHeld[id] {
+			continue
+		}
+		if len(a.causes[id]) == 0 {
+			problems = append(problems, remote.Problem{Object: hash, Message: fmt.Sprintf("no intact slice holds commit %s", hash)})
+		}
+		for _, problem := range a.causes[id] {
+			if !isReported[problem] {
+				isReported[problem] = true
+				problems = append(problems, problem)
+			}
+		}
+	}
+	a.commitCount, a.problems = int64(len(isVisited)), removeRepeatedObjects(problems)
+	return context.Cause(ctx)
+}
+
+// removeRepeatedObjects removes the problems without a path whose object another problem reports.
+func removeRepeatedObjects(problems []remote.Problem) []remote.Problem {
+	isReported := map[object.Hash]bool{}
+	for _, problem := range problems {
+		isReported[problem.Object] = isReported[problem.Object] || problem.Path != ""
+	}
+	return slices.DeleteFunc(problems, func(problem remote.Problem) bool {
+		isRepeated := problem.Path == "" && isReported[problem.Object]
+		isReported[problem.Object] = true
+		return isRepeated
+	})
+}
