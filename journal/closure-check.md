@@ -38,12 +38,13 @@ Local directories, 4 cores of a busy machine, one run each. The pair is `bkv-ben
 | `verify` of that pair | 21.1 s, 748 MiB | 5.9 s, 411 MiB |
 
 `repair --quick` with nothing to do reads 77 KB. The nodes of the large push exceed the cache, and are read again by hash.
-A step cannot stop within one upload's check.
 
 ## Wrong guesses
 
 - The first version walked an upload's commits one after another. With a cold cache, a push of 3,000 commits took 18,284
   requests, and over 60 s at 40 ms. Prefetching commits and roots in batches gave 12 s.
+- An upload seemed small enough to be the unit of work. After a push of a million keys, the shortest step read 340 MB, and the
+  copy of a one-key child 662 MB. A large upload is now checked in key ranges, with a cursor that also keeps the result.
 - An unconditional check seemed to need no state. But after an accepted loss it would keep every refilled server out of
   service, so those commits are recorded. They are excused only while no copy of the object is found.
 

@@ -3,6 +3,7 @@ package closure
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,9 +28,10 @@ const (
 	// tableBytesPerWeight bytes of its tables.
 	maxCheckWeight      = 64
 	tableBytesPerWeight = 128 << 10
-	// An upload's commits are prefetched in batches of commitBatchSize. Small ones are walked concurrently.
-	commitBatchSize      = 1024
-	maxParallelWalkCount = 16
+	// An upload's commits are prefetched in batches of commitBatchSize.
+	commitBatchSize = 1024
+	// MaxParallelWalkCount is the number of small commits that are walked concurrently.
+	MaxParallelWalkCount = 16
 	// maxGapCount bounds the missing objects that are recorded for one upload, beyond one for each commit.
 	maxGapCount = 1000
 )
@@ -42,18 +44,18 @@ type Check struct {
 	// Objects are those that the upload's tables list.
 	Objects ObjectList
 
-	// Commits are the commits that the check has found in the upload, and gaps what some of them lack.
+	// Commits are the commits that the check has found in the upload, and Gaps what some of them lack.
 	Commits []object.Hash
 	Gaps    []Gap
-	// UnlinkedParents are parents of commits that are neither in the upload nor among its links.
+	// UnlinkedParents are parents of Commits that are neither in the upload nor among its links.
 	UnlinkedParents []object.Hash
 
-	// mutex guards objects, gaps and pending, which are the objects to look up.
+	// mutex guards Objects, Gaps and pending, which are the objects to look up.
 	mutex   sync.Mutex
 	pending []Gap
 }
 
-// Gap is an object that commit needs.
+// Gap is an object that Commit needs.
 type Gap struct {
 	Commit, Hash object.Hash
 	// cause is set if the object could not be read, and nil if the upload does not list it.
@@ -78,49 +80,64 @@ func RunChecks(ctx context.Context, reader object.Reader, checks []*Check) error
 		}
 		group.Go(func() error {
 			defer capacity.Release(weight)
-			return check.walkCommits(groupContext, reader)
+			return check.checkUpload(groupContext, reader)
 		})
 	}
 	return group.Wait()
 }
 
 func (c *Check) getWeight() int64 {
-	return min(1+c.getTableBytes()/tableBytesPerWeight, maxCheckWeight)
+	return min(1+c.GetTableBytes()/tableBytesPerWeight, maxCheckWeight)
 }
 
-func (c *Check) getTableBytes() (byteCount int64) {
-	for _, slice := range c.Info.ListSlices() {
-		byteCount += slice.TableLength
-	}
-	return byteCount
-}
+// GetTableBytes returns the total length of the upload's object tables.
+func (c *Check) GetTableBytes() int64 { return sumTableLengths(c.Info.ListSlices()) }
 
-func (c *Check) walkCommits(ctx context.Context, reader object.Reader) error {
-	if err := c.findCommits(ctx, reader); err != nil {
+func (c *Check) checkUpload(ctx context.Context, reader object.Reader) error {
+	if err := c.FindCommits(ctx, reader); err != nil {
 		return err
 	}
-	walkCount := 1
-	if c.getTableBytes() < int64(len(c.Commits))*tableBytesPerWeight {
-		walkCount = maxParallelWalkCount
+	if err := c.WalkCommits(ctx, reader, c.Commits); err != nil {
+		return err
 	}
-	for batch := range slices.Chunk(c.Commits, commitBatchSize) {
+	return c.LookUpCommits(ctx)
+}
+
+// WalkCommits walks the objects that commits add. Gaps is complete only after LookUpPending.
+func (c *Check) WalkCommits(ctx context.Context, reader object.Reader, commits []object.Hash) error {
+	walkCount := 1
+	if c.GetTableBytes() < int64(len(c.Commits))*tableBytesPerWeight {
+		walkCount = MaxParallelWalkCount
+	}
+	for batch := range slices.Chunk(commits, commitBatchSize) {
 		if err := prefetchRoots(ctx, reader, batch); err != nil {
 			return err
 		}
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(walkCount)
 		for _, commit := range batch {
-			group.Go(func() error { return c.walkCommit(groupContext, reader, commit) })
+			group.Go(func() error {
+				_, err := c.WalkSegment(groupContext, reader, commit, tree.Segment{})
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
 	}
-	return c.lookUpPending(ctx)
+	return nil
 }
 
-// findCommits sets commits to heads and their ancestors, up to those that the upload links to or lacks.
-func (c *Check) findCommits(ctx context.Context, reader object.Reader) error {
+// LookUpCommits looks up the commits themselves, which an upload stores last, and any pending objects.
+func (c *Check) LookUpCommits(ctx context.Context) error {
+	for _, commit := range c.Commits {
+		c.pending = append(c.pending, Gap{Commit: commit, Hash: commit})
+	}
+	return c.LookUpPending(ctx)
+}
+
+// FindCommits sets Commits to Heads and their ancestors, up to those that the upload links to or lacks.
+func (c *Check) FindCommits(ctx context.Context, reader object.Reader) error {
 	isVisited := map[lengthlog.ID]bool{}
 	for _, link := range c.Info.Header.ListCommitLinks() {
 		isVisited[link.Commit] = true
@@ -145,7 +162,9 @@ func (c *Check) findCommits(ctx context.Context, reader object.Reader) error {
 		}
 	}
 	// This is about the order in which the upload stores their objects.
-	slices.SortStableFunc(c.Commits, func(a, b object.Hash) int { return cmp.Compare(generations[a], generations[b]) })
+	slices.SortFunc(c.Commits, func(a, b object.Hash) int {
+		return cmp.Or(cmp.Compare(generations[a], generations[b]), a.Compare(b))
+	})
 	return nil
 }
 
@@ -160,7 +179,7 @@ func (c *Check) describeCommit(ctx context.Context, reader object.Reader, hash o
 		return nil, false, err
 	}
 	if commit, err = object.ReadCommit(ctx, reader, hash); remote.IsUnavailable(err) {
-		return &object.Commit{}, true, nil // walkCommit records the gap
+		return &object.Commit{}, true, nil // WalkSegment records the gap
 	}
 	return commit, true, err
 }
@@ -186,8 +205,9 @@ func prefetchRoots(ctx context.Context, reader object.Reader, commits []object.H
 	return reader.Prefetch(ctx, roots)
 }
 
-// walkCommit is safe for concurrent use.
-func (c *Check) walkCommit(ctx context.Context, source object.Reader, commit object.Hash) error {
+// WalkSegment returns the results of tree.WalkAddedSegment. It is safe for concurrent use.
+func (c *Check) WalkSegment(ctx context.Context, source object.Reader, commit object.Hash, segment tree.Segment,
+) (lastKey []byte, err error) {
 	requireObject := func(hash object.Hash, _ object.Kind) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -195,23 +215,20 @@ func (c *Check) walkCommit(ctx context.Context, source object.Reader, commit obj
 		if len(c.pending) < maxPendingCount {
 			return nil
 		}
-		return c.lookUpPending(ctx)
-	}
-	if err := requireObject(commit, object.KindCommit); err != nil {
-		return err
+		return c.LookUpPending(ctx)
 	}
 	reader := &missRecorder{Reader: source}
-	err := remote.WalkCommit(ctx, reader, commit, requireObject)
-	if !remote.IsUnavailable(err) {
-		return err
+	if lastKey, err = remote.WalkCommitSegment(ctx, reader, commit, segment, requireObject); !remote.IsUnavailable(err) {
+		return lastKey, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.Gaps = append(c.Gaps, Gap{Commit: commit, Hash: *cmp.Or(reader.missing.Load(), &commit), cause: err})
-	return nil
+	return nil, nil
 }
 
-func (c *Check) lookUpPending(ctx context.Context) error {
+// LookUpPending adds to Gaps those of the walked objects that the upload does not list.
+func (c *Check) LookUpPending(ctx context.Context) error {
 	unlisted, err := c.Objects.selectUnlisted(ctx, c.pending)
 	hasGap := map[object.Hash]bool{}
 	for _, next := range unlisted {
@@ -266,4 +283,16 @@ func NewCheck(server *remote.Server, info *download.SliceInfo, heads []object.Ha
 		check.Objects.addSlice(slice, tables)
 	}
 	return check
+}
+
+// GetCursorName returns a name that identifies the commits and the objects of c.
+func (c *Check) GetCursorName() string {
+	digest := sha256.New()
+	for _, hash := range slices.Concat(c.Commits, c.Objects.Hashes) {
+		digest.Write(hash[:])
+	}
+	for _, slice := range c.Objects.Unread {
+		digest.Write(slice.Append(nil))
+	}
+	return fmt.Sprintf("closure-%.16x", digest.Sum(nil))
 }

@@ -10,14 +10,16 @@ import (
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-// maxTableReadSize is the number of table bytes after which a lookup reads no further table at once.
-const maxTableReadSize = 2 << 20
+// backwardCost is the number of later groups that a lookup reads for each earlier one.
+const backwardCost = 4
 
-// ObjectList is the set of the objects in hashes and in the tables of unread, which are slices of server.
+// ObjectList is the set of the objects in Hashes and in the tables of Unread, which are slices of Server.
 type ObjectList struct {
 	Hashes []object.Hash
 	Server *remote.Server
 	Unread []lengthlog.Slice
+	// GroupIndex is the group of Unread in which the last lookup found the most objects.
+	GroupIndex int
 }
 
 // addSlice adds the objects of slice, whose table is read unless tables has it.
@@ -31,8 +33,8 @@ func (l *ObjectList) addSlice(slice lengthlog.Slice, tables map[lengthlog.Slice]
 
 // selectUnlisted removes from needed the objects that l has.
 //
-// An upload stores its objects in the order of a walk. So the tables that have none of needed move to the end of
-// l.unread, and the calls of one walk together read each table about three times.
+// An upload stores its objects in the order of a walk, except for those that it has stored shortly before. So the
+// search moves outwards from l.GroupIndex.
 func (l *ObjectList) selectUnlisted(ctx context.Context, needed []Gap) ([]Gap, error) {
 	isUnlisted := make(map[object.Hash]bool, len(needed))
 	for _, next := range needed {
@@ -41,13 +43,15 @@ func (l *ObjectList) selectUnlisted(ctx context.Context, needed []Gap) ([]Gap, e
 	for _, hash := range l.Hashes {
 		delete(isUnlisted, hash)
 	}
-	var matching, others []lengthlog.Slice
-	for len(l.Unread) > 0 && len(isUnlisted) > 0 {
-		count := 0
-		for byteCount := int64(0); count < len(l.Unread) && byteCount < maxTableReadSize; count++ {
-			byteCount += l.Unread[count].TableLength
-		}
-		entries, err := download.ReadTables(ctx, l.Server, l.Unread[:count])
+	groups, startIndex := SplitByTableSize(l.Unread, int64(l.Server.GetSizes().Part)), l.GroupIndex
+	indexes := make([]int, len(groups))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	getDistance := func(index int) int { return max(index-startIndex, backwardCost*(startIndex-index)) }
+	slices.SortStableFunc(indexes, func(a, b int) int { return getDistance(a) - getDistance(b) })
+	for maxFoundCount := 0; len(indexes) > 0 && len(isUnlisted) > 0; indexes = indexes[1:] {
+		entries, err := download.ReadTables(ctx, l.Server, groups[indexes[0]])
 		if err != nil {
 			return nil, err
 		}
@@ -55,14 +59,10 @@ func (l *ObjectList) selectUnlisted(ctx context.Context, needed []Gap) ([]Gap, e
 		for _, entry := range entries {
 			delete(isUnlisted, entry.Hash)
 		}
-		if len(isUnlisted) < countBefore {
-			matching = append(matching, l.Unread[:count]...)
-		} else {
-			others = append(others, l.Unread[:count]...)
+		if foundCount := countBefore - len(isUnlisted); foundCount > maxFoundCount {
+			maxFoundCount, l.GroupIndex = foundCount, indexes[0]
 		}
-		l.Unread = l.Unread[count:]
 	}
-	l.Unread = slices.Concat(matching, l.Unread, others)
 	return slices.DeleteFunc(needed, func(next Gap) bool { return !isUnlisted[next.Hash] }), nil
 }
 
@@ -73,4 +73,17 @@ func ListHashes(records []download.ObjectRecord) []object.Hash {
 		hashes[index] = next.Hash
 	}
 	return hashes
+}
+
+func sumTableLengths(selected []lengthlog.Slice) (byteCount int64) {
+	for _, slice := range selected {
+		byteCount += slice.TableLength
+	}
+	return byteCount
+}
+
+// SplitByTableSize splits selected into groups whose tables have groupSize bytes on average.
+func SplitByTableSize(selected []lengthlog.Slice, groupSize int64) [][]lengthlog.Slice {
+	groupLength := int64(len(selected)) * groupSize / max(sumTableLengths(selected), groupSize)
+	return slices.Collect(slices.Chunk(selected, max(int(groupLength), 1)))
 }

@@ -33,7 +33,7 @@ type FollowUp struct {
 	Requests []transport.Request
 	// Start is called after each acknowledgement with the replies to leading requests, and must send the others.
 	Start func(pipelined []transport.Reply)
-	// movesView is set if start may change the offset of the read-back, which is then not pipelined.
+	// movesView is set if Start may change the offset of the read-back, which is then not pipelined.
 	movesView bool
 }
 

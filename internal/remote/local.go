@@ -44,7 +44,7 @@ func (l Local) Has(hash object.Hash) bool {
 // CommitCache caches the commits of recent pushes for one session. It is safe for concurrent use.
 type CommitCache struct {
 	Objects object.Memory
-	// Scanned has each lengthlog.Slice whose commits are in objects.
+	// Scanned has each lengthlog.Slice whose commits are in Objects.
 	Scanned sync.Map
 }
 
@@ -52,20 +52,28 @@ type CommitCache struct {
 func WalkCommit(
 	ctx context.Context, reader object.Reader, hash object.Hash, visit func(object.Hash, object.Kind) error,
 ) error {
+	_, err := WalkCommitSegment(ctx, reader, hash, tree.Segment{}, visit)
+	return err
+}
+
+// WalkCommitSegment is one segment of WalkCommit, with the results of tree.WalkAddedSegment.
+func WalkCommitSegment(ctx context.Context, reader object.Reader, hash object.Hash, segment tree.Segment,
+	visit func(object.Hash, object.Kind) error,
+) (lastKey []byte, err error) {
 	commit, err := object.ReadCommit(ctx, reader, hash)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := reader.Prefetch(ctx, commit.Parents); err != nil {
-		return err
+		return nil, err
 	}
 	bases := make([]object.Hash, len(commit.Parents))
 	for index, parentHash := range commit.Parents {
 		parent, err := object.ReadCommit(ctx, reader, parentHash)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		bases[index] = parent.Tree
 	}
-	return tree.WalkAdded(ctx, reader, commit.Tree, bases, visit)
+	return tree.WalkAddedSegment(ctx, reader, commit.Tree, bases, segment, visit)
 }

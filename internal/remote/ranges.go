@@ -29,7 +29,7 @@ const MaxRangeGap = 512
 // MarkerSize is the length of the nonce with which every append to a pack begins.
 const MarkerSize = 8
 
-// FileRange is a range of committed or otherwise immutable bytes. index is the caller's.
+// FileRange is a range of committed or otherwise immutable bytes. Index is the caller's.
 type FileRange struct {
 	Path           string
 	Offset, Length int64

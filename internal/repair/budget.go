@@ -24,6 +24,7 @@ type budget struct {
 	// deadline is zero if there is no limit.
 	deadline                              time.Time
 	batchSize, minBatchSize, maxBatchSize int64
+	isExtended                            bool
 }
 
 func newBudget(duration time.Duration, partSize int) budget {
@@ -41,6 +42,15 @@ func (b *budget) checkTime() error {
 		return errOutOfTime
 	}
 	return nil
+}
+
+// extendByOverrun gives a step that is past its deadline as much time again, on the first call. The next step
+// repeats the work before that call, which would otherwise take most of every step.
+func (b *budget) extendByOverrun() {
+	if !b.isExtended && b.checkTime() != nil {
+		b.deadline = time.Now().Add(time.Since(b.deadline))
+	}
+	b.isExtended = true
 }
 
 // recordBatch adapts batchSize to a batch of byteCount bytes that began at start.

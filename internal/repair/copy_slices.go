@@ -242,7 +242,7 @@ func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*pl
 			checks = append(checks, checksByNode[item.node])
 		}
 	}
-	if err := closure.RunChecks(ctx, c.step.metadata, checks); err != nil {
+	if err := c.plan.target.runSmallChecks(ctx, checks); err != nil {
 		return nil, err
 	}
 	var batchErr error
@@ -250,7 +250,7 @@ func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*pl
 		if item.node == nil {
 			continue
 		}
-		isComplete, err := c.plan.target.isComplete(ctx, item.source, checksByNode[item.node])
+		isComplete, err := c.plan.target.finishCheck(ctx, item.source, checksByNode[item.node], nil)
 		if err != nil {
 			return nil, err
 		}
@@ -317,8 +317,13 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 		return err
 	}
 	setCopy(batch[len(batch)-1], written[len(batch)-1])
-	for node, check := range checks {
-		target.addCompleteLinks(node.copied.slice, check.Commits)
+	for _, item := range batch {
+		if item.node == nil {
+			continue
+		}
+		if err := target.recordCopy(ctx, checks[item.node], item.node.copied); err != nil {
+			return err
+		}
 	}
 	c.sliceCount += len(batch)
 	return target.finishWrite(ctx)

@@ -114,24 +114,29 @@ func (r *replica) addCompleteClosureSlices(
 // selectCompleteUploads runs checks, which are of r's uploads, and returns the readable and complete ones.
 func (r *replica) selectCompleteUploads(ctx context.Context, checks []*closure.Check,
 ) (map[lengthlog.Slice]*download.SliceInfo, error) {
-	var lastSlices, parts []lengthlog.Slice
+	var named, parts []lengthlog.Slice
 	for _, check := range checks {
-		lastSlices = append(lastSlices, check.Info.Slice)
-		parts = append(parts, check.Info.Header.ListParts()...)
+		named = append(named, check.Info.Slice)
+		if r.isLargeUpload(check) {
+			named = append(named, check.Info.Header.ListParts()...) // checkLargeUpload looks them up
+			check.Objects = closure.ObjectList{Server: r.server, Unread: check.Info.ListSlices()}
+		} else {
+			parts = append(parts, check.Info.Header.ListParts()...)
+		}
 	}
-	isLost, err := r.findLostSlices(ctx, lastSlices, parts)
+	isLost, err := r.findLostSlices(ctx, named, parts)
 	if err != nil {
 		return nil, err
 	}
 	checks = slices.DeleteFunc(slices.Clone(checks), func(check *closure.Check) bool {
 		return slices.ContainsFunc(check.Info.ListSlices(), isLost)
 	})
-	if err := closure.RunChecks(ctx, r.step.metadata, checks); err != nil {
+	if err := r.runSmallChecks(ctx, checks); err != nil {
 		return nil, err
 	}
 	complete := map[lengthlog.Slice]*download.SliceInfo{}
 	for _, check := range checks {
-		isComplete, err := r.isComplete(ctx, r, check)
+		isComplete, err := r.finishCheck(ctx, r, check, check.Info.Header.ListParts())
 		if err != nil {
 			return nil, err
 		}
@@ -143,8 +148,20 @@ func (r *replica) selectCompleteUploads(ctx context.Context, checks []*closure.C
 	return complete, nil
 }
 
-// isComplete reports whether r can use the upload of a finished check as a closure slice. The upload is on source.
-func (r *replica) isComplete(ctx context.Context, source *replica, check *closure.Check) (bool, error) {
+// runSmallChecks runs those of checks that need no segments.
+func (r *replica) runSmallChecks(ctx context.Context, checks []*closure.Check) error {
+	return closure.RunChecks(ctx, r.step.metadata, slices.DeleteFunc(slices.Clone(checks), r.isLargeUpload))
+}
+
+// finishCheck follows runSmallChecks, and reports whether r can use the upload as a closure slice. Its parameters are
+// those of checkLargeUpload.
+func (r *replica) finishCheck(ctx context.Context, source *replica, check *closure.Check, parts []lengthlog.Slice,
+) (isComplete bool, err error) {
+	if r.isLargeUpload(check) {
+		if hasPassed, err := r.checkLargeUpload(ctx, source, check, parts); err != nil || !hasPassed {
+			return false, err
+		}
+	}
 	if len(check.Gaps) > 0 {
 		if isAccepted, err := r.step.areLossesAccepted(ctx, source, check.Gaps); err != nil || !isAccepted {
 			return false, err

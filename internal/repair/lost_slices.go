@@ -11,17 +11,16 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// findLostSlices returns a function that reports whether no closure slice may consist of one of lastSlices or parts.
+// findLostSlices returns a function that reports whether no closure slice may consist of one of named or parts.
+// Only parts are looked up in the record.
 // The check of a closure slice and the reuse of a part share it. If they could disagree, a step would repeat a copy
 // without end.
-func (r *replica) findLostSlices(ctx context.Context, lastSlices, parts []lengthlog.Slice,
+func (r *replica) findLostSlices(ctx context.Context, named, parts []lengthlog.Slice,
 ) (isLost func(lengthlog.Slice) bool, err error) {
-	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(lastSlices, parts)); err != nil {
+	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(named, parts)); err != nil {
 		return nil, err
 	}
-	isUnnamed, err := r.findUnnamedParts(ctx, slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
-		return r.namedParts.contains(part) || r.isUnreadable(part)
-	}))
+	isUnnamed, err := r.findUnnamedParts(ctx, parts)
 	return func(slice lengthlog.Slice) bool {
 		return r.isUnreadable(slice) || isUnnamed[slice] || r.scrub.isUntrusted(slice)
 	}, err
@@ -30,6 +29,9 @@ func (r *replica) findLostSlices(ctx context.Context, lastSlices, parts []length
 // findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
 // such a part, and a new object index would lack it.
 func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
+		return r.namedParts.contains(part) || r.isUnreadable(part)
+	})
 	keys, err := download.ReadPartKeys(ctx, r.server, parts)
 	if err != nil {
 		return nil, err

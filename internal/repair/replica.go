@@ -50,7 +50,7 @@ type replica struct {
 	// completeLinks have passed the closure check, and namedParts are parts whose entries the scrub has read.
 	completeLinks recentSet[linkID]
 	namedParts    recentSet[lengthlog.Slice]
-	// isSearchingFor has the commits of the calls of findClosureSlices that isComplete has in progress.
+	// isSearchingFor has the commits of the calls of findClosureSlices that finishCheck has in progress.
 	isSearchingFor map[lengthlog.ID]bool
 	// acceptedLossCount is the number of commits in the server's acceptedLossesName file.
 	acceptedLossCount int

@@ -105,8 +105,9 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 		return cursor, err
 	}
 	commits := sliceutil.RemoveDuplicates(listCommitIDs(listCandidateReferences(heads)))
-	closureSlices, err := target.findClosureSlices(ctx, commits)
-	if len(closureSlices) == len(commits) && !target.wasStale {
+	closureSlices, err := target.findSlices(ctx, commits)
+	isLacked := func(commit lengthlog.ID) bool { return len(closureSlices[commit]) == 0 }
+	if !slices.ContainsFunc(commits, isLacked) && !target.wasStale {
 		return end, err
 	}
 	return newReplicationCursor(lengthlog.Summary{}, nil), err

@@ -1,7 +1,9 @@
 package tree
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -19,33 +21,73 @@ import (
 // is visited, and no blob is read. The cost follows the difference between root and bases.
 func WalkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
 	visit func(object.Hash, object.Kind) error) error {
+	_, err := WalkAddedSegment(ctx, reader, root, bases, Segment{}, visit)
+	return err
+}
+
+// Segment selects a part of a walk. The zero value selects all of it.
+type Segment struct {
+	// After is the result of the previous segment, or nil.
+	After []byte
+	// ObjectCount, unless it is 0, is the number of visits after which the segment ends with its current leaf.
+	ObjectCount int
+}
+
+var errSegmentEnded = errors.New("the segment has ended")
+
+// WalkAddedSegment is one segment of WalkAdded. It returns the After of the next, or nil at the end of the walk.
+// Together the segments visit all that WalkAdded must, and maybe other chunks of bases than it does.
+func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
+	visit func(object.Hash, object.Kind) error) (lastKey []byte, err error) {
 	if root == EmptyRoot || slices.Contains(bases, root) {
-		return nil
+		return nil, nil
 	}
 	roots, err := readRoots(ctx, reader, append([]object.Hash{root}, bases...)...)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	visitCount := 0
+	countVisit := func(hash object.Hash, kind object.Kind) error {
+		visitCount++
+		return visit(hash, kind)
 	}
 	cache := nodeCache{reader: reader}
-	values := value.NewWalker(reader, visit)
+	values := value.NewWalker(reader, countVisit)
 	err = traversal[*walkTask]{
 		reader: reader,
-		expand: func(parent *walkTask) ([]*walkTask, error) { return parent.expandTask(ctx, &cache) },
+		expand: func(parent *walkTask) ([]*walkTask, error) {
+			tasks, err := parent.expandTask(ctx, &cache)
+			return slices.DeleteFunc(tasks, segment.excludesTask), err
+		},
 		emit: func(result *walkTask) error {
 			for _, replaced := range result.replacedValues {
 				values.AddBase(replaced)
 			}
-			err := visit(result.addedNode, object.KindNode)
+			err := countVisit(result.addedNode.hash, object.KindNode)
 			for index := 0; err == nil && index < len(result.addedValues); index++ {
 				err = values.AddValue(ctx, result.addedValues[index])
+			}
+			if err == nil && result.addedNode.level == 0 && segment.ObjectCount > 0 && visitCount >= segment.ObjectCount {
+				lastKey, err = bytes.Clone(result.addedNode.last), errSegmentEnded
 			}
 			return err
 		},
 	}.runTasks(ctx, appendWalkTasks(nil, []item{*roots[0]}, slices.DeleteFunc(roots[1:], func(base *item) bool { return base == nil })))
-	if err != nil {
-		return err
+	if err != nil && !errors.Is(err, errSegmentEnded) {
+		return nil, err
 	}
-	return values.Flush(ctx)
+	return lastKey, values.Flush(ctx)
+}
+
+// excludesTask reports whether an earlier segment has done t. A node is visited before its children.
+func (s Segment) excludesTask(t *walkTask) bool {
+	if s.After == nil {
+		return false
+	}
+	if t.isComplete() {
+		return bytes.Compare(t.addedNode.first, s.After) <= 0
+	}
+	return bytes.Compare(t.subtree.last, s.After) <= 0
 }
 
 // walkTask is a subtree that may be added, with the base items whose key ranges intersect its own.
@@ -55,7 +97,7 @@ type walkTask struct {
 
 	// A complete task has a nil subtree, and describes one added node. For a leaf, replacedValues holds
 	// the large base values of the keys of addedValues.
-	addedNode                   object.Hash
+	addedNode                   *item
 	addedValues, replacedValues []value.Ref
 }
 
@@ -119,7 +161,7 @@ func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTas
 	if err != nil {
 		return nil, err
 	}
-	result := &walkTask{addedNode: t.subtree.hash}
+	result := &walkTask{addedNode: t.subtree}
 	if level > 0 {
 		return appendWalkTasks([]*walkTask{result}, children, bases), nil
 	}
