@@ -39,6 +39,10 @@ faults it takes 0.36 to 0.48 s.
   replacement was 0.96 s. Starting the race after two minimal round trips, if a standby makes it free, gave 0.58 s, and 33 instead of 29
   replacements. The slowest pushes of five rounds took 2.23 to 2.37 instead of 2.25 to 3.07 s; a noisier run with 40 pushers showed no
   difference. A lower threshold for all races gained nothing and added 10% more logins.
+- **Live connections are replaced too,** if a queue drops their packets. With a queue limited to 0.3 s, the early race repeated up to 33
+  requests in a round of 20 pushes without faults, and added a quarter more logins. It was still no slower there (slowest push of six rounds:
+  1.15 to 1.35 s, against 1.14 to 1.65 s), and faster with faults (1.17 to 1.62 s, against 1.64 to 2.09 s). Giving an upload another 200 ms for
+  TCP's retransmission gained nothing (1.15 to 1.64 s, and 1.48 to 2.47 s).
 - **A proxy's black hole** acknowledges segments. If it takes the standby too, a standard push takes 2.7 to 2.8 s instead of 0.6 to 0.9 s.
 - **A buffering proxy** looks the same. The prototype waited 3 s until the link had proved fast. Padded pings need no history, but cost
   bytes: 700 KB at 16 KB/s take 48 s and 1.05x the bytes (e58a721: 46 s, 1.03x), and 136 KB at 3 KB/s 57 s and 1.23x (53 s, 1.13x).
