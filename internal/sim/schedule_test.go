@@ -272,6 +272,8 @@ func (w *world) checkRecovery() {
 	w.runFor(time.Second)
 	for _, s := range w.servers {
 		w.runFor(s.getRemainingHang())
+	}
+	for _, s := range w.servers {
 		s.capacity, s.downUntil = math.MaxInt, 0
 	}
 	for _, c := range w.clients {
