@@ -12,10 +12,14 @@ import (
 // The digests of a checkpoint reveal corruption, but anybody with write access can compute them. Only a replay from
 // offset 0 shows that a checkpoint has the state that the record gives (I7).
 
-// AreTablesEqual reports whether first and second have the same refs and packs.
+// AreTablesEqual reports whether first and second have the same refs and packs. It ignores the offsets of entries,
+// which change if the first of their two copies is corrupted.
 func AreTablesEqual(first, second lengthlog.Tables) bool {
-	isEqual := func(a, b lengthlog.Ref) bool { return a.Head == b.Head && a.Slice == b.Slice && a.Token == b.Token }
-	return maps.EqualFunc(first.Refs, second.Refs, isEqual) && maps.Equal(first.Packs, second.Packs)
+	isEqualRef := func(a, b lengthlog.Ref) bool { return a.Head == b.Head && a.Slice == b.Slice && a.Token == b.Token }
+	isEqualPack := func(a, b lengthlog.Pack) bool {
+		return a.Lengths == b.Lengths && a.Epoch == b.Epoch && (a.SealOffset == 0) == (b.SealOffset == 0)
+	}
+	return maps.EqualFunc(first.Refs, second.Refs, isEqualRef) && maps.EqualFunc(first.Packs, second.Packs, isEqualPack)
 }
 
 // CheckWholeRecord replays the record from offset 0, and reports whether a client without a checkpoint would find

@@ -153,7 +153,7 @@ func (s *step) planDivergedHead(
 		plan.addRecoveredBranch(own, ownClosureSlice.slice)
 	}
 	switch {
-	case !target.yieldsToPeer(head.Name):
+	case !target.server.IsStale() || !target.hasIntactPeer():
 		s.result.Splits = sliceutil.RemoveDuplicates(append(s.result.Splits, head.Name))
 		plan.addRecoveredBranch(head, closureSlice)
 	case isOwnHeld || isTag(head.Name):
@@ -163,12 +163,6 @@ func (s *step) planDivergedHead(
 		target.addLostHead(next, errUndecidedHead) // the author of own can still restore that
 	}
 	return nil
-}
-
-// yieldsToPeer reports whether the other server's head of the ref name replaces a diverged one on r. The first
-// server decides on a tag, so the second has only tags that the first has had.
-func (r *replica) yieldsToPeer(name string) bool {
-	return r.server.IsStale() && r.hasIntactPeer() && (!isTag(name) || r.server.GetFormat().Index == 0)
 }
 
 func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
