@@ -3,7 +3,7 @@ package remote
 import "time"
 
 const (
-	// A part should take minPartDuration plus partRoundTripCount round trips, two of which verify it.
+	// A part should take minPartDuration plus partRoundTripCount round trips, including those of upload.getPartLatency.
 	minPartDuration    = 200 * time.Millisecond
 	partRoundTripCount = 6
 	// LossDivisor is the ratio of a long transfer's work to the work that a kill may lose.

@@ -11,9 +11,9 @@ import (
 // A restore during a push removes parts with their entry. The push's last entry then commits pack lengths
 // that cover their ranges, which hold other bytes. No entry names those parts, so no scrub hashes them.
 func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
-	// The order in which the parts complete decides whether that entry covers them all.
-	for precedingPushCount := range 20 {
-		if loseCoveredParts(t, precedingPushCount) {
+	// The number of parts, and the order in which they complete, decide whether that entry covers them all.
+	for extraPartCount := range 20 {
+		if loseCoveredParts(t, extraPartCount) {
 			return
 		}
 	}
@@ -21,16 +21,13 @@ func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
 }
 
 // loseCoveredParts reports whether the last entry of its push covers every committed part, and removes those if so.
-func loseCoveredParts(t *testing.T, precedingPushCount int) (isCovered bool) {
+func loseCoveredParts(t *testing.T, extraPartCount int) (isCovered bool) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
-		for range precedingPushCount {
-			w.runCommand(lab, "push", pushBranch) // it writes nothing, and changes the latencies that are drawn below
-		}
 		w.runUntilIdle()
 		backup := s.disk.copyFiles()
-		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)
+		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5+extraPartCount)), pushBranch)
 		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) && hasUpdate(r) })
 		var parts []lengthlog.Slice
 		for _, record := range newLogState().extendTo(s.disk.getData(lengthsPath)) {
@@ -43,14 +40,13 @@ func loseCoveredParts(t *testing.T, precedingPushCount int) (isCovered bool) {
 			lengths[slice.Pack] = lengths[slice.Pack].Extend(slice.GetLengths())
 		}
 		isUncovered := func(part lengthlog.Slice) bool { return !lengths[part.Pack].Covers(part.GetLengths()) }
-		if isCovered = !slices.ContainsFunc(parts, isUncovered); !isCovered {
+		if isCovered = len(parts) > 0 && !slices.ContainsFunc(parts, isUncovered); !isCovered {
 			w.deliverRequest(held, delivery{})
 			w.requireStatus(p, bkv.PushSaved)
 			return
 		}
 		s.replaceDisk(s.disk, 0)
 		s.disk[lengthsPath] = backup[lengthsPath]
-		w.require(len(parts) > 0, "%s has committed no part", p.name)
 		for _, part := range parts {
 			clear(s.disk.getData(getIndexPath(part.Pack))[part.IndexOffset:part.GetLengths().Index])
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,6 +100,8 @@ type chainWriter struct {
 	parts []*[]remote.Link
 	// isSplit is set once the records are known to need more than one slice.
 	isSplit bool
+	// isDraining is set while writeParts only waits for the parts in progress.
+	isDraining atomic.Bool
 }
 
 // A recordSource passes records to chainWriter.add. The context ends when a part fails.
@@ -138,6 +141,8 @@ func (w *chainWriter) writeParts(ctx context.Context, source recordSource) (part
 	w.parts = nil
 	w.startContent()
 	sourceErr := source(w.ctx, w)
+	w.isDraining.Store(true)
+	defer w.isDraining.Store(false)
 	// The failure of a part is the cause of the source's error, not its effect.
 	if err := cmp.Or(w.group.Wait(), sourceErr); err != nil {
 		return nil, err
@@ -284,8 +289,12 @@ func (w *chainWriter) writePart(l *slot, content *sliceContent) ([]remote.Link, 
 	} else if err != nil {
 		return nil, err
 	}
-	u.sizer.recordDuration(content.getSize(), time.Since(start), u.server.GetPartDuration(u.startTime))
+	elapsed, target := time.Since(start), u.server.GetPartDuration(u.startTime)
+	u.sizer.recordDuration(content.getSize(), elapsed, target, getPartLatency(u.server))
 	w.group.Go(func() error {
+		if w.isDraining.Load() && elapsed < min(2*target, u.server.GetLockTimeout()/4) {
+			return nil // the last slice follows soon, and would wait for this commit
+		}
 		if err := u.commitIfDue(w.ctx); !errors.Is(err, errUploadStopped) {
 			return err
 		}

@@ -68,8 +68,9 @@ func (p *partSizer) isTooLarge(size int) bool {
 }
 
 // recordDuration records that a part of size bytes took elapsed, and that the next should take target.
-func (p *partSizer) recordDuration(size int, elapsed, target time.Duration) {
-	scaledSize := float64(size) * target.Seconds() / max(elapsed, time.Microsecond).Seconds()
+// latency is the time that an empty part would take.
+func (p *partSizer) recordDuration(size int, elapsed, target, latency time.Duration) {
+	scaledSize := float64(size) * getTransferTime(target, latency).Seconds() / getTransferTime(elapsed, latency).Seconds()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.timedSize = int(max(min(scaledSize, float64(p.maxSize)), minTimedPartSize))
@@ -107,8 +108,21 @@ func (p *partSizer) recordSizeIndependentFailure() {
 // recordUploadRate measures the link by an append of byteCount bytes that took elapsed. It is safe for concurrent use.
 func recordUploadRate(server *remote.Server, byteCount int64, elapsed time.Duration) {
 	if byteCount >= initialPartSize {
-		// The round trip time varies, so a short append gives only a lower bound.
-		transferTime := max(elapsed-server.Client.GetTiming().GetRoundTripTime(), elapsed/4, time.Millisecond)
+		transferTime := getTransferTime(elapsed, server.Client.GetTiming().GetRoundTripTime())
 		server.SetUploadRate(int64(float64(byteCount) / transferTime.Seconds()))
 	}
+}
+
+// getTransferTime returns elapsed without latency. That varies, so it never counts for all of a short transfer.
+func getTransferTime(elapsed, latency time.Duration) time.Duration {
+	return max(elapsed-latency, elapsed/4, time.Microsecond)
+}
+
+// getPartLatency returns the time that the append and the proof of an empty part would take.
+func getPartLatency(server *remote.Server) time.Duration {
+	roundTripTime := server.Client.GetTiming().GetRoundTripTime()
+	if server.Client.CanPipeline() {
+		return roundTripTime
+	}
+	return 2 * roundTripTime
 }

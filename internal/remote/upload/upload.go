@@ -261,6 +261,7 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 		if _, err := u.commit(ctx, lengthlog.Entry{}); err != nil {
 			return err
 		}
+		u.server.State.UploadRate = u.server.GetUploadRate()
 		if err := u.local.SaveState(u.server); err != nil {
 			return err
 		}
