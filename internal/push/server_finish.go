@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -95,7 +96,12 @@ func (p *serverPush) newListingFollowUp() remote.FollowUp {
 // move is short. After a push without contention it lists the unfinished pushes, and checks all packs if they are few.
 func (p *serverPush) verify(ctx context.Context) error {
 	s := p.server
-	if err := s.FinishSizeCheck(ctx, &p.earlySizeCheck, p.getUnmovedLengths()); err != nil {
+	var offerCheck remote.Task // another client's merge may have moved the ref to what this session has uploaded
+	defer offerCheck.Stop()
+	if uploads := s.UnreferencedUploads; uploads.Epoch == s.GetSummary().Position.Epoch {
+		offerCheck.Start(ctx, func(ctx context.Context) error { return s.CheckPackContents(ctx, uploads, nil) })
+	}
+	if err := cmp.Or(s.FinishSizeCheck(ctx, &p.earlySizeCheck, p.getUnmovedLengths()), offerCheck.Wait(ctx)); err != nil {
 		return err
 	}
 	if p.status != serverSaved || p.concurrentCommitCount > 0 {

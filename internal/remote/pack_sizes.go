@@ -163,10 +163,10 @@ func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]
 	}), nil
 }
 
-// CheckCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
+// checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
 // accepted. The error counts only if those lengths are durably committed. pipelined may hold replies to
-// ListSizeRequests. It is safe for concurrent use.
-func (s *Server) CheckCommittedLengths(ctx context.Context, committed PackLengths, pipelined ...transport.Reply) error {
+// listSizeRequests. It is safe for concurrent use.
+func (s *Server) checkCommittedLengths(ctx context.Context, committed PackLengths, pipelined ...transport.Reply) error {
 	packs, err := s.examinePacks(ctx, committed, pipelined...)
 	if err != nil {
 		return err
@@ -178,8 +178,8 @@ func (l PackLengths) listIDs() []lengthlog.ID {
 	return slices.SortedFunc(maps.Keys(l), lengthlog.ID.Compare)
 }
 
-// ListSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
-func (l PackLengths) ListSizeRequests() (requests []transport.Request) {
+// listSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
+func (l PackLengths) listSizeRequests() (requests []transport.Request) {
 	for _, id := range l.listIDs() {
 		requests = append(requests, transport.NewStatRequest(GetDataPath(id)), transport.NewStatRequest(GetIndexPath(id)))
 	}
@@ -190,7 +190,7 @@ func (l PackLengths) ListSizeRequests() (requests []transport.Request) {
 func (s *Server) examinePacks(
 	ctx context.Context, committed PackLengths, pipelined ...transport.Reply,
 ) ([]shortPack, error) {
-	replies, err := s.Client.CompleteRequests(ctx, committed.ListSizeRequests(), pipelined)
+	replies, err := s.Client.CompleteRequests(ctx, committed.listSizeRequests(), pipelined)
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +227,7 @@ func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]sh
 	return slices.DeleteFunc(packs, isAccepted), IgnoreAbsence(err)
 }
 
-// SizeCheck is a call of CheckCommittedLengths that starts from ServerState, before the server's state has been read.
+// SizeCheck is a call of checkCommittedLengths that starts from ServerState, before the server's state has been read.
 type SizeCheck struct {
 	Task
 	lengths PackLengths
@@ -236,13 +236,13 @@ type SizeCheck struct {
 // StartSizeCheck starts check for lengths in the background.
 func (s *Server) StartSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) {
 	check.lengths = lengths
-	check.Start(ctx, func(ctx context.Context) error { return s.CheckCommittedLengths(ctx, lengths) })
+	check.Start(ctx, func(ctx context.Context) error { return s.checkCommittedLengths(ctx, lengths) })
 }
 
-// FinishSizeCheck is CheckCommittedLengths, and sends no request if check has passed with the same lengths.
+// FinishSizeCheck is checkCommittedLengths, and sends no request if check has passed with the same lengths.
 func (s *Server) FinishSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) error {
 	if maps.Equal(check.lengths, lengths) && check.Wait(ctx) == nil {
 		return nil
 	}
-	return s.CheckCommittedLengths(ctx, lengths)
+	return s.checkCommittedLengths(ctx, lengths)
 }

@@ -111,6 +111,9 @@ type Server struct {
 
 	environment Environment
 	view        view
+	// UnreferencedUploads is what this session has committed since it last moved a ref. A restore may remove it, so the
+	// entry that moves the ref checks it again.
+	UnreferencedUploads PackContents
 	// isRepairing is set by BeginRepair.
 	isRepairing bool
 	// copyEpoch is set by PinCopyEpoch, and is 0 outside a repair.

@@ -29,12 +29,7 @@ func loseCoveredParts(t *testing.T, extraPartCount int) (isCovered bool) {
 		backup := s.disk.copyFiles()
 		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5+extraPartCount)), pushBranch)
 		held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) && hasUpdate(r) })
-		var parts []lengthlog.Slice
-		for _, record := range newLogState().extendTo(s.disk.getData(lengthsPath)) {
-			if record.Author == p.name {
-				parts = append(parts, record.Slices...)
-			}
-		}
+		parts := p.listCommittedSlices(s)
 		lengths := map[lengthlog.ID]lengthlog.Lengths{}
 		for _, slice := range newLogState().extendTo(held.data)[0].Slices {
 			lengths[slice.Pack] = lengths[slice.Pack].Extend(slice.GetLengths())

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 // The server is restored between the two slices of a push. The repeated appends of the second slice then extend the
@@ -67,6 +69,51 @@ func TestPushIsNotSavedIfACopiedCloneReplacesItsLostSlice(t *testing.T) {
 		w.requireStatus(p, bkv.PushPartial)
 		w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
 	})
+}
+
+// Every slice is committed before the entry that moves the ref, which names only the last. A part in another pack
+// is then lost, or overwritten so that the file keeps its size.
+func TestPushIsNotSavedAfterARestoreRemovesACommittedPart(t *testing.T) {
+	for _, keepsSize := range []bool{false, true} {
+		runDirected(t, 2, func(w *world, lab *client) {
+			s, other := w.servers[1], w.addClone(false)
+			w.sizes.Part, w.killsBackgroundSteps = 300, true
+			p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)
+			isRefUpdate := func(r *request) bool { return isCommitAppend(r) && hasUpdate(r) }
+			w.intercept = func(r *request) bool { // the second server's upload commits its lengths meanwhile
+				isDelayed := isRefUpdate(r) && r.server != s
+				if isDelayed {
+					w.deliverRequest(r, delivery{delay: w.lockTimeout * 2 / 3})
+				}
+				return isDelayed
+			}
+			w.runUntil("the head on server0", func() bool { return len(w.servers[0].auditor.accepted[p.name]) > 0 })
+			held := w.holdRequest(p, func(r *request) bool { return isRefUpdate(r) && r.server == s })
+			entry := newLogState().extendTo(held.data)[0]
+			w.require(len(entry.Slices) == 0, "the last entry commits %d slices, expected 0", len(entry.Slices))
+			w.pauseProcess(p, time.Second)
+			w.pushOwnBranch(other) // after contention, a push does not list the packs
+			parts := slices.DeleteFunc(p.listCommittedSlices(s), func(part lengthlog.Slice) bool { return part.Pack == entry.Updates[0].Slice.Pack })
+			contents := s.disk.copyFiles()
+			if clear(contents.getData(getDataPath(parts[0].Pack))[parts[0].DataOffset-8:]); !keepsSize {
+				delete(contents, getDataPath(parts[0].Pack))
+			}
+			s.replaceDisk(contents, 0)
+			w.deliverRequest(held, delivery{})
+			w.requireStatus(p, bkv.PushPartial)
+			w.killsBackgroundSteps = false
+			w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
+		})
+	}
+}
+
+func (p *process) listCommittedSlices(s *server) (committed []lengthlog.Slice) {
+	for _, record := range newLogState().extendTo(s.disk.getData(lengthsPath)) {
+		if record.Author == p.name {
+			committed = append(committed, record.Slices...)
+		}
+	}
+	return committed
 }
 
 // holdSliceAppends returns, undelivered, the two appends of the slice at sliceIndex among those that p sends to s.

@@ -1,21 +1,11 @@
 package upload
 
 import (
-	"bytes"
-	"context"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/transport"
 )
-
-// expectedBytes is what a file must contain at offset.
-type expectedBytes struct {
-	path    string
-	offset  int64
-	content []byte
-}
 
 // sampleList holds the samples of one pack file. It is safe for concurrent use.
 type sampleList struct {
@@ -49,14 +39,14 @@ func (l *sampleList) recordUnverifiedBytes() {
 }
 
 // listExpected returns the ranges that a commit of length bytes must read back.
-func (l *sampleList) listExpected(length int64) (ranges []expectedBytes) {
+func (l *sampleList) listExpected(length int64) (ranges []remote.ExpectedBytes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	addRange := func(offset int64, content lengthlog.ID) {
-		if last := len(ranges) - 1; last >= 0 && ranges[last].offset+int64(len(ranges[last].content)) == offset {
-			ranges[last].content = append(ranges[last].content, content[:]...)
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Offset+int64(len(ranges[last].Content)) == offset {
+			ranges[last].Content = append(ranges[last].Content, content[:]...)
 		} else {
-			ranges = append(ranges, expectedBytes{l.path, offset, content[:]})
+			ranges = append(ranges, remote.ExpectedBytes{Path: l.path, Offset: offset, Content: content[:]})
 		}
 	}
 	for index, sample := range l.samples {
@@ -76,35 +66,4 @@ func (l *sampleList) recordCommit(length int64) remote.AppendSample {
 		l.samples = l.samples[1:]
 	}
 	return l.samples[0]
-}
-
-func listReadRequests(ranges []expectedBytes) (requests []transport.Request) {
-	for _, expected := range ranges {
-		requests = append(requests, transport.NewReadRequest(expected.path, expected.offset, int64(len(expected.content))))
-	}
-	return requests
-}
-
-// checkExpectedBytes returns a *remote.LossError unless the files have each of ranges. pipelined may hold replies to
-// listReadRequests. It is safe for concurrent use.
-func checkExpectedBytes(
-	ctx context.Context, server *remote.Server, ranges []expectedBytes, pipelined []transport.Reply,
-) error {
-	for range 2 { // a corrupt reply is not a corrupt file
-		replies, err := server.Client.CompleteRequests(ctx, listReadRequests(ranges), pipelined)
-		if err != nil {
-			return err
-		}
-		var mismatched []expectedBytes
-		for index, expected := range ranges {
-			if !bytes.Equal(replies[index].Data, expected.content) {
-				mismatched = append(mismatched, expected)
-			}
-		}
-		if len(mismatched) == 0 {
-			return nil
-		}
-		ranges, pipelined = mismatched, nil
-	}
-	return remote.NewLossError("%s no longer has the bytes that were durable at offset %d", ranges[0].path, ranges[0].offset)
 }

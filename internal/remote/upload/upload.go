@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -276,11 +275,10 @@ func (u *upload) commit(
 	u.mutex.Lock()
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
 	parts := slices.Clone(u.newParts)
-	required := u.getRequiredLengths(entry)
-	var samples []expectedBytes
+	required := remote.PackContents{Epoch: u.epoch, Lengths: u.getRequiredLengths(entry)}
 	for _, writer := range u.writers {
-		samples = append(samples, writer.dataSamples.listExpected(required[writer.id].Data)...)
-		samples = append(samples, writer.indexSamples.listExpected(required[writer.id].Index)...)
+		required.Samples = append(required.Samples, writer.dataSamples.listExpected(required.Lengths[writer.id].Data)...)
+		required.Samples = append(required.Samples, writer.indexSamples.listExpected(required.Lengths[writer.id].Index)...)
 	}
 	u.mutex.Unlock()
 
@@ -289,18 +287,15 @@ func (u *upload) commit(
 		return remote.CommitResult{}, remote.ErrPackSealed
 	}
 	// The packs are checked after the entry has landed, since a restore may have removed proved bytes.
-	var sizeCheck, sampleCheck remote.Task
-	defer sizeCheck.Stop()
-	defer sampleCheck.Stop()
-	checks := []remote.FollowUp{
-		sizeCheck.NewFollowUp(ctx, required.ListSizeRequests(), func(ctx context.Context, pipelined []transport.Reply) error {
-			return s.CheckCommittedLengths(ctx, required, pipelined...)
-		}),
-		sampleCheck.NewFollowUp(ctx, listReadRequests(samples), func(ctx context.Context, pipelined []transport.Reply) error {
-			return checkExpectedBytes(ctx, s, samples, pipelined)
-		}),
+	if len(entry.Updates) > 0 && !s.IsRepairing() {
+		required.AddContents(s.UnreferencedUploads)
 	}
-	result, err := s.CommitEntry(ctx, entry, append(checks, followUps...)...)
+	var check remote.Task
+	defer check.Stop()
+	checkPacks := check.NewFollowUp(ctx, required.ListRequests(), func(ctx context.Context, pipelined []transport.Reply) error {
+		return s.CheckPackContents(ctx, required, pipelined)
+	})
+	result, err := s.CommitEntry(ctx, entry, append([]remote.FollowUp{checkPacks}, followUps...)...)
 	if err != nil {
 		return result, err
 	}
@@ -308,8 +303,14 @@ func (u *upload) commit(
 	if result.Outcome == lengthlog.Voided || s.GetSummary().Position.Epoch != u.epoch {
 		return result, remote.ErrPackSealed
 	}
-	if err := cmp.Or(sizeCheck.Wait(ctx), sampleCheck.Wait(ctx)); err != nil {
+	if err := check.Wait(ctx); err != nil {
 		return result, err
+	}
+	if len(entry.Updates) > 0 || s.UnreferencedUploads.Epoch != u.epoch {
+		s.UnreferencedUploads = remote.PackContents{Epoch: u.epoch, Lengths: remote.PackLengths{}}
+	}
+	if hasMovedRef := len(entry.Updates) > 0 && result.Outcome == lengthlog.Accepted; !hasMovedRef && !s.IsRepairing() {
+		s.UnreferencedUploads.AddContents(required)
 	}
 
 	u.mutex.Lock()
