@@ -34,10 +34,6 @@ func (p *pairPush) planEarlyCommit() {
 	if len(usable) == 2 && !slices.ContainsFunc(usable, isUnexpected) {
 		// A later position of the second server could replace evidence of a loss that no client has checked yet.
 		p.attempts[usable[0]].earlyCommitPeer = new(usable[1].State.SavedPosition)
-		p.attempts[usable[1]].earlyCommitPeer = new(usable[0].State.SavedPosition)
-		for _, m := range usable {
-			p.attempts[m].expectsNoContention = true // no later round trip hides the listing
-		}
 	}
 }
 
