@@ -228,6 +228,10 @@ func (c *Client) runRace(candidate *connection) {
 		} else {
 			_, err = candidate.transport.Stat(candidate.lifetime, ".")
 		}
+		if errors.Is(err, transport.ErrRejected) {
+			c.recordRejectedLogin(err)
+			return // The current connection may only be slow, and this candidate could not take its requests.
+		}
 		if err != nil && !IsDefinite(err) {
 			c.noteResult(time.Now(), false, 0, err)
 			if backoff.Wait(candidate.lifetime, err) != nil {
@@ -237,6 +241,13 @@ func (c *Client) runRace(candidate *connection) {
 			return
 		}
 	}
+}
+
+// recordRejectedLogin makes a later failure of the server name err.
+func (c *Client) recordRejectedLogin(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.health.lastError = err
 }
 
 // finishRace is called after each answered ping of candidate, and reports whether the race is over.

@@ -1,0 +1,24 @@
+//go:build unix
+
+package agent
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv/internal/sshtest"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+// The connection is suspect throughout the upload, since the proxy needs a second for each SSH packet.
+func TestRejectedLoginDoesNotReplaceASlowConnection(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	proxy, err := f.server.StartProxy(sshtest.ProxyConfig{Bandwidth: 32 << 10})
+	MustSucceed(t, err)
+	defer proxy.Close()
+	f.url = proxy.GetURL(t.TempDir())
+	client := f.newClient()
+	MustSucceed(t, client.Mkdir(t.Context(), "directory"))
+	f.withdrawKey()
+	MustSucceed(t, client.Append(t.Context(), "file", make([]byte, 48<<10)))
+}
