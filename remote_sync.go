@@ -223,7 +223,7 @@ func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool,
 		return false, err
 	}
 	wasRefused, err := s.pushHead(ctx, head, push.Plain)
-	if s.result.Status == PushUnknown || s.result.Status == "" {
+	if !wasRefused && (s.result.Status == PushUnknown || s.result.Status == "") {
 		return true, err
 	}
 	if wasRefused || !push.HasPushedHead(s.Session, head) {

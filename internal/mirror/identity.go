@@ -42,6 +42,9 @@ func findPairMismatch(first, second *Member) error {
 		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
 }
 
+// MayBeOfOtherPair reports whether m is new in this session, and has not yet been compared with the other server.
+func (m *Member) MayBeOfOtherPair() bool { return m.isNew && !m.wasCompared }
+
 func (m *Member) getKnownFormat() remote.Format { return cmp.Or(m.GetFormat(), m.State.Format) }
 
 func newSingleServerError(url string) error {

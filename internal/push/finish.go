@@ -35,7 +35,9 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 func (p *pairPush) excludeStale() {
 	for _, m := range p.ListUsable() {
 		peer := p.GetPeer(m)
-		if peer != nil && p.attempts[m].hasHeads() && peer.GetSummary().PeerStaleEpoch >= m.GetSummary().Position.Epoch {
+		// The comparison of the servers follows an early commit, and may have read a later epoch of m.
+		isInStaleEpoch := func(head remote.Head) bool { return m.State.Refs[head.Name].Epoch <= peer.GetSummary().PeerStaleEpoch }
+		if peer != nil && p.attempts[m].hasHeads() && slices.ContainsFunc(p.heads, isInStaleEpoch) {
 			m.SetError(failure.Errorf(failure.ErrCorrupt, "the server lost data during the push"))
 		}
 	}

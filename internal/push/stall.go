@@ -15,7 +15,7 @@ func (p *pairPush) runRound(
 	ctx context.Context, members []*mirror.Member, step func(context.Context, *mirror.Member) error,
 ) {
 	usable := p.ListUsable()
-	if len(usable) < 2 {
+	if len(usable) < 2 || p.isRefused() {
 		p.RunOn(ctx, members, step)
 		return
 	}
@@ -39,7 +39,7 @@ func (p *pairPush) runRound(
 		idleIndex = 1
 	}
 	idle, busy, busyContext := usable[idleIndex], usable[1-idleIndex], stepContexts[1-idleIndex]
-	if ctx.Err() != nil || idle.GetError() != nil || p.attempts[idle].status != serverPending {
+	if ctx.Err() != nil || idle.GetError() != nil || idle.MayBeOfOtherPair() || p.attempts[idle].status != serverPending {
 		return
 	}
 	p.attempts[idle].waitForUpload(busyContext)
