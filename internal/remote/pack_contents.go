@@ -33,6 +33,14 @@ func (c *PackContents) AddContents(other PackContents) {
 	c.Samples = append(c.Samples, other.Samples...)
 }
 
+// maxKeptSampleCount bounds the reads that end a push, which may have a million parts.
+const maxKeptSampleCount = 256
+
+// DeleteOldSamples keeps only the newest samples of c, whose appends a restore removes first.
+func (c *PackContents) DeleteOldSamples() {
+	c.Samples = c.Samples[max(len(c.Samples)-maxKeptSampleCount, 0):]
+}
+
 // ListRequests returns the requests of CheckPackContents.
 func (c *PackContents) ListRequests() []transport.Request {
 	return append(c.Lengths.listSizeRequests(), listReadRequests(c.Samples)...)

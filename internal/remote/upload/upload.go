@@ -311,6 +311,7 @@ func (u *upload) commit(
 	}
 	if hasMovedRef := len(entry.Updates) > 0 && result.Outcome == lengthlog.Accepted; !hasMovedRef && !s.IsRepairing() {
 		s.UnreferencedUploads.AddContents(required)
+		s.UnreferencedUploads.DeleteOldSamples()
 	}
 
 	u.mutex.Lock()
