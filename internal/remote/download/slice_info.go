@@ -160,8 +160,31 @@ func ReadSliceInfos(ctx context.Context, server *remote.Server, selected []lengt
 	})
 	for _, info := range infos {
 		slices.SortFunc(info.commits, func(a, b sliceCommit) int { return a.hash.Compare(b.hash) })
+		info.removeLinkedCommits()
 	}
 	return infos, err
+}
+
+// removeLinkedCommits removes the commits that the slice links to, and their ancestors. A reused part can have such a
+// commit, and the slice must not count as a substitute for its own dependency.
+func (i *SliceInfo) removeLinkedCommits() {
+	if i.Header == nil {
+		return
+	}
+	var pending []lengthlog.ID
+	for _, link := range i.Header.ListCommitLinks() {
+		pending = append(pending, link.Commit)
+	}
+	isLinked := map[object.Hash]bool{}
+	for ; len(pending) > 0; pending = pending[1:] {
+		if index, found := i.findCommit(pending[0]); found && !isLinked[i.commits[index].hash] {
+			isLinked[i.commits[index].hash] = true
+			for _, parent := range i.commits[index].parents {
+				pending = append(pending, remote.GetCommitID(parent))
+			}
+		}
+	}
+	i.commits = slices.DeleteFunc(i.commits, func(commit sliceCommit) bool { return isLinked[commit.hash] })
 }
 
 func (i *SliceInfo) addCommits(records []byte, isInPart bool) {
