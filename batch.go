@@ -59,7 +59,7 @@ func (r *Repository) Update(ctx context.Context, fill func(*Batch) error) error 
 		return err
 	}
 	if batch.after.Commit != batch.before.Commit {
-		r.indexCommits(ctx, batch.after.Commit)
+		r.objects.IndexCommits(ctx, batch.after.Commit)
 	}
 	return nil
 }

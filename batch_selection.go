@@ -198,6 +198,6 @@ func (r *Repository) StageRestore(ctx context.Context, revision string, keys, pr
 		if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
 			return err
 		}
-		return r.downloadCopied(ctx, sourceCommit.Hash, batch.after.stagedTree, batch.before.stagedTree)
+		return r.objects.DownloadCopied(ctx, sourceCommit.Hash, batch.after.stagedTree, batch.before.stagedTree)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // Ref is a branch or a tag, and the commit that it points at.
@@ -78,7 +79,7 @@ func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref,
 
 // createRef creates the ref fullName at commit. The caller holds the write lock.
 func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash) error {
-	if err := r.downloadUnsaved(ctx, commit); err != nil {
+	if err := r.objects.DownloadUnsaved(ctx, commit); err != nil {
 		return err
 	}
 	return r.store.UpdateRefs([]store.RefUpdate{{Name: fullName, Old: &Hash{}, New: commit}})
@@ -199,4 +200,12 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 		return Ref{}, failure.Errorf(ErrInvalid, "branch %s has commits that no other branch or tag contains; merge or push it first, or use `bkv branch -D`", name)
 	}
 	return Ref{Name: name, Commit: commit}, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &commit}})
+}
+
+// listVisibleRefs is listRefs for listings and patterns, which omit merged recovered branches.
+func (r *Repository) listVisibleRefs(ctx context.Context, namespace string) ([]Ref, error) {
+	refs, err := r.listRefs(namespace)
+	return slices.DeleteFunc(refs, func(ref Ref) bool {
+		return tracking.IsMergedRecoveredBranch(ctx, r.objects, namespace+ref.Name, ref.Commit)
+	}), err
 }

@@ -90,7 +90,7 @@ func (r *Repository) lockHead(ctx context.Context) (head headState, unlock func(
 // moveHead makes branch the current branch and points it at commit, in one durable step. head comes
 // from lockHead. Staged changes are carried over; if commit changes a staged key, nothing happens.
 func (r *Repository) moveHead(ctx context.Context, head headState, branch string, commit Hash) error {
-	if err := r.downloadUnsaved(ctx, commit); err != nil {
+	if err := r.objects.DownloadUnsaved(ctx, commit); err != nil {
 		return err
 	}
 	return r.setHead(ctx, head, branch, commit)

@@ -133,7 +133,7 @@ func (r *Repository) runImport(ctx context.Context, options ImportOptions,
 		target: staging.Target{
 			Objects:        r.objects,
 			Root:           head.stagedTree,
-			IsLazy:         r.isLazy(),
+			IsLazy:         r.objects.IsLazy(),
 			StoreDirectory: getStoreDirectory(r.directory),
 		},
 		skippedCounts: map[SkipCause]int64{},

@@ -42,7 +42,7 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 	}
 	var frontier []Commit // oldest first
 	for heads := slices.Clone(hashes); ; {
-		if err := r.ensureHistoryIfAbsent(ctx, hashes, heads); err != nil {
+		if err := r.objects.EnsureHistoryIfAbsent(ctx, hashes, heads); err != nil {
 			return err
 		}
 		for _, hash := range hashes {
@@ -232,7 +232,7 @@ func (r *Repository) FindMergeBases(ctx context.Context, leftRevision, rightRevi
 	if err != nil {
 		return nil, err
 	}
-	if err := r.ensureMergeHistory(ctx, left, right); err != nil {
+	if err := r.objects.EnsureMergeHistory(ctx, left, right); err != nil {
 		return nil, err
 	}
 	return r.graph.FindMergeBases(ctx, left, right)

@@ -6,19 +6,20 @@ import (
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner {
 	return &maintenance.Runner{
 		Store:        r.store,
-		TransferLock: getRemoteLock(remoteName),
+		TransferLock: tracking.GetLockName(remoteName),
 		OpenSession:  func() (*mirror.Session, error) { return r.openBackgroundSession(remoteName) },
 		ListTracked: func() ([]remote.Head, error) {
 			target, err := r.GetRemote(remoteName)
 			if err != nil {
 				return nil, err
 			}
-			return (&transfer{repository: r, remote: target}).listTracked()
+			return tracking.ListHeads(r.store, target.Name)
 		},
 	}
 }
@@ -108,7 +109,7 @@ func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters 
 	if _, err := r.store.Maintain(ctx); err != nil {
 		return counters, err
 	}
-	r.indexRefs(ctx)
+	r.objects.IndexRefs(ctx)
 	for _, target := range remotes {
 		session, err := r.openBackgroundSession(target.Name)
 		if err != nil {
@@ -121,14 +122,4 @@ func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters 
 		}
 	}
 	return counters, nil
-}
-
-// indexRefs adds to the commit graph whatever it has lost of the local refs.
-func (r *Repository) indexRefs(ctx context.Context) {
-	refs, _ := r.store.ListRefs("") // the caller's next read of the store reports the error
-	for _, ref := range refs {
-		if !r.graph.Contains(ref.Hash) {
-			r.indexCommits(ctx, ref.Hash)
-		}
-	}
 }

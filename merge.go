@@ -123,7 +123,7 @@ func (r *Repository) mergeIntoBranch(
 		computed, err = r.computeMerge(ctx, head.Commit, heads, options)
 		movesBranch := computed.Status == MergeMerged || computed.Status == MergeFastForward
 		if err == nil && movesBranch && !options.DryRun {
-			err = r.downloadUnsaved(ctx, collectCommits(heads)...)
+			err = r.objects.DownloadUnsaved(ctx, collectCommits(heads)...)
 		}
 		return computed, err
 	})
@@ -135,7 +135,7 @@ func (r *Repository) mergeIntoBranch(
 
 // computeMerge merges heads into ours, which may be zero, without a lock and without moving a ref.
 // A conflict is a status here, not an error. The new objects are not durable before the next
-// store.Flush or store.UpdateRefs, and the caller then passes the commit to indexCommits.
+// store.Flush or store.UpdateRefs, and the caller then passes the commit to IndexCommits.
 func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, options MergeOptions) (merge.Result, error) {
 	converted, err := r.convertMergeOptions(ctx, options)
 	if err != nil {
@@ -147,7 +147,7 @@ func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, o
 	}
 	commits := slices.DeleteFunc(append(collectCommits(heads), ours), Hash.IsZero)
 	if len(commits) > 1 {
-		if err := r.ensureMergeHistory(ctx, commits...); err != nil {
+		if err := r.objects.EnsureMergeHistory(ctx, commits...); err != nil {
 			return merge.Result{}, err
 		}
 	}
@@ -189,7 +189,7 @@ func (r *Repository) updateHead(
 		result.Changes, result.ChangeCount, err = listPlannedChanges(ctx, computed, head)
 	case computed.Status != MergeUpToDate:
 		if err = r.setHead(ctx, head, head.Branch, computed.Commit); err == nil {
-			r.indexCommits(ctx, computed.Commit)
+			r.objects.IndexCommits(ctx, computed.Commit)
 		}
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // maxRecheckedHeadCount bounds the trial merges that look for heads which were excluded unnecessarily.
@@ -27,7 +28,7 @@ func (r *Repository) adviseExclusions(
 	ctx context.Context, result *MergeResult, computed merge.Result, branch string, heads []Ref, options MergeOptions,
 ) {
 	// The heads may share commits of the remote branch that ours lacks. Those belong to none of them.
-	upstream, _, _ := r.store.GetRef(getTrackingPrefix(DefaultRemote) + branch)
+	upstream, _, _ := r.store.GetRef(tracking.GetPrefix(DefaultRemote) + branch)
 	options.DryRun = true
 	checker := r.newExclusionChecker(result.Previous, upstream)
 	search := exclusionSearch{r, checker, result.Previous, heads, options, computed.ListOpponents()}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // partitionHeads separates the heads that match one of patterns from the others. A pattern may omit
@@ -53,7 +54,7 @@ func collectNames(refs []Ref) []string {
 }
 
 func matchesHead(pattern string, head Ref) bool {
-	return refname.Match(pattern, head.Name) || refname.Match(pattern+splitSuffix, head.Name)
+	return refname.Match(pattern, head.Name) || refname.Match(pattern+tracking.SplitSuffix, head.Name)
 }
 
 func newUnmatchedExclusionError(pattern string, heads []Ref) error {
@@ -114,10 +115,10 @@ func (c *exclusionChecker) findIndirectMerges(ctx context.Context, kept, exclude
 		return nil, nil
 	}
 	commits := slices.Concat(collectCommits(kept), collectCommits(excluded), c.acceptedHeads)
-	if err := c.repository.ensureHistory(ctx, commits...); err != nil {
+	if err := c.repository.objects.EnsureHistory(ctx, commits...); err != nil {
 		return nil, err
 	}
-	c.repository.indexCommits(ctx, c.acceptedHeads...)
+	c.repository.objects.IndexCommits(ctx, c.acceptedHeads...)
 	isAdded, err := c.findNewCommits(ctx, kept...)
 	if err != nil {
 		return nil, err

@@ -124,7 +124,7 @@ func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptio
 		DiscardCleanEdits: options.DiscardCleanEdits,
 		AllowUnrelated:    options.AllowUnrelated,
 		DryRun:            options.DryRun,
-		IsLazy:            r.isLazy(),
+		IsLazy:            r.objects.IsLazy(),
 	}
 	for _, resolution := range options.Resolutions {
 		if err := validateResolution(resolution); err != nil {

@@ -150,7 +150,7 @@ func (r *Repository) resolveMainline(
 // findCommonAncestor replaces commits with their merge bases until at most one remains.
 func (r *Repository) findCommonAncestor(ctx context.Context, commits []Hash) (Hash, error) {
 	for len(commits) > 1 {
-		if err := r.ensureMergeHistory(ctx, commits...); err != nil {
+		if err := r.objects.EnsureMergeHistory(ctx, commits...); err != nil {
 			return Hash{}, err
 		}
 		bases := commits[:1]
@@ -189,7 +189,7 @@ func (r *Repository) commitChange(
 		if err != nil || computed.Status != MergeMerged || options.DryRun {
 			return computed, err
 		}
-		if err := r.downloadCopied(ctx, target.Commit, computed.Tree, head.tree); err != nil {
+		if err := r.objects.DownloadCopied(ctx, target.Commit, computed.Tree, head.tree); err != nil {
 			return computed, err
 		}
 		if changes, changeCount, err = listPlannedChanges(ctx, computed, head); err != nil {

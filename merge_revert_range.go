@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // checkRevertedRange returns ErrInvalid if picked, a range that ends at the revision end, has commits of another
@@ -70,12 +71,12 @@ type branchHead struct {
 
 func (r *Repository) listBranchHeads() (heads []branchHead, _ error) {
 	local, localErr := r.ListBranches()
-	tracking, trackingErr := r.ListRemoteBranches()
+	trackingRefs, trackingErr := r.ListRemoteBranches()
 	for _, ref := range local {
 		heads = append(heads, branchHead{Ref: ref, branch: ref.Name})
 	}
-	for _, ref := range tracking {
-		remoteName, branch, _ := strings.Cut(strings.TrimSuffix(ref.Name, splitSuffix), "/")
+	for _, ref := range trackingRefs {
+		remoteName, branch, _ := strings.Cut(strings.TrimSuffix(ref.Name, tracking.SplitSuffix), "/")
 		heads = append(heads, branchHead{ref, remoteName, branch})
 	}
 	return heads, cmp.Or(localErr, trackingErr)
@@ -90,10 +91,10 @@ func (r *Repository) findSharedCommits(
 	for _, head := range heads {
 		required = append(required, head.Commit)
 	}
-	if err := r.ensureHistory(ctx, required...); err != nil {
+	if err := r.objects.EnsureHistory(ctx, required...); err != nil {
 		return nil, nil, err
 	}
-	r.indexCommits(ctx, picked.ancestor)
+	r.objects.IndexCommits(ctx, picked.ancestor)
 	if commits, _, err = r.graph.ListNew(ctx, []Hash{picked.commit.Hash}, []Hash{picked.ancestor}); err != nil {
 		return nil, nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -83,7 +84,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			previousURLs = config.Remotes[index].URLs // of an interrupted clone
 		}
 		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: config.IsLazy || isLazy, IsCloning: true}
-		return r.changeURLs(origin.Name, previousURLs, origin.URLs)
+		return tracking.ChangeURLs(r.store, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {
 		return result, err
@@ -148,7 +149,7 @@ func (t *transfer) checkOutClone(ctx context.Context, name string, branches []Re
 	}
 	err = r.moveHead(ctx, head, name, commit)
 	otherCommit, hasOtherHead := t.FindOtherHead(branchNamespace+name, commit)
-	if !errors.Is(err, ErrCorrupt) || !hasOtherHead || !r.isLazy() {
+	if !errors.Is(err, ErrCorrupt) || !hasOtherHead || !r.objects.IsLazy() {
 		return err
 	}
 	// The fetch of a full clone would have found the corruption, and used only the other server.

@@ -7,10 +7,11 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
@@ -81,6 +82,25 @@ func (r *Repository) ListRemotes() ([]Remote, error) {
 	return config.Remotes, err
 }
 
+// newLazyStore returns the reader and writer that all of the repository's objects go through.
+func (r *Repository) newLazyStore() *lazy.Store {
+	return lazy.NewStore(r.store, lazy.Config{
+		IsLazy: func() bool {
+			config, _ := r.readConfig() // the caller's next read of the store reports the error
+			return config.IsLazy
+		},
+		ListRemotes: func() (sources []lazy.Remote, err error) {
+			remotes, err := r.ListRemotes()
+			for _, source := range remotes {
+				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs})
+			}
+			return sources, err
+		},
+		OpenSession:  r.openReadOnlySession,
+		ListOwnHeads: tracking.ListOwnHeads,
+	})
+}
+
 // GetRemote returns the named remote. The empty name stands for DefaultRemote, or for the only remote.
 func (r *Repository) GetRemote(name string) (Remote, error) {
 	config, err := r.readConfig()
@@ -136,7 +156,7 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 			return nil, failure.Errorf(ErrInvalid, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
-		return r.changeURLs(name, nil, urls)
+		return tracking.ChangeURLs(r.store, name, nil, urls)
 	})
 }
 
@@ -151,31 +171,8 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
 		previous := config.Remotes[index].URLs
 		config.Remotes[index].URLs = urls
-		return r.changeURLs(name, previous, urls)
+		return tracking.ChangeURLs(r.store, name, previous, urls)
 	})
-}
-
-// changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that
-// go with it: each head that was not seen at one of next is added to keptHeads.
-func (r *Repository) changeURLs(name string, previous, next []string) (updates []store.RefUpdate, err error) {
-	memories, err := mirror.ChangeURLs(r.store, name, previous, next)
-	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
-	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
-		return nil, err
-	}
-	state, err := r.store.GetState()
-	if err != nil {
-		return nil, err
-	}
-	for _, head := range append(listExpectedHeads(state, name), keptHeads.listHeads(state, name)...) {
-		hasSeenHead := func(memory *remote.ServerState) bool { return memory.Refs[head.Name].Head == head.Commit }
-		if !slices.ContainsFunc(memories, hasSeenHead) {
-			updates = append(updates, keptHeads.addHead(name, head), pendingHeads.deleteHead(name, head))
-		} else if keptHeads.containsHead(state, name, head) {
-			updates = append(updates, pendingHeads.addHead(name, head), keptHeads.deleteHead(name, head))
-		}
-	}
-	return updates, nil
 }
 
 // RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers.
@@ -188,12 +185,7 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		if err != nil {
 			return nil, err
 		}
-		prefixes := []string{getTrackingPrefix(name), pendingHeads.getPrefix(name), keptHeads.getPrefix(name)}
-		for _, prefix := range prefixes {
-			for _, ref := range state.ListRefs(prefix) {
-				updates = append(updates, store.RefUpdate{Name: ref.Name})
-			}
-		}
+		updates = tracking.ListDeletions(state, name)
 		_, err = mirror.ChangeURLs(r.store, name, config.Remotes[index].URLs, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err

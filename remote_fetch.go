@@ -11,8 +11,8 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // RemoteRef is a branch or tag of a remote.
@@ -107,7 +107,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		return result, err
 	}
 	var listingCounters TransferCounters
-	if options.Lazy && !r.isLazy() {
+	if options.Lazy && !r.objects.IsLazy() {
 		if listingCounters, err = r.convertToLazy(ctx, options); err != nil {
 			return FetchResult{TransferCounters: listingCounters}, err
 		}
@@ -210,42 +210,16 @@ func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
 	}
 }
 
-// fetch returns the selected refs of the remote, and the branches among them that moved. If some refs are
-// corrupt, it updates and returns the others, with ErrCorrupt.
+// fetch is tracking.Session.Fetch, and also returns the branches that moved.
 func (t *transfer) fetch(ctx context.Context, patterns fetch.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
-	r := t.repository
-	if !r.isLazy() {
-		r.indexRefs(ctx)
-	}
-	before, err := r.store.GetState()
+	before, err := t.repository.store.GetState()
 	if err != nil {
 		return listing, nil, err
 	}
-	recovery := &recovery{transfer: t, wasSaved: map[remote.Head]bool{}}
-	fetched, err := recovery.fetchAndRecover(ctx, patterns)
-	var corruptionErr error
-	if corrupt, isCorrupt := errors.AsType[*fetch.CorruptRefsError](err); isCorrupt {
-		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
-		fetched, err = recovery.fetchAndRecover(ctx, patterns)
-	}
-	if err == nil {
-		err = t.storeTags(fetched, patterns)
-	}
-	if err != nil {
-		return listing, nil, errors.Join(corruptionErr, err, recovery.lossErr)
-	}
-	listing = newRemoteListing(slices.DeleteFunc(fetched.Refs, func(ref fetch.Ref) bool {
-		name, isBranch := t.getTrackingName(ref.Name)
-		return isBranch && r.isMergedRecoveredBranch(ctx, name, ref.Head) && !slices.Contains(patterns, ref.Name)
-	}))
-	for _, branch := range listing.Branches {
-		if !branch.SplitCommit.IsZero() {
-			r.options.Remote.warn("the two servers have diverged on branch " + branch.Name +
-				"; `bkv sync` on that branch merges them")
-		}
-	}
+	refs, fetchErr := t.tracker.Fetch(ctx, patterns)
+	listing = newRemoteListing(refs)
 	updated, err = t.selectUpdated(listing.Branches, before)
-	return listing, updated, errors.Join(corruptionErr, err, recovery.lossErr)
+	return listing, updated, errors.Join(fetchErr, err)
 }
 
 // selectUpdated returns the branches whose tracking refs have changed since the state before.
@@ -260,8 +234,8 @@ func (t *transfer) selectUpdated(branches []RemoteRef, before store.State) (upda
 		return previous != current
 	}
 	for _, branch := range branches {
-		name := getTrackingPrefix(t.remote.Name) + branch.Name
-		if hasChanged(name) || hasChanged(name+splitSuffix) {
+		name := tracking.GetPrefix(t.remote.Name) + branch.Name
+		if hasChanged(name) || hasChanged(name+tracking.SplitSuffix) {
 			updated = append(updated, branch)
 		}
 	}

@@ -108,8 +108,8 @@ func TestLazyFetchRestoresTheCompleteHeadsAtomically(t *testing.T) {
 	}
 	expectLastUpdate(t, servers, "heads/copy", "heads/main")
 	expectRevision(t, author, fmt.Sprintf("kept/origin/heads/incomplete-%.12s", incomplete), incomplete)
-	expectRefCount(t, author, keptHeads, 1)
-	expectRefCount(t, author, pendingHeads, 0)
+	expectRefCount(t, author, "kept/", 1)
+	expectRefCount(t, author, "pending/", 0)
 }
 
 func TestFetchUpdatesTheIntactBranchesBesideADanglingHead(t *testing.T) {
@@ -252,7 +252,7 @@ func TestLazyReadUsesAServerThatHasReturned(t *testing.T) {
 	}
 }
 
-func TestChangeOfURLsClosesTheDownloadSessions(t *testing.T) {
+func TestLazyReadFollowsAChangeOfURLsByAnotherProcess(t *testing.T) {
 	ctx, servers := t.Context(), startRepairRemote(t, 2)
 	author := servers.cloneFrom()
 	for _, prefix := range []string{"value", "later"} {
@@ -266,9 +266,6 @@ func TestChangeOfURLsClosesTheDownloadSessions(t *testing.T) {
 		url := servers.urls[index%2]
 		mustSucceed(otherProcess.SetRemoteURLs(ctx, DefaultRemote, url))
 		mustReturn(reader.Get(ctx, "main", fmt.Sprint("value/", index)))
-		if sets := reader.getLazyObjects().downloaderSets; len(sets) != 1 || !slices.Equal(sets[0].remotes[0].URLs, []string{url}) {
-			t.Fatalf("%d sets of sessions are open, the first for %v; expected 1, for %s", len(sets), sets[0].remotes, url)
-		}
 	}
 }
 

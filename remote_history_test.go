@@ -14,7 +14,7 @@ func TestLazyPushSucceedsIfTheDeferredHistoryOfAnotherBranchIsCorrupt(t *testing
 	for _, path := range servers.globFiles(0, "packs/*") {
 		editFile(path, func(data []byte) []byte { return make([]byte, len(data)) })
 	}
-	if err := lazy.ensureHistory(ctx, commits[len(commits)-1]); !errors.Is(err, ErrCorrupt) {
+	if err := lazy.objects.EnsureHistory(ctx, commits[len(commits)-1]); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("ensureHistory = %v, expected ErrCorrupt", err)
 	}
 

@@ -17,11 +17,11 @@ func TestLazyMergeDownloadsOnTheConnectionsOfItsTransfer(t *testing.T) {
 			commitKey(t, lazy, "local", "1")
 			pushCommits(t, writer, "remote", 2, 100)
 
-			before := lazy.getLazyObjects().getCounters()
+			before := lazy.objects.GetCounters()
 			if status := run(lazy).Status; status != MergeMerged {
 				t.Fatalf("status = %q, expected %q", status, MergeMerged)
 			}
-			if added := lazy.getLazyObjects().getCounters().Subtract(before); added.RequestCount > 0 {
+			if added := lazy.objects.GetCounters().Subtract(before); added.RequestCount > 0 {
 				t.Errorf("another session sent %d requests, expected 0", added.RequestCount)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -68,15 +69,15 @@ func TestLazyCloneGivesTheAnswersOfAFullOne(t *testing.T) {
 			},
 			"verify": func(r *Repository) any { return mustReturn(r.Verify(ctx)).Problems },
 		} {
-			lazy := m.clone(t, true)
-			if isIndexed := lazy.graph.Contains(mustReturn(lazy.Resolve(ctx, "main"))); isIndexed == isDeferred {
+			lazyClone := m.clone(t, true)
+			if isIndexed := lazyClone.graph.Contains(mustReturn(lazyClone.Resolve(ctx, "main"))); isIndexed == isDeferred {
 				t.Fatalf("the clone has the whole history: %v", isIndexed)
 			}
-			if actual, expected := query(lazy), query(source); !reflect.DeepEqual(actual, expected) {
+			if actual, expected := query(lazyClone), query(source); !reflect.DeepEqual(actual, expected) {
 				t.Errorf("%s = %.300s, expected %.300s", name, fmt.Sprint(actual), fmt.Sprint(expected))
 			}
-			mustReturn(lazy.Verify(ctx))
-			mustSucceed(lazy.Close())
+			mustReturn(lazyClone.Verify(ctx))
+			mustSucceed(lazyClone.Close())
 		}
 	})
 }
@@ -92,22 +93,22 @@ func expectSmallPush(t *testing.T, repository *Repository) {
 func TestLazyCloneCommitsMergesAndPushes(t *testing.T) {
 	runWithBothHistories(t, func(t *testing.T, isDeferred bool) {
 		m, source, _ := startLazySource(t, isDeferred)
-		lazy, ctx := m.openClone(t, true), t.Context()
-		commitKeys(t, lazy, "analysis", 0, 2)
-		if status := mustReturn(lazy.GetStatus(ctx, "")); status.IsSaved || status.UnsavedCommitCount != 1 {
+		lazyClone, ctx := m.openClone(t, true), t.Context()
+		commitKeys(t, lazyClone, "analysis", 0, 2)
+		if status := mustReturn(lazyClone.GetStatus(ctx, "")); status.IsSaved || status.UnsavedCommitCount != 1 {
 			t.Errorf("status = %+v, expected 1 unsaved commit", status)
 		}
 		pushCommits(t, source, "later", 3, 2)
-		if _, err := lazy.Push(ctx, PushOptions{}); !errors.Is(err, ErrRefused) {
+		if _, err := lazyClone.Push(ctx, PushOptions{}); !errors.Is(err, ErrRefused) {
 			t.Fatalf("push = %v, expected a refusal", err)
 		}
-		mustReturn(lazy.Pull(ctx, PullOptions{}))
-		expectSmallPush(t, lazy)
-		if isIndexed := lazy.graph.Contains(mustReturn(lazy.Resolve(ctx, "main"))); isIndexed == isDeferred {
+		mustReturn(lazyClone.Pull(ctx, PullOptions{}))
+		expectSmallPush(t, lazyClone)
+		if isIndexed := lazyClone.graph.Contains(mustReturn(lazyClone.Resolve(ctx, "main"))); isIndexed == isDeferred {
 			t.Errorf("after a pull and a push, the clone has the whole history: %v", isIndexed)
 		}
-		merged := mustReturn(lazy.Merge(ctx, []string{"origin/lab"}, MergeOptions{}))
-		expectSmallPush(t, lazy)
+		merged := mustReturn(lazyClone.Merge(ctx, []string{"origin/lab"}, MergeOptions{}))
+		expectSmallPush(t, lazyClone)
 
 		full := m.openClone(t, false)
 		mustReturn(full.Verify(ctx))
@@ -120,7 +121,7 @@ func TestLazyCloneCommitsMergesAndPushes(t *testing.T) {
 			expectValue(t, full, "main", key, getTestValue(key))
 		}
 		for _, entry := range collectItems(mustReturn(full.OpenSnapshot(ctx, "main")).List(ctx, "")) {
-			if mustReturn(lazy.store.Has(entry.Hash)) && !strings.HasPrefix(entry.Key, "analysis/") {
+			if mustReturn(lazyClone.store.Has(entry.Hash)) && !strings.HasPrefix(entry.Key, "analysis/") {
 				t.Fatalf("the lazy clone has downloaded the value of %q", entry.Key)
 			}
 		}
@@ -130,10 +131,10 @@ func TestLazyCloneCommitsMergesAndPushes(t *testing.T) {
 func TestPushFromAnOldCommitSendsNoDeferredHistory(t *testing.T) {
 	m, source, first := startLazySource(t, true)
 	for index, start := range []Hash{first, mustReturn(source.Resolve(t.Context(), "main~30"))} {
-		lazy, branch := m.openClone(t, true), fmt.Sprint("fix-", index)
-		mustReturn(lazy.SwitchToNewBranch(t.Context(), branch, start.String()))
-		commitKeys(t, lazy, branch, 0, 1)
-		expectSmallPush(t, lazy)
+		lazyClone, branch := m.openClone(t, true), fmt.Sprint("fix-", index)
+		mustReturn(lazyClone.SwitchToNewBranch(t.Context(), branch, start.String()))
+		commitKeys(t, lazyClone, branch, 0, 1)
+		expectSmallPush(t, lazyClone)
 		mustReturn(m.openClone(t, false, branch).Verify(t.Context()))
 	}
 }
@@ -141,9 +142,9 @@ func TestPushFromAnOldCommitSendsNoDeferredHistory(t *testing.T) {
 func TestOfflineLazyCloneHasItsPrefixesAndReportsTheRestAsUnreachable(t *testing.T) {
 	runWithBothHistories(t, func(t *testing.T, isDeferred bool) {
 		m, source, first := startLazySource(t, isDeferred)
-		lazy, ctx := m.openClone(t, true, "main"), t.Context()
-		mustReturn(lazy.Fetch(ctx, FetchOptions{Prefixes: []string{"base/01", "large/"}}))
-		m.runOffline(lazy, func(offline *Repository) {
+		lazyClone, ctx := m.openClone(t, true, "main"), t.Context()
+		mustReturn(lazyClone.Fetch(ctx, FetchOptions{Prefixes: []string{"base/01", "large/"}}))
+		m.runOffline(lazyClone, func(offline *Repository) {
 			for _, prefix := range []string{"base/01", "large/"} {
 				if exportValues(t, offline, "main", prefix) != exportValues(t, source, "main", prefix) {
 					t.Errorf("the offline export of %q differs from the source's", prefix)
@@ -173,7 +174,7 @@ func TestOfflineLazyCloneHasItsPrefixesAndReportsTheRestAsUnreachable(t *testing
 				}
 			}
 		})
-		expectSmallPush(t, lazy)
+		expectSmallPush(t, lazyClone)
 	})
 }
 
@@ -188,12 +189,12 @@ func findError[T any](sequence func(func(T, error) bool)) error {
 
 func TestLazyCloneDownloadsEachObjectOnce(t *testing.T) {
 	m, _, _ := startLazySource(t, false)
-	lazy := m.openClone(t, true)
-	if _, err := lazy.Get(withoutDownloads(context.Background()), "main", "base/00001"); err == nil {
+	lazyClone := m.openClone(t, true)
+	if _, err := lazyClone.Get(lazy.WithoutDownloads(context.Background()), "main", "base/00001"); err == nil {
 		t.Fatal("the clone already holds the value")
 	}
-	exportValues(t, lazy, "main", "")
-	if requestCount, _ := m.countReads(func() { exportValues(t, lazy, "main", "") }); requestCount != 0 {
+	exportValues(t, lazyClone, "main", "")
+	if requestCount, _ := m.countReads(func() { exportValues(t, lazyClone, "main", "") }); requestCount != 0 {
 		t.Errorf("the second export sent %d requests", requestCount)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -20,7 +21,7 @@ func TestTransferWaitsOnlyForARunningHolderOfTheLock(t *testing.T) {
 		}
 		unlock()
 
-		defer mustReturn(r.store.Lock(t.Context(), getRemoteLock(DefaultRemote)))() // This holder has no heartbeat.
+		defer mustReturn(r.store.Lock(t.Context(), tracking.GetLockName(DefaultRemote)))() // This holder has no heartbeat.
 		if _, err := r.lockRemote(t.Context(), DefaultRemote); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("lockRemote behind a paused transfer returned %v, expected %v", err, ErrUnreachable)
 		}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
@@ -61,7 +59,7 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.push(ctx, heads, push.Plain)
+		pushed, err := t.tracker.Push(ctx, push.Request{Heads: heads})
 		result.Status = pushed.Status
 		return err
 	})
@@ -108,58 +106,4 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 	}
 	slices.SortFunc(heads, func(a, b remote.Head) int { return strings.Compare(a.Name, b.Name) })
 	return slices.Compact(heads), nil
-}
-
-func (t *transfer) push(ctx context.Context, heads []remote.Head, mode push.Mode) (push.Result, error) {
-	return t.runPush(ctx, push.Request{Heads: heads, Mode: mode})
-}
-
-// runPush sets request.Tracked, pushes, and advances the tracking refs.
-func (t *transfer) runPush(ctx context.Context, request push.Request) (push.Result, error) {
-	state, err := t.repository.store.GetState()
-	if err == nil {
-		err = t.ensurePushHistory(ctx, request.Heads)
-	}
-	if err != nil {
-		return push.Result{}, err
-	}
-	// A process that was killed before its fsync leaves a commit that is visible but not durable, and the
-	// clone must keep what it pushes. A clone whose disk fails must still be able to push.
-	if err := t.repository.store.Flush(); err != nil {
-		t.repository.options.Remote.warn("cannot make the local commits durable: " + err.Error())
-	}
-	request.Tracked = listTrackingHeads(state, t.remote.Name)
-	result, err := push.Run(ctx, t.Session, request)
-	if result.Status == PushRefused || result.Status == PushUnknown {
-		return result, err
-	}
-	// The push stands whatever happens here, and the next fetch also sets the remote branches.
-	if trackErr := t.trackPushed(ctx, request.Heads, result.Status); trackErr != nil {
-		t.repository.options.Remote.warn("cannot update the remote branches: " + trackErr.Error())
-	}
-	return result, err
-}
-
-// getSavedState returns, without contacting the remote, the newest commit of branch that every
-// server was last seen to have, and when a push last ended as saved. Either may be zero.
-func (r *Repository) getSavedState(ctx context.Context, target Remote, branch string) (commit Hash, savedAt time.Time, err error) {
-	memories, err := mirror.ReadStates(r.store, target.Name, target.URLs)
-	if err != nil {
-		return Hash{}, time.Time{}, err
-	}
-	savedAt, commit = memories[0].SavedAt, memories[0].Refs[branchNamespace+branch].Head
-	for _, memory := range memories {
-		known := memory.Refs[branchNamespace+branch]
-		if known.Epoch == 0 || memory.Format.Count != len(memories) {
-			return Hash{}, savedAt, nil
-		}
-		if known.Head != commit {
-			bases, err := r.graph.FindMergeBases(withoutDownloads(ctx), commit, known.Head)
-			if err != nil || len(bases) == 0 {
-				return Hash{}, savedAt, context.Cause(ctx) // a head that is absent here proves nothing
-			}
-			commit = bases[0]
-		}
-	}
-	return commit, savedAt, nil
 }

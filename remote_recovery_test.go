@@ -55,9 +55,9 @@ func expectRevision(t *testing.T, repository *Repository, revision string, expec
 	}
 }
 
-func expectRefCount(t *testing.T, repository *Repository, namespace headNamespace, expectedCount int) {
+func expectRefCount(t *testing.T, repository *Repository, namespace string, expectedCount int) {
 	t.Helper()
-	if refs := mustReturn(repository.listRefs(string(namespace))); len(refs) != expectedCount {
+	if refs := mustReturn(repository.listRefs(namespace)); len(refs) != expectedCount {
 		t.Errorf("%s holds %v, expected %d refs", namespace, refs, expectedCount)
 	}
 }
@@ -123,7 +123,7 @@ func TestFetchPushesBackWhatEveryServerHasLost(t *testing.T) {
 				}
 				mustReturn(holder.Fetch(ctx, FetchOptions{}))
 
-				expectRefCount(t, holder, pendingHeads, 0)
+				expectRefCount(t, holder, "pending/", 0)
 				for _, clone := range []*Repository{holder, servers.cloneToDisk(false)} {
 					expectRevision(t, clone, "origin/main", saved)
 					expectRevision(t, clone, "origin/added", added)
@@ -159,7 +159,7 @@ func TestLostCommitOfADivergedBranchIsPushedToARecoveredBranch(t *testing.T) {
 			expectRevision(t, clone, "origin/main", diverged)
 			expectRevision(t, clone, fmt.Sprintf("origin/recovered/main-%.8s", saved), saved)
 		}
-		expectRefCount(t, holder, pendingHeads, 0)
+		expectRefCount(t, holder, "pending/", 0)
 	})
 }
 

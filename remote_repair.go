@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -66,10 +64,11 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 	}
 	defer session.Close()
 	request := repair.Options{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, OnlyStarts: options.Start}
-	if request.Tracked, err = (&transfer{session, r, target}).listHeadsToRestore(ctx); err != nil {
+	tracker := r.newTracker(session, target.Name)
+	if request.Tracked, err = tracker.ListHeadsToRestore(ctx); err != nil {
 		return result, err
 	}
-	tags, err := r.listSavedTags(session)
+	tags, err := tracker.ListSavedTags()
 	if err != nil {
 		return result, err
 	}
@@ -93,29 +92,14 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 		}
 	}
 	isRepaired := err == nil
-	_, memoryErr := r.runTransfer(ctx, target.Name, func(t *transfer) error {
+	_, stateErr := r.runTransfer(ctx, target.Name, func(t *transfer) error {
 		if isRepaired {
 			t.DeleteKnownHeads(repaired.Superseded)
 		}
 		t.RecordPositions(session) // after a loss of every disk, this clone must not choose the same epochs again
 		return nil
 	})
-	return result, cmp.Or(err, memoryErr, localErr)
-}
-
-// listSavedTags returns the clone's tags that it has seen on a server of session, except for provisional ones.
-func (r *Repository) listSavedTags(session *mirror.Session) (tags []remote.Head, err error) {
-	state, err := r.store.GetState()
-	if err != nil {
-		return nil, err
-	}
-	for _, tag := range state.ListRefs(tagNamespace) {
-		hasHadTag := func(server *remote.Server) bool { return server.State.Refs[tag.Name].Head == tag.Hash }
-		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(session.ListServers(), hasHadTag) {
-			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
-		}
-	}
-	return tags, nil
+	return result, cmp.Or(err, stateErr, localErr)
 }
 
 // getTemporaryDirectory returns the empty string, which selects memory, for a simulated file system.

@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
@@ -120,7 +121,7 @@ func (r *Repository) openSession(target Remote, files mirror.Files, class agent.
 	return mirror.Open(mirror.Config{
 		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
 		AllowPartial: r.options.Remote.AllowPartial,
-		Local:        remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.isLazy()},
+		Local:        remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.objects.IsLazy()},
 	})
 }
 
@@ -147,6 +148,18 @@ type transfer struct {
 	*mirror.Session
 	repository *Repository
 	remote     Remote
+	tracker    *tracking.Session
+}
+
+func (r *Repository) newTracker(session *mirror.Session, remoteName string) *tracking.Session {
+	return &tracking.Session{Servers: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn}
+}
+
+// lockRemote waits until the other transfers with the named remote have ended.
+func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock func(), _ error) {
+	return tracking.Lock{
+		Store: r.store, Directory: r.directory, RemoteName: remoteName, RetryTimeout: r.options.Remote.RetryTimeout,
+	}.Acquire(ctx)
 }
 
 // runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
@@ -171,10 +184,10 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 		return TransferCounters{}, err
 	}
 	defer session.Close()
-	before := r.getLazyObjects().getCounters()
-	err = run(&transfer{Session: session, repository: r, remote: target})
+	before := r.objects.GetCounters()
+	err = run(&transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
 	need = session.TakeMaintenanceNeed()
-	counters := r.getLazyObjects().getCounters().Subtract(before)
+	counters := r.objects.GetCounters().Subtract(before)
 	counters.Add(session.GetCounters())
 	return counters, err
 }

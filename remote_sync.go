@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // PullOptions configures Pull.
@@ -51,7 +52,7 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 		if result.Updated = updated; err != nil {
 			return err
 		}
-		ctx := t.withOwnDownloads(ctx)
+		ctx := t.repository.objects.WithSession(ctx, t.Session, t.remote.URLs)
 		heads, mergeOptions, err := t.selectHeads(ctx, listing, branch, options.Merge)
 		if err != nil {
 			return err
@@ -91,7 +92,7 @@ func (t *transfer) selectHeads(
 		}
 		// Both servers have accepted their heads as this branch, so they are merged even if unrelated.
 		options.AllowUnrelated = true
-		split := []Ref{head, {Name: head.Name + splitSuffix, Commit: branch.SplitCommit}}
+		split := []Ref{head, {Name: head.Name + tracking.SplitSuffix, Commit: branch.SplitCommit}}
 		splitOptions := MergeOptions{Rules: options.Rules, AllowUnrelated: true}
 		merged, err := t.repository.computeMerge(ctx, Hash{}, split, splitOptions)
 		if err != nil {
@@ -235,7 +236,7 @@ func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool,
 }
 
 func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
-	pushed, err := s.push(ctx, []remote.Head{head}, mode)
+	pushed, err := s.tracker.Push(ctx, push.Request{Heads: []remote.Head{head}, Mode: mode})
 	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
 		s.result.Status = PushSaved
 	}

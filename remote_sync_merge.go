@@ -15,7 +15,7 @@ func (s *syncRun) completeOffer(ctx context.Context, commit Hash) (isMerged bool
 	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
 		return isMerged, err
 	}
-	if err := s.repository.ensureHistory(ctx, commit); err != nil {
+	if err := s.repository.objects.EnsureHistory(ctx, commit); err != nil {
 		return false, err
 	}
 	return s.queue.Combine(ctx, commit)
@@ -28,7 +28,7 @@ func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
 	if err != nil {
 		return push.Plain, err
 	}
-	err = s.mergeOrRestore(s.withOwnDownloads(ctx), listing)
+	err = s.mergeOrRestore(s.repository.objects.WithSession(ctx, s.Session, s.remote.URLs), listing)
 	// A leader creates a merge commit without resolutions, also of unrelated histories. The caller must permit that.
 	hasOwnOptions := len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned

@@ -48,7 +48,7 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 			expectTagAfterFetch(t, reader, saved)
 			expectTagAfterFetch(t, earlyReader, saved)
 			expectTagAfterFetch(t, unsavedAuthor, unsaved)
-			if source := getProvisionalSource(mustReturn(reader.store.GetState()), "tags/v1"); source != "" {
+			if source := string(mustReturn(reader.store.GetMetadata("provisional/tags/v1"))); source != "" {
 				t.Errorf("the saved tag is still provisional on remote %q", source)
 			}
 		})

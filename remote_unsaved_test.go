@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -41,24 +42,24 @@ func TestLazyCloneCanPushAfterLosingAPartialPushThatItBuiltOn(t *testing.T) {
 				author := pair.openClone(false)
 				commitRandomValues(t, author, "saved", 4, unsavedValueSize)
 				mustReturn(author.Push(ctx, PushOptions{}))
-				lazy := pair.openClone(true)
+				lazyClone := pair.openClone(true)
 
 				pair.servers[1-lostIndex].isDown.Store(true)
 				mustReturn(author.SwitchToNewBranch(ctx, "topic", "HEAD"))
 				pushPartially(t, author, "unsaved/a")
 				topic := pushPartially(t, author, "unsaved/b")
 				pair.servers[1-lostIndex].isDown.Store(!isOutageOver)
-				if fetched := mustReturn(lazy.Fetch(ctx, FetchOptions{})); fetched.DataBytes >= unsavedValueSize {
+				if fetched := mustReturn(lazyClone.Fetch(ctx, FetchOptions{})); fetched.DataBytes >= unsavedValueSize {
 					t.Errorf("the fetch downloaded %d bytes, expected no value", fetched.DataBytes)
 				}
-				getBuildCommands(ctx, topic)[name](lazy)
-				expectNotDownloaded(t, lazy, "saved/0")
-				commitKeys(t, lazy, "result", 0, 1)
+				getBuildCommands(ctx, topic)[name](lazyClone)
+				expectNotDownloaded(t, lazyClone, "saved/0")
+				commitKeys(t, lazyClone, "result", 0, 1)
 
 				pair.servers[1-lostIndex].isDown.Store(false)
 				pair.servers[lostIndex].replaceDisk("")
 				mustReturn(pair.openClone(true).Repair(ctx, RepairOptions{}))
-				mustReturn(lazy.Push(ctx, PushOptions{Branches: []string{"*"}, Tags: true}))
+				mustReturn(lazyClone.Push(ctx, PushOptions{Branches: []string{"*"}, Tags: true}))
 				mustReturn(pair.openClone(false).Verify(ctx))
 			})
 		}
@@ -75,10 +76,10 @@ func pushPartially(t *testing.T, repository *Repository, prefix string) Hash {
 	return commit
 }
 
-func expectNotDownloaded(t *testing.T, lazy *Repository, key string) {
+func expectNotDownloaded(t *testing.T, lazyClone *Repository, key string) {
 	t.Helper()
-	ref := mustReturn(mustReturn(lazy.OpenSnapshot(t.Context(), "main")).findValue(t.Context(), key))
-	if mustReturn(lazy.store.Has(ref.Hash)) {
+	ref := mustReturn(mustReturn(lazyClone.OpenSnapshot(t.Context(), "main")).findValue(t.Context(), key))
+	if mustReturn(lazyClone.store.Has(ref.Hash)) {
 		t.Errorf("the lazy clone has downloaded the saved value of %q", key)
 	}
 }
@@ -96,11 +97,11 @@ func TestNewLazyCloneDuringAnOutageDownloadsOnlyTheUnsavedPushes(t *testing.T) {
 			if hasPartialPush {
 				pushPartially(t, author, "unsaved")
 			}
-			lazy := pair.openClone(true)
+			lazyClone := pair.openClone(true)
 			for index := range 40 {
-				expectNotDownloaded(t, lazy, fmt.Sprint("saved/", index))
+				expectNotDownloaded(t, lazyClone, fmt.Sprint("saved/", index))
 			}
-			if _, err := lazy.Get(withoutDownloads(ctx), "main", "unsaved/3"); hasPartialPush && err != nil {
+			if _, err := lazyClone.Get(lazy.WithoutDownloads(ctx), "main", "unsaved/3"); hasPartialPush && err != nil {
 				t.Errorf("the lazy clone lacks an unsaved value: %v", err)
 			}
 		})
@@ -122,9 +123,9 @@ func TestLazyCloneDownloadsALongUnsavedHistory(t *testing.T) {
 	}
 	for _, isDown := range []bool{false, true} {
 		pair.servers[1].isDown.Store(isDown)
-		lazy := pair.openClone(true)
+		lazyClone := pair.openClone(true)
 		for index := range pushCount {
-			mustReturn(lazy.Get(withoutDownloads(ctx), "main", getTestKey("unsaved", index)))
+			mustReturn(lazyClone.Get(lazy.WithoutDownloads(ctx), "main", getTestKey("unsaved", index)))
 		}
 	}
 }
@@ -165,7 +166,7 @@ func TestLazyCloneBuildsOnSavedHeadsOffline(t *testing.T) {
 
 func TestCherryPickOfASavedCommitDownloadsNoValue(t *testing.T) {
 	m, _, _ := startLazySource(t, false)
-	lazy := m.openClone(t, true)
-	mustReturn(lazy.CherryPick(t.Context(), "origin/lab", PickOptions{}))
-	expectNotDownloaded(t, lazy, getTestKey("lab", 99))
+	lazyClone := m.openClone(t, true)
+	mustReturn(lazyClone.CherryPick(t.Context(), "origin/lab", PickOptions{}))
+	expectNotDownloaded(t, lazyClone, getTestKey("lab", 99))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/store"
@@ -51,7 +52,7 @@ type Repository struct {
 	directory string
 	store     *store.Store
 	graph     *graph.Graph
-	objects   object.ReadWriter
+	objects   *lazy.Store
 	options   Options
 	scheduler *maintenance.Scheduler
 	// connections outlive the operations that opened them.
@@ -91,8 +92,9 @@ func Open(directory string, options Options) (*Repository, error) {
 	}
 	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
-	r.objects = r.newObjectAccess()
+	r.objects = r.newLazyStore()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
+	r.objects.Graph = r.graph
 	return r, nil
 }
 
@@ -119,7 +121,7 @@ func (r *Repository) Directory() string { return r.directory }
 // No other call may be in progress.
 func (r *Repository) Close() error {
 	r.scheduler.Close()
-	err := r.closeRemotes()
+	err := r.objects.Disconnect()
 	r.connections.Close()
 	r.graph.Close()
 	return errors.Join(err, r.store.Close())

@@ -12,13 +12,17 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // The namespaces of refs in the store.
+// maxSingleCommitCount is the number of commits that are quicker to download one by one than in bulk.
+const maxSingleCommitCount = 8
+
 const (
 	branchNamespace = "heads/"
 	tagNamespace    = "tags/"
-	remoteNamespace = "remotes/"
+	remoteNamespace = tracking.Namespace
 )
 
 // getNamespaces returns the namespaces in which a name is looked up, in order of precedence.
@@ -64,7 +68,7 @@ func (r *Repository) resolveRevision(ctx context.Context, revision string, follo
 		}
 		for ; count > 0 && err == nil; count-- {
 			if count > maxSingleCommitCount {
-				err = r.ensureHistoryIfAbsent(ctx, []Hash{commit}, []Hash{start})
+				err = r.objects.EnsureHistoryIfAbsent(ctx, []Hash{commit}, []Hash{start})
 			}
 			if err == nil {
 				commit, err = r.findParent(ctx, revision, commit, 0, followsMerges)
@@ -137,13 +141,13 @@ func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, 
 	}
 	commits, err := r.findCommitsByPrefix(prefix)
 	// A lazy clone may have deferred the commit.
-	isAbsent := err == nil && len(commits) == 0 && r.isLazy()
+	isAbsent := err == nil && len(commits) == 0 && r.objects.IsLazy()
 	if hash, parseErr := object.ParseHash(prefix); isAbsent && parseErr == nil {
-		commits, err = r.downloadCommit(ctx, hash)
+		commits, err = r.objects.DownloadCommit(ctx, hash)
 	} else if isAbsent {
 		var refs []Ref
 		if refs, err = r.listRefs(""); err == nil {
-			err = r.ensureHistory(ctx, collectCommits(refs)...)
+			err = r.objects.EnsureHistory(ctx, collectCommits(refs)...)
 		}
 		if err == nil {
 			commits, err = r.findCommitsByPrefix(prefix)
@@ -180,10 +184,10 @@ func (r *Repository) findCommitsByPrefix(prefix string) (commits []Hash, err err
 // checkComplete returns ErrNotFound for a commit that an interrupted fetch left without some of its
 // objects, so that no branch is pointed at it. Only commits that no ref has reached are examined.
 func (r *Repository) checkComplete(ctx context.Context, commit Hash) error {
-	if r.graph.Contains(commit) || r.isLazy() {
+	if r.graph.Contains(commit) || r.objects.IsLazy() {
 		return nil
 	}
-	r.indexRefs(ctx)
+	r.objects.IndexRefs(ctx)
 	unindexed, err := r.graph.ListUnindexed(ctx, []Hash{commit})
 	checker := &referenceChecker{repository: r}
 	for index := 0; err == nil && index < len(unindexed); index++ {

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // MaxStatusChanges is the number of staged changes that a Status lists at most.
@@ -59,7 +61,7 @@ func (r *Repository) GetStatus(ctx context.Context, remoteName string) (Status, 
 			status.Staged = append(status.Staged, change)
 		}
 	}
-	status.SaveStatus, err = r.getSaveStatus(withoutDownloads(ctx), head, remoteName)
+	status.SaveStatus, err = r.getSaveStatus(lazy.WithoutDownloads(ctx), head, remoteName)
 	return status, err
 }
 
@@ -68,19 +70,19 @@ func (r *Repository) getSaveStatus(ctx context.Context, head headState, remoteNa
 	var known []Hash
 	if target, err := r.GetRemote(remoteName); err == nil {
 		status.Remote = target.Name
-		if savedCommit, status.LastSavedAt, err = r.getSavedState(ctx, target, head.Branch); err != nil {
+		if savedCommit, status.LastSavedAt, err = tracking.ReadSavedHead(ctx, r.objects, target.Name, target.URLs, head.Branch); err != nil {
 			return status, err
 		}
 		status.LostServers = mirror.ListLostServers(r.store, target.Name, target.URLs)
 		if len(status.LostServers) > 0 {
 			savedCommit = Hash{}
 		}
-		refs, err := r.listRefs(getTrackingPrefix(target.Name))
+		refs, err := r.listRefs(tracking.GetPrefix(target.Name))
 		if err != nil {
 			return status, err
 		}
 		// This branch's own remote branch also moves with a partial push, so savedCommit replaces it.
-		known = collectCommits(slices.DeleteFunc(refs, func(ref Ref) bool { return ref.Name == head.Branch || ref.Name == head.Branch+splitSuffix }))
+		known = collectCommits(slices.DeleteFunc(refs, func(ref Ref) bool { return ref.Name == head.Branch || ref.Name == head.Branch+tracking.SplitSuffix }))
 	} else if remoteName != "" || !errors.Is(err, ErrInvalid) {
 		return status, err
 	}
@@ -97,7 +99,7 @@ func (r *Repository) getSaveStatus(ctx context.Context, head headState, remoteNa
 	if err == nil {
 		unsaved, _, err = r.graph.ListNew(ctx, []Hash{head.Commit}, known)
 	}
-	if errors.Is(err, object.ErrMissing) && r.isLazy() {
+	if errors.Is(err, object.ErrMissing) && r.objects.IsLazy() {
 		unsaved, err = []Hash{head.Commit}, nil // without the deferred history, this is a lower bound
 	}
 	status.UnsavedCommitCount = len(unsaved)

@@ -60,7 +60,7 @@ func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
 		reported[problem.Hash] = true
 		result.addProblem(Problem{Object: problem.Hash, Path: problem.Path, Message: problem.Err.Error()})
 	}
-	checker := &referenceChecker{repository: r, isLazy: r.isLazy()}
+	checker := &referenceChecker{repository: r, isLazy: r.objects.IsLazy()}
 	groups := pipeline.Group(checker.listVersions(ctx, &result.CommitCount), commitsPerTask, func(version) int64 { return 1 })
 	for problem, err := range pipeline.Flatten(pipeline.Map(ctx, groups, checker.checkVersions)) {
 		if err != nil {

@@ -1,4 +1,4 @@
-package bkv
+package tracking
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -21,19 +22,30 @@ const (
 	minHeartbeatTimeout = 5 * heartbeatInterval
 )
 
-func getRemoteLock(remoteName string) string {
+// GetLockName returns the name of the store's lock that the transfers with a remote hold.
+func GetLockName(remoteName string) string {
 	return "remote-" + lengthlog.ComputeDigest([]byte(remoteName)).String()
 }
 
-// lockRemote waits until the remote's other transfers have ended. It fails with ErrUnreachable if one of them is
+// Lock orders the transfers of one repository with one remote, across processes.
+type Lock struct {
+	Store *store.Store
+	// Directory names the repository in errors.
+	Directory  string
+	RemoteName string
+	// RetryTimeout is how long the holder may be paused before Acquire fails. Zero selects the default.
+	RetryTimeout time.Duration
+}
+
+// Acquire waits until the remote's other transfers have ended. It fails with failure.ErrUnreachable if one of them is
 // paused: its lock cannot be taken over, since it would still move refs after it resumes.
-func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock func(), _ error) {
-	lockName := getRemoteLock(remoteName)
+func (l Lock) Acquire(ctx context.Context) (unlock func(), _ error) {
+	lockName := GetLockName(l.RemoteName)
 	heartbeatName := lockName + ".heartbeat"
 	var goroutines sync.WaitGroup
 	waitContext, endWait := context.WithCancelCause(ctx)
-	goroutines.Go(func() { endWait(r.waitForMissingHeartbeat(waitContext, remoteName, heartbeatName)) })
-	unlockStore, err := r.store.Lock(waitContext, lockName)
+	goroutines.Go(func() { endWait(l.waitForMissingHeartbeat(waitContext, heartbeatName)) })
+	unlockStore, err := l.Store.Lock(waitContext, lockName)
 	endWait(nil)
 	goroutines.Wait()
 	if errors.Is(err, context.Canceled) {
@@ -46,7 +58,7 @@ func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock 
 	goroutines.Go(func() {
 		for reliable.Sleep(holdContext, heartbeatInterval) == nil {
 			// An error only makes waiting commands give up.
-			_ = r.store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
+			_ = l.Store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
 		}
 	})
 	return func() {
@@ -57,8 +69,8 @@ func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock 
 }
 
 // waitForMissingHeartbeat returns an error once the file heartbeatName has stopped changing, or ctx is done.
-func (r *Repository) waitForMissingHeartbeat(ctx context.Context, remoteName, heartbeatName string) error {
-	timeout := max(cmp.Or(r.options.Remote.RetryTimeout, remote.DefaultRetryTimeout), minHeartbeatTimeout)
+func (l Lock) waitForMissingHeartbeat(ctx context.Context, heartbeatName string) error {
+	timeout := max(cmp.Or(l.RetryTimeout, remote.DefaultRetryTimeout), minHeartbeatTimeout)
 	var lastHeartbeat []byte
 	for silentTime := time.Duration(0); silentTime < timeout; {
 		if err := reliable.Sleep(ctx, heartbeatInterval); err != nil {
@@ -66,10 +78,10 @@ func (r *Repository) waitForMissingHeartbeat(ctx context.Context, remoteName, he
 		}
 		silentTime += heartbeatInterval
 		// The file is absent until a transfer has lasted for heartbeatInterval.
-		if heartbeat, _ := r.store.ReadFile(heartbeatName); !bytes.Equal(heartbeat, lastHeartbeat) {
+		if heartbeat, _ := l.Store.ReadFile(heartbeatName); !bytes.Equal(heartbeat, lastHeartbeat) {
 			lastHeartbeat, silentTime = heartbeat, 0
 		}
 	}
-	return failure.Errorf(ErrUnreachable, "another bkv process in %s has been paused for %s during a transfer with remote %q; "+
-		"resume or end it, and try again", r.directory, timeout, remoteName)
+	return failure.Errorf(failure.ErrUnreachable, "another bkv process in %s has been paused for %s during a transfer with remote %q; "+
+		"resume or end it, and try again", l.Directory, timeout, l.RemoteName)
 }

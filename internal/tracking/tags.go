@@ -1,10 +1,13 @@
-package bkv
+package tracking
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -21,7 +24,7 @@ func getProvisionalSource(state store.State, name string) string {
 
 // tagChanges collects the changes that a fetch makes to the local tags.
 type tagChanges struct {
-	*transfer
+	*Session
 	state store.State
 	// isComplete is set if the fetch has read every server.
 	isComplete bool
@@ -30,38 +33,38 @@ type tagChanges struct {
 }
 
 // storeTags updates the local tags from a fetch of patterns. It changes no tag that is not provisional.
-func (t *transfer) storeTags(fetched fetch.Result, patterns fetch.Patterns) error {
-	state, err := t.repository.store.GetState()
+func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) error {
+	state, err := s.Store.GetState()
 	if err != nil {
 		return err
 	}
-	changes := &tagChanges{transfer: t, state: state, isComplete: fetched.IsComplete}
+	changes := &tagChanges{Session: s, state: state, isComplete: fetched.IsComplete}
 	isListed := map[string]bool{}
 	for _, ref := range fetched.Refs {
-		if strings.HasPrefix(ref.Name, tagNamespace) {
+		if strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
 			isListed[ref.Name] = true
 			changes.applyFetched(ref)
 		}
 	}
 	isSelected := patterns.NewMatcher()
-	if fetched.IsComplete && t.repository.isLazy() {
+	if fetched.IsComplete && s.Store.IsLazy() {
 		// A lazy clone lacks the objects of a lost tag, so it could neither read nor push it.
-		for _, tag := range state.ListRefs(tagNamespace) {
+		for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
 			if !isListed[tag.Name] && isSelected(tag.Name) && changes.isProvisional(tag.Name) {
 				changes.warnOfTag(tag.Name, "at commit %.12s was never saved, and is deleted", tag.Hash)
-				changes.setTag(tag.Name, Hash{}, false)
+				changes.setTag(tag.Name, object.Hash{}, false)
 			}
 		}
 	}
 	if len(changes.updates) == 0 {
 		return nil
 	}
-	return t.repository.store.UpdateRefs(changes.updates, changes.options...)
+	return s.Store.UpdateRefs(changes.updates, changes.options...)
 }
 
 func (c *tagChanges) applyFetched(tag fetch.Ref) {
 	previous, found := c.state.GetRef(tag.Name)
-	isSaved := fetch.IsSavedTag(c.Session, remote.Head{Name: tag.Name, Commit: tag.Head})
+	isSaved := fetch.IsSavedTag(c.Servers, remote.Head{Name: tag.Name, Commit: tag.Head})
 	isReplaceable := !found || (c.isProvisional(tag.Name) && c.isComplete)
 	switch {
 	case !tag.SplitHead.IsZero() || (previous != tag.Head && !isReplaceable):
@@ -77,14 +80,14 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 }
 
 func (c *tagChanges) isProvisional(name string) bool {
-	return getProvisionalSource(c.state, name) == c.remote.Name
+	return getProvisionalSource(c.state, name) == c.RemoteName
 }
 
 // setTag points the tag with the full name at commit, or deletes it if commit is zero.
-func (c *tagChanges) setTag(name string, commit Hash, isProvisional bool) {
+func (c *tagChanges) setTag(name string, commit object.Hash, isProvisional bool) {
 	var source []byte
 	if isProvisional {
-		source = []byte(c.remote.Name)
+		source = []byte(c.RemoteName)
 	}
 	previous, _ := c.state.GetRef(name)
 	c.updates = append(c.updates, store.RefUpdate{Name: name, Old: &previous, New: commit})
@@ -92,6 +95,31 @@ func (c *tagChanges) setTag(name string, commit Hash, isProvisional bool) {
 }
 
 func (c *tagChanges) warnOfTag(name, format string, args ...any) {
-	shortName := strings.TrimPrefix(name, tagNamespace)
-	c.repository.options.Remote.warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
+	shortName := strings.TrimPrefix(name, lengthlog.TagPrefix)
+	c.Warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
+}
+
+// ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones.
+func (s *Session) ListSavedTags() (tags []remote.Head, err error) {
+	state, err := s.Store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
+		hasHadTag := func(server *remote.Server) bool { return server.State.Refs[tag.Name].Head == tag.Hash }
+		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(s.Servers.ListServers(), hasHadTag) {
+			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
+		}
+	}
+	return tags, nil
+}
+
+// ListOwnHeads returns the commits of the local branches, and of the tags that are not provisional.
+func ListOwnHeads(state store.State) (heads []object.Hash) {
+	for _, ref := range slices.Concat(state.ListRefs(lengthlog.BranchPrefix), state.ListRefs(lengthlog.TagPrefix)) {
+		if getProvisionalSource(state, ref.Name) == "" {
+			heads = append(heads, ref.Hash)
+		}
+	}
+	return heads
 }

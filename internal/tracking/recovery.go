@@ -1,4 +1,4 @@
-package bkv
+package tracking
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/remote"
@@ -21,7 +23,7 @@ const maxRecoveryRoundCount = 5
 
 // recovery pushes back the heads that the remote has lost.
 type recovery struct {
-	*transfer
+	*Session
 	// hasFailed is set once a push has failed in a way that another round would repeat.
 	hasFailed bool
 	// wasSaved keeps MissingHead.WasSaved, which only the first fetch after a loss reports.
@@ -88,15 +90,15 @@ func (r *recovery) recoverHeads(ctx context.Context, patterns fetch.Patterns) er
 
 // addKnownRefs returns patterns, extended by the names of the expected heads and of the local tags.
 func (r *recovery) addKnownRefs(patterns fetch.Patterns) (fetch.Patterns, error) {
-	state, err := r.repository.store.GetState()
+	state, err := r.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
 	var names fetch.Patterns
-	for _, head := range listExpectedHeads(state, r.remote.Name) {
+	for _, head := range listExpectedHeads(state, r.RemoteName) {
 		names = append(names, head.Name)
 	}
-	for _, tag := range state.ListRefs(tagNamespace) {
+	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
 		names = append(names, tag.Name)
 	}
 	return slices.Concat(patterns, slices.DeleteFunc(slices.Compact(names), patterns.NewMatcher())), nil
@@ -108,20 +110,20 @@ func (r *recovery) pushBack(ctx context.Context, fetched fetch.Result) error {
 	if err != nil {
 		return err
 	}
-	pushed, err := r.runPush(ctx, push.Request{Heads: heads, Flags: remote.FlagCatchUp})
+	pushed, err := r.Push(ctx, push.Request{Heads: heads, Flags: remote.FlagCatchUp})
 	switch {
-	case err == nil || pushed.Status == PushPartial:
+	case err == nil || pushed.Status == push.Partial:
 		var updates []store.RefUpdate
 		for index, head := range fetched.Missing {
 			r.warnOfHead(head, "this clone has pushed it back, to "+heads[index].Name)
-			updates = append(updates, pendingHeads.deleteHead(r.remote.Name, head.Head))
+			updates = append(updates, pendingHeads.deleteHead(r.RemoteName, head.Head))
 		}
-		return r.repository.store.UpdateRefs(updates)
-	case errors.Is(err, object.ErrMissing) && r.repository.isLazy():
+		return r.Store.UpdateRefs(updates)
+	case errors.Is(err, object.ErrMissing) && r.Store.IsLazy():
 		return r.keepIncompleteHeads(ctx, fetched)
 	case !pushed.WasRefused:
 		r.hasFailed = true
-		r.repository.options.Remote.warn("cannot push lost commits back: " + err.Error())
+		r.Warn("cannot push lost commits back: " + err.Error())
 	}
 	return context.Cause(ctx)
 }
@@ -132,8 +134,8 @@ func (r *recovery) chooseTargets(ctx context.Context, fetched fetch.Result) (hea
 	for _, head := range fetched.Missing {
 		ref := fetched.GetRef(head.Name)
 		canMove := ref.Head.IsZero()
-		if strings.HasPrefix(head.Name, branchNamespace) {
-			if canMove, err = r.repository.isFastForward(ctx, ref, head.Commit); err != nil {
+		if strings.HasPrefix(head.Name, lengthlog.BranchPrefix) {
+			if canMove, err = r.isFastForward(ctx, ref, head.Commit); err != nil {
 				return nil, err
 			}
 		}
@@ -152,15 +154,15 @@ func (r *recovery) keepIncompleteHeads(ctx context.Context, fetched fetch.Result
 	if len(fetched.Missing) == 1 {
 		return r.keepIncomplete(fetched.Missing[0])
 	}
-	var serverHeads []Hash
+	var serverHeads []object.Hash
 	for _, ref := range fetched.Refs {
 		serverHeads = append(serverHeads, ref.Head)
 	}
-	if err := r.repository.ensureHistory(ctx, serverHeads...); err != nil {
+	if err := r.Store.EnsureHistory(ctx, serverHeads...); err != nil {
 		return err
 	}
 	for _, head := range fetched.Missing {
-		err := r.repository.downloadRange(ctx, head.Commit, serverHeads)
+		err := r.Store.DownloadRange(ctx, head.Commit, serverHeads)
 		if errors.Is(err, object.ErrMissing) {
 			err = r.keepIncomplete(head)
 		}
@@ -171,39 +173,27 @@ func (r *recovery) keepIncompleteHeads(ctx context.Context, fetched fetch.Result
 	return nil
 }
 
-// downloadRange downloads the objects that head and its ancestors add to the indexed commits bases.
-func (r *Repository) downloadRange(ctx context.Context, head Hash, bases []Hash) error {
-	if err := r.ensureHistory(ctx, head); err != nil {
-		return err
-	}
-	commits, _, err := r.graph.ListNew(ctx, []Hash{head}, bases)
-	if err != nil {
-		return err
-	}
-	return r.downloadAddedObjects(ctx, commits)
-}
-
 // keepIncomplete moves head, some of whose objects are neither here nor on a server, to keptHeads.
 func (r *recovery) keepIncomplete(head fetch.MissingHead) error {
-	kept := keptHeads.addHead(r.remote.Name, head.Head)
+	kept := keptHeads.addHead(r.RemoteName, head.Head)
 	advice := "this lazy clone lacks its objects and keeps it as " + kept.Name +
 		"; run `bkv fetch` in a clone that has them"
 	if r.wasSaved[head.Head] && r.lossErr == nil {
-		r.lossErr = failure.Errorf(ErrCorrupt, "%s", r.describeHead(head, advice))
+		r.lossErr = failure.Errorf(failure.ErrCorrupt, "%s", r.describeHead(head, advice))
 	} else {
 		r.warnOfHead(head, advice)
 	}
-	return r.repository.store.UpdateRefs([]store.RefUpdate{kept, pendingHeads.deleteHead(r.remote.Name, head.Head)})
+	return r.Store.UpdateRefs([]store.RefUpdate{kept, pendingHeads.deleteHead(r.RemoteName, head.Head)})
 }
 
 // reportPending warns of the heads that are still missing. It returns fetched with each tracking ref that
 // has stayed ahead of the servers in place of their ref, so that a pull merges the saved commit.
 func (r *recovery) reportPending(fetched fetch.Result) (fetch.Result, error) {
 	for _, head := range fetched.Missing {
-		r.warnOfHead(head, "this clone keeps it as "+pendingHeads.getRefName(r.remote.Name, head.Head)+
+		r.warnOfHead(head, "this clone keeps it as "+pendingHeads.getRefName(r.RemoteName, head.Head)+
 			", and each fetch tries to push it back")
 		name, isBranch := r.getTrackingName(head.Name)
-		tracked, _, err := r.repository.store.GetRef(name)
+		tracked, _, err := r.Store.GetRef(name)
 		if err != nil {
 			return fetched, err
 		}
@@ -215,27 +205,44 @@ func (r *recovery) reportPending(fetched fetch.Result) (fetch.Result, error) {
 }
 
 func (r *recovery) describeHead(head fetch.MissingHead, outcome string) string {
-	return fmt.Sprintf("remote %s has lost commit %.12s of %s; %s", r.remote.Name, head.Commit, head.Name, outcome)
+	return fmt.Sprintf("remote %s has lost commit %.12s of %s; %s", r.RemoteName, head.Commit, head.Name, outcome)
 }
 
 func (r *recovery) warnOfHead(head fetch.MissingHead, outcome string) {
-	r.repository.options.Remote.warn(r.describeHead(head, outcome))
+	r.Warn(r.describeHead(head, outcome))
 }
 
-// listHeadsToRestore is listTracked for a repair. An empty directory is a replacement and not a copy, so if
+// ListHeadsToRestore is ListHeads for a repair. An empty directory is a replacement and not a copy, so if
 // every server is empty, the heads that were seen at earlier URLs first become heads of the current ones.
-func (t *transfer) listHeadsToRestore(ctx context.Context) ([]remote.Head, error) {
-	changes, err := t.newTrackingChanges()
+func (s *Session) ListHeadsToRestore(ctx context.Context) ([]remote.Head, error) {
+	changes, err := s.newTrackingChanges()
 	if err != nil {
 		return nil, err
 	}
-	for _, head := range listTrackingHeads(changes.state, t.remote.Name) {
-		changes.addUpdate(keptHeads.deleteHead(t.remote.Name, head))
+	for _, head := range listTrackingHeads(changes.state, s.RemoteName) {
+		changes.addUpdate(keptHeads.deleteHead(s.RemoteName, head))
 	}
-	if len(changes.updates) > 0 && t.IsUninitialized(ctx) {
+	if len(changes.updates) > 0 && s.Servers.IsUninitialized(ctx) {
 		if err := changes.commitUpdates(); err != nil {
 			return nil, err
 		}
 	}
-	return t.listTracked()
+	return ListHeads(s.Store.Store, s.RemoteName)
+}
+
+// IsMergedRecoveredBranch reports whether fullName is remotes/REMOTE/recovered/BRANCH-HASH, and the local
+// history shows that remotes/REMOTE/BRANCH contains commit.
+func IsMergedRecoveredBranch(ctx context.Context, local *lazy.Store, fullName string, commit object.Hash) bool {
+	name, isTrackingRef := strings.CutPrefix(fullName, Namespace)
+	remoteName, branch, _ := strings.Cut(name, "/")
+	original, isRecovered := remote.GetOriginalBranch(branch, commit)
+	if !isTrackingRef || !isRecovered {
+		return false
+	}
+	head, found, err := local.GetRef(GetPrefix(remoteName) + original)
+	if err != nil || !found {
+		return false
+	}
+	isAncestor, err := local.Graph.IsAncestor(lazy.WithoutDownloads(ctx), commit, head)
+	return err == nil && isAncestor
 }

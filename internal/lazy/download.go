@@ -1,0 +1,92 @@
+package lazy
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/staging"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// downloadBatchSize is the number of objects of a walk that are downloaded at once.
+const downloadBatchSize = 8192
+
+// maxParallelCommitCount bounds the commits whose objects are downloaded at once.
+const maxParallelCommitCount = 32
+
+// DownloadPrefix downloads the objects that reading or changing the keys with prefix needs.
+func (s *Store) DownloadPrefix(ctx context.Context, root object.Hash, prefix string) error {
+	entries := tree.Scan(ctx, s, root, []byte(prefix))
+	for batch, err := range pipeline.Group(entries, downloadBatchSize, pipeline.CountOne) {
+		if err != nil {
+			return err
+		}
+		if err := staging.PrefetchValues(ctx, s, batch); err != nil {
+			return err
+		}
+		for _, entry := range batch {
+			if entry.Value.Size > value.MaxBlobSize { // reading it downloads its chunks
+				if err := value.Copy(ctx, io.Discard, s, entry.Value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return tree.ReadNeighbors(ctx, s, root, prefix)
+}
+
+// DownloadRange downloads the objects that head and its ancestors add to the indexed commits bases.
+func (s *Store) DownloadRange(ctx context.Context, head object.Hash, bases []object.Hash) error {
+	if err := s.EnsureHistory(ctx, head); err != nil {
+		return err
+	}
+	commits, _, err := s.Graph.ListNew(ctx, []object.Hash{head}, bases)
+	if err != nil {
+		return err
+	}
+	return s.downloadAddedObjects(ctx, commits)
+}
+
+// downloadAddedObjects downloads the objects that each of commits adds to its parents.
+func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelCommitCount)
+	for _, commit := range commits {
+		group.Go(func() error {
+			return s.downloadWalked(ctx, func(visit objectVisitor) error {
+				return remote.WalkCommit(ctx, s, commit, visit)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+type objectVisitor = func(object.Hash, object.Kind) error
+
+// downloadWalked downloads the objects that walk visits.
+func (s *Store) downloadWalked(ctx context.Context, walk func(objectVisitor) error) error {
+	var batch []object.Hash
+	err := walk(func(hash object.Hash, _ object.Kind) error {
+		batch = append(batch, hash)
+		if len(batch) < downloadBatchSize {
+			return nil
+		}
+		full := batch
+		batch = nil
+		return s.Prefetch(ctx, full)
+	})
+	if err == nil {
+		err = s.Prefetch(ctx, batch)
+	}
+	if err != nil {
+		return fmt.Errorf("download the unsaved commits that this lazy clone would build on: %w", err)
+	}
+	return nil
+}

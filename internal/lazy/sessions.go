@@ -1,0 +1,129 @@
+package lazy
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// downloaderSet has a session and a downloader for each remote of one configuration.
+type downloaderSet struct {
+	remotes     []Remote
+	sessions    []*mirror.Session
+	downloaders []*fetch.Downloader
+	// referenceCount is the number of downloads in progress.
+	referenceCount int
+}
+
+type transferDownloaderKey struct{}
+
+// transferDownloader downloads from the remote at urls on the connections of a transfer.
+type transferDownloader struct {
+	*fetch.Downloader
+	urls []string
+}
+
+// WithSession returns a context, valid until session is closed, under which s downloads from the remote at urls on the
+// connections of session. Other connections would each need a login.
+func (s *Store) WithSession(ctx context.Context, session *mirror.Session, urls []string) context.Context {
+	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, s), urls})
+}
+
+// acquireDownloaders returns the set for the current remotes, which another process may have changed. The
+// caller passes it to releaseDownloaders.
+func (s *Store) acquireDownloaders() (*downloaderSet, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remotes, err := s.config.ListRemotes()
+	if err != nil {
+		return nil, err
+	}
+	hasSameURLs := func(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) }
+	if len(s.downloaderSets) == 0 || !slices.EqualFunc(s.getCurrentSet().remotes, remotes, hasSameURLs) {
+		set := &downloaderSet{remotes: remotes}
+		if set.sessions, err = s.openSessions(remotes); err != nil {
+			return nil, err
+		}
+		for _, session := range set.sessions {
+			set.downloaders = append(set.downloaders, fetch.NewDownloader(session, s))
+		}
+		s.downloaderSets = append(s.downloaderSets, set)
+	}
+	s.getCurrentSet().referenceCount++
+	return s.getCurrentSet(), nil
+}
+
+func (s *Store) getCurrentSet() *downloaderSet {
+	return s.downloaderSets[len(s.downloaderSets)-1]
+}
+
+// releaseDownloaders ends one use of released, and closes the unused sets of earlier configurations.
+func (s *Store) releaseDownloaders(released *downloaderSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	released.referenceCount--
+	var open []*downloaderSet
+	for _, set := range s.downloaderSets {
+		if set.referenceCount > 0 || set == s.getCurrentSet() {
+			open = append(open, set)
+		} else {
+			s.closedCounters.Add(closeSessions(set.sessions))
+		}
+	}
+	s.downloaderSets = open
+}
+
+// openSessions calls Config.OpenSession for each of remotes.
+func (s *Store) openSessions(remotes []Remote) (sessions []*mirror.Session, err error) {
+	for _, target := range remotes {
+		session, err := s.config.OpenSession(target.Name)
+		if err != nil {
+			closeSessions(sessions)
+			return nil, err
+		}
+		sessions = append(sessions, session)
+	}
+	return sessions, nil
+}
+
+// closeSessions closes sessions, and returns the sum of their counters.
+func closeSessions(sessions []*mirror.Session) (total remote.Counters) {
+	for _, session := range sessions {
+		session.Close()
+		total.Add(session.GetCounters())
+	}
+	return total
+}
+
+// GetCounters returns the totals of all downloads on demand so far.
+func (s *Store) GetCounters() remote.Counters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	total := s.closedCounters
+	for _, set := range s.downloaderSets {
+		for _, session := range set.sessions {
+			total.Add(session.GetCounters())
+		}
+	}
+	return total
+}
+
+func (s *Store) addCounters(counters remote.Counters) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closedCounters.Add(counters)
+}
+
+// Disconnect closes the sessions of s, and makes what they have downloaded durable.
+func (s *Store) Disconnect() error {
+	for _, set := range s.downloaderSets {
+		closeSessions(set.sessions)
+	}
+	if s.unflushedBytes.Load() > 0 {
+		return s.Flush()
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package lazy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// downloadFlushSize is the number of downloaded bytes that a killed process may lose.
+const downloadFlushSize = 64 << 20
+
+// Remote is a named server, or mirrored pair of servers.
+type Remote struct {
+	Name string
+	URLs []string
+}
+
+// Config is what a Store needs from its repository. Another process can change the result of each function.
+type Config struct {
+	// IsLazy reports whether the repository is a lazy clone. It never changes from true to false.
+	IsLazy func() bool
+	// ListRemotes returns the remotes, in the order in which a download tries them.
+	ListRemotes func() ([]Remote, error)
+	// OpenSession returns a session with the named remote that waits for no lock.
+	OpenSession func(remoteName string) (*mirror.Session, error)
+	// ListOwnHeads returns the heads in state for which the repository has called DownloadUnsaved.
+	ListOwnHeads func(state store.State) []object.Hash
+}
+
+// Store is the local store, which in a lazy clone downloads the objects that it lacks. It is safe for concurrent use.
+type Store struct {
+	*store.Store
+	// Graph is the commit graph. It reads commits through the Store, so the caller sets it after NewStore.
+	Graph *graph.Graph
+
+	config Config
+	// lastIsLazy is the last result of IsLazy.
+	lastIsLazy     atomic.Pointer[bool]
+	unflushedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// downloaderSets are the open ones, oldest first. Only the last takes new downloads.
+	downloaderSets []*downloaderSet
+	// closedCounters are the totals of the closed sessions that have downloaded on demand.
+	closedCounters remote.Counters
+}
+
+// NewStore returns a Store on local. It performs no I/O.
+func NewStore(local *store.Store, config Config) *Store { return &Store{Store: local, config: config} }
+
+// IsLazy reports whether objects may be absent because they are downloaded on demand.
+func (s *Store) IsLazy() bool {
+	if last := s.lastIsLazy.Load(); last != nil && *last {
+		return true
+	}
+	isLazy := s.config.IsLazy()
+	s.lastIsLazy.Store(&isLazy)
+	return isLazy
+}
+
+// isProbablyLazy is IsLazy without I/O. After a wrong false, the read that misses corrects it.
+func (s *Store) isProbablyLazy() bool {
+	if last := s.lastIsLazy.Load(); last != nil {
+		return *last
+	}
+	return s.IsLazy()
+}
+
+type offlineKey struct{}
+
+// WithoutDownloads returns a context under which an absent object is object.ErrMissing.
+func WithoutDownloads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, offlineKey{}, true)
+}
+
+// Read implements object.Reader.
+func (s *Store) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	kind, body, err := s.Store.Read(ctx, hash)
+	if !errors.Is(err, object.ErrMissing) || !s.IsLazy() {
+		return kind, body, err
+	}
+	if err := s.Prefetch(ctx, []object.Hash{hash}); err != nil {
+		return 0, nil, err
+	}
+	return s.Store.Read(ctx, hash)
+}
+
+// Prefetch implements object.Reader.
+func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
+	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || !s.isProbablyLazy() {
+		return nil
+	}
+	absent, err := fetch.ListAbsent(s, hashes)
+	if err != nil || len(absent) == 0 {
+		return err
+	}
+	set, err := s.acquireDownloaders()
+	if err != nil {
+		return err
+	}
+	defer s.releaseDownloaders(set)
+	var firstErr error
+	borrowed, isBorrowed := ctx.Value(transferDownloaderKey{}).(transferDownloader)
+	for index, downloader := range set.downloaders {
+		if isBorrowed && slices.Equal(borrowed.urls, set.remotes[index].URLs) {
+			downloader = borrowed.Downloader
+		}
+		if err = downloader.Prefetch(ctx, absent); err == nil {
+			return nil
+		}
+		// While one remote is unreachable, its absence from another proves nothing.
+		if firstErr == nil || errors.Is(firstErr, object.ErrMissing) {
+			firstErr = err
+		}
+	}
+	if errors.Is(firstErr, failure.ErrUnreachable) {
+		return fmt.Errorf("%w; for offline use of a lazy clone, run `bkv fetch --prefix PREFIX` beforehand", firstErr)
+	}
+	return firstErr
+}
+
+// WriteRecord stores a downloaded object.
+func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
+	if err := s.Store.WriteRecord(hash, record); err != nil {
+		return err
+	}
+	if size := s.unflushedBytes.Add(int64(len(record))); size >= downloadFlushSize && s.unflushedBytes.CompareAndSwap(size, 1) {
+		return s.Flush()
+	}
+	return nil
+}

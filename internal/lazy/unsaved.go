@@ -1,0 +1,128 @@
+package lazy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/graph"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// In a lazy clone, every object that a local branch, a tag or the staged state leads to is either local or
+// saved on a remote. The loss of one server then cannot make the clone's own commits unpushable. A command
+// keeps that invariant by calling DownloadUnsaved for the commits that a ref will descend from, or
+// DownloadCopied for the commit that it has taken values from. Remote branches and provisional tags are
+// exempt, so that a clone that only reads them downloads nothing during an outage.
+
+// DownloadUnsaved makes a lazy clone hold the unsaved objects in the closures of commits. They are durable
+// after the next store.UpdateRefs. The caller holds the write lock.
+func (s *Store) DownloadUnsaved(ctx context.Context, commits ...object.Hash) error {
+	commits = slices.DeleteFunc(slices.Clone(commits), object.Hash.IsZero)
+	if len(commits) == 0 || !s.IsLazy() {
+		return nil
+	}
+	unsaved, err := s.listUnsaved(ctx, commits)
+	if err != nil {
+		return fmt.Errorf("check whether the commits that this lazy clone would build on are saved: %w", err)
+	}
+	return s.downloadAddedObjects(ctx, unsaved)
+}
+
+func (s *Store) listUnsaved(ctx context.Context, commits []object.Hash) ([]object.Hash, error) {
+	safe, err := s.readSafeHeads()
+	if err != nil {
+		return nil, err
+	}
+	remotes, err := s.config.ListRemotes()
+	if err != nil {
+		return nil, err
+	}
+	sessions, err := s.openSessions(remotes)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { s.addCounters(closeSessions(sessions)) }()
+	search := fetch.UnsavedSearch{
+		Sessions:     sessions,
+		Local:        remote.Local{Store: s.Store, Reader: s},
+		IsKnownSafe:  func(commit object.Hash) bool { return safe.containsCommit(ctx, commit) },
+		FetchHistory: s.EnsureHistory,
+	}
+	return search.ListUnsaved(ctx, commits)
+}
+
+// DownloadCopied makes a lazy clone hold the objects that the tree root adds to base, unless source, the
+// commit that they were taken from, is known to be saved.
+func (s *Store) DownloadCopied(ctx context.Context, source, root, base object.Hash) error {
+	if source.IsZero() || !s.IsLazy() {
+		return nil
+	}
+	safe, err := s.readSafeHeads()
+	if err != nil || safe.containsCommit(ctx, source) {
+		return err
+	}
+	return s.downloadWalked(ctx, func(visit objectVisitor) error {
+		return tree.WalkAdded(ctx, s, root, []object.Hash{base}, visit)
+	})
+}
+
+// safeHeads tells from local data whether every object in a commit's closure is saved or local.
+type safeHeads struct {
+	history *graph.Graph
+	// local has the commits of the local branches and of the tags that are not provisional.
+	local []object.Hash
+	// remotes has, for each remote, the heads that each of its servers was last seen to have.
+	remotes [][][]object.Hash
+}
+
+func (s *Store) readSafeHeads() (*safeHeads, error) {
+	state, err := s.GetState()
+	if err != nil {
+		return nil, err
+	}
+	safe := &safeHeads{history: s.Graph, local: s.config.ListOwnHeads(state)}
+	remotes, err := s.config.ListRemotes()
+	for _, source := range remotes {
+		serverStates, err := mirror.ReadStates(s.Store, source.Name, source.URLs)
+		if err != nil {
+			return nil, err
+		}
+		if serverStates[0].Format.Count == len(serverStates) {
+			safe.remotes = append(safe.remotes, listSeenHeads(serverStates))
+		}
+	}
+	return safe, err
+}
+
+func listSeenHeads(serverStates []*remote.ServerState) [][]object.Hash {
+	heads := make([][]object.Hash, len(serverStates))
+	for index, serverState := range serverStates {
+		for _, known := range serverState.Refs {
+			if known.Epoch != 0 {
+				heads[index] = append(heads[index], known.Head)
+			}
+		}
+	}
+	return heads
+}
+
+// containsCommit reports whether commit is an ancestor of a local head, or of a head on every server of a remote.
+func (s *safeHeads) containsCommit(ctx context.Context, commit object.Hash) bool {
+	isEqual := func(head object.Hash) bool { return head == commit }
+	isDescendant := func(head object.Hash) bool {
+		isAncestor, err := s.history.IsAncestor(WithoutDownloads(ctx), commit, head)
+		return err == nil && isAncestor // deferred history proves nothing
+	}
+	return s.matchHeads(isEqual) || s.matchHeads(isDescendant)
+}
+
+func (s *safeHeads) matchHeads(matches func(head object.Hash) bool) bool {
+	lacksMatch := func(heads []object.Hash) bool { return !slices.ContainsFunc(heads, matches) }
+	matchesOnEveryServer := func(servers [][]object.Hash) bool { return !slices.ContainsFunc(servers, lacksMatch) }
+	return !lacksMatch(s.local) || slices.ContainsFunc(s.remotes, matchesOnEveryServer)
+}

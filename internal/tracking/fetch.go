@@ -1,0 +1,129 @@
+package tracking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// Fetch fetches and returns the selected refs, moves their tracking refs, stores their tags, and pushes back the heads
+// that the remote has lost. If some refs are corrupt, it updates and returns the others, with failure.ErrCorrupt.
+func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.Ref, error) {
+	if !s.Store.IsLazy() {
+		s.Store.IndexRefs(ctx)
+	}
+	recovery := &recovery{Session: s, wasSaved: map[remote.Head]bool{}}
+	fetched, err := recovery.fetchAndRecover(ctx, patterns)
+	var corruptionErr error
+	if corrupt, isCorrupt := errors.AsType[*fetch.CorruptRefsError](err); isCorrupt {
+		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
+		fetched, err = recovery.fetchAndRecover(ctx, patterns)
+	}
+	if err == nil {
+		err = s.storeTags(fetched, patterns)
+	}
+	if err != nil {
+		return nil, errors.Join(corruptionErr, err, recovery.lossErr)
+	}
+	refs := slices.DeleteFunc(fetched.Refs, func(ref fetch.Ref) bool {
+		name, isBranch := s.getTrackingName(ref.Name)
+		return isBranch && IsMergedRecoveredBranch(ctx, s.Store, name, ref.Head) && !slices.Contains(patterns, ref.Name)
+	})
+	for _, ref := range refs {
+		if branch, isBranch := strings.CutPrefix(ref.Name, lengthlog.BranchPrefix); isBranch && !ref.SplitHead.IsZero() {
+			s.Warn("the two servers have diverged on branch " + branch + "; `bkv sync` on that branch merges them")
+		}
+	}
+	return refs, errors.Join(corruptionErr, recovery.lossErr)
+}
+
+// fetchAndTrack fetches the selected refs and moves their tracking refs. The result's Missing lists only
+// the heads that are now in pendingHeads.
+func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (fetch.Result, error) {
+	changes, err := s.newTrackingChanges()
+	if err != nil {
+		return fetch.Result{}, err
+	}
+	isSelected := patterns.NewMatcher()
+	expected := slices.DeleteFunc(listExpectedHeads(changes.state, s.RemoteName), func(head remote.Head) bool {
+		return !isSelected(head.Name)
+	})
+	fetched, err := fetch.Run(ctx, s.Servers, patterns, expected)
+	if err != nil {
+		return fetched, err
+	}
+	isMissing := map[remote.Head]bool{}
+	for _, missing := range fetched.Missing {
+		isMissing[missing.Head] = true
+	}
+	refs := slices.Clone(fetched.Refs)
+	for _, head := range expected {
+		if !isMissing[head] {
+			changes.releaseHead(head)
+		} else if ref := fetched.GetRef(head.Name); ref.Head.IsZero() {
+			refs = append(refs, ref)
+		}
+	}
+	for _, ref := range slices.Compact(refs) {
+		if err := changes.trackFetched(ctx, ref, isMissing, fetched.IsCompared); err != nil {
+			return fetched, err
+		}
+	}
+	if fetched.Missing, err = changes.addPendingHeads(fetched.Missing); err != nil {
+		return fetched, err
+	}
+	return fetched, changes.commitUpdates()
+}
+
+// addPendingHeads adds to pendingHeads, and returns, those of missing that this clone may push back.
+func (c *trackingChanges) addPendingHeads(missing []fetch.MissingHead) (pending []fetch.MissingHead, err error) {
+	for _, head := range missing {
+		isLocal, err := c.Store.Has(head.Commit)
+		if err != nil {
+			return nil, err
+		}
+		if keptHeads.containsHead(c.state, c.RemoteName, head.Head) {
+			c.warnOfKeptHead(head.Head)
+		} else if isLocal {
+			c.addUpdate(pendingHeads.addHead(c.RemoteName, head.Head))
+			pending = append(pending, head)
+		}
+	}
+	return pending, nil
+}
+
+func (s *Session) warnOfKeptHead(head remote.Head) {
+	s.Warn(fmt.Sprintf("commit %.12s of %s was seen only at an earlier URL of %s, and is "+
+		"not pushed back; to save it, merge the revision %s and push",
+		head.Commit, head.Name, s.RemoteName, keptHeads.getRefName(s.RemoteName, head)))
+}
+
+// trackFetched moves the tracking refs of ref, whose Head is zero if the servers that were read lack it.
+func (c *trackingChanges) trackFetched(
+	ctx context.Context, ref fetch.Ref, isMissing map[remote.Head]bool, isCompared bool,
+) error {
+	name, isBranch := c.getTrackingName(ref.Name)
+	if !isBranch {
+		return nil
+	}
+	previous := remote.Head{Name: ref.Name}
+	previous.Commit, _ = c.state.GetRef(name)
+
+	// A tracking ref stays ahead of the servers if the unread one, or this clone, has its objects.
+	mayStay := !isCompared || (isMissing[previous] && !c.Store.IsLazy())
+	if mayStay && !previous.Commit.IsZero() && !keptHeads.containsHead(c.state, c.RemoteName, previous) {
+		if isAhead, err := c.isFastForward(ctx, ref, previous.Commit); isAhead || err != nil {
+			return err
+		}
+	}
+	c.addUpdate(store.RefUpdate{Name: name, New: ref.Head})
+	c.addUpdate(store.RefUpdate{Name: name + SplitSuffix, New: ref.SplitHead})
+	return nil
+}

@@ -1,0 +1,100 @@
+package tracking
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/push"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// Push sets request.Tracked, pushes, and advances the tracking refs.
+func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, error) {
+	state, err := s.Store.GetState()
+	if err == nil {
+		err = s.Store.EnsurePushHistory(ctx, s.Servers, request.Heads)
+	}
+	if err != nil {
+		return push.Result{}, err
+	}
+	// A process that was killed before its fsync leaves a commit that is visible but not durable, and the
+	// clone must keep what it pushes. A clone whose disk fails must still be able to push.
+	if err := s.Store.Flush(); err != nil {
+		s.Warn("cannot make the local commits durable: " + err.Error())
+	}
+	request.Tracked = listTrackingHeads(state, s.RemoteName)
+	result, err := push.Run(ctx, s.Servers, request)
+	if result.Status == push.Refused || result.Status == push.Unknown {
+		return result, err
+	}
+	// The push stands whatever happens here, and the next fetch also sets the remote branches.
+	if trackErr := s.trackPushed(ctx, request.Heads, result.Status); trackErr != nil {
+		s.Warn("cannot update the remote branches: " + trackErr.Error())
+	}
+	return result, err
+}
+
+// trackPushed advances the tracking refs to the pushed heads. It leaves any other move to the next fetch.
+func (s *Session) trackPushed(ctx context.Context, heads []remote.Head, status push.Status) error {
+	changes, err := s.newTrackingChanges()
+	if err != nil {
+		return err
+	}
+	for _, head := range heads {
+		name, isBranch := s.getTrackingName(head.Name)
+		if !isBranch {
+			continue
+		}
+		err := changes.replaceIfContained(ctx, head, store.RefUpdate{Name: name, New: head.Commit})
+		if err == nil && status != push.Partial {
+			err = changes.replaceIfContained(ctx, head, store.RefUpdate{Name: name + SplitSuffix})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return changes.commitUpdates(store.WithoutSync())
+}
+
+// replaceIfContained applies update to a tracking ref, unless the pushed head lacks that ref's commit.
+func (c *trackingChanges) replaceIfContained(ctx context.Context, pushed remote.Head, update store.RefUpdate) error {
+	previous, _ := c.state.GetRef(update.Name)
+	isContained, err := c.isFastForward(ctx, fetch.Ref{Head: previous}, pushed.Commit)
+	if isContained {
+		c.releaseHead(remote.Head{Name: pushed.Name, Commit: previous})
+		c.addUpdate(update)
+	}
+	return err
+}
+
+// ReadSavedHead returns, without contacting the remote, the newest commit of branch that every
+// server was last seen to have, and when a push last ended as saved. Either may be zero.
+func ReadSavedHead(
+	ctx context.Context, local *lazy.Store, remoteName string, urls []string, branch string,
+) (commit object.Hash, savedAt time.Time, err error) {
+	serverStates, err := mirror.ReadStates(local, remoteName, urls)
+	if err != nil {
+		return object.Hash{}, time.Time{}, err
+	}
+	savedAt, commit = serverStates[0].SavedAt, serverStates[0].Refs[lengthlog.BranchPrefix+branch].Head
+	for _, serverState := range serverStates {
+		known := serverState.Refs[lengthlog.BranchPrefix+branch]
+		if known.Epoch == 0 || serverState.Format.Count != len(serverStates) {
+			return object.Hash{}, savedAt, nil
+		}
+		if known.Head != commit {
+			bases, err := local.Graph.FindMergeBases(lazy.WithoutDownloads(ctx), commit, known.Head)
+			if err != nil || len(bases) == 0 {
+				return object.Hash{}, savedAt, context.Cause(ctx) // a head that is absent here proves nothing
+			}
+			commit = bases[0]
+		}
+	}
+	return commit, savedAt, nil
+}

@@ -1,0 +1,130 @@
+package tracking
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
+)
+
+// A tracking ref, remotes/REMOTE/BRANCH, may hold the last copy of a saved commit. It therefore moves only
+// to a descendant, unless the same transaction stores its old head in one of these namespaces.
+const (
+	// pendingHeads were missing on every server that the last fetch read. A fetch pushes them back.
+	pendingHeads headNamespace = "pending/"
+	// keptHeads are never pushed back: they were seen at another URL, or this clone lacks their objects.
+	keptHeads headNamespace = "kept/"
+)
+
+// Namespace begins the name of each tracking ref.
+const Namespace = "remotes/"
+
+// SplitSuffix ends the name of the second server's head of a split branch. No branch name has a colon.
+const SplitSuffix = ":2"
+
+// headNamespace is a namespace of local refs that hold former heads of remotes' refs.
+type headNamespace string
+
+// getRefName returns a name such as kept/origin/heads/main-0123456789ab.
+func (n headNamespace) getRefName(remoteName string, head remote.Head) string {
+	return fmt.Sprintf("%s%s-%.12s", n.getPrefix(remoteName), head.Name, head.Commit)
+}
+
+func (n headNamespace) getPrefix(remoteName string) string { return string(n) + remoteName + "/" }
+
+func (n headNamespace) containsHead(state store.State, remoteName string, head remote.Head) bool {
+	_, found := state.GetRef(n.getRefName(remoteName, head))
+	return found
+}
+
+func (n headNamespace) listHeads(state store.State, remoteName string) (heads []remote.Head) {
+	prefix := n.getPrefix(remoteName)
+	for _, ref := range state.ListRefs(prefix) {
+		name := ref.Name[len(prefix):strings.LastIndexByte(ref.Name, '-')]
+		heads = append(heads, remote.Head{Name: name, Commit: ref.Hash})
+	}
+	return heads
+}
+
+func (n headNamespace) addHead(remoteName string, head remote.Head) store.RefUpdate {
+	return store.RefUpdate{Name: n.getRefName(remoteName, head), New: head.Commit}
+}
+
+func (n headNamespace) deleteHead(remoteName string, head remote.Head) store.RefUpdate {
+	return store.RefUpdate{Name: n.getRefName(remoteName, head)}
+}
+
+// GetPrefix returns the start of the names of a remote's tracking refs.
+func GetPrefix(remoteName string) string { return Namespace + remoteName + "/" }
+
+// getTrackingName returns the local ref that tracks a ref of the remote, if that is a branch.
+func (s *Session) getTrackingName(refName string) (string, bool) {
+	branch, isBranch := strings.CutPrefix(refName, lengthlog.BranchPrefix)
+	return GetPrefix(s.RemoteName) + branch, isBranch
+}
+
+// listTrackingHeads returns the tracking refs under the names that the remote gives them. A split branch
+// has two, the first server's before the second's.
+func listTrackingHeads(state store.State, remoteName string) (heads []remote.Head) {
+	prefix := GetPrefix(remoteName)
+	for _, ref := range state.ListRefs(prefix) {
+		branch := strings.TrimSuffix(ref.Name[len(prefix):], SplitSuffix)
+		heads = append(heads, remote.Head{Name: lengthlog.BranchPrefix + branch, Commit: ref.Hash})
+	}
+	return heads
+}
+
+// listExpectedHeads returns the heads that the remote should contain: the tracking refs and pendingHeads.
+func listExpectedHeads(state store.State, remoteName string) []remote.Head {
+	heads := append(listTrackingHeads(state, remoteName), pendingHeads.listHeads(state, remoteName)...)
+	slices.SortFunc(heads, remote.Head.Compare)
+	return slices.Compact(heads)
+}
+
+// ListHeads returns the heads that were seen at the current URLs of a remote. A name can occur several times.
+func ListHeads(local *store.Store, remoteName string) ([]remote.Head, error) {
+	state, err := local.GetState()
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(listExpectedHeads(state, remoteName), func(head remote.Head) bool {
+		return keptHeads.containsHead(state, remoteName, head)
+	}), nil
+}
+
+// ChangeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that
+// go with it: each head that was not seen at one of next is added to keptHeads.
+func ChangeURLs(local *store.Store, name string, previous, next []string) (updates []store.RefUpdate, err error) {
+	serverStates, err := mirror.ChangeURLs(local, name, previous, next)
+	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
+	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
+		return nil, err
+	}
+	state, err := local.GetState()
+	if err != nil {
+		return nil, err
+	}
+	for _, head := range append(listExpectedHeads(state, name), keptHeads.listHeads(state, name)...) {
+		hasSeenHead := func(serverState *remote.ServerState) bool { return serverState.Refs[head.Name].Head == head.Commit }
+		if !slices.ContainsFunc(serverStates, hasSeenHead) {
+			updates = append(updates, keptHeads.addHead(name, head), pendingHeads.deleteHead(name, head))
+		} else if keptHeads.containsHead(state, name, head) {
+			updates = append(updates, pendingHeads.addHead(name, head), keptHeads.deleteHead(name, head))
+		}
+	}
+	return updates, nil
+}
+
+// ListDeletions returns the updates that delete every local ref that holds a head of the named remote.
+func ListDeletions(state store.State, name string) (updates []store.RefUpdate) {
+	for _, prefix := range []string{GetPrefix(name), pendingHeads.getPrefix(name), keptHeads.getPrefix(name)} {
+		for _, ref := range state.ListRefs(prefix) {
+			updates = append(updates, store.RefUpdate{Name: ref.Name})
+		}
+	}
+	return updates
+}
