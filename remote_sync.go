@@ -3,15 +3,11 @@ package bkv
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 
+	"github.com/cuvela/bkv/internal/branchsync"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mergequeue"
-	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
@@ -141,104 +137,17 @@ func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result Sync
 		return result, err
 	}
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
-		t.AllowMaintenance()
-		return (&syncRun{transfer: t, branch: current.Name, options: options.Merge, result: &result}).run(ctx)
+		merger := &syncMerger{transfer: t, branch: current.Name, options: options.Merge, result: &result}
+		synced, err := branchsync.Run(ctx, t.tracker, branchsync.Request{
+			Name: branchNamespace + current.Name, Rules: options.Merge.Rules.getSet(), Pull: merger.pull,
+			// Only a merge validates rules and resolutions.
+			RequiresPull: options.Merge.Rules != nil || len(options.Merge.Resolutions) > 0,
+		})
+		result.Status = synced.Status
+		if commit := synced.PushedWithoutPull; !commit.IsZero() {
+			result.Merge, result.RoundCount = MergeResult{Status: MergeUpToDate, Previous: commit, Commit: commit}, 1
+		}
+		return err
 	})
 	return result, err
-}
-
-// maxRefusalCount ends a Sync whose pulls keep leaving its commit as it is. A pull changes a refused
-// commit unless it had to do without the server that refused it.
-const maxRefusalCount = 6
-
-// syncRun is one call of Sync.
-type syncRun struct {
-	*transfer
-	branch  string
-	options MergeOptions
-	result  *SyncResult
-	queue   *mergequeue.Queue
-	offered []Hash
-	// The merges since the last commit of another writer have moved the local branch from unmergedHead
-	// to mergedHead.
-	unmergedHead, mergedHead Hash
-}
-
-func (s *syncRun) run(ctx context.Context) error {
-	name := branchNamespace + s.branch
-	if isDone, err := s.pushBeforePull(ctx, name); isDone || err != nil {
-		return err
-	}
-	savedCheck := push.StartSavedCheck(ctx, s.Session, name)
-	defer savedCheck.Stop()
-	s.queue = mergequeue.New(s.Session, name, s.options.Rules.getSet())
-	for refusalCounts := map[Hash]int{}; ; {
-		mode, err := s.pull(ctx)
-		if errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) {
-			s.queue.Cancel(ctx, s.offered)
-		}
-		if err != nil {
-			return err
-		}
-		readErr := s.CheckReadComplete()
-		commit, found, err := s.repository.store.GetRef(name)
-		if err != nil || !found {
-			s.result.Status = PushUpToDate
-			return cmp.Or(err, readErr)
-		}
-		if s.result.Status == "" && savedCheck.ConfirmSaved(ctx, commit) {
-			s.result.Status = PushUpToDate
-			return readErr
-		}
-		head := remote.Head{Name: name, Commit: commit}
-		wasRefused, err := s.pushHead(ctx, head, mode)
-		if wasRefused && mode != push.Plain {
-			s.offered = append(s.offered, commit)
-			if isMerged, mergeErr := s.completeOffer(ctx, commit); mergeErr != nil {
-				s.result.Status = PushUnknown // the offer may still be merged
-				return mergeErr
-			} else if isMerged {
-				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
-				wasRefused, err = s.pushHead(ctx, head, push.Plain)
-			}
-		}
-		if err == nil && s.result.Status == PushUpToDate {
-			return readErr // a server that the pull did not read may be ahead
-		}
-		if !wasRefused {
-			return err
-		}
-		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
-			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
-		}
-	}
-}
-
-// pushBeforePull pushes a new commit on the ref name if this clone seems to be its only writer. If every server that
-// answers then has that commit as its head, a pull would change nothing, and the sync is done.
-func (s *syncRun) pushBeforePull(ctx context.Context, name string) (isDone bool, err error) {
-	commit, found, err := s.repository.store.GetRef(name)
-	head := remote.Head{Name: name, Commit: commit}
-	hasMergeInputs := s.options.Rules != nil || len(s.options.Resolutions) > 0 // only a merge validates them
-	if err != nil || !found || hasMergeInputs || !push.PermitsEarlyCommit(s.Session, []remote.Head{head}) {
-		return false, err
-	}
-	wasRefused, err := s.pushHead(ctx, head, push.Plain)
-	if !wasRefused && (s.result.Status == PushUnknown || s.result.Status == "") {
-		return true, err
-	}
-	if wasRefused || !push.HasPushedHead(s.Session, head) {
-		s.result.Status = ""
-		return false, context.Cause(ctx)
-	}
-	s.result.Merge, s.result.RoundCount = MergeResult{Status: MergeUpToDate, Previous: commit, Commit: commit}, 1
-	return true, err
-}
-
-func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
-	pushed, err := s.tracker.Push(ctx, push.Request{Heads: []remote.Head{head}, Mode: mode})
-	if s.result.Status = pushed.Status; pushed.Status == PushUpToDate && len(s.offered) > 0 {
-		s.result.Status = PushSaved
-	}
-	return pushed.WasRefused && ctx.Err() == nil, err
 }

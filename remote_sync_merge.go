@@ -6,40 +6,31 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/push"
 )
 
-// completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
-// After false, only a pull can make progress.
-func (s *syncRun) completeOffer(ctx context.Context, commit Hash) (isMerged bool, err error) {
-	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
-		return isMerged, err
-	}
-	if err := s.repository.objects.EnsureHistory(ctx, commit); err != nil {
-		return false, err
-	}
-	return s.queue.Combine(ctx, commit)
+// syncMerger makes the local merges of one call of Sync.
+type syncMerger struct {
+	*transfer
+	branch  string
+	options MergeOptions
+	result  *SyncResult
+	// The merges since the last commit of another writer have moved the local branch from unmergedHead
+	// to mergedHead.
+	unmergedHead, mergedHead Hash
 }
 
-// pull merges the remote branch, and returns the mode of the push that follows.
-func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
+// pull is branchsync.Request.Pull.
+func (s *syncMerger) pull(ctx context.Context) (mayOffer bool, err error) {
 	s.result.RoundCount++
 	listing, _, err := s.fetch(ctx, fetch.Patterns{branchNamespace + s.branch})
 	if err != nil {
-		return push.Plain, err
+		return false, err
 	}
 	err = s.mergeOrRestore(s.repository.objects.WithSession(ctx, s.Session, s.remote.URLs), listing)
 	// A leader creates a merge commit without resolutions, also of unrelated histories. The caller must permit that.
 	hasOwnOptions := len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
-	if err != nil || hasOwnOptions || (len(listing.Branches) == 0 && !allowsUnrelated) {
-		return push.Plain, err
-	}
-	// A push that overtook the waiting syncs would make their leader start again.
-	if s.queue.HasPendingOffers(ctx) && len(s.offered) == 0 {
-		return push.OfferOnly, nil
-	}
-	return push.Mergeable, nil
+	return !hasOwnOptions && (len(listing.Branches) > 0 || allowsUnrelated), err
 }
 
 // mergeOrRestore merges the fetched branch. If that is refused, it undoes the merges of the earlier
@@ -47,7 +38,7 @@ func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
 //
 // The branch cannot instead move after the last round: a merge that reaches only one server must be
 // in a local branch even if this process is killed.
-func (s *syncRun) mergeOrRestore(ctx context.Context, listing RemoteListing) error {
+func (s *syncMerger) mergeOrRestore(ctx context.Context, listing RemoteListing) error {
 	err := s.mergeListing(ctx, listing)
 	isRefused := errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid)
 	if !isRefused || s.unmergedHead == s.mergedHead {
@@ -61,7 +52,7 @@ func (s *syncRun) mergeOrRestore(ctx context.Context, listing RemoteListing) err
 	return s.mergeListing(ctx, listing)
 }
 
-func (s *syncRun) mergeListing(ctx context.Context, listing RemoteListing) error {
+func (s *syncMerger) mergeListing(ctx context.Context, listing RemoteListing) error {
 	heads, options, err := s.selectHeads(ctx, listing, s.branch, s.options)
 	if err != nil {
 		return err
@@ -81,7 +72,7 @@ func (s *syncRun) mergeListing(ctx context.Context, listing RemoteListing) error
 }
 
 // restoreBranch moves the local branch from mergedHead back to unmergedHead.
-func (s *syncRun) restoreBranch(ctx context.Context) error {
+func (s *syncMerger) restoreBranch(ctx context.Context) error {
 	head, unlock, err := s.repository.lockHead(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,162 @@
+// Package branchsync is the loop of a sync: it pulls and pushes one branch until a push is not refused.
+//
+// The caller supplies the pull, which includes the local merge. Syncs that race meet in package mergequeue.
+package branchsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mergequeue"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/push"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/tracking"
+)
+
+// maxRefusalCount ends a sync whose pulls keep leaving its commit as it is. A pull changes a refused
+// commit unless it had to do without the server that refused it.
+const maxRefusalCount = 6
+
+// Request is the argument of Run.
+type Request struct {
+	// Name is the full name of the local branch, and of the remote one.
+	Name string
+	// Rules are the merge rules of Pull. Nil selects the stored rules.
+	Rules rules.Set
+	// RequiresPull makes Run call Pull even if a push shows that there is nothing to merge.
+	RequiresPull bool
+	// Pull fetches the remote branch and merges it into the local one. It reports whether another client may merge the
+	// result.
+	Pull func(ctx context.Context) (mayOffer bool, err error)
+}
+
+// Result is the result of Run, which is also meaningful with an error.
+type Result struct {
+	// Status is that of the last push. It is empty if the first pull failed.
+	Status push.Status
+	// PushedWithoutPull is the pushed commit if the first push has made a pull unnecessary, and otherwise zero.
+	PushedWithoutPull object.Hash
+}
+
+// syncRun is one call of Run.
+type syncRun struct {
+	Request
+	tracker *tracking.Session
+	result  Result
+	queue   *mergequeue.Queue
+	offered []object.Hash
+}
+
+// Run syncs a branch with the remote of tracker.
+func Run(ctx context.Context, tracker *tracking.Session, request Request) (Result, error) {
+	tracker.Servers.AllowMaintenance()
+	s := &syncRun{Request: request, tracker: tracker}
+	isDone, err := s.pushBeforePull(ctx)
+	if !isDone && err == nil {
+		err = s.runRounds(ctx)
+	}
+	return s.result, err
+}
+
+func (s *syncRun) runRounds(ctx context.Context) error {
+	savedCheck := push.StartSavedCheck(ctx, s.tracker.Servers, s.Name)
+	defer savedCheck.Stop()
+	s.queue = mergequeue.New(s.tracker.Servers, s.Name, s.Rules)
+	for refusalCounts := map[object.Hash]int{}; ; {
+		mode, err := s.pull(ctx)
+		if errors.Is(err, failure.ErrConflict) || errors.Is(err, failure.ErrInvalid) {
+			s.queue.Cancel(ctx, s.offered)
+		}
+		if err != nil {
+			return err
+		}
+		readErr := s.tracker.Servers.CheckReadComplete()
+		commit, found, err := s.tracker.Store.GetRef(s.Name)
+		if err != nil || !found {
+			s.result.Status = push.UpToDate
+			return cmp.Or(err, readErr)
+		}
+		if s.result.Status == "" && savedCheck.ConfirmSaved(ctx, commit) {
+			s.result.Status = push.UpToDate
+			return readErr
+		}
+		head := remote.Head{Name: s.Name, Commit: commit}
+		wasRefused, err := s.pushHead(ctx, head, mode)
+		if wasRefused && mode != push.Plain {
+			s.offered = append(s.offered, commit)
+			if isMerged, mergeErr := s.completeOffer(ctx, commit); mergeErr != nil {
+				s.result.Status = push.Unknown // the offer may still be merged
+				return mergeErr
+			} else if isMerged {
+				// This push moves no ref, and proves that the merge is durable on each server (I4, I8).
+				wasRefused, err = s.pushHead(ctx, head, push.Plain)
+			}
+		}
+		if err == nil && s.result.Status == push.UpToDate {
+			return readErr // a server that the pull did not read may be ahead
+		}
+		if !wasRefused {
+			return err
+		}
+		if refusalCounts[commit]++; refusalCounts[commit] == maxRefusalCount {
+			return fmt.Errorf("the refusing server's head cannot be fetched, so check it with `bkv verify` on the remote: %w", err)
+		}
+	}
+}
+
+// pull merges the remote branch, and returns the mode of the push that follows.
+func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
+	if mayOffer, err := s.Pull(ctx); err != nil || !mayOffer {
+		return push.Plain, err
+	}
+	// A push that overtook the waiting syncs would make their leader start again.
+	if s.queue.HasPendingOffers(ctx) && len(s.offered) == 0 {
+		return push.OfferOnly, nil
+	}
+	return push.Mergeable, nil
+}
+
+// pushBeforePull pushes a new commit if this clone seems to be its only writer. If every server that
+// answers then has that commit as its head, a pull would change nothing, and the sync is done.
+func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
+	commit, found, err := s.tracker.Store.GetRef(s.Name)
+	head := remote.Head{Name: s.Name, Commit: commit}
+	if err != nil || !found || s.RequiresPull || !push.PermitsEarlyCommit(s.tracker.Servers, []remote.Head{head}) {
+		return false, err
+	}
+	wasRefused, err := s.pushHead(ctx, head, push.Plain)
+	if !wasRefused && (s.result.Status == push.Unknown || s.result.Status == "") {
+		return true, err
+	}
+	if wasRefused || !push.HasPushedHead(s.tracker.Servers, head) {
+		s.result.Status = ""
+		return false, context.Cause(ctx)
+	}
+	s.result.PushedWithoutPull = commit
+	return true, err
+}
+
+func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
+	pushed, err := s.tracker.Push(ctx, push.Request{Heads: []remote.Head{head}, Mode: mode})
+	if s.result.Status = pushed.Status; pushed.Status == push.UpToDate && len(s.offered) > 0 {
+		s.result.Status = push.Saved
+	}
+	return pushed.WasRefused && ctx.Err() == nil, err
+}
+
+// completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
+// After false, only a pull can make progress.
+func (s *syncRun) completeOffer(ctx context.Context, commit object.Hash) (isMerged bool, err error) {
+	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
+		return isMerged, err
+	}
+	if err := s.tracker.Store.EnsureHistory(ctx, commit); err != nil {
+		return false, err
+	}
+	return s.queue.Combine(ctx, commit)
+}
