@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
@@ -134,7 +135,7 @@ func (w *packWriter) appendVerified(
 		}
 		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)
-		if isInterrupted && (attemptCount > 0 || ctx.Err() != nil) {
+		if isInterrupted && (attemptCount > 0 || ctx.Err() != nil || errors.Is(err, failure.ErrUnreachable)) {
 			s.SetUploadRate(0) // the link may have become too slow for packets of that size
 		}
 		if len(replies) > 0 {

@@ -61,7 +61,7 @@ func TestPiecesAreSmallUntilTheRateIsKnown(t *testing.T) {
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
 	MustSucceed(t, client.Append(ctx, "file", data))
 	const otherRequestCount = 4 // open, fstat, fsync and close
-	for rate, expectedCount := range map[int64]uint32{0: 28, 16 * minPieceSize: 8, 1 << 30: 1} {
+	for rate, expectedCount := range map[int64]uint32{0: 28, 16 * minPieceSize: 8, 1 << 30: 3} {
 		client.session.pacer = uploadPacer{}
 		firstID, write := client.session.nextID, newBulkAppend(data)
 		write.BytesPerSecond = rate

@@ -24,6 +24,8 @@ const (
 	pieceInterval      = 250 * time.Millisecond
 	minPieceSize       = 4 << 10
 	pieceGrowthDivisor = 16
+	// maxPieceSize takes 10 s if the link has fallen to 0.1 Mbit/s for two servers since its rate was measured.
+	maxPieceSize = 63 << 10
 )
 
 // segment is the part of a write that one batch sends.
@@ -36,15 +38,15 @@ type segment struct {
 	bytesPerSecond float64
 }
 
-// addPieces writes next to the file in slot 1, in packets of at most maxPieceSize bytes.
-func (b *batch) addPieces(next segment, maxPieceSize int) {
+// addPieces writes next to the file in slot 1, in packets of at most packetSize bytes.
+func (b *batch) addPieces(next segment, packetSize int) {
 	for position := 0; position < len(next.data); {
-		size := int(min(next.bytesPerSecond*pieceInterval.Seconds(), float64(maxPieceSize)))
+		size := int(min(next.bytesPerSecond*pieceInterval.Seconds(), maxPieceSize))
 		if next.bytesPerSecond == 0 {
 			size = min((next.offset+position)/pieceGrowthDivisor, minPacketDataSize)
 		}
 		end := min(position+max(size, minPieceSize), len(next.data))
-		b.addWrites(1, int64(next.offset+position), next.data[position:end], maxPieceSize)
+		b.addWrites(1, int64(next.offset+position), next.data[position:end], packetSize)
 		position = end
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"path"
 	"time"
 
@@ -72,7 +71,11 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 		var requests batch
 		requests.addOpen(1, t.getServerPath(write.Path), flags)
 		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
-		requests.addPieces(next, s.packetDataSize)
+		if write.IsBulk {
+			requests.addPieces(next, s.packetDataSize)
+		} else {
+			requests.addWrites(1, 0, next.data, s.packetDataSize)
+		}
 		var pipelined []transport.Request
 		if next.isLast {
 			pipelined = following
@@ -101,7 +104,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 	if write.IsBulk {
 		err = s.sendSegments(write.Data, float64(write.BytesPerSecond), sendSegment)
 	} else {
-		err = sendSegment(segment{data: write.Data, isLast: true, bytesPerSecond: math.Inf(1)})
+		err = sendSegment(segment{data: write.Data, isLast: true})
 	}
 	if len(replies) > 0 && hasDurableEntry {
 		if !write.HasDurableEntry {
