@@ -1,7 +1,11 @@
 # Many writers on one branch
 
 A branch moves by compare-and-swap, so fetch, merge and retry lets one writer through each round.
-The goal is 300 `sync`s of one branch in 15 s, with none starved. Times are in seconds, on one shared
+The goal is 300 `sync`s of one branch in 5 s, with none starved.
+
+## Offers
+
+The first goal was 15 s. Times are in seconds, on one shared
 32-core AMD EPYC machine under a load average of 25 to 150. Each figure is one run.
 
 - **Storm:** `bkv-bench storm --shared-branch main --no-floor --rounds 1`; the slowest sync. *Small* adds
@@ -43,14 +47,82 @@ batches of tree nodes, one after another. A push to a server that is behind send
 walked each in turn. It now prefetches 32 commits at once. The slowest lazy push took 8 to 10 s in three runs
 before, and 3 to 4 s in three after (7.7 s with 72 clients). The 116 s case itself was not reproduced.
 
+## Who keeps a leader's merge
+
+In e58a721 no clone of a pair stored a leader's merge, and no lazy clone ever did. A loss on both servers destroyed it
+(seed 8523212), and on a single server it had one copy.
+
+| option | result |
+|---|---|
+| The second server commits the merge before any ref moves, and nothing is combined during an outage (e58a721) | Two more round trips. With a server down, 27 of 100 syncs finished in 150 s. |
+| Combine during an outage, with no local copy (prototype) | 100 syncs in 5.4 to 9.2 s, but the head had one copy. |
+| **Every leader stores the objects that it creates, and the ancestor commits** | One local flush. The merge is then an ordinary push, so the first option's code is gone. A distant lazy sync beside two watchers, with a server down: 8 s, instead of over 90. |
+
+A leader also did not record its use of its pack, and so reused the pack after it was killed.
+
+## From 15 s to 5 s
+
+e58a721 took 11.5 to 16.4 s for 300 lazy syncs on 22 machines. The earlier storms had one round, which hid most of the
+cost: from the second round on, each sync must first pull and merge the previous round.
+
+**Roofline.** The traces suggest about 45 sequential round trips for a tree of 4 levels: 11 to pull and merge, 4 to
+offer, 20 for the leader, 3 to see its merge and 5 to confirm it. That is 1.8 s at 40 ms. Uploading 300 standard pushes
+adds about 1.2 s warm, or 2.4 s with logins. So this design needs 3.0 s warm and 4.2 s cold, before its CPU time.
+
+Each row adds one change: `storm --shared-branch main --lazy --pushers 100 --value-size 3000 --rounds 4`, cold, rounds 2
+to 4, before the push had three round trips. **The load fell from 160 to 34 during the series, so the times do not give
+each change's own gain.** The last column has counters and traced stages, which depend less on the load.
+
+| change | load | p99, seconds | its own effect |
+|---|---|---|---|
+| none | 133 | 9.1, 8.5, 9.0 | 4 leaders; 3 batches in sequence |
+| prefetch the subtrees that a base leaf encloses | 122 | 7.1, 8.4, 6.6 | a merge of 75 heads: at most 8 downloads in sequence, from 28 |
+| poll only new bytes, and more often | 96 | 5.7, 6.4, 7.3 | first round: 21 MB of index reads, from 41 |
+| a lazy merge downloads on the pull's connections | 165 | 8.9, 10.8, 5.6 | one login fewer: the merge 0.4 s, from 0.9; server CPU 14 s, from 17 |
+| read the leader's commit once | 136 | 7.4, 7.4, 4.6 | first round: 9,300 requests, from 11,200 |
+| 256 range reads at once over SFTP | 90 | 6.4, 6.8, 7.1 | within the noise at 100; by count, 2 round trips for 300 headers instead of 5 |
+| 10 ms more before a takeover, for each offer | 85 | 5.4, 6.4, 6.0 | traced: no redundant leader that ends 1 s after the rest |
+| read the offers' tables beside their commits | 65 | 4.7, 5.7, 6.0 | traced with the next row: the first round's prefetch 0.3 s, from 0.5 |
+| merge late offers before the push | 49 | 3.4, 3.9, 3.5 | 1 leader and 1 push |
+| the leader starts maintenance | 34 | 3.3, 3.8, 3.9 | fourth round: 28 MB of index reads, from 108 and growing |
+
+| final comparison, p99 in seconds | e58a721 | now |
+|---|---|---|
+| 100 standard lazy syncs, cold, one shared machine, alternating rounds | 3.3, 6.2, 6.2, 7.0 | 2.5, 3.8, 3.8, 3.9 |
+| 300 on 22 machines, warm (140234a) | not measured | 3.7, 4.1, 4.7 |
+| the same, cold; not alternated | 11.5, 16.4, 15.6 | 6.0, 7.0, 5.6: a **miss** |
+
+With a server down, 100 syncs took 6.3 and 7.1 s. Each push started an upload to that server, for which a lazy clone
+downloaded the previous round. A sync now starts none to a server that has just failed: 4.9 and 5.1 s, and 28,000
+requests instead of 244,000.
+
+What failed, or was not built:
+
+- For the prefetch, reading all inner nodes removed the misses but read up to 58 times as many nodes. Testing the skipped
+  spans again at each level gained almost nothing. The cause was two heads that insert into one base leaf.
+- Offering before pulling would overlap about 0.7 s. It was not built: a sync would upload a commit that it could have
+  known to conflict, and an uncontended one would need more round trips.
+- A fixed delay before the first merge would slow small queues. Merging late offers uses the download time instead.
+
+## Syncs with their own rules
+
+A leader merged under the stored rules, so a sync with `--rules` made no offer. Of 100 that each edited one row of a table,
+e58a721 saved 15 in 30 s. With one queue for each set of rules, all finish in 3.6 s, as with stored rules (3.7 s).
+
+The rules' digest is in the name of the refused update. In the expected token of an unmergeable entry it would have needed
+no name, but a repair of a corrupt record could take such an entry for a saved head.
+
+Queues compete, and so does a sync that reaches only one server. In the simulation, such a sync ended only when two others
+stopped syncing. Every push that cannot merge a starving leader's offer now yields to it, and it takes 2.3 to 4.1 s.
+
 ## Limits
 
-- While one server of a pair is down, each leader merges only its own commit, in its own clone. The table's
-  sustained figures predate that rule; [final-check.md](final-check.md) has its reason and its cost.
-- A sync with `--rules` or resolutions cannot be merged by others. It retries, and can starve.
-- A leader that has read an offer can merge it after its retraction, under the stored rules and without a conflict.
+- A sync with resolutions or `--ff-only` cannot be merged by others. It retries, and can starve. Syncs whose rules all
+  differ take turns.
+- A leader that has read an offer can merge it after its retraction, under the same rules and without a conflict.
 - A leader holds up to 192 MiB of objects, and merges up to 512 offers at once. Beyond the memory limit it
   halves the batch, or pulls and pushes by itself.
-- Merging 200 to 300 heads takes about 2.3 s with its downloads. The fold is still sequential.
-- A full clone's next pull downloads all the merged values.
+- A lazy pull reads one header for each merged offer, so a round of n syncs costs n² reads.
+- A full clone's next pull downloads all the merged values. So does a lazy clone's if only one server has them: after an
+  outage, 100 simultaneous syncs took 10 to 14 s.
 - Other commands of a lazy clone sometimes download tens of commits one by one (up to 138 batches in the traced run).

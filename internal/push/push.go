@@ -17,6 +17,9 @@ type Request struct {
 	Mode    Mode
 	// Flags are set in every entry of the push.
 	Flags remote.PushFlags
+
+	// previouslyFailed are the servers that failed in the session's previous operation.
+	previouslyFailed []*mirror.Member
 }
 
 // pairPush is one call of Run.
@@ -50,6 +53,8 @@ func (a *attempt) hasHeads() bool { return a.status == serverSaved || a.status =
 // Run saves heads on every server, all or nothing on each. The error matches failure.ErrRefused or
 // failure.ErrPartial for those results.
 func Run(ctx context.Context, session *mirror.Session, request Request) (Result, error) {
+	isUsable := func(m *mirror.Member) bool { return m.GetError() == nil }
+	request.previouslyFailed = slices.DeleteFunc(slices.Clone(session.Members), isUsable)
 	session.ClearErrors()
 	session.AllowMaintenance()
 	defer session.SaveStates()
@@ -76,6 +81,7 @@ func RunOnUsable(ctx context.Context, session *mirror.Session, request Request) 
 		}
 		p.attempts[m] = &attempt{serverPush: newServerPush(ctx, m.Server, session.Local, request.Heads, request.Mode)}
 		p.attempts[m].flags, p.attempts[m].expectsEarlyCommit = request.Flags, expectsEarlyCommit
+		p.attempts[m].defersUpload = slices.Contains(request.previouslyFailed, m)
 		p.recordPreviousRefs(m)
 		defer p.attempts[m].abort()
 	}

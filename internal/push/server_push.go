@@ -35,6 +35,9 @@ const (
 type serverPush struct {
 	// expectsEarlyCommit makes begin read what MatchesState needs.
 	expectsEarlyCommit bool
+	// defersUpload keeps begin from starting the upload. A server that is probably down may seem far behind, and a lazy
+	// clone would download the difference.
+	defersUpload bool
 	// flags are stored in the entries of later calls of commit and withdraw.
 	flags remote.PushFlags
 	// expectsNoContention makes commit pipeline the listing of verify, which is unused after contention.

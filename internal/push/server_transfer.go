@@ -10,6 +10,9 @@ import (
 
 // startEarly starts the upload from ServerState alone.
 func (p *serverPush) startEarly(ctx context.Context) error {
+	if p.defersUpload {
+		return nil
+	}
 	state := p.server.State
 	if state.Format.IsZero() || state.IsFormatAssumed {
 		return nil // the URL may hold another repository

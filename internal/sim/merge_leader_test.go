@@ -102,3 +102,23 @@ func TestLeaderMergesLateOffersAndStartsMaintenance(t *testing.T) {
 		w.require(s.disk["buckets/checkpoint"] != nil, "no maintenance step has written a checkpoint")
 	})
 }
+
+// The lazy clone has not seen the other clone's saved commits on the server that is down.
+func TestLazySyncDownloadsNothingForAServerThatFailedItsPull(t *testing.T) {
+	runDirected(t, 2, func(w *world, other *client) {
+		lab := w.addClone(true)
+		for range 12 {
+			w.requireStatus(w.startPush(other, 2), bkv.PushSaved)
+		}
+		defer w.refuseConnections(lab, w.servers[1])()
+		w.runCommand(lab, "pull, commit", pullBranches(""), w.commitKeys(1))
+		isDownload := matchRequest(operationRead, getDataPath(w.servers[0].getDurableRefs()[sharedRef].Slice.Pack))
+		p := w.startCommand(lab, "sync", syncBranch)
+		w.intercept = func(r *request) bool {
+			w.require(r.process != p || !isDownload(r), "%s downloads objects", r)
+			return false
+		}
+		w.requireStatus(p, bkv.PushPartial)
+		w.intercept = nil
+	})
+}
