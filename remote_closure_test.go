@@ -82,7 +82,7 @@ func (r *testRemote) pushEqualSlices(lab *Repository) (earlier, later lengthlog.
 func TestHealingRestoresASliceWhoseRangesHoldAnotherPush(t *testing.T) {
 	for name, healPair := range healers {
 		t.Run(name, func(t *testing.T) {
-			servers := startRepairRemote(t, 2)
+			servers := startRepairRemoteWithFormat(t, 2, 1) // in format 2, no two slices have equal headers
 			lab := servers.cloneFrom()
 			commitRandomValues(t, lab, "base", 1, 10)
 			expectPush(t, lab, PushSaved, nil)

@@ -23,6 +23,11 @@ type testRemote struct {
 
 func startTestRemote(t *testing.T, serverCount int) *testRemote {
 	t.Helper()
+	return startRemoteWithFormat(t, serverCount, LatestFormat)
+}
+
+func startRemoteWithFormat(t *testing.T, serverCount, version int) *testRemote {
+	t.Helper()
 	remote := &testRemote{t: t}
 	remote.options.Remote = RemoteOptions{RetryTimeout: 10 * time.Second, OnWarning: func(message string) { t.Log("warning:", message) }}
 	// Maintenance runs only inline, so that it does not race with a test's changes to the servers' files.
@@ -37,7 +42,7 @@ func startTestRemote(t *testing.T, serverCount int) *testRemote {
 			server.Close()
 		}
 	})
-	mustSucceed(InitRemote(t.Context(), remote.urls, remote.options.Remote))
+	mustSucceed(InitRemoteWithFormat(t.Context(), remote.urls, version, remote.options.Remote))
 	return remote
 }
 

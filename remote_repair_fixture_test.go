@@ -16,8 +16,12 @@ import (
 
 // startRepairRemote starts a remote whose clients write small parts and packs.
 func startRepairRemote(t *testing.T, serverCount int) *testRemote {
+	return startRepairRemoteWithFormat(t, serverCount, LatestFormat)
+}
+
+func startRepairRemoteWithFormat(t *testing.T, serverCount, version int) *testRemote {
 	t.Parallel()
-	servers := startTestRemote(t, serverCount)
+	servers := startRemoteWithFormat(t, serverCount, version)
 	servers.options.Remote.adjustEnvironment = func(environment *remote.Environment) {
 		environment.Sizes = remote.Sizes{Part: 16 << 10, Pack: 256 << 10, Reserve: 1 << 10}
 	}

@@ -195,6 +195,14 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 // InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent
 // or empty, and on storage that is safe for appends.
 func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error {
+	return InitRemoteWithFormat(ctx, urls, LatestFormat, options)
+}
+
+// InitRemoteWithFormat is InitRemote with a format version from 1 to LatestFormat. Every release can use format 1.
+func InitRemoteWithFormat(ctx context.Context, urls []string, version int, options RemoteOptions) error {
+	if version < 1 || version > LatestFormat {
+		return failure.Errorf(ErrInvalid, "the format version is %d, expected 1 to %d", version, LatestFormat)
+	}
 	session, err := openURLs(urls, options)
 	if err != nil {
 		return err
@@ -205,7 +213,7 @@ func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error
 			_ = os.MkdirAll(filepath.Dir(filepath.Clean(url)), 0o777) // Create reports a missing parent
 		}
 	}
-	if err = session.Create(ctx); errors.Is(err, fs.ErrNotExist) {
+	if err = session.Create(ctx, version); errors.Is(err, fs.ErrNotExist) {
 		return failure.Errorf(ErrInvalid, "%w; create the parent directory on the server", err)
 	}
 	return err

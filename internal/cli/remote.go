@@ -120,6 +120,7 @@ func newRemoteCommand(a *app) *cobra.Command {
 	command.AddCommand(
 		newRemoteInitCommand(a),
 		newRemoteStatusCommand(a),
+		newRemoteUpgradeCommand(a),
 		a.newRemoteURLCommand("add", "Name a remote, or a mirrored pair", (*bkv.Repository).AddRemote),
 		a.newRemoteURLCommand("set-url", "Change the URLs of a remote", (*bkv.Repository).SetRemoteURLs),
 		&cobra.Command{Use: "list", Short: "List the remotes and their URLs", Example: "  bkv remote list", Args: acceptArguments(0, 0), RunE: listRemotes},
@@ -139,8 +140,9 @@ func newRemoteCommand(a *app) *cobra.Command {
 }
 
 func newRemoteInitCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:     "init URL [URL]",
+	var version int
+	command := &cobra.Command{
+		Use:     "init URL [URL] [--format N]",
 		Short:   "Create an empty remote, or a mirrored pair",
 		Long:    "Create an empty remote, or a mirrored pair. Each directory must be absent or empty.\n\n" + urlHelp,
 		Example: "  bkv remote init sftp://lab@store1/srv/results sftp://lab@store2/srv/results",
@@ -148,7 +150,7 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 		RunE: a.withSignals(func(command *cobra.Command, urls []string) error {
 			options, err := a.readRemoteOptions()
 			if err == nil {
-				err = bkv.InitRemote(command.Context(), urls, options)
+				err = bkv.InitRemoteWithFormat(command.Context(), urls, version, options)
 			}
 			if err != nil {
 				return err
@@ -157,6 +159,33 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 				a.printSummary("Created an empty remote at %s", strings.Join(urls, " and "))
 			})
 		}),
+	}
+	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "use format version `N`; earlier releases need 1")
+	return command
+}
+
+func newRemoteUpgradeCommand(a *app) *cobra.Command {
+	upgrade := func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		err := repository.UpgradeRemote(ctx, getArgument(args, 0, ""))
+		if err != nil {
+			return err
+		}
+		return a.printResult(map[string]int{"format": bkv.LatestFormat}, nil, func() {
+			a.printSummary("The remote has format %d", bkv.LatestFormat)
+		})
+	}
+	return &cobra.Command{
+		Use:   "upgrade [REMOTE]",
+		Short: "Convert a remote to the newest format",
+		Long: `Convert a remote to the newest format, in which numeric data takes fewer bytes. Earlier releases of bkv
+cannot use the remote afterwards, so install this one on every machine first. There is no downgrade.
+
+Every server must be reachable and in service. Other clients continue meanwhile, and no stored object is
+rewritten. After an interruption, run the command again.`,
+		Example:           "  bkv remote upgrade origin",
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRemotes),
+		RunE:              a.withSignals(a.withRepository(upgrade)),
 	}
 }
 

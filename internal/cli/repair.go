@@ -147,8 +147,8 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 		}
 		return
 	}
-	a.printf("  %s, %s in %s, epoch %d\n",
-		formatCount(server.RefCount, "ref"), formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch)
+	a.printf("  %s, %s in %s, epoch %d, format %d\n", formatCount(server.RefCount, "ref"),
+		formatBytes(server.CommittedBytes), formatCount(server.PackCount, "pack"), server.Epoch, server.Format)
 	a.printf("  %s (%d stale), %s uncommitted\n", formatCount(server.LockCount, "lock"), server.StaleLockCount, formatBytes(server.UncommittedBytes))
 	a.printRepairProgress(server)
 	a.printf("  the checkpoint is %s behind the length record, and the object index %s\n",

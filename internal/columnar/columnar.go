@@ -40,7 +40,7 @@ type encoder struct {
 	literals   []byte
 	bits       bitWriter
 	compressor *zstd.Encoder
-	compressed []byte
+	compressed bytes.Buffer
 }
 
 var encoderPool = sync.Pool{New: func() any {
@@ -51,11 +51,12 @@ var encoderPool = sync.Pool{New: func() any {
 	return &encoder{compressor: compressor}
 }}
 
-var decoderPool = sync.Pool{New: func() any {
-	// NewReader fails only for invalid options.
-	decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*MaxSize))
-	return &decoder{decompressor: decompressor}
-}}
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+
+// No pooled value may hold a channel: one that a testing/synctest bubble has created cannot be used outside it. So
+// compressor uses the stream API, which has none, and decompressor is created at startup. NewReader fails only for
+// invalid options.
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxSize))
 
 // Encode returns a frame that is shorter than sizeLimit and that it has decoded to value, or nil if
 // it finds none. Callers pass the size of their alternative encoding as sizeLimit.
@@ -85,6 +86,13 @@ func Decode(frame []byte) ([]byte, error) {
 	return bytes.Clone(value), err
 }
 
+// GetValueSize returns the length of the value that Decode gives for frame, if that succeeds.
+func GetValueSize(frame []byte) int {
+	header := codec.NewDecoder(frame)
+	header.ReadBounded(layoutArray)
+	return header.ReadBounded(MaxSize)
+}
+
 // encodeFrame returns an unverified frame, or nil if value has no numeric structure.
 func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
 	if len(value) < minSize || len(value) > MaxSize {
@@ -103,9 +111,12 @@ func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
 
 // finishFrame joins the literals and the bit stream of a value of size bytes.
 func (e *encoder) finishFrame(layout, size int) []byte {
-	e.compressed = e.compressor.EncodeAll(e.literals, e.compressed[:0])
+	e.compressed.Reset()
+	e.compressor.ResetContentSize(&e.compressed, int64(len(e.literals)))
+	_, _ = e.compressor.Write(e.literals) // a bytes.Buffer cannot fail
+	_ = e.compressor.Close()
 	frame := codec.AppendInt([]byte{byte(layout)}, size)
-	frame = codec.AppendBytes(frame, e.compressed)
+	frame = codec.AppendBytes(frame, e.compressed.Bytes())
 	return append(frame, e.bits.getBytes()...)
 }
 

@@ -1,8 +1,6 @@
 package columnar
 
 import (
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 )
@@ -19,7 +17,6 @@ const (
 // values within their ranges, and sequences are left unspecified.
 type decoder struct {
 	table
-	decompressor  *zstd.Decoder
 	literals      []byte
 	bits          bitReader
 	remainingWork int
@@ -38,7 +35,7 @@ func (d *decoder) decodeFrame(frame []byte) ([]byte, error) {
 	if err := header.Finish("columnar frame header"); err != nil {
 		return nil, err
 	}
-	literals, err := d.decompressor.DecodeAll(compressed, d.literals[:0])
+	literals, err := decompressor.DecodeAll(compressed, d.literals[:0])
 	if err != nil {
 		return nil, failure.Errorf(failure.ErrCorrupt, "decompress literals of columnar frame: %w", err)
 	}

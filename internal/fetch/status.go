@@ -33,7 +33,9 @@ type ServerStatus struct {
 	Health Health `json:"health"`
 	// Reason is set if the server is lost or unreachable. The fields after it may then be zero.
 	Reason string `json:"reason,omitempty"`
-	// Epoch is 1, plus the number of times that the server has been restored.
+	// Format is the format version.
+	Format int `json:"format"`
+	// Epoch is 1, plus the number of times that the server has been repaired or upgraded.
 	Epoch    int64 `json:"epoch"`
 	RefCount int   `json:"ref_count"`
 	// BehindRefs and SplitRefs are full names, such as heads/main.
@@ -80,6 +82,7 @@ func GetStatus(ctx context.Context, session *mirror.Session, readProgress Progre
 	for index, m := range session.Members {
 		status := &statuses[index]
 		status.URL, status.Epoch, status.RefCount = m.URL, m.GetSummary().Position.Epoch, len(refs[m])
+		status.Format = m.GetFormat().Version
 		for _, ref := range combined {
 			if !ref.SplitHead.IsZero() {
 				status.SplitRefs = append(status.SplitRefs, ref.Name)

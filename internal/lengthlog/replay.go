@@ -28,8 +28,22 @@ type Summary struct {
 // GetFenceNonce returns the nonce of a fence: an entry that starts epoch on a server that has lost nothing.
 func GetFenceNonce(epoch int64) ID { return ComputeDigest(fmt.Appendf(nil, "fence %d", epoch)) }
 
+// GetFormat2FenceNonce is GetFenceNonce in format 2. A release that knows only format 1 takes this Mark for the
+// stale flag, and so stops an operation that it began before the upgrade.
+func GetFormat2FenceNonce(epoch int64) ID {
+	return ComputeDigest(fmt.Appendf(nil, "format 2 fence %d", epoch))
+}
+
+// IsFenceNonce reports whether nonce is that of a fence that starts epoch, in either format.
+func IsFenceNonce(nonce ID, epoch int64) bool {
+	return !nonce.IsZero() && (nonce == GetFormat2FenceNonce(epoch) || nonce == GetFenceNonce(epoch))
+}
+
+// HasFormat1FenceMark reports whether Mark is that of a fence in format 1, which a later entry should clear.
+func (s Summary) HasFormat1FenceMark() bool { return s.Mark == GetFenceNonce(s.Position.Epoch) }
+
 // IsStale reports whether the server has the stale flag, which is any Mark but that of a fence.
-func (s Summary) IsStale() bool { return !s.Mark.IsZero() && s.Mark != GetFenceNonce(s.Position.Epoch) }
+func (s Summary) IsStale() bool { return !s.Mark.IsZero() && !IsFenceNonce(s.Mark, s.Position.Epoch) }
 
 // Record is an entry at its offset in the length record.
 type Record struct {

@@ -13,8 +13,8 @@ import (
 // OptionalWriteTimeout bounds a write whose failure does not change the result, such as that of a stale flag.
 const OptionalWriteTimeout = 5 * time.Second
 
-// Create initializes an empty remote.
-func (s *Session) Create(ctx context.Context) error {
+// Create initializes an empty remote with the given format version.
+func (s *Session) Create(ctx context.Context, version int) error {
 	repository := s.Members[0].GenerateRepositoryID()
 	for index, m := range s.Members {
 		err := m.Claim(ctx, repository)
@@ -34,7 +34,7 @@ func (s *Session) Create(ctx context.Context) error {
 		}
 	}
 	for index, m := range s.Members {
-		if m.SetError(m.Create(ctx, remote.NewFormat(repository, index, len(s.Members)), 1)); m.GetError() != nil {
+		if m.SetError(m.Create(ctx, remote.NewFormat(version, repository, index, len(s.Members)), 1)); m.GetError() != nil {
 			return m.GetError()
 		}
 	}

@@ -79,7 +79,7 @@ func (s *Session) RecordPositions(other *Session) {
 	for _, m := range s.Members {
 		for _, source := range other.Members {
 			// A server that was refused for its format has the positions of another record.
-			hasKnownFormat := !m.State.Format.IsZero() && source.GetFormat() == m.State.Format
+			hasKnownFormat := !m.State.Format.IsZero() && source.GetFormat().IsSameServer(m.State.Format)
 			if source.URL == m.URL && hasKnownFormat {
 				m.State.Witnessed = lengthlog.SelectLater(m.State.Witnessed, source.GetDurableSummary().Position)
 			}

@@ -8,22 +8,32 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/columnar"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 )
 
 // A record is one stored object:
 //
-//	tag      1 byte: the object's kind, plus compressedFlag if the payload is a zstd frame
+//	tag      1 byte: the object's kind, plus the flag of the payload's encoding
 //	length   varint: the payload's length
-//	payload  the body, or its zstd frame
-const compressedFlag = 0x80
+//	payload  the body, its zstd frame, or the columnar frame of a blob
+//
+// A plain record is one that is not columnar. Format 1 has no others.
+const (
+	zstdFlag     = 0x80
+	columnarFlag = 0x40
+	columnarTag  = byte(object.KindBlob) | columnarFlag
+)
 
 // MaxRecordSize is the length of the longest valid record.
 const MaxRecordSize = object.MaxSize + 5
 
-// minCompressedSize is the shortest body for which compression is attempted.
-const minCompressedSize = 256
+// minCompressedSize and minColumnarSize are the shortest bodies for which zstd and the columnar codec are tried.
+const (
+	minCompressedSize = 256
+	minColumnarSize   = 1024
+)
 
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// NewWriter fails only for invalid options.
@@ -39,15 +49,74 @@ var getDecoder = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
-// AppendRecord appends the record of an object whose body is at most object.MaxSize bytes. Only
-// blobs are compressed: the other kinds consist mostly of hashes.
+// AppendRecord appends the shortest record that it finds for an object whose body is at most object.MaxSize
+// bytes. That is never longer than the plain record.
 func AppendRecord(buffer []byte, kind object.Kind, body []byte) []byte {
-	if kind == object.KindBlob && len(body) >= minCompressedSize {
-		if frame := getEncoder().EncodeAll(body, nil); len(frame) < len(body) {
-			return codec.AppendBytes(append(buffer, byte(kind)|compressedFlag), frame)
+	tag, payload := encodePlainPayload(kind, body)
+	if kind == object.KindBlob && len(body) >= minColumnarSize && (len(payload) < len(body) || !hasUniformBytes(body)) {
+		if frame := columnar.Encode(body, len(payload)); frame != nil {
+			tag, payload = columnarTag, frame
 		}
 	}
-	return codec.AppendBytes(append(buffer, byte(kind)), body)
+	return codec.AppendBytes(append(buffer, tag), payload)
+}
+
+// AppendPlainRecord is AppendRecord without the columnar encoding.
+func AppendPlainRecord(buffer []byte, kind object.Kind, body []byte) []byte {
+	tag, payload := encodePlainPayload(kind, body)
+	return codec.AppendBytes(append(buffer, tag), payload)
+}
+
+// encodePlainPayload compresses only blobs: the other kinds consist mostly of hashes.
+func encodePlainPayload(kind object.Kind, body []byte) (tag byte, payload []byte) {
+	if kind == object.KindBlob && len(body) >= minCompressedSize {
+		if frame := getEncoder().EncodeAll(body, nil); len(frame) < len(body) {
+			return byte(kind) | zstdFlag, frame
+		}
+	}
+	return byte(kind), body
+}
+
+// hasUniformBytes reports whether the minColumnarSize bytes in the middle of body pass a chi-squared test for a
+// uniform distribution, as compressed or encrypted data does. An array of floats fails it even if zstd gains nothing.
+func hasUniformBytes(body []byte) bool {
+	const (
+		expectedCount = minColumnarSize / 256
+		maxStatistic  = 350 // four standard deviations above the mean of 255
+	)
+	var counts [256]int32
+	for _, value := range body[(len(body)-minColumnarSize)/2:][:minColumnarSize] {
+		counts[value]++
+	}
+	var squareSum int32
+	for _, count := range counts {
+		squareSum += (count - expectedCount) * (count - expectedCount)
+	}
+	return squareSum <= maxStatistic*expectedCount
+}
+
+// IsColumnar reports whether record, which is not empty, has the columnar encoding.
+func IsColumnar(record []byte) bool { return record[0] == columnarTag }
+
+// ConvertToPlain returns a plain record of the object in record, which is record itself unless that is columnar.
+func ConvertToPlain(record []byte) ([]byte, error) {
+	if !IsColumnar(record) {
+		return record, nil
+	}
+	kind, body, err := DecodeRecord(record)
+	if err != nil {
+		return nil, err
+	}
+	return AppendPlainRecord(nil, kind, body), nil
+}
+
+// GetMaxPlainSize returns an upper bound of the length of ConvertToPlain's result, without decoding record.
+func GetMaxPlainSize(record []byte) int {
+	if !IsColumnar(record) {
+		return len(record)
+	}
+	_, frame := readPayload(codec.NewDecoder(record))
+	return columnar.GetValueSize(frame) + MaxRecordSize - object.MaxSize
 }
 
 // SplitRecord returns the record at the start of data, and the bytes after it.
@@ -64,27 +133,32 @@ func SplitRecord(data []byte) (record, rest []byte, err error) {
 func readPayload(decoder *codec.Decoder) (tag byte, payload []byte) {
 	tag = decoder.ReadUint8()
 	payload = decoder.ReadRaw(decoder.ReadBounded(object.MaxSize))
-	if !object.Kind(tag &^ compressedFlag).IsValid() {
+	if tag != columnarTag && !object.Kind(tag&^zstdFlag).IsValid() {
 		decoder.Fail()
 	}
 	return tag, payload
 }
 
 // GetRecordKind returns the kind of a record that SplitRecord or DecodeRecord accepted.
-func GetRecordKind(record []byte) object.Kind { return object.Kind(record[0] &^ compressedFlag) }
+func GetRecordKind(record []byte) object.Kind {
+	return object.Kind(record[0] &^ (zstdFlag | columnarFlag))
+}
 
 // DecodeRecord returns the object in record. The body may alias record.
 func DecodeRecord(record []byte) (object.Kind, []byte, error) {
 	decoder := codec.NewDecoder(record)
 	tag, body := readPayload(decoder)
-	if err := decoder.Finish("record"); err != nil {
+	err := decoder.Finish("record")
+	switch {
+	case err != nil:
 		return 0, nil, err
+	case tag == columnarTag:
+		body, err = columnar.Decode(body)
+	case tag&zstdFlag != 0:
+		body, err = getDecoder().DecodeAll(body, nil)
 	}
-	if tag&compressedFlag != 0 {
-		var err error
-		if body, err = getDecoder().DecodeAll(body, nil); err != nil {
-			return 0, nil, failure.Errorf(failure.ErrCorrupt, "decompress record: %w", err)
-		}
+	if err != nil {
+		return 0, nil, failure.Errorf(failure.ErrCorrupt, "decompress record: %w", err)
 	}
 	return GetRecordKind(record), body, nil
 }

@@ -16,6 +16,10 @@ func TestRecordRefusesOversizedContent(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	f.Add(AppendRecord(nil, object.KindBlob, bytes.Repeat([]byte("1.25,"), 200)))
 	f.Add(bytes.Repeat([]byte("1.25,"), 200))
+	for _, body := range generateValues(0, minColumnarSize) {
+		f.Add(body)
+		f.Add(AppendRecord(nil, object.KindBlob, body))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, _, err := SplitRecord(data); err == nil {
 			if _, body, _ := DecodeRecord(record); len(body) > object.MaxSize {

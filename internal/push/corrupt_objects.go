@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
@@ -20,7 +21,7 @@ func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) 
 		for byteCount := 0; len(hashes) > 0 && byteCount < maxRewriteSize; hashes = hashes[1:] {
 			if record, err := p.Local.Store.AppendRecord(nil, hashes[0]); err == nil {
 				records = append(records, download.ObjectRecord{Hash: hashes[0], Record: record})
-				byteCount += len(record)
+				byteCount += pack.GetMaxPlainSize(record)
 			}
 		}
 		if len(records) > 0 {

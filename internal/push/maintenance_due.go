@@ -61,7 +61,7 @@ func (p *pairPush) recordMaintenanceNeed(m *mirror.Member) {
 	// A server that lagged on a pushed ref has probably missed the pushes of other clients too.
 	hasLagged := current.flags&remote.FlagCatchUp != 0 && p.IsEveryServerUsable()
 	// The first release does not use a server whose fence a killed repair has left incomplete.
-	hasIncompleteFence := !m.GetSummary().Mark.IsZero()
+	hasIncompleteFence := m.GetSummary().HasFormat1FenceMark() || m.IsStale()
 	p.AddMaintenanceNeed(mirror.MaintenanceNeed{
 		IsDue:       hasLagged || hasIncompleteFence || current.isMaintenanceDue(),
 		MissedCount: current.countMissedSteps(),

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"slices"
@@ -111,11 +110,7 @@ func (s *Server) Create(ctx context.Context, format Format, epoch int64) error {
 	if err := s.appendEpoch(ctx, epoch, s.getEpochNonce(epoch)); err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(format)
-	if err != nil {
-		return err
-	}
-	return s.Client.Replace(ctx, FormatPath, append(encoded, '\n'))
+	return s.Client.Replace(ctx, FormatPath, encodeFormat(format))
 }
 
 // RequireDistinct fails if s and other, which are both claimed, are the same directory.
@@ -174,7 +169,7 @@ func (s *Server) requireOwnDirectory(ctx context.Context, format Format) error {
 	if !isClaimed && hasFormat && s.GetSummary().Position.Offset == 0 {
 		// The directory may have been restored or emptied since the caller read the file.
 		current, err := s.ReadFormat(ctx)
-		if current == format || IsUninitialized(err) {
+		if current.IsSameServer(format) || IsUninitialized(err) {
 			return nil
 		}
 		if err != nil && !IsLoss(err) {

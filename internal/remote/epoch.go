@@ -38,7 +38,7 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	current, err := s.ReadFormat(ctx)
 	if IsLoss(err) {
 		err = s.admitDirectory(ctx, format)
-	} else if err == nil && current != format {
+	} else if err == nil && !current.IsSameServer(format) {
 		s.State.Format = format
 		err = s.checkFormat(current)
 	}
@@ -52,6 +52,8 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	if err != nil {
 		return err
 	}
+	// The new epoch sets the stale flag, so a higher version needs no fence of its own.
+	format = format.WithVersion(max(format.Version, current.Version, s.findRecordedVersion()))
 	if err := s.Create(ctx, format, max(highestEpoch, knownEpoch, 1)+1); err != nil {
 		return err
 	}
@@ -124,7 +126,11 @@ func (s *Server) Fence(ctx context.Context) error {
 	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
-	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, epoch, lengthlog.GetFenceNonce(epoch)) }); err != nil {
+	nonce := lengthlog.GetFenceNonce(epoch)
+	if s.view.format.Version > 1 {
+		nonce = lengthlog.GetFormat2FenceNonce(epoch)
+	}
+	if err := s.useReserve(ctx, func() error { return s.appendEpoch(ctx, epoch, nonce) }); err != nil {
 		return err
 	}
 	if s.copyEpoch == epoch-1 {
@@ -133,13 +139,16 @@ func (s *Server) Fence(ctx context.Context) error {
 	if err := s.AppendBarrier(ctx); err != nil {
 		return err
 	}
+	if s.view.format.Version > 1 {
+		return s.writeFenceCheckpoint(ctx)
+	}
 	return s.CompleteFence(ctx)
 }
 
 // confirmFence precedes the append of an entry of epoch. If a provisional fence has started that epoch, it
 // makes the fence durable: a power loss could otherwise keep the entry alone, which counts as corruption.
 func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
-	if s.GetSummary().Mark == lengthlog.GetFenceNonce(epoch) && s.GetDurableSummary().Position.Epoch < epoch {
+	if lengthlog.IsFenceNonce(s.GetSummary().Mark, epoch) && s.GetDurableSummary().Position.Epoch < epoch {
 		if err := s.AppendBarrier(ctx); err != nil {
 			return err
 		}
@@ -150,17 +159,25 @@ func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
 	return nil
 }
 
-// CompleteFence clears the mark of a fence, if there is one. The first release takes that mark for the
+// CompleteFence clears the mark of a format 1 fence, if there is one. The first release takes that mark for the
 // stale flag, and afterwards replays the whole record unless the epoch has a checkpoint.
 func (s *Server) CompleteFence(ctx context.Context) error {
-	mark := s.GetDurableSummary().Mark
-	if mark.IsZero() || mark != s.GetSummary().Mark || s.IsStale() {
+	summary := s.GetSummary()
+	if !summary.HasFormat1FenceMark() || summary.Mark != s.GetDurableSummary().Mark || s.IsStale() {
 		return nil
 	}
-	if err := s.writeCheckpoint(ctx); err != nil && !errors.Is(err, transport.ErrNoSpace) {
+	if err := s.writeFenceCheckpoint(ctx); err != nil {
 		return err
 	}
-	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark})
+	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: summary.Mark})
+}
+
+// writeFenceCheckpoint gives a fence's epoch a checkpoint, unless the disk is full.
+func (s *Server) writeFenceCheckpoint(ctx context.Context) error {
+	if err := s.writeCheckpoint(ctx); !errors.Is(err, transport.ErrNoSpace) {
+		return err
+	}
+	return nil
 }
 
 // appendRepairEntry completes entry and appends it, also as the first write of a session or to a full disk.
@@ -183,7 +200,7 @@ func (s *Server) hasFenceOverLoss() bool {
 		if record.Kind != lengthlog.KindEpoch || record.Void {
 			continue
 		}
-		if record.Nonce != lengthlog.GetFenceNonce(record.Epoch) {
+		if !lengthlog.IsFenceNonce(record.Nonce, record.Epoch) {
 			return false
 		}
 		before := replay.GetSummaryAfter(index)

@@ -1,50 +1,63 @@
 package remote
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-const (
-	formatVersion = 1
-	maxFormatSize = 4 << 10
-)
+// LatestVersion is the newest format version that this program reads and writes.
+const LatestVersion = 2
+
+const maxFormatSize = 4 << 10
 
 // errNoFormat marks a directory without a format file.
 var errNoFormat = errors.New("no format file")
 
 var errCorruptFormat = errors.New("the format file is damaged")
 
-// Format is the content of a server's format file.
+// Format is what a server's format file says. Only Version and FirstEpoch ever change.
 type Format struct {
 	Version    int          `json:"bkv_format"`
 	Repository lengthlog.ID `json:"repository"`
-	// Index is the server's place in the commit order of the Count servers of its remote.
+	// Index is the server's position in the commit order of the Count servers of its remote.
 	Index int `json:"index"`
 	Count int `json:"count"`
-	// Server is a digest of the fields above, so it is also their checksum.
+	// Server is a digest of Repository, Index and Count. It identifies checkpoints, locks, cursors and epochs.
 	Server lengthlog.ID `json:"server"`
+	// FirstEpoch is the first epoch whose slices may use format 2. It is 0 in format 1, and above 1 if an upgrade
+	// starts that epoch with a fence.
+	FirstEpoch int64 `json:"first_epoch,omitzero"`
 }
 
-// NewFormat returns the format of one server of a remote.
-func NewFormat(repository lengthlog.ID, index, count int) Format {
-	format := Format{Version: formatVersion, Repository: repository, Index: index, Count: count}
-	format.Server = format.computeDigest()
+// NewFormat returns the format of one server of a remote that is created with version.
+func NewFormat(version int, repository lengthlog.ID, index, count int) Format {
+	format := Format{Version: version, Repository: repository, Index: index, Count: count}
+	format.Server = lengthlog.ComputeDigest(fmt.Appendf(nil, "1 %s %d %d", repository, index, count))
+	if version > 1 {
+		format.FirstEpoch = 1
+	}
 	return format
 }
 
-func (f Format) computeDigest() lengthlog.ID {
-	return lengthlog.ComputeDigest(fmt.Appendf(nil, "%d %s %d %d", f.Version, f.Repository, f.Index, f.Count))
+// WithVersion returns the format that the same server has if it is created with version.
+func (f Format) WithVersion(version int) Format {
+	return NewFormat(version, f.Repository, f.Index, f.Count)
 }
+
+// GetPeerFormat returns a format of the other server of f's pair.
+func (f Format) GetPeerFormat() Format { return NewFormat(f.Version, f.Repository, 1-f.Index, f.Count) }
+
+// IsSameServer reports whether f and other differ at most by an upgrade.
+func (f Format) IsSameServer(other Format) bool { return f.Server == other.Server }
+
+// PermitsFormat2 reports whether a slice that is committed in epoch may have a table digest and columnar records.
+func (f Format) PermitsFormat2(epoch int64) bool { return f.Version > 1 && epoch >= f.FirstEpoch }
 
 // IsZero reports whether f is the zero value.
 func (f Format) IsZero() bool { return f == Format{} }
@@ -65,6 +78,15 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	return format, err
 }
 
+// CheckRequiredFeatures precedes the conclusion that a record is corrupt. It fails if the format file has gained an
+// unknown feature since Load, as the record may use that. So a new record encoding needs no fence.
+func (s *Server) CheckRequiredFeatures(ctx context.Context) error {
+	if _, err := s.ReadFormat(ctx); errors.Is(err, transport.ErrRejected) {
+		return err
+	}
+	return nil
+}
+
 // describeMissingFormat returns the *LossError for a directory without a format file. An append in transit can
 // create the length record in an empty directory, but no claim.
 func (s *Server) describeMissingFormat(ctx context.Context) error {
@@ -83,21 +105,6 @@ var errEmptyDirectory = fmt.Errorf("%w", errNoFormat)
 // IsEmptyDirectory reports whether err is the error of ReadFormat for a directory that shows no sign of a remote. It
 // may be an unmounted volume.
 func IsEmptyDirectory(err error) bool { return errors.Is(err, errEmptyDirectory) }
-
-func decodeFormat(data []byte) (format Format, err error) {
-	err = json.Unmarshal(data, &format)
-	if err == nil && format == NewFormat(format.Repository, format.Index, format.Count) &&
-		format.Index >= 0 && format.Index < format.Count && format.Count <= 2 {
-		return format, nil
-	}
-	// Bit rot can raise the version, but it keeps the file's length and gives no matching digest.
-	current, _ := json.Marshal(NewFormat(lengthlog.ID{}, 0, 1))
-	if format.Version > formatVersion && (format.Server == format.computeDigest() || len(bytes.TrimSpace(data)) != len(current)) {
-		return Format{}, failure.Errorf(transport.ErrRejected,
-			"the remote has format version %d, and this program reads version %d; upgrade bkv", format.Version, formatVersion)
-	}
-	return Format{}, &LossError{Cause: errCorruptFormat, IsVisibleToAll: true}
-}
 
 // IsUninitialized reports whether err is the error of ReadFormat for a missing file.
 func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }

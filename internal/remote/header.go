@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -37,9 +38,11 @@ func GetCommitID(commit object.Hash) lengthlog.ID { return lengthlog.ID(commit[:
 
 // Header describes a slice. The last CommitLength bytes of its data extent hold its commits.
 type Header struct {
+	// TableDigest is the digest of the slice's object table. It is zero in format 1.
+	TableDigest  lengthlog.ID
 	CommitLength int64
 	// Depth is the number of earlier pushes in this branch's chain of slices. A part belongs to no
-	// chain, and has ComputeTableDigest here.
+	// chain; see BindTable.
 	Depth int64
 	// Dependencies, transitively, hold the rest of the closure.
 	Dependencies []Link
@@ -51,16 +54,27 @@ type Header struct {
 	Span    int64
 }
 
-// ComputeTableDigest returns 56 bits of the hash of a part's table. They make the header digests of parts
-// differ, so that a link does not match another part that is appended to the same range after a restore.
-func ComputeTableDigest(table []byte) int64 {
+// format2Prefix starts a header with a table digest. No header of format 1 starts with it, as it is not the
+// shortest form of an int.
+const format2Prefix = "\x80\x00"
+
+// BindTable makes the digest of h depend on table, so that a link does not match another slice that is appended to
+// the same range after a restore. Format 1 has room for that only in the Depth of a part.
+func (h *Header) BindTable(table []byte, isFormat2, isPart bool) {
 	digest := lengthlog.ComputeDigest(table)
-	return int64(binary.BigEndian.Uint64(digest[:]) >> 8)
+	if isFormat2 {
+		h.TableDigest = digest
+	} else if isPart {
+		h.Depth = int64(binary.BigEndian.Uint64(digest[:]) >> 8)
+	}
 }
 
 // Encode returns the stored form of h.
-func (h *Header) Encode() []byte {
-	buffer := codec.AppendInt(codec.AppendInt(nil, h.CommitLength), h.Depth)
+func (h *Header) Encode() (buffer []byte) {
+	if !h.TableDigest.IsZero() {
+		buffer = append([]byte(format2Prefix), h.TableDigest[:]...)
+	}
+	buffer = codec.AppendInt(codec.AppendInt(buffer, h.CommitLength), h.Depth)
 	for _, links := range [][]Link{h.Dependencies, h.Skips} {
 		buffer = codec.AppendInt(buffer, len(links))
 		for _, link := range links {
@@ -76,8 +90,17 @@ func (h *Header) Encode() []byte {
 
 // DecodeHeader verifies and parses the header of slice.
 func DecodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
-	decoder := codec.NewDecoder(data)
-	header := &Header{CommitLength: int64(decoder.ReadBounded(int(slice.DataLength))), Depth: decoder.ReadInt()}
+	header := &Header{}
+	fields, isFormat2 := bytes.CutPrefix(data, []byte(format2Prefix))
+	decoder := codec.NewDecoder(fields)
+	if isFormat2 {
+		decoder.ReadInto(header.TableDigest[:])
+	}
+	if isFormat2 && header.TableDigest.IsZero() {
+		decoder.Fail()
+	}
+	header.CommitLength = int64(decoder.ReadBounded(int(slice.DataLength)))
+	header.Depth = decoder.ReadInt()
 	for _, links := range []*[]Link{&header.Dependencies, &header.Skips} {
 		*links = make([]Link, decoder.ReadCount(lengthlog.MinSliceSize))
 		for index := range *links {

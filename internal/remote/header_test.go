@@ -56,7 +56,7 @@ func FuzzDecodeHeader(f *testing.F) {
 func FuzzDecodeFormat(f *testing.F) {
 	f.Add([]byte(`{"bkv_format":1,"repository":"0000000000000001","index":0,"count":2,"server":"0000000000000000"}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if format, err := decodeFormat(data); err == nil && (format.Index >= format.Count || format.Version != formatVersion) {
+		if format, err := decodeFormat(data); err == nil && (format.Index >= format.Count || format.Version > LatestVersion) {
 			t.Errorf("%q gives %+v", data, format)
 		}
 	})

@@ -135,7 +135,7 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 func (s *Server) checkFormat(format Format) error {
 	expected := s.State.Format
 	switch {
-	case expected.IsZero() || expected == format:
+	case expected.IsZero() || expected.IsSameServer(format):
 		return nil
 	case expected.Repository == format.Repository:
 		return failure.Errorf(failure.ErrInvalid, "this is server %d of the pair, expected server %d; check the remote's URLs",

@@ -94,11 +94,6 @@ func (s *Server) ReadRangesAtOnce(
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
-// GetTableRange returns the range of the object table of slice.
-func GetTableRange(slice lengthlog.Slice, index int) FileRange {
-	return FileRange{Path: GetIndexPath(slice.Pack), Offset: slice.GetTableOffset(), Length: slice.TableLength, Index: index}
-}
-
 // GetDataRange returns the range of the last length bytes of a slice's data extent.
 func GetDataRange(slice lengthlog.Slice, length int64, index int) FileRange {
 	return FileRange{Path: GetDataPath(slice.Pack), Offset: slice.DataOffset + slice.DataLength - length, Length: length, Index: index}

@@ -144,7 +144,7 @@ func (s *Server) confirmSeals(ctx context.Context) (bool, error) {
 // RecordPeerPosition appends an entry that records position, a durable position of the other server, whose
 // format is peerFormat. It reads the server's state into a view of its own, so it is safe for concurrent use.
 func (s *Server) RecordPeerPosition(ctx context.Context, peerFormat Format, position lengthlog.Position) error {
-	session := s.ForkSession(&ServerState{Format: NewFormat(peerFormat.Repository, 1-peerFormat.Index, peerFormat.Count)})
+	session := s.ForkSession(&ServerState{Format: peerFormat.GetPeerFormat()})
 	if err := session.Load(ctx, lengthlog.Selection{}); err != nil {
 		return err
 	}

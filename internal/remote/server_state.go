@@ -13,7 +13,7 @@ import (
 // ServerState is what a client keeps about one server, as JSON. Losing it, or restoring an old copy of
 // it, costs time and the evidence of what the server once held, but never a wrong result.
 type ServerState struct {
-	// Format is the server's identity when it was first seen.
+	// Format is the server's format when it was last seen.
 	Format Format `json:",omitzero"`
 	// IsFormatAssumed is set while Format is that of a replaced URL, and has not been read at this one.
 	IsFormatAssumed bool `json:",omitzero"`

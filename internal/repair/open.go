@@ -151,13 +151,14 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	knownEpoch := loss.Epoch
 	if peer != server {
 		peerFormat := getKnownFormat(peer)
-		expected := remote.NewFormat(peerFormat.Repository, 1-peerFormat.Index, 2)
+		expected := peerFormat.GetPeerFormat()
 		if !peerFormat.IsZero() {
 			format = cmp.Or(format, expected)
-			if peerFormat.Count != 2 || format != expected {
+			if peerFormat.Count != 2 || !format.IsSameServer(expected) {
 				return failure.Errorf(failure.ErrInvalid,
 					"this and %s are not the two servers of one pair; check the remote's URLs", peer.URL)
 			}
+			format = format.WithVersion(max(format.Version, peerFormat.Version))
 		}
 		reservedEpoch, err := readReservedEpoch(ctx, peer)
 		if err != nil {

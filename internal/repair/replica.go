@@ -41,6 +41,8 @@ type replica struct {
 	scrub   scrubCursor
 	// wasStale is set if the server was out of service when the step began.
 	wasStale bool
+	// isUpgrading is set if the step replaces the format file, after which the server needs a fence.
+	isUpgrading bool
 	// failsReplay is set if a replay of the whole record has shown a loss that the checkpoint hides.
 	failsReplay bool
 	// needsEpoch is set if the record is corrupt before its checkpoint, and the other server was stale.

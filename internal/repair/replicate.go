@@ -62,7 +62,7 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(refs)), isEqual)
 	}
 	names := listNames()
-	if len(names) == 0 || s.isCommand || target.wasStale {
+	if len(names) == 0 || s.isCommand || s.isUpgradeRequested || target.wasStale {
 		return names, nil
 	}
 	// Most differences are pushes in progress, which need no help.

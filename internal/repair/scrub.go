@@ -37,7 +37,7 @@ func (s *step) scrubServer(ctx context.Context, r *replica) error {
 
 // scrubRoutinely does one step's share of the cyclic pass over a server that has been in service.
 func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
-	if s.isCommand || r.wasStale || !r.scrub.isRoutineStepDue() {
+	if s.isCommand || s.isUpgradeRequested || r.wasStale || !r.scrub.isRoutineStepDue() {
 		return nil
 	}
 	if r.scrub.IsComplete {

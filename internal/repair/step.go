@@ -18,6 +18,8 @@ type step struct {
 	options Options
 	// isCommand is set by Run.
 	isCommand bool
+	// isUpgradeRequested is set by Upgrade.
+	isUpgradeRequested bool
 	// isLossAccepted is set by acceptLoss.
 	isLossAccepted bool
 	// undecidedHeads are the earlier heads that could not be compared with their refs until then.
@@ -53,12 +55,17 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.openReplicas(ctx); err != nil || s.options.OnlyStarts {
 		return err
 	}
+	if err := s.requireAllInService(); err != nil && s.isUpgradeRequested {
+		return fmt.Errorf("an upgrade needs every server in service: %w", err)
+	}
 	phases := []func(context.Context, *replica) error{
 		// Create the directories that a restore has left out.
 		restoreDirectories,
 		// Compare the checkpoint with a replay of the whole record.
 		s.checkRecord,
-		// Void the requests that may be in transit from before a restore that nobody has noticed.
+		// Replace both format files before either fence, so that no earlier release continues on one server.
+		s.beginUpgrade,
+		// Void the requests that may be in transit from before an upgrade, or a restore that nobody has noticed.
 		s.fenceServer,
 		// Store the slice index, by which the later phases find what a server holds.
 		s.extendIndex,
@@ -100,7 +107,8 @@ func (s *step) checkRecord(ctx context.Context, r *replica) (err error) {
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
-	if !s.isCommand || !r.mayFence() || s.hasNewEpoch[r.server.URL] {
+	needsFence := r.isUpgrading || (s.isCommand && !s.hasNewEpoch[r.server.URL])
+	if !needsFence || !r.mayFence() {
 		return r.server.CompleteFence(ctx)
 	}
 	if err := r.fence(ctx); err != nil {

@@ -116,6 +116,7 @@ func (a *auditor) checkNewRecords() {
 			continue
 		}
 		a.checkSlices(record.Slices)
+		a.checkSliceFormats(&record)
 		for index, update := range record.Updates {
 			// A refused head that is offered for merging is read too. A repair's labels name no head.
 			if outcome == lengthlog.Accepted || (record.Mergeable && update.Name != lengthlog.TagPrefix+"repair") {
@@ -199,7 +200,8 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 
 // decodeDependencies returns the dependencies in a slice header that matches its digest.
 func decodeDependencies(header []byte) []lengthlog.Slice {
-	decoder := codec.NewDecoder(header)
+	_, fields := splitTableDigest(header)
+	decoder := codec.NewDecoder(fields)
 	decoder.ReadInt() // commit length
 	decoder.ReadInt() // depth
 	dependencies := make([]lengthlog.Slice, decoder.ReadCount(lengthlog.MinSliceSize))

@@ -67,7 +67,7 @@ func (s *server) replaceObjectsOfLastPush(kind object.Kind) {
 func TestRepairRestoresObjectsThatNoTableLists(t *testing.T) {
 	for _, kind := range []object.Kind{object.KindBlob, object.KindNode, object.KindCommit} {
 		for _, serverCount := range []int{1, 2} {
-			runDirected(t, serverCount, func(w *world, lab *client) {
+			runDirectedOnEachFormat(t, serverCount, func(w *world, lab *client) {
 				w.sizes.Part = 300
 				w.runCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(8)), pushBranch)
 				w.runUntilIdle()
@@ -82,7 +82,7 @@ func TestRepairRestoresObjectsThatNoTableLists(t *testing.T) {
 // The auditor of the second server checks that it gets no head without its closure (I5).
 func TestReplicationCopiesNoIncompleteUpload(t *testing.T) {
 	for _, kind := range []object.Kind{object.KindBlob, object.KindNode} {
-		runDirected(t, 2, func(w *world, lab *client) {
+		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 			operator := w.addClone(false)
 			w.sizes.Part = 300
 			reconnect := w.refuseConnections(lab, w.servers[1])
@@ -101,7 +101,7 @@ func TestReplicationCopiesNoIncompleteUpload(t *testing.T) {
 // position that it reports, so no replay shows the loss.
 func TestRepairRestoresPartsWhoseEntriesAreLostBeforeTheBatch(t *testing.T) {
 	for _, hasCorruptPacks := range []bool{false, true} {
-		runDirected(t, 2, func(w *world, lab *client) {
+		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 			s, other := w.servers[1], w.addClient()
 			w.sizes.Part, w.killsBackgroundSteps = 300, true
 			w.runCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(8)), pushBranch)
@@ -149,7 +149,7 @@ func TestRepairEndsIfATableIsCorruptedBehindTheScrub(t *testing.T) {
 
 // The intact server has the only evidence of the restore, and is unreachable during the diverging push.
 func TestSavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer(t *testing.T) {
-	runDirected(t, 2, func(w *world, writer *client) {
+	runDirectedOnEachFormat(t, 2, func(w *world, writer *client) {
 		author, operator := w.addClone(false), w.addClone(false)
 		backup := w.servers[0].disk.copyFiles()
 		w.requireStatus(w.startPush(writer, 1), bkv.PushSaved)
@@ -168,7 +168,7 @@ func TestSavedCommitStaysOnItsBranchAfterADivergingPushToARestoredServer(t *test
 // An entry from before a restore quotes a lost position that precedes the checkpoint, so only a replay from offset 0
 // shows the contradiction. A repair must leave a record that needs no checkpoint (I7).
 func TestRepairedServerStaysInServiceWithoutItsCheckpoints(t *testing.T) {
-	runDirected(t, 1, func(w *world, first *client) {
+	runDirectedOnEachFormat(t, 1, func(w *world, first *client) {
 		s, lab := w.servers[0], w.addClone(false)
 		backup := s.disk.copyFiles()
 		p := w.startCommand(lab, "push", switchTo(lab.branch), pushBranch)

@@ -13,8 +13,22 @@ import (
 // check. The remote has one commit on the shared branch, which the client passed to script has pushed.
 func runDirected(t *testing.T, serverCount int, script func(w *world, first *client)) {
 	t.Helper()
+	runDirectedWithFormat(t, serverCount, bkv.LatestFormat, script)
+}
+
+// runDirectedOnEachFormat is runDirected for a script whose course depends on what a header says about its table.
+func runDirectedOnEachFormat(t *testing.T, serverCount int, script func(w *world, first *client)) {
+	t.Helper()
+	for version := 1; version <= bkv.LatestFormat; version++ {
+		runDirectedWithFormat(t, serverCount, version, script)
+	}
+}
+
+func runDirectedWithFormat(t *testing.T, serverCount, version int, script func(w *world, first *client)) {
+	t.Helper()
 	var trace strings.Builder
 	run := func(w *world) {
+		w.initialFormat = version
 		w.createRemote(serverCount)
 		first := w.addClient()
 		w.runCommand(first, "first push", w.commitKeys(2), pushBranch)

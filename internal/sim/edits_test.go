@@ -86,7 +86,11 @@ func (w *world) drawNewKeys(keyCount int) edits {
 		if w.drawBool(0.2) {
 			content %= 4
 		}
-		changes[register{key: w.drawName()}] = strings.Repeat(fmt.Sprintf("%08x", content), 1+int(content%24))
+		value := strings.Repeat(fmt.Sprintf("%08x", content), 1+int(content%24))
+		if w.drawBool(w.numericRate) {
+			value = formatReadings(content)
+		}
+		changes[register{key: w.drawName()}] = value
 	}
 	return changes
 }

@@ -4,7 +4,7 @@ import "testing"
 
 // After a restore, other appends can fill both ranges of a part. Only its header digest then shows the loss.
 func TestRepairDoesNotCopyAnotherPartFromTheRangesOfALostOne(t *testing.T) {
-	runDirected(t, 1, func(w *world, lab *client) {
+	runDirectedOnEachFormat(t, 1, func(w *world, lab *client) {
 		s := w.servers[0]
 		w.sizes.Part = 300
 		w.runCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(30)), pushBranch)

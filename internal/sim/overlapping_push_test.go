@@ -70,7 +70,12 @@ func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
 		for _, record := range splitRecords(upload.data) {
 			kind, body, err := pack.DecodeRecord(record)
 			isNeeded := err == nil && s.world.history.containsCommit(head.commit, object.ComputeHash(kind, body))
-			hasRecord := func(name string) bool { return bytes.Contains(contents.getData(name), record) }
+			hasRecord := func(name string) bool {
+				// After an upgrade, a push discards its upload, and sends the objects in their other encoding.
+				data := contents.getData(name)
+				return bytes.Contains(data, record) || (s.world.hasBegunUpgrade &&
+					(bytes.Contains(data, pack.AppendRecord(nil, kind, body)) || bytes.Contains(data, pack.AppendPlainRecord(nil, kind, body))))
+			}
 			if isNeeded && !slices.ContainsFunc(packPaths, hasRecord) {
 				return false
 			}

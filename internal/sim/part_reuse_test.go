@@ -9,7 +9,7 @@ import (
 
 // A copy whose commit is corrupt is not in the slice index, so a repair could make it again without end.
 func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
-	runDirected(t, 2, func(w *world, lab *client) {
+	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
 		for range 12 {

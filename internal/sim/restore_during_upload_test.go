@@ -16,7 +16,7 @@ func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
 	for _, serverCount := range []int{1, 2} {
 		for _, downtime := range []time.Duration{0, 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("servers=%d,downtime=%s", serverCount, downtime), func(t *testing.T) {
-				runDirected(t, serverCount, func(w *world, lab *client) {
+				runDirectedOnEachFormat(t, serverCount, func(w *world, lab *client) {
 					s := w.servers[0]
 					backup := s.disk.copyFiles()
 					w.runCommand(lab, "commit", switchTo(lab.branch), w.commitKeys(1), switchTo(sharedBranch), w.commitKeys(9))
@@ -36,7 +36,7 @@ func TestPushIsNotSavedAfterARestoreRemovesAProvedSlice(t *testing.T) {
 
 // The lost slice is that of the previous push, and an attempt whose reply is an error takes its place.
 func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
-	runDirected(t, 2, func(w *world, lab *client) {
+	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[0]
 		backup := s.disk.copyFiles()
 		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
@@ -54,7 +54,7 @@ func TestPushIsNotSavedIfItsFailedAttemptHidesAShortPack(t *testing.T) {
 
 // A copy of the clone appends a longer slice at the offsets of the lost one.
 func TestPushIsNotSavedIfACopiedCloneReplacesItsLostSlice(t *testing.T) {
-	runDirected(t, 2, func(w *world, lab *client) {
+	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
 		s, copied := w.servers[0], w.copyClient(lab)
 		backup := s.disk.copyFiles()
@@ -75,7 +75,7 @@ func TestPushIsNotSavedIfACopiedCloneReplacesItsLostSlice(t *testing.T) {
 // is then lost, or overwritten so that the file keeps its size.
 func TestPushIsNotSavedAfterARestoreRemovesACommittedPart(t *testing.T) {
 	for _, keepsSize := range []bool{false, true} {
-		runDirected(t, 2, func(w *world, lab *client) {
+		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 			s, other := w.servers[1], w.addClone(false)
 			w.sizes.Part, w.killsBackgroundSteps = 300, true
 			p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)

@@ -23,6 +23,8 @@ func runSchedule(w *world) {
 		Reserve:            1000,
 		EagerHistory:       drawElement[int64](w, 1, 2000, 0),
 	}
+	w.hasFirstRelease, w.hasOnlyFullClones = w.drawBool(0.25), w.drawBool(0.15)
+	w.drawFormats()
 	w.createRemote(drawElement(w, 1, 2, 2, 2))
 	serialRate := drawElement(w, 0, 0, 0.5, 1)
 	for _, s := range w.servers {
@@ -30,7 +32,6 @@ func runSchedule(w *world) {
 		s.syncLatency = w.drawDuration(time.Millisecond, 100*time.Millisecond)
 		s.clockResolution, s.isSerial = drawElement(w, 0, time.Second), w.drawBool(serialRate)
 	}
-	w.hasFirstRelease, w.hasOnlyFullClones = w.drawBool(0.25), w.drawBool(0.15)
 	w.tagRate = drawElement(w, 0, 0, 0.3)
 	for range 2 + w.random.IntN(2) {
 		w.addRandomClient()
@@ -133,7 +134,9 @@ func (w *world) createRemote(serverCount int) {
 	}
 	administrator := w.addClient()
 	w.clients = nil
-	w.requireSuccess(w.startProcess(administrator, "remote init", func(p *process) error { return bkv.InitRemote(p.ctx, urls, p.options.Remote) }))
+	w.requireSuccess(w.startProcess(administrator, "remote init", func(p *process) error {
+		return bkv.InitRemoteWithFormat(p.ctx, urls, w.initialFormat, p.options.Remote)
+	}))
 }
 
 // workload starts random commands, one at a time on each client.
@@ -212,6 +215,8 @@ func (l *workload) startRandomCommand(c *client) *process {
 	}
 	commit := l.drawCommit()
 	switch choice := l.random.IntN(24); {
+	case !l.isUpgraded && l.drawBool(l.upgradeRate):
+		return l.startUpgrade(c)
 	case c.repeatsOwnPush:
 		c.repeatsOwnPush = l.drawBool(0.3)
 		return l.startCommand(c, "commit, repeat the own push", l.commitKeys(1), drawElement(l.world, pushBranch, syncBranch))
@@ -328,6 +333,7 @@ func (w *world) checkRecovery() {
 		w.runUntilIdle()
 	}
 	w.checkSavedHeads()
+	w.checkFormats(reader)
 	w.checkFetchedHeadsAreKept()
 	for _, s := range w.servers {
 		s.auditor.restartAudit()

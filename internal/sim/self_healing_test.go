@@ -63,7 +63,7 @@ func TestHealingFollowsADiskThatIsEmptiedDuringItsAdmission(t *testing.T) {
 // The first release does not use a server until then.
 func TestPushCompletesTheEpochOfAKilledRepair(t *testing.T) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
-		runDirected(t, serverCount, func(w *world, lab *client) {
+		runDirectedWithFormat(t, serverCount, 1, func(w *world, lab *client) {
 			p := w.startCommand(w.addClone(false), "repair", repairRemote(true))
 			w.runUntil("an epoch", w.hasUnfinishedEpoch)
 			w.killProcess(p)

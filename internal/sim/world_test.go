@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -48,6 +49,14 @@ type world struct {
 	rates faultRates
 	// triggerBudget is the number of faults that requests can still trigger.
 	triggerBudget int
+	// initialFormat is the version with which the remote is created.
+	initialFormat int
+	// upgradeRate is the probability that a command is an upgrade, until one has succeeded and set isUpgraded.
+	upgradeRate float64
+	// hasBegunUpgrade is set once an upgrade command has started.
+	hasBegunUpgrade, isUpgraded bool
+	// numericRate is the probability that a new value is one that the columnar codec encodes.
+	numericRate float64
 	// hasFirstRelease is set if some clients act like the first release.
 	hasFirstRelease bool
 	// hasOnlyFullClones is set if every server may lose data, so that the clones must have all objects.
@@ -91,7 +100,8 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 		}
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
-			history: newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},
+			initialFormat: bkv.LatestFormat,
+			history:       newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},
 			coverage: map[string]int{}, traceHash: crc32.NewIEEE(), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
 		defer func() {

@@ -104,7 +104,7 @@ func (s *Store) encodeAppendableFrame(current *manifest, t *transaction) []byte 
 		frameType, limit = frameUnsyncedEdit, limit*unsyncedLogFactor
 	}
 	available := limit - (current.end - current.snapshotEnd)
-	if !current.isAppendable() || t.replacement != nil || int64(len(t.entries)) > available {
+	if !current.isAppendable() || current.isFormat1 || t.replacement != nil || int64(len(t.entries)) > available {
 		return nil
 	}
 	if frame := appendFrame(nil, current.seed, t.encode(frameType)); int64(len(frame)) <= available {

@@ -41,9 +41,9 @@ func TestLostManifestIsNotAnEmptyStore(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	disk := newInitializedDisk(t)
-	newer := bytes.Replace(mustReadPath(t, disk, testManifestPath), []byte(formatLine), []byte(formatPrefix+"2\n"), 1)
+	newer := bytes.Replace(mustReadPath(t, disk, testManifestPath), []byte(formatLine), []byte(formatPrefix+"3\n"), 1)
 	requireNoError(t, vfs.ReplaceFile(disk, testManifestPath, newer, true))
-	if _, err := Open(disk, testDirectory); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := Open(disk, testDirectory); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "format version 3") {
 		t.Fatalf("error is %v", err)
 	}
 }

@@ -12,8 +12,10 @@ import (
 // The manifest is formatLine followed by frames: one snapshot, then edits and confirmations.
 const (
 	formatPrefix  = "bkv local repository, format "
-	formatVersion = "1"
+	formatVersion = "2"
 	formatLine    = formatPrefix + formatVersion + "\n"
+	// plainFormatVersion has the same frames, and no columnar record in its packs.
+	plainFormatVersion = "1"
 )
 
 // A frame is the body's length and its CRC-32, both uint32, then the body, whose first byte is one

@@ -22,6 +22,9 @@ type manifest struct {
 	seed        uint32 // the snapshot's checksum
 	snapshotEnd int64
 	end         int64 // the end of the last valid frame
+	// isFormat1 makes the next commit a rewrite. That raises the version at the moment at which a columnar
+	// record can first be found, so a release that cannot decode one refuses the store.
+	isFormat1 bool
 	// confirmed says that the snapshot and every synced edit, and so every index entry, are durable.
 	confirmed bool
 	// isMirrored says that both files have the same bytes, and no invalid frame. Only then is it certain
@@ -119,7 +122,7 @@ func (s *Store) replayNewEdits() *manifest {
 	next := *current
 	next.info = info
 	newEntries, err := next.replayEdits(tail)
-	if err != nil || string(tail[next.end-current.end:]) != endMarker {
+	if err != nil || next.end-current.end != int64(len(tail)) {
 		return nil
 	}
 	s.replaceManifest(&next, newEntries)

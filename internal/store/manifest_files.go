@@ -15,13 +15,7 @@ import (
 
 // The manifest is stored in two files with the same bytes, because one file cannot show whether its
 // last edits were never completed or were destroyed later.
-//
-// Releases that do not maintain the copy must not leave an outdated one. They take endMarker for a
-// torn frame, so their first write is a rewrite, which deletes every unlisted file in indexDirectory.
-const (
-	manifestCopyName = "manifest-copy" // in indexDirectory
-	endMarker        = "\x00"          // follows the last frame, and is overwritten by the next one
-)
+const manifestCopyName = "manifest-copy" // in indexDirectory
 
 func (s *Store) getManifestCopyPath() string {
 	return filepath.Join(s.directory, indexDirectory, manifestCopyName)
@@ -84,15 +78,16 @@ func (f *manifestFile) replayFrames() error {
 		f.problem = "has no format line"
 		return nil
 	}
-	if string(version) != formatVersion {
+	isFormat1 := string(version) == plainFormatVersion
+	if !isFormat1 && string(version) != formatVersion {
 		return failure.Errorf(failure.ErrInvalid,
-			"%s has format version %.20s, and this program reads version %s; upgrade bkv", f.path, version, formatVersion)
+			"%s has format version %.20s, and this program reads up to version %s; upgrade bkv", f.path, version, formatVersion)
 	}
 	body, seed := readFrame(frames, 0)
 	first, err := decodeSnapshot(body)
 	snapshotEnd := int64(len(formatLine) + frameHeaderSize + len(body))
 	replayed := &manifest{
-		seed: seed, snapshotEnd: snapshotEnd, end: snapshotEnd,
+		seed: seed, snapshotEnd: snapshotEnd, end: snapshotEnd, isFormat1: isFormat1,
 		state: State{table: first.table}, packLengths: first.packLengths, nextRunNumber: first.nextRunNumber,
 	}
 	var entries []byte
@@ -185,7 +180,7 @@ func (s *Store) selectManifestFile(primary, secondary *manifestFile) (*manifestF
 	if newest.showsCommitAfter(replayed) || other.showsCommitAfter(replayed) || startsWithCompletedEdit(tail) {
 		return nil, newManifestError(newest.path, describeInvalidFrame(replayed.end))
 	}
-	replayed.isMirrored = isIdentical && string(tail) == endMarker
+	replayed.isMirrored = isIdentical && len(tail) == 0
 	if problem := other.describeLoss(newest); problem != "" && secondary.problem != problemMissing {
 		replayed.corruption = &Problem{Path: other.path, Err: failure.Errorf(failure.ErrCorrupt,
 			"%s %s; %s is used instead, and `bkv maintain` or the next write restores it",
@@ -196,7 +191,6 @@ func (s *Store) selectManifestFile(primary, secondary *manifestFile) (*manifestF
 
 // appendEdit appends frame to both files and, if sync is set, makes it durable in both.
 func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
-	data := append(frame, endMarker...)
 	var files []vfs.File
 	for _, path := range s.listManifestPaths() {
 		file, err := s.fsys.OpenFile(path, os.O_RDWR)
@@ -207,7 +201,7 @@ func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
 		files = append(files, file)
 	}
 	for _, file := range files {
-		if _, err := file.WriteAt(data, current.end); err != nil {
+		if _, err := file.WriteAt(frame, current.end); err != nil {
 			return err
 		}
 	}
@@ -216,7 +210,7 @@ func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
 	}
 	// With both writes under way, a journaling file system commits the two new sizes together.
 	for _, file := range files {
-		file.StartWriteback(current.end, int64(len(data)))
+		file.StartWriteback(current.end, int64(len(frame)))
 	}
 	for _, file := range files {
 		if err := file.Sync(); err != nil {
@@ -243,7 +237,7 @@ func (s *Store) writeSnapshot(next snapshot) error {
 // writeConfirmations records that both files are durable up to offset. It ignores errors: without a
 // confirmation, the next writer only has to rewrite the manifest.
 func (s *Store) writeConfirmations(seed uint32, offset int64) {
-	data := append(encodeConfirmation(seed, offset), endMarker...)
+	data := encodeConfirmation(seed, offset)
 	for _, path := range s.listManifestPaths() {
 		if file, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {
 			_, _ = file.WriteAt(data, offset)

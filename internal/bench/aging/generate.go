@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/maintenance"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // Options configure Generate.
@@ -62,7 +63,7 @@ func pushAll(ctx context.Context, environment *bench.Environment, options Option
 		}
 		defer labs[index].session.Close()
 	}
-	if err := labs[0].session.Create(ctx); err != nil {
+	if err := labs[0].session.Create(ctx, remote.LatestVersion); err != nil {
 		return err
 	}
 	var upkeep, checkpoint sync.Mutex

@@ -107,7 +107,7 @@ func listRecentRefs(server *remote.Server, ref lengthlog.Ref) []lengthlog.Ref {
 		position := slices.IndexFunc(record.Updates, func(update lengthlog.Update) bool {
 			return update.Name == name || (name == "" && update.Head == ref.Head)
 		})
-		if position < 0 || !record.After.Mark.IsZero() || remote.IsCopyAuthor(record.Author) {
+		if position < 0 || record.After.IsStale() || remote.IsCopyAuthor(record.Author) {
 			break
 		}
 		update := record.Updates[position]

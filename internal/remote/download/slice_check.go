@@ -79,12 +79,10 @@ func CheckSlices(
 	tables := make([][]pack.Entry, len(selected))
 	ranges := make([]remote.FileRange, len(selected))
 	for index, slice := range selected {
-		ranges[index] = remote.GetTableRange(slice, index)
+		ranges[index] = remote.GetIndexRange(slice, index)
 	}
 	err := server.ReadRanges(ctx, ranges, maxHeaderGap, func(table remote.FileRange, data []byte) (err error) {
-		if tables[table.Index], err = pack.DecodeTable(data); err != nil {
-			tables[table.Index], err = readTable(ctx, server, selected[table.Index])
-		}
+		tables[table.Index], err = server.DecodeOrReadTable(ctx, selected[table.Index], data)
 		return err
 	})
 	if err != nil {
@@ -112,6 +110,9 @@ func checkExtent(ctx context.Context, server *remote.Server, slice lengthlog.Sli
 	if checked := checkRecordHashes(slice, entries, data); checked.IsIntact() {
 		return checked, nil
 	}
+	if err := server.CheckRequiredFeatures(ctx); err != nil {
+		return nil, err
+	}
 	// A corrupt reply is not a corrupt file.
 	data, err := server.Client.ReadImmutable(ctx, remote.GetDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
 	if err := remote.IgnoreAbsence(err); err != nil {
@@ -122,9 +123,9 @@ func checkExtent(ctx context.Context, server *remote.Server, slice lengthlog.Sli
 	if checked.HasTable {
 		return checked, nil
 	}
-	table, err := server.Client.ReadImmutable(ctx, remote.GetIndexPath(slice.Pack), slice.GetTableOffset(), slice.TableLength)
-	checked.IsListed = checked.matchesCorruptTable(table)
-	return checked, remote.IgnoreAbsence(err)
+	table, err := server.ReadTable(ctx, slice)
+	checked.IsListed = checked.MatchesCorruptTable(table)
+	return checked, err
 }
 
 func checkRecordHashes(slice lengthlog.Slice, entries []pack.Entry, data []byte) *CheckedSlice {
@@ -154,9 +155,9 @@ func coversExtent(slice lengthlog.Slice, entries []pack.Entry) bool {
 	return listedLength == slice.DataLength
 }
 
-// matchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the
-// slice's objects: by its entries, or by their checksums.
-func (c *CheckedSlice) matchesCorruptTable(stored []byte) bool {
+// MatchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the
+// slice's objects: by the digest in the header or, without one, by its entries or their checksums.
+func (c *CheckedSlice) MatchesCorruptTable(stored remote.StoredTable) bool {
 	entries := make([]pack.Entry, len(c.Records))
 	var offset int64
 	for index, next := range c.Records {
@@ -164,9 +165,13 @@ func (c *CheckedSlice) matchesCorruptTable(stored []byte) bool {
 		offset += int64(len(next.Record))
 	}
 	table := pack.EncodeTable(entries)
-	if offset != c.DataLength || len(table) != len(stored) {
+	if !stored.ExpectedDigest.IsZero() {
+		return lengthlog.ComputeDigest(table) == stored.ExpectedDigest
+	}
+	if offset != c.DataLength || len(table) != len(stored.Data) {
 		return false
 	}
 	checksumOffset := len(entries) * (object.HashSize + pack.RangeSize)
-	return bytes.Equal(table[:checksumOffset], stored[:checksumOffset]) || bytes.Equal(table[checksumOffset:], stored[checksumOffset:])
+	return bytes.Equal(table[:checksumOffset], stored.Data[:checksumOffset]) ||
+		bytes.Equal(table[checksumOffset:], stored.Data[checksumOffset:])
 }

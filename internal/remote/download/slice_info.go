@@ -202,13 +202,10 @@ func ReadPartKeys(ctx context.Context, server *remote.Server, parts []lengthlog.
 	keys := make([]lengthlog.ID, len(parts))
 	ranges := make([]remote.FileRange, len(parts))
 	for index, part := range parts {
-		ranges[index] = remote.GetTableRange(part, index)
+		ranges[index] = remote.GetIndexRange(part, index)
 	}
 	return keys, server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
-		entries, err := pack.DecodeTable(data)
-		if err != nil {
-			entries, err = readTable(ctx, server, parts[table.Index])
-		}
+		entries, err := server.DecodeOrReadTable(ctx, parts[table.Index], data)
 		if entries != nil {
 			keys[table.Index] = lengthlog.ComputeDigest(pack.EncodeTable(entries))
 		}

@@ -197,6 +197,9 @@ func readExtents(
 		}
 		ranges, corrupt = corrupt, nil
 	}
+	if err := server.CheckRequiredFeatures(ctx); err != nil {
+		return err
+	}
 	if ranges, err := readReplacements(ctx, server, ranges, store, onComplete); err != nil || len(ranges) == 0 {
 		return err
 	}

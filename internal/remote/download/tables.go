@@ -38,7 +38,7 @@ func readAvailableTables(ctx context.Context, server *remote.Server, committed [
 	seen := map[lengthlog.Slice]bool{}
 	for index, slice := range committed {
 		if !seen[slice] {
-			seen[slice], ranges = true, append(ranges, remote.GetTableRange(slice, index))
+			seen[slice], ranges = true, append(ranges, remote.GetIndexRange(slice, index))
 		}
 	}
 	var mutex sync.Mutex
@@ -58,21 +58,14 @@ func readAvailableTables(ctx context.Context, server *remote.Server, committed [
 	return result, unreadable, err
 }
 
-// decodeTable returns the entries of slice's table, which was read as data, in hash order. If data is corrupt,
-// it returns the results of recoverTable.
+// decodeTable returns the entries of slice's table, in hash order. If data, the content of remote.GetIndexRange, is
+// corrupt, it returns the results of recoverTable.
 func decodeTable(ctx context.Context, server *remote.Server, slice lengthlog.Slice, data []byte,
 ) (entries []pack.Entry, isUnreadable bool, err error) {
-	if entries, err := pack.DecodeTable(data); err == nil {
+	if entries := remote.ExtractTable(slice, data).DecodeEntries(); entries != nil {
 		return entries, false, nil
 	}
 	return recoverTable(ctx, server, slice)
-}
-
-// readTable returns the entries of slice's table, or nil if that is corrupt.
-func readTable(ctx context.Context, server *remote.Server, slice lengthlog.Slice) ([]pack.Entry, error) {
-	data, err := server.Client.ReadImmutable(ctx, remote.GetIndexPath(slice.Pack), slice.GetTableOffset(), slice.TableLength)
-	entries, _ := pack.DecodeTable(data)
-	return entries, remote.IgnoreAbsence(err)
 }
 
 // recoverTable reads a table once more. If it is corrupt, its entries are computed from the records.
@@ -80,7 +73,8 @@ func readTable(ctx context.Context, server *remote.Server, slice lengthlog.Slice
 func recoverTable(
 	ctx context.Context, server *remote.Server, slice lengthlog.Slice,
 ) (entries []pack.Entry, isUnreadable bool, err error) {
-	entries, err = readTable(ctx, server, slice)
+	table, err := server.ReadTable(ctx, slice)
+	entries = table.DecodeEntries()
 	if entries != nil || err != nil {
 		return entries, false, err
 	}
@@ -139,7 +133,7 @@ func (f *Finder) searchTables(
 			continue
 		}
 		if slice.TableLength <= max(maxWholeTableSize, int64(len(hashes))*bytesPerSearch) {
-			ranges = append(ranges, remote.GetTableRange(slice, index))
+			ranges = append(ranges, remote.GetIndexRange(slice, index))
 			continue
 		}
 		group.Go(func() (err error) {

@@ -158,6 +158,7 @@ func (u *upload) writeLastSlice(
 ) (slice lengthlog.Slice, encodedHeader []byte, err error) {
 	header.CommitLength = int64(len(content.commits))
 	content.dependencies = header.Dependencies
+	header.BindTable(content.encodeTable(), u.isFormat2, content.isPart)
 	encodedHeader = header.Encode()
 	if len(encodedHeader) > lengthlog.MaxHeaderLength {
 		return slice, nil, failure.Errorf(failure.ErrInvalid,
@@ -203,7 +204,14 @@ func (w *chainWriter) add(hash object.Hash, kind object.Kind, appendRecord func(
 			return err
 		}
 	}
-	return w.content.add(hash, kind, appendRecord)
+	return w.content.add(hash, kind, func(buffer []byte) ([]byte, error) {
+		extended, err := appendRecord(buffer)
+		if err != nil || w.upload.isFormat2 {
+			return extended, err
+		}
+		record, err := pack.ConvertToPlain(extended[len(buffer):])
+		return append(extended[:len(buffer)], record...), err
+	})
 }
 
 func (w *chainWriter) isFull() bool { return w.content.hasReached(w.getSizeLimit()) }
@@ -282,7 +290,8 @@ func (w *chainWriter) startPart() error {
 func (w *chainWriter) writePart(l *slot, content *sliceContent) ([]remote.Link, error) {
 	u, start := w.upload, time.Now()
 	content.isPart = true
-	header := remote.Header{CommitLength: int64(len(content.commits)), Depth: remote.ComputeTableDigest(content.encodeTable())}
+	header := remote.Header{CommitLength: int64(len(content.commits))}
+	header.BindTable(content.encodeTable(), u.isFormat2, content.isPart)
 	slice, err := u.writeSlice(w.ctx, l, content, header.Encode())
 	if errors.Is(err, errTooLarge) {
 		return w.splitPart(l, content)

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -24,6 +26,29 @@ type copyBatch struct {
 	// commitLengths and tables belong to the elements of written.
 	commitLengths []int64
 	tables        [][]byte
+}
+
+// convertRecords replaces the columnar records of the copies, unless the upload is in format 2.
+func (b *copyBatch) convertRecords() (err error) {
+	if b.upload.isFormat2 {
+		return nil
+	}
+	for copyIndex := range b.copies {
+		records := slices.Clone(b.copies[copyIndex].Records)
+		dataLength := 0
+		for index, original := range records {
+			if records[index].Record, err = pack.ConvertToPlain(original.Record); err != nil {
+				return err
+			}
+			dataLength += len(records[index].Record)
+			if dataLength > lengthlog.MaxDataLength {
+				return failure.Errorf(failure.ErrInvalid,
+					"a slice would exceed the limit of %d bytes in format 1; run `bkv remote upgrade`", lengthlog.MaxDataLength)
+			}
+		}
+		b.copies[copyIndex].Records = records
+	}
+	return nil
 }
 
 // writeData appends the data extents. It regroups, and splits, those that are too large for the link.
@@ -213,9 +238,8 @@ func (b *copyBatch) encodeIndexes() map[lengthlog.ID][]byte {
 		if next.GetHeader != nil {
 			header = next.GetHeader(b.written[:index])
 		}
-		if next.Commit.IsZero() && len(header.Dependencies)+len(header.Skips) == 0 { // a part
-			header.Depth = remote.ComputeTableDigest(b.tables[index])
-		}
+		isPart := next.Commit.IsZero() && len(header.Dependencies)+len(header.Skips) == 0
+		header.BindTable(b.tables[index], b.upload.isFormat2, isPart)
 		header.CommitLength = b.commitLengths[index]
 		encoded := header.Encode()
 		slice := &b.written[index]

@@ -38,6 +38,9 @@ func WriteCopies(
 ) (written []lengthlog.Slice, err error) {
 	err = runCopyUpload(ctx, server, remote.Local{}, func(u *upload) (labels []remote.Link, err error) {
 		batch := &copyBatch{upload: u, copies: slices.Clone(copies), written: make([]lengthlog.Slice, len(copies))}
+		if err := batch.convertRecords(); err != nil {
+			return nil, err
+		}
 		if err := batch.writeData(ctx); err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -57,10 +56,11 @@ func (s *sender) readParts(ctx context.Context) error {
 	var mutex sync.Mutex
 	ranges := make([]remote.FileRange, len(s.parts))
 	for index, part := range s.parts {
-		ranges[index] = remote.GetTableRange(part.Slice, index)
+		ranges[index] = remote.GetIndexRange(part.Slice, index)
 	}
 	return s.upload.server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
-		entries, _ := pack.DecodeTable(data) // the objects of a corrupt table are sent again
+		// The objects of a corrupt table are sent again.
+		entries := remote.ExtractTable(s.parts[table.Index].Slice, data).DecodeEntries()
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, entry := range entries[:min(len(entries), maxResumedCount-len(s.resumed))] {

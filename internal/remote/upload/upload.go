@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,6 +35,8 @@ type upload struct {
 	local  remote.Local
 	pushID lengthlog.ID
 	epoch  int64
+	// isFormat2 is set if the slices have table digests, and keep their columnar records.
+	isFormat2 bool
 	// rollback is the rollback copy of every pack, without its lengths.
 	rollback remote.RollbackCopy
 	// lockContext outlives the upload's context, as locks are released after the commit.
@@ -90,6 +93,7 @@ func newUpload(
 	close(identified)
 	u := &upload{
 		server: server, local: local, pushID: pushID, epoch: epoch, lockContext: ctx, identified: identified,
+		isFormat2:       cmp.Or(server.GetFormat(), server.State.Format).PermitsFormat2(epoch),
 		rollback:        remote.RollbackCopy{Server: server.State.Format.Server, Epoch: epoch},
 		decided:         make(chan struct{}),
 		freeSlots:       make(chan struct{}, slotCount),
@@ -284,6 +288,10 @@ func (u *upload) commit(
 
 	s := u.server
 	if entry = s.NewEntry(entry); entry.Epoch != u.epoch {
+		return remote.CommitResult{}, remote.ErrPackSealed
+	}
+	// An early upload takes the format from ServerState, and a restore may have brought back format 1 since.
+	if u.isFormat2 && !s.GetFormat().PermitsFormat2(u.epoch) {
 		return remote.CommitResult{}, remote.ErrPackSealed
 	}
 	// The packs are checked after the entry has landed, since a restore may have removed proved bytes.

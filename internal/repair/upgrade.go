@@ -1,0 +1,59 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// upgradeCopyDuration bounds the replication that follows the fences of Upgrade. Maintenance continues it.
+const upgradeCopyDuration = 5 * time.Second
+
+// Upgrade gives every server of session the latest format. It changes no format unless all of them are in service.
+// It is a step, because a fence supersedes the positions by which clients notice a restore, and so must be followed
+// by a comparison of the heads.
+func Upgrade(ctx context.Context, session *mirror.Session) error {
+	defer beginRepair(session)()
+	s := newStep(session, Options{Duration: upgradeCopyDuration})
+	s.isUpgradeRequested = true
+	if err := s.runWithRestarts(ctx); !errors.Is(err, errOutOfTime) {
+		return err
+	}
+	return nil
+}
+
+// requireAllInService returns an error unless the step has every server of the remote, and none is stale.
+func (s *step) requireAllInService() error {
+	for _, loaded := range s.servers {
+		switch {
+		case loaded.Err != nil:
+			return loaded.Err
+		case loaded.Server.IsStale():
+			return failure.Errorf(failure.ErrCorrupt, "%s has lost data; run `bkv repair`", loaded.Server.URL)
+		case loaded.Server.GetFormat().Count != len(s.servers):
+			return failure.Errorf(failure.ErrInvalid, "%s is one server of a pair; name both", loaded.Server.URL)
+		}
+	}
+	return nil
+}
+
+// needsUpgrade reports whether the step upgrades r. Any step finishes an upgrade that has begun on either server.
+func (s *step) needsUpgrade(r *replica) bool {
+	hasBegun := slices.ContainsFunc(s.replicas, func(other *replica) bool {
+		return other.server.GetFormat().Version == remote.LatestVersion
+	})
+	return (s.isUpgradeRequested || hasBegun) && !r.server.IsUpgraded() && s.requireAllInService() == nil
+}
+
+func (s *step) beginUpgrade(ctx context.Context, r *replica) error {
+	r.isUpgrading = s.needsUpgrade(r)
+	if !r.isUpgrading {
+		return nil
+	}
+	return r.server.BeginUpgrade(ctx)
+}

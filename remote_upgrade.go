@@ -1,0 +1,31 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/repair"
+)
+
+// LatestFormat is the format version of a new remote, and of one after UpgradeRemote.
+const LatestFormat = remote.LatestVersion
+
+// UpgradeRemote converts a remote to LatestFormat, after which releases that lack that format cannot use it. The
+// empty name selects the default remote. No stored object is rewritten, and other clients continue meanwhile.
+//
+// Every server must be reachable and in service. After an interruption, another call or any client's maintenance
+// finishes the upgrade.
+func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error {
+	session, err := r.openBackgroundSession(remoteName)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	upgradeErr := repair.Upgrade(ctx, session)
+	_, memoryErr := r.runTransfer(ctx, remoteName, func(t *transfer) error {
+		t.RecordPositions(session)
+		return nil
+	})
+	return cmp.Or(upgradeErr, memoryErr)
+}
