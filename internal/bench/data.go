@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"unicode/utf8"
 )
 
 // The standard push: StandardValueCount new values whose sizes average StandardValueSize bytes.
@@ -68,12 +69,18 @@ func GenerateCSV(random *rand.Rand, size int) []byte {
 }
 
 // Record is one JSON Lines record of "bkv import" and "bkv export": a value, a deletion or a commit.
-// Value must be valid UTF-8 and not empty.
+// Value must not be empty.
 type Record struct {
 	Key    string `json:"key,omitempty"`
 	Value  string `json:"value,omitempty"`
 	Delete bool   `json:"delete,omitempty"`
 	Commit string `json:"commit,omitempty"`
+}
+
+// encodedRecord is a Record whose value is in Bytes if it is not UTF-8.
+type encodedRecord struct {
+	Record
+	Bytes []byte `json:"value_base64,omitempty"`
 }
 
 // Import streams records into "bkv import -". The result's duration includes generating them.
@@ -101,7 +108,11 @@ func WriteRecords(output io.Writer, records iter.Seq[Record]) error {
 	buffered := bufio.NewWriterSize(output, 1<<16)
 	encoder := json.NewEncoder(buffered)
 	for record := range records {
-		if err := encoder.Encode(record); err != nil {
+		encoded := encodedRecord{Record: record}
+		if !utf8.ValidString(record.Value) {
+			encoded.Value, encoded.Bytes = "", []byte(record.Value)
+		}
+		if err := encoder.Encode(encoded); err != nil {
 			return err
 		}
 	}
@@ -118,13 +129,14 @@ func (c *Client) Export(ctx context.Context, visit func(Record) error, flags ...
 	defer reader.Close()
 	go func() { writer.CloseWithError(process.Wait().Err()) }()
 	for decoder := json.NewDecoder(reader); ; {
-		var record Record
+		var record encodedRecord
 		if err := decoder.Decode(&record); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if err := visit(record); err != nil {
+		record.Value += string(record.Bytes)
+		if err := visit(record.Record); err != nil {
 			return err
 		}
 	}

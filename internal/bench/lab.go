@@ -19,6 +19,7 @@ type Batch struct {
 	Seed                               uint64
 	Name                               string
 	CommitCount, ValueCount, ValueSize int
+	Corpus                             Corpus
 }
 
 // GenerateRecords returns the values and commits of one lab.
@@ -27,7 +28,7 @@ func (b Batch) GenerateRecords(labName string) iter.Seq[Record] {
 		random := NewRandom(b.Seed, labName+" "+b.Name)
 		for commitIndex := range b.CommitCount {
 			for range b.ValueCount {
-				value := GenerateCSV(random, GenerateSize(random, b.ValueSize))
+				value := b.Corpus.GenerateValue(random, GenerateSize(random, b.ValueSize))
 				if !yield(Record{Key: GenerateKey(random, labName+"/"), Value: string(value)}) {
 					return
 				}

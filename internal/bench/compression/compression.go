@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -39,7 +37,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if options.CPUTime <= 0 || slices.Min(append([]int{options.RepeatCount}, options.CutSizes...)) < 1 {
 		return errors.New("--cpu-time, --repeats and --cut-sizes must be positive")
 	}
-	sets, err := listDirectories(options.CorpusDirectory, options.SetPattern)
+	sets, err := bench.ListCorpusDirectories(options.CorpusDirectory, options.SetPattern)
 	if err != nil {
 		return err
 	}
@@ -68,14 +66,14 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		}
 	}
 
-	printTable(environment, "pushes", codecHeader+"\tzstd/git\tcolumnar/git", pushRows)
+	printTable(environment, "pushes", codecHeader+"\tformat_1/git\tformat_2/git", pushRows)
 	for _, size := range options.CutSizes {
 		printTable(environment, fmt.Sprintf("pieces of %d bytes", size), codecHeader, cutRows[size])
 	}
 	return nil
 }
 
-// measurePushes projects the growth of a server with columnar records from its measured growth.
+// measurePushes measures the codec on set, and the growth of a server in each format.
 func measurePushes(
 	ctx context.Context, environment *bench.Environment, set *dataSet, options Options,
 ) (reportRow, error) {
@@ -83,42 +81,19 @@ func measurePushes(
 	if err != nil {
 		return reportRow{}, err
 	}
-	serverGrowth, err := replayWithBKV(ctx, environment, set)
-	if err != nil {
-		return reportRow{}, err
-	}
 	gitSize, err := replayWithGit(ctx, environment, set)
 	if err != nil {
 		return reportRow{}, err
 	}
-	projectedGrowth := serverGrowth - result.zstdSize + result.columnarSize
 	row := result.formatRow(set.name)
-	row.figures = append(row.figures, float64(serverGrowth)/float64(gitSize), float64(projectedGrowth)/float64(gitSize))
-	return row, nil
-}
-
-// listDirectories returns the absolute paths, in order, of the directories in parent that match
-// pattern. It is an error if there is none.
-func listDirectories(parent, pattern string) ([]string, error) {
-	parent, err := filepath.Abs(parent)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(parent)
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, entry := range entries {
-		// A malformed pattern matches nothing.
-		if isMatch, _ := filepath.Match(pattern, entry.Name()); isMatch && entry.IsDir() {
-			paths = append(paths, filepath.Join(parent, entry.Name()))
+	for _, version := range []string{"1", "2"} {
+		serverGrowth, err := replayWithBKV(ctx, environment, set, version)
+		if err != nil {
+			return reportRow{}, err
 		}
+		row.figures = append(row.figures, float64(serverGrowth)/float64(gitSize))
 	}
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("no directory in %s matches %q; a corpus holds files as SET/COMMIT/KEY", parent, pattern)
-	}
-	return paths, nil
+	return row, nil
 }
 
 func printTable(environment *bench.Environment, title, header string, rows []reportRow) {

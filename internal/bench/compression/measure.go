@@ -1,7 +1,6 @@
 package compression
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -9,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
-	"github.com/cuvela/bkv/internal/codec"
-	"github.com/cuvela/bkv/internal/columnar"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 )
@@ -34,38 +31,27 @@ func (r codecResult) formatRow(name string) reportRow {
 	}
 }
 
-type encodedBlob struct {
-	body, record, frame []byte
-	// payloadSize is the size of record without its tag and its length.
-	payloadSize int
-}
+// encodedBlob is a blob with its records in format 1 and in format 2.
+type encodedBlob struct{ body, plainRecord, record []byte }
 
-// measureCodec encodes each of bodies, checks that each frame decodes to its body, and times both.
+// measureCodec encodes each of bodies, checks that each record decodes to its body, and times both.
 func measureCodec(ctx context.Context, bodies [][]byte, options Options) (codecResult, error) {
 	result := codecResult{blobCount: len(bodies)}
 	var blobs, framedBlobs []encodedBlob
 	for _, body := range bodies {
-		blob := encodedBlob{body: body, record: pack.AppendRecord(nil, object.KindBlob, body)}
-		blob.payloadSize = len(codec.NewDecoder(blob.record[1:]).ReadBytes())
-		blob.frame = columnar.Encode(body, blob.payloadSize)
-		blobs = append(blobs, blob)
-		result.rawSize += len(body)
-		result.zstdSize += len(blob.record)
-		if blob.frame == nil {
-			result.columnarSize += len(blob.record)
-			continue
-		}
-		decoded, err := columnar.Decode(blob.frame)
-		if err != nil {
+		blob := encodedBlob{body, pack.AppendPlainRecord(nil, object.KindBlob, body), pack.AppendRecord(nil, object.KindBlob, body)}
+		if _, _, err := pack.VerifyRecord(blob.record, object.ComputeHash(object.KindBlob, body)); err != nil {
 			return result, err
 		}
-		if !bytes.Equal(decoded, body) {
-			return result, fmt.Errorf("blob %s decodes to different bytes", object.ComputeHash(object.KindBlob, body))
+		blobs = append(blobs, blob)
+		if pack.IsColumnar(blob.record) {
+			framedBlobs = append(framedBlobs, blob)
 		}
-		framedBlobs = append(framedBlobs, blob)
-		result.frameCount++
-		result.columnarSize += 1 + len(codec.AppendBytes(nil, blob.frame))
+		result.rawSize += len(body)
+		result.zstdSize += len(blob.plainRecord)
+		result.columnarSize += len(blob.record)
 	}
+	result.frameCount = len(framedBlobs)
 	var err error
 	result.speeds, err = measureSpeeds(ctx, blobs, framedBlobs, options)
 	return result, err
@@ -80,10 +66,10 @@ type timedOperation struct {
 // measureSpeeds alternates between the operations, and returns the median speed of each.
 func measureSpeeds(ctx context.Context, blobs, framedBlobs []encodedBlob, options Options) ([]float64, error) {
 	operations := []timedOperation{
+		{blobs, func(blob encodedBlob) { pack.AppendPlainRecord(nil, object.KindBlob, blob.body) }},
 		{blobs, func(blob encodedBlob) { pack.AppendRecord(nil, object.KindBlob, blob.body) }},
-		{blobs, func(blob encodedBlob) { columnar.Encode(blob.body, blob.payloadSize) }},
+		{framedBlobs, func(blob encodedBlob) { _, _, _ = pack.DecodeRecord(blob.plainRecord) }},
 		{framedBlobs, func(blob encodedBlob) { _, _, _ = pack.DecodeRecord(blob.record) }},
-		{framedBlobs, func(blob encodedBlob) { _, _ = columnar.Decode(blob.frame) }},
 	}
 	samples := make([][]float64, len(operations))
 	for range options.RepeatCount {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,32 +26,25 @@ type dataSet struct {
 }
 
 func readDataSet(directory string) (*dataSet, error) {
-	commitDirectories, err := listDirectories(directory, "*")
+	commitDirectories, err := bench.ListCorpusDirectories(directory, "*")
 	if err != nil {
 		return nil, err
 	}
 	set := &dataSet{name: filepath.Base(directory), commitDirectories: commitDirectories}
 	set.isKnown = map[object.Hash]bool{}
 	for _, commitDirectory := range commitDirectories {
-		if err := filepath.WalkDir(commitDirectory, set.addFile); err != nil {
+		if err := bench.VisitFiles(commitDirectory, set.addFile); err != nil {
 			return nil, err
 		}
 	}
 	return set, nil
 }
 
-func (s *dataSet) addFile(path string, entry fs.DirEntry, err error) error {
-	if err != nil || !entry.Type().IsRegular() {
-		return err
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
+func (s *dataSet) addFile(data []byte) error {
 	if len(data) > len(s.largestFile) {
 		s.largestFile = data
 	}
-	_, err = value.WriteBytes(s, data)
+	_, err := value.WriteBytes(s, data)
 	return err
 }
 
@@ -67,9 +59,11 @@ func (s *dataSet) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, nil
 }
 
-// replayWithBKV pushes each commit of set to a new server, and returns the growth of its directory.
-func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dataSet) (int, error) {
-	servers, err := environment.StartRemote(ctx, "server-"+set.name, 1, bench.ServerOptions{})
+// replayWithBKV pushes each commit of set to a new server with the given format version, and returns the growth of
+// its directory.
+func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dataSet, version string) (int, error) {
+	name := set.name + "-format-" + version
+	servers, err := environment.StartRemote(ctx, "server-"+name, 1, bench.ServerOptions{}, "--format", version)
 	if err != nil {
 		return 0, err
 	}
@@ -77,7 +71,7 @@ func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dat
 	if err != nil {
 		return 0, err
 	}
-	client := environment.NewClient("client-" + set.name)
+	client := environment.NewClient("client-" + name)
 	if err := client.Init(ctx); err != nil {
 		return 0, err
 	}

@@ -29,7 +29,7 @@ type Options struct {
 	LockTimeout, RetryTimeout time.Duration
 	KillRate, PauseRate       float64
 	DiskLoss, BitRot          bool
-	SelfHeal                  bool
+	SelfHeal, Upgrade         bool
 	SFTP, Agents              bool
 	ConnectionFaultRate       float64
 	OldBKVPath, OldRelease    string
@@ -56,6 +56,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 		"also restart a server with an empty disk or a backup, and repair it under load")
 	flags.BoolVar(&o.BitRot, "bit-rot", false, "also flip bits in a server's files, and repair it under load")
 	flags.BoolVar(&o.SelfHeal, "self-heal", false, "repair no loss: only admit an empty disk, then sync and maintain")
+	flags.BoolVar(&o.Upgrade, "upgrade", false, "create the remote with format 1, and upgrade it during the load")
 	flags.BoolVar(&o.SFTP, "sftp", false, "use OpenSSH servers, behind proxies that inject connection faults")
 	flags.BoolVar(&o.Agents, "agents", false, `run "bkv agent" for each client, and kill and pause it during the load`)
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0.003,
@@ -97,6 +98,8 @@ func (o *Options) validate() error {
 		return errors.New("--disk-loss or --bit-rot requires --servers 2, and cannot be applied with --urls")
 	case o.OldBKVPath != "" && o.OldRelease != history.FirstRelease && o.OldRelease != history.SecondRelease:
 		return fmt.Errorf("--old-release is %q; expected %s or %s", o.OldRelease, history.FirstRelease, history.SecondRelease)
+	case o.Upgrade && (o.OldBKVPath != "" || len(o.URLs) > 0):
+		return errors.New("--upgrade cannot be applied with --old-bkv or --urls")
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:
 		return errors.New("--self-heal requires --disk-loss or --bit-rot")
 	case o.Agents && !o.SFTP && len(o.URLs) == 0:

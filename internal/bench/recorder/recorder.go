@@ -31,6 +31,8 @@ type recorder struct {
 	nameCount atomic.Int64
 	// hasFaults is false while every command is expected to succeed. It changes only between phases.
 	hasFaults bool
+	// isUpgraded is set once an upgrade has succeeded.
+	isUpgraded bool
 	// diskLossCount and healCount select the kind and the server of the next loss.
 	diskLossCount, healCount int
 	unhealedLosses           []*history.Operation
@@ -98,6 +100,9 @@ func (r *recorder) runPhases(ctx context.Context) error {
 			return fmt.Errorf("%s phase: %w", phase, err)
 		}
 	}
+	if r.Upgrade && !r.isUpgraded {
+		return errors.New("no upgrade succeeded during the load, as each needs every server in service; raise --duration")
+	}
 	return ctx.Err()
 }
 
@@ -113,6 +118,9 @@ func (r *recorder) runLoad(ctx context.Context) error {
 	deadline := time.Now().Add(r.Duration)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.injectServerFaults(groupContext, deadline) })
+	if r.Upgrade {
+		group.Go(func() error { return r.upgradeUnderLoad(groupContext, deadline) })
+	}
 	for _, agent := range r.agents {
 		group.Go(func() error { return agent.injectFaults(groupContext, deadline) })
 	}

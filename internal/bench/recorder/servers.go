@@ -37,7 +37,11 @@ func (r *recorder) startRemote(ctx context.Context) error {
 	}
 	creator := r.newClient(r.environment.Root, ".")
 	creator.BKVPath = cmp.Or(r.OldBKVPath, creator.BKVPath)
-	_, err := creator.Run(ctx, append([]string{"remote", "init"}, r.urls...)...)
+	args := append([]string{"remote", "init"}, r.urls...)
+	if r.Upgrade {
+		args = append(args, "--format", "1")
+	}
+	_, err := creator.Run(ctx, args...)
 	return err
 }
 

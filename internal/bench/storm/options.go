@@ -33,6 +33,7 @@ var serverFaults = []string{faultDead, faultSilent, faultPaused, faultDying, fau
 type Options struct {
 	PusherCount, RoundCount            int
 	CommitCount, ValueCount, ValueSize int
+	CorpusDirectory, SetPattern        string
 	Small, Warm                        bool
 	SharedBranch                       string
 	Lazy                               bool
@@ -75,6 +76,9 @@ func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CommitCount, "commits", 1, "commits in each push")
 	flags.IntVar(&o.ValueCount, "values", bench.StandardValueCount, "new values in each commit")
 	flags.IntVar(&o.ValueSize, "value-size", bench.StandardValueSize, "mean size of a value in bytes")
+	flags.StringVar(&o.CorpusDirectory, "corpus", "",
+		"take each value from the files of a random subdirectory of this directory, instead of generating random digits")
+	flags.StringVar(&o.SetPattern, "sets", "*", "with --corpus, glob pattern of the subdirectories to use")
 	flags.BoolVar(&o.Small, "small", false, "push 3 values of 2 KB")
 	flags.BoolVar(&o.Warm, "warm", false, `log in before the timed phases; a build needs "bkv agent" for that`)
 	flags.StringVar(&o.SharedBranch, "shared-branch", "",

@@ -29,6 +29,7 @@ type program interface {
 // storm is the state that the programs of one run share.
 type storm struct {
 	Options
+	corpus      bench.Corpus
 	environment *bench.Environment
 	servers     []server              // empty with Options.URLs
 	firewall    *packetfault.Firewall // nil without Options.PacketFaults
@@ -48,6 +49,13 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
 	options.Prefix = cmp.Or(options.Prefix, fmt.Sprintf("lab/%x-", options.Seed))
 	s := &storm{Options: options, environment: environment, results: json.NewEncoder(io.Discard)}
+	if s.CorpusDirectory != "" {
+		corpus, err := bench.ReadCorpus(s.CorpusDirectory, s.SetPattern)
+		if err != nil {
+			return err
+		}
+		s.corpus = corpus
+	}
 	if s.ResultsPath != "" {
 		file, err := os.Create(s.ResultsPath)
 		if err != nil {
@@ -133,7 +141,7 @@ func (s *storm) getLabName(index int) string { return s.Prefix + strconv.Itoa(in
 func (s *storm) getBatch(round int, hasFaults bool) bench.Batch {
 	return bench.Batch{
 		Seed: s.Seed, Name: fmt.Sprintf("round=%d faults=%t", round, hasFaults),
-		CommitCount: s.CommitCount, ValueCount: s.ValueCount, ValueSize: s.ValueSize,
+		CommitCount: s.CommitCount, ValueCount: s.ValueCount, ValueSize: s.ValueSize, Corpus: s.corpus,
 	}
 }
 
