@@ -135,6 +135,8 @@ func (p *Pool) ensureConnections(ctx context.Context, target sshconn.Target) (wa
 		err = lasting[loginIndex].waitUntilReady(ctx)
 	case len(lasting) >= p.limits.keptCount:
 		return true, nil
+	case p.hasLeasedConnection(lasting): // The standby's login would compete with the pushes for the server's CPU.
+		return true, nil
 	default:
 		var route *sshconn.Route
 		if route, err = sshconn.ResolveRoute(ctx, target, p.options); err == nil {
@@ -146,6 +148,12 @@ func (p *Pool) ensureConnections(ctx context.Context, target sshconn.Target) (wa
 		return false, nil
 	}
 	return false, err
+}
+
+func (p *Pool) hasLeasedConnection(connections []*connection) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(connections, func(c *connection) bool { return c.lease != nil })
 }
 
 // listLastingConnections returns the foreground connections to target that are neither about to retire nor in
