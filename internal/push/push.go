@@ -106,6 +106,9 @@ func (p *pairPush) run(ctx context.Context) (Result, error) {
 	p.runRound(ctx, p.ListUsable(), p.checkOn)
 	if err := p.CompareServers(ctx, p.runRound); err != nil {
 		p.reclaimSpace(ctx)
+		if slices.ContainsFunc(p.Members, func(m *mirror.Member) bool { return p.attempts[m].hasWritten() }) {
+			err = newUncertainPushError(err)
+		}
 		return Result{Status: Unknown}, err
 	}
 

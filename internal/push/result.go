@@ -75,9 +75,13 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 		err = p.newWithheldTagError()
 	}
 	if isUncertain {
-		err = fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", err)
+		err = newUncertainPushError(err)
 	}
 	return result, err
+}
+
+func newUncertainPushError(cause error) error {
+	return fmt.Errorf("the push may or may not be saved, and pushing again is safe: %w", cause)
 }
 
 // newPartialPushError returns the error of a push that only completed has saved.

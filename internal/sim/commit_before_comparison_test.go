@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,5 +92,23 @@ func TestStallAfterARefusalDoesNotSplitTheBranch(t *testing.T) {
 			return r.server.index == 0 && matchRequest(operationRead, lengthsPath)(r) && r.length == lengthlog.AnchorSize
 		}))
 		w.requireStatus(p, bkv.PushRefused)
+	})
+}
+
+// Both servers become unreachable as the early commit lands.
+func TestFailureAfterAnEarlyCommitSaysThatThePushMayBeSaved(t *testing.T) {
+	runOnBothServerKinds(t, func(w *world, author *client) {
+		p := w.startPush(author, 1)
+		w.intercept = func(r *request) bool {
+			isRefused := r.process == p && matchTailRead(r.server)(r)
+			if isRefused {
+				w.deliverRequest(r, delivery{isRefused: true})
+			}
+			return isRefused
+		}
+		w.waitForExit(p)
+		w.intercept = nil
+		w.require(w.servers[0].holdsHead(w.getLastCommit()), "server0 lacks the commit")
+		w.require(strings.Contains(fmt.Sprint(p.err), "may or may not be saved"), "%s ended with %v", p.name, p.err)
 	})
 }
