@@ -51,9 +51,12 @@ func (p shortPack) isAcceptedBy(entry transport.FileInfo) bool {
 	if !isMarker {
 		return false
 	}
-	var accepted lengthlog.Lengths
-	_, err := fmt.Sscanf(suffix, "%d-%d", &accepted.Data, &accepted.Index)
-	return err == nil && p.sizes.Covers(limitLengths(accepted, p.committed))
+	accepted := shortPack{id: p.id}
+	_, err := fmt.Sscanf(suffix, "%d-%d", &accepted.sizes.Data, &accepted.sizes.Index)
+	if err != nil || !accepted.sizes.Covers(lengthlog.Lengths{}) || accepted.getMarkerPath() != PacksDirectory+"/"+entry.Name {
+		return false
+	}
+	return p.sizes.Covers(limitLengths(accepted.sizes, p.committed))
 }
 
 // newShortPackError returns a *LossError that describes packs, or nil if there are none.

@@ -131,5 +131,8 @@ func parseSCPLocation(location string) (*url.URL, error) {
 	if user != "" {
 		parsed.User = url.User(user)
 	}
+	if _, err := url.Parse(parsed.String()); err != nil {
+		return nil, newLocationError("the host %q is neither a name nor an IPv6 address in brackets", host)
+	}
 	return parsed, nil
 }
