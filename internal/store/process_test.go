@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/leaktest"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/vfs"
 )
@@ -40,7 +41,7 @@ func incrementCounter(s *Store) (int, error) {
 func TestMain(m *testing.M) {
 	directory := os.Getenv(childDirectoryVariable)
 	if directory == "" {
-		os.Exit(m.Run())
+		leaktest.RunTests(m)
 	}
 	// The child commits until it is killed, or its parent closes the pipe.
 	s, err := openWithSmallLimits(vfs.OS, directory)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/leaktest"
 	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -57,7 +58,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	m.Run()
+	leaktest.RunTests(m)
 }
 
 func TestInvalidLocations(t *testing.T) {
