@@ -162,7 +162,7 @@ func (r *Repository) PutBytes(ctx context.Context, key string, content []byte) e
 	return r.Put(ctx, key, bytes.NewReader(content))
 }
 
-// Delete stages the deletion of key. If key does not exist, it returns ErrNotFound.
+// Delete stages the deletion of key. If key does not exist, it returns ErrKeyNotFound.
 func (r *Repository) Delete(ctx context.Context, key string) error {
 	return r.Update(ctx, func(batch *Batch) error {
 		if err := batch.lockHead(ctx); err != nil {

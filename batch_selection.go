@@ -103,7 +103,7 @@ func (g *prefixGuard) checkKey(key string) error {
 }
 
 // DeletePrefix stages the deletion of every key that starts with prefix, and returns their number. If
-// there is none, it returns ErrNotFound. A prefix that selects more than it names, as "lab/1" selects
+// there is none, it returns ErrKeyNotFound. A prefix that selects more than it names, as "lab/1" selects
 // "lab/17/a", is ErrInvalid.
 func (r *Repository) DeletePrefix(ctx context.Context, prefix string) (keyCount int64, err error) {
 	return r.DeletePrefixes(ctx, []string{prefix})
@@ -133,10 +133,10 @@ func (r *Repository) StageDeletions(ctx context.Context, prefixes []string) (Sta
 	})
 }
 
-// checkPrefixesExist returns ErrNotFound if one of prefixes selects no key in the staged state of head.
+// checkPrefixesExist returns ErrKeyNotFound if one of prefixes selects no key in the staged state of head.
 func (r *Repository) checkPrefixesExist(ctx context.Context, head headState, prefixes []string) error {
 	for _, prefix := range prefixes {
-		err := failure.Errorf(ErrNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
+		err := failure.Errorf(ErrKeyNotFound, "no key starts with %q on branch %s", prefix, head.Branch)
 		for _, scanErr := range r.newStagedSnapshot(head).scanEntries(ctx, prefix) {
 			err = scanErr
 			break
@@ -150,7 +150,7 @@ func (r *Repository) checkPrefixesExist(ctx context.Context, head headState, pre
 
 // Restore stages the changes that give the selected keys the state that they have at revision, and
 // returns the number of changes. It selects each of keys, and every key that starts with one of
-// prefixes. A key that exists neither at revision nor in the staged state is ErrNotFound. Prefixes are
+// prefixes. A key that exists neither at revision nor in the staged state is ErrKeyNotFound. Prefixes are
 // checked as in DeletePrefix.
 func (r *Repository) Restore(ctx context.Context, revision string, keys, prefixes []string) (changeCount int64, err error) {
 	result, err := r.StageRestore(ctx, revision, keys, prefixes)
@@ -174,12 +174,12 @@ func (r *Repository) StageRestore(ctx context.Context, revision string, keys, pr
 			sourceRef, sourceErr := source.findValue(ctx, key)
 			stagedRef, stagedErr := r.newStagedSnapshot(batch.after).findValue(ctx, key)
 			for _, err := range []error{sourceErr, stagedErr} {
-				if err != nil && !errors.Is(err, ErrNotFound) {
+				if err != nil && !errors.Is(err, ErrKeyNotFound) {
 					return err
 				}
 			}
 			if sourceErr != nil && stagedErr != nil {
-				return failure.Errorf(ErrNotFound, "key %q exists neither at %s nor in the staged state", key, revision)
+				return failure.Errorf(ErrKeyNotFound, "key %q exists neither at %s nor in the staged state", key, revision)
 			}
 			if sourceRef != stagedRef {
 				_ = batch.addEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error

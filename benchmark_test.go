@@ -50,6 +50,19 @@ func BenchmarkLargeRepository(b *testing.B) {
 			mustSucceed(err)
 		}
 	})
+	runBenchmark("OpenValue", func() { discardValue(mustReturn(snapshot.OpenValue(ctx, chooseKey()))) })
+	scanValues := func(prefix string) {
+		for item, err := range snapshot.Scan(ctx, prefix) {
+			mustReturn(io.Copy(io.Discard, mustReturn(item, err).Value))
+		}
+	}
+	runBenchmark("ScanOneKey", func() { scanValues(chooseKey()) })
+	runBenchmark("Scan", func() { scanValues("") })
+	runBenchmark("ListAndGet", func() {
+		for entry, err := range snapshot.List(ctx, "") {
+			mustReturn(snapshot.Get(ctx, mustReturn(entry, err).Key))
+		}
+	})
 	runBenchmark("Export", func() { mustReturn(snapshot.ExportJSONLines(ctx, io.Discard, ExportOptions{})) })
 	runBenchmark("Verify", func() { mustReturn(repository.Verify(ctx)) })
 	runBenchmark("PutAndCommit", func() {
@@ -64,4 +77,27 @@ func BenchmarkLargeRepository(b *testing.B) {
 		mustReturn(repository.ImportJSONLines(ctx, bytes.NewReader(input), ImportOptions{}))
 	})
 	runBenchmark("LogKey", func() { collectItems(repository.LogKey(ctx, chooseKey(), "main")) })
+}
+
+func discardValue(reader io.ReadCloser) {
+	mustReturn(io.Copy(io.Discard, reader))
+	mustSucceed(reader.Close())
+}
+
+func BenchmarkLargeValue(b *testing.B) {
+	const valueSize = 512 << 20
+	ctx, repository := b.Context(), mustInit(b)
+	mustSucceed(repository.Put(ctx, "large", io.LimitReader(rand.NewChaCha8([32]byte{}), valueSize)))
+	snapshot := mustReturn(repository.OpenSnapshot(ctx, Staged))
+	for name, readValue := range map[string]func(){
+		"CopyValue": func() { mustSucceed(snapshot.CopyValue(ctx, io.Discard, "large")) },
+		"OpenValue": func() { discardValue(mustReturn(snapshot.OpenValue(ctx, "large"))) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(valueSize)
+			for b.Loop() {
+				readValue()
+			}
+		})
+	}
 }

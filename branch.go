@@ -46,7 +46,7 @@ func (r *Repository) GetCurrentBranch() (Ref, error) {
 }
 
 // CreateBranch creates a branch at revision. Branch and tag names follow git's rules, are
-// case-sensitive, and have at most 255 bytes. If the branch exists, it returns ErrInvalid.
+// case-sensitive, and have at most 255 bytes. If the branch exists, it returns ErrExists.
 func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (Ref, error) {
 	head, unlock, err := r.lockHead(ctx)
 	if err != nil {
@@ -63,7 +63,7 @@ func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (R
 	return branch, r.createRef(ctx, branchNamespace+name, branch.Commit)
 }
 
-// CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrInvalid.
+// CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrExists.
 func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref, error) {
 	_, unlock, err := r.lockHead(ctx)
 	if err != nil {
@@ -103,9 +103,9 @@ func (r *Repository) checkNameUnused(namespace, name string) error {
 		return err
 	}
 	if namespace == tagNamespace {
-		return failure.Errorf(ErrInvalid, "tag %s already exists, at commit %.12s, and tags never move; choose another name", name, commit)
+		return failure.Errorf(ErrExists, "tag %s already exists, at commit %.12s, and tags never move; choose another name", name, commit)
 	}
-	return failure.Errorf(ErrInvalid, "branch %s already exists; choose another name, or change to it with `bkv switch %[1]s`", name)
+	return failure.Errorf(ErrExists, "branch %s already exists; choose another name, or change to it with `bkv switch %[1]s`", name)
 }
 
 // Switch makes name the current branch. If only a remote has a branch of that name, it is created
@@ -125,7 +125,7 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 		commit, err = r.findRemoteBranch(name)
 	}
 	if err == nil && commit.IsZero() && name != head.Branch {
-		err = failure.Errorf(ErrNotFound, "branch %q not found; create it with `bkv switch -c NAME [REV]`", name)
+		err = failure.Errorf(ErrRevisionNotFound, "branch %q not found; create it with `bkv switch -c NAME [REV]`", name)
 	}
 	if err != nil {
 		return Ref{}, err
@@ -185,7 +185,7 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 	}
 	index := slices.IndexFunc(refs, func(ref store.Ref) bool { return ref.Name == branchNamespace+name })
 	if index < 0 {
-		return Ref{}, failure.Errorf(ErrNotFound, "branch %q not found; `bkv branch` lists the branches", name)
+		return Ref{}, failure.Errorf(ErrRevisionNotFound, "branch %q not found; `bkv branch` lists the branches", name)
 	}
 	commit, canDelete := refs[index].Hash, force
 	for _, other := range slices.Delete(refs, index, index+1) {

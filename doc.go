@@ -15,14 +15,24 @@
 // can be followed by "~N" (N first parents back) or "^N" (the Nth parent).
 // "BRANCH@{DATE}" is the head that the branch had on its remote at that date; see [ParseDate].
 //
+// # Remotes
+//
+// A remote is a directory on one file server, or on each of a pair. [InitRemote] creates one, and [Clone]
+// copies it. [Repository.Push] saves branches there, [Repository.Pull] merges the remote's commits into the
+// current branch, and [Repository.Sync] does both. A lazy clone downloads each object when it is first read.
+//
 // # Concurrency and durability
 //
 // A Repository is safe for concurrent use, and several processes may open the same directory.
-// Readers never wait, and writers queue. A method that changes the repository is all or nothing,
-// and its change is durable when it returns, so a process may be killed at any time.
+// Writers queue, and reads of local data do not wait for them. A read in a lazy clone, and the resolution of
+// "BRANCH@{DATE}", may contact a server, so they can block and return [ErrUnreachable].
+// A method that changes the repository is all or nothing, and its change is durable when it returns,
+// so a process may be killed at any time.
 //
 // # Errors
 //
 // Test for the class of an error with [errors.Is] and the values [ErrInvalid], [ErrNotFound],
-// [ErrConflict], [ErrRefused], [ErrPartial], [ErrUnreachable] and [ErrCorrupt].
+// [ErrConflict], [ErrRefused], [ErrPartial], [ErrUnreachable], [ErrCorrupt] and [ErrIncomplete].
+// [ErrKeyNotFound], [ErrRevisionNotFound], [ErrExists], [ErrPermission], [ErrRejected] and [ErrNoSpace]
+// identify specific causes.
 package bkv

@@ -80,7 +80,7 @@ func (e *exporter) writeJSONLines(ctx context.Context, output io.Writer) (err er
 	return err
 }
 
-// ExportJSONLine writes the line that ExportJSONLines writes for key. If key does not exist, it returns ErrNotFound.
+// ExportJSONLine writes the line that ExportJSONLines writes for key. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) ExportJSONLine(ctx context.Context, output io.Writer, key string) error {
 	ref, err := s.findValue(ctx, key)
 	if err != nil {

@@ -3,11 +3,75 @@ package bkv
 import (
 	"context"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
 )
+
+// MaintenanceMode selects how much PerformMaintenance does.
+type MaintenanceMode int
+
+const (
+	// MaintenanceFull does all maintenance at once. It also merges the local object index, and rebuilds it if
+	// it is corrupt.
+	MaintenanceFull MaintenanceMode = iota
+	// MaintenanceStep runs one bounded step, and further steps for up to ten minutes while a server lacks data.
+	// It skips work that another client is doing, and yields the link to this repository's transfers. The next
+	// transfer repeats its error as a warning.
+	MaintenanceStep
+	// MaintenanceLoop runs steps until the context is done: soon after the call, whenever a transfer makes one
+	// due, and about hourly. A long-running program runs it in a goroutine. Meanwhile the repository's transfers
+	// neither call RemoteOptions.StartUpkeep nor run a step themselves. A failed step does not end the loop.
+	MaintenanceLoop
+)
+
+// MaintenanceOptions configures PerformMaintenance. The zero value does all maintenance on every remote.
+type MaintenanceOptions struct {
+	// Remote names the remote. If it is empty, MaintenanceFull covers every remote, and the other modes the default one.
+	Remote string
+	Mode   MaintenanceMode
+	// OnFailure, if not nil, receives the error of each failed step of a MaintenanceLoop.
+	OnFailure func(error)
+}
+
+// PerformMaintenance writes a remote's checkpoints, completes and merges its object indexes, rolls back abandoned
+// pushes, and copies to each server of a pair what it lacks or has lost. Transfers schedule bounded steps of this
+// work by themselves, so calling it is optional. Only MaintenanceFull returns counters.
+func (r *Repository) PerformMaintenance(ctx context.Context, options MaintenanceOptions) (TransferCounters, error) {
+	switch options.Mode {
+	case MaintenanceFull:
+		return r.runFullMaintenance(ctx, options.Remote)
+	case MaintenanceStep:
+		return TransferCounters{}, r.runMaintenanceSteps(ctx, options.Remote)
+	case MaintenanceLoop:
+		return TransferCounters{}, r.runMaintenanceLoop(ctx, options.Remote, options.OnFailure)
+	}
+	return TransferCounters{}, failure.Errorf(ErrInvalid,
+		"MaintenanceOptions.Mode is %d; expected MaintenanceFull, MaintenanceStep or MaintenanceLoop", options.Mode)
+}
+
+// Maintain does all maintenance at once.
+//
+// Deprecated: Use [Repository.PerformMaintenance].
+func (r *Repository) Maintain(ctx context.Context, remoteName string) (TransferCounters, error) {
+	return r.runFullMaintenance(ctx, remoteName)
+}
+
+// MaintainStep runs the maintenance steps that are due.
+//
+// Deprecated: Use [Repository.PerformMaintenance] with [MaintenanceStep].
+func (r *Repository) MaintainStep(ctx context.Context, remoteName string) error {
+	return r.runMaintenanceSteps(ctx, remoteName)
+}
+
+// RunMaintenance runs maintenance steps until ctx is done.
+//
+// Deprecated: Use [Repository.PerformMaintenance] with [MaintenanceLoop].
+func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFailure func(error)) error {
+	return r.runMaintenanceLoop(ctx, remoteName, onFailure)
+}
 
 func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner {
 	return &maintenance.Runner{
@@ -57,10 +121,7 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 	}
 }
 
-// MaintainStep runs a bounded step of a remote's maintenance, and further steps for up to ten minutes
-// while a server lacks data. It leaves out what another client is doing, and yields the link to this
-// repository's transfers, which arrange for it by themselves. The next transfer also warns of its error.
-func (r *Repository) MaintainStep(ctx context.Context, remoteName string) error {
+func (r *Repository) runMaintenanceSteps(ctx context.Context, remoteName string) error {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return err
@@ -73,11 +134,7 @@ func (r *Repository) MaintainStep(ctx context.Context, remoteName string) error 
 	return err
 }
 
-// RunMaintenance runs a remote's maintenance steps until ctx is done: when a transfer of r makes one due,
-// soon after the call, and then about hourly. A long-running program calls it in a goroutine. Meanwhile
-// the transfers of r neither call StartUpkeep nor run a step themselves. onFailure, if not nil, receives
-// the error of each failed step. RunMaintenance itself fails only if the remote is unknown.
-func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFailure func(error)) error {
+func (r *Repository) runMaintenanceLoop(ctx context.Context, remoteName string, onFailure func(error)) error {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return err
@@ -93,11 +150,7 @@ func (r *Repository) RunMaintenance(ctx context.Context, remoteName string, onFa
 	return nil
 }
 
-// Maintain does all maintenance at once. Locally it merges the object index, and rebuilds it if it is
-// damaged. On the named remote, or on every remote if remoteName is empty, it writes a checkpoint,
-// completes and merges the object index, rolls back abandoned pushes, and gives each server of a pair what
-// it lacks or has lost.
-func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
+func (r *Repository) runFullMaintenance(ctx context.Context, remoteName string) (counters TransferCounters, err error) {
 	remotes, err := r.ListRemotes()
 	if remoteName != "" {
 		remotes = make([]Remote, 1)
@@ -116,7 +169,7 @@ func (r *Repository) Maintain(ctx context.Context, remoteName string) (counters 
 			return counters, err
 		}
 		err = r.newMaintenanceRunner(target.Name).RunComplete(ctx, session)
-		counters.Add(session.GetCounters())
+		counters.Add(TransferCounters(session.GetCounters()))
 		if session.Close(); err != nil {
 			return counters, err
 		}

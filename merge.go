@@ -9,15 +9,15 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 )
 
-// MergeStatus is the outcome of a merge.
+// MergeStatus is the outcome of a merge: the string "merged", "fast-forward", "up-to-date" or "conflict".
 type MergeStatus = merge.Status
 
 // The outcomes of a merge.
 const (
-	MergeMerged      = merge.StatusMerged
-	MergeFastForward = merge.StatusFastForward
-	MergeUpToDate    = merge.StatusUpToDate
-	MergeConflict    = merge.StatusConflict
+	MergeMerged      MergeStatus = merge.StatusMerged
+	MergeFastForward MergeStatus = merge.StatusFastForward
+	MergeUpToDate    MergeStatus = merge.StatusUpToDate
+	MergeConflict    MergeStatus = merge.StatusConflict
 )
 
 // MaxListedConflicts is the length limit of MergeResult.Conflicts.

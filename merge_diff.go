@@ -14,7 +14,22 @@ import (
 )
 
 // Difference is a cell, field or line that differs between two versions of a value.
-type Difference = rules.Difference
+type Difference struct {
+	// Row and Column locate a cell. Row holds the cells of the key columns, or the row's number. Without Row,
+	// the column itself was added, deleted or renamed, and Old and New are its names.
+	Row    []string `json:"row,omitempty"`
+	Column string   `json:"column,omitempty"`
+	// Occurrence is 2 for the second row with the same key, and so on. It is 0 for the first.
+	Occurrence int `json:"occurrence,omitempty"`
+	// Field locates a JSON field, as a JSON Pointer. It is nil for a cell or a line.
+	Field *string `json:"field,omitempty"`
+	// Old and New are nil where the version lacks the cell, field or line. For a field they are JSON.
+	Old *string `json:"old"`
+	New *string `json:"new"`
+}
+
+// MarshalJSON implements json.Marshaler. It adds a base64 member for each text that is not UTF-8.
+func (d Difference) MarshalJSON() ([]byte, error) { return rules.Difference(d).MarshalJSON() }
 
 // ContentChange is a Change with the differences inside the value.
 type ContentChange struct {
@@ -110,10 +125,14 @@ func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule
 			return compared, err
 		}
 	}
-	if differences, err := rule.Compare(contents[0], contents[1]); err != nil {
+	differences, err := rule.Compare(contents[0], contents[1])
+	if err != nil {
 		compared.Note = err.Error()
-	} else if compared.Differences = differences; differences == nil {
-		compared.Differences = []Difference{}
+	} else {
+		compared.Differences = make([]Difference, len(differences))
+		for index, difference := range differences {
+			compared.Differences[index] = Difference(difference)
+		}
 	}
 	return compared, nil
 }

@@ -153,7 +153,7 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 	}
 	return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
 		if config.findIndex(name) >= 0 {
-			return nil, failure.Errorf(ErrInvalid, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
+			return nil, failure.Errorf(ErrExists, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
 		return tracking.ChangeURLs(r.store, name, nil, urls)

@@ -156,7 +156,7 @@ func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (T
 func (r *Repository) runRead(ctx context.Context, name string, run func(*transfer) error) (TransferCounters, error) {
 	return r.runTransfer(ctx, name, func(t *transfer) error {
 		err := run(t)
-		if err != nil && !errors.Is(err, ErrNotFound) {
+		if err != nil && !errors.Is(err, ErrRevisionNotFound) {
 			return err
 		}
 		return errors.Join(err, t.CheckReadComplete())
@@ -193,7 +193,7 @@ func (t *transfer) getPatterns(branches []string) (patterns fetch.Patterns) {
 func (t *transfer) requireMatches(names []string, refs []RemoteRef) error {
 	for _, name := range names {
 		if !refname.IsPattern(name) && !slices.ContainsFunc(refs, func(ref RemoteRef) bool { return ref.Name == name }) {
-			return failure.Errorf(ErrNotFound, "remote %s has no branch %q; `bkv ls-remote` lists its branches", t.remote.Name, name)
+			return failure.Errorf(ErrRevisionNotFound, "remote %s has no branch %q; `bkv ls-remote` lists its branches", t.remote.Name, name)
 		}
 	}
 	return nil

@@ -12,21 +12,21 @@ import (
 	"github.com/cuvela/bkv/internal/store"
 )
 
-// PushStatus is the outcome of a push.
+// PushStatus is the outcome of a push: the string "saved", "up-to-date", "refused", "partial" or "unknown".
 type PushStatus = push.Status
 
 // The outcomes of a push.
 const (
 	// PushSaved means that every server of the remote durably has the commits.
-	PushSaved = push.Saved
+	PushSaved PushStatus = push.Saved
 	// PushUpToDate means that every server had them already.
-	PushUpToDate = push.UpToDate
+	PushUpToDate PushStatus = push.UpToDate
 	// PushRefused goes with ErrRefused: the push would have dropped a commit, and moved no branch.
-	PushRefused = push.Refused
+	PushRefused PushStatus = push.Refused
 	// PushPartial goes with ErrPartial: one server of a pair has the commits.
-	PushPartial = push.Partial
+	PushPartial PushStatus = push.Partial
 	// PushUnknown goes with any other error of the transfer. Pushing again is safe.
-	PushUnknown = push.Unknown
+	PushUnknown PushStatus = push.Unknown
 )
 
 // PushOptions configures Push. The zero value pushes the current branch to the default remote.
@@ -80,7 +80,7 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 		if !current.Commit.IsZero() {
 			patterns = append(patterns, current.Name)
 		} else if !options.Tags {
-			return nil, failure.Errorf(ErrNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
+			return nil, failure.Errorf(ErrRevisionNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
 		}
 	}
 	var refs []store.Ref
@@ -95,7 +95,7 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 			refs = append(refs, store.Ref{Name: tagNamespace + pattern, Hash: commit})
 		}
 		if len(refs) == countBefore {
-			return nil, failure.Errorf(ErrNotFound, "no local branch or tag matches %q; `bkv branch` and `bkv tag` list them", pattern)
+			return nil, failure.Errorf(ErrRevisionNotFound, "no local branch or tag matches %q; `bkv branch` and `bkv tag` list them", pattern)
 		}
 	}
 	if options.Tags {

@@ -28,7 +28,17 @@ type RepairOptions struct {
 }
 
 // ServerRepair says what Repair did on one server.
-type ServerRepair = repair.ServerRepair
+type ServerRepair struct {
+	URL string `json:"url"`
+	// Loss describes the data loss that was detected on the server, if any.
+	Loss string `json:"loss,omitempty"`
+	// IsInService is false if clients must not use the server yet.
+	IsInService   bool  `json:"in_service"`
+	CheckedBytes  int64 `json:"checked_bytes"`
+	MovedRefCount int   `json:"moved_ref_count"`
+	// ReplacedCount is the number of corrupt or missing uploads that were written again.
+	ReplacedCount int `json:"replaced_count"`
+}
 
 // RepairResult describes a repair. Its ObjectCount and DataBytes count what was written to a server or
 // to this clone, and not what was only read.
@@ -81,7 +91,10 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 		result.Problems = append(result.Problems, remaining.Problems...)
 	}
 	repaired, err := repair.Run(ctx, session, request)
-	result.Servers, result.Splits, result.TransferCounters = repaired.Servers, repaired.Splits, session.GetCounters()
+	for _, server := range repaired.Servers {
+		result.Servers = append(result.Servers, (*ServerRepair)(server))
+	}
+	result.Splits, result.TransferCounters = repaired.Splits, TransferCounters(session.GetCounters())
 	result.Problems = append(convertProblems(repaired.Problems), result.Problems...)
 	result.Problems = result.Problems[:min(len(result.Problems), MaxProblems)]
 	for _, name := range result.Splits {

@@ -46,16 +46,13 @@ type RemoteOptions struct {
 	OnProgress func(transferredBytes, totalBytes int64)
 	// OnWarning, if not nil, is called concurrently for problems that do not make an operation fail.
 	OnWarning func(message string)
-	// StartUpkeep, if not nil, is called when a transfer has made a maintenance step due. It arranges,
-	// without waiting, for MaintainStep to be called on the repository after delay. The default is a
+	// StartUpkeep, if not nil, is called when a transfer has made a maintenance step due. It must not block,
+	// and schedules PerformMaintenance with MaintenanceStep after delay. The default is a
 	// goroutine, which Close cancels. If steps keep failing to run, a transfer ends with a short one itself.
 	StartUpkeep func(directory, remoteName string, delay time.Duration) error
 
 	adjustEnvironment func(*remote.Environment) // nil except in tests, which replace the network
 }
-
-// TransferCounters are the totals of an operation on all servers.
-type TransferCounters = remote.Counters
 
 func (o RemoteOptions) warn(message string) {
 	if o.OnWarning != nil {
@@ -189,7 +186,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	need = session.TakeMaintenanceNeed()
 	counters := r.objects.GetCounters().Subtract(before)
 	counters.Add(session.GetCounters())
-	return counters, err
+	return TransferCounters(counters), err
 }
 
 // InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent

@@ -9,26 +9,74 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repair"
 )
 
-// ServerStatus describes one server: its health, its lag behind the other, its locks and its bytes.
-type ServerStatus = fetch.ServerStatus
+// ServerStatus describes one server.
+type ServerStatus struct {
+	URL    string       `json:"url"`
+	Health ServerHealth `json:"health"`
+	// Reason is set if the server is lost or unreachable. The fields after it may then be zero.
+	Reason string `json:"reason,omitempty"`
+	// Format is the version of the server's storage format.
+	Format int `json:"format"`
+	// Epoch is 1, plus the number of times that the server has been repaired or upgraded.
+	Epoch    int64 `json:"epoch"`
+	RefCount int   `json:"ref_count"`
+	// BehindRefs are the refs that are newer on the other server, and SplitRefs those that have diverged.
+	// Both hold full names, such as heads/main.
+	BehindRefs []string `json:"behind_refs,omitempty"`
+	SplitRefs  []string `json:"split_refs,omitempty"`
+	Usage
+	RepairProgress
+}
 
-// ServerHealth is the condition of a server.
+// Usage describes a server's packs, locks and derived files.
+type Usage struct {
+	PackCount      int   `json:"pack_count"`
+	CommittedBytes int64 `json:"committed_bytes"`
+	// UncommittedBytes belong to pushes that are in progress, or have not been rolled back yet.
+	UncommittedBytes int64 `json:"uncommitted_bytes"`
+	// MissingBytes are committed, but beyond the ends of their files, and no repair has replaced them.
+	MissingBytes int64 `json:"missing_bytes"`
+	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
+	LockCount      int `json:"lock_count"`
+	StaleLockCount int `json:"stale_lock_count"`
+	// CheckpointLagBytes and IndexLagBytes are the bytes of the length record after the latest checkpoint,
+	// and after the end of the object index. Maintenance keeps both at a few KiB.
+	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
+	IndexLagBytes      int64 `json:"index_lag_bytes"`
+}
+
+// RepairProgress is the progress of replication and scrubbing on one server.
+type RepairProgress struct {
+	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
+	// if the server lacks no head.
+	ReplicatedPercent int `json:"replicated_percent"`
+	// ScrubbedPercent is the part of the server's own length record whose objects the current scrub has hashed.
+	ScrubbedPercent int `json:"scrubbed_percent"`
+	// LastScrubTime is when a scrub last completed, on the clock of the client that completed it.
+	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
+	// MissingCommitCount is the number of commits of which the scrub has found no intact copy, and of lost
+	// heads that keep the server out of service.
+	MissingCommitCount int `json:"missing_commit_count"`
+}
+
+// ServerHealth is the condition of a server: the string "ok", "behind", "split", "lost" or "unreachable".
 type ServerHealth = fetch.Health
 
 // The conditions of a server.
 const (
-	ServerHealthy = fetch.Healthy
+	ServerHealthy ServerHealth = fetch.Healthy
 	// ServerBehind means that the other server has a newer head, which Repair copies.
-	ServerBehind = fetch.Behind
+	ServerBehind ServerHealth = fetch.Behind
 	// ServerSplit means that a ref has diverged between the servers. Sync merges a branch.
-	ServerSplit = fetch.Split
+	ServerSplit ServerHealth = fetch.Split
 	// ServerLost means that the server has lost data, or that its repair has not finished.
-	ServerLost        = fetch.Lost
-	ServerUnreachable = fetch.Unreachable
+	ServerLost        ServerHealth = fetch.Lost
+	ServerUnreachable ServerHealth = fetch.Unreachable
 )
 
 // GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
@@ -39,7 +87,7 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 		return nil, err
 	}
 	defer session.Close()
-	return fetch.GetStatus(ctx, session, repair.ReadProgress)
+	return readServerStatuses(ctx, session)
 }
 
 // GetRemoteStatus describes the servers of the named remote, and changes nothing locally.
@@ -49,7 +97,19 @@ func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]
 		return nil, err
 	}
 	defer session.Close()
-	return fetch.GetStatus(ctx, session, repair.ReadProgress)
+	return readServerStatuses(ctx, session)
+}
+
+func readServerStatuses(ctx context.Context, session *mirror.Session) (converted []ServerStatus, err error) {
+	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress)
+	for _, status := range statuses {
+		converted = append(converted, ServerStatus{
+			URL: status.URL, Health: status.Health, Reason: status.Reason, Format: status.Format, Epoch: status.Epoch,
+			RefCount: status.RefCount, BehindRefs: status.BehindRefs, SplitRefs: status.SplitRefs,
+			Usage: Usage(status.Usage), RepairProgress: RepairProgress(status.RepairProgress),
+		})
+	}
+	return converted, err
 }
 
 // ReflogEntry is one move of a remote's branch, or the creation of a tag.
@@ -67,7 +127,7 @@ type ReflogEntry struct {
 }
 
 // ReadReflog returns, newest first, the moves of the named remote's branches and tags. branches, if
-// not empty, are the names and globs to select; one that matches nothing is ErrNotFound. It skips a server that
+// not empty, are the names and globs to select; one that matches nothing is ErrRevisionNotFound. It skips a server that
 // has lost data. If it reads only one server of a pair, it returns the moves with ErrPartial.
 func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches ...string) ([]ReflogEntry, error) {
 	if err := validateBranchPatterns(branches); err != nil {
@@ -92,7 +152,7 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 	}
 	for _, pattern := range branches {
 		if !slices.ContainsFunc(entries, func(entry ReflogEntry) bool { return refname.Match(pattern, entry.Name) }) {
-			err = failure.Errorf(ErrNotFound, "no branch or tag matches %q; `bkv ls-remote` lists them", pattern)
+			err = failure.Errorf(ErrRevisionNotFound, "no branch or tag matches %q; `bkv ls-remote` lists them", pattern)
 		}
 	}
 	return entries, errors.Join(err, session.CheckReadComplete())

@@ -54,7 +54,7 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 			return err
 		}
 		if options.Branch != "" && len(heads) == 0 {
-			return failure.Errorf(ErrNotFound,
+			return failure.Errorf(ErrRevisionNotFound,
 				"remote %s has no branch %q; `bkv ls-remote` lists its branches", t.remote.Name, branch)
 		}
 		kept, excluded, err := partitionHeads(heads, mergeOptions.Exclude, t.remote.Name+"/")

@@ -15,8 +15,15 @@ type VerifyRemoteOptions struct {
 	Quick bool
 }
 
-// Comparison counts the objects that only one of two copies holds. Such objects are not damage.
-type Comparison = verify.Comparison
+// Comparison counts the objects that only one of two copies holds. Such objects are not corruption: a partial or
+// refused push leaves them.
+type Comparison struct {
+	// First is a server's URL. Second is the other server's, or empty for the clone.
+	First           string `json:"first"`
+	Second          string `json:"second,omitempty"`
+	OnlyFirstCount  int64  `json:"only_first_count"`
+	OnlySecondCount int64  `json:"only_second_count"`
+}
 
 // RemoteVerifyResult is the outcome of VerifyRemote. Its counts are totals of all servers.
 type RemoteVerifyResult struct {
@@ -72,7 +79,7 @@ func verifyAndClose(ctx context.Context, session *mirror.Session, request verify
 			ObjectCount: verified.ObjectCount, CommitCount: verified.CommitCount,
 			ProblemCount: int64(len(verified.Problems)), Problems: convertProblems(verified.Problems),
 		},
-		Comparison: verified.Comparison, IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
+		Comparison: (*Comparison)(verified.Comparison), IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
 	}, err
 }
 

@@ -26,7 +26,8 @@ const MaxKeySize = tree.MaxKeySize
 // DefaultBranch is the current branch of a new repository.
 const DefaultBranch = "main"
 
-// Hash is the address of a commit or a value. It is printed and marshalled as 64 hexadecimal digits.
+// Hash is the address of a commit or a value: a SHA-256 digest in a [32]byte. It is printed and marshalled as 64
+// hexadecimal digits. Its methods are String, IsZero, Compare, MarshalText and UnmarshalText.
 type Hash = object.Hash
 
 // ErrReplaced marks a Repository whose directory was replaced after Open, as by the restore of a backup.
@@ -64,11 +65,11 @@ func getStoreDirectory(directory string) string {
 }
 
 // Init creates an empty repository in directory, which need not exist and may hold other files, and
-// opens it. If directory is already a repository, it returns ErrInvalid.
+// opens it. If directory is already a repository, it returns ErrExists.
 func Init(directory string, options Options) (*Repository, error) {
 	err := store.Init(options.getFileSystem(), getStoreDirectory(directory))
 	if errors.Is(err, fs.ErrExist) {
-		return nil, failure.Errorf(ErrInvalid, "%w; use it as it is, or choose another directory", err)
+		return nil, failure.Errorf(ErrExists, "%w; use it as it is, or choose another directory", err)
 	} else if err != nil {
 		return nil, err
 	}

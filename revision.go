@@ -34,7 +34,7 @@ const (
 	maxPrefixMatches = 1 << 16
 )
 
-// Resolve returns the commit that revision names, or ErrNotFound. The package comment describes revisions.
+// Resolve returns the commit that revision names, or ErrRevisionNotFound. The package comment describes revisions.
 func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error) {
 	return r.resolveRevision(ctx, revision, true)
 }
@@ -96,7 +96,7 @@ func (r *Repository) findParent(
 		return Hash{}, newParentNumberError(revision)
 	}
 	if index >= uint64(len(commit.Parents)) {
-		return Hash{}, failure.Errorf(ErrNotFound, "revision %q not found: commit %.12s has %d parents", revision, hash, len(commit.Parents))
+		return Hash{}, failure.Errorf(ErrRevisionNotFound, "revision %q not found: commit %.12s has %d parents", revision, hash, len(commit.Parents))
 	}
 	return commit.Parents[index], ctx.Err()
 }
@@ -111,13 +111,13 @@ func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error)
 	if name == "HEAD" || name == "@" {
 		head, err := r.readHeadRef()
 		if err == nil && head.Commit.IsZero() {
-			err = failure.Errorf(ErrNotFound, "revision HEAD not found: branch %s has no commits yet", head.Branch)
+			err = failure.Errorf(ErrRevisionNotFound, "revision HEAD not found: branch %s has no commits yet", head.Branch)
 		}
 		return head.Commit, err
 	}
 	// A full hash comes first, so that no ref can redirect it.
 	if _, err := object.ParseHash(name); err == nil {
-		if commit, err := r.resolveHashPrefix(ctx, name); !errors.Is(err, ErrNotFound) {
+		if commit, err := r.resolveHashPrefix(ctx, name); !errors.Is(err, ErrRevisionNotFound) {
 			return commit, err
 		}
 	}
@@ -181,7 +181,7 @@ func (r *Repository) findCommitsByPrefix(prefix string) (commits []Hash, err err
 	return commits, err
 }
 
-// checkComplete returns ErrNotFound for a commit that an interrupted fetch left without some of its
+// checkComplete returns ErrRevisionNotFound for a commit that an interrupted fetch left without some of its
 // objects, so that no branch is pointed at it. Only commits that no ref has reached are examined.
 func (r *Repository) checkComplete(ctx context.Context, commit Hash) error {
 	if r.graph.Contains(commit) || r.objects.IsLazy() {
@@ -199,13 +199,13 @@ func (r *Repository) checkComplete(ctx context.Context, commit Hash) error {
 		}
 	}
 	if errors.Is(err, object.ErrMissing) {
-		return failure.Errorf(ErrNotFound, "commit %.12s is only partly here; run `bkv fetch` again to complete it", commit)
+		return failure.Errorf(ErrRevisionNotFound, "commit %.12s is only partly here; run `bkv fetch` again to complete it", commit)
 	}
 	return err
 }
 
 func newUnknownRevisionError(name string) error {
-	return failure.Errorf(ErrNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
+	return failure.Errorf(ErrRevisionNotFound, "revision %q not found: it is no branch, tag or commit here; `bkv branch --all` lists the branches", name)
 }
 
 func newParentNumberError(revision string) error {
@@ -218,7 +218,7 @@ func newAmbiguousPrefixError(prefix string) error {
 }
 
 // expandRevisions resolves revisions. A pattern such as "origin/lab/*" stands for every branch,
-// tag and remote branch that it matches, and is ErrNotFound if there is none.
+// tag and remote branch that it matches, and is ErrRevisionNotFound if there is none.
 func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([]Ref, error) {
 	var expanded []Ref
 	for _, revision := range revisions {
@@ -242,7 +242,7 @@ func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([
 			expanded = append(expanded, slices.DeleteFunc(refs, func(ref Ref) bool { return !refname.Match(revision, ref.Name) })...)
 		}
 		if len(expanded) == countBefore {
-			return nil, failure.Errorf(ErrNotFound, "no branch or tag matches %q; `bkv fetch` updates the remote branches, and `bkv branch --all` lists them", revision)
+			return nil, failure.Errorf(ErrRevisionNotFound, "no branch or tag matches %q; `bkv fetch` updates the remote branches, and `bkv branch --all` lists them", revision)
 		}
 	}
 	return expanded, nil

@@ -86,12 +86,12 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 		r.options.Remote.OnPartialRevision(err)
 	}
 	if head.IsZero() {
-		return Hash{}, failure.Errorf(ErrNotFound, "remote %s has no record of branch %s at %q; "+
+		return Hash{}, failure.Errorf(ErrRevisionNotFound, "remote %s has no record of branch %s at %q; "+
 			"`bkv reflog` lists its moves", source.Name, branch, dateText)
 	}
 	commit, err := r.resolveHashPrefix(ctx, head.String())
-	if errors.Is(err, ErrNotFound) {
-		err = failure.Errorf(ErrNotFound, "branch %s was at commit %.12s then, which is not here; "+
+	if errors.Is(err, ErrRevisionNotFound) {
+		err = failure.Errorf(ErrRevisionNotFound, "branch %s was at commit %.12s then, which is not here; "+
 			"run `bkv fetch %s %[1]s`", branch, head, source.Name)
 	}
 	return commit, err

@@ -15,7 +15,7 @@ import (
 // the methods that say so accept it.
 const Staged = ""
 
-// MaxGetSize is the largest value that Get returns. Snapshot.CopyValue has no limit.
+// MaxGetSize is the largest value that Get returns. Snapshot.OpenValue, CopyValue and Scan have no limit.
 const MaxGetSize = 1 << 30
 
 // Snapshot reads one version of the key space, which later changes do not affect. It is safe for
@@ -57,7 +57,7 @@ func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
 }
 
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns
-// ErrNotFound. For many reads, open a Snapshot.
+// ErrKeyNotFound. For many reads, open a Snapshot.
 func (r *Repository) Get(ctx context.Context, revision, key string) ([]byte, error) {
 	snapshot, err := r.OpenSnapshot(ctx, revision)
 	if err != nil {
@@ -72,18 +72,18 @@ func (s *Snapshot) findValue(ctx context.Context, key string) (value.Ref, error)
 	}
 	ref, found, err := tree.Get(ctx, s.repository.objects, s.root, []byte(key))
 	if err == nil && !found {
-		err = failure.Errorf(ErrNotFound, "key %q not found %s", key, s.name)
+		err = failure.Errorf(ErrKeyNotFound, "key %q not found %s", key, s.name)
 	}
 	return ref, err
 }
 
-// Stat describes key without reading its value. If key does not exist, it returns ErrNotFound.
+// Stat describes key without reading its value. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
 	ref, err := s.findValue(ctx, key)
 	return Entry{Key: key, Size: ref.Size, Hash: ref.Hash}, err
 }
 
-// Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrNotFound.
+// Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Get(ctx context.Context, key string) ([]byte, error) {
 	ref, err := s.findValue(ctx, key)
 	if err != nil {
@@ -92,7 +92,7 @@ func (s *Snapshot) Get(ctx context.Context, key string) ([]byte, error) {
 	return value.ReadAll(ctx, s.repository.objects, ref, MaxGetSize)
 }
 
-// CopyValue streams the value of key to output. If key does not exist, it returns ErrNotFound.
+// CopyValue streams the value of key to output. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) CopyValue(ctx context.Context, output io.Writer, key string) error {
 	ref, err := s.findValue(ctx, key)
 	if err != nil {

@@ -5,6 +5,7 @@ package agent
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -81,7 +82,11 @@ func TestCommandNeverUsesTheCredentialsOfTheAgent(t *testing.T) {
 	}
 	MustSucceed(t, f.runCommand())
 	MustSucceed(t, os.Rename(otherKeyPath, f.proxy.KeyPath))
-	ExpectError(t, f.runCommand(), transport.ErrRejected, "accepted none")
+	err = f.runCommand()
+	ExpectError(t, err, transport.ErrRejected, "accepted none")
+	if !errors.Is(err, os.ErrPermission) {
+		t.Errorf("error %q does not match os.ErrPermission", err)
+	}
 }
 
 func TestSocketIsUsedOnlyWhileItIsPrivate(t *testing.T) {

@@ -37,5 +37,5 @@ func (a *app) runGetBatch(ctx context.Context, snapshot *bkv.Snapshot, terminato
 	if strings.Trim(firstMissingKey, " \t\"'") != firstMissingKey || strings.Contains(firstMissingKey, "\r") {
 		message += "; spaces, quotes and a CR without LF are part of the key"
 	}
-	return failure.Errorf(bkv.ErrNotFound, "%s", message)
+	return failure.Errorf(bkv.ErrKeyNotFound, "%s", message)
 }

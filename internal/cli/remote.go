@@ -276,10 +276,13 @@ by themselves, so it is rarely needed.`,
 	command.Flags().BoolVar(&isStep, "step", false, "run only the bounded steps that are due on REMOTE, as a push does in the background")
 	command.Flags().DurationVar(&delay, "delay", 0, "wait for `DURATION` first")
 	run := a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		options := bkv.MaintenanceOptions{Remote: getArgument(args, 0, "")}
 		if isStep {
-			return a.printResult(struct{}{}, repository.MaintainStep(ctx, getArgument(args, 0, "")), nil)
+			options.Mode = bkv.MaintenanceStep
+			_, err := repository.PerformMaintenance(ctx, options)
+			return a.printResult(struct{}{}, err, nil)
 		}
-		counters, err := repository.Maintain(ctx, getArgument(args, 0, ""))
+		counters, err := repository.PerformMaintenance(ctx, options)
 		return a.printResult(counters, err, func() { a.printSummary("Maintenance is complete") })
 	})
 	command.RunE = a.withSignals(func(command *cobra.Command, args []string) error {

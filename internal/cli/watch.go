@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -115,7 +114,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "retry_count", report.RetryCount,
 		"duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
 	delay := w.interval
-	hasRejection := errors.Is(err, transport.ErrRejected)
+	hasRejection := errors.Is(err, bkv.ErrRejected)
 	w.isRejected = hasRejection && !errors.Is(err, bkv.ErrPartial)
 	if err == nil {
 		level := slog.LevelInfo

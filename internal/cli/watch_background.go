@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"sync"
+
+	"github.com/cuvela/bkv"
 )
 
 // startBackgroundTasks runs the agent and the remote's maintenance concurrently with the syncs, until
@@ -32,7 +34,8 @@ func (w *watcher) runAgent(ctx context.Context) {
 
 func (w *watcher) runMaintenance(ctx context.Context) {
 	logFailure := func(err error) { w.logger.Warn("upkeep failed", "error", err.Error()) }
-	if err := w.repository.RunMaintenance(ctx, w.options.Remote, logFailure); err != nil {
+	options := bkv.MaintenanceOptions{Remote: w.options.Remote, Mode: bkv.MaintenanceLoop, OnFailure: logFailure}
+	if _, err := w.repository.PerformMaintenance(ctx, options); err != nil {
 		logFailure(err)
 	}
 }

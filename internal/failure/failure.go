@@ -26,6 +26,16 @@ var (
 	ErrIncomplete = errors.New("some files were not imported")
 )
 
+// Each of these errors is a case of one class above, which it also matches.
+var (
+	// ErrExists marks a repository, branch, tag or remote whose name or directory is already in use.
+	ErrExists = Errorf(ErrInvalid, "already exists")
+	// ErrKeyNotFound marks a key that does not exist.
+	ErrKeyNotFound = Errorf(ErrNotFound, "key not found")
+	// ErrRevisionNotFound marks a branch, tag or commit that does not exist.
+	ErrRevisionNotFound = Errorf(ErrNotFound, "revision not found")
+)
+
 type classifiedError struct {
 	class error
 	cause error

@@ -54,7 +54,7 @@ func (s *Server) requireOnlyEntry(ctx context.Context, directory, name string) e
 		return err
 	}
 	if slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == FormatPath }) {
-		return failure.Errorf(failure.ErrInvalid, "a remote exists here already; clone it, or choose another directory")
+		return failure.Errorf(failure.ErrExists, "a remote exists here already; clone it, or choose another directory")
 	}
 	for _, entry := range entries {
 		if entry.Name != name && entry.Name != "lost+found" && !strings.HasPrefix(entry.Name, ".") {

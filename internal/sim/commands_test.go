@@ -48,7 +48,7 @@ func openOrClone(p *process, isCloned bool) (*bkv.Repository, error) {
 		return bkv.Open(repositoryDirectory, p.options)
 	}
 	repository, _, err := bkv.Clone(p.ctx, p.client.urls, repositoryDirectory, bkv.CloneOptions{Options: p.options, Lazy: p.client.isLazy})
-	if errors.Is(err, bkv.ErrInvalid) && strings.Contains(err.Error(), "use it as it is") {
+	if errors.Is(err, bkv.ErrExists) {
 		// The previous clone was killed after its last write.
 		p.addCheck(func() { p.client.isCloned = true })
 		return bkv.Open(repositoryDirectory, p.options)

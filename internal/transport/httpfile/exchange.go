@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"net"
 	"net/http"
@@ -130,6 +131,9 @@ func (t *Transport) checkResponse(response *http.Response) error {
 	err := fmt.Errorf("%.300s (HTTP status %d)", reason[1:len(reason)-1], status)
 	if status == http.StatusUnauthorized {
 		err = fmt.Errorf("%w; %s", err, t.tokenAdvice)
+	}
+	if status == http.StatusUnauthorized || status == http.StatusForbidden {
+		err = failure.Errorf(fs.ErrPermission, "%w", err)
 	}
 	if class == nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
 	"strings"
@@ -114,8 +115,9 @@ func classifyHandshakeError(err error, config *hostConfig, keyCount int, hasVers
 	case errors.As(err, &negotiationError):
 		return failure.Errorf(transport.ErrRejected, "%w", err)
 	case strings.Contains(message, "unable to authenticate"), strings.Contains(message, "Too many authentication failures"):
-		return failure.Errorf(transport.ErrRejected, "the server accepted none of %d SSH keys for user %q; "+
+		err = failure.Errorf(fs.ErrPermission, "the server accepted none of %d SSH keys for user %q; "+
 			"add the public key to that user's authorized_keys, or set BKV_SSH_KEY", keyCount, config.user)
+		return failure.Errorf(transport.ErrRejected, "%w", err)
 	}
 	return err
 }
