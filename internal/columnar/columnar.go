@@ -36,11 +36,12 @@ const (
 // encoder holds the buffers of one Encode call.
 type encoder struct {
 	table
-	parser     textParser
-	literals   []byte
-	bits       bitWriter
-	compressor *zstd.Encoder
-	compressed bytes.Buffer
+	parser       textParser
+	columnTokens []token
+	literals     []byte
+	bits         bitWriter
+	compressor   *zstd.Encoder
+	compressed   bytes.Buffer
 }
 
 var encoderPool = sync.Pool{New: func() any {
@@ -61,15 +62,13 @@ var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.W
 // Encode returns a frame that is shorter than sizeLimit and that it has decoded to value, or nil if
 // it finds none. Callers pass the size of their alternative encoding as sizeLimit.
 func Encode(value []byte, sizeLimit int) []byte {
-	e := encoderPool.Get().(*encoder)
-	defer encoderPool.Put(e)
-	frame := e.encodeFrame(value, sizeLimit)
+	frame := encodeUnverified(value, sizeLimit)
 	if frame == nil || len(frame) >= sizeLimit {
 		return nil
 	}
 
 	d := decoderPool.Get().(*decoder)
-	defer decoderPool.Put(d)
+	defer releaseCoder(&decoderPool, d)
 	decoded, err := d.decodeFrame(frame)
 	if err != nil || !bytes.Equal(decoded, value) {
 		return nil
@@ -81,7 +80,7 @@ func Encode(value []byte, sizeLimit int) []byte {
 // failure.ErrCorrupt. A frame has no checksum, so a damaged one may also give a different value.
 func Decode(frame []byte) ([]byte, error) {
 	d := decoderPool.Get().(*decoder)
-	defer decoderPool.Put(d)
+	defer releaseCoder(&decoderPool, d)
 	value, err := d.decodeFrame(frame)
 	return bytes.Clone(value), err
 }
@@ -93,11 +92,13 @@ func GetValueSize(frame []byte) int {
 	return header.ReadBounded(MaxSize)
 }
 
-// encodeFrame returns an unverified frame, or nil if value has no numeric structure.
-func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
+// encodeUnverified returns a frame, or nil if value has no numeric structure.
+func encodeUnverified(value []byte, sizeLimit int) []byte {
 	if len(value) < minSize || len(value) > MaxSize {
 		return nil
 	}
+	e := encoderPool.Get().(*encoder)
+	defer releaseCoder(&encoderPool, e)
 	e.literals = e.literals[:0]
 	e.bits.reset()
 

@@ -36,9 +36,7 @@ func mustDecodeTo(t *testing.T, frame, expected []byte) {
 // whether the encoder produced a frame.
 func checkRoundTrip(t *testing.T, value []byte) bool {
 	t.Helper()
-	e := encoderPool.Get().(*encoder)
-	defer encoderPool.Put(e)
-	frame := e.encodeFrame(value, math.MaxInt32)
+	frame := encodeUnverified(value, math.MaxInt32)
 	if frame != nil {
 		mustDecodeTo(t, frame, value)
 	}

@@ -47,7 +47,7 @@ func (d *decoder) decodeStreams(layout, size int, literals, bitStream []byte) ([
 	d.bits.reset(bitStream)
 	d.remainingWork = workPerByte*size + baseWork
 	d.hasFailed = false
-	d.output = resizeSlice(d.output, size+numberBufferSize)
+	d.output = resizeSlice(&d.arena, d.output, size+numberBufferSize)
 	if layout == layoutText {
 		d.decodeText(size)
 	} else {

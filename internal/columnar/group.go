@@ -62,7 +62,7 @@ func isCyclic(values []int64) bool {
 
 // markFieldKeys finds the text columns whose literals are cyclic.
 func (e *encoder) markFieldKeys() {
-	defer e.releaseTo(e.usedCount)
+	defer e.releaseTo(e.top)
 	fieldCounts := e.allocate(len(e.columns))
 	clear(fieldCounts)
 	// Field 1 is the start of the text, which does not recur.

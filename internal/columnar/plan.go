@@ -52,7 +52,7 @@ func (e *encoder) writePlan(p *plan) {
 // writeColumn writes the column at index, whose type and row count are already set. It takes
 // ownership of values.
 func (e *encoder) writeColumn(index int, values []int64) {
-	defer e.releaseTo(e.usedCount)
+	defer e.releaseTo(e.top)
 	e.columnIndex = index
 	e.getColumn().signal = values
 	best := planConstant(values)

@@ -130,7 +130,7 @@ func (d *decoder) readPredicted(values []int64, depth int) {
 		return
 	}
 	sums := d.allocateSums(len(values) - 1)
-	usedCount := d.usedCount
+	top := d.top
 	for range termCount {
 		var t term
 		t.distance = d.readDistance(1, len(values))
@@ -141,7 +141,7 @@ func (d *decoder) readPredicted(values []int64, depth int) {
 		}
 		t.signal = d.getReference(t.distance)
 		addTerm(sums, t)
-		d.releaseTo(usedCount)
+		d.releaseTo(top)
 	}
 	d.readSequence(values[1:], depth+1)
 	restoreValues(values, sums, &weights)

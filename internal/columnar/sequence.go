@@ -44,7 +44,7 @@ func (d *decoder) readSequence(values []int64, depth int) (multipliers []int64) 
 	if method == methodQuantized {
 		multipliers = d.allocate(len(values))
 	}
-	defer d.releaseTo(d.usedCount)
+	defer d.releaseTo(d.top)
 	switch method {
 	case methodConstant:
 		fillSlice(values, d.readInteger())

@@ -1,7 +1,5 @@
 package columnar
 
-import "slices"
-
 // maxColumnCount limits the columns of a table.
 const maxColumnCount = 4096
 
@@ -37,9 +35,9 @@ type table struct {
 
 // resetTable starts a table of columnCount empty columns, and frees all slices of the arena.
 func (t *table) resetTable(columnCount int) {
-	t.usedCount = 0
+	t.releaseTo(arenaPosition{})
 	t.columnIndex = 0
-	t.columns = resizeSlice(t.columns, columnCount)
+	t.columns = resizeSlice(&t.arena, t.columns, columnCount)
 	clear(t.columns)
 	t.fields = t.fields[:0]
 	t.tokenFields = t.tokenFields[:0]
@@ -94,7 +92,7 @@ func (t *table) getPositions(index int) []int32 {
 }
 
 func (t *table) computePositions() {
-	t.positionBuffer = resizeSlice(t.positionBuffer, len(t.tokenFields))
+	t.positionBuffer = resizeSlice(&t.arena, t.positionBuffer, len(t.tokenFields))
 	offsets := t.allocate(len(t.columns))
 	start := 0
 	for index := range t.columns {
@@ -108,29 +106,4 @@ func (t *table) computePositions() {
 		t.positionBuffer[offsets[index]] = int32(position)
 		offsets[index]++
 	}
-}
-
-// arena is a stack allocator for integer slices.
-type arena struct {
-	buffer    []int64
-	usedCount int
-}
-
-// allocate returns count integers with arbitrary content.
-func (a *arena) allocate(count int) []int64 {
-	start := a.usedCount
-	a.usedCount += count
-	if a.usedCount > len(a.buffer) {
-		// Earlier slices keep the previous buffer alive.
-		a.buffer = make([]int64, 2*a.usedCount)
-	}
-	return a.buffer[start:a.usedCount:a.usedCount]
-}
-
-// releaseTo frees the slices allocated since the arena had the given usedCount.
-func (a *arena) releaseTo(usedCount int) { a.usedCount = usedCount }
-
-// resizeSlice returns a slice of length elements with arbitrary content, reusing buffer if it can.
-func resizeSlice[T any](buffer []T, length int) []T {
-	return slices.Grow(buffer[:0], length)[:length]
 }

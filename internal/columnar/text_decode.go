@@ -25,7 +25,7 @@ func (d *decoder) decodeText(size int) {
 	decimalPoint := ".,"[d.readBounded(0, 1)]
 	suffix := d.readFields(size)
 	d.readTokens(runCount, size)
-	d.cursors = resizeSlice(d.cursors, len(d.columns))
+	d.cursors = resizeSlice(&d.arena, d.cursors, len(d.columns))
 	var previousStyle int64
 	for index := range d.columns {
 		current := &d.columns[index]
@@ -57,10 +57,13 @@ func (d *decoder) readFields(size int) (suffix []byte) {
 	if !d.require(len(d.literals) > 0 && len(d.literals) <= size+1) {
 		return nil
 	}
-	for literal := range bytes.SplitSeq(d.literals, d.literals[:1]) {
-		d.fields = append(d.fields, field{literal: literal})
+	separator, start := d.literals[:1], 0
+	d.fields = growSlice(&d.arena, d.fields, bytes.Count(d.literals, separator)+1)
+	for literal := range bytes.SplitSeq(d.literals, separator) {
+		d.fields = append(d.fields, field{literalStart: uint32(start), literalLength: uint32(len(literal))})
+		start += len(literal) + 1
 	}
-	suffix = d.fields[len(d.fields)-1].literal
+	suffix = d.fields[len(d.fields)-1].getLiteral(d.literals)
 	d.fields = d.fields[:len(d.fields)-1]
 	if !d.require(len(d.fields) > 1) {
 		return nil
@@ -88,6 +91,7 @@ func (d *decoder) readTokens(runCount, maxTokenCount int) {
 			return
 		}
 		d.fields[current].successor = int32(next)
+		d.tokenFields = growSlice(&d.arena, d.tokenFields, 1+int(runLengths[run]))
 		for range 1 + runLengths[run] {
 			current = d.fields[current].successor
 			if !d.require(current != 0) {
@@ -106,15 +110,16 @@ func (d *decoder) printTokens(size int, decimalPoint byte) bool {
 	output, position := d.output, 0
 	for _, index := range d.tokenFields {
 		current := &d.fields[index]
-		if position+len(current.literal) >= size {
+		literal := current.getLiteral(d.literals)
+		if position+len(literal) >= size {
 			return false
 		}
-		if len(current.literal) == 1 {
-			output[position] = current.literal[0]
-		} else if len(current.literal) > 1 {
-			copy(output[position:], current.literal)
+		if len(literal) == 1 {
+			output[position] = literal[0]
+		} else if len(literal) > 1 {
+			copy(output[position:], literal)
 		}
-		position += len(current.literal)
+		position += len(literal)
 
 		cursor := &d.cursors[current.column]
 		row := cursor.row

@@ -9,10 +9,9 @@ import (
 func (e *encoder) encodeText(value []byte) bool {
 	p := &e.parser
 	p.table = &e.table
-	defer func() { clear(p.fields) }() // The pooled encoder must not retain value.
 	end := p.parseText(value, maxTableWidth)
 	// Many short columns are a sign of long lines that each hold one series.
-	if end == 0 || len(p.columnTokens) > 100 && len(e.tokenFields) < 12*len(p.columnTokens) {
+	if end == 0 || len(e.columns) > 100 && len(e.tokenFields) < 12*len(e.columns) {
 		end = p.parseText(value, maxListWidth)
 	}
 	// Text whose literals seldom recur, such as source code, has no columns.
@@ -21,12 +20,10 @@ func (e *encoder) encodeText(value []byte) bool {
 	}
 	e.writeFields()
 
-	for _, tokens := range p.columnTokens {
-		e.columns = append(e.columns, column{rowCount: len(tokens)})
-	}
 	e.markFieldKeys()
 	var chooser styleChooser
-	for index, tokens := range p.columnTokens {
+	for index := range e.columns {
+		tokens := e.gatherTokens(index)
 		columnType, scale := chooseNumberType(tokens)
 		e.columns[index].numberType = columnType
 		e.bits.writeUnsigned(encodeZigzag(int64(scale)))
@@ -35,6 +32,17 @@ func (e *encoder) encodeText(value []byte) bool {
 		e.writeColumn(index, e.computeRanks(tokens, columnType, scale))
 	}
 	return true
+}
+
+// gatherTokens returns the tokens of the column at index. The result is valid until the next call.
+func (e *encoder) gatherTokens(index int) []token {
+	positions := e.getPositions(index)
+	e.columnTokens = resizeSlice(&e.arena, e.columnTokens, len(positions))
+	tokens, source := e.columnTokens[:len(positions)], e.parser.tokens
+	for row, position := range positions {
+		tokens[row] = source[position]
+	}
+	return tokens
 }
 
 // writeLiterals writes the literal of each field, and then value[end:], each after a separator. It
@@ -48,20 +56,20 @@ func (e *encoder) writeLiterals(value []byte, end int) bool {
 		}
 	}
 	for _, current := range e.parser.fields[1:] {
-		e.literals = append(append(e.literals, separator), current.literal...)
+		e.literals = append(append(e.literals, separator), current.getLiteral(value)...)
 	}
 	e.literals = append(append(e.literals, separator), value[end:]...)
 	return true
 }
 
 func (e *encoder) writeFields() {
-	defer e.releaseTo(e.usedCount)
+	defer e.releaseTo(e.top)
 	p := &e.parser
 	fieldColumns := e.allocate(len(p.fields) - 1)
 	for index := range fieldColumns {
 		fieldColumns[index] = int64(p.fields[index+1].column)
 	}
-	e.bits.writeCounts(len(p.columnTokens), len(p.codes), convertBool(p.decimalPoint == ','))
+	e.bits.writeCounts(len(e.columns), len(p.codes), convertBool(p.decimalPoint == ','))
 	for _, values := range [][]int64{fieldColumns, p.codes, p.runLengths} {
 		e.writePlan(e.planSignal(values, nil))
 	}
@@ -117,7 +125,7 @@ func (a *arena) computeRanks(tokens []token, columnType numberType, scale int) [
 // writeStyles writes a style for each token. Many styles print the same text, so each attribute
 // keeps its value until a token contradicts it, and most columns need a single style.
 func (e *encoder) writeStyles(tokens []token, chooser *styleChooser) {
-	defer e.releaseTo(e.usedCount)
+	defer e.releaseTo(e.top)
 	// A first pass over some tokens settles the attributes that the very first one leaves open.
 	head := tokens[:min(len(tokens), 32)]
 	alignmentScore := 0

@@ -10,11 +10,14 @@ import (
 // field is the literal text before a number, together with the column of that number. A text is a
 // list of fields, each of which is predicted to have the same successor as it had last time.
 type field struct {
-	literal []byte
-	column  uint16
+	// literalStart is an offset in the encoder's value, or in the decoder's literals.
+	literalStart, literalLength uint32
+	column                      uint16
 	// successor is the index of a field. Field 0 precedes the text, and stands for no successor.
 	successor int32
 }
+
+func (f *field) getLiteral(text []byte) []byte { return text[f.literalStart:][:f.literalLength] }
 
 // location identifies the column of a number by the text before it.
 type location struct {
@@ -49,8 +52,9 @@ type textParser struct {
 	// fieldIndexes maps the hash of a literal and its location to a field.
 	fieldIndexes  map[uint64]int32
 	columnIndexes map[location]uint16
-	locations     []location
-	columnTokens  [][]token
+	// locations has an element for each column, and tokens one for each of tokenFields.
+	locations []location
+	tokens    []token
 	// codes holds a code for each field that was not predicted: fieldNew or the field's index.
 	// runLengths holds the number of predicted fields after it.
 	codes, runLengths []int64
@@ -68,7 +72,7 @@ func (p *textParser) reset(maxWidth int32) {
 	p.resetTable(0)
 	p.fields = append(p.fields, field{})
 	p.locations = p.locations[:0]
-	p.columnTokens = p.columnTokens[:0]
+	p.tokens = p.tokens[:0]
 	p.codes = p.codes[:0]
 	p.runLengths = p.runLengths[:0]
 	p.maxWidth = maxWidth
@@ -95,48 +99,48 @@ func (p *textParser) parseText(data []byte, maxWidth int32) int {
 	body := data[:bodyEnd]
 
 	var current int32
-	for position := 0; len(p.columnTokens) < maxColumnCount; {
+	for position := 0; len(p.columns) < maxColumnCount; {
 		numberStart := p.findNumber(body, max(position, bodyStart))
 		if numberStart == len(body) {
 			return position
 		}
-		next := p.findField(body[position:numberStart], current)
+		next := p.findField(body[:numberStart], position, current)
 		p.fields[current].successor = next
 		tokenCount := len(p.tokenFields)
-		for {
-			end := p.parseField(body, position, next)
-			if end == position {
-				break
-			}
-			p.tokenFields = append(p.tokenFields, next)
-			position, current, next = end, next, p.fields[next].successor
-		}
-		p.runLengths = append(p.runLengths, int64(len(p.tokenFields)-tokenCount-1))
+		position, current = p.parseRun(body, position, current)
+		p.runLengths = append(growSlice(&p.arena, p.runLengths, 1), int64(len(p.tokenFields)-tokenCount-1))
 	}
 	return 0
 }
 
-// parseField reads the literal of the field at index and then a token, which it appends to the
-// field's column. It returns the token's end, or start if the text at start does not match.
-func (p *textParser) parseField(data []byte, start int, index int32) int {
-	expected := &p.fields[index]
-	if len(expected.literal) == 1 {
-		if getByte(data, start) != expected.literal[0] {
-			return start
+// parseRun reads a literal and a token for each successor of the field previous, as long as
+// data[start:] matches them. It returns the end of the last token, and its field.
+func (p *textParser) parseRun(data []byte, start int, previous int32) (int, int32) {
+	for index := p.fields[previous].successor; index != 0; {
+		expected := &p.fields[index]
+		if expected.literalLength == 1 {
+			if getByte(data, start) != data[expected.literalStart] {
+				break
+			}
+		} else if expected.literalLength > 1 && !bytes.HasPrefix(data[start:], expected.getLiteral(data)) {
+			break
 		}
-	} else if index == 0 || !bytes.HasPrefix(data[start:], expected.literal) {
-		return start
+		count := len(p.tokens)
+		if count == cap(p.tokens) {
+			p.tokens = growSlice(&p.arena, p.tokens, len(data)/8)
+			p.tokenFields = growSlice(&p.arena, p.tokenFields, cap(p.tokens)-count)
+		}
+		numberStart := start + int(expected.literalLength)
+		end := p.tokens[:count+1][count].parse(data, numberStart, p.decimalPoint)
+		if end == numberStart {
+			break
+		}
+		p.tokens = p.tokens[:count+1]
+		p.tokenFields = append(p.tokenFields, index)
+		p.columns[expected.column].rowCount++
+		start, previous, index = end, index, expected.successor
 	}
-	tokens := &p.columnTokens[expected.column]
-	rowCount := len(*tokens)
-	*tokens = append(*tokens, token{})
-	numberStart := start + len(expected.literal)
-	end := (*tokens)[rowCount].parse(data, numberStart, p.decimalPoint)
-	if end == numberStart {
-		*tokens = (*tokens)[:rowCount]
-		return start
-	}
-	return end
+	return start, previous
 }
 
 // findNumber returns the start of the first token in data[start:], or len(data).
@@ -188,9 +192,11 @@ func skipIdentifier(data []byte, start int) int {
 	return start
 }
 
-// findField returns the index of the field that has literal and follows the field previous. It adds
-// the field if it is new, and records its code.
-func (p *textParser) findField(literal []byte, previous int32) int32 {
+// findField returns the index of the field that has the literal data[start:] and follows the field
+// previous. It adds the field if it is new, and records its code.
+func (p *textParser) findField(data []byte, start int, previous int32) int32 {
+	literal := data[start:]
+	p.codes = growSlice(&p.arena, p.codes, 1)
 	var next location
 	if previous != 0 {
 		next = p.locations[p.fields[previous].column]
@@ -198,22 +204,21 @@ func (p *textParser) findField(literal []byte, previous int32) int32 {
 	next = next.advance(literal, p.maxWidth)
 	locationKey := next.label + uint64(next.delimiterCount)<<16 + uint64(next.numberCount)<<32
 	hash := xxhash.Sum64(literal) + locationKey*hashMultiplier
-	if index, isKnown := p.fieldIndexes[hash]; isKnown && bytes.Equal(p.fields[index].literal, literal) {
+	if index, isKnown := p.fieldIndexes[hash]; isKnown && bytes.Equal(p.fields[index].getLiteral(data), literal) {
 		p.codes = append(p.codes, int64(index))
 		return index
 	}
 
-	column, isKnown := p.columnIndexes[next]
+	columnIndex, isKnown := p.columnIndexes[next]
 	if !isKnown {
-		column = uint16(len(p.columnTokens))
-		p.columnIndexes[next] = column
+		columnIndex = uint16(len(p.columns))
+		p.columnIndexes[next] = columnIndex
 		p.locations = append(p.locations, next)
-		// Extending the slice within its capacity reuses the token buffers of earlier texts.
-		p.columnTokens = slices.Grow(p.columnTokens, 1)[:column+1]
-		p.columnTokens[column] = p.columnTokens[column][:0]
+		p.columns = append(p.columns, column{})
 	}
 	index := int32(len(p.fields))
-	p.fields = append(p.fields, field{literal: literal, column: column})
+	p.fields = append(growSlice(&p.arena, p.fields, 1),
+		field{literalStart: uint32(start), literalLength: uint32(len(literal)), column: columnIndex})
 	p.fieldIndexes[hash] = index
 	p.codes = append(p.codes, fieldNew)
 	return index
