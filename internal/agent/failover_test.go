@@ -66,14 +66,19 @@ func TestNewLoginReplacesConnectionsThatDieTogether(t *testing.T) {
 	}
 }
 
+// startSlowProxy sets f.url to a proxy that acknowledges at once, and then needs a second for each SSH packet. Each
+// connection has that rate.
+func (f *fixture) startSlowProxy() {
+	proxy, err := f.server.StartProxy(sshtest.ProxyConfig{Bandwidth: 32 << 10})
+	MustSucceed(f, err)
+	f.Cleanup(func() { proxy.Close() })
+	f.url = proxy.GetURL(f.TempDir())
+}
+
 func TestUploadBehindASlowProxyIsNotInterrupted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	// It acknowledges at once, and then needs a second for each SSH packet. Each connection has that rate.
-	proxy, err := f.server.StartProxy(sshtest.ProxyConfig{Bandwidth: 32 << 10})
-	MustSucceed(t, err)
-	defer proxy.Close()
-	f.url = proxy.GetURL(t.TempDir())
+	f.startSlowProxy()
 	MustSucceed(t, f.newClient().Append(t.Context(), "file", make([]byte, 48<<10)))
 }
 

@@ -5,7 +5,6 @@ package agent
 import (
 	"testing"
 
-	"github.com/cuvela/bkv/internal/sshtest"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -13,10 +12,7 @@ import (
 func TestRejectedLoginDoesNotReplaceASlowConnection(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	proxy, err := f.server.StartProxy(sshtest.ProxyConfig{Bandwidth: 32 << 10})
-	MustSucceed(t, err)
-	defer proxy.Close()
-	f.url = proxy.GetURL(t.TempDir())
+	f.startSlowProxy()
 	client := f.newClient()
 	MustSucceed(t, client.Mkdir(t.Context(), "directory"))
 	f.withdrawKey()
