@@ -46,15 +46,15 @@ type RepairResult struct {
 	Servers []*ServerRepair `json:"servers,omitempty"`
 	// Splits are the refs, such as heads/main, on which the servers have diverged. Sync merges a branch.
 	Splits []string `json:"splits,omitempty"`
-	// LocalObjectCount is the number of damaged or missing objects that were replaced in this clone.
+	// LocalObjectCount is the number of corrupt or missing objects that were replaced in this clone.
 	LocalObjectCount int64 `json:"local_object_count"`
 	// Problems lists the first MaxProblems of what could not be repaired, and is never nil.
 	Problems []Problem `json:"problems"`
 	TransferCounters
 }
 
-// Repair brings an empty, stale or damaged server up to date from the other server and from this
-// clone, replaces this clone's damaged objects, and rolls back abandoned pushes. Other commands and
+// Repair brings an empty, stale or corrupt server up to date from the other server and from this
+// clone, replaces this clone's corrupt objects, and rolls back abandoned pushes. Other commands and
 // clients carry on meanwhile, and an interrupted repair continues where it stopped.
 //
 // It returns ErrCorrupt if problems remain, and ErrPartial if one server of a pair is out of reach.
@@ -139,7 +139,7 @@ func (c *replacingCache) WriteRecord(hash Hash, record []byte) error {
 // repairLocalObjects downloads the objects that Verify names, until it passes or none can be had, and
 // returns the last result of Verify.
 func (r *Repository) repairLocalObjects(ctx context.Context, session *mirror.Session, replacedCount *int64) (VerifyResult, error) {
-	if _, err := r.store.Maintain(ctx); err != nil { // rebuilds a damaged index
+	if _, err := r.store.Maintain(ctx); err != nil { // rebuilds a corrupt index
 		return VerifyResult{}, err
 	}
 	cache := &replacingCache{Store: r.store}
@@ -156,7 +156,7 @@ func (r *Repository) repairLocalObjects(ctx context.Context, session *mirror.Ses
 			return result, verifyErr
 		}
 		if err := downloader.Prefetch(ctx, hashes); err != nil && !errors.Is(err, ErrCorrupt) {
-			r.options.Remote.warn("cannot replace damaged local objects: " + err.Error())
+			r.options.Remote.warn("cannot replace corrupt local objects: " + err.Error())
 		}
 		if err := r.store.Flush(); err != nil {
 			return result, err

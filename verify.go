@@ -23,9 +23,9 @@ const lookupsPerTask = 1024
 type Problem struct {
 	// URL is the server, unless the problem is local.
 	URL string `json:"url,omitempty"`
-	// Object is the damaged or missing object, if the problem concerns one.
+	// Object is the corrupt or missing object, if the problem concerns one.
 	Object Hash `json:"object,omitzero"`
-	// Path is the damaged file, if it is known.
+	// Path is the corrupt file, if it is known.
 	Path    string `json:"path,omitempty"`
 	Message string `json:"message"`
 }
@@ -71,7 +71,7 @@ func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
 		}
 	}
 	if result.ProblemCount > 0 {
-		return result, failure.Errorf(ErrCorrupt, "found %d problems in %s; `bkv repair` replaces damaged objects from a remote", result.ProblemCount, r.directory)
+		return result, failure.Errorf(ErrCorrupt, "found %d problems in %s; `bkv repair` replaces corrupt objects from a remote", result.ProblemCount, r.directory)
 	}
 	return result, nil
 }
@@ -155,7 +155,7 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	var bases []Hash
 	expectedGeneration := int64(1)
 	for _, hash := range checked.commit.Parents {
-		if parent, err := object.ReadCommit(ctx, localStore, hash); err == nil { // a damaged parent has its own report
+		if parent, err := object.ReadCommit(ctx, localStore, hash); err == nil { // a corrupt parent has its own report
 			bases, expectedGeneration = append(bases, parent.Tree), max(expectedGeneration, parent.Generation+1)
 		}
 	}

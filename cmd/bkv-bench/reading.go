@@ -41,7 +41,7 @@ func newPullCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Aged, "aged", "", agedUsage)
 	flags.DurationVar(&options.CountingLatency, "counting-latency", 100*time.Millisecond, "round-trip time of the link without faults on which round trips are counted")
-	flags.IntVar(&options.RepeatCount, "repeats", 5, "timed lazy clones before upkeep, and as many after it")
+	flags.IntVar(&options.RepeatCount, "repeats", 5, "timed lazy clones before maintenance, and as many after it")
 	flags.BoolVar(&options.ClonesAll, "clone-all", false, "also make a full clone of every branch")
 	return command
 }

@@ -14,7 +14,7 @@ func TestWorkloadsOnAnAgedPair(t *testing.T) {
 	aged := filepath.Join(t.TempDir(), "aged")
 	mustRunBench(t, "age --pushes 60 --branches 3 --workers 2 --output "+aged, "60 pushes to 3 branches")
 	mustRunBench(t, "lazy --days 2 --pushes 2 --values 5 --aged "+aged+shortLink, "the analyst holds none of 6")
-	mustRunBench(t, "pull --counting-latency 2ms --repeats 0 --clone-all --aged "+aged+shortLink, "just after upkeep", "clone all branches")
+	mustRunBench(t, "pull --counting-latency 2ms --repeats 0 --clone-all --aged "+aged+shortLink, "just after maintenance", "clone all branches")
 }
 
 func TestTransfer(t *testing.T) {

@@ -41,7 +41,7 @@ func (r *Run) Len() int { return r.entryCount }
 // GetBucketCount returns the number of buckets.
 func (r *Run) GetBucketCount() int { return 1 << r.bits }
 
-// ReadBucket returns the entries of one bucket. It lets a caller salvage a damaged run.
+// ReadBucket returns the entries of one bucket. It lets a caller salvage a corrupt run.
 func (r *Run) ReadBucket(index int) ([]byte, error) { return r.readBuckets(index, index) }
 
 // ReadAll returns every entry.

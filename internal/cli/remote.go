@@ -160,7 +160,7 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 			})
 		}),
 	}
-	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "use format version `N`; earlier releases need 1")
+	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "use format version `N`; releases 0.1 and 0.2 need 1")
 	return command
 }
 
@@ -266,7 +266,7 @@ func newMaintainCommand(a *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "maintain [REMOTE]",
 		Short: "Do all maintenance now, locally and on the remotes",
-		Long: `Merge the local object index, and rebuild it if it is damaged. On REMOTE, or on every remote, write a
+		Long: `Merge the local object index, and rebuild it if it is corrupt. On REMOTE, or on every remote, write a
 checkpoint, complete the object index and roll back abandoned pushes. Pushes do this in small steps
 by themselves, so it is rarely needed.`,
 		Example:           "  bkv maintain origin",

@@ -18,9 +18,9 @@ func newRepairCommand(a *app) *cobra.Command {
 	var options bkv.RepairOptions
 	command := &cobra.Command{
 		Use:   "repair [REMOTE]",
-		Short: "Bring a stale, empty or damaged server up to date",
-		Long: `Bring a stale, empty or damaged server up to date from the other server and from this clone, replace
-this clone's damaged objects, and roll back abandoned pushes. Other machines keep working meanwhile.
+		Short: "Bring a stale, empty or corrupt server up to date",
+		Long: `Bring a stale, empty or corrupt server up to date from the other server and from this clone, replace
+this clone's corrupt objects, and roll back abandoned pushes. Other machines keep working meanwhile.
 After an interruption, the same command continues. A split branch is reported, and never merged.`,
 		Example: `  bkv repair origin
   bkv repair origin --start`,

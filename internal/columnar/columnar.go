@@ -77,7 +77,7 @@ func Encode(value []byte, sizeLimit int) []byte {
 }
 
 // Decode returns the value in frame, which is untrusted. A malformed frame gives
-// failure.ErrCorrupt. A frame has no checksum, so a damaged one may also give a different value.
+// failure.ErrCorrupt. A frame has no checksum, so a corrupt one may also give a different value.
 func Decode(frame []byte) ([]byte, error) {
 	d := decoderPool.Get().(*decoder)
 	defer releaseCoder(&decoderPool, d)

@@ -20,7 +20,7 @@ var (
 	ErrUnreachable = errors.New("remote unreachable")
 	// ErrNotFound marks a key or revision that does not exist.
 	ErrNotFound = errors.New("not found")
-	// ErrCorrupt marks damaged data, or a server that has lost saved data.
+	// ErrCorrupt marks corrupt data, or a server that has lost saved data.
 	ErrCorrupt = errors.New("corrupt data")
 	// ErrIncomplete marks an import that staged everything except the files that it lists.
 	ErrIncomplete = errors.New("some files were not imported")

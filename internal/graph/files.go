@@ -58,7 +58,7 @@ func (f *files) acquireLock(ctx context.Context) (func(), error) {
 }
 
 // readSnapshot returns the valid part of the index, which may be empty. openSegment returns nil for
-// a segment that is missing or damaged.
+// a segment that is missing or corrupt.
 func (f *files) readSnapshot(openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
 	index, end := f.readLog(openSegment)
 	if index.getCommitCount() == 0 {

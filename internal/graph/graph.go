@@ -1,7 +1,7 @@
 // Package graph answers ancestry queries from a memory-mapped index of commits.
 //
 // The index is derived data. It is never synced, every byte is checked before use, and whatever is
-// damaged or absent is read from the commit objects instead, so its state changes only the speed of
+// corrupt or absent is read from the commit objects instead, so its state changes only the speed of
 // a query. Commits are numbered with parents first; that number is a commit's position.
 package graph
 

@@ -29,7 +29,7 @@ func newSnapshot(segments []*segment, tail []node) *snapshot {
 
 func (s *snapshot) getCommitCount() uint32 { return s.tailStart + uint32(len(s.tail)) }
 
-// dropDamaged returns s without its first damaged segment and everything above that, or s itself if
+// dropDamaged returns s without its first corrupt segment and everything above that, or s itself if
 // no damage was detected.
 func (s *snapshot) dropDamaged() *snapshot {
 	for index, segment := range s.segments {
@@ -87,7 +87,7 @@ func (s *snapshot) appendParents(parents []uint32, position uint32) []uint32 {
 
 // compact merges the tail, added, and the segments that are not at least twice as large as what lies
 // above them into one new segment, whose encoding it also returns. The stack therefore stays
-// logarithmic. The result is invalid if s turned out to be damaged.
+// logarithmic. The result is invalid if s turned out to be corrupt.
 func (s *snapshot) compact(added []node) (*snapshot, []byte) {
 	keptCount, commitCount := len(s.segments), len(s.tail)+len(added)
 	for keptCount > 0 && s.segments[keptCount-1].commitCount < 2*commitCount {

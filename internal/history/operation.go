@@ -120,8 +120,8 @@ type Operation struct {
 
 // Values of Operation.OldRelease. In FirstRelease, a read of one server of a pair exits 0, and nothing heals.
 const (
-	FirstRelease  = "c79c3ca"
-	SecondRelease = "e58a721"
+	FirstRelease  = "0.1"
+	SecondRelease = "0.2"
 )
 
 // Values of Operation.Fault. A pause lasts longer than the lock timeout.

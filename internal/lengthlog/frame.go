@@ -28,7 +28,7 @@ func ComputeDigest(data []byte) ID {
 	return ID(sum[:len(ID{})])
 }
 
-// Encode returns the bytes to append for e: its frame twice, so that one damaged copy loses nothing.
+// Encode returns the bytes to append for e: its frame twice, so that one corrupt copy loses nothing.
 func (e *Entry) Encode() ([]byte, error) {
 	frame := encodeFrame(e.encode())
 	if len(frame) > MaxFrameSize {

@@ -70,7 +70,7 @@ type Gap struct {
 	EndOffset int64
 }
 
-// IncompleteError reports that files of the index are missing or damaged. The entries that could not
+// IncompleteError reports that files of the index are missing or corrupt. The entries that could not
 // be read are in the slice tables of Gap.
 type IncompleteError struct{ Gap }
 
@@ -95,7 +95,7 @@ type Index struct {
 	isManifestStale atomic.Bool
 }
 
-// Open reads the manifest, or lists the directory if the manifest is missing, damaged or rejected by
+// Open reads the manifest, or lists the directory if the manifest is missing, corrupt or rejected by
 // verifyCursor. A server without an index gives an empty one.
 func Open(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
 	x := &Index{

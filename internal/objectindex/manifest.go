@@ -86,7 +86,7 @@ func decodeManifest(data []byte) (*view, error) {
 	return newView(runs)
 }
 
-// loadManifest returns nil if the manifest is missing, damaged, empty or from another length record.
+// loadManifest returns nil if the manifest is missing, corrupt, empty or from another length record.
 // Its writer verified all its cursors against one record, so verifying the last one is enough.
 func (x *Index) loadManifest(ctx context.Context) (*view, error) {
 	data, err := x.readFile(ctx, manifestName, 0, maxManifestSize)
@@ -170,7 +170,7 @@ func (x *Index) selectRuns(ctx context.Context, listed []*run) (*view, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Upkeep reads the record from these cursors, and it may have been damaged since the manifest was written.
+		// Upkeep reads the record from these cursors, and it may have been corrupt since the manifest was written.
 		delete(isInManifest, selected.cursor)
 		for _, gap := range selected.findGaps(bucket.Region{}, selected.cursor.Offset) {
 			delete(isInManifest, gap.From)

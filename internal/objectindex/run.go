@@ -157,7 +157,7 @@ func (x *Index) newReader(r *run, requestCost int64) *bucket.RangeReader {
 	}, requestCost)
 }
 
-// errUnusableRun means that a run is missing or damaged, so the view must be refreshed.
+// errUnusableRun means that a run is missing or corrupt, so the view must be refreshed.
 var errUnusableRun = errors.New("unusable index run")
 
 // classifyError turns an error from reading r into errUnusableRun if the file is the cause.

@@ -96,7 +96,7 @@ func (x *Index) deleteRuns(ctx context.Context, runs []*run, limit int) error {
 	return err
 }
 
-// FindGap returns the earliest interval below the cursor for which files are missing or damaged.
+// FindGap returns the earliest interval below the cursor for which files are missing or corrupt.
 // Calling Add for that interval, in one or more parts, repairs it.
 func (x *Index) FindGap(ctx context.Context) (gap Gap, found bool, err error) {
 	gaps, err := x.ListGaps(ctx)
@@ -171,7 +171,7 @@ func (x *Index) executeSteps(ctx context.Context, scanned *view, steps []mergeSt
 	if err := x.publish(ctx, next); err != nil {
 		return err
 	}
-	// A step may have written the name of a damaged run again.
+	// A step may have written the name of a corrupt run again.
 	return x.deleteRuns(ctx, subtractRuns(scanned.garbage, written), maxDeletesPerStep)
 }
 
@@ -204,7 +204,7 @@ func (x *Index) mergeAll(ctx context.Context) error {
 		return err
 	}
 	endOffset := scanned.cursor.Offset
-	// Each failure excludes a damaged run or follows another client's progress.
+	// Each failure excludes a corrupt run or follows another client's progress.
 	for failureLimit := maxAttempts + len(scanned.runs); failureLimit > 0; {
 		older, err := newView(slices.DeleteFunc(slices.Clone(scanned.runs), func(r *run) bool { return r.fromOffset >= endOffset }))
 		if err != nil {
@@ -238,7 +238,7 @@ func (x *Index) RemoveSuperseded(ctx context.Context) error {
 	return nil
 }
 
-// Verify reads every run in use and returns the number of damaged ones. It writes nothing, but this
+// Verify reads every run in use and returns the number of corrupt ones. It writes nothing, but this
 // client stops using those runs, so FindGap reports what they leave uncovered.
 func (x *Index) Verify(ctx context.Context) (damagedCount int, err error) {
 	scanned, err := x.scan(ctx)

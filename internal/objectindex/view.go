@@ -29,7 +29,7 @@ type view struct {
 	// superseders maps each run that is superseded in part of its region to the longest run that does so.
 	superseders map[*run]*run
 	cursor      Cursor
-	// garbage holds the other files that a scan found: superseded, rejected or damaged.
+	// garbage holds the other files that a scan found: superseded, rejected or corrupt.
 	garbage []*run
 }
 

@@ -19,7 +19,7 @@ const maxFormatSize = 4 << 10
 // errNoFormat marks a directory without a format file.
 var errNoFormat = errors.New("no format file")
 
-var errCorruptFormat = errors.New("the format file is damaged")
+var errCorruptFormat = errors.New("the format file is corrupt")
 
 // Format is what a server's format file says. Only Version and FirstEpoch ever change.
 type Format struct {

@@ -45,7 +45,7 @@ func TestBitRotInTheFormatFileIsCorruptionEvenIfItRaisesTheVersion(t *testing.T)
 				data := slices.Clone(original)
 				data[bitIndex/8] ^= 1 << (bitIndex % 8)
 				if decoded, err := decodeFormat(data); !errors.Is(err, errCorruptFormat) && decoded != format {
-					t.Errorf("decodeFormat(%q) = %v, %v; expected errDamagedFormat", data, decoded, err)
+					t.Errorf("decodeFormat(%q) = %v, %v; expected errCorruptFormat", data, decoded, err)
 				}
 			}
 		}

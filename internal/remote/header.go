@@ -14,7 +14,7 @@ import (
 )
 
 // ErrCorruptHeader marks a slice header that is missing or does not match its digest.
-var ErrCorruptHeader = errors.New("damaged slice header")
+var ErrCorruptHeader = errors.New("corrupt slice header")
 
 // Link refers from one slice to an earlier one on the same server.
 type Link struct {
@@ -214,7 +214,7 @@ func (h *Header) ListCommitLinks() []Link {
 }
 
 // IsWholeReplacement reports whether replacement has as many objects as original. After an accepted loss,
-// e58a721 wrote replacements with fewer.
+// release 0.2 wrote replacements with fewer.
 func IsWholeReplacement(replacement, original lengthlog.Slice) bool {
 	return replacement.TableLength == original.TableLength
 }

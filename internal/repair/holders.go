@@ -167,7 +167,7 @@ func (r *replica) finishCheck(ctx context.Context, source *replica, check *closu
 			return false, err
 		}
 	}
-	// A parent without a link is lost with its part, unless a repair by c79c3ca has omitted that link.
+	// A parent without a link is lost with its part, unless a repair by release 0.1 has omitted that link.
 	for _, parent := range check.UnlinkedParents {
 		commit := remote.GetCommitID(parent)
 		if r.isSearchingFor[commit] {

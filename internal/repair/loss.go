@@ -106,7 +106,7 @@ func (s *step) acceptLoss(ctx context.Context) error {
 			case errors.Is(r.lostHeads[head], errUndecidedHead):
 				s.undecidedHeads = append(s.undecidedHeads, head)
 			default:
-				r.server.Warnf("given up: commit %s of %s", head.Commit, head.Name)
+				r.server.Warnf("loss accepted: commit %s of %s", head.Commit, head.Name)
 				s.result.Superseded = append(s.result.Superseded, head)
 			}
 		}
@@ -121,7 +121,7 @@ func (s *step) acceptLoss(ctx context.Context) error {
 // dropProblems gives up what r still lacks.
 func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.Problem) error {
 	for _, problem := range problems {
-		r.server.Warnf("given up: %s", problem.Message)
+		r.server.Warnf("loss accepted: %s", problem.Message)
 	}
 	s.result.Superseded = append(s.result.Superseded, r.listLostHeads()...)
 	clear(r.lostHeads)
@@ -151,7 +151,7 @@ func dropLostObjects(ctx context.Context, r *replica, checked *download.CheckedS
 		return nil, nil
 	}
 	for _, hash := range checked.ListCorrupt() {
-		r.server.Warnf("given up: object %s", hash)
+		r.server.Warnf("loss accepted: object %s", hash)
 	}
 	return records, nil
 }

@@ -152,7 +152,7 @@ func comparePacks(a, b lengthlog.Slice) int { return a.Pack.Compare(b.Pack) }
 func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 	r.scrub.IsRecordCorrupt = true
 	if !s.isCommand && !r.server.IsStale() && !r.hasIntactPeer() {
-		r.server.Warnf("the length record is damaged before its checkpoint; run `bkv repair`")
+		r.server.Warnf("the length record is corrupt before its checkpoint; run `bkv repair`")
 		return nil
 	}
 	if !r.server.IsStale() && r.peer != nil && r.peer.server.IsStale() {
@@ -170,7 +170,7 @@ func (s *step) restartRecord(ctx context.Context, r *replica) error {
 			return err
 		}
 	}
-	loss := &remote.LossError{Cause: errors.New("its length record is damaged before its checkpoint")}
+	loss := &remote.LossError{Cause: errors.New("its length record is corrupt before its checkpoint")}
 	if err := r.server.ReloadWithoutCheckpoint(ctx); !remote.IsLoss(err) {
 		return err // without an error, only the cursor was wrong
 	}

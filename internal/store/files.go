@@ -67,7 +67,7 @@ func (s *Store) getFilePath(name string) string {
 }
 
 // ReadFile returns the contents of the named side file. The error matches fs.ErrNotExist if the
-// file is missing, and failure.ErrCorrupt if it is torn or damaged.
+// file is missing, and failure.ErrCorrupt if it is torn or corrupt.
 func (s *Store) ReadFile(name string) ([]byte, error) {
 	path := s.getFilePath(name)
 	var previous []byte

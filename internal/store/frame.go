@@ -43,7 +43,7 @@ func appendFrame(buffer []byte, seed uint32, body []byte) []byte {
 }
 
 // readFrame returns the body and checksum of the frame at the start of data, or nil if the frame
-// is incomplete or damaged.
+// is incomplete or corrupt.
 func readFrame(data []byte, seed uint32) (body []byte, checksum uint32) {
 	if len(data) < frameHeaderSize {
 		return nil, 0

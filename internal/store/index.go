@@ -50,7 +50,7 @@ func (r *indexRun) isDamaged() bool { return r.openError != nil }
 
 // wrapError does not wrap cause, so that a missing run never matches fs.ErrNotExist.
 func (r *indexRun) wrapError(cause error) error {
-	return failure.Errorf(failure.ErrCorrupt, "index file %s is damaged (%s); run bkv maintain to rebuild the index", r.path, cause.Error())
+	return failure.Errorf(failure.ErrCorrupt, "index file %s is corrupt (%s); run bkv maintain to rebuild the index", r.path, cause.Error())
 }
 
 // findPrefix returns the entries whose hash starts with the first bitCount bits of prefix.

@@ -13,7 +13,7 @@ import (
 )
 
 // Maintain restores a corrupt manifest file, rebuilds the index from the packs if an index file is
-// damaged or missing, and merges the index into one run. Other processes can read and write meanwhile.
+// corrupt or missing, and merges the index into one run. Other processes can read and write meanwhile.
 func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 	unlock, err := s.lockInternal(ctx, mergeLock)
 	if err != nil {
@@ -59,7 +59,7 @@ func (s *Store) Maintain(ctx context.Context) (rebuilt bool, err error) {
 }
 
 // reindexPack adds a pending entry for each intact record in the first committedLength bytes of a
-// pack. After a damaged record, it searches for the next one byte by byte.
+// pack. After a corrupt record, it searches for the next one byte by byte.
 func (s *Store) reindexPack(ctx context.Context, number uint32, committedLength int64) error {
 	const windowSize = 4 * pack.MaxRecordSize
 	file, err := s.openPack(number)

@@ -95,7 +95,7 @@ func (f *manifestFile) replayFrames() error {
 		entries, err = replayed.replayEdits(f.data[snapshotEnd:])
 	}
 	if err != nil {
-		f.problem = "is damaged: " + err.Error()
+		f.problem = "is corrupt: " + err.Error()
 		return nil
 	}
 	replayed.recentEntries = make(map[object.Hash]location, len(entries)/entrySize)
@@ -132,7 +132,7 @@ func (f *manifestFile) describeLoss(newest *manifestFile) string {
 }
 
 func describeInvalidFrame(offset int64) string {
-	return fmt.Sprintf("is damaged: no valid frame at offset %d", offset)
+	return fmt.Sprintf("is corrupt: no valid frame at offset %d", offset)
 }
 
 // readManifest replays the newer of the two files, and returns the result without its runs, and their

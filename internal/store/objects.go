@@ -71,7 +71,7 @@ func (s *Store) hasValidRecord(hash object.Hash) bool {
 }
 
 // ReplaceRecord is like WriteRecord, but always stores record, which supersedes earlier copies of
-// the object. It repairs a damaged object.
+// the object. It repairs a corrupt object.
 func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
 	if len(record) == 0 || len(record) > pack.MaxRecordSize {
 		return failure.Errorf(failure.ErrInvalid, "record of object %s has %d bytes, expected 1 to %d", hash, len(record), pack.MaxRecordSize)

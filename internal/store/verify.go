@@ -15,7 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// Problem is one damaged object or file.
+// Problem is one corrupt object or file.
 type Problem struct {
 	Hash object.Hash // zero if the damage is in the manifest or an index file
 	Path string
@@ -28,7 +28,7 @@ const MaxProblemCount = 100_000
 // Report is the result of Verify.
 type Report struct {
 	ObjectCount int64
-	// Problems lists the damaged manifest and index files, then the damaged objects in hash order.
+	// Problems lists the corrupt manifest and index files, then the corrupt objects in hash order.
 	Problems []Problem
 	// OmittedCount is the number of problems beyond MaxProblemCount.
 	OmittedCount int64

@@ -47,7 +47,7 @@ type pullWorkload struct {
 }
 
 // RunPull measures pulls, lazy reads and comparisons on a copy of an aged pair: first just before a
-// step of upkeep is due, then just after "bkv maintain".
+// step of maintenance is due, then just after "bkv maintain".
 func RunPull(ctx context.Context, environment *bench.Environment, options PullOptions) error {
 	pair, err := startAgedPair(ctx, environment, options.Aged, 1+movingBranchCount, options.Seed)
 	if err != nil {
@@ -69,7 +69,7 @@ func RunPull(ctx context.Context, environment *bench.Environment, options PullOp
 	for _, phase := range []struct {
 		name    string
 		prepare func(context.Context) error
-	}{{"just before upkeep", w.lengthenTail}, {"just after upkeep", w.maintain}} {
+	}{{"just before maintenance", w.lengthenTail}, {"just after maintenance", w.maintain}} {
 		environment.Printf("\n%s\n", phase.name)
 		for _, step := range []func(context.Context, func(context.Context) error) error{w.measurePulls, w.measureFetches, w.measureIdleReads, w.measureComparisons} {
 			if err := step(ctx, phase.prepare); err != nil {
@@ -92,7 +92,7 @@ func (w *pullWorkload) pushToOthers(ctx context.Context, count int) error {
 	})
 }
 
-// lengthenTail pushes to one other branch until the next push would make upkeep due.
+// lengthenTail pushes to one other branch until the next push would make maintenance due.
 func (w *pullWorkload) lengthenTail(ctx context.Context) error {
 	for {
 		info, err := os.Stat(filepath.Join(w.servers[0].Root, "lengths"))

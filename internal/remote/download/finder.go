@@ -265,7 +265,7 @@ func (d *search) readLocations(
 			} else if err != nil {
 				d.mutex.Lock()
 				defer d.mutex.Unlock()
-				d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is damaged", hash, location.Offset, location.Path)
+				d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is corrupt", hash, location.Offset, location.Path)
 				return nil
 			}
 			if err := d.accept(hash, data[:length]); err != nil {

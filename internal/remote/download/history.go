@@ -117,4 +117,4 @@ func checkLostEntry(ctx context.Context, server *remote.Server, ref lengthlog.Re
 }
 
 // ErrLostEntry means that a power loss has removed a provisional entry that the caller had read (I4).
-var ErrLostEntry = errors.New("a provisional entry has vanished")
+var ErrLostEntry = errors.New("a provisional entry has been lost")

@@ -48,12 +48,12 @@ func (c *CheckedSlice) IsIntact() bool { return c.HasTable && len(c.ListCorrupt(
 func (c *CheckedSlice) ListProblems() (problems []remote.Problem) {
 	if !c.HasTable {
 		path := remote.GetIndexPath(c.Pack)
-		message := fmt.Sprintf("the object table at offset %d of %s is damaged", c.GetTableOffset(), path)
+		message := fmt.Sprintf("the object table at offset %d of %s is corrupt", c.GetTableOffset(), path)
 		return []remote.Problem{{Path: path, Message: message}}
 	}
 	path := remote.GetDataPath(c.Pack)
 	for _, hash := range c.ListCorrupt() {
-		message := fmt.Sprintf("object %s in the slice at offset %d of %s is damaged", hash, c.DataOffset, path)
+		message := fmt.Sprintf("object %s in the slice at offset %d of %s is corrupt", hash, c.DataOffset, path)
 		problems = append(problems, remote.Problem{Path: path, Object: hash, Message: message})
 	}
 	return problems
@@ -62,7 +62,7 @@ func (c *CheckedSlice) ListProblems() (problems []remote.Problem) {
 // NewHeaderProblem describes the corrupt header of slice.
 func NewHeaderProblem(slice lengthlog.Slice) remote.Problem {
 	path := remote.GetIndexPath(slice.Pack)
-	return remote.Problem{Path: path, Message: fmt.Sprintf("the slice header at offset %d of %s is damaged", slice.IndexOffset, path)}
+	return remote.Problem{Path: path, Message: fmt.Sprintf("the slice header at offset %d of %s is corrupt", slice.IndexOffset, path)}
 }
 
 // NewEntryProblem describes a slice that is needed, and that no entry commits.

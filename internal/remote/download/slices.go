@@ -189,7 +189,7 @@ func readExtents(
 			mutex.Lock()
 			defer mutex.Unlock()
 			corrupt = append(corrupt, extent)
-			corruption = failure.Errorf(failure.ErrCorrupt, "the %d bytes at offset %d of %s are damaged or missing", extent.Length, extent.Offset, extent.Path)
+			corruption = failure.Errorf(failure.ErrCorrupt, "the %d bytes at offset %d of %s are corrupt or missing", extent.Length, extent.Offset, extent.Path)
 			return nil
 		})
 		if err != nil || len(corrupt) == 0 {
