@@ -164,7 +164,8 @@ func (s *Server) writeFiles(config Config) (err error) {
 		directives = append(directives, "Subsystem sftp internal-sftp")
 	case "none":
 	default:
-		directives = append(directives, "Subsystem sftp "+config.Subsystem)
+		// sshd runs the command in the user's shell. Another HOME keeps that from reading the user's startup files.
+		directives = append(directives, "Subsystem sftp "+config.Subsystem, fmt.Sprintf("SetEnv %q", "HOME="+s.getPath(".")))
 	}
 	return errors.Join(os.WriteFile(s.GetAuthorizedKeysPath(), ssh.MarshalAuthorizedKey(s.clientKey), 0o600),
 		os.WriteFile(s.getPath("sshd_config"), []byte(strings.Join(directives, "\n")+"\n"), 0o600))
