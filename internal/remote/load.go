@@ -150,7 +150,8 @@ func (s *Server) checkFormat(format Format) error {
 // record.
 func (s *Server) BeginLoad(
 	ctx context.Context, selection lengthlog.Selection, readsAnchor bool,
-) (recordSize int64, err error) {
+) (int64, error) {
+	var recordSize int64
 	var anchorCheck Task
 	defer anchorCheck.Stop()
 	hasAnchor := false
@@ -163,7 +164,7 @@ func (s *Server) BeginLoad(
 	if err := s.loadRoot(ctx, selection); err != nil {
 		return 0, err
 	}
-	err = anchorCheck.Wait(ctx)
+	err := anchorCheck.Wait(ctx)
 	s.view.pending.hasAnchor = hasAnchor
 	s.view.pending.selection.AllPacks = s.IsSweepCheap() // for ListCheckedPacks
 	return recordSize, err
