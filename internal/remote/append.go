@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -16,8 +17,9 @@ var errTornEntry = errors.New("the entry was torn by other appends")
 // maxUpdateCount bounds the updates of one entry of MoveRefs.
 const maxUpdateCount = 2048
 
-// ErrPackSealed means that an entry had no effect, because of a seal or a later epoch.
-var ErrPackSealed = errors.New("a pack was sealed during the upload")
+// ErrPackSealed means that an entry had no effect, because of a seal or another epoch. Where no caller retries,
+// it is a transient failure.
+var ErrPackSealed = failure.Errorf(failure.ErrUnreachable, "a seal or a change of epoch has voided an entry")
 
 // attempts are the nonces under which one entry was sent.
 type attempts struct {
