@@ -7,8 +7,9 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// PermitsEarlyCommit reports whether this clone's last move of each of heads was saved on both servers of a pair, and
-// nothing that it has stored since speaks against an early commit. It performs no request.
+// PermitsEarlyCommit reports whether heads qualify for an early commit, which is sent before the tail of the length
+// record has been read. This clone must have made the last update of each ref on both servers of a pair, and the stored
+// state must show no other writer and no data loss. It performs no request.
 func PermitsEarlyCommit(session *mirror.Session, heads []remote.Head) bool {
 	if len(heads) == 0 || len(session.Members) != 2 {
 		return false
@@ -23,8 +24,8 @@ func PermitsEarlyCommit(session *mirror.Session, heads []remote.Head) bool {
 	return session.IsKnownIntactPair()
 }
 
-// planEarlyCommit follows the first round trip. It selects an early commit for the first server if both have answered
-// as expected. Without an answer of the second, the entry would need remote.FlagSingleCopy.
+// planEarlyCommit runs after the first round trip. It selects an early commit for the first server if the replies of
+// both servers match their ServerState. If the second has not replied, the entry would need remote.FlagSingleCopy.
 func (p *pairPush) planEarlyCommit() {
 	usable := p.ListUsable()
 	isUnexpected := func(m *mirror.Member) bool {
@@ -32,12 +33,13 @@ func (p *pairPush) planEarlyCommit() {
 		return !current.expectsEarlyCommit || current.isChecked || !m.MatchesState(current.startOffset, p.GetPeer(m).State)
 	}
 	if len(usable) == 2 && !slices.ContainsFunc(usable, isUnexpected) {
-		// A later position of the second server could replace evidence of a loss that no client has checked yet.
+		// Use SavedPosition, at which the servers were last compared. A newer position could supersede a peer position
+		// that reveals a data loss, before any client has checked it.
 		p.attempts[usable[0]].earlyCommitPeer = new(usable[1].State.SavedPosition)
 	}
 }
 
-// HasPushedHead follows Run. It reports whether that push has moved the ref to head on each usable server.
+// HasPushedHead reports whether the preceding Run has moved the ref to head on each usable server.
 func HasPushedHead(session *mirror.Session, head remote.Head) bool {
 	return !slices.ContainsFunc(session.ListUsable(), func(m *mirror.Member) bool {
 		known := m.State.Refs[head.Name]

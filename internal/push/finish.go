@@ -11,7 +11,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// verifyOrWithdraw is the last step that can change the result of a push, which it does only for a loss of data.
+// verifyOrWithdraw checks the packs on each server that has the heads, and withdraws the push from the others. It is
+// the last step that can change the result of the push, and does so only if it detects a data loss.
 func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	p.wasRefused = p.isRefused()
 	p.excludeStale()
@@ -30,8 +31,8 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	})
 }
 
-// excludeStale excludes a server that lost data after it had the heads. A repair flags the other server's
-// record before it copies that one's heads, so it either copies this push or is seen here.
+// excludeStale fails a server that lost data after it had the heads. A repair sets the peer stale flag on the intact
+// server before it reads that server's heads. So either the repair copies this push, or the flag is visible here.
 func (p *pairPush) excludeStale() {
 	for _, m := range p.ListUsable() {
 		peer := p.GetPeer(m)
@@ -52,8 +53,8 @@ func (p *pairPush) abortFailed() {
 	}
 }
 
-// runIgnoringFailures is RunAll for a step that the next push can make up for. An error other than a loss of data is a
-// warning, and makes later calls skip that server.
+// runIgnoringFailures is RunAll for an optional step, which the next push repeats. An error other than a data loss is
+// only a warning, and makes later calls skip that server.
 func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Context, *mirror.Member) error) {
 	remaining := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].skipsCleanUp })
 	p.RunOn(ctx, remaining, func(ctx context.Context, m *mirror.Member) error {
@@ -68,8 +69,8 @@ func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Co
 	})
 }
 
-// cleanUp follows the result of the push. It releases the locks, rolls back what is uncommitted or abandoned, and
-// records each loss of data.
+// cleanUp runs once the result of the push is final. It releases the locks, rolls back uncommitted and abandoned
+// uploads, and sets the stale flag for each data loss.
 func (p *pairPush) cleanUp(ctx context.Context) {
 	p.abortFailed()
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {

@@ -2,12 +2,12 @@ package push
 
 import "github.com/cuvela/bkv/internal/remote/upload"
 
-// Another client may roll back a push that was interrupted, or that paused for the lock timeout. Its
-// truncate can be delayed past a restore that removes the seal, and would then cut off whatever the pack
-// has received since. So a client reuses only the packs on which its last push ended in time.
+// Another client may roll back a push that was interrupted, or that paused for the lock timeout. That client's truncate
+// can arrive after a restore has removed the seal, and would then delete all later appends to the pack. So a client
+// reuses a pack only if its last push to it completed without such a pause.
 
-// claimPacks stores that p is about to append to the packs in ServerState. It first deletes them from ServerState
-// if an earlier push has not released them. The committed parts of that push remain usable.
+// claimPacks persists ServerState.HasUnfinishedPush before p appends to ServerState.Packs. If an earlier push has left
+// that flag set, it first clears ServerState.Packs. The committed parts of that push remain usable.
 func (p *serverPush) claimPacks(plan *upload.Plan) {
 	state := p.server.State
 	if !plan.HasCommits() || p.hasClaimedPacks {

@@ -12,8 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// withdraw ends a push without moving a ref. What a short upload has sent is committed, so that the
-// next push does not send it again. A mergeable push uploads everything and offers its heads.
+// withdraw ends a push without moving a ref. It commits the slices of a short upload, so that the next push does not
+// send them again. A mergeable push instead completes its upload, and leaves its heads as offers.
 func (p *serverPush) withdraw(ctx context.Context, peer lengthlog.Position) error {
 	p.isWithdrawn = true
 	err := p.commitUploaded(ctx, peer)
@@ -92,8 +92,8 @@ func (p *serverPush) newListingFollowUp() remote.FollowUp {
 	})
 }
 
-// verify follows a push whose heads the server has. It returns a *remote.LossError if the pack of a head that did not
-// move is short. After a push without contention it lists the unfinished pushes, and checks all packs if they are few.
+// verify runs once the server has every head. It returns a *remote.LossError if the pack of an unchanged head is short.
+// After an uncontended push it also lists the unfinished pushes and, if there are few packs, checks the size of each.
 func (p *serverPush) verify(ctx context.Context) error {
 	s := p.server
 	var offerCheck remote.Task // another client's merge may have moved the ref to what this session has uploaded
@@ -159,7 +159,8 @@ func (p *serverPush) reclaimSpace(ctx context.Context) error {
 	return s.RollBackAbandoned(ctx, true)
 }
 
-// getUnmovedLengths returns the ends of the slices that, by ServerState, hold the heads which p does not move.
+// getUnmovedLengths returns the pack lengths that are needed by the heads that p does not move, according to
+// ServerState.
 func (p *serverPush) getUnmovedLengths() remote.PackLengths {
 	isMoved := map[string]bool{}
 	for _, update := range p.updates {
