@@ -8,10 +8,10 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// isMaintenanceDue reports whether this client should run a maintenance step. It is due for the push
-// whose commit entry is the first to pass a multiple of the checkpoint interval, so under contention a
-// few clients are chosen without any agreement. An uncontended push also replaces a chosen client that died,
-// and a leader acts for the authors of offers, who are never chosen.
+// isMaintenanceDue reports whether this client should run a maintenance step. A step is due for the push whose commit
+// entry first crosses a multiple of the checkpoint interval, which selects a few clients without coordination. Once the
+// checkpoint lags by 1.25 intervals, it is also due for an uncontended push, since the selected client may have died,
+// and for a merge leader, since the author of an offer is never selected.
 func (p *serverPush) isMaintenanceDue() bool {
 	s := p.server
 	interval := s.GetSizes().CheckpointInterval
@@ -35,8 +35,8 @@ func (p *serverPush) isMaintenanceDue() bool {
 	return false
 }
 
-// countMissedSteps returns the number of earlier steps that have evidently not run, if a step is due. A
-// burst of pushes skips steps on purpose, so under contention they count only if the checkpoint is old.
+// countMissedSteps returns the checkpoint's lag in checkpoint intervals, or 0 if no step is due. A burst of pushes
+// skips steps by design, so under contention the lag counts only if the first commit entry after the checkpoint is old.
 func (p *serverPush) countMissedSteps() int64 {
 	s := p.server
 	records := s.GetRecords()
@@ -60,7 +60,7 @@ func (p *pairPush) recordMaintenanceNeed(m *mirror.Member) {
 	current := p.attempts[m]
 	// A server that lagged on a pushed ref has probably missed the pushes of other clients too.
 	hasLagged := current.flags&remote.FlagCatchUp != 0 && p.IsEveryServerUsable()
-	// The first release does not use a server whose fence a killed repair has left incomplete.
+	// Release 0.1 does not use a server on which a killed repair has left an incomplete fence.
 	hasIncompleteFence := m.GetSummary().HasFormat1FenceMark() || m.IsStale()
 	p.AddMaintenanceNeed(mirror.MaintenanceNeed{
 		IsDue:       hasLagged || hasIncompleteFence || current.isMaintenanceDue(),

@@ -15,19 +15,20 @@ import (
 )
 
 const (
-	// The author of the second offer takes over after minTakeoverDelay and takeoverRequestCount request
-	// times without progress. The author at rank r waits log2(1+r) times that.
+	// The takeover delay is minTakeoverDelay plus takeoverRequestCount times the request latency. If the leader makes
+	// no progress, the author of the offer at queue index r takes over after log2(1+r) takeover delays.
 	minTakeoverDelay     = time.Second
 	takeoverRequestCount = 20
-	// yieldFactor is the part of it for which another push yields to a leader that has lost mergequeue.maxLossCount races.
+	// yieldFactor is the fraction of the takeover delay for which a push yields to a leader that has lost
+	// mergequeue.maxLossCount races.
 	yieldFactor = 0.5
 )
 
-// Mode says what a push does if a ref has moved.
+// Mode selects the behavior of a push whose head does not descend from the server's head.
 type Mode int
 
-// The modes of a push. All but Plain may be refused although an old ancestor of the server's head
-// is the pushed commit, because they do not read the history of that head.
+// The modes of a push. Only Plain reads the whole history of the server's head. The others may be refused even though
+// the pushed commit is a distant ancestor of that head.
 const (
 	// Plain is refused, and nobody may merge its heads.
 	Plain Mode = iota
@@ -35,7 +36,7 @@ const (
 	Mergeable
 	// OfferOnly leaves its heads as offers even if it could move the refs.
 	OfferOnly
-	// Combined is a Plain of a merge that its caller will compute again after a refusal.
+	// Combined is Plain for a leader's merge commit, which the caller recomputes after a refusal.
 	Combined
 )
 
@@ -54,8 +55,9 @@ func newRefMatcher(name string) func(lengthlog.Update) bool {
 	}
 }
 
-// GetOfferName returns the ref whose refused updates are this session's offers for the ref name. A client with other
-// rules, or of an earlier release, does not read them.
+// GetOfferName returns the ref name under which this session stores its offers for the ref name. An offer is a refused
+// update of that ref. With explicit rules the name is a tag, which clients with other rules and releases before 0.3
+// ignore.
 func GetOfferName(server *remote.Server, name string) string {
 	if server.OfferRules.IsZero() {
 		return name
@@ -63,13 +65,14 @@ func GetOfferName(server *remote.Server, name string) string {
 	return getOfferPrefix(name) + server.OfferRules.String()
 }
 
-// needsOfferEntry reports whether withdraw must offer the heads. A refused attempt to move a ref is an offer itself,
-// but only under the stored rules.
+// needsOfferEntry reports whether withdraw must append an entry that offers the heads. Under the stored rules, a
+// refused commit entry already is such an offer.
 func (p *serverPush) needsOfferEntry() bool {
 	return p.mode.isMergeable() && len(p.updates) > 0 && (!p.hasCommitted || !p.server.OfferRules.IsZero())
 }
 
-// markOffer makes entry an offer if it is refused, as far as the mode of p and the session's rules permit.
+// markOffer sets entry.Mergeable if the mode of p and the session's rules permit it, so that a refusal makes entry an
+// offer. For a withdrawn push it also forces that refusal.
 func (p *serverPush) markOffer(entry *lengthlog.Entry) {
 	entry.Mergeable = p.mode.isMergeable() && (p.isWithdrawn || p.server.OfferRules.IsZero())
 	for index := 0; p.isWithdrawn && index < len(entry.Updates); index++ {
@@ -93,8 +96,8 @@ func (p *serverPush) compareRecent(
 	return download.HeadsDiverge, err
 }
 
-// isLeaderWaiting follows check. It reports whether a sync has renewed an unmerged offer for a ref of p since that
-// ref's second most recent update. A leader does so when it keeps losing races.
+// isLeaderWaiting reports whether a sync has renewed an unmerged offer for a ref of p since that ref's second most
+// recent update. A leader renews its offer when it keeps losing races. It must be called after check.
 func (p *serverPush) isLeaderWaiting() bool {
 	if p.status != serverPending {
 		return false
@@ -128,12 +131,13 @@ func (p *serverPush) isCompetingRenewal(record *lengthlog.Record, name string) b
 	return !isInSameQueue && !p.local.HasHistory(offer.Head)
 }
 
-// GetTakeoverDelay returns factor times the time without progress on m after which a second leader takes over.
+// GetTakeoverDelay returns factor times the takeover delay of m: the time without progress after which the next client
+// becomes the leader.
 func GetTakeoverDelay(m *mirror.Member, factor float64) time.Duration {
 	return time.Duration(factor * float64(minTakeoverDelay+takeoverRequestCount*m.Client.GetTiming().MinLatency))
 }
 
-// yieldToLeader delays a push once, for a leader that cannot finish a merge between two pushes.
+// yieldToLeader sleeps once if a leader is starving, because pushes arrive faster than it can compute a merge.
 func (p *pairPush) yieldToLeader(ctx context.Context) {
 	usable := p.ListUsable()
 	isLeaderWaiting := func(m *mirror.Member) bool {

@@ -9,14 +9,15 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// SavedCheck finds out during a fetch whether a push of one branch would have anything to do.
+// SavedCheck determines, concurrently with a fetch, whether one branch is already saved, so that a sync can skip its
+// push.
 type SavedCheck struct {
 	session *mirror.Session
 	name    string
 	checks  map[*mirror.Member]*remote.HeadCheck
 }
 
-// StartSavedCheck precedes a fetch of the ref name. The caller must call Stop.
+// StartSavedCheck must be called before the fetch of the ref name. The caller must call Stop.
 func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) *SavedCheck {
 	check := &SavedCheck{session: session, name: name, checks: map[*mirror.Member]*remote.HeadCheck{}}
 	for _, m := range session.Members {
@@ -25,8 +26,8 @@ func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) 
 	return check
 }
 
-// ConfirmSaved follows that fetch. It reports whether commit is durably the head on every server, in a pack of full
-// size, and then records what an up-to-date push does. After false, a push finds out more.
+// ConfirmSaved must be called after the fetch. It reports whether commit is durably the head on every server, in a pack
+// that is not short. If so, it updates ServerState as an up-to-date push does. Otherwise the caller must push.
 func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool {
 	s := c.session
 	lacksHead := func(m *mirror.Member) bool { return !m.State.HasDurableHead(remote.Head{Name: c.name, Commit: commit}) }
