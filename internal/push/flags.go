@@ -52,7 +52,8 @@ func (p *pairPush) flagSingleCopy(m *mirror.Member) {
 	}
 }
 
-// reportSingleCopy tells the remaining server if the other one failed after the push's last entry there.
+// reportSingleCopy records remote.FlagSingleCopy on the remaining server, if the other one failed after the push's last
+// entry.
 func (p *pairPush) reportSingleCopy(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, mirror.OptionalWriteTimeout)
 	defer cancel()

@@ -27,7 +27,7 @@ type pairPush struct {
 	*mirror.Session
 	attempts map[*mirror.Member]*attempt
 	heads    []remote.Head
-	// withheldTag, if not empty, is a tag because of which the second server was not committed to.
+	// withheldTag, if not empty, is the new tag for which withholdTag has skipped the commit on the second server.
 	withheldTag string
 	// wasRefused is set if a server had refused when the commits ended.
 	wasRefused bool
@@ -65,7 +65,8 @@ func Run(ctx context.Context, session *mirror.Session, request Request) (Result,
 func RunOnUsable(ctx context.Context, session *mirror.Session, request Request) (Result, error) {
 	p := &pairPush{Session: session, attempts: map[*mirror.Member]*attempt{}, heads: request.Heads}
 	for _, m := range session.Members {
-		// A repeated push that only the other server still needs waits longer for it.
+		// If only the other server still lacks the heads, this push repeats a partial one. Extend that server's
+		// timeout.
 		if !slices.ContainsFunc(request.Heads, func(head remote.Head) bool { return !m.State.HasDurableHead(head) }) &&
 			slices.ContainsFunc(request.Heads, func(head remote.Head) bool {
 				return session.GetPeer(m) != nil && !session.GetPeer(m).State.HasDurableHead(head)

@@ -91,7 +91,7 @@ func newServerPush(
 	}
 }
 
-// begin checks the server's identity and reads the checkpoint root, in one round trip. If ServerState suggests that the
+// begin checks the server's identity and reads the checkpoint root, in one round trip. If ServerState predicts that the
 // push will be accepted, it also starts the upload, which continues in the background.
 func (p *serverPush) begin(ctx context.Context) error {
 	s := p.server
@@ -215,7 +215,8 @@ func (p *serverPush) classify(ctx context.Context, state remote.ResolvedState) (
 		case len(p.refusedNames) > 0:
 			p.status = serverRefused
 		case !isDurable:
-			// A head that the push leaves out must not be lost in a power loss (I4).
+			// The server has a head only in a provisional entry. Make that durable, since the push does not update the
+			// ref (I4).
 			err := s.AppendBarrier(ctx)
 			if err == nil {
 				state, err = s.ResolveDurablePrefix(ctx, lengthlog.Selection{Refs: p.getNames()})

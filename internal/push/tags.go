@@ -8,9 +8,9 @@ import (
 	"github.com/cuvela/bkv/internal/mirror"
 )
 
-// withholdTag reports whether the push must not commit on m, and records the cause in p.withheldTag. The
-// first server decides which commit a tag names, so the second gets a tag only after the first has
-// durably accepted it. Otherwise two pushes during alternating outages could split the tag for good.
+// withholdTag reports whether the push must not commit on m, and records the cause in p.withheldTag. The first server
+// decides which commit a tag names, so the second gets a tag only after the first has durably accepted it. Otherwise
+// two pushes during alternating outages could permanently give the tag a different commit on each server.
 func (p *pairPush) withholdTag(m *mirror.Member) bool {
 	first := p.GetPeer(m)
 	if m.GetFormat().Index == 0 || (first != nil && first.GetError() == nil && p.attempts[first].hasHeads()) {
