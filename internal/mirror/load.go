@@ -73,8 +73,8 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 	return nil
 }
 
-// hasShownRecord reports whether the current operation has read the format and the length record of m.
-// The record of a server that has lost data is still evidence about the other server.
+// hasShownRecord reports whether the current operation has read the format and the length record of m. Even if m has
+// lost data, the peer positions in its length record are valid for checking the other server.
 func (m *Member) hasShownRecord() bool {
 	err := m.GetError()
 	if err == nil {
@@ -98,7 +98,7 @@ func (s *Session) CompareServers(ctx context.Context, runOn stepRunner) error {
 		m.wasCompared = true
 		m.State.IsFormatAssumed = false
 	}
-	// A server that never answered is expected to be as quick as the other from now on.
+	// If the other server's latency has never been measured, assume that it is equal.
 	if peer := s.GetPeer(usable[0]); peer != nil && peer.State.Latency == 0 {
 		peer.State.Latency = usable[0].State.Latency
 	}
@@ -114,7 +114,7 @@ func (s *Session) FlagLosses(ctx context.Context) {
 		}
 		loss.IsVisibleToAll = true
 		if loss.Epoch != 0 && loss.Epoch < m.GetSummary().Position.Epoch {
-			continue // a repair has dealt with it since
+			continue // a repair has already started a later epoch
 		}
 		// A client without write access cannot set the flag, and still does not trust the server.
 		flagContext, cancel := context.WithTimeout(ctx, OptionalWriteTimeout)

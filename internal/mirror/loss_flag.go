@@ -7,8 +7,8 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// A server's loss flag says that it had lost data when this client last heard of it. The flag is a file of
-// its own, so that a session that must not store ServerState can set and clear it too.
+// The loss flag is a local file which records that a server had lost data at the last contact. It is separate from
+// ServerState, so that a read-only session can set and clear it too.
 const lossFlagSuffix = "-lost"
 
 // ListLostServers returns those of urls, the servers of the named remote, whose loss flag is set.
@@ -34,7 +34,7 @@ func readLossFlag(files Files, stateFileName string) bool {
 	return len(content) > 0
 }
 
-// saveLossFlag stores what the last operation has shown about m, if anything.
+// saveLossFlag sets or clears the loss flag of m, if the last operation has determined whether m has lost data.
 func (s *Session) saveLossFlag(m *Member) error {
 	files := s.config.Files
 	if readOnly, isReadOnly := files.(ReadOnlyFiles); isReadOnly {

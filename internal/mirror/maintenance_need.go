@@ -24,8 +24,8 @@ func (s *Session) AddMaintenanceNeed(added MaintenanceNeed) {
 	need.IsContended = need.IsContended || added.IsContended
 }
 
-// TakeMaintenanceNeed returns what the operations since the last call have found. A session that has only
-// read starts no maintenance, so that clone, fetch and pull never write to a server.
+// TakeMaintenanceNeed returns and resets the need that has accumulated since the last call. IsDue is false unless
+// AllowMaintenance has been called, as every push does, so a session that has only read starts no maintenance.
 func (s *Session) TakeMaintenanceNeed() MaintenanceNeed {
 	need := *s.maintenanceNeed
 	*s.maintenanceNeed = MaintenanceNeed{}

@@ -10,7 +10,8 @@ const pingPath = "format"
 
 type extendedSilenceKey struct{}
 
-// WithExtendedSilence marks an operation that has nothing to do but wait for an unresponsive server.
+// WithExtendedSilence returns a context in which an unresponsive server times out later. It is for an operation that
+// needs only that server.
 func WithExtendedSilence(ctx context.Context) context.Context {
 	return context.WithValue(ctx, extendedSilenceKey{}, true)
 }

@@ -194,7 +194,7 @@ func (s *Session) GetFailure(ctx context.Context) error {
 	return failure.Errorf(decisive, "%s", message)
 }
 
-// warnOfFailures reports the servers that an operation did without.
+// warnOfFailures emits a warning for each server that has failed in the current operation.
 func (s *Session) warnOfFailures() {
 	for _, m := range s.Members {
 		if err := m.GetError(); err != nil {

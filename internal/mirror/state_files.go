@@ -27,13 +27,13 @@ type ReadOnlyFiles struct{ Files }
 // WriteFile implements Files.
 func (ReadOnlyFiles) WriteFile(string, []byte, bool) error { return nil }
 
-// getStateFileName returns the name of the file for one URL of the named remote. A copy of a server
-// differs from a restored server only by its URL, so evidence never passes from one URL to another.
+// getStateFileName returns the name of the file for one URL of the named remote. Only the URL distinguishes a copy of a
+// server from a restored server, so the state of one URL must never be used to detect a data loss at another.
 func getStateFileName(name, url string) string {
 	return fmt.Sprintf("server-%s-%s", lengthlog.ComputeDigest([]byte(name)), lengthlog.ComputeDigest([]byte(url)))
 }
 
-// getIndexedFileName returns the name under which the first release stored the ServerState of the URL at index.
+// getIndexedFileName returns the name under which release 0.1 stored the ServerState of the URL at index.
 func getIndexedFileName(name string, index int) string {
 	return fmt.Sprintf("server-%s-%d", lengthlog.ComputeDigest([]byte(name)), index)
 }
@@ -55,7 +55,7 @@ func readState(files Files, fileNames ...string) (*remote.ServerState, []byte, e
 	if err != nil || json.Unmarshal(encoded, state) != nil {
 		return &remote.ServerState{}, nil, nil
 	}
-	// A ref without an epoch is the suggestion of an earlier push, and was never seen at this URL.
+	// A ref without an epoch comes from ServerState.SuggestRef, and was never read at this URL.
 	maps.DeleteFunc(state.Refs, func(_ string, known remote.KnownRef) bool { return known.Epoch == 0 })
 	return state, encoded, nil
 }
@@ -86,7 +86,7 @@ func (s *Session) WriteState(m *Member, state *remote.ServerState) error {
 	return nil
 }
 
-// SaveStates ends an operation. Its result stands even if they cannot be stored.
+// SaveStates stores each server's ServerState and loss flag at the end of an operation. A failure is only a warning.
 func (s *Session) SaveStates() {
 	for _, m := range s.Members {
 		if err := errors.Join(s.saveState(m), s.saveLossFlag(m)); err != nil {
@@ -153,7 +153,7 @@ func ChangeURLs(files Files, name string, previous, next []string) (states []*re
 	return states, nil
 }
 
-// moveState stores memory in the file destination, and then empties the file source.
+// moveState stores state in the file destination, and then empties the file source.
 func moveState(files Files, state *remote.ServerState, source, destination string) error {
 	if err := writeStateDurably(files, destination, state); err != nil {
 		return err
@@ -161,7 +161,7 @@ func moveState(files Files, state *remote.ServerState, source, destination strin
 	return writeStateDurably(files, source, &remote.ServerState{})
 }
 
-// isOfSameRepository reports whether the URL of memory was seen to hold the repository of one of others.
+// isOfSameRepository reports whether state has a verified format, with the repository ID of one of others.
 func isOfSameRepository(state *remote.ServerState, others []*remote.ServerState) bool {
 	if state.Format.IsZero() || state.IsFormatAssumed {
 		return false
