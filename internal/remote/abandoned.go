@@ -57,7 +57,7 @@ func (s *Server) ListCheckedPacks(ctx context.Context, includesPacks bool, pipel
 // RollBackExpired rolls back the pushes that listing shows to be abandoned.
 func (s *Server) RollBackExpired(ctx context.Context, listing PackListing) error {
 	packInfos, now := listing.PackInfos, listing.serverTime
-	// File times that have stopped soon differ from this machine's clock.
+	// A server time that is far from the client's clock may mean that the server's modification times do not advance.
 	mayHaveStopped := s.isExpired(now, s.environment.Now().Add(-time.Since(listing.ClientTime)))
 	s.undecided = PackListing{serverTime: now, ClientTime: listing.ClientTime}
 	if !mayHaveStopped {
@@ -89,7 +89,7 @@ func (s *Server) RollBackExpired(ctx context.Context, listing PackListing) error
 		case s.isExpired(packInfo.LastProgress, now):
 			abandoned = append(abandoned, AbandonedPack{ID: packInfo.Pack, LockNames: expiredLocks})
 		case !hasTail && len(expiredLocks) > 0:
-			// A later push has continued in the pack, so an earlier one has left only its lock.
+			// The pack is in use by a later push, so only the expired locks are left over.
 			if err := ForEach(ctx, expiredLocks, s.DeleteLock); err != nil {
 				return err
 			}

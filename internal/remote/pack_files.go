@@ -91,7 +91,7 @@ func (s *Server) isExpired(progress, now time.Time) bool {
 	return now.Sub(progress).Abs() > s.environment.LockTimeout
 }
 
-// statPack adds a pack's two files to its activity.
+// statPack adds the sizes and modification times of a pack's two files to packInfo.
 func (s *Server) statPack(ctx context.Context, packInfo *PackFileInfo) error {
 	var mutex sync.Mutex
 	paths := []string{GetDataPath(packInfo.Pack), GetIndexPath(packInfo.Pack)}

@@ -110,7 +110,8 @@ func (s *Server) AcceptShortPacks(ctx context.Context) error {
 	})
 }
 
-// AcceptRemoval writes markers by which it is no loss if a pack later ends before its slice in unneeded.
+// AcceptRemoval writes a short-pack marker at the start of each slice in unneeded, so that a later truncation of that
+// slice does not count as a data loss.
 func (s *Server) AcceptRemoval(ctx context.Context, unneeded []lengthlog.Slice) error {
 	return ForEach(ctx, unneeded, func(ctx context.Context, slice lengthlog.Slice) error {
 		sizes := lengthlog.Lengths{Data: slice.DataOffset - MarkerSize, Index: slice.IndexOffset - MarkerSize}
@@ -126,8 +127,8 @@ func (s *Server) listShortPacks(ctx context.Context) ([]shortPack, error) {
 	return s.findShortPacks(ctx, packInfos)
 }
 
-// findShortPacks returns the short packs that have not been accepted. activities is a listing of all
-// packs. It only selects the packs to examine, as it may be older than the state or omit a file.
+// findShortPacks returns the short packs that have not been accepted. packInfos is a listing of all packs. It may be
+// older than the view or omit a file, so it only selects the packs whose sizes are read again.
 func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) ([]shortPack, error) {
 	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
 	if err != nil {
@@ -150,9 +151,9 @@ func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) 
 	return s.dropRolledBackPacks(ctx, packs)
 }
 
-// dropRolledBackPacks removes the packs that only seemed short, because a power loss has removed a
-// provisional entry (I4) and a rollback its slices. A truncate follows a durable seal (I2), so a read of
-// the length record after the size check gives such a pack's final lengths.
+// dropRolledBackPacks removes false positives from packs. A pack appears short if a power loss has removed a
+// provisional entry (I4), and a rollback has then truncated that entry's slices. A truncate follows a durable seal
+// (I2), so reading the length record after the size check gives the final lengths of such a pack.
 func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]shortPack, error) {
 	if err := s.Refresh(ctx); err != nil {
 		return nil, err

@@ -73,12 +73,13 @@ func (s *Server) replaceAllCheckpoints(ctx context.Context) error {
 	return s.writeCheckpoint(ctx)
 }
 
-// RequireReplayForTruncation makes the session's rollbacks confirm each final length by a replay of the whole record.
-// An administrator's command needs that, as its account may have a right to truncate that the forger of a checkpoint
-// lacks. A push or a background step has only the rights of any other client, and cannot afford that read.
+// RequireReplayForTruncation makes the session's rollbacks confirm each final length by a replay of the whole length
+// record. Without that, a client that may not truncate could forge a checkpoint that makes an administrator's command
+// do so. A push or a background step skips the costly replay, since it has no more permissions than any other client.
 func (s *Server) RequireReplayForTruncation() { s.replaysBeforeTruncation = true }
 
-// cancelUnconfirmedTruncations clears the truncations of each of sealed whose final lengths the record does not give.
+// cancelUnconfirmedTruncations replays the whole length record, and cancels the truncations of each pack in sealed
+// whose seal or final lengths the replay does not confirm. It does nothing without RequireReplayForTruncation.
 func (s *Server) cancelUnconfirmedTruncations(ctx context.Context, sealed []*sealedPack) error {
 	if !s.replaysBeforeTruncation || !slices.ContainsFunc(sealed, (*sealedPack).needsTruncation) {
 		return nil

@@ -123,9 +123,9 @@ func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
 
 // confirmSeals reports whether the packs that are sealed in the durable prefix may be truncated.
 //
-// A truncate may land after a restore has removed its seal. So the seal's position is first recorded on
-// the other server, and the seal is then read again: any later restore contradicts that entry (I9).
-// While the other server cannot record it, the bytes stay, unless this server needs their space.
+// A truncate may arrive after a restore has removed its seal. So the seal's position is first recorded on the other
+// server, and the seal is then read again. Clients detect any later restore by that peer position (I9). If the other
+// server cannot record it, the truncation is deferred, unless this server's disk is full.
 func (s *Server) confirmSeals(ctx context.Context) (bool, error) {
 	position := s.view.getDurableSummary().Position
 	if s.view.format.Count > 1 {
