@@ -79,7 +79,8 @@ func (s *Server) appendAttempts(
 	})
 	sent.nonces = nonces
 	if errors.Is(err, transport.ErrSyncFailed) {
-		// Entries that are readable now may be lost, so no later append proves a durable prefix (I4).
+		// After a failed fsync, readable entries may never reach the disk, so no later append can establish a durable
+		// prefix (I4).
 		return sent, &LossError{Cause: err}
 	}
 	return sent, err
@@ -155,8 +156,8 @@ type CommitResult struct {
 	state ResolvedState
 }
 
-// CommitEntry appends a commit entry. The outcome can understate the effect, if a newer checkpoint
-// has absorbed the attempts; sending the entry again is always harmless.
+// CommitEntry appends a commit entry. If the view has moved to a checkpoint that already includes the entry, the
+// outcome may be Voided or refused although the entry was accepted. Sending the entry again is always harmless.
 func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp) (CommitResult, error) {
 	s.measureClockForCopy(ctx, entry)
 	entry = s.stampEntry(entry)
@@ -167,7 +168,7 @@ func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followU
 	for _, slice := range entry.Slices {
 		selection.Packs = append(selection.Packs, slice.Pack)
 	}
-	// The author of an offer keeps its records, as they hold the other offers.
+	// The author of an offer does not advance its checkpoint, because it needs the other offers in the records.
 	if !entry.Mergeable && s.mayAdvanceCheckpoint() {
 		skipRecords, stop := s.startCheckpointAdvance(ctx, selection)
 		defer stop()

@@ -164,7 +164,7 @@ func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog
 	var next checkpointBase
 	var search sync.WaitGroup
 	search.Go(func() {
-		// After any error the view stays where it is, and its read-back meets that error itself.
+		// Errors are ignored. The view then stays unchanged, and the read-back reports a persistent error.
 		latest, _ := s.readLatestCheckpoint(ctx)
 		summary := latest.getSummary()
 		if summary.Position.Offset < minOffset || summary.Position.Epoch != epoch || latest.Server != s.view.format.Server {
@@ -299,7 +299,8 @@ func (s *Server) AdvanceCheckpoint(ctx context.Context, minLength int64) error {
 
 // RenewCheckpoint is WriteCheckpoint, and also records the checkpoint's position on the other server.
 func (s *Server) RenewCheckpoint(ctx context.Context) error {
-	// While the other record has only peer positions before the checkpoint, checking them costs every client a round trip.
+	// Each client checks the other server's latest peer position, which costs a round trip if that precedes the
+	// checkpoint.
 	var peerWrite sync.WaitGroup
 	defer peerWrite.Wait()
 	if position := s.GetDurableSummary().Position; s.RecordOnPeer != nil {

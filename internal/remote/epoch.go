@@ -24,8 +24,8 @@ func (s *Server) BeginRepair() (end func()) {
 // IsRepairing reports whether BeginRepair is in effect.
 func (s *Server) IsRepairing() bool { return s.isRepairing }
 
-// getEpochNonce returns the nonce with which Create starts epoch. A client can thus tell from a summary
-// alone that the stale flag is the epoch's own, and that no loss has been found since.
+// getEpochNonce returns the nonce with which Create starts epoch. If Summary.Mark equals it, the stale flag was set by
+// the start of that epoch, and no data loss has been detected since.
 func (s *Server) getEpochNonce(epoch int64) lengthlog.ID {
 	return lengthlog.ComputeDigest(fmt.Appendf(nil, "epoch %s %d", s.view.format.Server, epoch))
 }
@@ -34,7 +34,7 @@ func (s *Server) getEpochNonce(epoch int64) lengthlog.ID {
 // and writes whatever the layout of format lacks. knownEpoch is the latest epoch that the other server
 // shows this one to have had. It needs BeginRepair, and a Load that has returned a *LossError.
 func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64) error {
-	// Two URLs of one directory look alike until one of them has a format.
+	// Read the format again: two URLs may name one directory, which is detectable only once that has a format file.
 	current, err := s.ReadFormat(ctx)
 	if IsLoss(err) {
 		err = s.admitDirectory(ctx, format)
@@ -57,7 +57,8 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	if err := s.Create(ctx, format, max(highestEpoch, knownEpoch, 1)+1); err != nil {
 		return err
 	}
-	// The position in this entry contradicts any checkpoint that has entries which the record has lost.
+	// This entry stores the durable position, which invalidates any checkpoint that includes entries lost from the
+	// length record.
 	if err := s.AppendPeerPosition(ctx, lengthlog.Position{}); err != nil {
 		return err
 	}
@@ -145,8 +146,8 @@ func (s *Server) Fence(ctx context.Context) error {
 	return s.CompleteFence(ctx)
 }
 
-// confirmFence precedes the append of an entry of epoch. If a provisional fence has started that epoch, it
-// makes the fence durable: a power loss could otherwise keep the entry alone, which counts as corruption.
+// confirmFence runs before an entry of epoch is appended. If a provisional fence has started that epoch, it makes the
+// fence durable. A power loss could otherwise remove the fence and keep the entry, which replay treats as corruption.
 func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
 	if lengthlog.IsFenceNonce(s.GetSummary().Mark, epoch) && s.GetDurableSummary().Position.Epoch < epoch {
 		if err := s.AppendBarrier(ctx); err != nil {
@@ -159,8 +160,8 @@ func (s *Server) confirmFence(ctx context.Context, epoch int64) error {
 	return nil
 }
 
-// CompleteFence clears the mark of a format 1 fence, if there is one. The first release takes that mark for the
-// stale flag, and afterwards replays the whole record unless the epoch has a checkpoint.
+// CompleteFence clears the mark of a format 1 fence, if there is one, because release 0.1 treats that mark as the stale
+// flag. It first writes a checkpoint in the new epoch, without which that release replays the whole length record.
 func (s *Server) CompleteFence(ctx context.Context) error {
 	summary := s.GetSummary()
 	if !summary.HasFormat1FenceMark() || summary.Mark != s.GetDurableSummary().Mark || s.IsStale() {
@@ -191,8 +192,8 @@ func (s *Server) appendRepairEntry(ctx context.Context, entry lengthlog.Entry) e
 	})
 }
 
-// hasFenceOverLoss reports whether a fence in the view has landed on a stale or corrupt record, and no
-// repair has started since.
+// hasFenceOverLoss reports whether a fence in the view was appended to a stale or corrupt length record, and no repair
+// has started since. Such a fence overwrites the stale flag.
 func (s *Server) hasFenceOverLoss() bool {
 	replay := &s.view.replay
 	for index := len(replay.Records) - 1; index >= 0; index-- {

@@ -50,8 +50,8 @@ func (e *LossError) GetProblem() Problem {
 
 func (e *LossError) Unwrap() []error { return []error{failure.ErrCorrupt, e.Cause} }
 
-// checkRecords decides whether the records just read can be trusted. readErr is that read's error.
-// Whatever a checkpoint or a single reply could explain is settled by a replay from offset 0.
+// checkRecords returns a *LossError if the records just read show a data loss. readErr is that read's error. A bad
+// checkpoint or a corrupt reply can cause the same symptoms, so they are first confirmed by a replay from offset 0.
 func (s *Server) checkRecords(ctx context.Context, readErr error) error {
 	if readErr != nil && !errors.Is(readErr, ErrAnchorMismatch) {
 		return readErr
@@ -144,7 +144,8 @@ func (s *Server) CheckPeerSummary(ctx context.Context, peer lengthlog.Summary) e
 			return &LossError{Cause: errors.New("the other server has it marked as stale"), Epoch: peer.PeerStaleEpoch}
 		}
 	}
-	// An earlier position is checked too: a restored record can grow beyond the positions that it has lost.
+	// Check peer.Peer even if it precedes checkedPosition: a restored length record can grow past the positions that it
+	// has lost.
 	if peer.Peer == s.view.checkedPosition {
 		return nil
 	}
@@ -157,8 +158,8 @@ func (s *Server) GetHighestEpoch() int64 {
 	return max(s.GetSummary().Position.Epoch, s.State.Durable.Epoch, s.State.Witnessed.Epoch)
 }
 
-// SetStaleFlag tells every later client that this server has lost data, unless its record says so. During a
-// repair it replaces the flag that StartEpoch has set, so that only a repair in a later epoch can clear it.
+// SetStaleFlag appends a stale flag, which takes the server out of service, unless it has one. During a repair it
+// replaces the flag that StartEpoch has set, so that only a repair in a later epoch can clear it.
 func (s *Server) SetStaleFlag(ctx context.Context) error {
 	summary := s.GetSummary()
 	if s.view.format.IsZero() || s.isOutOfService() || summary.Position.Epoch == 0 {
@@ -177,7 +178,7 @@ func (s *Server) FlagLoss(ctx context.Context, err error) error {
 	return err
 }
 
-// SetPeerStaleFlag tells every later client that the other server has lost data in epoch.
+// SetPeerStaleFlag records on this server that the other server has lost data in epoch.
 func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 	if s.GetSummary().PeerStaleEpoch >= epoch {
 		return nil

@@ -24,7 +24,7 @@ func (s *Server) replayRecord(ctx context.Context, durable lengthlog.Position, p
 	s.view = view{format: s.view.format, base: base}
 	replay := &s.view.replay
 
-	// Each position keeps the last result from before the replay released its record.
+	// isLost keeps the last verdict on each position from before the replay discarded its record.
 	positions = append(positions, durable)
 	isLost := make([]bool, len(positions))
 	checkPositions := func() {
@@ -53,8 +53,9 @@ func (s *Server) replayRecord(ctx context.Context, durable lengthlog.Position, p
 	return s.restoreDurable(durable)
 }
 
-// countReleasableRecords returns the number of records that an entry calls durable, without the last
-// ReadWindow bytes, against which the positions in the next entries are checked.
+// countReleasableRecords returns the number of leading records that replayRecord may discard: those before the highest
+// durable position that an entry states. It excludes the last ReadWindow bytes, against which the positions in later
+// entries are checked.
 func countReleasableRecords(replay *lengthlog.Replay) int {
 	var durableOffset int64
 	for _, record := range replay.Records {
