@@ -9,7 +9,8 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
-// LabelName is the ref that label updates name. They are always refused, so no such tag arises.
+// LabelName is the ref name of a label: an update that only records which slice holds a commit. A label is always
+// refused, so it creates no tag.
 const LabelName = lengthlog.TagPrefix + "repair"
 
 // PushFlags state what the author of a commit entry knew about the other server of the pair.
@@ -49,7 +50,7 @@ const (
 	clockOffsetBias = 0x1_5555_5555
 )
 
-// AnnotateID returns the ID that has the push number of id, and a.
+// AnnotateID returns id with its annotation replaced by a. The push number stays the same.
 func (a Annotation) AnnotateID(id lengthlog.ID) lengthlog.ID {
 	biasedOffset := uint64(min(max(a.ClockOffset+clockOffsetBias, 0), clockOffsetMask))
 	bits := GetPushNumber(id)<<pushNumberShift | biasedOffset<<clockOffsetShift | uint64(a.Flags)

@@ -182,7 +182,7 @@ func (h *Header) getSpanStart(span int64) lengthlog.ID {
 	return lengthlog.ID{}
 }
 
-// GetSliceID identifies a slice. Its header digest does not: the headers of parts are alike.
+// GetSliceID returns a unique ID of slice. The header digest is not unique, since parts can have equal headers.
 func GetSliceID(slice lengthlog.Slice) lengthlog.ID {
 	return lengthlog.ComputeDigest(slice.Append(nil))
 }

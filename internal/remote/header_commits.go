@@ -19,7 +19,7 @@ func getSpan(depth int64) (span int64) {
 	return span
 }
 
-// getEmbeddingLimit bounds Header.Commits, which a full clone reads in vain.
+// getEmbeddingLimit bounds Header.Commits, which a full clone downloads but does not use.
 func getEmbeddingLimit(span int64) int { return 384 + 140*int(span) }
 
 // EmbedCommits fills h.Commits and h.Span as far as the limits allow. own are the commits of the

@@ -93,7 +93,7 @@ func (e Environment) applyDefaults() Environment {
 // that say otherwise.
 type Server struct {
 	URL string
-	// ServerState is what this client keeps about the server between sessions.
+	// State is what this client stores about the server between sessions.
 	State *ServerState
 	// Client is safe for concurrent use.
 	Client *reliable.Client
@@ -135,7 +135,7 @@ type Server struct {
 	random      *mathrand.ChaCha8
 }
 
-// NewServer returns a session that reads and updates memory. It performs no I/O.
+// NewServer returns a session that reads and updates state. It performs no I/O.
 func NewServer(url string, state *ServerState, environment Environment) (*Server, error) {
 	s := &Server{URL: url, State: state, environment: environment.applyDefaults()}
 	var seed [32]byte
@@ -155,8 +155,8 @@ func NewServer(url string, state *ServerState, environment Environment) (*Server
 	return s, err
 }
 
-// ForkSession returns a session with its own view and memory, on the connections of s. It must not be
-// closed. ForkSession is safe for concurrent use.
+// ForkSession returns a session with its own view and the given state, on the connections of s. It must not be closed.
+// ForkSession is safe for concurrent use.
 func (s *Server) ForkSession(state *ServerState) *Server {
 	var seed [32]byte
 	s.randomMutex.Lock()

@@ -10,8 +10,8 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// ServerState is what a client keeps about one server, as JSON. Losing it, or restoring an old copy of
-// it, costs time and the evidence of what the server once held, but never a wrong result.
+// ServerState is what a client stores about one server, as JSON. If it is lost or outdated, operations are slower and
+// fewer data losses on the server can be detected, but no result is wrong.
 type ServerState struct {
 	// Format is the server's format when it was last seen.
 	Format Format `json:",omitzero"`
@@ -23,8 +23,9 @@ type ServerState struct {
 	Latency time.Duration `json:",omitzero"`
 	// UploadRate is the bytes per second of the last large append, or 0.
 	UploadRate int64 `json:",omitzero"`
-	// Durable is the latest position that this client has proved durable (I4), and Witnessed the
-	// latest that another client has. Only Durable is acted on; both reveal a loss (I9).
+	// Durable is the latest position that this client has verified as durable (I4), and Witnessed the latest that
+	// another client has. Only Durable extends the durable prefix. A length record that lacks either has lost data
+	// (I9).
 	Durable   lengthlog.Position `json:",omitzero"`
 	Witnessed lengthlog.Position `json:",omitzero"`
 
@@ -87,7 +88,7 @@ type KnownRef struct {
 	// IsOwn is set if the token is that of this client's accepted update to Head. Another token may be that of a
 	// descendant of Head.
 	IsOwn bool `json:",omitzero"`
-	// IsShared is set if another client has written the ref since this client's update before its last.
+	// IsShared is set if another client has written the ref since this client's second most recent update of it.
 	IsShared bool `json:",omitzero"`
 }
 
