@@ -44,8 +44,9 @@ func (b *budget) checkTime() error {
 	return nil
 }
 
-// extendByOverrun gives a step that is past its deadline as much time again, on the first call. The next step
-// repeats the work before that call, which would otherwise take most of every step.
+// extendByOverrun moves an expired deadline into the future by the time that has passed since it expired. Only the
+// first call has an effect. Every step repeats the work before that call, and would otherwise have no time left to make
+// progress.
 func (b *budget) extendByOverrun() {
 	if !b.isExtended && b.checkTime() != nil {
 		b.deadline = time.Now().Add(time.Since(b.deadline))

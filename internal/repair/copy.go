@@ -36,7 +36,7 @@ func (s *step) copyClosures(ctx context.Context, target *replica, roots []refere
 		err = copier.copyNodes(ctx, plan.sortNodes(roots))
 		result.sliceCount += copier.sliceCount
 		if errors.Is(err, errUncopyable) {
-			continue // the next plan does without that slice
+			continue // plan again, without the slices that are now in uncopyable
 		} else if err != nil {
 			return result, err
 		}

@@ -22,7 +22,7 @@ var errPlanTooLarge = errors.New("too many slices are missing before the positio
 
 // reference is a commit of which the target needs the closure.
 type reference struct {
-	// Link has the commit. Its slice, which is on server, probably holds it. server may be nil.
+	// Link.Commit identifies the commit. Link.Slice is a slice on server that probably holds it. server may be nil.
 	remote.Link
 	server *replica
 	// hash is the whole hash of the commit, or zero if that is unknown.

@@ -15,7 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
-// errUncopyable means that a slice has been added to the uncopyable ones of its server.
+// errUncopyable means that a slice has been added to replica.uncopyable, so the copy must be planned again.
 var errUncopyable = errors.New("a slice lacks an object")
 
 // copyItem is one slice to copy: the closure slice of node, or else a part.
@@ -31,7 +31,7 @@ type sliceCopier struct {
 	plan *copyPlan
 	// parts maps the parts of the plan's nodes to equal ones on the target.
 	parts map[sourceSlice]lengthlog.Slice
-	// splitParts maps a slice that was too large for the link to the parts with the records that its copy lacks.
+	// splitParts maps a slice that was too large for the link to the additional parts into which its copy was split.
 	splitParts map[sourceSlice][]remote.Link
 	sliceCount int
 }
@@ -45,7 +45,7 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 	}
 	c.splitParts = map[sourceSlice][]remote.Link{}
 	budget := &c.step.budget
-	// The next step makes the plan again, so this one copies for at least as long as that has taken.
+	// The next step must plan again. To ensure progress, copy for at least as long as the planning took.
 	earliestEnd := time.Now().Add(time.Since(c.plan.startTime))
 	for previous := []copyItem(nil); len(previous)+len(items) > 0; {
 		var batch []copyItem
@@ -287,7 +287,7 @@ func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {
 	if err != nil {
 		return err
 	}
-	// A slice's offsets are known once the header of the next one is requested.
+	// WriteCopies reports a slice's offsets only when it requests the header of the next slice.
 	setCopy := func(item copyItem, written lengthlog.Slice) {
 		if item.node != nil {
 			item.node.copied.slice = written

@@ -153,8 +153,8 @@ func (r *replica) runSmallChecks(ctx context.Context, checks []*closure.Check) e
 	return closure.RunChecks(ctx, r.step.metadata, slices.DeleteFunc(slices.Clone(checks), r.isLargeUpload))
 }
 
-// finishCheck follows runSmallChecks, and reports whether r can use the upload as a closure slice. Its parameters are
-// those of checkLargeUpload.
+// finishCheck completes check after runSmallChecks, and reports whether r can use the upload as a closure slice. Its
+// parameters are those of checkLargeUpload.
 func (r *replica) finishCheck(ctx context.Context, source *replica, check *closure.Check, parts []lengthlog.Slice,
 ) (isComplete bool, err error) {
 	if r.isLargeUpload(check) {
@@ -167,7 +167,8 @@ func (r *replica) finishCheck(ctx context.Context, source *replica, check *closu
 			return false, err
 		}
 	}
-	// A parent without a link is lost with its part, unless a repair by release 0.1 has omitted that link.
+	// A parent without a link was either in a lost part, or a repair by release 0.1 omitted the link. The upload is
+	// complete only if another slice holds that parent's closure.
 	for _, parent := range check.UnlinkedParents {
 		commit := remote.GetCommitID(parent)
 		if r.isSearchingFor[commit] {

@@ -11,10 +11,9 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// findLostSlices returns a function that reports whether no closure slice may consist of one of named or parts.
-// Only parts are looked up in the record.
-// The check of a closure slice and the reuse of a part share it. If they could disagree, a step would repeat a copy
-// without end.
+// findLostSlices returns a predicate on the slices in named and parts. It reports whether a slice is unreadable, is
+// untrusted or, only for parts, has no entry in the length record. The closure check and the reuse of parts both use
+// it: if they disagreed, a step would repeat a copy forever.
 func (r *replica) findLostSlices(ctx context.Context, named, parts []lengthlog.Slice,
 ) (isLost func(lengthlog.Slice) bool, err error) {
 	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(named, parts)); err != nil {
@@ -26,8 +25,8 @@ func (r *replica) findLostSlices(ctx context.Context, named, parts []lengthlog.S
 	}, err
 }
 
-// findUnnamedParts returns those of parts whose entries a corrupt record has lost. A rollback may remove
-// such a part, and a new object index would lack it.
+// findUnnamedParts returns those of parts whose commit entries are missing from a corrupt length record. A rollback may
+// remove such a part, and a rebuilt object index would lack it.
 func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
 	parts = slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
 		return r.namedParts.contains(part) || r.isUnreadable(part)
@@ -48,7 +47,8 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 			keylessParts = append(keylessParts, part)
 		}
 	}
-	// The table of such a part is corrupt, so only a replacement, which is named, makes it readable.
+	// These parts have corrupt object tables, so they cannot be looked up. One with a committed replacement is still
+	// usable.
 	replacements, err := r.findReplacements(ctx, keylessParts)
 	for part := range replacements {
 		isUnnamed[part] = false
