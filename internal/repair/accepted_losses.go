@@ -11,12 +11,13 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// acceptedLossesName is the cursor file with the commits whose lost objects an administrator has given up. Without
-// it, the closure check would keep a server out of service after each later loss, until that is done again.
+// acceptedLossesName is the cursor file that lists the commits for which an administrator has accepted the loss of
+// objects. Without it, they would fail the closure check after each later data loss, until their loss was accepted
+// again.
 const acceptedLossesName = "accepted-losses"
 
-// areLossesAccepted reports whether each commit in gaps, which are those of an upload of source, lacks an object of
-// which no copy is left, and that loss is accepted. If so, it records that on every server.
+// areLossesAccepted reports whether all gaps of an upload of source are accepted losses: each commit's loss is
+// accepted, and one of its missing objects still has no copy. If so, it stores the accepted losses on every server.
 func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []closure.Gap) (bool, error) {
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return false, err

@@ -112,9 +112,9 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	return candidates, nil
 }
 
-// lenientReplay replays a record that lacks entries. An author expects only a token that it has seen on
-// the ref, except in a merge offer, its cancellation or a label. So the first entry that expects a token
-// was accepted, even if the entry that set the token is gone.
+// lenientReplay replays a length record from which entries are missing. An update expects only a token that its author
+// has read from the ref, except in an offer, its cancellation or a label. So the first entry that expects a token was
+// accepted, even if the entry that set the token is missing.
 type lenientReplay struct {
 	packs lengthlog.Tables
 	refs  map[string]lengthlog.Ref

@@ -63,7 +63,7 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 	if target.server.IsStale() {
 		return failure.Errorf(failure.ErrUnreachable, "other repairs interfered %d times", maxRaceCount)
 	}
-	return nil // whoever pushes to a ref also sends what the server lacks of it
+	return nil // a client that pushes to the ref also sends the history that the server lacks
 }
 
 // replacementAuthor is the author of an entry that gives a stale server the intact server's head in place of a
@@ -120,7 +120,8 @@ func (s *step) planUpdate(
 	return s.planDivergedHead(ctx, plan, next, closureSlice)
 }
 
-// errUndecidedHead says why a head that the server holds has no ref yet.
+// errUndecidedHead means that the server holds a head, but its ref cannot move because the ancestry of the two heads is
+// unknown.
 var errUndecidedHead = errors.New("a commit in the history of the ref is unreadable")
 
 func (r *replica) addLostHead(lost candidate, cause error) {
@@ -131,9 +132,9 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 
 // planDivergedHead gives the target a ref for next, from which its own head has diverged.
 //
-// If next is the other server's head, either head may be a saved one, so both get a ref on both servers (I8). A sync
-// of the branch merges them. But the head of a stale target was not saved if an intact server lacks it, so there
-// next takes its place.
+// If next is the other server's head, either head may have been saved, so both get a ref on both servers (I8), and a
+// sync of the branch merges them. The exception is a stale target with an intact peer: the target's head was never
+// saved, so next replaces it.
 func (s *step) planDivergedHead(
 	ctx context.Context, plan *refPlan, next candidate, closureSlice lengthlog.Slice,
 ) error {
@@ -160,7 +161,7 @@ func (s *step) planDivergedHead(
 		plan.moveRef(head, closureSlice)
 		plan.author = replacementAuthor
 	default:
-		target.addLostHead(next, errUndecidedHead) // the author of own can still restore that
+		target.addLostHead(next, errUndecidedHead) // the clone that pushed own can still restore its objects
 	}
 	return nil
 }

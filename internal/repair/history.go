@@ -24,7 +24,7 @@ const (
 	isIncluded   ancestry = iota // the commit is the head, or an ancestor
 	isDescendant                 // the ref can fast-forward to the commit
 	isDiverged
-	isUnknown // no copy is left of a commit that would decide it
+	isUnknown // a commit that is needed for the comparison has no readable copy
 )
 
 // compareHeads relates commit to head, which is that of the ref name. Zero stands for an absent ref.

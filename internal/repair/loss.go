@@ -31,8 +31,8 @@ func (r *replica) listProblems(ctx context.Context) (problems []remote.Problem, 
 	if len(r.scrub.Missing) == 0 {
 		return problems, nil
 	}
-	// If the other server holds every head, it has supplied their closures. Only pushes that no ref
-	// includes then need the missing commits.
+	// If the other server holds every head, their closures have been copied from it. No ref then reaches the missing
+	// commits.
 	if isCovered, err := r.isCoveredByPeer(ctx); err != nil || isCovered {
 		return problems, err
 	}
@@ -92,10 +92,10 @@ func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
 	return len(slices.DeleteFunc(heads, isHeld)) == 0 && !slices.ContainsFunc(missing, isHeld), err
 }
 
-// acceptLoss follows a step that has left problems. Each ref whose head is lost moves back to an earlier
-// one. The step then runs again, and copies slices without their lost objects, so that the commits after
-// them get two copies. What only one server has lost was never saved (I8), so there the commits after it are
-// given up too, and the other server keeps the whole closure of each head (I5).
+// acceptLoss runs after a step that has left problems. It moves each ref whose head is lost back to an earlier head. It
+// then repeats the step, which copies slices without their lost objects, so that later commits get two copies. If the
+// other server is complete, the lost commit was never saved (I8). Its descendants are then discarded too, so that the
+// other server keeps the whole closure of each head (I5).
 func (s *step) acceptLoss(ctx context.Context) error {
 	s.dropsLostObjects = map[string]bool{}
 	for _, r := range s.replicas {
@@ -118,7 +118,7 @@ func (s *step) acceptLoss(ctx context.Context) error {
 	return s.runWithRestarts(ctx)
 }
 
-// dropProblems gives up what r still lacks.
+// dropProblems accepts the loss of the heads and commits that r still lacks, with a warning for each of problems.
 func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.Problem) error {
 	for _, problem := range problems {
 		r.server.Warnf("loss accepted: %s", problem.Message)
