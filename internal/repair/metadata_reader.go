@@ -30,8 +30,8 @@ type metadataReader struct {
 	currentSize       int
 }
 
-// newMetadataReader returns a reader that asks the last of replicas first. A stale server comes last that way,
-// and a lookup there is slow if it has lost its object index.
+// newMetadataReader returns a reader that queries replicas in reverse order. That puts a stale server last, where a
+// lookup is slow if the object index is lost.
 func newMetadataReader(local object.Reader, replicas []*replica) *metadataReader {
 	m := &metadataReader{local: local, current: map[object.Hash][]byte{}}
 	for _, r := range slices.Backward(replicas) {
@@ -57,7 +57,7 @@ func (m *metadataReader) insertLocked(hash object.Hash, record []byte) {
 	m.currentSize += len(record) + cacheEntrySize
 }
 
-// readCached returns an object that needs no download, if it is one.
+// readCached returns an object from the cache or the clone, without a download.
 func (m *metadataReader) readCached(ctx context.Context, hash object.Hash) (kind object.Kind, body []byte, err error) {
 	m.mutex.Lock()
 	record := m.current[hash]

@@ -59,8 +59,8 @@ func (s *step) openReplicas(ctx context.Context) error {
 		s.replicas[0].peer, s.replicas[1].peer = s.replicas[1], s.replicas[0]
 	}
 	s.metadata, s.acceptedLosses = newMetadataReader(s.local.Store, s.replicas), nil
-	// From now on, a push that has reached only the lost disk cannot end as saved. So the other
-	// server's heads, as read after this entry, include every saved one.
+	// Set the peer stale flag on the intact server. A push that reached only the lost disk can then no longer end as
+	// saved, so the intact server's heads, read after this entry, include every saved head.
 	for _, r := range s.replicas {
 		if r.server.IsStale() && r.peer != nil && r.peer.summary.PeerStaleEpoch < r.summary.Position.Epoch-1 {
 			if err := r.reportEpochToPeer(ctx); err != nil {
@@ -108,8 +108,8 @@ func (s *step) mayUse(loaded mirror.LoadedServer) bool {
 	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.isCommand || !remote.IsEmptyDirectory(loaded.Err)))
 }
 
-// mayRestore reports whether the step repairs lost, one of servers. Only the other server of a pair can
-// tell what is missing. For a single server only its clones can, so an administrator decides.
+// mayRestore reports whether the step may repair lost, one of servers. In a pair that needs the other server, which
+// shows what is missing. For a single server only the clones know that, so only the repair command restores it.
 func (s *step) mayRestore(servers []mirror.LoadedServer, lost mirror.LoadedServer) bool {
 	if len(servers) == 1 {
 		return s.isCommand && getKnownFormat(lost.Server).Count != 2

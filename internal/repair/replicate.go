@@ -65,7 +65,7 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 	if len(names) == 0 || s.isCommand || s.isUpgradeRequested || target.wasStale {
 		return names, nil
 	}
-	// Most differences are pushes in progress, which need no help.
+	// Most differences are pushes in progress, so wait for those and compare again.
 	before := target.tables.Refs
 	for _, r := range s.replicas {
 		if err := waitForPushes(ctx, r.server); err != nil {
@@ -113,8 +113,8 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 	return newReplicationCursor(lengthlog.Summary{}, nil), err
 }
 
-// replicateFromStart is for a target that lacks many commits from before its cursor. It deletes the
-// cursors, so that later steps continue this copy.
+// replicateFromStart replicates from offset 0, for a target that lacks many commits from before its cursor. It deletes
+// the stored cursors, so that later steps continue this copy.
 func (s *step) replicateFromStart(ctx context.Context, target *replica, end *replicationCursor, heads []candidate,
 ) error {
 	if source := target.peer; len(source.scrub.Missing) > 0 && !s.isLossAccepted {
@@ -164,8 +164,8 @@ func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *
 	return s.restoreHeads(ctx, target, heads)
 }
 
-// replicateRecords copies the commits that records give the selected refs, moves those refs of target
-// whose heads the other server has had before, and advances cursor past records.
+// replicateRecords copies to target the commits to which records move the selected refs, and advances cursor past
+// records. It also fast-forwards each ref whose head on target is an earlier head of that ref on the other server.
 func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *replicationCursor,
 	records []lengthlog.Record, isSelected map[string]bool,
 ) error {

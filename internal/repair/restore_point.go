@@ -13,8 +13,9 @@ import (
 // follow the restore may then commit slices in that pack, which the late request removes. So a repair
 // copies all slices that were committed between the restore and its own epoch.
 
-// findRestorePoint returns an offset of r's record before which no restore took place, and whether the
-// other server's record shows one. That is the last position of r in the peer's record that r still contains.
+// findRestorePoint reports whether the peer positions on the other server show that r was restored from a backup. If
+// so, offset is the last of those positions that r's length record still contains, so the restore lost nothing before
+// it.
 func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestored bool, err error) {
 	if r.peer == nil {
 		return 0, false, nil
@@ -25,7 +26,8 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 	}
 	cursor = cmp.Or(cursor, &replicationCursor{})
 	offset = cursor.Target.Offset
-	// The repair that began an epoch with commits has dealt with the restores before it.
+	// Ignore positions before minEpoch, the latest earlier epoch with commits. The repair that started it has checked
+	// them.
 	var minEpoch int64
 	for _, pack := range r.tables.Packs {
 		if pack.Epoch < r.summary.Position.Epoch {
@@ -53,8 +55,8 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 	}
 }
 
-// listRisingQuotes returns the positions of the other server in records that exceed offset and all before them.
-// It leaves out those of epochs before minEpoch.
+// listRisingQuotes returns the peer positions in records whose offsets are strictly increasing and above offset. It
+// skips those of epochs before minEpoch.
 func listRisingQuotes(records []lengthlog.Record, minEpoch, offset int64) (quotes []lengthlog.Position) {
 	for _, record := range records {
 		if record.Peer.Epoch >= minEpoch && record.Peer.Offset > offset {

@@ -14,8 +14,8 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// scrubServer runs a whole pass over r's slices, if r needs one. A stale server needs one in its epoch,
-// and a repair command that is not quick makes one of its own.
+// scrubServer scrubs all of r's slices, if r needs that. A stale server needs one complete pass in its current epoch. A
+// repair command without IsQuick starts a new pass.
 func (s *step) scrubServer(ctx context.Context, r *replica) error {
 	if err := s.retryMissing(ctx, r); err != nil {
 		return err
@@ -35,7 +35,7 @@ func (s *step) scrubServer(ctx context.Context, r *replica) error {
 	return s.continuePass(ctx, r, false)
 }
 
-// scrubRoutinely does one step's share of the cyclic pass over a server that has been in service.
+// scrubRoutinely advances the continuous background scrub of a server that is in service, within routineScrubRate.
 func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
 	if s.isCommand || s.isUpgradeRequested || r.wasStale || !r.scrub.isRoutineStepDue() {
 		return nil
@@ -82,7 +82,7 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 	return r.server.WriteCursor(ctx, scrubCursorName, cursor)
 }
 
-// continuePass scrubs until the pass is complete or, with isRoutine, until it has done one step's share.
+// continuePass scrubs until the pass is complete or, with isRoutine, for about routineScrubDuration.
 func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) error {
 	start := time.Now()
 	cursor := &r.scrub
@@ -146,9 +146,9 @@ func (s *step) completePass(ctx context.Context, r *replica) error {
 
 func comparePacks(a, b lengthlog.Slice) int { return a.Pack.Compare(b.Pack) }
 
-// handleCorruptRecord deals with a record that lacks entries which its checkpoint still has. Clients get
-// right answers until the checkpoints are lost too. Only a new epoch makes the record consistent, so
-// maintenance starts one only while the other server can serve the clients.
+// handleCorruptRecord handles a length record that has lost entries which its checkpoint still includes. Clients get
+// correct results as long as a checkpoint exists. The fix is a new epoch, which makes the server stale, so maintenance
+// starts one only if the other server is intact.
 func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 	r.scrub.IsRecordCorrupt = true
 	if !s.isCommand && !r.server.IsStale() && !r.hasIntactPeer() {

@@ -15,9 +15,10 @@ const (
 	// routineScrubRate is the mean number of bytes per second that all clients together hash on a server
 	// that is in service. A pass over 1.5 TB then takes 17 days.
 	routineScrubRate = 1 << 20
-	// routineScrubDuration limits one step's share of that, beyond the bytes of one second.
+	// routineScrubDuration is how long one step scrubs a server that is in service. It hashes at least routineScrubRate
+	// bytes.
 	routineScrubDuration = time.Second
-	// maxScrubInterval bounds the time for which one step's bytes defer the next step.
+	// maxScrubInterval is the longest delay that routineScrubRate can impose between two steps.
 	maxScrubInterval = 24 * time.Hour
 	// maxMissingCount bounds scrubCursor.Missing.
 	maxMissingCount = 1000
@@ -98,8 +99,8 @@ func (c *scrubCursor) startPass(epoch int64) {
 	clear(c.SubstitutePacks)
 }
 
-// isRoutineStepDue reports whether the last step's bytes are within routineScrubRate. If two clients'
-// clocks differ, a step runs early.
+// isRoutineStepDue reports whether enough time has passed since the last step to stay within routineScrubRate. Clock
+// skew between clients can make a step run early.
 func (c *scrubCursor) isRoutineStepDue() bool {
 	elapsed := time.Since(c.StepTime).Abs()
 	return elapsed >= maxScrubInterval || int64(elapsed.Seconds()) >= c.StepBytes/routineScrubRate
@@ -127,7 +128,7 @@ func (c *scrubCursor) distrustLateSlices(record *lengthlog.Record) {
 	}
 }
 
-// isUntrusted reports whether a late request may still remove slice.
+// isUntrusted reports whether a truncate or delete from before a restore may still remove slice.
 func (c *scrubCursor) isUntrusted(slice lengthlog.Slice) bool {
 	first, found := c.Untrusted[slice.Pack]
 	return found && slice.IndexOffset >= first.IndexOffset

@@ -137,7 +137,7 @@ func ignoreFullDisk(err error) error {
 	return err
 }
 
-// returnToService reports what r still lacks, and clears its stale flag unless that is anything.
+// returnToService clears the stale flag of r if r lacks no head and no commit, or if their loss is accepted.
 func (s *step) returnToService(ctx context.Context, r *replica) error {
 	problems, err := r.listProblems(ctx)
 	if err != nil {
@@ -165,8 +165,8 @@ func (s *step) returnToService(ctx context.Context, r *replica) error {
 	return nil
 }
 
-// finishCommand hashes what a repair command has not, and rolls back abandoned pushes. The uncommitted
-// bytes of a stale server stay, since they may be all that is left of a saved push.
+// finishCommand ends a repair command. It scrubs r if the command has not run a whole pass itself, and rolls back
+// abandoned pushes. The uncommitted bytes of a stale server stay, since they may be the only copy of a saved push.
 func (s *step) finishCommand(ctx context.Context, r *replica) error {
 	if !s.isCommand {
 		return nil
