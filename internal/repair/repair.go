@@ -135,7 +135,7 @@ func (s *step) getOutcome() error {
 	for _, r := range s.replicas {
 		if r.server.IsStale() && !s.options.OnlyStarts {
 			return failure.Errorf(failure.ErrCorrupt, "%s stays out of service, as some commits could not be restored; run "+
-				"`bkv repair` in a clone that has them, or give them up with `bkv repair --accept-loss`", r.server.URL)
+				"`bkv repair` in a clone that has them, or accept their loss with `bkv repair --accept-loss`", r.server.URL)
 		}
 	}
 	first := s.replicas[0].server
