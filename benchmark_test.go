@@ -58,11 +58,6 @@ func BenchmarkLargeRepository(b *testing.B) {
 	}
 	runBenchmark("ScanOneKey", func() { scanValues(chooseKey()) })
 	runBenchmark("Scan", func() { scanValues("") })
-	runBenchmark("ListAndGet", func() {
-		for entry, err := range snapshot.List(ctx, "") {
-			mustReturn(snapshot.Get(ctx, mustReturn(entry, err).Key))
-		}
-	})
 	runBenchmark("Export", func() { mustReturn(snapshot.ExportJSONLines(ctx, io.Discard, ExportOptions{})) })
 	runBenchmark("Verify", func() { mustReturn(repository.Verify(ctx)) })
 	runBenchmark("PutAndCommit", func() {
