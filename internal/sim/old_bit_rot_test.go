@@ -31,8 +31,8 @@ func (w *world) noticeOldBitRot(r *request) {
 		return
 	}
 	sampledPack, _ := parsePackPath(r.path)
-	for _, upload := range r.process.uploads {
-		if writtenPack, _ := parsePackPath(upload.path); writtenPack == sampledPack {
+	for _, upload := range s.uploads {
+		if writtenPack, _ := parsePackPath(upload.path); upload.process == r.process && writtenPack == sampledPack {
 			w.countEvent("fault: old bit rot taken for a restore")
 			s.hasLostData, s.hasUntrackedLoss = true, true
 			return

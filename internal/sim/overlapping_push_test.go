@@ -53,18 +53,18 @@ func (s *server) hasCompletedPush(p *process, head savedHead) bool {
 	})
 }
 
-// recordUpload adds r to the uploads of its process if it is an append to a data file.
+// recordUpload adds r to the uploads of its server if it is an append to a data file.
 func recordUpload(r *request) {
 	if r.operation == operationAppend && strings.HasSuffix(r.path, ".data") {
-		r.process.uploads = append(r.process.uploads, r)
+		r.server.uploads = append(r.server.uploads, r)
 	}
 }
 
 // hasUploads reports whether contents, a disk of s, has each record in the closure of head that p has sent to s.
 func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
 	packPaths := contents.listNonemptyFiles("packs/")
-	for _, upload := range p.uploads {
-		if upload.server != s {
+	for _, upload := range s.uploads {
+		if upload.process != p {
 			continue
 		}
 		for _, record := range splitRecords(upload.data) {
@@ -76,12 +76,29 @@ func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
 				return bytes.Contains(data, record) || (s.world.hasBegunUpgrade &&
 					(bytes.Contains(data, pack.AppendRecord(nil, kind, body)) || bytes.Contains(data, pack.AppendPlainRecord(nil, kind, body))))
 			}
-			if isNeeded && !slices.ContainsFunc(packPaths, hasRecord) {
+			if isNeeded && !slices.ContainsFunc(packPaths, hasRecord) && !s.hasLostOtherCopy(p, record) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// hasLostOtherCopy reports whether another process than p had committed record before a loss. p may then have
+// discarded its own upload and linked to that slice, whose content a push does not read.
+func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
+	for _, lost := range s.lostDisks {
+		packs := newLogState().applyPrefix(lost.disk.getData(lengthsPath)).tables.Packs
+		for _, upload := range s.uploads {
+			id, _ := parsePackPath(upload.path)
+			offset := bytes.Index(lost.disk.getData(upload.path), upload.data)
+			isCommitted := offset >= 0 && int64(offset+len(upload.data)) <= packs[id].Data
+			if upload.process != p && isCommitted && bytes.Contains(upload.data, record) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordLateTruncate precedes the truncate or delete r. If r was sent before a restore, which may have removed its

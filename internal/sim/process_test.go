@@ -99,8 +99,6 @@ type process struct {
 	zeroedPaths  map[string]bool
 	// hasReadRecord is set, by server index, once a read of the length record has been answered.
 	hasReadRecord [2]bool
-	// uploads are the appends to data files.
-	uploads []*request
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
 	// hasRequestedTail is set from a request for the tail of server0 until the next read of its format.

@@ -58,6 +58,8 @@ type server struct {
 	rivalTags []savedHead
 	// lockChanges are the changes of locks/ that a power loss can revert, oldest first.
 	lockChanges []lockChange
+	// uploads are the appends to data files that have been sent.
+	uploads []*request
 	// backups are earlier contents of disk.
 	backups []disk
 	// unauditedAppends are the appends to data files whose objects the history may lack.
