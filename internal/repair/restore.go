@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -98,16 +99,33 @@ func (s *step) retryMissing(ctx context.Context, r *replica) error {
 	if len(previous) == 0 {
 		return nil
 	}
-	required := make([]reference, len(previous))
-	for index, missing := range previous {
-		required[index] = reference{missing.Link, r, missing.Hash}
-	}
 	r.scrub.Missing = nil
-	if _, err := s.restoreCommits(ctx, r, nil, required); err != nil || len(r.scrub.Missing) == len(previous) {
+	if _, err := s.restoreCommits(ctx, r, nil, s.listMissingReferences(ctx, r, previous)); err != nil {
 		return err
+	}
+	isSameCommit := func(a, b missingCommit) bool { return a.Link.Commit == b.Link.Commit }
+	if slices.EqualFunc(r.scrub.Missing, previous, isSameCommit) {
+		return nil
 	}
 	if err := s.restoreRefSlices(ctx, r); err != nil {
 		return err
 	}
 	return r.writeScrubCursor(ctx)
+}
+
+// listMissingReferences returns a reference to each of missing, and then to the parents of those that are merges in
+// this clone. A leader's clone lacks the objects of the parents, whose authors restore only what is listed as missing.
+func (s *step) listMissingReferences(ctx context.Context, r *replica, missing []missingCommit) []reference {
+	var commits, parents []reference
+	for _, next := range missing {
+		commits = append(commits, reference{next.Link, r, next.Hash})
+		commit, err := object.ReadCommit(ctx, s.local.Store, next.Hash)
+		if err != nil || len(commit.Parents) < 2 {
+			continue
+		}
+		for _, parent := range commit.Parents {
+			parents = append(parents, newReference(r, next.Link.Slice, parent))
+		}
+	}
+	return append(commits, parents...)
 }
