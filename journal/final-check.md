@@ -22,7 +22,7 @@ The ten machines were two OpenSSH servers, with 20 ms of delay and 0.2% packet l
 Power failed once on each server, once on both and 4 times on client machines. There were 2 two-way and 4 one-way
 partitions, 391 killed or paused commands, and 533 killed or paused agents.
 
-Both failures are open, and the checker still reports them:
+Both failures have since been [explained](history-checker.md#mixed-builds-and-recovered-heads). They were:
 
 - **1 violation: a recovered tag.** A push put a tag on the first server only, which was then restored. A client of
   c79c3ca gave that name to another commit on the second. Both exited 5. `repair` kept the first commit as the branch

@@ -47,3 +47,16 @@ shell that blocks on a shared pipe and then calls `exec`: 300 trivial commands a
 of the release, and 20 machines release within 19 ms of each other. The floor's files were first
 deleted after each round; on ext4 without a journal, deletions slow later file creation, which costs
 a push more than the floor, so they are now deleted at the end.
+
+## Mixed builds and recovered heads
+
+Two mixed histories failed on 866b40f, and neither was a fault of the new build.
+
+| report | cause | correction |
+|---|---|---|
+| `recovered/TAG-HASH` was never sent | The checker knew only recovered branches. | The commit must have been sent as that tag, and not refused. |
+| The intact server was reported as stale | After bit rot, `repair` ran the build of a random clone, and the record did not say which. That of c79c3ca knows no substitutes, and flags a healed server. | Each command records its release, and only the new build repairs and verifies. |
+
+With their flags and seeds, both now pass, with 3,327 and 4,263 operations. A seed does not fix the timing, but the
+first again had a recovered tag. A history with half of the clients on e58a721 and `--self-heal` passes too (2,451).
+An earlier run hung for ten minutes in a lazy `pull`: a dial that was cancelled as it connected never returned.

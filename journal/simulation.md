@@ -102,3 +102,49 @@ side were rejected on paper: two opposite ones let a three-way merge revive a su
 
 Compiling the first release into the simulator would be exact, but needs git history and a second copy of
 every step. An overlay makes six functions return early instead.
+
+## Faults that a million schedules missed
+
+Directed scripts lost saved data on e58a721, which the seeds never did. There were three causes. Random sizes
+almost never let one slice fill another's ranges exactly. The checks exempted every push that overlapped a restore.
+And the authors' clones synced before the final check, which put back whatever healing had left with one copy.
+
+Failing seeds, with the new simulation on the product code of e58a721. A seed stops at its first violation, so the
+frequent faults hide some of the rare ones. The rows are classified by that message, and only some seeds were traced.
+
+| Fault of e58a721 | Addition that finds it | First version, of 10,000 | Final version, of 20,020 |
+|---|---|---|---|
+| A split has a ref for each head on one server only | each server must reach both heads | 68 | 588 |
+| Another push's slice is accepted for a lost one | equal sizes, with `packs/` older than `lengths` | 12 | 29 |
+| The same, and `repair` exits 0 | `verify` after `repair` | 4 | 8 |
+| Another part of c79c3ca is accepted for a lost one | equal parts without a table digest, and a missing pack | 0 | 3 |
+| A push is saved although a restore removed its upload | one disk must have both the entry and the uploads | 7 | 16 |
+| A lazy fetch restores half of a push | two new branches, checked at every prefix of the record | 4 | 1 |
+| A stale server returns with a saved head off its branch | the check before the authors sync | 1 | 130 |
+
+The first version missed the parts, since old `packs/` also loses the slice that links to them, and one missing file
+leaves a table that contradicts the data. It needs both files of one pack to vanish. The diverged head needs a push
+between a restore and its detection, so one pair in sixteen now starts with that script.
+
+On the current code, the narrowed exemption and the new workload found more faults:
+
+| Fault | Seeds | Result |
+|---|---|---|
+| **False exit 0.** After a restore, a copy of the clone refilled the pack, so the commit's size check passed. | 4 of 23,000 | Each commit reads back both ends of its appends |
+| **False exit 0.** The entry that moved the ref did not check the parts that earlier entries had committed. | 4 of 100,000 | It checks them again |
+| A reused part contained a commit that its slice also linked to. That slice counted as the substitute for its own lost dependency. | 1 of 100,000 | A slice does not hold a commit that it links to |
+| A stale server never returned: a lost merge was in the leader's clone, and its parent in another, which saw only the merge listed as missing. | 1 of 100,000 | The leader lists the parents too |
+| Bit rot in the marker of a clone's last append makes a later push flag the healed server. | 1 of 23,000 | An allowance: nothing is lost, and the pair heals again |
+
+The additions were wrong three times. A repair can move a partial push to `recovered/` before that push exits. A push
+may discard its upload of a parent and link to an earlier slice, whose loss is then not its own. And the recovery let
+one server lose power while it waited for the other's hung disk.
+
+A mutation in which a fetch pushes no lost head back was not caught in 500 seeds, because the recovery's syncs and
+repairs restore those heads too. It was dropped; directed tests cover that path.
+
+**Cost.** A schedule takes 1.8 times the CPU of e58a721's: 217 ms against 121 ms for 400 seeds, side by side on a busy
+machine, or 60 core-hours for a million. That includes the product's own new checks, which were not timed apart. The
+profile is flat, and half of the requests are maintenance in tiny batches, which is what finds the faults of healing.
+Killing the background steps of the final syncs gained 2%, within the noise. Larger parts gained 8% more, but give
+fewer pushes of several parts. Neither was kept.
