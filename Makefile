@@ -5,8 +5,8 @@ LDFLAGS = -X github.com/cuvela/bkv/internal/version.release=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-RACE_PACKAGES = agent fileserver filetree graph maintenance objectindex pipeline remote repair staging store \
-	transport/... vfs
+RACE_PACKAGES = agent branchsync fetch fileserver filetree graph lazy maintenance mergequeue mirror objectindex \
+	pipeline push remote/... repair staging store timeline tracking transport/... verify vfs
 # These are slow under the race detector, and other tests cover the concurrency of their code.
 SEQUENTIAL_TESTS = TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|MatchesModel|MatchModel
 

@@ -116,7 +116,9 @@ func checkFixture(t *testing.T, path string) {
 	}
 	mustSucceed(r.SetRemoteURLs(ctx, DefaultRemote, urls...))
 	mustReturn(r.Commit(ctx, "Commit the staged change"))
-	expectPush(t, r, PushSaved, nil)
+	if status := mustReturn(r.Push(ctx, PushOptions{})).Status; status != PushSaved {
+		t.Fatalf("push = %q, expected %q", status, PushSaved)
+	}
 	expected["staged"] = "not committed"
 	checkServers()
 	mustReturn(r.VerifyRemote(ctx, DefaultRemote, VerifyRemoteOptions{}))

@@ -122,25 +122,3 @@ func TestListMatchingAgreesWithFilteredList(t *testing.T) {
 		}
 	}
 }
-
-func TestLazyExportKeysDownloadsInBatches(t *testing.T) {
-	const keyCount = 2000
-	m, ctx := startMeteredRemote(t), t.Context()
-	pushCommits(t, m.openClone(t, false), "run", 1, 2*keyCount)
-	keys, expected := []string{"absent"}, `{"key":"absent","error":"not found"}`+"\n"
-	for index := range keyCount {
-		key := getTestKey("run", 2*(keyCount-1-index))
-		keys = append(keys, key)
-		expected += fmt.Sprintf(`{"key":%q,"value":%q}`+"\n", key, getTestValue(key))
-	}
-	snapshot := mustReturn(m.openClone(t, true).OpenSnapshot(ctx, "main"))
-	var output strings.Builder
-	var missingKeys []string
-	requestCount, _ := m.countReads(func() { missingKeys = mustReturn(snapshot.ExportKeys(ctx, &output, keys)) })
-	if output.String() != expected || !slices.Equal(missingKeys, keys[:1]) {
-		t.Errorf("ExportKeys = %q and wrote %.200q, expected %.200q", missingKeys, &output, expected)
-	}
-	if requestCount > keyCount/10 {
-		t.Errorf("ExportKeys sent %d requests for %d keys", requestCount, keyCount)
-	}
-}

@@ -182,8 +182,8 @@ func TestImportMatchesKeysInOtherNormalizationForms(t *testing.T) {
 }
 
 func TestLazyImportStoresOnlyChangedValues(t *testing.T) {
-	remote, ctx := startTestRemote(t, 1), t.Context()
-	source := remote.cloneFrom()
+	urls, ctx := mustInitRemote(t), t.Context()
+	source := mustClone(t, urls)
 	files := map[string]string{}
 	for _, size := range []int{2 << 10, 2 << 20} {
 		files[fmt.Sprint("kept-", size)] = strings.Repeat("k", size)
@@ -206,7 +206,7 @@ func TestLazyImportStoresOnlyChangedValues(t *testing.T) {
 			return r.ImportJSONLines(ctx, strings.NewReader(lines.String()), options)
 		},
 	} {
-		lazy, _, err := Clone(ctx, remote.urls, t.TempDir(), CloneOptions{Options: remote.options, Lazy: true})
+		lazy, _, err := Clone(ctx, urls, t.TempDir(), CloneOptions{Lazy: true})
 		mustSucceed(err)
 		t.Cleanup(func() { mustSucceed(lazy.Close()) })
 		if result := mustReturn(runImport(lazy)); result.ModifiedCount != 2 {
@@ -273,7 +273,9 @@ func addRandomFiles(random *rand.Rand, files map[string]string, prefix string, d
 func TestImportOfOnlyHiddenFilesDeletesNothing(t *testing.T) {
 	repository := mustReturn(Init(t.TempDir(), Options{}))
 	defer repository.Close()
-	commitRandomValues(t, repository, "lab", 3, 10)
+	for index := range 3 {
+		commitKey(t, repository, fmt.Sprint("lab/", index), "value")
+	}
 	for _, name := range []string{".DS_Store", "Thumbs.db", ".Trashes/501/old.csv"} {
 		directory := t.TempDir()
 		mustSucceed(os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o777))

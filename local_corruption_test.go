@@ -78,9 +78,9 @@ func compareValues(t *testing.T, r *Repository, expected map[string]string) erro
 
 func TestCorruptionOfAnyLocalFileLosesNothingSilently(t *testing.T) {
 	t.Parallel()
-	ctx, remote, original := t.Context(), startTestRemote(t, 1), vfs.NewMemory()
+	ctx, urls, original := t.Context(), mustInitRemote(t), vfs.NewMemory()
 	r := mustReturn(Init(corruptedClone, Options{fileSystem: original}))
-	mustSucceed(r.AddRemote(ctx, DefaultRemote, remote.urls...))
+	mustSucceed(r.AddRemote(ctx, DefaultRemote, urls...))
 	values := map[string]string{}
 	for _, valueCount := range []int{800, 1, 1, 1} { // The first commit fills an index run.
 		for range valueCount {
@@ -144,8 +144,8 @@ func checkCorruptedClone(t *testing.T, disk vfs.FS, corruptPath string, head Has
 }
 
 func TestFetchRestoresCommitsThatOnlyTheCommitGraphLists(t *testing.T) {
-	ctx, remote := t.Context(), startTestRemote(t, 1)
-	author, reader := remote.cloneFrom(), remote.cloneFrom()
+	ctx, urls := t.Context(), mustInitRemote(t)
+	author, reader := mustClone(t, urls), mustClone(t, urls)
 	older := map[string][]byte{}
 	for _, name := range []string{"manifest", "index/manifest-copy"} {
 		path := filepath.Join(getStoreDirectory(reader.Directory()), name)
@@ -161,7 +161,7 @@ func TestFetchRestoresCommitsThatOnlyTheCommitGraphLists(t *testing.T) {
 		mustSucceed(vfs.ReplaceFile(vfs.OS, path, data, false))
 	}
 
-	reopened := mustReturn(Open(reader.Directory(), remote.options))
+	reopened := mustReturn(Open(reader.Directory(), Options{}))
 	defer reopened.Close()
 	mustReturn(reopened.Fetch(ctx, FetchOptions{}))
 	if value := readAllValues(t, reopened, "origin/main")["key"]; value != "4" {

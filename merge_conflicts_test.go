@@ -179,19 +179,6 @@ func TestTakeIsRefusedExactlyIfItDiscardsCleanSide(t *testing.T) {
 	})
 }
 
-func TestInapplicableMergeOptionsAreRefused(t *testing.T) {
-	clone, _ := startDivergedClones(t)
-	excluding := MergeOptions{Exclude: []string{"origin/main"}}
-	_, syncErr := clone.Sync(t.Context(), SyncOptions{Merge: excluding})
-	_, revertErr := clone.Revert(t.Context(), "main", PickOptions{MergeOptions: excluding})
-	_, pickErr := clone.CherryPick(t.Context(), "main", PickOptions{MergeOptions: MergeOptions{FastForwardOnly: true}})
-	for method, err := range map[string]error{"Sync": syncErr, "Revert": revertErr, "CherryPick": pickErr} {
-		if !errors.Is(err, ErrInvalid) {
-			t.Errorf("%s: error = %v, expected ErrInvalid", method, err)
-		}
-	}
-}
-
 func TestExclusionSelectsBothHeadsOfSplitBranch(t *testing.T) {
 	heads := []Ref{{Name: "origin/lab/2"}, {Name: "origin/lab/2" + tracking.SplitSuffix}, {Name: "origin/lab/22"}}
 	kept, _, err := partitionHeads(heads, []string{"lab/2"}, "origin/")

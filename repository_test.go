@@ -52,6 +52,33 @@ func mustInit(t testing.TB) *Repository {
 	return repository
 }
 
+// mustInitRemote creates a remote of one directory. Tests of the protocol use package remotetest instead.
+func mustInitRemote(t *testing.T) (urls []string) {
+	urls = []string{t.TempDir()}
+	mustSucceed(InitRemote(t.Context(), urls, RemoteOptions{}))
+	return urls
+}
+
+// mustClone returns a clone of urls that stays open until the test ends.
+func mustClone(t *testing.T, urls []string) *Repository {
+	repository, _, err := Clone(t.Context(), urls, t.TempDir(), CloneOptions{})
+	mustSucceed(err)
+	t.Cleanup(func() { mustSucceed(repository.Close()) })
+	return repository
+}
+
+func commitKey(t *testing.T, repository *Repository, key, content string) Hash {
+	mustSucceed(repository.Put(t.Context(), key, strings.NewReader(content)))
+	return mustReturn(repository.Commit(t.Context(), "put "+key))
+}
+
+func expectValue(t *testing.T, repository *Repository, revision, key, expected string) {
+	t.Helper()
+	if value, err := repository.Get(t.Context(), revision, key); err != nil || string(value) != expected {
+		t.Fatalf("get %q at %s = %.40q, %v; expected %.40q", key, revision, value, err, expected)
+	}
+}
+
 func readAllValues(t *testing.T, repository *Repository, revision string) map[string]string {
 	snapshot := mustReturn(repository.OpenSnapshot(t.Context(), revision))
 	values := map[string]string{}

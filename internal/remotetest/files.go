@@ -1,0 +1,140 @@
+package remotetest
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// ListFiles returns the entries of a directory of the server at index.
+func (r *Remote) ListFiles(index int, directory string) []os.DirEntry {
+	return MustReturn(os.ReadDir(filepath.Join(r.Roots[index], directory)))
+}
+
+// GlobFiles returns the matching paths on the server at index.
+func (r *Remote) GlobFiles(index int, pattern string) []string {
+	return MustReturn(filepath.Glob(filepath.Join(r.Roots[index], pattern)))
+}
+
+// BackUp returns a copy of the directory of the server at index.
+func (r *Remote) BackUp(index int) string {
+	backup := r.T.TempDir()
+	MustSucceed(os.CopyFS(backup, os.DirFS(r.Roots[index])))
+	return backup
+}
+
+// ReplaceDisk empties a server's directory, and fills it from backup unless that is empty.
+func (r *Remote) ReplaceDisk(index int, backup string) {
+	for _, entry := range r.ListFiles(index, ".") {
+		MustSucceed(os.RemoveAll(filepath.Join(r.Roots[index], entry.Name())))
+	}
+	if backup != "" {
+		MustSucceed(os.CopyFS(r.Roots[index], os.DirFS(backup)))
+	}
+}
+
+// TakeBackups copies every server, and returns the function that restores the servers at indexes, or all.
+func (r *Remote) TakeBackups() (restoreBackups func(indexes ...int)) {
+	var backups []string
+	for index := range r.Roots {
+		backups = append(backups, r.BackUp(index))
+	}
+	return func(indexes ...int) {
+		if len(indexes) == 0 {
+			indexes = []int{0, 1}[:len(r.Servers)]
+		}
+		for _, index := range indexes {
+			r.ReplaceDisk(index, backups[index])
+		}
+	}
+}
+
+// RestoreFiles replaces the files that match pattern by those of backup, as if they had been copied earlier
+// than the others.
+func (r *Remote) RestoreFiles(index int, backup, pattern string) {
+	for _, path := range r.GlobFiles(index, pattern) {
+		earlier, err := os.ReadFile(filepath.Join(backup, MustReturn(filepath.Rel(r.Roots[index], path))))
+		if err == nil {
+			EditFile(path, func([]byte) []byte { return earlier })
+		} else {
+			MustSucceed(os.Remove(path))
+		}
+	}
+}
+
+// EditFile replaces the content of the file at path by the result of edit.
+func EditFile(path string, edit func([]byte) []byte) {
+	MustSucceed(os.Chmod(path, 0o644))
+	MustSucceed(os.WriteFile(path, edit(MustReturn(os.ReadFile(path))), 0o644))
+}
+
+// EditFiles calls EditFile for each result of GlobFiles.
+func (r *Remote) EditFiles(index int, pattern string, edit func([]byte) []byte) {
+	for _, path := range r.GlobFiles(index, pattern) {
+		EditFile(path, edit)
+	}
+}
+
+// ZeroMiddle clears up to 900 bytes from the middle of data on.
+func ZeroMiddle(data []byte) []byte {
+	clear(data[len(data)/2:][:min(900, len(data)/2)])
+	return data
+}
+
+// CorruptValue changes a byte of each copy of a value in the files, and returns the last such file.
+func CorruptValue(t *testing.T, paths []string, value string) (corruptPath string) {
+	for _, path := range paths {
+		EditFile(path, func(data []byte) []byte {
+			if offset := bytes.Index(data, []byte(value)); offset >= 0 {
+				data[offset], corruptPath = data[offset]^1, path
+			}
+			return data
+		})
+	}
+	if corruptPath == "" {
+		t.Fatal("no file holds the value")
+	}
+	return corruptPath
+}
+
+// HalveDataFiles truncates each data file of a server to half its size.
+func (r *Remote) HalveDataFiles(index int) {
+	for _, path := range r.GlobFiles(index, "packs/*.data") {
+		MustSucceed(os.Truncate(path, MustReturn(os.Stat(path)).Size()/2))
+	}
+}
+
+// ListSlices returns the slices that the length record of the server at index names, in order.
+func (r *Remote) ListSlices(index int) (named []lengthlog.Slice) {
+	var replay lengthlog.Replay
+	replay.Feed(MustReturn(os.ReadFile(filepath.Join(r.Roots[index], "lengths"))))
+	for _, record := range replay.Records {
+		named = append(named, record.Slices...)
+	}
+	return named
+}
+
+// ReplayRecord returns the refs and packs that a server's length record gives, and its summary.
+func (r *Remote) ReplayRecord(index int) (lengthlog.Tables, lengthlog.Summary) {
+	var replay lengthlog.Replay
+	replay.Feed(MustReturn(os.ReadFile(filepath.Join(r.Roots[index], "lengths"))))
+	tables := lengthlog.NewTables()
+	for index := range replay.Records {
+		tables.Apply(&replay.Records[index])
+	}
+	return tables, replay.GetSummary()
+}
+
+// AppendUpdate moves a ref on one server, without any check.
+func (r *Remote) AppendUpdate(index int, name string, head bkv.Hash, slice lengthlog.Slice) {
+	tables, summary := r.ReplayRecord(index)
+	entry := lengthlog.Entry{
+		Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: summary.Position.Epoch,
+		Updates: []lengthlog.Update{{Name: name, Expected: tables.Refs[name].Token, Head: head, Slice: slice}},
+	}
+	EditFile(filepath.Join(r.Roots[index], "lengths"), func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+}

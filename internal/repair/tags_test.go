@@ -1,0 +1,51 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestSavedTagReplacesAnUnsavedOneFromABackup(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	servers.PushHistory("lab")
+	author, withoutTag := servers.CloneFrom(), servers.BackUp(0)
+	unsaved := PushTag(t, servers.CloneFrom(servers.URLs[0]), "unsaved", bkv.ErrPartial)
+	withUnsavedTag := servers.BackUp(0)
+	servers.ReplaceDisk(0, withoutTag)
+	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
+	saved := PushTag(t, author, "saved", nil)
+
+	servers.ReplaceDisk(0, withUnsavedTag)
+	servers.RunMaintenanceStep()
+	expectedHeads := map[string]bkv.Hash{"v1": saved, fmt.Sprintf("origin/recovered/v1-%.8s", unsaved): unsaved}
+	for _, url := range servers.URLs {
+		reader := servers.CloneFrom(url)
+		for revision, expected := range expectedHeads {
+			if actual, err := reader.Resolve(t.Context(), revision); actual != expected {
+				t.Errorf("%s = %s (%v) on %s, expected %s", revision, actual, err, url, expected)
+			}
+		}
+	}
+}
+
+// An entry that is in transit during the restore gives the name of a saved tag to another commit.
+func TestSavedTagReplacesAnotherOnAStaleSecondServer(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.PushHistory("lab")
+	backup := servers.BackUp(1)
+	saved := MustReturn(lab.CreateTag(t.Context(), "v1", "main")).Commit
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true}))
+	servers.ReplaceDisk(1, backup)
+	tables, _ := servers.ReplayRecord(1)
+	other := tables.Refs["heads/labb"]
+	servers.AppendUpdate(1, "tags/v1", other.Head, other.Slice)
+
+	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	if tables, _ = servers.ReplayRecord(1); tables.Refs["tags/v1"].Head != saved {
+		t.Errorf("the second server has v1 at %s, expected %s", tables.Refs["tags/v1"].Head, saved)
+	}
+	servers.ExpectHeads(1, map[string]bkv.Hash{fmt.Sprintf("recovered/v1-%.8s", other.Head): other.Head})
+}
