@@ -29,7 +29,7 @@ func TestNewClientNoticesTheLossOfTheLastEntry(t *testing.T) {
 			if _, err := bkv.VerifyRemote(t.Context(), remote.URLs, bkv.VerifyRemoteOptions{}, remote.Options.Remote); !errors.Is(err, bkv.ErrCorrupt) {
 				t.Errorf("verify: %v, expected ErrCorrupt", err)
 			}
-			if _, err := other.Maintain(t.Context(), ""); !errors.Is(err, bkv.ErrCorrupt) {
+			if _, err := other.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 				t.Errorf("upkeep, which would roll the saved push back: %v, expected ErrCorrupt", err)
 			}
 			if listing, err := bkv.ListRemote(t.Context(), remote.URLs, remote.Options.Remote); !errors.Is(err, bkv.ErrCorrupt) {

@@ -37,7 +37,7 @@ func TestShortPackGivesItsServerTheStaleFlag(t *testing.T) {
 		},
 		"maintain without the other server": func(t *testing.T, r *Remote, lab *bkv.Repository) {
 			r.Servers[0].Close() // otherwise the same command restores the pack
-			if _, err := lab.Maintain(t.Context(), ""); !errors.Is(err, bkv.ErrCorrupt) {
+			if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 				t.Errorf("maintain = %v, expected ErrCorrupt", err)
 			}
 		},

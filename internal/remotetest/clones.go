@@ -1,6 +1,7 @@
 package remotetest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -97,7 +98,7 @@ func StartUsedPair(t *testing.T) (*Remote, *bkv.Repository) {
 // RunMaintenanceStep runs the maintenance that a push would start in a new lazy clone.
 func (r *Remote) RunMaintenanceStep() {
 	r.T.Helper()
-	if err := r.CloneLazily().MaintainStep(r.T.Context(), ""); err != nil {
+	if err := RunMaintenanceStep(r.T.Context(), r.CloneLazily()); err != nil {
 		r.T.Fatalf("maintenance: %v", err)
 	}
 }
@@ -105,4 +106,10 @@ func (r *Remote) RunMaintenanceStep() {
 // GetHealth returns the health that a new client finds for the server at index.
 func (r *Remote) GetHealth(index int) bkv.ServerHealth {
 	return MustReturn(bkv.GetRemoteStatus(r.T.Context(), r.URLs, r.Options.Remote))[index].Health
+}
+
+// RunMaintenanceStep runs the maintenance steps that are due on the default remote of repository.
+func RunMaintenanceStep(ctx context.Context, repository *bkv.Repository) error {
+	_, err := repository.PerformMaintenance(ctx, bkv.MaintenanceOptions{Mode: bkv.MaintenanceStep})
+	return err
 }

@@ -58,7 +58,7 @@ func TestFailingScrubDoesNotPreventReplication(t *testing.T) {
 	ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
 	path := fmt.Sprintf("packs/%s.data", servers.ListSlices(0)[0].Pack)
 	operator := withBadSector(servers, 0, path, 512, transport.ErrRejected).CloneLazily()
-	if err := operator.MaintainStep(t.Context(), ""); !errors.Is(err, transport.ErrRejected) {
+	if err := RunMaintenanceStep(t.Context(), operator); !errors.Is(err, transport.ErrRejected) {
 		t.Errorf("maintenance = %v, expected the error of the read", err)
 	}
 	ExpectRevision(t, servers.CloneFrom(servers.URLs[1]), "main", head)

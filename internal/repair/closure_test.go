@@ -173,7 +173,7 @@ func TestScrubStartsNoEpochWithoutTheOtherServer(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	_, operator := pushCorruptHead(servers)
 	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0]))
-	MustSucceed(operator.MaintainStep(t.Context(), ""))
+	MustSucceed(RunMaintenanceStep(t.Context(), operator))
 	if _, summary := servers.ReplayRecord(0); summary.Position.Epoch != 1 {
 		t.Errorf("the first server is in epoch %d, which the second has not reserved", summary.Position.Epoch)
 	}

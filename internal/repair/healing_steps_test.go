@@ -81,7 +81,7 @@ func TestShortestStepsSurviveRandomLosses(t *testing.T) {
 				servers.GetHealth(index) // this gives a server with a short pack the stale flag
 				runShortestSteps(servers, index)
 				servers.ExpectIntact(servers.CloneFrom())
-				MustReturn(lab.Maintain(t.Context(), "")) // only this clone may have evidence of the loss
+				MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // only this clone may have evidence of the loss
 				servers.ExpectIntact(lab)
 			}
 		})
@@ -238,7 +238,7 @@ func TestPartialPushSurvivesCorruptionBeforeTheCheckpoint(t *testing.T) {
 				CommitRandomValues(t, author, fmt.Sprint("partial", index), 1, 10)
 				ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
 			}
-			MustReturn(author.Maintain(t.Context(), ""))
+			MustReturn(author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			servers.EditFiles(0, "lengths", func(data []byte) []byte {
 				clear(data[start:][:900])
 				return data
@@ -246,7 +246,7 @@ func TestPartialPushSurvivesCorruptionBeforeTheCheckpoint(t *testing.T) {
 			if isRepair {
 				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 			} else {
-				MustSucceed(operator.MaintainStep(t.Context(), ""))
+				MustSucceed(RunMaintenanceStep(t.Context(), operator))
 			}
 			MustSucceed(author.SetRemoteURLs(t.Context(), "origin", servers.URLs...))
 			servers.ExpectIntact(author)
@@ -301,7 +301,7 @@ func TestRepairIgnoresCursorsWithImpossibleValues(t *testing.T) {
 				}
 				servers.EditFiles(1, "packs/*.data", ZeroMiddle)
 				servers.HalveDataFiles(0)
-				if _, err := lab.Maintain(ctx, ""); err != nil {
+				if _, err := lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}); err != nil {
 					t.Fatalf("maintain: %v", err)
 				}
 				servers.ExpectIntact(lab)

@@ -42,7 +42,7 @@ func TestMaintenanceRestoresTwoCopies(t *testing.T) {
 					CommitRandomValues(t, lab, fmt.Sprint("new", pushIndex), 20, 1000*pushIndex+10)
 					ExpectPush(t, lab, bkv.PushSaved, nil)
 				}
-				MustReturn(lab.Maintain(t.Context(), ""))
+				MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				lose(servers, index, backup)
 				servers.RunMaintenanceStep()
 				servers.ExpectIntact(lab)
@@ -76,7 +76,7 @@ func TestMaintenanceSurvivesRandomLosses(t *testing.T) {
 				servers.ExpectIntact(lab)
 				CommitRandomValues(t, lab, fmt.Sprint("round", round), 30, 2000)
 				ExpectPush(t, lab, bkv.PushSaved, nil)
-				MustReturn(lab.Maintain(t.Context(), ""))
+				MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			}
 		})
 	}
@@ -130,8 +130,8 @@ func TestMaintenanceLeavesAnEmptyDirectoryAlone(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab := servers.PushHistory("lab")
 	servers.ReplaceDisk(1, "")
-	MustSucceed(lab.MaintainStep(t.Context(), ""))
-	if _, err := lab.Maintain(t.Context(), ""); !errors.Is(err, bkv.ErrPartial) || len(servers.ListFiles(1, ".")) > 0 {
+	MustSucceed(RunMaintenanceStep(t.Context(), lab))
+	if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, bkv.ErrPartial) || len(servers.ListFiles(1, ".")) > 0 {
 		t.Errorf("maintain = %v and left %v, expected ErrPartial and no file", err, servers.ListFiles(1, "."))
 	}
 }
@@ -153,7 +153,7 @@ func TestMaintenanceUnitesTwoStaleServers(t *testing.T) {
 	if servers.GetHealth(0) != bkv.ServerLost || servers.GetHealth(1) != bkv.ServerLost {
 		t.Fatal("a server with a missing pack is in service")
 	}
-	MustSucceed(operator.MaintainStep(t.Context(), ""))
+	MustSucceed(RunMaintenanceStep(t.Context(), operator))
 	servers.ExpectIntact(lab)
 }
 
@@ -171,7 +171,7 @@ func TestAuthorRestoresAPartialPushThatNoServerHas(t *testing.T) {
 	if status := MustReturn(author.GetRemoteStatus(t.Context(), ""))[0]; status.Health != bkv.ServerLost || status.MissingCommitCount != 1 {
 		t.Errorf("status = %+v, expected a server that is out of service for one commit", status)
 	}
-	MustSucceed(author.MaintainStep(t.Context(), ""))
+	MustSucceed(RunMaintenanceStep(t.Context(), author))
 	servers.ExpectIntact(author)
 }
 
@@ -266,7 +266,7 @@ func TestCorruptionBeforeBothCheckpointsStopsNoPush(t *testing.T) {
 		t.Run(fmt.Sprint("repair ", isRepair), func(t *testing.T) {
 			servers := StartWithSmallPacks(t, 2)
 			lab := servers.PushHistory("lab")
-			MustReturn(lab.Maintain(t.Context(), ""))
+			MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			for index := range 2 {
 				servers.EditFiles(index, "lengths", ZeroMiddle)
 			}

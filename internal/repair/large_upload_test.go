@@ -60,7 +60,7 @@ func TestClosureCheckOfALargeUploadIsResumedAndNotRepeated(t *testing.T) {
 	}).CloneLazily()
 	healFirstServer := func() {
 		for range maxStepCount {
-			if err := operator.MaintainStep(t.Context(), ""); err != nil && !errors.Is(err, transport.ErrRejected) {
+			if err := RunMaintenanceStep(t.Context(), operator); err != nil && !errors.Is(err, transport.ErrRejected) {
 				t.Fatalf("maintenance step: %v", err)
 			}
 			if servers.GetHealth(0) == bkv.ServerHealthy {

@@ -34,7 +34,7 @@ func TestForgedCheckpointIsReportedAndCausesNoTruncation(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	ctx, lab := t.Context(), servers.PushHistory("lab")
 	operator := servers.CloneLazily()
-	MustReturn(operator.Maintain(ctx, ""))
+	MustReturn(operator.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
 	sizes, expiredTime := map[string]int64{}, time.Now().Add(-time.Hour)
 	for index := range servers.Roots {
 		forgeCheckpoint(servers, index)
@@ -47,7 +47,7 @@ func TestForgedCheckpointIsReportedAndCausesNoTruncation(t *testing.T) {
 	if _, err := operator.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("verify = %v, expected ErrCorrupt", err)
 	}
-	MustReturn(operator.Maintain(ctx, ""))
+	MustReturn(operator.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
 	for path, expectedSize := range sizes {
 		if size := MustReturn(os.Stat(path)).Size(); size != expectedSize {
 			t.Fatalf("%s has %d bytes, expected %d", path, size, expectedSize)

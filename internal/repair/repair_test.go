@@ -77,7 +77,7 @@ func TestRepairSurvivesRandomDamageAndFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			servers, random := StartWithSmallPacks(t, 2), rand.New(rand.NewPCG(seed, 9))
 			lab := servers.PushHistory("lab")
-			MustReturn(lab.Maintain(t.Context(), ""))
+			MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			operator := servers.CloneLazily()
 			for range 2 {
 				index := random.IntN(2)

@@ -15,20 +15,20 @@ func TestStatusCountsALostHeadThatKeepsBothServersStale(t *testing.T) {
 	CommitRandomValues(t, author, "lost", 3, 10_000)
 	ExpectPush(t, author, bkv.PushSaved, nil)
 	operator := servers.CloneLazily()
-	MustSucceed(operator.MaintainStep(ctx, "")) // records the durable position of both servers
+	MustSucceed(RunMaintenanceStep(ctx, operator)) // records the durable position of both servers
 	for _, pattern := range []string{"lengths", "packs/*"} {
 		servers.RestoreFiles(0, firstBackup, pattern)
 		servers.RestoreFiles(1, secondBackup, pattern)
 	}
 
-	MustSucceed(operator.MaintainStep(ctx, ""))
+	MustSucceed(RunMaintenanceStep(ctx, operator))
 	for _, status := range MustReturn(operator.GetRemoteStatus(ctx, "")) {
 		if status.Health != bkv.ServerLost || status.MissingCommitCount != 1 {
 			t.Errorf("status = %+v, expected a server that is out of service for one commit", status)
 		}
 	}
 
-	MustSucceed(author.MaintainStep(ctx, ""))
+	MustSucceed(RunMaintenanceStep(ctx, author))
 	for _, status := range MustReturn(operator.GetRemoteStatus(ctx, "")) {
 		if status.Health == bkv.ServerLost || status.MissingCommitCount != 0 {
 			t.Errorf("status = %+v, expected a server in service without missing commits", status)

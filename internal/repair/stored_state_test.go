@@ -12,7 +12,7 @@ func TestRepairStoresNoPositionOfAnotherRepository(t *testing.T) {
 	servers, otherServers := StartWithSmallPacks(t, 2), StartOnHTTP(t, 2)
 	lab, otherLab := servers.PushHistory("lab"), otherServers.PushHistory("other")
 	ExpectRepair(t, otherLab, bkv.RepairOptions{}, nil) // this starts a later epoch
-	MustReturn(otherLab.Maintain(t.Context(), ""))
+	MustReturn(otherLab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 
 	volume := servers.BackUp(1)
 	servers.ReplaceDisk(1, otherServers.Roots[1])

@@ -331,10 +331,13 @@ func verifyClone(p *process, r *bkv.Repository) error {
 	return err
 }
 
-func runUpkeepStep(p *process, r *bkv.Repository) error { return r.MaintainStep(p.ctx, "") }
+func runUpkeepStep(p *process, r *bkv.Repository) error {
+	_, err := r.PerformMaintenance(p.ctx, bkv.MaintenanceOptions{Mode: bkv.MaintenanceStep})
+	return err
+}
 
 func runCompleteUpkeep(p *process, r *bkv.Repository) error {
-	_, err := r.Maintain(p.ctx, "")
+	_, err := r.PerformMaintenance(p.ctx, bkv.MaintenanceOptions{})
 	return err
 }
 

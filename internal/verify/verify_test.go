@@ -37,7 +37,7 @@ func TestVerifyNamesADamagedObjectAndRepairReplacesOnlyItsSlice(t *testing.T) {
 func TestVerifyNeedsNoWriteAccessAndToleratesDerivedDamage(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	ctx, lab := t.Context(), servers.PushHistory("lab")
-	MustReturn(lab.Maintain(ctx, ""))
+	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
 	CommitRandomValues(t, lab, "unindexed", 300, 10)
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	var urls []string
@@ -74,7 +74,7 @@ func TestVerifyAcceptsASealWhoseFirstCopyIsCorrupt(t *testing.T) {
 		sealOffset = len(data)
 		return append(data, MustReturn(seal.Encode())...)
 	})
-	MustReturn(lab.Maintain(t.Context(), ""))
+	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	EditFile(path, func(data []byte) []byte {
 		data[sealOffset+2] ^= 4
 		return data

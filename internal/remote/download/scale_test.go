@@ -85,7 +85,7 @@ func TestLazyExportReadsLittleOfALargeIndex(t *testing.T) {
 	source := servers.OpenClone(false)
 	CommitKeys(t, source, "key", 0, 90_000)
 	MustReturn(source.Push(t.Context(), bkv.PushOptions{}))
-	MustReturn(source.Maintain(t.Context(), ""))
+	MustReturn(source.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	lazy := servers.OpenClone(true)
 	var exported string
 	requestCount, byteCount := servers.CountReads(func() { exported = ExportValues(t, lazy, "main", "key/42") })
@@ -134,7 +134,7 @@ func TestAnswersSurviveLossOfDerivedFilesAndUpkeepRestoresThem(t *testing.T) {
 				damage(path)
 			}
 			checkAnswers()
-			MustReturn(source.Maintain(t.Context(), ""))
+			MustReturn(source.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			if requestCount := checkAnswers(); requestCount > 15 {
 				t.Errorf("after upkeep, a lazy get takes %d requests", requestCount)
 			}
@@ -174,7 +174,7 @@ func TestObjectsBehindADamagedTableAreFoundAndIndexed(t *testing.T) {
 			EditFile(path, func(data []byte) []byte { return append(data[:200], strings.Repeat("x", len(data)-200)...) })
 		}
 		ExpectValue(t, servers.OpenClone(true), "main", "key/00007", GetTestValue("key/00007"))
-		MustReturn(source.Maintain(t.Context(), ""))
+		MustReturn(source.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		if ExportValues(t, servers.OpenClone(true), "main", "") != ExportValues(t, source, "main", "") {
 			t.Errorf("the export of %d keys through the index differs", keyCount)
 		}
