@@ -20,7 +20,7 @@ import (
 const maxTailLength = 128
 
 // Graph is safe for concurrent use, and several processes may share its directory. It sees the
-// commits that other processes have indexed at its first use and at each Add.
+// commits that other processes have indexed at its first use, and at each Add and Refresh.
 type Graph struct {
 	reader  object.Reader
 	files   *files        // nil if the index is in memory only
@@ -73,6 +73,18 @@ func (g *Graph) getSnapshot() *snapshot {
 		g.current.CompareAndSwap(nil, loaded)
 	}
 	return g.current.Load()
+}
+
+// Refresh loads the commits that other processes have indexed since the last use of the files. It waits for no lock.
+func (g *Graph) Refresh() {
+	previous := g.current.Load()
+	if previous == nil || g.files == nil {
+		return
+	}
+	// A shorter index lacks commits that a failed write has left in memory only.
+	if loaded, _ := g.files.readSnapshot(g.openSegment); loaded.getCommitCount() > previous.getCommitCount() {
+		g.current.CompareAndSwap(previous, loaded)
+	}
 }
 
 // openSegment returns the segment from the current snapshot, or else maps its file.
