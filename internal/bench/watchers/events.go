@@ -34,6 +34,8 @@ type eventLog struct {
 	partialLine []byte
 	syncs       []event
 	lastSuccess event
+	// nextSyncEnd, if not nil, is closed by the next event that ends a sync.
+	nextSyncEnd chan struct{}
 }
 
 func (l *eventLog) Write(data []byte) (int, error) {
@@ -55,8 +57,22 @@ func (l *eventLog) Write(data []byte) (int, error) {
 		}
 		if decoded.LogMessage == messageSynced || decoded.LogMessage == messageFailed {
 			l.syncs = append(l.syncs, decoded)
+			if l.nextSyncEnd != nil {
+				close(l.nextSyncEnd)
+				l.nextSyncEnd = nil
+			}
 		}
 	}
+}
+
+// getNextSyncEnd returns a channel that is closed when the next sync ends. Until then it returns the same channel.
+func (l *eventLog) getNextSyncEnd() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.nextSyncEnd == nil {
+		l.nextSyncEnd = make(chan struct{})
+	}
+	return l.nextSyncEnd
 }
 
 func (l *eventLog) listSyncs() []event {

@@ -8,14 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/packetfault"
 )
 
 const (
-	// A fault follows its commit by up to maxFaultDelay, which is one round trip of the standard link.
+	// A fault follows the start of its sync by up to maxFaultDelay, which is one round trip of the standard link.
 	maxFaultDelay = 40 * time.Millisecond
 	// A fault lasts for one to two faultLifetimes. A permanent one would hit a later connection with the same port.
 	faultLifetime = 30 * time.Second
+	// maxPendingCommitCount bounds the queue of injectFaults. One sync saves all of it, so later commits need no entry.
+	maxPendingCommitCount = 1024
 )
 
 // faultInjector applies the connection faults of a workload. Without any, it has no firewalls.
@@ -65,40 +68,77 @@ func (f *faultInjector) expireFaults(ctx context.Context) error {
 	})
 }
 
-// fault is the connection fault of one commit.
+// fault is the connection fault of one sync.
 type fault struct {
-	injector *faultInjector
-	log      *eventLog
-	target   packetfault.Target
-	kind     string
-	delay    time.Duration
+	target packetfault.Target
+	kind   string
+	delay  time.Duration
 }
 
-// drawFault returns the fault of the next commit of w, or nil.
-func (f *faultInjector) drawFault(random *rand.Rand, w *watcher) (*fault, error) {
+// drawFault returns the fault of the next sync of w, or nil.
+func (f *faultInjector) drawFault(random *rand.Rand, w *watcher) *fault {
 	if random.Float64() >= f.workload.ConnectionFaultRate {
-		return nil, nil
+		return nil
 	}
-	sent, err := packetfault.ReadSentBytes(w.process.GetID())
-	target := packetfault.Target{
-		ProcessIDs: []int{w.process.GetID()}, Server: f.serverAddresses[random.IntN(len(f.serverAddresses))],
-		InitialSentBytes: sent, Scope: f.workload.PacketFaults,
+	return &fault{
+		target: packetfault.Target{
+			ProcessIDs: []int{w.process.GetID()}, Server: f.serverAddresses[random.IntN(len(f.serverAddresses))],
+			Scope: f.workload.PacketFaults,
+		},
+		kind:  [...]string{packetfault.Reset, packetfault.BlackHole}[random.IntN(2)],
+		delay: time.Duration(random.Int64N(int64(maxFaultDelay))),
 	}
-	kind := [...]string{packetfault.Reset, packetfault.BlackHole}[random.IntN(2)]
-	delay := time.Duration(random.Int64N(int64(maxFaultDelay)))
-	return &fault{injector: f, log: &w.log, target: target, kind: kind, delay: delay}, err
 }
 
-// inject applies f, and sets sample.Fault unless the commit was saved first.
-func (f *fault) inject(ctx context.Context, sample *Sample) error {
-	time.Sleep(f.delay)
-	hasEnded := func() bool {
-		isOverdue := time.Since(sample.Time) > f.injector.workload.SaveTimeout
-		return ctx.Err() != nil || isOverdue || f.log.hasSaved(sample.Commit, sample.Time)
-	}
-	isInjected, err := f.injector.firewalls[f.injector.activeIndex.Load()].InjectFault(f.target, f.kind, hasEnded)
-	if isInjected {
-		sample.Fault = f.kind
+// readInitialSentBytes precedes the sync of f, which may be nil.
+func (f *fault) readInitialSentBytes() (err error) {
+	if f != nil {
+		f.target.InitialSentBytes, err = packetfault.ReadSentBytes(f.target.ProcessIDs...)
 	}
 	return err
+}
+
+// A pendingCommit is created before a commit, and receives its sample.
+type pendingCommit chan *Sample
+
+// injectFaults draws one fault for each sync of w that has a commit to save, until ctx is done. Such a sync starts
+// when a commit finds the watcher idle, or when the previous sync leaves a commit unsaved.
+func (f *faultInjector) injectFaults(ctx context.Context, w *watcher, commits <-chan pendingCommit) (err error) {
+	random := bench.NewRandom(f.workload.Seed, "faults "+w.Name)
+	next := f.drawFault(random, w)
+	var oldest *Sample // the oldest commit that may be unsaved
+	for err == nil && ctx.Err() == nil {
+		syncEnd := w.log.getNextSyncEnd()
+		if oldest == nil || w.log.hasSaved(oldest.Commit, oldest.Time) {
+			pending := receiveValue(ctx, commits)
+			err = next.readInitialSentBytes()
+			oldest = receiveValue(ctx, pending)
+			continue
+		}
+		if next != nil {
+			time.Sleep(next.delay)
+			hasEnded := func() bool { return ctx.Err() != nil || w.log.getNextSyncEnd() != syncEnd }
+			isInjected, err := f.firewalls[f.activeIndex.Load()].InjectFault(next.target, next.kind, hasEnded)
+			if err != nil {
+				return err
+			}
+			if isInjected {
+				oldest.Fault = next.kind
+				w.faultCount++
+			}
+		}
+		receiveValue(ctx, syncEnd)
+		next = f.drawFault(random, w)
+		err = next.readInitialSentBytes()
+	}
+	return err
+}
+
+// receiveValue returns the next value of channel, or the zero value once ctx is done.
+func receiveValue[T any](ctx context.Context, channel <-chan T) (value T) {
+	select {
+	case value = <-channel:
+	case <-ctx.Done():
+	}
+	return value
 }

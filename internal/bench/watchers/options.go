@@ -58,7 +58,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 		"serve the existing remote in these directories; the run adds its commits to it")
 
 	flags.Float64Var(&o.ConnectionFaultRate, "connection-fault-rate", 0,
-		"fraction of commits whose sync has its connection to one server reset or black-holed, with nftables")
+		"fraction of syncs whose connection to one server is reset or black-holed, with nftables")
 	flags.StringVar(&o.PacketFaults, "packet-faults", packetfault.ScopeBusiest,
 		`apply each fault to the "busiest" or to "all" of a watcher's connections to one server`)
 

@@ -88,7 +88,8 @@ func printReport(output io.Writer, results Results) error {
 		usage.SyncCount, usage.RetryCount, float64(usage.DataBytes)/1e6, float64(usage.SentBytes)/1e6,
 		usage.WatcherCPUSeconds, usage.ServerCPUSeconds)
 	if len(faultSeconds) > 0 {
-		fmt.Fprintf(output, "connection_faults n=%d %s\n", len(faultSeconds), formatPercentiles(faultSeconds))
+		fmt.Fprintf(output, "connection_faults n=%d share_of_syncs=%.3f %s\n", usage.FaultCount,
+			float64(usage.FaultCount)/float64(max(usage.TransferCount, 1)), formatPercentiles(faultSeconds))
 	}
 	fmt.Fprintf(output, "summary watchers=%d commits=%d rate=%.1f failures=%d %s\n", results.WatcherCount,
 		len(seconds), float64(len(seconds))/results.DurationSeconds, len(failures), formatPercentiles(seconds))

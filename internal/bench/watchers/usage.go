@@ -15,6 +15,9 @@ const meterInterval = time.Second
 type Usage struct {
 	SyncCount  int64 `json:"sync_count"`
 	RetryCount int64 `json:"retry_count"`
+	// TransferCount counts the syncs that moved objects, and FaultCount those that had a connection fault.
+	TransferCount int64 `json:"transfer_count"`
+	FaultCount    int64 `json:"fault_count"`
 	// DataBytes counts the objects that the syncs sent and received.
 	DataBytes int64 `json:"data_bytes"`
 	// SentBytes counts the TCP payload that the watchers sent, including that of maintenance. It omits up to
@@ -27,6 +30,8 @@ type Usage struct {
 func (u *Usage) add(other Usage) {
 	u.SyncCount += other.SyncCount
 	u.RetryCount += other.RetryCount
+	u.TransferCount += other.TransferCount
+	u.FaultCount += other.FaultCount
 	u.DataBytes += other.DataBytes
 	u.SentBytes += other.SentBytes
 	u.WatcherCPUSeconds += other.WatcherCPUSeconds

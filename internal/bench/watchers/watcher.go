@@ -24,6 +24,8 @@ type watcher struct {
 	// headTime is when the command that committed Head exited.
 	headTime time.Time
 	samples  []*Sample
+	// faultCount is the number of syncs that had a connection fault.
+	faultCount int64
 }
 
 func (w *watcher) createRepository(ctx context.Context) error {
@@ -88,6 +90,10 @@ func (w *watcher) waitUntilSaved(ctx context.Context) error {
 func (w *watcher) runCommits(ctx context.Context, start time.Time, faults *faultInjector) (err error) {
 	var injections errgroup.Group
 	defer func() { err = errors.Join(err, injections.Wait()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	commits := make(chan pendingCommit, maxPendingCommitCount)
+	injections.Go(func() error { return faults.injectFaults(ctx, w, commits) })
 	random := bench.NewRandom(w.workload.Seed, "schedule "+w.Name)
 	drawInterval := func() float64 { return random.ExpFloat64() / w.commitRate }
 	end := start.Add(w.workload.Duration)
@@ -96,18 +102,17 @@ func (w *watcher) runCommits(ctx context.Context, start time.Time, faults *fault
 		if err := bench.Sleep(ctx, time.Until(start.Add(bench.ConvertSeconds(offset)))); err != nil {
 			return err
 		}
-		fault, err := faults.drawFault(random, w)
-		if err == nil {
-			err = w.commitValues(ctx)
+		pending := make(pendingCommit, 1)
+		select {
+		case commits <- pending:
+		default:
 		}
-		if err != nil {
+		if err := w.commitValues(ctx); err != nil {
 			return err
 		}
 		sample := &Sample{Lab: w.Name, Commit: w.Head, Time: w.headTime}
 		w.samples = append(w.samples, sample)
-		if fault != nil {
-			injections.Go(func() error { return fault.inject(ctx, sample) })
-		}
+		pending <- sample
 	}
 	if err := bench.Sleep(ctx, time.Until(end)); err != nil {
 		return err
@@ -141,11 +146,15 @@ func (w *watcher) stopAndResolveSamples(ctx context.Context) error {
 // addResults adds the samples of w, and its syncs since results.Start.
 func (w *watcher) addResults(results *Results) {
 	results.Samples = append(results.Samples, w.samples...)
+	results.Usage.FaultCount += w.faultCount
 	var timed []event
 	for _, sync := range w.log.listSyncs() {
 		if sync.Time.After(results.Start) {
 			timed = append(timed, sync)
 			results.Usage.add(Usage{SyncCount: 1, RetryCount: sync.RetryCount, DataBytes: sync.DataBytes})
+			if sync.DataBytes > 0 {
+				results.Usage.TransferCount++
+			}
 		}
 	}
 	for _, failure := range listFailures(timed) {
