@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -107,8 +108,11 @@ func (c *scrubCursor) isRoutineStepDue() bool {
 }
 
 func (c *scrubCursor) addMissing(needed reference, cause error) {
+	index := slices.IndexFunc(c.Missing, func(missing missingCommit) bool { return missing.Link.Commit == needed.Commit })
 	switch {
-	case slices.ContainsFunc(c.Missing, func(missing missingCommit) bool { return missing.Link.Commit == needed.Commit }):
+	case index >= 0:
+		// A label or a link has only a prefix of the hash, and a clone needs all of it to restore the commit.
+		c.Missing[index].Hash = cmp.Or(c.Missing[index].Hash, needed.hash)
 	case len(c.Missing) == maxMissingCount:
 		c.HasMoreMissing = true
 	default:
