@@ -87,7 +87,8 @@ func (a *auditor) checkSliceFormats(record *lengthlog.Record) {
 }
 
 func (s *server) hasFormat(version int) bool {
-	return bytes.HasPrefix(s.disk.getData(formatPath), fmt.Appendf(nil, `{"bkv_format":%d,`, version))
+	content := bytes.ToLower(s.disk.getData(formatPath)) // bit rot may change the case of a name, which readers ignore
+	return bytes.HasPrefix(content, fmt.Appendf(nil, `{"bkv_format":%d,`, version))
 }
 
 // checkFormats follows a recovery. Without an upgrade no format may have changed. After one, a maintenance step of c

@@ -109,7 +109,7 @@ func (w *world) acceptRequest(r *request) {
 	p.requestCount++
 	r.number = p.requestCount
 	recordUpload(r)
-	w.noticeOldBitRot(r)
+	w.recordLateDetection(r)
 	w.countEarlyCommit(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
 	w.hashBuffer = binary.AppendVarint(binary.AppendVarint(append(append(w.hashBuffer[:0], r.operation...), r.path...), r.offset), r.length)

@@ -11,7 +11,7 @@ import (
 )
 
 // A push that overlaps a restore may rightly report a save that the restore has removed. It may not combine an
-// upload to the earlier disk with an entry on the later one: some single disk must have had both.
+// upload to the earlier disk with an entry on the later one.
 
 // lostDisk is the content of a server just before it lost data.
 type lostDisk struct {
@@ -43,14 +43,20 @@ func (s *server) hasCompletedPush(p *process, head savedHead) bool {
 	case p.status == bkv.PushPartial && s.hasRecovered(head) && s.hasUploads(s.disk, p, head):
 		return true // before p exited, a repair has given the branch the intact server's head
 	}
-	return slices.ContainsFunc(s.lostDisks, func(lost lostDisk) bool {
+	// A push reads its uploads back after its entry has landed, and a second restore may come between the two.
+	hasLaterUploads := s.hasUploads(s.disk, p, head)
+	for _, lost := range slices.Backward(s.lostDisks) {
 		if p.number > lost.lastProcess {
-			return false
+			break
 		}
+		hasLaterUploads = hasLaterUploads || s.hasUploads(lost.disk, p, head)
 		// Unsynced entries count, since a backup makes them durable.
 		refs := newLogState().applyPrefix(lost.disk.getData(lengthsPath)).tables.Refs
-		return s.world.history.includesHead(refs[head.name].Head, head) && s.hasUploads(lost.disk, p, head)
-	})
+		if hasLaterUploads && s.world.history.includesHead(refs[head.name].Head, head) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordUpload adds r to the uploads of its server if it is an append to a data file.

@@ -186,12 +186,9 @@ func (w *world) corruptFiles(s *server) disk {
 		offset := w.random.IntN(len(data))
 		w.tracef("FAULT bit rot at %d of %s", offset, name)
 		data[offset] ^= 1 << w.random.IntN(8)
-		end := offset + 1
 		if w.drawBool(0.5) {
-			end = min(offset+500, len(data))
-			clear(data[offset:end])
+			clear(data[offset:min(offset+500, len(data))])
 		}
-		s.corruptRanges = append(s.corruptRanges, corruptRange{name, int64(offset), int64(end)})
 	}
 	return contents
 }

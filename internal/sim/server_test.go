@@ -49,8 +49,6 @@ type server struct {
 	lostDisks []lostDisk
 	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
 	hasHadBitRot bool
-	// corruptRanges are those that bit rot may have changed.
-	corruptRanges []corruptRange
 	// replayed caches the replay of replayedRecord while there is no auditor.
 	replayed       *logState
 	replayedRecord []byte
