@@ -21,6 +21,8 @@ const (
 	maxWidth = 56
 	// maxFastWidth is the greatest width at which a code without escape fits in one 64-bit access.
 	maxFastWidth = 56 - escapeQuotient
+	// maxPairWidth is the greatest width at which two such codes do.
+	maxPairWidth = 56/2 - escapeQuotient
 	// maxCodeSize is the greatest size of one code, in bytes.
 	maxCodeSize = 11
 	// paddingSize lets the last batch of a buffer be accessed in 64-bit words.
@@ -71,9 +73,37 @@ func (w *bitWriter) writeBits(value uint64, count uint) {
 func (w *bitWriter) writeRice(values []int64, center int64, initialWidth int) {
 	w.reserveCodes(len(values))
 	sum := getInitialSum(initialWidth)
-	for batch := range slices.Chunk(values, batchLength) {
-		sum = updateSum(sum, w.writeBatch(batch, center, getWidth(sum)))
+	for len(values) > 0 {
+		values, sum = w.writeNarrowBatches(values, center, sum)
+		count := min(len(values), batchLength)
+		sum = updateSum(sum, w.writeBatch(values[:count], center, getWidth(sum)))
+		values = values[count:]
 	}
+}
+
+// writeNarrowBatches writes whole batches until one has an escape or a width above maxPairWidth. It
+// returns the remaining values and the moving sum.
+func (w *bitWriter) writeNarrowBatches(values []int64, center int64, sum uint64) ([]int64, uint64) {
+	index := 0
+	for ; index < len(values)-3; index += batchLength {
+		width := getWidth(sum)
+		first, second := encodeZigzag(values[index]-center), encodeZigzag(values[index+1]-center)
+		third, fourth := encodeZigzag(values[index+2]-center), encodeZigzag(values[index+3]-center)
+		if (first|second|third|fourth)>>width >= escapeQuotient || width > maxPairWidth {
+			break
+		}
+		sum = updateSum(sum, first+second+third+fourth)
+		w.storeBits(encodePair(first, second, width))
+		w.storeBits(encodePair(third, fourth, width))
+	}
+	return values[index:], sum
+}
+
+func encodePair(first, second uint64, width uint) (word uint64, bitCount uint) {
+	mask := uint64(1)<<width - 1
+	firstOffset := uint(first >> width)
+	secondOffset := firstOffset + 1 + width + uint(second>>width)
+	return (first&mask*2+1)<<(firstOffset&63) | (second&mask*2+1)<<(secondOffset&63), secondOffset + 1 + width
 }
 
 // writeBatch returns the sum of the codes, in which an escaped one counts as the least such code.
@@ -134,13 +164,47 @@ func (r *bitReader) readBits(count uint) uint64 {
 // readRice fills values, and reports false if it starts a batch beyond the end of the stream.
 func (r *bitReader) readRice(values []int64, center int64, initialWidth int) bool {
 	sum := getInitialSum(initialWidth)
-	for batch := range slices.Chunk(values, batchLength) {
-		if r.position >= r.bitCount {
-			return false
+	for {
+		values, sum = r.readNarrowBatches(values, center, sum)
+		if len(values) == 0 || r.position >= r.bitCount {
+			return len(values) == 0
 		}
-		sum = updateSum(sum, r.readBatch(batch, center, getWidth(sum)))
+		count := min(len(values), batchLength)
+		sum = updateSum(sum, r.readBatch(values[:count], center, getWidth(sum)))
+		values = values[count:]
 	}
-	return true
+}
+
+// readNarrowBatches is the inverse of writeNarrowBatches. It also stops at the end of the stream.
+func (r *bitReader) readNarrowBatches(values []int64, center int64, sum uint64) ([]int64, uint64) {
+	index := 0
+	for ; index < len(values)-3; index += batchLength {
+		width := getWidth(sum)
+		if width > maxPairWidth || r.position >= r.bitCount {
+			break
+		}
+		first, firstSize, word := decodeCode(loadBits(r.buffer, r.position), width)
+		second, secondSize, _ := decodeCode(word, width)
+		position := r.position + firstSize + secondSize
+		third, thirdSize, word := decodeCode(loadBits(r.buffer, position), width)
+		fourth, fourthSize, _ := decodeCode(word, width)
+		if (first|second|third|fourth)>>width >= escapeQuotient {
+			break
+		}
+		r.position = position + thirdSize + fourthSize
+		sum = updateSum(sum, first+second+third+fourth)
+		values[index], values[index+1] = center+decodeZigzag(first), center+decodeZigzag(second)
+		values[index+2], values[index+3] = center+decodeZigzag(third), center+decodeZigzag(fourth)
+	}
+	return values[index:], sum
+}
+
+// decodeCode returns the first code in word, its size and the bits after it. For an escape, the
+// code's quotient is escapeQuotient.
+func decodeCode(word uint64, width uint) (code uint64, bitCount uint, rest uint64) {
+	quotient := uint(bits.TrailingZeros8(uint8(word)))
+	word >>= (quotient + 1) & 63
+	return uint64(quotient)<<width | word&(1<<width-1), quotient + 1 + width, word >> width
 }
 
 // readBatch returns the same sum as writeBatch.
@@ -153,9 +217,8 @@ func (r *bitReader) readBatch(values []int64, center int64, width uint) (sum uin
 			r.position = position
 			return sum + r.readLongCodes(values[index:], center, width)
 		}
-		quotient := uint(bits.TrailingZeros64(word)) & 63
-		code := uint64(quotient)<<width | word>>quotient>>1&(1<<width-1)
-		position += quotient + 1 + width
+		code, bitCount, _ := decodeCode(word, width)
+		position += bitCount
 		sum += code
 		values[index] = center + decodeZigzag(code)
 	}
