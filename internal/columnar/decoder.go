@@ -21,8 +21,10 @@ type decoder struct {
 	bits          bitReader
 	remainingWork int
 	hasFailed     bool
-	cursors       []columnCursor
-	output        []byte
+	// numbers holds the texts of all numbers, and cursors the index of each column's next span.
+	numbers []byte
+	cursors []int
+	output  []byte
 }
 
 // decodeFrame returns the value in frame. The result is valid until the next call.

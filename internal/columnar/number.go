@@ -65,7 +65,11 @@ func (t numberType) splitMagnitude(rank uint64) (mantissa, exponent uint64) {
 		exponent = max(rank>>(t.precision-1), 1) - 1
 		return rank - exponent<<(t.precision-1), exponent
 	}
-	leastMantissa := powersOfTen[t.precision-1]
+	return splitDecimal(rank, t.precision)
+}
+
+func splitDecimal(rank uint64, precision int) (mantissa, exponent uint64) {
+	leastMantissa := powersOfTen[precision-1]
 	exponent = (max(rank, leastMantissa) - leastMantissa) / (9 * leastMantissa)
 	return rank - exponent*9*leastMantissa, exponent
 }

@@ -3,21 +3,15 @@ package columnar
 import (
 	"bytes"
 	"math"
+	"slices"
 )
 
 // fieldNew is the code of the first field that has not been used yet.
 const fieldNew = 0
 
-// columnCursor is a decoded text column while it is printed.
-type columnCursor struct {
-	numberType
-	scale               int
-	ranks, styles       []int64
-	row                 int
-	lastRank, lastStyle int64
-	// lastStart and lastLength locate the text of the previous row in the output.
-	lastStart, lastLength int
-}
+// A span locates the text of a number in decoder.numbers. It is the offset, shifted left by
+// spanLengthBits, plus the length.
+const spanLengthBits = 8
 
 func (d *decoder) decodeText(size int) {
 	d.resetTable(d.readBounded(1, maxColumnCount))
@@ -26,6 +20,10 @@ func (d *decoder) decodeText(size int) {
 	suffix := d.readFields(size)
 	d.readTokens(runCount, size)
 	d.cursors = resizeSlice(&d.arena, d.cursors, len(d.columns))
+	d.numbers = resizeSlice(&d.arena, d.numbers, size+numberBufferSize)
+	printer := newNumberPrinter(d.numbers, decimalPoint)
+	spans := d.allocate(len(d.tokenFields))
+	spanCount := 0
 	var previousStyle int64
 	for index := range d.columns {
 		current := &d.columns[index]
@@ -36,7 +34,9 @@ func (d *decoder) decodeText(size int) {
 		current.precision = d.readBounded(0, maxPrecision)
 		current.hasNegativeZero = d.readBounded(0, 1) == 1
 		d.columnIndex = index
-		styles := d.allocate(current.rowCount)
+		d.cursors[index] = spanCount
+		styles := spans[spanCount:][:current.rowCount]
+		spanCount += current.rowCount
 		if d.readBounded(0, 1) == 1 {
 			d.readSequence(styles, 0)
 		} else {
@@ -44,10 +44,10 @@ func (d *decoder) decodeText(size int) {
 		}
 		previousStyle = styles[0]
 		ranks := d.readColumn(index)
-		d.cursors[index] = columnCursor{numberType: current.numberType, scale: scale, ranks: ranks, styles: styles}
+		d.require(!d.hasFailed && printer.printColumn(ranks, styles, current.numberType, scale))
 	}
 	bodySize := size - len(suffix)
-	if !d.hasFailed && d.require(d.printTokens(bodySize, decimalPoint)) {
+	if !d.hasFailed && d.require(d.joinTokens(spans, bodySize)) {
 		copy(d.output[bodySize:], suffix)
 	}
 }
@@ -91,51 +91,46 @@ func (d *decoder) readTokens(runCount, maxTokenCount int) {
 			return
 		}
 		d.fields[current].successor = int32(next)
-		d.tokenFields = growSlice(&d.arena, d.tokenFields, 1+int(runLengths[run]))
-		for range 1 + runLengths[run] {
-			current = d.fields[current].successor
-			if !d.require(current != 0) {
-				return
-			}
-			d.tokenFields = append(d.tokenFields, current)
-			d.columns[d.fields[current].column].rowCount++
-		}
+		start, count := len(d.tokenFields), 1+int(runLengths[run])
+		d.tokenFields = growSlice(&d.arena, d.tokenFields, count)[:start+count]
+		current = d.followSuccessors(d.tokenFields[start:], current)
+		d.require(current != 0)
 	}
 }
 
-// printTokens writes each token after its literal, and reports whether that takes exactly size bytes.
-func (d *decoder) printTokens(size int, decimalPoint byte) bool {
-	printer := numberPrinter{decimalPoint: decimalPoint}
-	fillSlice(printer.digits[:], '0')
-	output, position := d.output, 0
+// followSuccessors fills run with the fields after current, and counts their columns' rows. It
+// returns the last field, which is 0 if one had no successor.
+func (d *decoder) followSuccessors(run []int32, current int32) int32 {
+	fields, columns := d.fields, d.columns
+	next := fields[current].successor
+	for index := range run {
+		if next == 0 {
+			return 0
+		}
+		run[index] = next
+		columns[fields[next].column].rowCount++
+		next = fields[next].successor
+	}
+	return run[len(run)-1]
+}
+
+// joinTokens writes each number after its literal, and reports whether that takes exactly size bytes.
+func (d *decoder) joinTokens(spans []int64, size int) bool {
+	d.literals = slices.Grow(d.literals, blockSize)
+	position := 0
 	for _, index := range d.tokenFields {
 		current := &d.fields[index]
-		literal := current.getLiteral(d.literals)
-		if position+len(literal) >= size {
+		if position+int(current.literalLength) >= size {
 			return false
 		}
-		if len(literal) == 1 {
-			output[position] = literal[0]
-		} else if len(literal) > 1 {
-			copy(output[position:], literal)
-		}
-		position += len(literal)
-
 		cursor := &d.cursors[current.column]
-		row := cursor.row
-		rank, rowStyle := cursor.ranks[row], cursor.styles[row]
-		if row > 0 && rank == cursor.lastRank && rowStyle == cursor.lastStyle && cursor.lastLength <= blockSize {
-			copyBlock(output[position:], output[cursor.lastStart:])
-		} else {
-			cursor.lastRank, cursor.lastStyle, cursor.lastStart = rank, rowStyle, position
-			destination := (*numberBuffer)(output[position:])
-			cursor.lastLength = printer.formatNumber(destination, rank, style(rowStyle), cursor)
-			if cursor.lastLength == 0 {
-				return false
-			}
-		}
-		cursor.row++
-		position += cursor.lastLength
+		span := spans[*cursor]
+		*cursor++
+		copyBlocks(d.output, position, d.literals, int(current.literalStart), int(current.literalLength))
+		position += int(current.literalLength)
+		length := int(span & (1<<spanLengthBits - 1))
+		copyBlocks(d.output, position, d.numbers, int(span>>spanLengthBits), length)
+		position += length
 	}
 	return position == size
 }

@@ -23,47 +23,101 @@ const (
 	leadingDigitsShift       = 21
 	styleUppercase     style = 1 << 23
 	styleExponentPlus  style = 1 << 24
+	// styleNotation is the mask of the fields that describe the exponent.
+	styleNotation style = 1<<25 - 1<<exponentDigitsShift
 )
 
 func (s style) getField(shift, bitCount int) int { return int(s >> shift & (1<<bitCount - 1)) }
 
 const (
-	// blockSize is the number of bytes that copyBlock moves, and limits each run of digits.
-	blockSize = 32
+	// blockSize is the number of bytes that copyBlock moves.
+	blockSize = 16
+	// maxDigitCount limits the digits before the decimal point, and those after it.
+	maxDigitCount = 32
 	// numberBufferSize is more than formatNumber writes for any style.
-	numberBufferSize = 256
+	numberBufferSize = 256 + 8
 	// digitsEnd is the offset in numberPrinter.digits after the last digit of the mantissa.
 	digitsEnd = 96
 )
 
 // copyBlock is faster than a copy of variable length. Callers overwrite the excess afterwards.
-func copyBlock(destination, source []byte) {
-	low, high := [blockSize / 2]byte(source), [blockSize / 2]byte(source[blockSize/2:blockSize])
-	*(*[blockSize / 2]byte)(destination), *(*[blockSize / 2]byte)(destination[blockSize/2 : blockSize]) = low, high
+func copyBlock(output []byte, outputOffset int, source []byte, sourceOffset int) {
+	*(*[blockSize]byte)(output[outputOffset : outputOffset+blockSize : outputOffset+blockSize]) =
+		[blockSize]byte(source[sourceOffset : sourceOffset+blockSize : sourceOffset+blockSize])
+}
+
+// copyBlocks copies length bytes, and up to blockSize more.
+func copyBlocks(output []byte, outputOffset int, source []byte, sourceOffset, length int) {
+	copyBlock(output, outputOffset, source, sourceOffset)
+	for offset := blockSize; offset < length; offset += blockSize {
+		copyBlock(output, outputOffset+offset, source, sourceOffset+offset)
+	}
 }
 
 type numberBuffer [numberBufferSize]byte
 
+// storeWord writes 8 bytes at an offset below 256.
+func (b *numberBuffer) storeWord(offset int, word uint64) {
+	binary.LittleEndian.PutUint64(b[offset&0xff:], word)
+}
+
 type numberPrinter struct {
+	// output has numberBufferSize more bytes than the numbers may take. position of them are used.
+	output   []byte
+	position int
 	// digits holds the digits of a mantissa, with the digit 0 in all other bytes.
-	digits       [digitsEnd + 2*blockSize]byte
+	digits       [digitsEnd + 2*maxDigitCount]byte
 	decimalPoint byte
 }
 
-const asciiZeros = 0x3030303030303030
+func newNumberPrinter(output []byte, decimalPoint byte) numberPrinter {
+	printer := numberPrinter{output: output, decimalPoint: decimalPoint}
+	fillSlice(printer.digits[:], '0')
+	return printer
+}
 
-// convertEightDigits returns the ASCII digits of a value below 10^8, the first in the lowest byte.
+// printColumn appends the text of each rank to p.output, and replaces its style with the span of that
+// text. It reports false if a number is malformed or p.output is full.
+func (p *numberPrinter) printColumn(ranks, styles []int64, t numberType, scale int) bool {
+	styles = styles[:len(ranks)]
+	for row := 0; row < len(ranks); {
+		rank, rowStyle := ranks[row], styles[row]
+		mantissa, exponent := t.removeSign(rank), uint64(0)
+		if t.precision > 0 {
+			mantissa, exponent = splitDecimal(mantissa, t.precision)
+		}
+		if exponent > 255 || p.position+numberBufferSize > len(p.output) {
+			return false
+		}
+		output := (*numberBuffer)(p.output[p.position : p.position+numberBufferSize : p.position+numberBufferSize])
+		length := p.formatNumber(output, rank < 0, mantissa, scale+int(exponent), style(rowStyle))
+		if length == 0 {
+			return false
+		}
+		span := int64(p.position<<spanLengthBits + length)
+		p.position += length
+		styles[row] = span
+		for row++; row < len(ranks) && ranks[row] == rank && styles[row] == rowStyle; row++ {
+			styles[row] = span
+		}
+	}
+	return true
+}
+
+const asciiZeros, asciiSpaces = 0x3030303030303030, 0x2020202020202020
+
+// convertEightDigits returns the digits of a value below 10^8, the first in the lowest byte.
 // It splits the value into 2, 4 and then 8 lanes, dividing all lanes with one multiplication.
 func convertEightDigits(value uint64) uint64 {
 	lanes := value/10000 | value%10000<<32
 	hundreds := lanes * 10486 >> 20 & 0x0000007f0000007f
 	lanes = hundreds | (lanes-100*hundreds)<<16
 	tens := lanes * 103 >> 10 & 0x000f000f000f000f
-	return tens | (lanes-10*tens)<<8 | asciiZeros
+	return tens | (lanes-10*tens)<<8
 }
 
 func (p *numberPrinter) setMantissa(mantissa uint64) {
-	high, middle := uint64(asciiZeros), uint64(asciiZeros)
+	var high, middle uint64
 	if mantissa >= 1e8 {
 		if mantissa >= 1e16 {
 			high = convertEightDigits(mantissa / 1e16)
@@ -71,41 +125,43 @@ func (p *numberPrinter) setMantissa(mantissa uint64) {
 		middle = convertEightDigits(mantissa / 1e8 % 1e8)
 		mantissa %= 1e8
 	}
-	binary.LittleEndian.PutUint64(p.digits[digitsEnd-24:], high)
-	binary.LittleEndian.PutUint64(p.digits[digitsEnd-16:], middle)
-	binary.LittleEndian.PutUint64(p.digits[digitsEnd-8:], convertEightDigits(mantissa))
+	binary.LittleEndian.PutUint64(p.digits[digitsEnd-24:], high|asciiZeros)
+	binary.LittleEndian.PutUint64(p.digits[digitsEnd-16:], middle|asciiZeros)
+	binary.LittleEndian.PutUint64(p.digits[digitsEnd-8:], convertEightDigits(mantissa)|asciiZeros)
 }
 
-// formatNumber prints the number with the given rank, and returns its length, or 0 if it has no
-// digits or too many.
-func (p *numberPrinter) formatNumber(output *numberBuffer, rank int64, s style, c *columnCursor) int {
-	mantissa, rankExponent := c.splitMagnitude(c.removeSign(rank))
-	if rankExponent > 255 {
-		return 0
-	}
-	scale := c.scale + int(rankExponent)
+// formatNumber prints ±mantissa × 10^scale, and returns its length, or 0 if it has no digits or too many.
+func (p *numberPrinter) formatNumber(output *numberBuffer, isNegative bool, mantissa uint64, scale int, s style) int {
 	minIntegerDigits, minFractionDigits := s.getField(integerDigitsShift, 5), s.getField(fractionDigitsShift, 5)
-	point := 8 + scale
-	if mantissa >= 1e8 || point < max(minIntegerDigits, 1) || -scale < minFractionDigits ||
+	if uint(-scale) > 8 || mantissa >= powersOfTen[8-scale] || minIntegerDigits > 8 || minFractionDigits > 8 ||
 		s.getField(exponentDigitsShift, 2) > 0 {
-		return p.formatDecimal(output, rank < 0, mantissa, scale, s)
+		return p.formatDecimal(output, isNegative, mantissa, scale, s)
 	}
 
-	// Most numbers have at most 8 digits and no exponent, and are faster to print from one register.
-	digits := convertEightDigits(mantissa)
-	integerDigits := max(point-bits.TrailingZeros64(digits^asciiZeros)/8, minIntegerDigits)
-	fractionDigits := max(-scale-bits.LeadingZeros64(digits^asciiZeros)/8, minFractionDigits)
+	// Most numbers have no exponent, and at most 8 digits on each side of the point, which fit in a register.
+	var integer, fraction uint64
+	if mantissa < 1e8 && scale > -8 {
+		digits := convertEightDigits(mantissa)
+		integer = digits << (8 * -scale & 63)
+		fraction = bits.RotateLeft64(digits, 8*-scale) ^ integer
+	} else {
+		integer = convertEightDigits(mantissa / powersOfTen[-scale])
+		fraction = convertEightDigits(mantissa % powersOfTen[-scale] * powersOfTen[8+scale])
+	}
+	integerDigits := max(8-bits.TrailingZeros64(integer)>>3, minIntegerDigits)
+	fractionDigits := max((bits.Len64(fraction)+7)>>3, minFractionDigits)
 	length := integerDigits + fractionDigits + min(fractionDigits, 1)
 	if length == 0 {
 		return 0
 	}
 	output[0] = '-'
-	position := convertBool(rank < 0)
+	position := convertBool(isNegative)
 	if s>>paddingShift != 0 { // The style has more than digit counts.
-		position = formatPrefix(output, rank < 0, length, s)
+		position = formatPrefix(output, isNegative, length, s)
 	}
-	binary.LittleEndian.PutUint64(output[position:], digits>>(8*(point-integerDigits)&63))
-	binary.LittleEndian.PutUint64(output[position+integerDigits:], digits>>(8*point&63)<<8|uint64(p.decimalPoint))
+	output.storeWord(position, integer>>(-8*integerDigits&63)|asciiZeros)
+	output[(position+integerDigits)&0xff] = p.decimalPoint
+	output.storeWord(position+integerDigits+1, fraction|asciiZeros)
 	return position + length
 }
 
@@ -117,13 +173,13 @@ func formatPrefix(output *numberBuffer, isNegative bool, unsignedLength int, s s
 		spaceCount = max(spaceCount-signLength-unsignedLength, 0)
 	}
 	for offset := 0; offset < spaceCount; offset += 8 {
-		binary.LittleEndian.PutUint64(output[offset:], 0x2020202020202020)
+		output.storeWord(offset, asciiSpaces)
 	}
 	output[spaceCount] = getSignCharacter(isNegative)
 	return spaceCount + signLength
 }
 
-// formatDecimal prints ±mantissa × 10^scale.
+// formatDecimal is formatNumber for any number and style.
 func (p *numberPrinter) formatDecimal(
 	output *numberBuffer, isNegative bool, mantissa uint64, scale int, s style,
 ) int {
@@ -138,7 +194,7 @@ func (p *numberPrinter) formatDecimal(
 		exponent = point - first - s.getField(leadingDigitsShift, 2)
 		point -= exponent
 	}
-	if point < blockSize {
+	if point < maxDigitCount {
 		return 0
 	}
 	integerDigits := max(point-first, s.getField(integerDigitsShift, 5))
@@ -148,7 +204,7 @@ func (p *numberPrinter) formatDecimal(
 		end--
 	}
 	fractionDigits := end - point
-	if integerDigits > blockSize || fractionDigits > blockSize || integerDigits+fractionDigits == 0 {
+	if integerDigits > maxDigitCount || fractionDigits > maxDigitCount || integerDigits+fractionDigits == 0 {
 		return 0
 	}
 
@@ -159,10 +215,10 @@ func (p *numberPrinter) formatDecimal(
 		exponentLength = 1 + convertBool(exponent < 0 || s&styleExponentPlus != 0) + exponentDigits
 	}
 	position := formatPrefix(output, isNegative, integerDigits+fractionLength+exponentLength, s)
-	copyBlock(output[position:], p.digits[point-integerDigits:])
+	copyBlocks(output[:], position, p.digits[:], point-integerDigits, integerDigits)
 	position += integerDigits
 	output[position] = p.decimalPoint
-	copyBlock(output[position+1:], p.digits[point:])
+	copyBlocks(output[:], position+1, p.digits[:], point, fractionDigits)
 	position += fractionLength
 	if exponentDigits > 0 {
 		formatExponent(output[position:][:exponentLength], exponent, s)
