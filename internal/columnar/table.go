@@ -101,9 +101,10 @@ func (t *table) computePositions() {
 		offsets[index] = int64(start)
 		start += current.rowCount
 	}
+	fields, positions := t.fields, t.positionBuffer
 	for position, fieldIndex := range t.tokenFields {
-		index := t.fields[fieldIndex].column
-		t.positionBuffer[offsets[index]] = int32(position)
-		offsets[index]++
+		offset := &offsets[fields[fieldIndex].column]
+		positions[*offset] = int32(position)
+		*offset++
 	}
 }

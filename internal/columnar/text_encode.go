@@ -3,6 +3,7 @@ package columnar
 import (
 	"bytes"
 	"math"
+	"slices"
 )
 
 // encodeText reports whether value has numbers in a usable number of columns, and if so writes it.
@@ -23,26 +24,30 @@ func (e *encoder) encodeText(value []byte) bool {
 	e.markFieldKeys()
 	var chooser styleChooser
 	for index := range e.columns {
-		tokens := e.gatherTokens(index)
-		columnType, scale := chooseNumberType(tokens)
+		tokens, varying := e.gatherTokens(index)
+		columnType, scale := chooseNumberType(tokens, varying)
 		e.columns[index].numberType = columnType
 		e.bits.writeUnsigned(encodeZigzag(int64(scale)))
 		e.bits.writeCounts(columnType.precision, convertBool(columnType.hasNegativeZero))
-		e.writeStyles(tokens, &chooser)
-		e.writeColumn(index, e.computeRanks(tokens, columnType, scale))
+		e.writeStyles(tokens, varying, &chooser)
+		e.writeColumn(index, e.computeRanks(tokens, varying, columnType, scale))
 	}
 	return true
 }
 
-// gatherTokens returns the tokens of the column at index. The result is valid until the next call.
-func (e *encoder) gatherTokens(index int) []token {
+// gatherTokens returns the tokens of the column at index, which are valid until the next call, and
+// the bits in which their shapes differ.
+func (e *encoder) gatherTokens(index int) (tokens []token, varying shape) {
 	positions := e.getPositions(index)
 	e.columnTokens = resizeSlice(&e.arena, e.columnTokens, len(positions))
 	tokens, source := e.columnTokens[:len(positions)], e.parser.tokens
+	first := source[positions[0]].shape
 	for row, position := range positions {
-		tokens[row] = source[position]
+		current := source[position]
+		tokens[row] = current
+		varying |= current.shape ^ first
 	}
-	return tokens
+	return tokens, varying
 }
 
 // writeLiterals writes the literal of each field, and then value[end:], each after a separator. It
@@ -76,18 +81,24 @@ func (e *encoder) writeFields() {
 }
 
 // chooseNumberType returns a type that represents every token exactly, in units of 10^scale.
-func chooseNumberType(tokens []token) (result numberType, scale int) {
+func chooseNumberType(tokens []token, varying shape) (result numberType, scale int) {
+	if (varying|tokens[0].shape)&shapeNegative != 0 {
+		result.hasNegativeZero = slices.ContainsFunc(tokens, func(t token) bool {
+			return t.mantissa == 0 && t.shape&shapeNegative != 0
+		})
+	}
+	if varying.getExponent() == 0 && tokens[0].mantissa|tokens[len(tokens)/2].mantissa != 0 {
+		return result, tokens[0].getExponent()
+	}
 	scale = math.MaxInt8
 	maxOrder := math.MinInt8
-	for index := range tokens {
-		t := &tokens[index]
-		if t.mantissa == 0 {
-			result.hasNegativeZero = result.hasNegativeZero || t.sign == '-'
-			continue
+	for _, t := range tokens {
+		if t.mantissa != 0 {
+			digitCount := countDecimalDigits(t.mantissa)
+			scale = min(scale, t.getExponent())
+			maxOrder = max(maxOrder, t.getExponent()+digitCount)
+			result.precision = max(result.precision, digitCount)
 		}
-		scale = min(scale, int(t.exponent))
-		maxOrder = max(maxOrder, int(t.exponent)+int(t.digitCount))
-		result.precision = max(result.precision, int(t.digitCount))
 	}
 	if result.precision == 0 {
 		return result, 0
@@ -96,9 +107,8 @@ func chooseNumberType(tokens []token) (result numberType, scale int) {
 	// Plain integers are best unless many of them would end in zeros that were never printed.
 	roundedCount := 0
 	if maxOrder-scale > result.precision {
-		for index := range tokens {
-			t := &tokens[index]
-			roundedCount += convertBool(t.mantissa != 0 && int(t.exponent)+int(t.digitCount)-scale > result.precision)
+		for _, t := range tokens {
+			roundedCount += convertBool(t.mantissa >= powersOfTen[max(result.precision-max(t.getExponent()-scale, 0), 0)])
 		}
 	}
 	if maxOrder-scale <= maxPrecision+1 && roundedCount <= len(tokens)/8 {
@@ -107,39 +117,54 @@ func chooseNumberType(tokens []token) (result numberType, scale int) {
 	return result, scale
 }
 
-func (a *arena) computeRanks(tokens []token, columnType numberType, scale int) []int64 {
-	ranks := a.allocate(len(tokens))
-	for index := range tokens {
-		t := &tokens[index]
-		var magnitude uint64
-		if exponent := max(int(t.exponent)-scale, 0); columnType.precision == 0 {
-			magnitude = shiftDecimal(t.mantissa, exponent)
-		} else {
-			magnitude = columnType.joinMagnitude(t.mantissa, exponent)
+func (a *arena) computeRanks(tokens []token, varying shape, columnType numberType, scale int) []int64 {
+	ranks := a.allocate(len(tokens))[:len(tokens)]
+	switch {
+	case varying.getExponent() == 0:
+		for row, t := range tokens {
+			ranks[row] = int64(t.mantissa)
 		}
-		ranks[index] = columnType.applySign(magnitude, -int64(convertBool(t.sign == '-')))
+	case columnType.precision == 0:
+		for row, t := range tokens {
+			ranks[row] = int64(shiftDecimal(t.mantissa, max(t.getExponent()-scale, 0)))
+		}
+	default:
+		for row, t := range tokens {
+			ranks[row] = int64(columnType.joinMagnitude(t.mantissa, t.getExponent()-scale))
+		}
+	}
+	if (varying|tokens[0].shape)&shapeNegative != 0 {
+		for row, t := range tokens {
+			ranks[row] = columnType.applySign(uint64(ranks[row]), -int64(t.shape&shapeNegative/shapeNegative))
+		}
 	}
 	return ranks
 }
 
 // writeStyles writes a style for each token. Many styles print the same text, so each attribute
 // keeps its value until a token contradicts it, and most columns need a single style.
-func (e *encoder) writeStyles(tokens []token, chooser *styleChooser) {
+func (e *encoder) writeStyles(tokens []token, varying shape, chooser *styleChooser) {
 	defer e.releaseTo(e.top)
 	// A first pass over some tokens settles the attributes that the very first one leaves open.
 	head := tokens[:min(len(tokens), 32)]
+	if varying == 0 && chooser.isSettled(tokens[0].shape, varying) {
+		head = head[:1]
+	}
 	alignmentScore := 0
 	for index := range head {
-		chooser.chooseStyle(&head[index])
+		chooser.chooseStyle(head[index])
 		sample, middle := &tokens[index*len(tokens)/len(head)], &tokens[len(tokens)/2]
-		alignmentScore += convertBool(sample.length == middle.length)
-		alignmentScore -= convertBool(sample.spaceCount == middle.spaceCount)
+		alignmentScore += convertBool(sample.getLength() == middle.getLength())
+		alignmentScore -= convertBool(sample.getSpaceCount() == middle.getSpaceCount())
 	}
-	chooser.isAligned = alignmentScore > 0 || alignmentScore == 0 && tokens[len(tokens)/2].spaceCount > 1
+	chooser.isAligned = alignmentScore > 0 || alignmentScore == 0 && tokens[len(tokens)/2].getSpaceCount() > 1
 
+	if chooser.isSettled(tokens[0].shape, varying) {
+		tokens = tokens[:1] // A constant sequence does not store its length.
+	}
 	styles := e.allocate(len(tokens))
 	for index := range tokens {
-		styles[index] = int64(chooser.chooseStyle(&tokens[index]))
+		styles[index] = int64(chooser.chooseStyle(tokens[index]))
 	}
 	best := planConstant(styles)
 	isInherited := best != nil && styles[0] == chooser.previousStyle
@@ -158,32 +183,44 @@ func (e *encoder) writeStyles(tokens []token, chooser *styleChooser) {
 type styleChooser struct {
 	// previousStyle is the first style of the previous column.
 	previousStyle                 int64
-	fractionDigits, integerDigits uint8
+	fractionDigits, integerDigits int
 	hasPlus, isAligned            bool
 }
 
-func (c *styleChooser) chooseStyle(t *token) style {
-	if t.fractionDigits != c.fractionDigits {
+// isSettled reports whether chooseStyle gives the same style to all tokens whose shapes differ from
+// first only in the bits of varying.
+func (c *styleChooser) isSettled(first, varying shape) bool {
+	isConstant := func(shift, expected int) bool {
+		return style(varying).getField(shift, 5) == 0 && style(first).getField(shift, 5) == expected
+	}
+	isRegular := c.integerDigits == 1 && (first|varying)&shapeIrregular == 0
+	hasConstantPadding := c.isAligned && varying.getLength() == 0 || !c.isAligned && varying.getSpaceCount() == 0
+	return style(varying)&(styleNotation|stylePlus) == 0 && hasConstantPadding &&
+		(!c.hasPlus || varying&shapeNegative == 0) &&
+		isConstant(fractionDigitsShift, c.fractionDigits) && (isRegular || isConstant(integerDigitsShift, c.integerDigits))
+}
+
+func (c *styleChooser) chooseStyle(t token) style {
+	exact := style(t.shape)
+	if fractionDigits := exact.getField(fractionDigitsShift, 5); fractionDigits != c.fractionDigits {
 		if t.mantissa%10 == 0 {
-			c.fractionDigits = t.fractionDigits
-		} else if t.fractionDigits < c.fractionDigits {
-			c.fractionDigits = min(t.fractionDigits, 1)
+			c.fractionDigits = fractionDigits
+		} else if fractionDigits < c.fractionDigits {
+			c.fractionDigits = min(fractionDigits, 1)
 		}
 	}
-	if t.integerDigits != c.integerDigits {
-		if t.hasLeadingZero {
-			c.integerDigits = t.integerDigits
-		} else if t.integerDigits < c.integerDigits || c.integerDigits == 0 {
-			c.integerDigits = min(t.integerDigits, 1)
-		}
+	if integerDigits := exact.getField(integerDigitsShift, 5); t.shape&shapeIrregular != 0 {
+		c.integerDigits = integerDigits
+	} else if integerDigits < c.integerDigits || c.integerDigits == 0 {
+		c.integerDigits = 1
 	}
-	if t.sign == '+' || c.hasPlus && t.sign == 0 {
-		c.hasPlus = t.sign == '+'
+	if c.hasPlus || exact&stylePlus != 0 {
+		c.hasPlus = t.shape&(shape(stylePlus)|shapeNegative) != 0
 	}
-	result := t.notation | style(c.fractionDigits)<<fractionDigitsShift | style(c.integerDigits)<<integerDigitsShift |
+	result := exact&styleNotation | style(c.fractionDigits)<<fractionDigitsShift | style(c.integerDigits)<<integerDigitsShift |
 		stylePlus*style(convertBool(c.hasPlus))
 	if c.isAligned {
-		return result | styleAligned | style(t.length)<<paddingShift
+		return result | styleAligned | style(t.getLength())<<paddingShift
 	}
-	return result | style(t.spaceCount)<<paddingShift
+	return result | style(t.getSpaceCount())<<paddingShift
 }

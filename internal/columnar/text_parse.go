@@ -119,26 +119,30 @@ func (p *textParser) parseRun(data []byte, start int, previous int32) (int, int3
 	for index := p.fields[previous].successor; index != 0; {
 		expected := &p.fields[index]
 		if expected.literalLength == 1 {
-			if getByte(data, start) != data[expected.literalStart] {
+			if start == len(data) || data[start] != data[expected.literalStart] {
 				break
 			}
 		} else if expected.literalLength > 1 && !bytes.HasPrefix(data[start:], expected.getLiteral(data)) {
 			break
 		}
-		count := len(p.tokens)
-		if count == cap(p.tokens) {
-			p.tokens = growSlice(&p.arena, p.tokens, len(data)/8)
-			p.tokenFields = growSlice(&p.arena, p.tokenFields, cap(p.tokens)-count)
-		}
 		numberStart := start + int(expected.literalLength)
-		end := p.tokens[:count+1][count].parse(data, numberStart, p.decimalPoint)
-		if end == numberStart {
-			break
+		var parsed token
+		if windowEnd := numberStart + len(tokenWindow{}); windowEnd <= len(data) {
+			parsed = parseShortToken((*tokenWindow)(data[numberStart:windowEnd:windowEnd]), p.decimalPoint)
 		}
-		p.tokens = p.tokens[:count+1]
+		if parsed.shape == 0 {
+			if parsed = parseToken(data[numberStart:], p.decimalPoint); parsed.shape == 0 {
+				break
+			}
+		}
+		if len(p.tokens) == cap(p.tokens) {
+			p.tokens = growSlice(&p.arena, p.tokens, len(data)/8)
+			p.tokenFields = growSlice(&p.arena, p.tokenFields, cap(p.tokens)-len(p.tokens))
+		}
+		p.tokens = append(p.tokens, parsed)
 		p.tokenFields = append(p.tokenFields, index)
 		p.columns[expected.column].rowCount++
-		start, previous, index = end, index, expected.successor
+		start, previous, index = numberStart+parsed.getLength(), index, expected.successor
 	}
 	return start, previous
 }
