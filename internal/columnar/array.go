@@ -26,7 +26,7 @@ func (l arrayLayout) getFloatPrecision() int { return [9]int{4: 24, 8: 53}[l.ele
 
 // loadElement returns the sign-extended element at offset, where data has at least 8 more bytes.
 func (l arrayLayout) loadElement(data []byte, offset int) int64 {
-	word := binary.LittleEndian.Uint64(data[offset : offset+8])
+	word := binary.LittleEndian.Uint64(data[offset : offset+8 : offset+8])
 	if l.isBigEndian {
 		return int64(bits.ReverseBytes64(word)) >> l.getUnusedBits()
 	}
@@ -36,20 +36,28 @@ func (l arrayLayout) loadElement(data []byte, offset int) int64 {
 // loadChannel fills elements from the first channel of records.
 func (l arrayLayout) loadChannel(elements []int64, records []byte) {
 	recordSize := l.getRecordSize()
-	for row := range elements {
-		if offset := row * recordSize; offset+8 <= len(records) {
-			elements[row] = l.loadElement(records, offset)
-		} else {
-			var padded [8]byte
-			copy(padded[:], records[offset:])
-			elements[row] = l.loadElement(padded[:], 0)
-		}
+	row := 0
+	for offset := 0; row < len(elements) && offset <= len(records)-8; offset += recordSize {
+		elements[row] = l.loadElement(records, offset)
+		row++
+	}
+	for ; row < len(elements); row++ {
+		var padded [8]byte
+		copy(padded[:], records[row*recordSize:])
+		elements[row] = l.loadElement(padded[:], 0)
 	}
 }
 
 // storeChannel writes the low bytes of elements to the first channel of records.
 func (l arrayLayout) storeChannel(records []byte, elements []int64) {
 	recordSize := l.getRecordSize()
+	if l.channelCount == 1 && !l.isBigEndian {
+		// Each element overwrites the excess of the one before it.
+		for ; len(elements) > 8; elements = elements[1:] {
+			binary.LittleEndian.PutUint64(records, uint64(elements[0]))
+			records = records[recordSize:]
+		}
+	}
 	for row, element := range elements {
 		word := uint64(element)
 		if l.isBigEndian {

@@ -58,9 +58,6 @@ func (t numberType) joinMagnitude(mantissa uint64, exponent int) uint64 {
 
 // splitMagnitude is the inverse of joinMagnitude. It returns the least possible exponent.
 func (t numberType) splitMagnitude(rank uint64) (mantissa, exponent uint64) {
-	if t.precision == 0 {
-		return rank, 0
-	}
 	if t.isBinary {
 		exponent = max(rank>>(t.precision-1), 1) - 1
 		return rank - exponent<<(t.precision-1), exponent
@@ -69,6 +66,9 @@ func (t numberType) splitMagnitude(rank uint64) (mantissa, exponent uint64) {
 }
 
 func splitDecimal(rank uint64, precision int) (mantissa, exponent uint64) {
+	if precision == 0 {
+		return rank, 0
+	}
 	leastMantissa := powersOfTen[precision-1]
 	exponent = (max(rank, leastMantissa) - leastMantissa) / (9 * leastMantissa)
 	return rank - exponent*9*leastMantissa, exponent

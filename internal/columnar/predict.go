@@ -49,8 +49,10 @@ func (a *arena) allocateSums(count int) []int64 {
 // computeDifferences returns the len(values)-1 differences between neighbors.
 func (a *arena) computeDifferences(values []int64) []int64 {
 	differences := a.allocate(len(values) - 1)
-	for index := range differences {
-		differences[index] = values[index+1] - values[index]
+	previous := values[0]
+	for index, value := range values[1:][:len(differences)] {
+		differences[index] = value - previous
+		previous = value
 	}
 	return differences
 }
@@ -105,13 +107,20 @@ func (a *arena) computeResiduals(differences []int64, model predictor) []int64 {
 	for _, t := range model.terms {
 		addTerm(sums, t)
 	}
-	weights := model.historyWeights
+	subtractPredictions(sums, differences, &model.historyWeights)
+	return sums
+}
+
+// subtractPredictions replaces sums with residuals. Inlined, its loop would spill registers.
+//
+//go:noinline
+func subtractPredictions(sums, differences []int64, weights *[historyLength]int64) {
+	sums = sums[:len(differences)]
 	var last, second, third int64
 	for index, difference := range differences {
 		sums[index] = difference - (sums[index]+weights[2]*third+weights[1]*second+weights[0]*last)>>weightBits
 		last, second, third = difference, last, second
 	}
-	return sums
 }
 
 func (d *decoder) readPredicted(values []int64, depth int) {

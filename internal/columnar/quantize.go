@@ -7,23 +7,55 @@ import (
 
 // planScaled is planSignal after dividing out the greatest common divisor of the differences.
 func (e *encoder) planScaled(values []int64, references []reference) *plan {
-	var divisor uint64
-	for index := 1; index < len(values) && divisor != 1; index++ {
-		divisor = computeCommonDivisor(uint64(max(values[index], values[0])-min(values[index], values[0])), divisor)
-	}
-	factor := int64(divisor)
-	if factor < 2 || len(values) < 4 {
+	if len(values) < 4 {
 		return e.planSignal(values, references)
 	}
-	quotients := e.allocate(len(values))
+	divisor := findCommonDivisor(values)
+	factor := int64(divisor.value)
+	if factor < 2 {
+		return e.planSignal(values, references)
+	}
+	offset := values[0] % factor
+	offset += offset >> 63 & factor
+	quotients := e.allocate(len(values))[:len(values)]
+	shift := divisor.shift & 63
 	for index, value := range values {
-		quotients[index] = value / factor
-		if value%factor < 0 {
-			quotients[index]--
+		quotients[index] = (value>>shift - offset>>shift) * int64(divisor.inverse)
+	}
+	parameters := []uint64{encodeZigzag(offset), encodeZigzag(factor)}
+	return newPlan(methodScaled, parameters, e.planSignal(quotients, references))
+}
+
+// exactDivisor divides multiples of value by a shift and a multiplication.
+type exactDivisor struct {
+	value uint64
+	// value>>shift is odd, and its product with inverse is 1 modulo 2^64.
+	shift                int
+	inverse, maxQuotient uint64
+}
+
+func newExactDivisor(value uint64) exactDivisor {
+	shift := bits.TrailingZeros64(value)
+	inverse := value >> shift
+	for range 5 { // Each step of Newton's method doubles the number of correct bits, from 3.
+		inverse *= 2 - value>>shift*inverse
+	}
+	return exactDivisor{value, shift, inverse, math.MaxUint64 / value}
+}
+
+// findCommonDivisor returns the greatest common divisor of the differences, or 0 if all values are equal.
+func findCommonDivisor(values []int64) exactDivisor {
+	divisor := exactDivisor{inverse: 1}
+	for _, value := range values {
+		difference := uint64(max(value, values[0]) - min(value, values[0]))
+		if bits.RotateLeft64(difference*divisor.inverse, -divisor.shift) <= divisor.maxQuotient {
+			continue // difference is a multiple of divisor.value.
+		}
+		if divisor = newExactDivisor(computeCommonDivisor(difference, divisor.value)); divisor.value == 1 {
+			break
 		}
 	}
-	parameters := []uint64{encodeZigzag(values[0] - quotients[0]*factor), encodeZigzag(factor)}
-	return newPlan(methodScaled, parameters, e.planSignal(quotients, references))
+	return divisor
 }
 
 func computeCommonDivisor(first, second uint64) uint64 {
@@ -54,12 +86,39 @@ const maxGridExponent = 2047
 
 // approximateRanks sets ranks to the rank of each multiplier's grid point.
 func (g grid) approximateRanks(ranks, multipliers []int64, t numberType) {
+	g.computePoints(ranks, multipliers)
+	t.convertFromFixedPoint(ranks, g.exponent)
+}
+
+func (g grid) computePoints(points, multipliers []int64) {
+	points = points[:len(multipliers)]
 	shift := uint(g.shift) & 63
+	half := uint64(1) << shift >> 1
 	for row, multiplier := range multipliers {
 		high, low := bits.Mul64(uint64(multiplier), uint64(g.step))
+		low, carry := bits.Add64(low, half, 0)
+		high, _ = bits.Add64(high, 0, carry)
 		high -= uint64(multiplier >> 63 & g.step) // This makes the product signed.
-		point := g.origin + int64(high<<1<<(63-shift)|low>>shift) + int64(low<<1>>shift&1)
-		ranks[row] = t.applySign(t.joinMagnitude(getMagnitude(point), g.exponent), point>>63)
+		points[row] = g.origin + int64(high<<1<<(^shift&63)|low>>shift)
+	}
+}
+
+// convertFromFixedPoint replaces each of points, in units of radix^exponent, with its rank.
+func (t numberType) convertFromFixedPoint(points []int64, exponent int) {
+	if t.isBinary && exponent >= t.precision {
+		// No rank is subnormal, so every mantissa has exactly t.precision bits.
+		fractionBits := uint(t.precision-1) & 63
+		for row, point := range points {
+			if magnitude := getMagnitude(point); magnitude != 0 {
+				length := bits.Len64(magnitude)
+				mantissa := magnitude << (-length & 63) >> (^fractionBits & 63)
+				points[row] = (int64(exponent-t.precision+length)<<fractionBits + int64(mantissa)) ^ point>>63
+			}
+		}
+		return
+	}
+	for row, point := range points {
+		points[row] = t.applySign(t.joinMagnitude(getMagnitude(point), exponent), point>>63)
 	}
 }
 

@@ -29,11 +29,29 @@ func (a *arena) convertToFixedPoint(ranks []int64, t numberType) (points []int64
 	_, maxExponent := t.splitMagnitude(maxMagnitude)
 	exponent = max(int(maxExponent)+t.precision-(t.countDigits(1<<61)-1), 0)
 	points = a.allocate(len(ranks))
+	if t.isBinary {
+		convertFloatRanks(points, ranks, t.precision, exponent)
+		return points, exponent
+	}
 	for index, rank := range ranks {
-		mantissa, ownExponent := t.splitMagnitude(t.removeSign(rank))
-		points[index] = numberType{}.applySign(t.shiftDigits(mantissa, int(ownExponent)-exponent), rank>>63)
+		mantissa, ownExponent := splitDecimal(t.removeSign(rank), t.precision)
+		points[index] = numberType{}.applySign(shiftDecimal(mantissa, int(ownExponent)-exponent), rank>>63)
 	}
 	return points, exponent
+}
+
+// convertFloatRanks is the loop of convertToFixedPoint for radix 2.
+func convertFloatRanks(points, ranks []int64, precision, exponent int) {
+	points = points[:len(ranks)]
+	fractionBits := uint(precision-1) & 63
+	for index, rank := range ranks {
+		signMask := rank >> 63
+		ownExponent := max((rank^signMask)>>fractionBits, 1) - 1
+		mantissa := uint64(rank ^ signMask - ownExponent<<fractionBits)
+		// The mantissa is aligned to the left first. A number that is too large for 64 bits becomes 0.
+		point := mantissa << (^fractionBits & 63) >> uint64(int64(64-precision+exponent)-ownExponent)
+		points[index] = int64(point) ^ signMask - signMask
+	}
 }
 
 // gridFit is an estimate of a grid, which improves as it is given points farther from its origin.

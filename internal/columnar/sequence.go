@@ -77,7 +77,11 @@ func (d *decoder) readDistance(minimum, rowCount int) int {
 }
 
 func fillSlice[T any](values []T, value T) {
-	for index := range values {
+	count := min(len(values), 16)
+	for index := range count {
 		values[index] = value
+	}
+	for count < len(values) {
+		count += copy(values[count:], values[:count])
 	}
 }

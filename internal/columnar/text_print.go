@@ -82,10 +82,7 @@ func (p *numberPrinter) printColumn(ranks, styles []int64, t numberType, scale i
 	styles = styles[:len(ranks)]
 	for row := 0; row < len(ranks); {
 		rank, rowStyle := ranks[row], styles[row]
-		mantissa, exponent := t.removeSign(rank), uint64(0)
-		if t.precision > 0 {
-			mantissa, exponent = splitDecimal(mantissa, t.precision)
-		}
+		mantissa, exponent := splitDecimal(t.removeSign(rank), t.precision)
 		if exponent > 255 || p.position+numberBufferSize > len(p.output) {
 			return false
 		}
