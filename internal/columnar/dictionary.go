@@ -54,8 +54,10 @@ func (e *encoder) buildDictionary(values []int64, maxEntryCount int) *dictionary
 // planDictionary returns nil unless values has few distinct values. It sorts these, so that the
 // indexes are as predictable as the values.
 func (e *encoder) planDictionary(values []int64) *plan {
+	top := e.top
 	source := e.buildDictionary(values, min(len(values)/2, 2047))
 	if source == nil {
+		e.releaseTo(top)
 		return nil
 	}
 	entries := append(e.allocate(len(source.entries))[:0], source.entries...)

@@ -51,6 +51,7 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 	// Each value is shifted out of the rolling hash after at most minLength steps.
 	hashShift := uint(63/minLength+1) & 63
 	tableBits := min(bits.Len(uint(len(values))), 12)
+	top := e.top
 	lastIndexes := e.allocate(1 << tableBits)
 	clear(lastIndexes)
 
@@ -58,7 +59,9 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 	literals := e.allocate(len(values))[:0]
 	literalStart := 0
 	var hash uint64
-	for index := 0; index < len(values); index++ {
+	// The search ends early unless the values so far repeat.
+	searchEnd := min(len(values), 32+len(values)/3)
+	for index := 0; index < searchEnd; index++ {
 		hash = hash<<hashShift + uint64(values[index])
 		slot := &lastIndexes[hash*hashMultiplier>>((64-tableBits)&63)]
 		// A slot holds an index in its low half, and a check of the hash in its high half.
@@ -78,8 +81,12 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 		distances = append(distances, difference)
 		literalStart = end
 		index = max(index, end-1)
+		if literalStart-len(literals) > end/16 {
+			searchEnd = len(values)
+		}
 	}
 	if literalStart-len(literals) < len(values)/8 {
+		e.releaseTo(top)
 		return nil
 	}
 	literals = append(literals, values[literalStart:]...)
