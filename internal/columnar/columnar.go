@@ -46,7 +46,7 @@ type encoder struct {
 
 var encoderPool = sync.Pool{New: func() any {
 	// NewWriter fails only for invalid options.
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(false),
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true),
 		zstd.WithAllLitEntropyCompression(true))
 	return &encoder{compressor: compressor}
