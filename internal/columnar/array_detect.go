@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // detectArray guesses, from samples, the layout of value and the offset of its first record. It
@@ -16,16 +17,23 @@ func detectArray(value []byte, sizeLimit int) (best arrayLayout, start int, isFo
 		return arrayLayout{}, 0, false
 	}
 
-	bestEstimate := layoutEstimate{cost: math.Inf(1)}
-	for _, elementSize := range []int{1, 2, 3, 4, 8} {
+	// A layout is sampled fully only if its first windows are nearly as good as those of the best one.
+	const trialWindowCount = 4
+	windowCount := min(max(len(body)/1024, 8), 32)
+	bestEstimate, bestTrialCost := layoutEstimate{cost: math.Inf(1)}, math.Inf(1)
+	for _, elementSize := range []int{2, 8, 4, 3, 1} {
 		if period%elementSize != 0 {
 			continue
 		}
 		for offset := range elementSize {
 			for _, isBigEndian := range []bool{false, true} {
 				layout := arrayLayout{elementSize, period / elementSize, isBigEndian}
-				if estimate := layout.estimateSize(body, offset, period); estimate.cost < bestEstimate.cost {
-					best, start, bestEstimate = layout, offset, estimate
+				trialCost := layout.estimateSize(body, offset, period, trialWindowCount).cost
+				if trialCost > 1.15*bestTrialCost || isBigEndian && elementSize == 1 {
+					continue
+				}
+				if estimate := layout.estimateSize(body, offset, period, windowCount); estimate.cost < bestEstimate.cost {
+					best, start, bestEstimate, bestTrialCost = layout, offset, estimate, trialCost
 				}
 			}
 		}
@@ -39,7 +47,8 @@ func detectArray(value []byte, sizeLimit int) (best arrayLayout, start int, isFo
 	maxRatio := 1.08 * bestEstimate.ratio
 	for channelCount := 1; channelCount < best.channelCount; channelCount++ {
 		layout := arrayLayout{best.elementSize, channelCount, best.isBigEndian}
-		if best.channelCount%channelCount == 0 && layout.estimateSize(body, start, period).ratio < maxRatio {
+		if best.channelCount%channelCount == 0 &&
+			layout.estimateSize(body, start, period, windowCount).ratio < maxRatio {
 			best = layout
 		}
 	}
@@ -72,24 +81,36 @@ func getSampleOffset(sample, limit int) int {
 // findPeriod returns the distance in bytes at which the bits of data agree most, or 0 if they agree
 // no more than random bits do.
 func findPeriod(data []byte) int {
-	const sampleCount = 96
+	const roundCount, roundLength = 8, 12
 	maxPeriod := min(maxRecordSize, max(len(data)/64, 32))
-	var differenceCounts [maxRecordSize + 1]int
-	for sample := range sampleCount {
-		window := data[getSampleOffset(sample, len(data)-maxPeriod-8):]
-		word := binary.LittleEndian.Uint64(window)
-		for period := 1; period <= maxPeriod; period++ {
-			differenceCounts[period] += bits.OnesCount64(word ^ binary.LittleEndian.Uint64(window[period:period+8]))
-		}
+	type candidate struct{ period, differenceCount int }
+	candidates := make([]candidate, maxPeriod, maxRecordSize)
+	for index := range candidates {
+		candidates[index].period = index + 1
 	}
+	// Each round eliminates the periods that are worse than the mean.
+	for round := range roundCount {
+		for sample := range roundLength {
+			window := data[getSampleOffset(round*roundLength+sample, len(data)-maxPeriod-8):]
+			word := binary.LittleEndian.Uint64(window)
+			for index, c := range candidates {
+				other := binary.LittleEndian.Uint64(window[c.period : c.period+8 : c.period+8])
+				candidates[index].differenceCount += bits.OnesCount64(word ^ other)
+			}
+		}
+		sum := 0
+		for _, c := range candidates {
+			sum += c.differenceCount
+		}
+		mean := sum / len(candidates)
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.differenceCount > mean })
+	}
+	best := slices.MinFunc(candidates, func(a, b candidate) int { return a.differenceCount - b.differenceCount })
 	// Random words differ in 32 bits. A mean of 30 is five standard deviations below that.
-	bestPeriod, bestCount := 0, 30*sampleCount
-	for period := 1; period <= maxPeriod; period++ {
-		if differenceCounts[period] < bestCount {
-			bestPeriod, bestCount = period, differenceCounts[period]
-		}
+	if best.differenceCount >= 30*roundCount*roundLength {
+		return 0
 	}
-	return bestPeriod
+	return best.period
 }
 
 type layoutEstimate struct {
@@ -102,10 +123,9 @@ type layoutEstimate struct {
 
 // estimateSize samples the records that begin at data[start]. For one period, all layouts are
 // sampled in the same windows.
-func (l arrayLayout) estimateSize(data []byte, start, period int) layoutEstimate {
+func (l arrayLayout) estimateSize(data []byte, start, period, windowCount int) layoutEstimate {
 	// windowSize is a multiple of every element size.
 	const windowSize = 24
-	windowCount := min(max(len(data)/1024, 8), 32)
 	// The sign bit of a float says nothing about the size of a difference.
 	ignoredBits := (l.getUnusedBits() + uint(min(l.getFloatPrecision(), 1))) & 63
 	var bitCount, trailingZeroCount, floatCount, elementCount int
