@@ -21,8 +21,8 @@ type decoder struct {
 	bits          bitReader
 	remainingWork int
 	hasFailed     bool
-	// numbers holds the texts of all numbers, and cursors the index of each column's next span.
-	numbers []byte
+	// texts holds the literals, and then the printed numbers. cursors holds the index of each column's next span.
+	texts   []byte
 	cursors []int
 	output  []byte
 }

@@ -3,13 +3,12 @@ package columnar
 import (
 	"bytes"
 	"math"
-	"slices"
 )
 
 // fieldNew is the code of the first field that has not been used yet.
 const fieldNew = 0
 
-// A span locates the text of a number in decoder.numbers. It is the offset, shifted left by
+// A span locates the text of a number in decoder.texts. It is the offset, shifted left by
 // spanLengthBits, plus the length.
 const spanLengthBits = 8
 
@@ -20,8 +19,9 @@ func (d *decoder) decodeText(size int) {
 	suffix := d.readFields(size)
 	d.readTokens(runCount, size)
 	d.cursors = resizeSlice(&d.arena, d.cursors, len(d.columns))
-	d.numbers = resizeSlice(&d.arena, d.numbers, size+numberBufferSize)
-	printer := newNumberPrinter(d.numbers, decimalPoint)
+	d.texts = resizeSlice(&d.arena, d.texts, len(d.literals)+size+numberBufferSize)
+	printer := newNumberPrinter(d.texts, decimalPoint)
+	printer.position = copy(d.texts, d.literals)
 	spans := d.allocate(len(d.tokenFields))
 	spanCount := 0
 	var previousStyle int64
@@ -47,7 +47,7 @@ func (d *decoder) decodeText(size int) {
 		d.require(!d.hasFailed && printer.printColumn(ranks, styles, current.numberType, scale))
 	}
 	bodySize := size - len(suffix)
-	if !d.hasFailed && d.require(d.joinTokens(spans, bodySize)) {
+	if d.require(bodySize > 0) && d.require(d.joinTokens(spans, bodySize)) {
 		copy(d.output[bodySize:], suffix)
 	}
 }
@@ -116,21 +116,20 @@ func (d *decoder) followSuccessors(run []int32, current int32) int32 {
 
 // joinTokens writes each number after its literal, and reports whether that takes exactly size bytes.
 func (d *decoder) joinTokens(spans []int64, size int) bool {
-	d.literals = slices.Grow(d.literals, blockSize)
-	position := 0
+	output, texts, position := d.output, d.texts, uint32(0)
 	for _, index := range d.tokenFields {
 		current := &d.fields[index]
-		if position+int(current.literalLength) >= size {
+		if position+current.literalLength >= uint32(size) {
 			return false
 		}
+		copyBlocks(output, position, texts, current.literalStart, current.literalLength)
+		position += current.literalLength
 		cursor := &d.cursors[current.column]
-		span := spans[*cursor]
+		span := uint32(spans[*cursor])
 		*cursor++
-		copyBlocks(d.output, position, d.literals, int(current.literalStart), int(current.literalLength))
-		position += int(current.literalLength)
-		length := int(span & (1<<spanLengthBits - 1))
-		copyBlocks(d.output, position, d.numbers, int(span>>spanLengthBits), length)
+		length := span & (1<<spanLengthBits - 1)
+		copyBlocks(output, position, texts, span>>spanLengthBits, length)
 		position += length
 	}
-	return position == size
+	return position == uint32(size)
 }

@@ -30,7 +30,7 @@ const (
 func (s style) getField(shift, bitCount int) int { return int(s >> shift & (1<<bitCount - 1)) }
 
 const (
-	// blockSize is the number of bytes that copyBlock moves.
+	// blockSize is the number of bytes that copyBlocks moves at a time.
 	blockSize = 16
 	// maxDigitCount limits the digits before the decimal point, and those after it.
 	maxDigitCount = 32
@@ -40,17 +40,16 @@ const (
 	digitsEnd = 96
 )
 
-// copyBlock is faster than a copy of variable length. Callers overwrite the excess afterwards.
-func copyBlock(output []byte, outputOffset int, source []byte, sourceOffset int) {
-	*(*[blockSize]byte)(output[outputOffset : outputOffset+blockSize : outputOffset+blockSize]) =
-		[blockSize]byte(source[sourceOffset : sourceOffset+blockSize : sourceOffset+blockSize])
-}
-
-// copyBlocks copies length bytes, and up to blockSize more.
-func copyBlocks(output []byte, outputOffset int, source []byte, sourceOffset, length int) {
-	copyBlock(output, outputOffset, source, sourceOffset)
-	for offset := blockSize; offset < length; offset += blockSize {
-		copyBlock(output, outputOffset+offset, source, sourceOffset+offset)
+// copyBlocks copies length bytes, and up to blockSize more, which callers overwrite afterwards. That is
+// faster than a copy of variable length.
+func copyBlocks(output []byte, outputOffset uint32, source []byte, sourceOffset, length uint32) {
+	to, from := uint(outputOffset), uint(sourceOffset)
+	for {
+		*(*[blockSize]byte)(output[to : to+blockSize : to+blockSize]) = [blockSize]byte(source[from : from+blockSize : from+blockSize])
+		if length <= blockSize {
+			return
+		}
+		to, from, length = to+blockSize, from+blockSize, length-blockSize
 	}
 }
 
@@ -212,10 +211,10 @@ func (p *numberPrinter) formatDecimal(
 		exponentLength = 1 + convertBool(exponent < 0 || s&styleExponentPlus != 0) + exponentDigits
 	}
 	position := formatPrefix(output, isNegative, integerDigits+fractionLength+exponentLength, s)
-	copyBlocks(output[:], position, p.digits[:], point-integerDigits, integerDigits)
+	copyBlocks(output[:], uint32(position), p.digits[:], uint32(point-integerDigits), uint32(integerDigits))
 	position += integerDigits
 	output[position] = p.decimalPoint
-	copyBlocks(output[:], position+1, p.digits[:], point, fractionDigits)
+	copyBlocks(output[:], uint32(position+1), p.digits[:], uint32(point), uint32(fractionDigits))
 	position += fractionLength
 	if exponentDigits > 0 {
 		formatExponent(output[position:][:exponentLength], exponent, s)
