@@ -37,9 +37,15 @@ func (l arrayLayout) loadElement(data []byte, offset int) int64 {
 func (l arrayLayout) loadChannel(elements []int64, records []byte) {
 	recordSize := l.getRecordSize()
 	row := 0
-	for offset := 0; row < len(elements) && offset <= len(records)-8; offset += recordSize {
-		elements[row] = l.loadElement(records, offset)
-		row++
+	if !l.isBigEndian {
+		shift := l.getUnusedBits()
+		for offset := 0; row < len(elements) && offset <= len(records)-8; offset += recordSize {
+			elements[row] = int64(binary.LittleEndian.Uint64(records[offset:offset+8:offset+8])) << shift >> shift
+			row++
+		}
+	}
+	for ; row < len(elements) && row*recordSize+8 <= len(records); row++ {
+		elements[row] = l.loadElement(records, row*recordSize)
 	}
 	for ; row < len(elements); row++ {
 		var padded [8]byte
@@ -51,28 +57,28 @@ func (l arrayLayout) loadChannel(elements []int64, records []byte) {
 // storeChannel writes the low bytes of elements to the first channel of records.
 func (l arrayLayout) storeChannel(records []byte, elements []int64) {
 	recordSize := l.getRecordSize()
-	if l.channelCount == 1 && !l.isBigEndian {
-		// Each element overwrites the excess of the one before it.
-		for ; len(elements) > 8; elements = elements[1:] {
-			binary.LittleEndian.PutUint64(records, uint64(elements[0]))
-			records = records[recordSize:]
+	switch {
+	case l.elementSize == 2 && !l.isBigEndian:
+		for row, element := range elements {
+			binary.LittleEndian.PutUint16(records[row*recordSize:row*recordSize+2], uint16(element))
 		}
-	}
-	for row, element := range elements {
-		word := uint64(element)
-		if l.isBigEndian {
-			word = bits.ReverseBytes64(word) >> l.getUnusedBits()
+	case l.elementSize == 4 && !l.isBigEndian:
+		for row, element := range elements {
+			binary.LittleEndian.PutUint32(records[row*recordSize:row*recordSize+4], uint32(element))
 		}
-		switch offset := row * recordSize; l.elementSize {
-		case 2:
-			binary.LittleEndian.PutUint16(records[offset:offset+2], uint16(word))
-		case 4:
-			binary.LittleEndian.PutUint32(records[offset:offset+4], uint32(word))
-		case 8:
-			binary.LittleEndian.PutUint64(records[offset:offset+8], word)
-		default:
+	case l.elementSize == 8 && !l.isBigEndian:
+		for row, element := range elements {
+			binary.LittleEndian.PutUint64(records[row*recordSize:row*recordSize+8], uint64(element))
+		}
+	default:
+		for row, element := range elements {
+			word := uint64(element)
+			if l.isBigEndian {
+				word = bits.ReverseBytes64(word) >> l.getUnusedBits()
+			}
 			for index := range l.elementSize {
-				records[offset+index] = byte(word >> (8 * index))
+				records[row*recordSize+index] = byte(word)
+				word >>= 8
 			}
 		}
 	}

@@ -6,6 +6,8 @@
 // Only the encoder uses floating point, to choose parameters, so equal values may give different
 // frames on different machines. Every frame decodes to the same bytes on all of them.
 //
+// Short loops are marked go:noinline where their callers would make them spill registers.
+//
 // The exported functions are safe for concurrent use.
 package columnar
 

@@ -30,6 +30,8 @@ type predictor struct {
 }
 
 // addTerm adds t to sums, whose element i belongs to the difference between rows i+1 and i.
+//
+//go:noinline
 func addTerm(sums []int64, t term) {
 	sums = sums[t.lag:]
 	previous := t.signal[0]
@@ -111,7 +113,7 @@ func (a *arena) computeResiduals(differences []int64, model predictor) []int64 {
 	return sums
 }
 
-// subtractPredictions replaces sums with residuals. Inlined, its loop would spill registers.
+// subtractPredictions replaces sums with residuals.
 //
 //go:noinline
 func subtractPredictions(sums, differences []int64, weights *[historyLength]int64) {

@@ -46,16 +46,27 @@ func newExactDivisor(value uint64) exactDivisor {
 // findCommonDivisor returns the greatest common divisor of the differences, or 0 if all values are equal.
 func findCommonDivisor(values []int64) exactDivisor {
 	divisor := exactDivisor{inverse: 1}
-	for _, value := range values {
-		difference := uint64(max(value, values[0]) - min(value, values[0]))
-		if bits.RotateLeft64(difference*divisor.inverse, -divisor.shift) <= divisor.maxQuotient {
-			continue // difference is a multiple of divisor.value.
-		}
-		if divisor = newExactDivisor(computeCommonDivisor(difference, divisor.value)); divisor.value == 1 {
+	for first := values[0]; divisor.value != 1; {
+		index, difference := divisor.findNonMultiple(values, first)
+		if difference == 0 {
 			break
 		}
+		divisor, values = newExactDivisor(computeCommonDivisor(difference, divisor.value)), values[index:]
 	}
 	return divisor
+}
+
+// findNonMultiple returns the first absolute difference from origin that d does not divide, or 0.
+//
+//go:noinline
+func (d exactDivisor) findNonMultiple(values []int64, origin int64) (index int, difference uint64) {
+	for index, value := range values {
+		difference := uint64(max(value, origin) - min(value, origin))
+		if bits.RotateLeft64(difference*d.inverse, -d.shift) > d.maxQuotient {
+			return index, difference
+		}
+	}
+	return 0, 0
 }
 
 func computeCommonDivisor(first, second uint64) uint64 {
@@ -90,6 +101,7 @@ func (g grid) approximateRanks(ranks, multipliers []int64, t numberType) {
 	t.convertFromFixedPoint(ranks, g.exponent)
 }
 
+//go:noinline
 func (g grid) computePoints(points, multipliers []int64) {
 	points = points[:len(multipliers)]
 	shift := uint(g.shift) & 63
@@ -115,6 +127,9 @@ func (t numberType) convertFromFixedPoint(points []int64, exponent int) {
 				points[row] = (int64(exponent-t.precision+length)<<fractionBits + int64(mantissa)) ^ point>>63
 			}
 		}
+		return
+	}
+	if t == (numberType{}) {
 		return
 	}
 	for row, point := range points {

@@ -48,37 +48,29 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 	// A match must replace at least matchBitCount bits.
 	const matchBitCount = 32
 	minLength := max(2, matchBitCount*len(values)/plainBitCount)
-	// Each value is shifted out of the rolling hash after at most minLength steps.
-	hashShift := uint(63/minLength+1) & 63
-	tableBits := min(bits.Len(uint(len(values))), 12)
 	top := e.top
-	lastIndexes := e.allocate(1 << tableBits)
-	clear(lastIndexes)
+	// Each value is shifted out of the rolling hash after at most minLength steps.
+	finder := matchFinder{hashFactor: 1 << (63/minLength + 1), slots: e.allocate(1 << min(bits.Len(uint(len(values))), 12))}
+	clear(finder.slots)
 
 	var gaps, lengths, distances []int64
 	literals := e.allocate(len(values))[:0]
 	literalStart := 0
-	var hash uint64
 	// The search ends early unless the values so far repeat.
 	searchEnd := min(len(values), 32+len(values)/3)
-	for index := 0; index < searchEnd; index++ {
-		hash = hash<<hashShift + uint64(values[index])
-		slot := &lastIndexes[hash*hashMultiplier>>((64-tableBits)&63)]
-		// A slot holds an index in its low half, and a check of the hash in its high half.
-		entry := int64(hash*hashMultiplier>>16<<32) | int64(index)
-		difference := entry - *slot
-		*slot = entry
-		if uint64(difference-1) >= uint64(index) {
-			continue
+	for index := 0; ; index++ {
+		var distance int
+		if index, distance = finder.findCandidate(values[:searchEnd], index); distance == 0 {
+			break
 		}
-		start, end := extendMatch(values, literalStart, index, int(difference))
+		start, end := extendMatch(values, literalStart, index, distance)
 		if end-start < minLength {
 			continue
 		}
 		literals = append(literals, values[literalStart:start]...)
 		gaps = append(gaps, int64(start-literalStart))
 		lengths = append(lengths, int64(end-start))
-		distances = append(distances, difference)
+		distances = append(distances, int64(distance))
 		literalStart = end
 		index = max(index, end-1)
 		if literalStart-len(literals) > end/16 {
@@ -93,6 +85,32 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 	return newPlan(methodMatches, []uint64{uint64(len(gaps)), uint64(len(literals))},
 		e.planResiduals(gaps, depth+1), e.planResiduals(lengths, depth+1),
 		e.planResiduals(distances, depth+1), e.planResiduals(literals, depth+1))
+}
+
+// matchFinder is a hash table of the runs that end at each index.
+type matchFinder struct {
+	// A slot holds an index in its low half, and a check of the hash in its high half.
+	slots            []int64
+	hash, hashFactor uint64
+}
+
+// findCandidate adds values[start:] until the hash has occurred before. It returns that index and the
+// distance to the earlier one, or a distance of 0 at the end of values.
+func (f *matchFinder) findCandidate(values []int64, start int) (index, distance int) {
+	hash := f.hash
+	for index = start; index < len(values); index++ {
+		hash = hash*f.hashFactor + uint64(values[index])
+		mixed := hash * hashMultiplier
+		slot := &f.slots[mixed>>32*uint64(len(f.slots))>>32]
+		entry := int64(mixed>>16<<32) | int64(index)
+		difference := entry - *slot
+		*slot = entry
+		if uint64(difference-1) < uint64(index) {
+			f.hash = hash
+			return index, int(difference)
+		}
+	}
+	return index, 0
 }
 
 // extendMatch returns the longest range around index, starting at minStart or later, whose values
