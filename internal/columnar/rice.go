@@ -3,7 +3,6 @@ package columnar
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 // An adaptive Rice code stores code>>width in unary, and then the low width bits of code. The width
@@ -250,7 +249,7 @@ func (w *bitWriter) writeUnsigned(value uint64) {
 	w.reserveCodes(1)
 	length := uint(bits.Len64(value))
 	zeroCount := uint(bits.Len(length+1)) - 1
-	w.writeBits((uint64(length+1)<<1|1)<<zeroCount, 2*zeroCount+1)
+	w.storeBits((uint64(length+1-1<<zeroCount)<<1|1)<<zeroCount, 2*zeroCount+1)
 	w.writeBits(value, max(length, 1)-1)
 }
 
@@ -263,17 +262,19 @@ func (w *bitWriter) writeCounts(values ...int) {
 
 // reserveCodes grows the buffer to hold count more codes.
 func (w *bitWriter) reserveCodes(count int) {
-	buffer := slices.Grow(w.getBytes(), count*maxCodeSize+paddingSize)
-	w.buffer = buffer[:cap(buffer)]
+	if size := count*maxCodeSize + paddingSize; int(w.position/8)+size >= len(w.buffer) {
+		w.buffer = append(w.buffer, make([]byte, size)...)
+	}
 }
 
 func (r *bitReader) readUnsigned() (value uint64, isValid bool) {
 	if r.position >= r.bitCount {
 		return 0, false
 	}
-	zeroCount := uint(bits.TrailingZeros64(loadBits(r.buffer, r.position) | 1<<7))
-	r.position += zeroCount + 1
-	length := uint(1<<zeroCount|r.readBits(zeroCount)) - 1
+	word := loadBits(r.buffer, r.position)
+	zeroCount := uint(bits.TrailingZeros64(word|1<<7)) & 7
+	r.position += 2*zeroCount + 1
+	length := uint(word>>(zeroCount+1))&(1<<zeroCount-1) + 1<<zeroCount - 1
 	if length == 0 || length > 64 {
 		return 0, length == 0
 	}
