@@ -7,7 +7,7 @@ import (
 
 const (
 	// minFitLength is the length below which no predictor is fitted.
-	minFitLength = 16
+	minFitLength = 32
 	// maxReferenceCount is the number of earlier columns that a fit considers.
 	maxReferenceCount = 3
 	// laggedReferenceCount of them, the nearest, are also considered with a lag of one row.
