@@ -56,11 +56,9 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 	var gaps, lengths, distances []int64
 	literals := e.allocate(len(values))[:0]
 	literalStart := 0
-	// The search ends early unless the values so far repeat.
-	searchEnd := min(len(values), 32+len(values)/3)
 	for index := 0; ; index++ {
 		var distance int
-		if index, distance = finder.findCandidate(values[:searchEnd], index); distance == 0 {
+		if index, distance = finder.findCandidate(values, index); distance == 0 {
 			break
 		}
 		start, end := extendMatch(values, literalStart, index, distance)
@@ -73,9 +71,6 @@ func (e *encoder) planMatches(values []int64, plainBitCount, depth int) *plan {
 		distances = append(distances, int64(distance))
 		literalStart = end
 		index = max(index, end-1)
-		if literalStart-len(literals) > end/16 {
-			searchEnd = len(values)
-		}
 	}
 	if literalStart-len(literals) < len(values)/8 {
 		e.releaseTo(top)
