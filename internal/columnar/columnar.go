@@ -57,9 +57,9 @@ var encoderPool = sync.Pool{New: func() any {
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
 // No pooled value may hold a channel: one that a testing/synctest bubble has created cannot be used outside it. So
-// compressor uses the stream API, which has none, and decompressor is created at startup. NewReader fails only for
-// invalid options.
-var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxSize))
+// compressor uses the stream API, which has none, and decompressor is created at startup, with the default
+// concurrency of 4 to keep that cheap. NewReader fails only for invalid options.
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxSize))
 
 // Encode returns a frame that is shorter than sizeLimit and that it has decoded to value, or nil if
 // it finds none. Callers pass the size of their alternative encoding as sizeLimit.
@@ -70,7 +70,7 @@ func Encode(value []byte, sizeLimit int) []byte {
 	}
 
 	d := decoderPool.Get().(*decoder)
-	defer releaseCoder(&decoderPool, d)
+	defer d.releaseCoder(&decoderPool, d)
 	decoded, err := d.decodeFrame(frame)
 	if err != nil || !bytes.Equal(decoded, value) {
 		return nil
@@ -82,7 +82,7 @@ func Encode(value []byte, sizeLimit int) []byte {
 // failure.ErrCorrupt. A frame has no checksum, so a corrupt one may also give a different value.
 func Decode(frame []byte) ([]byte, error) {
 	d := decoderPool.Get().(*decoder)
-	defer releaseCoder(&decoderPool, d)
+	defer d.releaseCoder(&decoderPool, d)
 	value, err := d.decodeFrame(frame)
 	return bytes.Clone(value), err
 }
@@ -100,7 +100,7 @@ func encodeUnverified(value []byte, sizeLimit int) []byte {
 		return nil
 	}
 	e := encoderPool.Get().(*encoder)
-	defer releaseCoder(&encoderPool, e)
+	defer e.releaseCoder(&encoderPool, e)
 	e.literals = e.literals[:0]
 	e.bits.reset()
 

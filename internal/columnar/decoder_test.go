@@ -13,7 +13,7 @@ import (
 // buildFrame returns a frame whose bit stream consists of the unsigned integers in parts.
 func buildFrame(layout, size int, literals string, parts ...[]int) []byte {
 	e := encoderPool.Get().(*encoder)
-	defer releaseCoder(&encoderPool, e)
+	defer e.releaseCoder(&encoderPool, e)
 	e.literals = []byte(literals)
 	e.bits.reset()
 	e.bits.writeCounts(slices.Concat(parts...)...)

@@ -54,6 +54,8 @@ func TestDecoderMemoryIsBounded(t *testing.T) {
 }
 
 func TestLargeCodersAreLimitedAndNotPooled(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	maxPooledSize := getMaxPooledSize()
 	var a arena
 	a.allocate(maxPooledSize / 8)
 	smallCount := len(largeCoders)
@@ -63,7 +65,7 @@ func TestLargeCodersAreLimitedAndNotPooled(t *testing.T) {
 		t.Fatalf("the semaphore's count is %d at maxPooledSize and %d above it; expected 0 and 1", smallCount, len(largeCoders))
 	}
 	var pool sync.Pool
-	releaseCoder(&pool, &a)
+	a.releaseCoder(&pool, &a)
 	if pool.Get() != nil {
 		t.Error("a large coder was pooled")
 	}

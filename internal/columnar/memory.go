@@ -2,16 +2,17 @@ package columnar
 
 import (
 	"reflect"
+	"runtime"
 	"sync"
 )
 
 // A frame of a few bytes can make its decoder allocate about 30 MiB, and there may be a coder (an
-// encoder or a decoder) for each core. So only maxLargeCoderCount coders at a time may allocate more
-// than maxPooledSize bytes, and these are discarded after their call.
-const (
-	maxPooledSize      = 4 << 20
-	maxLargeCoderCount = 3
-)
+// encoder or a decoder) for each core. So only maxLargeCoderCount coders at a time may exceed
+// getMaxPooledSize, and these are discarded after their call.
+const maxLargeCoderCount = 3
+
+// getMaxPooledSize returns one core's share of 128 MiB, but at least what a typical blob needs.
+func getMaxPooledSize() int { return max(128<<20/runtime.GOMAXPROCS(0), 4<<20) }
 
 // largeCoders is a semaphore. A coder that holds it waits for nothing else.
 var largeCoders = make(chan struct{}, maxLargeCoderCount)
@@ -22,24 +23,24 @@ type arena struct {
 	top    arenaPosition
 	// allocatedSize is the size of the coder's buffers, in bytes.
 	allocatedSize int
+	// isLarge is set while the coder holds largeCoders.
+	isLarge bool
 }
 
 type arenaPosition struct{ chunkIndex, offset int }
 
-func (a *arena) isLarge() bool { return a.allocatedSize > maxPooledSize }
-
 // reserveMemory waits until the coder may allocate size more bytes.
 func (a *arena) reserveMemory(size int) {
-	wasLarge := a.isLarge()
 	a.allocatedSize += size
-	if a.isLarge() && !wasLarge {
+	if !a.isLarge && a.allocatedSize > getMaxPooledSize() {
+		a.isLarge = true
 		largeCoders <- struct{}{}
 	}
 }
 
-// releaseCoder returns coder to pool, or discards it if it is large.
-func releaseCoder(pool *sync.Pool, coder interface{ isLarge() bool }) {
-	if coder.isLarge() {
+// releaseCoder returns coder, which owns a, to pool, or discards it if it is large.
+func (a *arena) releaseCoder(pool *sync.Pool, coder any) {
+	if a.isLarge {
 		<-largeCoders
 	} else {
 		pool.Put(coder)
@@ -50,8 +51,11 @@ func releaseCoder(pool *sync.Pool, coder interface{ isLarge() bool }) {
 func (a *arena) allocate(count int) []int64 {
 	for {
 		if a.top.chunkIndex == len(a.chunks) {
-			minCount := 512 << min(len(a.chunks), 6)
-			a.chunks = append(a.chunks, resizeSlice[int64](a, nil, max(count, minCount)))
+			a.chunks = append(a.chunks, nil)
+		}
+		if chunk := &a.chunks[a.top.chunkIndex]; a.top.offset == 0 && len(*chunk) < count {
+			minCount := 512 << min(a.top.chunkIndex, 6)
+			*chunk = resizeSlice(a, *chunk, max(count, minCount))
 		}
 		if free := a.chunks[a.top.chunkIndex][a.top.offset:]; count <= len(free) {
 			a.top.offset += count
