@@ -92,16 +92,16 @@ func (e *encoder) encodeArray(value []byte, sizeLimit int) bool {
 	}
 	recordSize := layout.getRecordSize()
 	end := len(value) - (len(value)-start)%recordSize
-	e.bits.writeCounts(layout.elementSize, layout.channelCount, convertBool(layout.isBigEndian), start)
+	e.writer.writeCounts(layout.elementSize, layout.channelCount, convertBool(layout.isBigEndian), start)
 	e.literals = append(append(e.literals, value[:start]...), value[end:]...)
 	for _, rowCount := range e.splitBlocks(value[start:end], layout) {
-		e.bits.writeCounts(rowCount)
+		e.writer.writeCounts(rowCount)
 		e.resetTable(layout.channelCount)
 		for channel := range e.columns {
 			elements := e.allocate(rowCount)
 			layout.loadChannel(elements, value[start+channel*layout.elementSize:])
 			e.columns[channel] = column{numberType: layout.convertToRanks(elements), rowCount: rowCount}
-			e.bits.writeCounts(e.columns[channel].precision)
+			e.writer.writeCounts(e.columns[channel].precision)
 			e.writeColumn(channel, elements)
 		}
 		start += rowCount * recordSize

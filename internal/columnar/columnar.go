@@ -37,11 +37,11 @@ const (
 
 // encoder holds the buffers of one Encode call.
 type encoder struct {
-	table
+	// The decoder verifies each frame. Sharing its table saves a short process many page faults.
+	decoder
 	parser       textParser
 	columnTokens []token
-	literals     []byte
-	bits         bitWriter
+	writer       bitWriter
 	compressor   *zstd.Encoder
 	compressed   bytes.Buffer
 }
@@ -64,14 +64,13 @@ var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxSize))
 // Encode returns a frame that is shorter than sizeLimit and that it has decoded to value, or nil if
 // it finds none. Callers pass the size of their alternative encoding as sizeLimit.
 func Encode(value []byte, sizeLimit int) []byte {
-	frame := encodeUnverified(value, sizeLimit)
+	e := encoderPool.Get().(*encoder)
+	defer e.releaseCoder(&encoderPool, e)
+	frame := e.encodeFrame(value, sizeLimit)
 	if frame == nil || len(frame) >= sizeLimit {
 		return nil
 	}
-
-	d := decoderPool.Get().(*decoder)
-	defer d.releaseCoder(&decoderPool, d)
-	decoded, err := d.decodeFrame(frame)
+	decoded, err := e.decodeFrame(frame)
 	if err != nil || !bytes.Equal(decoded, value) {
 		return nil
 	}
@@ -94,15 +93,13 @@ func GetValueSize(frame []byte) int {
 	return header.ReadBounded(MaxSize)
 }
 
-// encodeUnverified returns a frame, or nil if value has no numeric structure.
-func encodeUnverified(value []byte, sizeLimit int) []byte {
+// encodeFrame returns an unverified frame, or nil if value has no numeric structure.
+func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
 	if len(value) < minSize || len(value) > MaxSize {
 		return nil
 	}
-	e := encoderPool.Get().(*encoder)
-	defer e.releaseCoder(&encoderPool, e)
 	e.literals = e.literals[:0]
-	e.bits.reset()
+	e.writer.reset()
 
 	layout := chooseLayout(value)
 	isEncoded := layout == layoutText && e.encodeText(value) || layout == layoutArray && e.encodeArray(value, sizeLimit)
@@ -120,7 +117,7 @@ func (e *encoder) finishFrame(layout, size int) []byte {
 	_ = e.compressor.Close()
 	frame := codec.AppendInt([]byte{byte(layout)}, size)
 	frame = codec.AppendBytes(frame, e.compressed.Bytes())
-	return append(frame, e.bits.getBytes()...)
+	return append(frame, e.writer.getBytes()...)
 }
 
 // chooseLayout returns, from a sample of value, the only layout that is worth trying.

@@ -36,7 +36,9 @@ func mustDecodeTo(t *testing.T, frame, expected []byte) {
 // whether the encoder produced a frame.
 func checkRoundTrip(t *testing.T, value []byte) bool {
 	t.Helper()
-	frame := encodeUnverified(value, math.MaxInt32)
+	e := encoderPool.Get().(*encoder)
+	defer e.releaseCoder(&encoderPool, e)
+	frame := e.encodeFrame(value, math.MaxInt32)
 	if frame != nil {
 		mustDecodeTo(t, frame, value)
 	}

@@ -15,8 +15,8 @@ func buildFrame(layout, size int, literals string, parts ...[]int) []byte {
 	e := encoderPool.Get().(*encoder)
 	defer e.releaseCoder(&encoderPool, e)
 	e.literals = []byte(literals)
-	e.bits.reset()
-	e.bits.writeCounts(slices.Concat(parts...)...)
+	e.writer.reset()
+	e.writer.writeCounts(slices.Concat(parts...)...)
 	return e.finishFrame(layout, size)
 }
 

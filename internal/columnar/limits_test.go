@@ -70,7 +70,7 @@ func TestLargeCodersAreLimitedAndNotPooled(t *testing.T) {
 		t.Error("a large coder was pooled")
 	}
 
-	// Both the encoder and the verifying decoder of this value are large, which must not deadlock.
+	// The encoder of value and the decoder of frame are both large.
 	value := bytes.Repeat([]byte("1\n2\n"), MaxSize/4)
 	frame := buildExpensiveFrames()["sparse"]
 	var group sync.WaitGroup

@@ -37,12 +37,12 @@ func chooseSmaller(best, candidate *plan) *plan {
 }
 
 func (e *encoder) writePlan(p *plan) {
-	e.bits.writeCounts(p.method)
+	e.writer.writeCounts(p.method)
 	for _, parameter := range p.parameters {
-		e.bits.writeUnsigned(parameter)
+		e.writer.writeUnsigned(parameter)
 	}
 	if p.method == methodRice {
-		e.bits.writeRice(p.values, decodeZigzag(p.parameters[0]), int(p.parameters[1]))
+		e.writer.writeRice(p.values, decodeZigzag(p.parameters[0]), int(p.parameters[1]))
 	}
 	for _, child := range p.children {
 		e.writePlan(child)

@@ -3,6 +3,7 @@ package columnar
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // An adaptive Rice code stores code>>width in unary, and then the low width bits of code. The width
@@ -70,13 +71,17 @@ func (w *bitWriter) writeBits(value uint64, count uint) {
 }
 
 func (w *bitWriter) writeRice(values []int64, center int64, initialWidth int) {
-	w.reserveCodes(len(values))
 	sum := getInitialSum(initialWidth)
-	for len(values) > 0 {
-		values, sum = w.writeNarrowBatches(values, center, sum)
-		count := min(len(values), batchLength)
-		sum = updateSum(sum, w.writeBatch(values[:count], center, getWidth(sum)))
-		values = values[count:]
+	// Reserving for all values at once would allocate many times the size of their codes.
+	for part := range slices.Chunk(values, 64*batchLength) {
+		w.reserveCodes(len(part))
+		for len(part) > 0 {
+			part, sum = w.writeNarrowBatches(part, center, sum)
+			if count := min(len(part), batchLength); count > 0 {
+				sum = updateSum(sum, w.writeBatch(part[:count], center, getWidth(sum)))
+				part = part[count:]
+			}
+		}
 	}
 }
 

@@ -27,8 +27,8 @@ func (e *encoder) encodeText(value []byte) bool {
 		tokens, varying := e.gatherTokens(index)
 		columnType, scale := chooseNumberType(tokens, varying)
 		e.columns[index].numberType = columnType
-		e.bits.writeUnsigned(encodeZigzag(int64(scale)))
-		e.bits.writeCounts(columnType.precision, convertBool(columnType.hasNegativeZero))
+		e.writer.writeUnsigned(encodeZigzag(int64(scale)))
+		e.writer.writeCounts(columnType.precision, convertBool(columnType.hasNegativeZero))
 		e.writeStyles(tokens, varying, &chooser)
 		e.writeColumn(index, e.computeRanks(tokens, varying, columnType, scale))
 	}
@@ -74,7 +74,7 @@ func (e *encoder) writeFields() {
 	for index := range fieldColumns {
 		fieldColumns[index] = int64(p.fields[index+1].column)
 	}
-	e.bits.writeCounts(len(e.columns), len(p.codes), convertBool(p.decimalPoint == ','))
+	e.writer.writeCounts(len(e.columns), len(p.codes), convertBool(p.decimalPoint == ','))
 	for _, values := range [][]int64{fieldColumns, p.codes, p.runLengths} {
 		e.writePlan(e.planSignal(values, nil))
 	}
@@ -169,7 +169,7 @@ func (e *encoder) writeStyles(tokens []token, varying shape, chooser *styleChoos
 	best := planConstant(styles)
 	isInherited := best != nil && styles[0] == chooser.previousStyle
 	chooser.previousStyle = styles[0]
-	e.bits.writeCounts(convertBool(!isInherited))
+	e.writer.writeCounts(convertBool(!isInherited))
 	if isInherited {
 		return
 	}
