@@ -25,7 +25,7 @@ seattle-weather-hourly-normals, sp500-2000, volcano, weather and windvectors. Al
 
 Pieces cut at arbitrary bytes take 0.69 of their zstd records at 2 KB, 0.43 at 37 KB and 0.37 at 256 KiB.
 
-**The speed targets are missed.** In MB per CPU second, at a load average of about 100 on 32 cores, over three runs of the eight sets:
+**The speed targets are missed,** also after [tuning](#tuning-for-speed). Before it, in MB per CPU second, at a load average of about 100 on 32 cores, over three runs of the eight sets:
 
 | | encode | decode |
 |---|---|---|
@@ -41,8 +41,6 @@ a number of 6 bytes limit this design to a few hundred MB/s.
 
 Rejecting prose takes 1 µs. Random data takes 5 µs at 2 KB and 36 µs from 37 KB up. The Go source tree, which has many
 digits, went through at 56 MB/s for a gain of 1.4%, before texts with more than one field for two tokens were rejected after parsing.
-
-The worst of four hostile frames, built to exhaust the limits, cost 97 ms and 93 MiB of allocations in a new decoder.
 
 ## Design
 
@@ -109,10 +107,68 @@ Smaller changes that were kept:
   record, where no term reaches it. That remains.
 - I first removed the short-number path as noise. It showed only on sets with short numbers, in runs made side by side.
 
+## Memory
+
+The limits on a frame bound one decoder, but a process has one for each core, and its pool retained their buffers. Six frames built to exhaust the
+limits allocated 44 to 93 MiB each, and 32 goroutines that decoded them peaked at 2,352 MiB. An arena that grows by chunks instead of doubling, and fields of 16
+bytes instead of 32, give 18 to 30 MiB. With a semaphore that admits three large coders, which are not pooled, the peak is 268 MiB, uncollected garbage included.
+
+The cost: on 32 cores a coder is large from 4 MiB, which encoding a blob of 256 KiB usually exceeds, and an 8-bit array of about 70 KB. Only three of those are encoded at a time.
+
+## Tuning for speed
+
+Equal runs differed by a factor of 1.7 in time, at load averages of 30 to 110, so each change was measured in instructions per byte, with cachegrind.
+These are geometric means over the six tuning sets. Each row adds one change to the row above, and encoding includes the verifying decode.
+
+| change | encode | decode | size |
+|---|---|---|---|
+| before | 164.9 | 42.6 | |
+| the memory limits; one token buffer for all columns | 164.3 | 43.6 | |
+| Rice codes in pairs | 155.7 | 39.1 | |
+| printing by column, with 8 digits on each side of the point in a register | 152.5 | 36.1 | |
+| parsing 8 bytes at a time; no passes for the type and style of a uniform column | 142.5 | 36.1 | |
+| loops for each radix; division by a modular inverse | 138.1 | 34.5 | |
+| literals at zstd's fastest level: a new encoder allocates 0.4 MB instead of 1.4 | 137.7 | 34.4 | +0.4% |
+| eliminating periods and layouts early | 133.5 | 34.5 | |
+| literals and numbers in one buffer | 133.2 | 34.1 | |
+| short loops in functions of their own, which ends register spills | 127.6 | 33.2 | |
+| parameters in one access | 127.1 | 33.1 | |
+| no predictor below 32 rows: a generated table of 2 KB takes 19% less | 126.4 | 33.0 | +0.05% |
+
+The five rows from zstd to the parameters were measured with the early end of the match search below, and its gain is added back.
+
+Old and new code alternated in one process, without the zstd record. These are the medians of 15 passes, in MB/s, in three runs at a load average of about 100:
+
+| data | encode, before | after | decode, before | after |
+|---|---|---|---|---|
+| all eight sets | 34, 42, 37 | 44, 52, 44 | 143, 172, 156 | 174, 205, 192 |
+| solar logger, never profiled | 23, 23, 24 | 31, 30, 26 | 97, 99, 103 | 104, 123, 121 |
+| network analyzer, never profiled | 66, 61, 52 | 85, 74, 69 | 216, 197, 182 | 212, 182, 213 |
+| generated tables of 37 KB | 62, 52, 51 | 68, 71, 63 | 136, 145, 133 | 211, 183, 168 |
+| generated tables of 2 KB | 18, 14, 9 | 23, 17, 13 | 104, 65, 73 | 106, 95, 60 |
+
+One run of `bkv-bench codec`, whose encoding includes the zstd record, gave 30 and 177 MB per CPU second before, and 38 and 236 after. Server growth over git's
+went from 0.453 to 0.454. No idle machine was measured.
+
+A short process pays for each page that it touches first. Importing 50 values of 37 KB on 32 cores took 14,747 page faults and 170 ms before, 11,922 and 149 ms with
+the changes above, and 11,410 and 138 ms once the encoder verified in its own buffers (medians of 15). For 1,000 values the peak memory fell from 256 to 159 MiB.
+
+| dropped | gain in encoding |
+|---|---|
+| ending the match search after a third of a sequence without matches | 0.6 to 1.2%, for up to 0.9% in size |
+| reusing the previous row's token if its text is equal | 9% on one set, and a loss of 2% on three |
+| samples of 48 values instead of 96 | not measured: a float array exceeded its size limit in the tests |
+
+I expected the new parser and printer to halve their costs. They saved about a third and a tenth: bounds checks and spills around each call take as many instructions
+as the digits do. The profile is still flat, so twice this speed would take assembly, or fewer transforms and larger frames.
+
 ## Checks
 
 A second decoder, written in Python from the specification by the same author, decodes all 16 golden frames, which use every method. It
 is not kept. The encoder's unverified frames decoded exactly for 240 MB of other files: both corpora, and Go's sources and programs.
+
+A later review against the specification found no difference. The tuned decoder agreed with the first on 1.9 million fuzzed frames, and the tests pass
+on amd64 and 386. None of 59,000 unverified frames, of real and spliced values up to 256 KiB, exceeded a limit or decoded wrongly.
 
 ## Not tried
 

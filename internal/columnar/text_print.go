@@ -45,7 +45,8 @@ const (
 func copyBlocks(output []byte, outputOffset uint32, source []byte, sourceOffset, length uint32) {
 	to, from := uint(outputOffset), uint(sourceOffset)
 	for {
-		*(*[blockSize]byte)(output[to : to+blockSize : to+blockSize]) = [blockSize]byte(source[from : from+blockSize : from+blockSize])
+		block := [blockSize]byte(source[from : from+blockSize : from+blockSize])
+		*(*[blockSize]byte)(output[to : to+blockSize : to+blockSize]) = block
 		if length <= blockSize {
 			return
 		}
