@@ -110,8 +110,9 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 		InitialInterval: 2 * k.pool.limits.checkInterval, Multiplier: 2, MaxInterval: maxLoginDelay, RandomizationFactor: 0.5,
 	}
 	var lastErr error
+	followsLease := false
 	for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
-		wasConnected, err := k.pool.ensureConnections(ctx, target)
+		wasConnected, err := k.pool.ensureConnections(ctx, target, followsLease)
 		if ctx.Err() == nil && (isFirst || (err == nil) != (lastErr == nil)) {
 			k.config.OnConnection(target.String(), err)
 		}
@@ -121,13 +122,42 @@ func (k *keeper) keepConnection(ctx context.Context, target sshconn.Target, onAt
 		if wasConnected {
 			delays.Reset()
 		}
-		_ = reliable.Sleep(ctx, delays.NextBackOff())
+		if followsLease && len(k.pool.listLastingConnections(target)) < k.pool.limits.keptCount {
+			_ = reliable.Sleep(ctx, delays.NextBackOff()) // A failed login is not repeated after each lease.
+		} else {
+			followsLease = k.pool.waitForLeaseWithoutStandby(ctx, target, delays.NextBackOff())
+		}
 	}
 }
 
+// waitForLeaseWithoutStandby reports whether, within timeout, a lease ends while target has a connection but no
+// standby. The next lease may follow at once, so a periodic check would rarely find the connection idle.
+func (p *Pool) waitForLeaseWithoutStandby(ctx context.Context, target sshconn.Target, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	wasReleased := func(c *connection) bool { return c.isReady() && c.lastRelease.After(start) }
+	for ctx.Err() == nil {
+		lasting := p.listLastingConnections(target)
+		p.mutex.Lock()
+		released, isDue := p.released, len(lasting) < p.limits.keptCount && slices.ContainsFunc(lasting, wasReleased)
+		p.mutex.Unlock()
+		if isDue {
+			return true
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
 // ensureConnections logs in to target once, unless keptCount connections will be available for the next push.
-// It returns an error only if none will be.
-func (p *Pool) ensureConnections(ctx context.Context, target sshconn.Target) (wasConnected bool, err error) {
+// It returns an error only if none will be. During a lease it opens a standby only with followsLease.
+func (p *Pool) ensureConnections(
+	ctx context.Context, target sshconn.Target, followsLease bool,
+) (wasConnected bool, err error) {
 	lasting := p.listLastingConnections(target)
 	loginIndex := slices.IndexFunc(lasting, func(c *connection) bool { return !c.isReady() })
 	switch {
@@ -135,8 +165,8 @@ func (p *Pool) ensureConnections(ctx context.Context, target sshconn.Target) (wa
 		err = lasting[loginIndex].waitUntilReady(ctx)
 	case len(lasting) >= p.limits.keptCount:
 		return true, nil
-	case p.hasLeasedConnection(lasting): // The standby's login would compete with the pushes for the server's CPU.
-		return true, nil
+	case !followsLease && p.hasLeasedConnection(lasting):
+		return true, nil // The standby's login would compete with the pushes for the server's CPU.
 	default:
 		var route *sshconn.Route
 		if route, err = sshconn.ResolveRoute(ctx, target, p.options); err == nil {
