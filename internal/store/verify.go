@@ -38,7 +38,8 @@ type Report struct {
 // its hash. It does not check that the objects which refs, commits or trees refer to exist. The error
 // is nil if the check ran to its end, whatever it found.
 func (s *Store) Verify(ctx context.Context) (report Report, err error) {
-	const batchSize = 1024 * entrySize
+	// A batch also ends after batchRecordBytes, so that a few large values use all cores.
+	const batchSize, batchRecordBytes = 1024 * entrySize, 1 << 20
 	current, err := s.loadManifest(nil)
 	if err != nil {
 		return report, err
@@ -71,14 +72,17 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	var batch []byte
+	var recordBytes int64
 	startBatch := func() {
 		entries := batch
 		workers.Go(func() error { verifyEntries(entries); return nil })
-		batch = nil
+		batch, recordBytes = nil, 0
 	}
 	err = mergeNewestEntries(ctx, sources, func(entry []byte) error {
 		report.ObjectCount++
-		if batch = append(batch, entry...); len(batch) >= batchSize {
+		batch = append(batch, entry...)
+		recordBytes += int64(decodeLocation(entry).length)
+		if len(batch) >= batchSize || recordBytes >= batchRecordBytes {
 			startBatch()
 		}
 		return nil
