@@ -7,7 +7,6 @@ import (
 	"io/fs"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -78,10 +77,10 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	return format, err
 }
 
-// CheckRequiredFeatures precedes the conclusion that a record is corrupt. It fails if the format file has gained an
-// unknown feature since Load, as the record may use that. So a new record encoding needs no fence.
+// CheckRequiredFeatures precedes the conclusion that an entry, a header or a pack record is corrupt. It fails if the
+// format file cannot be read, or has gained an unknown feature since Load, as that data may use the feature.
 func (s *Server) CheckRequiredFeatures(ctx context.Context) error {
-	if _, err := s.ReadFormat(ctx); errors.Is(err, transport.ErrRejected) {
+	if _, err := s.ReadFormat(ctx); !IsLoss(err) {
 		return err
 	}
 	return nil

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -55,6 +57,12 @@ func (r *formatRemote) setUnknownTag() {
 		data[max(bytes.Index(data, r.plainRecord), bytes.Index(data, r.columnarRecord))] = 0x21
 		return data
 	})
+}
+
+// addUnknownFeature adds a required feature to the first server's format file.
+func (r *formatRemote) addUnknownFeature() {
+	path := filepath.Join(r.Roots[0], "format")
+	MustSucceed(os.WriteFile(path, bytes.Replace(MustReturn(os.ReadFile(path)), []byte(`[]`), []byte(`["deltas"]`), 1), 0o666))
 }
 
 // expectOneRecord requires that the first server has the value once, in the encoding of version.
@@ -108,9 +116,7 @@ func TestRecordOfAFeatureThatIsAddedDuringAReadIsNoCorruption(t *testing.T) {
 	} {
 		servers := startFormatRemote(t, bkv.LatestFormat)
 		servers.setUnknownTag()
-		path := filepath.Join(servers.Roots[0], "format")
-		extended := bytes.Replace(MustReturn(os.ReadFile(path)), []byte(`[]`), []byte(`["deltas"]`), 1)
-		addFeature := sync.OnceFunc(func() { MustSucceed(os.WriteFile(path, extended, 0o666)) })
+		addFeature := sync.OnceFunc(servers.addUnknownFeature)
 		options := servers.WithReadHook(0, func(readPath string) error {
 			if strings.HasPrefix(readPath, "packs/") {
 				addFeature()
@@ -120,6 +126,34 @@ func TestRecordOfAFeatureThatIsAddedDuringAReadIsNoCorruption(t *testing.T) {
 		if err := read(servers.URLs[:1], options); errors.Is(err, bkv.ErrCorrupt) || !strings.Contains(fmt.Sprint(err), "upgrade bkv") {
 			t.Errorf("%s returned %v, expected a request to upgrade", name, err)
 		}
+	}
+}
+
+func TestRecordOfAFeatureThatIsAddedDuringALazyReadIsNoCorruption(t *testing.T) {
+	servers := startFormatRemote(t, bkv.LatestFormat)
+	value := make([]byte, 1<<20) // a lazy clone downloads a small slice whole
+	MustReturn(rand.NewChaCha8([32]byte{}).Read(value))
+	MustSucceed(servers.author.PutBytes(t.Context(), "large", value))
+	MustReturn(servers.author.Commit(t.Context(), "Add a large value"))
+	ExpectPush(t, servers.author, bkv.PushSaved, nil)
+
+	var isCloned atomic.Bool
+	addFeature := sync.OnceFunc(servers.addUnknownFeature)
+	options := servers.WithReadHook(0, func(readPath string) error {
+		if isCloned.Load() && strings.HasSuffix(readPath, ".data") {
+			addFeature()
+		}
+		return nil
+	}).Options
+	options.Remote.AllowPartial = true
+	reader, _, err := bkv.Clone(t.Context(), servers.URLs[:1], t.TempDir(), bkv.CloneOptions{Options: options, Lazy: true})
+	MustSucceed(err)
+	defer reader.Close()
+	isCloned.Store(true)
+	erased := value[len(value)/2:][:16]
+	servers.changeDataFiles(func(data []byte) []byte { return bytes.Replace(data, erased, make([]byte, len(erased)), 1) })
+	if _, err := reader.Get(t.Context(), "main", "large"); !strings.Contains(fmt.Sprint(err), "upgrade bkv") {
+		t.Errorf("Get returned %v, expected a request to upgrade", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -129,6 +130,9 @@ func (s *Server) ReadHeader(ctx context.Context, slice lengthlog.Slice) (header 
 		}
 		if header, err = DecodeHeader(slice, data); err == nil {
 			break
+		}
+		if lengthlog.ComputeDigest(data) == slice.HeaderDigest { // intact, but of an unknown layout
+			return nil, cmp.Or(s.CheckRequiredFeatures(ctx), err)
 		}
 	}
 	return header, err

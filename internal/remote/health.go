@@ -61,7 +61,7 @@ func (s *Server) checkRecords(ctx context.Context, readErr error) error {
 			return err
 		}
 	}
-	return s.checkSummary()
+	return s.checkFeaturesAndSummary(ctx)
 }
 
 // IsStale reports whether the server's record has the stale flag, so that clients do not use the server.
@@ -72,6 +72,16 @@ func (s *Server) isOutOfService() bool {
 	summary := s.GetSummary()
 	isRepairable := s.isRepairing && summary.Mark == s.getEpochNonce(summary.Position.Epoch)
 	return s.IsStale() && !isRepairable
+}
+
+// checkFeaturesAndSummary is checkSummary, except that the entry of an unknown feature is no data loss.
+func (s *Server) checkFeaturesAndSummary(ctx context.Context) error {
+	if s.GetSummary().DamageOffset != 0 {
+		if err := s.CheckRequiredFeatures(ctx); err != nil {
+			return err
+		}
+	}
+	return s.checkSummary()
 }
 
 func (s *Server) checkSummary() error {
@@ -130,7 +140,7 @@ func (s *Server) checkPosition(ctx context.Context, position lengthlog.Position)
 	if err := s.replayFromStart(ctx, position); err != nil {
 		return err
 	}
-	return s.checkSummary()
+	return s.checkFeaturesAndSummary(ctx)
 }
 
 // CheckPeerSummary checks this server against what the other server's record says about it.

@@ -52,7 +52,7 @@ func (s *Server) ReloadWithoutCheckpoint(ctx context.Context) error {
 	if err := s.replayFromStart(ctx); err != nil {
 		return err
 	}
-	return s.checkSummary()
+	return s.checkFeaturesAndSummary(ctx)
 }
 
 func (s *Server) replaceAllCheckpoints(ctx context.Context) error {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/transport"
-	"github.com/cuvela/bkv/internal/transport/local"
 	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
 )
 
@@ -38,13 +36,7 @@ func encodeLongRecord(t *testing.T, minLength int) (encoded []byte, lastToken le
 }
 
 func TestReplayFromStartKeepsOnlyTheEndOfTheRecord(t *testing.T) {
-	ctx, root := t.Context(), t.TempDir()
-	dial := func(_ string, onReceive func(int)) (transport.Transport, error) {
-		return local.NewUnsynced(root, transport.Options{OnReceive: onReceive}), nil
-	}
-	server, err := NewServer(root, &ServerState{}, Environment{Dial: dial})
-	MustSucceed(t, err)
-	defer server.Close()
+	ctx, server := t.Context(), openLocalServer(t)
 	encoded, lastToken := encodeLongRecord(t, 8*ReadWindow)
 	MustSucceed(t, server.Client.Replace(ctx, LengthsPath, encoded))
 

@@ -87,6 +87,9 @@ func (f *Finder) Download(
 	if len(d.missing) == 0 {
 		return nil, nil, err
 	}
+	if err == nil && d.corruption != nil {
+		err = f.server.CheckRequiredFeatures(ctx)
+	}
 	return d.missing, d.corruption, err
 }
 
