@@ -303,7 +303,7 @@ func (w *world) checkRecovery() {
 		p := w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
 		if w.hasLostData() { // see recordLateDetection
 			w.checkHealing()
-			p = w.startCommand(c, "sync all branches", syncAllBranches)
+			p = w.startCommand(c, "sync all branches", verifyClone, syncAllBranches)
 		}
 		w.requireSuccess(p)
 	}
