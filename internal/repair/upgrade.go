@@ -8,7 +8,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // upgradeCopyDuration bounds the replication that follows the fences of Upgrade. Maintenance continues it.
@@ -44,9 +43,7 @@ func (s *step) requireAllInService() error {
 
 // needsUpgrade reports whether the step upgrades r. Any step finishes an upgrade that has begun on either server.
 func (s *step) needsUpgrade(r *replica) bool {
-	hasBegun := slices.ContainsFunc(s.replicas, func(other *replica) bool {
-		return other.server.GetFormat().Version == remote.LatestVersion
-	})
+	hasBegun := slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.server.HasBegunUpgrade() })
 	return (s.isUpgradeRequested || hasBegun) && !r.server.IsUpgraded() && s.requireAllInService() == nil
 }
 

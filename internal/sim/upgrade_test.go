@@ -166,14 +166,7 @@ func TestEarlyUploadInFormat2IsNotCommittedOnFormat1(t *testing.T) {
 func TestUnknownFeatureAsksForAnUpgradeAndChangesNothing(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		w.runUntilIdle()
-		replaceInFormats := func(old, replacement string) {
-			for _, s := range w.servers {
-				f := s.disk[formatPath]
-				f.data = bytes.Replace(f.data, []byte(old), []byte(replacement), 1)
-				f.durableLength = len(f.data)
-			}
-		}
-		replaceInFormats(`[]`, `["deltas"]`)
+		w.replaceInFormats(`[]`, `["deltas"]`)
 		before := w.servers[0].getDurableSummary()
 		for index, command := range []step{pushBranch, fetchEverything, repairRemote(false), verifyRemote} {
 			var err error
@@ -185,6 +178,34 @@ func TestUnknownFeatureAsksForAnUpgradeAndChangesNothing(t *testing.T) {
 			w.require(isExpected, "command %d ended with %v", index, err)
 		}
 		w.require(w.servers[0].getDurableSummary() == before, "a refused command has appended an entry")
-		replaceInFormats(`["deltas"]`, `[]`)
+		w.replaceInFormats(`["deltas"]`, `[]`)
 	})
+}
+
+func (w *world) replaceInFormats(old, replacement string) {
+	for _, s := range w.servers {
+		f := s.disk[formatPath]
+		f.data = bytes.Replace(f.data, []byte(old), []byte(replacement), 1)
+		f.durableLength = len(f.data)
+	}
+}
+
+// A backup that is taken during an upgrade can have the old format file together with the fence.
+func TestMaintenanceReplacesAFormat1FileThatFollowsAFormat2Fence(t *testing.T) {
+	for _, serverCount := range []int{1, 2} {
+		runOnFormat1(t, serverCount, func(w *world, lab *client) {
+			backups := map[*server]disk{}
+			for _, s := range w.servers {
+				backups[s] = s.disk.copyFiles()
+			}
+			w.requireSuccess(w.startUpgrade(lab))
+			w.requirePushFormats(lab, 2, 2)
+			w.runUntilIdle()
+			for _, s := range w.servers {
+				s.disk[formatPath] = backups[s][formatPath]
+			}
+			w.runCommand(lab, "maintain", runCompleteUpkeep)
+			w.requireFenced()
+		})
+	}
 }
