@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -22,23 +23,19 @@ type PackContents struct {
 	Samples []ExpectedBytes
 }
 
-// AddContents adds other to c, unless it is of another epoch.
-func (c *PackContents) AddContents(other PackContents) {
-	if other.Epoch != c.Epoch {
-		return
-	}
-	for id, lengths := range other.Lengths {
-		c.Lengths[id] = c.Lengths[id].Extend(lengths)
-	}
-	c.Samples = append(c.Samples, other.Samples...)
-}
-
 // maxKeptSampleCount bounds the reads that end a push, which may have a million parts.
 const maxKeptSampleCount = 256
 
-// DeleteOldSamples keeps only the newest samples of c, whose appends a restore removes first.
-func (c *PackContents) DeleteOldSamples() {
-	c.Samples = c.Samples[max(len(c.Samples)-maxKeptSampleCount, 0):]
+// AddEarlierContents adds earlier to c, unless it is of another epoch. It adds only the newest samples, whose appends a
+// restore removes first.
+func (c *PackContents) AddEarlierContents(earlier PackContents) {
+	if earlier.Epoch != c.Epoch {
+		return
+	}
+	for id, lengths := range earlier.Lengths {
+		c.Lengths[id] = c.Lengths[id].Extend(lengths)
+	}
+	c.Samples = slices.Concat(earlier.Samples[max(len(earlier.Samples)-maxKeptSampleCount, 0):], c.Samples)
 }
 
 // ListRequests returns the requests of CheckPackContents.

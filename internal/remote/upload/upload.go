@@ -296,7 +296,7 @@ func (u *upload) commit(
 	}
 	// The packs are checked after the entry has landed, since a restore may have removed proved bytes.
 	if len(entry.Updates) > 0 && !s.IsRepairing() {
-		required.AddContents(s.UnreferencedUploads)
+		required.AddEarlierContents(s.UnreferencedUploads)
 	}
 	var check remote.Task
 	defer check.Stop()
@@ -314,12 +314,15 @@ func (u *upload) commit(
 	if err := check.Wait(ctx); err != nil {
 		return result, err
 	}
-	if len(entry.Updates) > 0 || s.UnreferencedUploads.Epoch != u.epoch {
-		s.UnreferencedUploads = remote.PackContents{Epoch: u.epoch, Lengths: remote.PackLengths{}}
-	}
-	if hasMovedRef := len(entry.Updates) > 0 && result.Outcome == lengthlog.Accepted; !hasMovedRef && !s.IsRepairing() {
-		s.UnreferencedUploads.AddContents(required)
-		s.UnreferencedUploads.DeleteOldSamples()
+	switch {
+	case s.IsRepairing():
+	case len(entry.Updates) == 0:
+		required.AddEarlierContents(s.UnreferencedUploads)
+		s.UnreferencedUploads = required
+	case result.Outcome == lengthlog.Accepted:
+		s.UnreferencedUploads = remote.PackContents{}
+	default:
+		s.UnreferencedUploads = required
 	}
 
 	u.mutex.Lock()
