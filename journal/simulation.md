@@ -134,11 +134,15 @@ On the current code, the narrowed exemption and the new workload found more faul
 | **False exit 0.** The entry that moved the ref did not check the parts that earlier entries had committed. | 4 of 100,000 | It checks them again |
 | A reused part contained a commit that its slice also linked to. That slice counted as the substitute for its own lost dependency. | 1 of 100,000 | A slice does not hold a commit that it links to |
 | A stale server never returned: a lost merge was in the leader's clone, and its parent in another, which saw only the merge listed as missing. | 1 of 100,000 | The leader lists the parents too |
-| Bit rot in the marker of a clone's last append makes a later push flag the healed server. | 1 of 23,000 | An allowance: nothing is lost, and the pair heals again |
+| **A commit that a clone had was given up.** It was listed as missing by a hash prefix, and a later reference with the whole hash was dropped as a duplicate. | 1 of 270,000 | The list keeps the whole hash |
+| A push, or a lock's rollback copy, shows a real loss that was healed without an epoch, and flags that server. | 4 of about 700,000 | An allowance: nothing is lost, and the pair heals again |
 
-The additions were wrong three times. A repair can move a partial push to `recovered/` before that push exits. A push
-may discard its upload of a parent and link to an earlier slice, whose loss is then not its own. And the recovery let
-one server lose power while it waited for the other's hung disk.
+The check of a push that overlaps a restore was too strict in three cases:
+
+- A repair can move a partial push to `recovered/` before that push exits.
+- A push may discard its upload and rely on another process's slice, whose loss is then not its own. That includes the
+  repetition of a push that was killed between its entry and its read-back.
+- A second restore between the entry and the read-back can remove the entry and bring back the upload.
 
 A mutation in which a fetch pushes no lost head back was not caught in 500 seeds, because the recovery's syncs and
 repairs restore those heads too. It was dropped; directed tests cover that path.

@@ -90,15 +90,16 @@ func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
 	return true
 }
 
-// hasLostOtherCopy reports whether another process than p had committed record before a loss. p may then have
-// discarded its own upload and linked to that slice, whose content a push does not read.
+// hasLostOtherCopy reports whether a loss has removed a committed copy of record that another process than p
+// uploaded. p may then have discarded its own upload and relied on that slice, whose content a push does not read.
 func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
+	currentPacks := newLogState().applyPrefix(s.disk.getData(lengthsPath)).tables.Packs
 	for _, lost := range s.lostDisks {
 		packs := newLogState().applyPrefix(lost.disk.getData(lengthsPath)).tables.Packs
 		for _, upload := range s.uploads {
 			id, _ := parsePackPath(upload.path)
 			offset := bytes.Index(lost.disk.getData(upload.path), upload.data)
-			isCommitted := offset >= 0 && int64(offset+len(upload.data)) <= packs[id].Data
+			isCommitted := offset >= 0 && int64(offset+len(upload.data)) <= max(packs[id].Data, currentPacks[id].Data)
 			if upload.process != p && isCommitted && bytes.Contains(upload.data, record) {
 				return true
 			}
