@@ -10,7 +10,7 @@ and 600 machines upgrade over weeks. A header also did not cover its slice's tab
 A value is encoded when the clone stores it, so a push to format 2 only copies. Encoding on upload would have kept clones readable
 for earlier releases, but puts about 60 ms of CPU time before each standard push, for each server. It was not built.
 
-[performance.md](../docs/performance.md#bytes) has the wall times. They were measured at a load average of 100 to 175 on 32 cores,
+[performance.md](../docs/performance.md#bytes) has the last wall times. All series ran at a load average of 55 to 175 on 32 cores,
 against the commit before format 2, in alternating runs. CPU seconds in the first series:
 
 | | before | format 2 | format 1 |
@@ -26,6 +26,9 @@ against the commit before format 2, in alternating runs. CPU seconds in the firs
 **Missed:** the time from `import` to saved was not to grow on the standard link. For one standard push it grew by 15 to 54 ms in five
 series, with 1, 2 and 32 threads: `import` takes 45 to 70 ms more, and the push 25 to 35 ms less. The slowest runs took 1.10 s against
 0.88 s. One file of 97 MB that mixes all sets in each chunk went from 4.1 to 4.4 s.
+
+After the codec's start-up cost was cut, it grew by 11 and 16 ms, and the `import` of 98 MB took 4.6 CPU seconds. That push was saved after
+2.7 s instead of 3.9 s; at the highest load, before that change, both took 4.8 s.
 
 | choice | reason |
 |---|---|
