@@ -222,6 +222,12 @@ func (s *Session) ListHeadsToRestore(ctx context.Context) ([]remote.Head, error)
 	for _, head := range listTrackingHeads(changes.state, s.RemoteName) {
 		changes.addUpdate(keptHeads.deleteHead(s.RemoteName, head))
 	}
+	for _, tag := range earlierTags.listHeads(changes.state, s.RemoteName) {
+		if commit, _ := changes.state.GetRef(tag.Name); commit == tag.Commit {
+			changes.addUpdate(pendingHeads.addHead(s.RemoteName, tag))
+		}
+		changes.addUpdate(earlierTags.deleteHead(s.RemoteName, tag))
+	}
 	if len(changes.updates) > 0 && s.Servers.IsUninitialized(ctx) {
 		if err := changes.commitUpdates(); err != nil {
 			return nil, err

@@ -20,6 +20,9 @@ const (
 	keptHeads headNamespace = "kept/"
 )
 
+// earlierTags were saved at an earlier URL. Only a repair that finds every server empty restores them.
+const earlierTags headNamespace = "earlier/"
+
 // Namespace begins the name of each tracking ref.
 const Namespace = "remotes/"
 
@@ -97,8 +100,12 @@ func ListHeads(local *store.Store, remoteName string) ([]remote.Head, error) {
 }
 
 // ChangeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that
-// go with it: each head that was not seen at one of next is added to keptHeads.
+// go with it: each head that was not seen at one of next is added to keptHeads, and each saved tag to earlierTags.
 func ChangeURLs(local *store.Store, name string, previous, next []string) (updates []store.RefUpdate, err error) {
+	previousStates, err := mirror.ReadStates(local, name, previous)
+	if err != nil {
+		return nil, err
+	}
 	serverStates, err := mirror.ChangeURLs(local, name, previous, next)
 	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
 	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
@@ -108,9 +115,14 @@ func ChangeURLs(local *store.Store, name string, previous, next []string) (updat
 	if err != nil {
 		return nil, err
 	}
+	for _, tag := range listSavedTags(state, previousStates) {
+		updates = append(updates, earlierTags.addHead(name, tag))
+	}
 	for _, head := range append(listExpectedHeads(state, name), keptHeads.listHeads(state, name)...) {
 		hasSeenHead := func(serverState *remote.ServerState) bool { return serverState.Refs[head.Name].Head == head.Commit }
-		if !slices.ContainsFunc(serverStates, hasSeenHead) {
+		if strings.HasPrefix(head.Name, lengthlog.TagPrefix) {
+			updates = append(updates, earlierTags.addHead(name, head), pendingHeads.deleteHead(name, head))
+		} else if !slices.ContainsFunc(serverStates, hasSeenHead) {
 			updates = append(updates, keptHeads.addHead(name, head), pendingHeads.deleteHead(name, head))
 		} else if keptHeads.containsHead(state, name, head) {
 			updates = append(updates, pendingHeads.addHead(name, head), keptHeads.deleteHead(name, head))
@@ -121,8 +133,8 @@ func ChangeURLs(local *store.Store, name string, previous, next []string) (updat
 
 // ListDeletions returns the updates that delete every local ref that holds a head of the named remote.
 func ListDeletions(state store.State, name string) (updates []store.RefUpdate) {
-	for _, prefix := range []string{GetPrefix(name), pendingHeads.getPrefix(name), keptHeads.getPrefix(name)} {
-		for _, ref := range state.ListRefs(prefix) {
+	for _, namespace := range []headNamespace{Namespace, pendingHeads, keptHeads, earlierTags} {
+		for _, ref := range state.ListRefs(namespace.getPrefix(name)) {
 			updates = append(updates, store.RefUpdate{Name: ref.Name})
 		}
 	}

@@ -105,13 +105,21 @@ func (s *Session) ListSavedTags() (tags []remote.Head, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var serverStates []*remote.ServerState
+	for _, server := range s.Servers.ListServers() {
+		serverStates = append(serverStates, server.State)
+	}
+	return listSavedTags(state, serverStates), nil
+}
+
+func listSavedTags(state store.State, serverStates []*remote.ServerState) (tags []remote.Head) {
 	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
-		hasHadTag := func(server *remote.Server) bool { return server.State.Refs[tag.Name].Head == tag.Hash }
-		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(s.Servers.ListServers(), hasHadTag) {
+		hasHadTag := func(serverState *remote.ServerState) bool { return serverState.Refs[tag.Name].Head == tag.Hash }
+		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(serverStates, hasHadTag) {
 			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
 		}
 	}
-	return tags, nil
+	return tags
 }
 
 // ListOwnHeads returns the commits of the local branches, and of the tags that are not provisional.
