@@ -32,8 +32,6 @@ const (
 	commitBatchSize = 1024
 	// MaxParallelWalkCount is the number of small commits that are walked concurrently.
 	MaxParallelWalkCount = 16
-	// maxGapCount bounds the missing objects that are recorded for one upload, beyond one for each commit.
-	maxGapCount = 1000
 )
 
 // Check is the closure check of one upload.
@@ -43,6 +41,8 @@ type Check struct {
 	Heads []object.Hash
 	// Objects are those that the upload's tables list.
 	Objects ObjectList
+	// MaxGapCount, if not 0, bounds Gaps, beyond one for each commit.
+	MaxGapCount int
 
 	// Commits are the commits that the check has found in the upload, and Gaps what some of them lack.
 	Commits []object.Hash
@@ -232,7 +232,7 @@ func (c *Check) LookUpPending(ctx context.Context) error {
 	unlisted, err := c.Objects.selectUnlisted(ctx, c.pending)
 	hasGap := map[object.Hash]bool{}
 	for _, next := range unlisted {
-		if len(c.Gaps) < maxGapCount || !hasGap[next.Commit] {
+		if c.MaxGapCount == 0 || len(c.Gaps) < c.MaxGapCount || !hasGap[next.Commit] {
 			c.Gaps = append(c.Gaps, next)
 			hasGap[next.Commit] = true
 		}

@@ -3,40 +3,44 @@ package repair
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// acceptedLossesName is the cursor file that lists the commits for which an administrator has accepted the loss of
-// objects. Without it, they would fail the closure check after each later data loss, until their loss was accepted
+// acceptedLossesName is the cursor file that lists, by getLossID, the objects whose loss an administrator has accepted.
+// Without it, their commits would fail the closure check after each later data loss, until their loss was accepted
 // again.
 const acceptedLossesName = "accepted-losses"
 
-// areLossesAccepted reports whether all gaps of an upload of source are accepted losses: each commit's loss is
-// accepted, and one of its missing objects still has no copy. If so, it stores the accepted losses on every server.
+func getLossID(gap closure.Gap) lengthlog.ID {
+	return lengthlog.ComputeDigest(slices.Concat(gap.Commit[:], gap.Hash[:]))
+}
+
+// areLossesAccepted reports whether all gaps of an upload of source are accepted losses: the loss of each object is
+// accepted, and one of each commit's missing objects still has no copy. If so, it stores the accepted losses on every
+// server.
 func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []closure.Gap) (bool, error) {
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return false, err
 	}
-	var commits []lengthlog.ID
-	missing := map[lengthlog.ID][]object.Hash{}
-	for _, next := range gaps {
-		commit := remote.GetCommitID(next.Commit)
-		if !s.acceptedLosses[commit] && !s.dropsLostObjects[source.server.URL] {
+	missing := map[object.Hash][]object.Hash{}
+	for _, gap := range gaps {
+		if !s.acceptedLosses[getLossID(gap)] && !s.dropsLostObjects[source.server.URL] {
 			return false, nil
 		}
-		commits = append(commits, commit)
-		missing[commit] = append(missing[commit], next.Hash)
+		missing[gap.Commit] = append(missing[gap.Commit], gap.Hash)
 	}
-	for _, commit := range sliceutil.RemoveDuplicates(commits) {
+	for _, commit := range slices.SortedFunc(maps.Keys(missing), object.Hash.Compare) {
 		if err := s.local.Reader.Prefetch(ctx, missing[commit]); !remote.IsUnavailable(err) {
 			return false, err
 		}
-		s.acceptedLosses[commit] = true
+	}
+	for _, gap := range gaps {
+		s.acceptedLosses[getLossID(gap)] = true
 	}
 	return true, s.writeAcceptedLosses(ctx)
 }

@@ -54,7 +54,7 @@ type replica struct {
 	namedParts    recentSet[lengthlog.Slice]
 	// isSearchingFor has the commits of the calls of findClosureSlices that finishCheck has in progress.
 	isSearchingFor map[lengthlog.ID]bool
-	// acceptedLossCount is the number of commits in the server's acceptedLossesName file.
+	// acceptedLossCount is the number of losses in the server's acceptedLossesName file.
 	acceptedLossCount int
 	// uncopyable holds the slices with an object of which no intact copy was found, and the incomplete uploads.
 	uncopyable map[lengthlog.Slice]bool

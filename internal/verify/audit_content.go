@@ -144,6 +144,10 @@ func (a *contentAudit) listSliceProblems(selected ...lengthlog.Slice) (problems 
 
 // checkUploads runs checks, and adds each of their commits to isHeld or to causes.
 func (a *contentAudit) checkUploads(ctx context.Context, checks []*closure.Check) error {
+	const maxGapCount = 1000
+	for _, check := range checks {
+		check.MaxGapCount = maxGapCount
+	}
 	if err := closure.RunChecks(ctx, a.metadata, checks); err != nil {
 		return err
 	}
