@@ -115,7 +115,10 @@ func (c *sliceCopier) listSources() []*replica {
 // findEqualParts adds to c.parts those of parts, which are on source, that the target has too.
 func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts []lengthlog.Slice) error {
 	target := c.plan.target
-	keys, err := download.ReadPartKeys(ctx, source.server, parts)
+	if err := target.index.LoadRecentParts(ctx, target.summary.Position.Offset); err != nil {
+		return err
+	}
+	keys, err := source.index.ReadPartKeys(ctx, parts)
 	if err != nil {
 		return err
 	}

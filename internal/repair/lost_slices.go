@@ -31,7 +31,13 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 	parts = slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
 		return r.namedParts.contains(part) || r.isUnreadable(part)
 	})
-	keys, err := download.ReadPartKeys(ctx, r.server, parts)
+	if len(parts) == 0 {
+		return nil, nil
+	}
+	if err := r.index.LoadRecentParts(ctx, r.summary.Position.Offset); err != nil {
+		return nil, err
+	}
+	keys, err := r.index.ReadPartKeys(ctx, parts)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -24,6 +25,13 @@ const (
 	storedIntervalCount = 12
 	// maxUnindexedLength is the length of that rest above which LoadRecent fails.
 	maxUnindexedLength = 16 * remote.ReadWindow
+)
+
+var (
+	// unreadableKey is the key of a slice whose keys a read error has hidden. Find reads such a slice again.
+	unreadableKey = lengthlog.ComputeDigest([]byte("unreadable"))
+	// pendingPartKey is the key of a part until its table is read. It is never stored.
+	pendingPartKey = lengthlog.ComputeDigest([]byte("pending part"))
 )
 
 // SliceIndex finds a server's slices by their content. A slice has one of three kinds of key:
@@ -42,6 +50,10 @@ type SliceIndex struct {
 	cursor objectindex.Cursor
 	end    lengthlog.Position
 	recent map[lengthlog.ID][]keyedSlice
+	// hasRetriedUnreadable is set if recent also has the keys of the slices with unreadableKey.
+	hasRetriedUnreadable bool
+	// partKeys caches the results of ReadPartKeys for the parts in recent.
+	partKeys map[lengthlog.Slice]lengthlog.ID
 }
 
 // keyedSlice is a slice under one of its keys, with the entry that names it.
@@ -73,7 +85,15 @@ func OpenSliceIndex(ctx context.Context, server *remote.Server) (*SliceIndex, er
 func (x *SliceIndex) resetRecent() {
 	x.cursor = x.index.GetCursor()
 	x.end = GetCursorPosition(x.cursor)
-	x.recent = map[lengthlog.ID][]keyedSlice{}
+	x.recent, x.partKeys = map[lengthlog.ID][]keyedSlice{}, map[lengthlog.Slice]lengthlog.ID{}
+	x.hasRetriedUnreadable = false
+}
+
+func (x *SliceIndex) addRecent(keyed []keyedSlice) {
+	for _, next := range keyed {
+		x.recent[next.key] = append(x.recent[next.key], next)
+		x.hasRetriedUnreadable = x.hasRetriedUnreadable && next.key != unreadableKey
+	}
 }
 
 // Extend stores one more run, and reports whether it has. It stores none if only a short part of the
@@ -94,6 +114,9 @@ func (x *SliceIndex) Extend(ctx context.Context) (hasExtended bool, err error) {
 	if err != nil || end.Offset == from.Offset {
 		return false, err
 	}
+	if keyed, err = resolvePartKeys(ctx, s, keyed); err != nil {
+		return false, err
+	}
 	entries := make([]objectindex.Entry, len(keyed))
 	for index, next := range keyed {
 		length := min(next.record.After.Position.Offset-next.record.Start, pack.MaxRecordSize)
@@ -112,33 +135,61 @@ func (x *SliceIndex) Extend(ctx context.Context) (hasExtended bool, err error) {
 }
 
 // LoadRecent reads the slices between the index and endOffset into memory, for Find. It returns
-// ErrIndexBehind if they are too many.
+// ErrIndexBehind if they are too many. Find returns the parts among them only after LoadRecentParts.
 func (x *SliceIndex) LoadRecent(ctx context.Context, endOffset int64) (err error) {
 	if endOffset-x.end.Offset > maxUnindexedLength {
 		return ErrIndexBehind
 	}
-	x.end, err = scanKeyedSlices(ctx, x.server, x.end, endOffset, func(next keyedSlice) {
-		x.recent[next.key] = append(x.recent[next.key], next)
+	x.end, err = scanKeyedSlices(ctx, x.server, x.end, endOffset, func(keyed []keyedSlice) error {
+		x.addRecent(keyed)
+		return nil
 	})
 	return err
+}
+
+// LoadRecentParts is LoadRecent, and also reads the object table of each part among those slices.
+func (x *SliceIndex) LoadRecentParts(ctx context.Context, endOffset int64) error {
+	if err := x.LoadRecent(ctx, endOffset); err != nil {
+		return err
+	}
+	parts, err := resolvePartKeys(ctx, x.server, x.recent[pendingPartKey])
+	if err != nil {
+		return err
+	}
+	delete(x.recent, pendingPartKey)
+	x.addRecent(parts)
+	for _, part := range parts {
+		if part.key != unreadableKey {
+			x.partKeys[part.Slice] = part.key
+		}
+	}
+	return nil
+}
+
+// ReadPartKeys is the function ReadPartKeys, but reads no table that LoadRecentParts has read.
+func (x *SliceIndex) ReadPartKeys(ctx context.Context, parts []lengthlog.Slice) ([]lengthlog.ID, error) {
+	isCached := func(part lengthlog.Slice) bool { return !x.partKeys[part].IsZero() }
+	uncachedKeys, err := ReadPartKeys(ctx, x.server, slices.DeleteFunc(slices.Clone(parts), isCached))
+	keys := make([]lengthlog.ID, len(parts))
+	for index, part := range parts {
+		if keys[index] = x.partKeys[part]; !isCached(part) {
+			keys[index], uncachedKeys = uncachedKeys[0], uncachedKeys[1:]
+		}
+	}
+	return keys, err
 }
 
 // Find returns the slices with each of keys, newest first, as far as LoadRecent has read. It leaves out
 // those whose entries had no effect because of a seal in tables.
 func (x *SliceIndex) Find(ctx context.Context, keys []lengthlog.ID, tables lengthlog.Tables,
 ) (map[lengthlog.ID][]lengthlog.Slice, error) {
-	isSelected := make(map[lengthlog.ID]bool, len(keys))
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key lengthlog.ID) (isRepeated bool) {
-		isRepeated, isSelected[key] = isSelected[key], true
-		return isRepeated
-	})
-	keyed, gap, err := x.lookUpStored(ctx, keys)
-	if err == nil && gap != nil {
-		_, err = scanKeyedSlices(ctx, x.server, GetCursorPosition(gap.From), gap.EndOffset, func(next keyedSlice) {
-			if isSelected[next.key] {
-				keyed = append(keyed, next)
-			}
-		})
+	if !x.hasRetriedUnreadable {
+		keys = append(slices.Clone(keys), unreadableKey)
+	}
+	keys = sliceutil.RemoveDuplicates(slices.Clone(keys))
+	keyed, err := x.findIndexed(ctx, keys)
+	if err == nil && !x.hasRetriedUnreadable {
+		err = x.retryUnreadable(ctx, keyed)
 	}
 	for _, key := range keys {
 		keyed = append(keyed, x.recent[key]...)
@@ -150,7 +201,41 @@ func (x *SliceIndex) Find(ctx context.Context, keys []lengthlog.ID, tables lengt
 			found[next.key] = append(found[next.key], next.Slice)
 		}
 	}
+	delete(found, unreadableKey)
 	return found, err
+}
+
+// retryUnreadable reads the slices with unreadableKey in indexed and in recent again, and adds their keys to recent.
+func (x *SliceIndex) retryUnreadable(ctx context.Context, indexed []keyedSlice) error {
+	isReadable := func(next keyedSlice) bool { return next.key != unreadableKey }
+	keyed, err := readKeys(ctx, x.server, slices.DeleteFunc(slices.Concat(indexed, x.recent[unreadableKey]), isReadable))
+	if err == nil {
+		keyed, err = resolvePartKeys(ctx, x.server, keyed)
+	}
+	if err != nil {
+		return err
+	}
+	x.addRecent(slices.DeleteFunc(keyed, func(next keyedSlice) bool { return !isReadable(next) }))
+	x.hasRetriedUnreadable = true
+	return nil
+}
+
+// findIndexed returns the slices with keys that the entries before the cursor name.
+func (x *SliceIndex) findIndexed(ctx context.Context, keys []lengthlog.ID) ([]keyedSlice, error) {
+	keyed, gap, err := x.lookUpStored(ctx, keys)
+	if err != nil || gap == nil {
+		return keyed, err
+	}
+	isSelected := make(map[lengthlog.ID]bool, len(keys))
+	for _, key := range keys {
+		isSelected[key] = true
+	}
+	_, err = scanKeyedSlices(ctx, x.server, GetCursorPosition(gap.From), gap.EndOffset, func(scanned []keyedSlice) error {
+		scanned, err := resolvePartKeys(ctx, x.server, scanned)
+		keyed = append(keyed, slices.DeleteFunc(scanned, func(next keyedSlice) bool { return !isSelected[next.key] })...)
+		return err
+	})
+	return keyed, err
 }
 
 // lookUpStored returns the slices that the stored runs have for keys, and any interval that they lack.
@@ -211,15 +296,15 @@ func readEntries(ctx context.Context, server *remote.Server, locations []objecti
 // scanKeyedSlices visits the slices that the entries between from and endOffset name, and returns the
 // position after those entries.
 func scanKeyedSlices(
-	ctx context.Context, server *remote.Server, from lengthlog.Position, endOffset int64, visit func(keyedSlice),
+	ctx context.Context, server *remote.Server, from lengthlog.Position, endOffset int64, visit func([]keyedSlice) error,
 ) (lengthlog.Position, error) {
 	for {
 		keyed, end, err := readKeyedSlices(ctx, server, from, endOffset)
 		if err != nil || end == from {
 			return from, err
 		}
-		for _, next := range keyed {
-			visit(next)
+		if err := visit(keyed); err != nil {
+			return from, err
 		}
 		from = end
 	}
@@ -232,22 +317,35 @@ func readKeyedSlices(ctx context.Context, server *remote.Server, from lengthlog.
 	if err != nil || len(records) == 0 {
 		return nil, from, err
 	}
-	var named []lengthlog.Slice
-	var namingRecords []*lengthlog.Record
+	var named []keyedSlice
 	for index := range records {
 		if record := &records[index]; !record.Void {
-			named = append(named, record.Slices...)
-			namingRecords = append(namingRecords, slices.Repeat([]*lengthlog.Record{record}, len(record.Slices))...)
+			for _, slice := range record.Slices {
+				named = append(named, keyedSlice{Slice: slice, record: record})
+			}
 		}
 	}
-	infos, err := ReadSliceInfos(ctx, server, named)
-	if err != nil {
-		return nil, from, err
+	keyed, err = readKeys(ctx, server, named)
+	return keyed, records[len(records)-1].After.Position, err
+}
+
+// readKeys returns each of named under each of its keys. A part gets pendingPartKey.
+func readKeys(ctx context.Context, server *remote.Server, named []keyedSlice) (keyed []keyedSlice, err error) {
+	selected := make([]lengthlog.Slice, len(named))
+	for index, next := range named {
+		selected[index] = next.Slice
 	}
-	var parts []lengthlog.Slice
-	var partRecords []*lengthlog.Record
+	badSectorCount := server.Client.GetBadSectorCount()
+	infos, err := ReadSliceInfos(ctx, server, selected)
+	if err != nil {
+		return nil, err
+	}
+	hadReadError := server.Client.GetBadSectorCount() > badSectorCount
 	for index, info := range infos {
-		record := namingRecords[index]
+		record := named[index].record
+		if hadReadError && (info.Header == nil || info.hasUnreadCommits) {
+			keyed = append(keyed, keyedSlice{info.Slice, unreadableKey, record})
+		}
 		switch {
 		case info.Header == nil:
 		case info.Header.IsReplacement():
@@ -257,15 +355,32 @@ func readKeyedSlices(ctx context.Context, server *remote.Server, from lengthlog.
 				keyed = append(keyed, keyedSlice{info.Slice, remote.GetCommitID(commit), record})
 			}
 		case len(info.Header.Dependencies) == 0:
-			parts = append(parts, info.Slice)
-			partRecords = append(partRecords, record)
+			keyed = append(keyed, keyedSlice{info.Slice, pendingPartKey, record})
 		}
 	}
+	return keyed, nil
+}
+
+// resolvePartKeys returns keyed with the result of ReadPartKeys for each pendingPartKey. It omits a part whose table
+// is corrupt.
+func resolvePartKeys(ctx context.Context, server *remote.Server, keyed []keyedSlice) (resolved []keyedSlice, err error) {
+	var parts []lengthlog.Slice
+	for _, next := range keyed {
+		if next.key == pendingPartKey {
+			parts = append(parts, next.Slice)
+		}
+	}
+	badSectorCount := server.Client.GetBadSectorCount()
 	partKeys, err := ReadPartKeys(ctx, server, parts)
-	for index, key := range partKeys {
-		if !key.IsZero() {
-			keyed = append(keyed, keyedSlice{parts[index], key, partRecords[index]})
+	hadReadError := server.Client.GetBadSectorCount() > badSectorCount
+	for _, next := range keyed {
+		if next.key == pendingPartKey {
+			next.key, partKeys = partKeys[0], partKeys[1:]
+		}
+		if !next.key.IsZero() || hadReadError {
+			next.key = cmp.Or(next.key, unreadableKey)
+			resolved = append(resolved, next)
 		}
 	}
-	return keyed, records[len(records)-1].After.Position, err
+	return resolved, err
 }

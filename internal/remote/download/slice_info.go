@@ -18,6 +18,8 @@ type SliceInfo struct {
 	Header *remote.Header
 	// commits are those that could be read, in order of their hashes.
 	commits []sliceCommit
+	// hasUnreadCommits is set if the header of a part with commits is corrupt, or a read of commits was short.
+	hasUnreadCommits bool
 }
 
 type sliceCommit struct {
@@ -147,6 +149,8 @@ func ReadSliceInfos(ctx context.Context, server *remote.Server, selected []lengt
 	for index, header := range partHeaders {
 		if header != nil {
 			extents = append(extents, remote.GetDataRange(parts[index], header.CommitLength, ownerIndexes[index]))
+		} else {
+			infos[ownerIndexes[index]].hasUnreadCommits = true
 		}
 	}
 	extents = slices.DeleteFunc(extents, func(extent remote.FileRange) bool { return extent.Length == 0 })
@@ -155,6 +159,7 @@ func ReadSliceInfos(ctx context.Context, server *remote.Server, selected []lengt
 		mutex.Lock()
 		defer mutex.Unlock()
 		info := infos[extent.Index]
+		info.hasUnreadCommits = info.hasUnreadCommits || int64(len(data)) < extent.Length
 		info.addCommits(data, extent != remote.GetDataRange(info.Slice, info.Header.CommitLength, extent.Index))
 		return nil
 	})
