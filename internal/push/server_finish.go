@@ -104,6 +104,9 @@ func (p *serverPush) verify(ctx context.Context) error {
 	if err := cmp.Or(s.FinishSizeCheck(ctx, &p.earlySizeCheck, p.getUnmovedLengths()), offerCheck.Wait(ctx)); err != nil {
 		return err
 	}
+	if err := s.ConfirmShortMarkers(ctx); err != nil {
+		return err
+	}
 	if p.status != serverSaved || p.concurrentCommitCount > 0 {
 		return nil
 	}

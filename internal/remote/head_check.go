@@ -26,7 +26,10 @@ func (c *HeadCheck) getLengths() PackLengths {
 
 // Finish returns a *LossError if the pack of the head that ServerState has now is short.
 func (c *HeadCheck) Finish(ctx context.Context) error {
-	return c.server.FinishSizeCheck(ctx, &c.sizes, c.getLengths())
+	if err := c.server.FinishSizeCheck(ctx, &c.sizes, c.getLengths()); err != nil {
+		return err
+	}
+	return c.server.ConfirmShortMarkers(ctx)
 }
 
 // Stop ends the requests of c.

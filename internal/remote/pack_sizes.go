@@ -145,6 +145,9 @@ func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) 
 		}
 	}
 	packs, err := s.examinePacks(ctx, candidates)
+	if err == nil {
+		packs, err = s.dropAcceptedPacks(ctx, packs)
+	}
 	if err != nil || len(packs) == 0 {
 		return nil, err
 	}
@@ -169,13 +172,31 @@ func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]
 
 // checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
 // accepted. The error counts only if those lengths are durably committed. pipelined may hold replies to
-// listSizeRequests. It is safe for concurrent use.
+// listSizeRequests. It is safe for concurrent use. A nil result counts only after ConfirmShortMarkers.
 func (s *Server) checkCommittedLengths(ctx context.Context, committed PackLengths, pipelined ...transport.Reply) error {
 	packs, err := s.examinePacks(ctx, committed, pipelined...)
-	if err != nil {
+	if err != nil || len(packs) == 0 {
 		return err
 	}
+	if packs, err = s.dropAcceptedPacks(ctx, packs); err != nil {
+		return err
+	}
+	s.hasUnconfirmedMarker.Store(true)
 	return newShortPackError(packs)
+}
+
+// ConfirmShortMarkers follows the size checks of a push. A repair starts an epoch, writes its markers, and only then
+// restores the content. So if a check has relied on a marker, this reads the length record again, and returns a
+// *LossError or ErrPackSealed if an epoch has started since the previous read.
+func (s *Server) ConfirmShortMarkers(ctx context.Context) error {
+	if !s.hasUnconfirmedMarker.Swap(false) {
+		return nil
+	}
+	epoch := s.GetSummary().Position.Epoch
+	if err := s.Refresh(ctx); err != nil || s.GetSummary().Position.Epoch == epoch {
+		return err
+	}
+	return ErrPackSealed
 }
 
 func (l PackLengths) listIDs() []lengthlog.ID {
@@ -190,7 +211,7 @@ func (l PackLengths) listSizeRequests() (requests []transport.Request) {
 	return requests
 }
 
-// examinePacks returns, in ID order, the packs that do not reach the given lengths and have not been accepted.
+// examinePacks returns, in ID order, the packs that do not reach the given lengths.
 func (s *Server) examinePacks(
 	ctx context.Context, committed PackLengths, pipelined ...transport.Reply,
 ) ([]shortPack, error) {
@@ -205,7 +226,7 @@ func (s *Server) examinePacks(
 			packs = append(packs, shortPack{id: id, committed: committed[id], sizes: limitLengths(sizes, committed[id])})
 		}
 	}
-	return s.dropAcceptedPacks(ctx, packs)
+	return packs, nil
 }
 
 // dropAcceptedPacks removes the packs that have a marker. The marker of the present sizes is found by its

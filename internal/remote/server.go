@@ -128,6 +128,8 @@ type Server struct {
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
 	isDiskFull atomic.Bool
+	// hasUnconfirmedMarker is set once a size check has passed because of a short-pack marker. See ConfirmShortMarkers.
+	hasUnconfirmedMarker atomic.Bool
 	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
 	undecided PackListing
 

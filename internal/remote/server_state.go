@@ -43,7 +43,7 @@ type ServerState struct {
 	// unfinished push. Both are valid only in PackEpoch.
 	PackEpoch int64     `json:",omitzero"`
 	Packs     []OwnPack `json:",omitempty"`
-	Parts     []Link    `json:",omitempty"`
+	Parts     []OwnPart `json:",omitempty"`
 	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
 	HasUnfinishedPush bool `json:",omitzero"`
 
@@ -102,6 +102,22 @@ type OwnPack struct {
 	// LastData and LastIndex are the appends that end at those lengths, or zero.
 	LastData  AppendSample `json:",omitzero"`
 	LastIndex AppendSample `json:",omitzero"`
+}
+
+// OwnPart is a part that this client has written, with the last bytes of its data and of its table. Those are zero in
+// the state of an earlier release.
+type OwnPart struct {
+	Link
+	DataSuffix, IndexSuffix lengthlog.ID
+}
+
+// ListSamples returns the ranges that show whether the pack still has p, and so the parts before it.
+func (p OwnPart) ListSamples() []ExpectedBytes {
+	end := p.GetLengths()
+	return []ExpectedBytes{
+		{Path: GetDataPath(p.Pack), Offset: end.Data - MarkerSize, Content: p.DataSuffix[:]},
+		{Path: GetIndexPath(p.Pack), Offset: end.Index - MarkerSize, Content: p.IndexSuffix[:]},
+	}
 }
 
 // maxUnreferencedCount bounds ServerState.Unreferenced, above the heads that one sync merges.

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -28,8 +29,24 @@ func (l *sampleList) addSample(start int64, buffer []byte) {
 	defer l.mutex.Unlock()
 	l.samples = append(l.samples, remote.AppendSample{
 		Start: start, End: start + int64(len(buffer)),
-		Marker: lengthlog.ID(buffer), Suffix: lengthlog.ID(buffer[len(buffer)-remote.MarkerSize:]),
+		Marker: lengthlog.ID(buffer), Suffix: getSuffix(buffer),
 	})
+}
+
+func getSuffix(buffer []byte) lengthlog.ID {
+	return lengthlog.ID(buffer[len(buffer)-remote.MarkerSize:])
+}
+
+// listResumedSamples returns the samples of the last of parts in each pack that lies within required.
+func listResumedSamples(parts []remote.OwnPart, required remote.PackLengths) (samples []remote.ExpectedBytes) {
+	isSampled := map[lengthlog.ID]bool{}
+	for _, part := range slices.Backward(parts) {
+		if !isSampled[part.Pack] && required[part.Pack].Covers(part.GetLengths()) {
+			isSampled[part.Pack] = true
+			samples = append(samples, part.ListSamples()...)
+		}
+	}
+	return samples
 }
 
 func (l *sampleList) recordUnverifiedBytes() {

@@ -26,13 +26,13 @@ type shortHash [16]byte
 type sender struct {
 	upload *upload
 	// parts are those of an interrupted push, and resumed maps their objects to their indexes.
-	parts   []remote.Link
+	parts   []remote.OwnPart
 	resumed map[shortHash]int32
 }
 
-// sendPlan writes a slice for each step that has commits. parts are committed parts to reuse.
-func (u *upload) sendPlan(ctx context.Context, p *Plan, parts []remote.Link) error {
-	s := &sender{upload: u, parts: parts}
+// sendPlan writes a slice for each step that has commits.
+func (u *upload) sendPlan(ctx context.Context, p *Plan) error {
+	s := &sender{upload: u, parts: u.resumedParts}
 	steps := slices.DeleteFunc(slices.Clone(p.steps), func(step *planStep) bool { return len(step.commits) == 0 })
 	if len(steps) == 0 {
 		return nil
@@ -96,7 +96,7 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 			header.Dependencies = append(header.Dependencies, remote.NewLink(dependency.closureSlice.Slice, dependency.commit))
 		}
 		for _, index := range slices.Sorted(maps.Keys(usedParts)) {
-			header.Dependencies = append(header.Dependencies, s.parts[index])
+			header.Dependencies = append(header.Dependencies, s.parts[index].Link)
 		}
 		return header
 	})

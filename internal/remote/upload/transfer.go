@@ -62,10 +62,11 @@ func StartTransfer(ctx context.Context, server *remote.Server, local remote.Loca
 	ctx, t.cancel = context.WithCancel(ctx)
 	idleContext, markAwaited := context.WithCancel(ctx)
 	t.markAwaited = markAwaited
-	parts := slices.Clone(server.State.Parts)
+	lacksSamples := func(part remote.OwnPart) bool { return part.DataSuffix.IsZero() && part.IndexSuffix.IsZero() }
+	t.resumedParts = slices.DeleteFunc(slices.Clone(server.State.Parts), lacksSamples)
 	go func() {
 		defer close(t.done)
-		if t.err = t.sendPlan(ctx, plan, parts); t.err == nil {
+		if t.err = t.sendPlan(ctx, plan); t.err == nil {
 			close(t.sent)
 			t.err = t.commitWhileWaiting(ctx, idleContext)
 		}

@@ -37,6 +37,8 @@ type upload struct {
 	epoch  int64
 	// isFormat2 is set if the slices have table digests, and keep their columnar records.
 	isFormat2 bool
+	// resumedParts are the committed parts of an interrupted push.
+	resumedParts []remote.OwnPart
 	// rollback is the rollback copy of every pack, without its lengths.
 	rollback remote.RollbackCopy
 	// lockContext outlives the upload's context, as locks are released after the commit.
@@ -65,7 +67,7 @@ type upload struct {
 	startCount  int
 	uncommitted []lengthlog.Slice
 	// newParts are the parts among uncommitted.
-	newParts       []remote.Link
+	newParts       []remote.OwnPart
 	committedCount int
 	// startTimes holds the time at which the writing of each uncommitted slice began.
 	startTimes map[lengthlog.Slice]time.Time
@@ -215,21 +217,23 @@ func (u *upload) writeSlice(
 		u.withdrawnBytes += int(slice.DataLength)
 		return slice, err
 	}
-	u.addUncommitted(slice, content, start)
+	var parts []remote.OwnPart
+	if content.isPart {
+		parts = []remote.OwnPart{{Link: content.getPartLink(slice), DataSuffix: getSuffix(data), IndexSuffix: getSuffix(index)}}
+	}
+	u.addUncommitted(slice, content, start, parts...)
 	u.server.RecordSent(len(content.entries), slice.DataLength)
 	u.server.ReportProgress(slice.DataLength, 0)
 	return slice, nil
 }
 
-func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, start time.Time) {
+func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, start time.Time, parts ...remote.OwnPart) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.uncommitted = append(u.uncommitted, slice)
 	u.startTimes[slice] = start
 	u.dependencies[slice] = content.dependencies
-	if content.isPart {
-		u.newParts = append(u.newParts, content.getPartLink(slice))
-	}
+	u.newParts = append(u.newParts, parts...)
 }
 
 // isCommitDue reports whether a kill would lose too many verified slices, or a rollback could soon remove them.
@@ -280,6 +284,7 @@ func (u *upload) commit(
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
 	parts := slices.Clone(u.newParts)
 	required := remote.PackContents{Epoch: u.epoch, Lengths: u.getRequiredLengths(entry)}
+	required.Samples = listResumedSamples(u.resumedParts, required.Lengths)
 	for _, writer := range u.writers {
 		required.Samples = append(required.Samples, writer.dataSamples.listExpected(required.Lengths[writer.id].Data)...)
 		required.Samples = append(required.Samples, writer.indexSamples.listExpected(required.Lengths[writer.id].Index)...)
@@ -312,6 +317,9 @@ func (u *upload) commit(
 		return result, remote.ErrPackSealed
 	}
 	if err := check.Wait(ctx); err != nil {
+		return result, err
+	}
+	if err := s.ConfirmShortMarkers(ctx); err != nil {
 		return result, err
 	}
 	switch {
