@@ -29,11 +29,17 @@ type sliceContent struct {
 	dependencies []remote.Link
 	// table is the result of encodeTable, after which no record is added.
 	table []byte
+	// fullCapacity is that of data once it has half of initialCapacity.
+	fullCapacity int
 }
 
-// newSliceContent returns empty content with room for size bytes and a last large record.
+// initialCapacity spares a small push the zeroing of megabytes, which is a tenth of a watcher's CPU time.
+const initialCapacity = 256 << 10
+
+// newSliceContent returns empty content for up to size bytes and a last large record.
 func newSliceContent(size int) *sliceContent {
-	return &sliceContent{data: make([]byte, remote.MarkerSize, remote.MarkerSize+size+size/4)}
+	fullCapacity := remote.MarkerSize + size + size/4
+	return &sliceContent{data: make([]byte, remote.MarkerSize, min(fullCapacity, initialCapacity)), fullCapacity: fullCapacity}
 }
 
 func (c *sliceContent) getSize() int { return len(c.data) + len(c.commits) }
@@ -251,6 +257,9 @@ func (w *chainWriter) waitForSlots() error {
 }
 
 func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func([]byte) ([]byte, error)) (err error) {
+	if len(c.data) >= initialCapacity/2 && cap(c.data) < c.fullCapacity {
+		c.data = append(make([]byte, 0, c.fullCapacity), c.data...)
+	}
 	buffer, base := &c.data, remote.MarkerSize
 	if kind == object.KindCommit {
 		buffer, base = &c.commits, 0
