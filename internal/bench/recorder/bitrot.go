@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/bench"
@@ -49,11 +50,13 @@ func (c *client) flipBit(path string) error {
 // repairFromClones runs "bkv repair" in one client's repository after the other, beside that client's
 // own commands, until it succeeds. Only its author may have an object that was never saved.
 func (c *client) repairFromClones(ctx context.Context) error {
-	index := c.random.IntN(len(c.clients))
+	// A repair can convert its clone, which an earlier release then refuses.
+	clients := slices.DeleteFunc(slices.Clone(c.clients), func(other *client) bool { return other.BKVPath != c.environment.BKVPath })
+	index := c.random.IntN(len(clients))
 	return bench.WaitUntil(ctx, setupTimeout, func() error {
 		index++
 		operation := &history.Operation{Kind: history.KindRepair, Servers: c.allServers}
 		defer c.writer.Write(operation)
-		return c.execute(operation, c.clients[index%len(c.clients)].newAdministrationCommand(ctx, "repair", "origin")).Err()
+		return c.execute(operation, clients[index%len(clients)].newAdministrationCommand(ctx, "repair", "origin")).Err()
 	})
 }

@@ -100,6 +100,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--old-release is %q; expected %s or %s", o.OldRelease, history.FirstRelease, history.SecondRelease)
 	case o.Upgrade && (o.OldBKVPath != "" || len(o.URLs) > 0):
 		return errors.New("--upgrade cannot be applied with --old-bkv or --urls")
+	case o.OldBKVPath != "" && o.BitRot && o.ClientCount < 2:
+		return errors.New("--bit-rot with --old-bkv requires --clients of at least 2, as repair runs in a clone of --bkv")
 	case o.SelfHeal && !o.DiskLoss && !o.BitRot:
 		return errors.New("--self-heal requires --disk-loss or --bit-rot")
 	case o.Agents && !o.SFTP && len(o.URLs) == 0:
