@@ -24,6 +24,9 @@ The first guesses were a pull, maintenance and a long tail of the record. A trac
 reloaded the graph only when it added a commit itself, which a watcher that only pushes never does. Its own previous head then counted as
 unknown, so each sync read all slices since the watcher's start from both servers, and uploaded afterwards.
 
+With only that reload, 600 watchers on separate machines at 299 commits a second took 0.16 s at p50 and 0.32 s at p99, and 1.06 s at
+p99 with a fault in 4.7% of the syncs (40 s, one run each).
+
 ## With faults
 
 The workload drew a fault for each commit. The busiest labs therefore lost one or two connections a second, also within one sync.

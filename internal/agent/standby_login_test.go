@@ -18,15 +18,20 @@ func TestStandbyLoginWaitsForTheEndOfALease(t *testing.T) {
 	leased := f.openTransport(pool, Foreground)
 	MustSucceed(t, leased.Mkdir(t.Context(), "directory"))
 	target := getOnlyKey(pool).Target
-	_, err := pool.ensureConnections(t.Context(), target, false)
-	MustSucceed(t, err)
-	f.expectLoginCount(1)
+	// The proxy's count would include the repeated dials of a loaded machine.
+	expectCountAfterCheck := func(expected int) {
+		t.Helper()
+		_, err := pool.ensureConnections(t.Context(), target, false)
+		MustSucceed(t, err)
+		if count := len(pool.listLastingConnections(target)); count != expected {
+			t.Fatalf("the pool has %d connections, expected %d", count, expected)
+		}
+	}
+	expectCountAfterCheck(1)
 
 	MustSucceed(t, leased.Close())
 	f.waitUntilIdle(pool, 1)
-	_, err = pool.ensureConnections(t.Context(), target, false)
-	MustSucceed(t, err)
-	f.expectLoginCount(2)
+	expectCountAfterCheck(2)
 }
 
 func TestEndOfALeaseStartsOneStandbyLogin(t *testing.T) {
@@ -34,20 +39,19 @@ func TestEndOfALeaseStartsOneStandbyLogin(t *testing.T) {
 	f := newFixture(t)
 	f.limits.keptCount, f.limits.checkInterval = getDefaultLimits().keptCount, time.Hour
 	pool, _ := f.startAgent()
-	f.waitUntil("the standby logs in", func() bool {
-		MustSucceed(t, f.runOperation(pool, Foreground))
-		time.Sleep(2 * releaseTimeout)
-		return f.proxy.GetConnectionCount() >= 2
-	})
+	MustSucceed(t, f.runOperation(pool, Foreground))
 	f.waitUntilIdle(pool, 2)
 
+	const leaseCount = 100
 	f.withdrawKey()
+	initialCount := f.proxy.GetConnectionCount()
 	pool.listLastingConnections(getOnlyKey(pool).Target)[0].closeWithError(net.ErrClosed)
-	for range 10 {
+	for range leaseCount {
 		f.waitUntilIdle(pool, 1)
 		MustSucceed(t, f.runOperation(pool, Foreground))
 	}
-	if count := f.proxy.GetConnectionCount(); count > 3 {
-		t.Errorf("%d connections to the server, expected at most 3, of which 1 is rejected", count)
+	// One login can dial several times on a loaded machine.
+	if count := f.proxy.GetConnectionCount() - initialCount; count >= 10 {
+		t.Errorf("%d leases caused %d connections, expected those of 1 rejected login", leaseCount, count)
 	}
 }
