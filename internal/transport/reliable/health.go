@@ -97,15 +97,20 @@ const (
 	stallGraceTime = 3 * time.Second
 )
 
-// WaitUntilStalled returns nil once stallGraceTime has passed, and requests have been without progress for
-// minStallTime at some point. It is no verdict: it tells the caller to let the other server go first.
+// WaitUntilStalled returns nil once stallGraceTime has passed, and requests have at some point been without progress
+// for minStallTime and for 1.5 times the longest wait that ended in progress, which is long on a slow link.
+// It is no verdict: it tells the caller to let the other server go first.
 func (c *Client) WaitUntilStalled(ctx context.Context) error {
+	var longestWait time.Duration
 	for start, hasStalled := time.Now(), false; !hasStalled || time.Since(start) < stallGraceTime; {
 		if err := Sleep(ctx, maxMonitorStep); err != nil {
 			return err
 		}
 		c.mutex.Lock()
-		hasStalled = hasStalled || c.current.requestCount > 0 && time.Since(c.current.waitStart) >= minStallTime
+		if c.current.requestCount > 0 {
+			longestWait = max(longestWait, time.Since(c.current.waitStart))
+		}
+		hasStalled = longestWait >= max(minStallTime, c.health.replyWait.getValue()*3/2)
 		c.mutex.Unlock()
 	}
 	return nil

@@ -1,0 +1,42 @@
+package reliable
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestStallThresholdFollowsRecentWaits(t *testing.T) {
+	slowReply, noReply := stall{5 * time.Second, transport.SignalSyncing}, stall{forever, transport.SignalSyncing}
+	for name, test := range map[string]struct {
+		mkdirStalls  []stall
+		timeout      time.Duration
+		expectsStall bool
+	}{
+		"a slow server keeps its pace": {[]stall{slowReply}, time.Minute, false},
+		"a slow server stops":          {[]stall{slowReply, noReply}, 8 * time.Second, true},
+		"a fast server stops":          {[]stall{{}, noReply}, stallGraceTime + maxMonitorStep, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client := (&observableServer{mkdirStalls: test.mkdirStalls}).newMonitor(t).Server
+				if err := client.Mkdir(t.Context(), "lock"); err != nil {
+					t.Fatal(err)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+				defer cancel()
+				result := make(chan error, 1)
+				go func() { result <- client.WaitUntilStalled(ctx) }()
+				for ctx.Err() == nil {
+					_ = client.Mkdir(ctx, "lock") // The last request fails with ctx.
+				}
+				if hasStalled := <-result == nil; hasStalled != test.expectsStall {
+					t.Errorf("stalled within %s = %t, expected %t", test.timeout, hasStalled, test.expectsStall)
+				}
+			})
+		})
+	}
+}
