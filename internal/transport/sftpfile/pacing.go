@@ -12,6 +12,9 @@ const (
 	minSegmentDuration    = 150 * time.Millisecond
 	segmentRoundTripCount = 4
 	minSegmentSize        = 16 << 10
+	// Concurrent writes keep the link busy during each other's round trips, so their segments are shorter. A killed
+	// push loses the parts whose commit of lengths is still queued behind segments.
+	concurrentDurationDivisor = 2
 	// A write that has the connection to itself is one segment if it has up to maxUnsplitSize bytes, or is expected
 	// to take up to maxUnsplitDuration, so that an ordinary push takes one round trip. While the rate is unknown,
 	// other writes start with initialSegmentSize.
@@ -74,7 +77,9 @@ func (p *uploadPacer) startSegment(remainingSize int, expectedRate float64) (siz
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	duration := minSegmentDuration + segmentRoundTripCount*p.roundTripTime
-	p.activeCount++
+	if p.activeCount++; p.activeCount > 1 {
+		duration /= concurrentDurationDivisor
+	}
 	isNewUpload := p.activeCount == 1 && time.Since(p.lastEnd) > duration
 	if expectedRate == 0 && !isNewUpload {
 		expectedRate = p.bytesPerSecond

@@ -3,6 +3,7 @@ package sftpfile
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,39 @@ func TestSegmentsFollowTheRateOfTheLink(t *testing.T) {
 	if longest := slices.Max(listSegmentDurations(t, 4<<20, 30_000)[1:]); longest > time.Second {
 		t.Errorf("a measured segment on a slow link delays other requests for %s", longest)
 	}
+}
+
+func TestConcurrentWritesFillTheLinkWithAShortQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount, size, bytesPerSecond, roundTripTime = 3, 10_000_000, 3_000_000, 40 * time.Millisecond
+		s := &session{hasPredictableHandles: true}
+		s.pacer.recordExchange(roundTripTime)
+		var (
+			writes      sync.WaitGroup
+			mutex       sync.Mutex
+			queueDelays []time.Duration
+		)
+		start, busyUntil := time.Now(), time.Now()
+		sendSegment := func(next segment) error {
+			mutex.Lock()
+			queueDelay := max(time.Until(busyUntil), 0) + time.Duration(len(next.data))*time.Second/bytesPerSecond
+			busyUntil, queueDelays = time.Now().Add(queueDelay), append(queueDelays, queueDelay)
+			mutex.Unlock()
+			time.Sleep(queueDelay + roundTripTime)
+			return nil
+		}
+		for range writeCount {
+			writes.Go(func() { _ = s.sendSegments(make([]byte, size), 0, sendSegment) }) // sendSegment never fails
+		}
+		writes.Wait()
+		if fraction := writeCount * size / time.Since(start).Seconds() / bytesPerSecond; fraction < 0.95 {
+			t.Errorf("the writes used %.2f of the link, expected at least 0.95", fraction)
+		}
+		slices.Sort(queueDelays)
+		if median := queueDelays[len(queueDelays)/2]; median > 150*time.Millisecond {
+			t.Errorf("the median queue delay is %s, expected at most 150ms", median)
+		}
+	})
 }
 
 func TestSegmentedWritesStoreTheirData(t *testing.T) {
