@@ -239,10 +239,12 @@ func (w *chainWriter) getSizeLimit() int {
 }
 
 // waitForSlots waits for one free slot, or for all if the next part has commits. Then a server that has a
-// commit also has its closure, even after an interrupted upload.
+// commit also has its closure, even after an interrupted upload. A part with a record that is too large for the
+// link also waits for all, so that an interruption wastes one such record instead of one on each slot.
 func (w *chainWriter) waitForSlots() error {
 	count := 1
-	if len(w.content.commits) > 0 {
+	lastRecordSize := w.content.entries[len(w.content.entries)-1].Length
+	if len(w.content.commits) > 0 || w.upload.sizer.exceedsInterruptionLimit(lastRecordSize) {
 		count = slotCount
 	}
 	slots := w.upload.freeSlots

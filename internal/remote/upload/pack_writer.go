@@ -97,7 +97,8 @@ func (w *packWriter) writeSlice(
 		}
 		return slice, err
 	}
-	if isIndexTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 {
+	// Pipelined appends share a connection, whose reset between the two replies depends on their size too.
+	if isIndexTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 && !w.server.Client.CanPipeline() {
 		w.sizer.recordSizeIndependentFailure()
 	}
 	slice.IndexOffset, slice.DataOffset = indexResult.offset, dataResult.offset
@@ -172,7 +173,7 @@ func (w *packWriter) appendVerified(
 			return appendResult{}, fmt.Errorf("upload to %s: %w", path, err)
 		}
 		isShort := length <= max(int64(w.sizer.maxSize), request.BytesPerSecond*int64(maxRepeatTime/time.Second))
-		if isInterrupted && isTooLarge != nil && (!isShort || !w.sizer.takeFirstInterruption()) {
+		if isInterrupted && isTooLarge != nil && (!w.sizer.takeFirstInterruption() || !isShort) {
 			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
 			if isTooLarge(attemptCount + 1) {
 				return appendResult{}, errTooLarge

@@ -61,11 +61,14 @@ func (p *partSizer) getInterruptionLimit() int {
 	return max(int(limit), p.maxSize/maxShrinkFactor, 1)
 }
 
-// isTooLarge reports whether an interrupted append of size bytes should be split.
-func (p *partSizer) isTooLarge(size int) bool {
+// exceedsInterruptionLimit reports whether interruptions have reduced the part size to less than size.
+func (p *partSizer) exceedsInterruptionLimit(size int) bool {
 	limit := p.getInterruptionLimit()
-	return limit < p.maxSize && size > 2*limit
+	return limit < p.maxSize && size > limit
 }
+
+// isTooLarge reports whether an interrupted append of size bytes should be split.
+func (p *partSizer) isTooLarge(size int) bool { return p.exceedsInterruptionLimit((size + 1) / 2) }
 
 // recordDuration records that a part of size bytes took elapsed, and that the next should take target.
 // latency is the time that an empty part would take.
