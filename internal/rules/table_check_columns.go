@@ -3,7 +3,6 @@ package rules
 import (
 	"fmt"
 	"slices"
-	"sync"
 )
 
 // This file finds tables in which one column name does not mean the same column on both sides.
@@ -50,7 +49,6 @@ func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 	}
 	otherNames := other.side.columns.names
 	hasThirdHeader := !slices.Equal(otherNames, p.base.columns.names) && !slices.Equal(otherNames, p.side.columns.names)
-	getOtherEdits := sync.OnceValue(other.findColumnEdits)
 	inSide, isRearranged := p.side.mapPredecessors(), map[content]bool{}
 	for title, inBase := range p.base.mapPredecessors() {
 		isRearranged[title] = max(len(inBase), len(inSide[title])) > 1 && !slices.Equal(inBase, inSide[title])
@@ -60,7 +58,7 @@ func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 		if !isRearranged[title] {
 			continue
 		}
-		if _, isEdited := getOtherEdits()[name]; isEdited || hasThirdHeader {
+		if _, isEdited := other.getColumnEdits()[name]; isEdited || hasThirdHeader {
 			return fmt.Errorf("one side rearranged the columns named %.80q, which only their order identifies, "+
 				"and the other changed them or the header", title.text)
 		}
@@ -101,10 +99,9 @@ func (p *tablePair) checkShiftedColumns(other *tablePair) error {
 		return nil
 	}
 	baseValues, sideValues := p.base.readColumns(rowNames), p.side.readColumns(rowNames)
-	getOtherEdits := sync.OnceValue(other.findColumnEdits)
 	isContended := func(source, target string) bool {
-		_, isSourceEdited := getOtherEdits()[source]
-		_, isTargetEdited := getOtherEdits()[target]
+		_, isSourceEdited := other.getColumnEdits()[source]
+		_, isTargetEdited := other.getColumnEdits()[target]
 		distinctValues := slices.Compact(slices.Sorted(slices.Values(baseValues[source])))
 		return (isSourceEdited || isTargetEdited) && len(distinctValues) > 1 && len(rowNames) >= minMoveCount
 	}

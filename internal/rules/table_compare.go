@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 )
 
 // cellChange is a cell whose value differs between the base and a side.
@@ -144,7 +143,6 @@ func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
 // tableInspector finds elements in one version of a table.
 type tableInspector struct {
 	*tablePair
-	getColumnEdits  func() map[string]cellChange
 	inspectPreamble inspector
 }
 
@@ -157,7 +155,7 @@ func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tableInspector{pair, sync.OnceValue(pair.findColumnEdits), inspectPreamble}.inspectElement, nil
+	return tableInspector{pair, inspectPreamble}.inspectElement, nil
 }
 
 func (i tableInspector) inspectElement(conflict Conflict) elementChange {

@@ -21,8 +21,9 @@ type tablePair struct {
 	// another's addition is no rename.
 	isCombined bool
 
-	// These cache listChangedRows, findNotations, and mapReplacements of the rows and columns.
+	// These cache listChangedRows, findColumnEdits, findNotations, and mapReplacements of the rows and columns.
 	getChangedRows                      func() []string
+	getColumnEdits                      func() map[string]cellChange
 	getNotations                        func() notations
 	getReplacedRows, getReplacedColumns func() map[string]string
 	// getRespelledRows maps an added row to the deleted one whose key has the same fingerprint.
@@ -37,6 +38,7 @@ func matchTables(base, side *table) (*tablePair, error) {
 		getReplacedColumns: sync.OnceValue(func() map[string]string { return mapReplacements(&base.columns, &side.columns) }),
 	}
 	pair.getChangedRows = sync.OnceValue(pair.listChangedRows)
+	pair.getColumnEdits = sync.OnceValue(pair.findColumnEdits)
 	pair.getNotations = sync.OnceValue(pair.findNotations)
 	pair.getRespelledRows = sync.OnceValue(func() map[string]string { return pair.findEquivalentKeys(getFingerprint) })
 	pair.matchKeyColumns()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // tableMerger writes the merge of three tables.
@@ -73,13 +72,10 @@ func (m *tableMerger) mergeLayout() {
 	m.delimiter = mergeStyle(mapVersions(m.tables, func(t *table) byte { return cmp.Or(t.delimiter, baseDelimiter) }))
 	m.writer.style = mergeLineStyles(mapVersions(m.tables, func(t *table) lineStyle { return t.style }))
 	columns := mapVersions(m.tables, func(t *table) *sequence[column] { return &t.columns })
-	getEdits := mapVersions(m.pairs, func(pair *tablePair) func() map[string]cellChange {
-		return sync.OnceValue(pair.findColumnEdits)
-	})
 	var keptNames []string
 	for _, name := range mergeOrder(columns) {
 		merged := mergedColumn{name, findVersions(columns, name), m.resolver.isRestored(Location{Column: name})}
-		if m.keepsColumn(merged, getEdits[findKeepingSide(merged.versions)]) {
+		if m.keepsColumn(merged) {
 			m.columns = append(m.columns, merged)
 			keptNames = append(keptNames, name)
 		}
@@ -89,9 +85,9 @@ func (m *tableMerger) mergeLayout() {
 	}
 }
 
-// keepsColumn reports whether the result has a column. getEdits is for a side that has it. A column whose
-// deletion conflicts is kept, so that later heads reveal their conflicts in it.
-func (m *tableMerger) keepsColumn(merged mergedColumn, getEdits func() map[string]cellChange) bool {
+// keepsColumn reports whether the result has a column. A column whose deletion conflicts is kept, so that later
+// heads reveal their conflicts in it.
+func (m *tableMerger) keepsColumn(merged mergedColumn) bool {
 	location := Location{Column: merged.name}
 	if decided, isDecided := m.resolver.findDecision(location); isDecided {
 		return decided.isPresent
@@ -100,7 +96,7 @@ func (m *tableMerger) keepsColumn(merged mergedColumn, getEdits func() map[strin
 		return true
 	}
 	side := findKeepingSide(merged.versions)
-	edit, isEdited := getEdits()[merged.name]
+	edit, isEdited := m.pairs[side].getColumnEdits()[merged.name]
 	if isEdited {
 		replacement := m.pairs[getOtherSide(side)].getReplacedColumns()[merged.name]
 		m.resolver.addDeletionConflict(location, replacement, describeEdit(m.rule.locateCell(edit.rowName, ""), edit))
