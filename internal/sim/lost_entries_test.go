@@ -12,17 +12,18 @@ import (
 // that cover their ranges, which hold other bytes. No entry names those parts, so no scrub hashes them.
 func TestHealingRestoresAPartWithoutAnEntryOrATable(t *testing.T) {
 	// The number of parts, and the order in which they complete, decide whether that entry covers them all.
-	for extraPartCount := range 20 {
-		if loseCoveredParts(t, extraPartCount) {
-			return
+	for version := 1; version <= bkv.LatestFormat; version++ {
+		for extraPartCount := 0; !loseCoveredParts(t, version, extraPartCount); extraPartCount++ {
+			if extraPartCount == 19 {
+				t.Fatalf("in no run on format %d do the last entry's lengths cover every committed part", version)
+			}
 		}
 	}
-	t.Error("in no run do the last entry's lengths cover every committed part")
 }
 
 // loseCoveredParts reports whether the last entry of its push covers every committed part, and removes those if so.
-func loseCoveredParts(t *testing.T, extraPartCount int) (isCovered bool) {
-	runDirected(t, 2, func(w *world, lab *client) {
+func loseCoveredParts(t *testing.T, version, extraPartCount int) (isCovered bool) {
+	runDirectedWithFormat(t, 2, version, func(w *world, lab *client) {
 		s := w.servers[1]
 		w.sizes.Part = 300
 		w.runUntilIdle()

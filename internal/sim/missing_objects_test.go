@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -63,7 +64,7 @@ func TestPushDoesNotRelyOnItsSliceFromAnEarlierEpoch(t *testing.T) {
 
 func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 	for _, isLazy := range []bool{false, true} {
-		runDirected(t, 2, func(w *world, lab *client) {
+		runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 			s, expected := w.servers[0], w.servers[1].getDurableHead(sharedRef)
 			reconnect := w.refuseConnections(lab, w.servers[1])
 			w.requireStatus(w.startPush(lab, 3), bkv.PushPartial)
@@ -79,7 +80,13 @@ func TestCloneUsesTheOtherServerIfTheUnsavedHeadIsCorrupt(t *testing.T) {
 			reader.isLazy = isLazy
 			read := readValues(1)
 			if isLazy {
-				read = readLocalValues // its remote branch has the head whose only copy is corrupt
+				read = func(p *process, r *bkv.Repository) error {
+					// The remote branch has the head whose only copy is corrupt, so its read may report that.
+					if err := readValues(1)(p, r); err != nil && !errors.Is(err, bkv.ErrCorrupt) {
+						return err
+					}
+					return readLocalValues(p, r)
+				}
 			}
 			w.runCommand(reader, "clone, read", read, func(p *process, r *bkv.Repository) error {
 				branches, err := r.ListBranches()
