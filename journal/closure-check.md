@@ -60,3 +60,19 @@ A rollback truncates to lengths that come from the checkpoint. Only a replay fro
 also write locks, and entries that end a backward scan early. `maintain` and `repair` make that replay before a truncate.
 Pushes and background steps do not. It would cost the whole record for each abandoned push, and a forger with a lab's key can
 send the same truncate directly.
+
+## The slice index after read errors, and the cost of part keys
+
+A transient read error left slices out of a stored run for good: a directed test found 0 of 360 commits afterwards. The object
+index leaves a gap in that case. That was rejected here without a trial, since each lookup scans from the first gap to the last,
+and `Extend` would retry a permanent bad sector before any newer entry. Such a slice gets a reserved key instead, and each client
+reads it again before its first lookup.
+
+A push of many keys adds few entries, so no run covered its parts, and every healing step read their tables to compute keys. The
+header's table digest would avoid that in format 2 only, and would hide a corrupt table. The keys are now computed only for a lookup
+of parts, and cached. After one push of 150,000 keys, whose tables have 6.2 MB, steps that each copy one small push read:
+
+| step | before | after |
+|---|---|---|
+| first, which checks the large upload | 78.0 MB | 71.9 MB |
+| second and third | 6.0 MB each | 23 and 28 KB |
