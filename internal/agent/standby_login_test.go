@@ -4,6 +4,7 @@ package agent
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,20 +39,35 @@ func TestEndOfALeaseStartsOneStandbyLogin(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.limits.keptCount, f.limits.checkInterval = getDefaultLimits().keptCount, time.Hour
-	pool, _ := f.startAgent()
-	MustSucceed(t, f.runOperation(pool, Foreground))
+	pool := f.newPool(f.proxy.GetOptions())
+	leased := f.openTransport(pool, Foreground)
+	MustSucceed(t, leased.Mkdir(t.Context(), "directory"))
+	target := getOnlyKey(pool).Target
+	var checkCount atomic.Int32
+	k := &keeper{pool: pool, config: Config{OnConnection: func(string, error) {}}}
+	t.Cleanup(k.goroutines.Wait)
+	k.goroutines.Go(func() { k.keepConnection(t.Context(), target, func() { checkCount.Add(1) }) })
+	runLeasesUntilCheck := func(count int32) {
+		f.waitUntil("the next check", func() bool {
+			MustSucceed(t, leased.Close())
+			f.waitUntil("the lease ends", func() bool { return !pool.hasLeasedConnection(pool.listLastingConnections(target)) })
+			leased = f.openTransport(pool, Foreground)
+			_, err := leased.Stat(t.Context(), "directory")
+			MustSucceed(t, err)
+			return checkCount.Load() >= count
+		})
+	}
+	f.waitUntil("the first check", func() bool { return checkCount.Load() == 1 })
+	runLeasesUntilCheck(2)
+	MustSucceed(t, leased.Close())
 	f.waitUntilIdle(pool, 2)
 
-	const leaseCount = 100
 	f.withdrawKey()
-	initialCount := f.proxy.GetConnectionCount()
-	pool.listLastingConnections(getOnlyKey(pool).Target)[0].closeWithError(net.ErrClosed)
-	for range leaseCount {
-		f.waitUntilIdle(pool, 1)
-		MustSucceed(t, f.runOperation(pool, Foreground))
+	pool.listLastingConnections(target)[0].closeWithError(net.ErrClosed)
+	for range 100 {
+		runLeasesUntilCheck(3)
 	}
-	// One login can dial several times on a loaded machine.
-	if count := f.proxy.GetConnectionCount() - initialCount; count >= 10 {
-		t.Errorf("%d leases caused %d connections, expected those of 1 rejected login", leaseCount, count)
+	if count := checkCount.Load(); count != 3 {
+		t.Errorf("%d checks, expected none after the third, whose login has failed", count)
 	}
 }
