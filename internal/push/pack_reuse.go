@@ -1,16 +1,14 @@
 package push
 
-import "github.com/cuvela/bkv/internal/remote/upload"
-
 // Another client may roll back a push that was interrupted, or that paused for the lock timeout. That client's truncate
 // can arrive after a restore has removed the seal, and would then delete all later appends to the pack. So a client
 // reuses a pack only if its last push to it completed without such a pause.
 
 // claimPacks persists ServerState.HasUnfinishedPush before p appends to ServerState.Packs. If an earlier push has left
 // that flag set, it first clears ServerState.Packs. The committed parts of that push remain usable.
-func (p *serverPush) claimPacks(plan *upload.Plan) {
+func (p *serverPush) claimPacks() {
 	state := p.server.State
-	if !plan.HasCommits() || p.hasClaimedPacks {
+	if p.hasClaimedPacks {
 		return
 	}
 	if state.HasUnfinishedPush {

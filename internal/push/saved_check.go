@@ -27,11 +27,14 @@ func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) 
 }
 
 // ConfirmSaved must be called after the fetch. It reports whether commit is durably the head on every server, in a pack
-// that is not short. If so, it updates ServerState as an up-to-date push does. Otherwise the caller must push.
+// that is not short, and no push is unfinished. If so, it updates ServerState as an up-to-date push does. Otherwise the
+// caller must push.
 func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool {
 	s := c.session
-	lacksHead := func(m *mirror.Member) bool { return !m.State.HasDurableHead(remote.Head{Name: c.name, Commit: commit}) }
-	if !s.IsEveryServerUsable() || slices.ContainsFunc(s.Members, lacksHead) {
+	needsPush := func(m *mirror.Member) bool {
+		return m.State.HasUnfinishedPush || !m.State.HasDurableHead(remote.Head{Name: c.name, Commit: commit})
+	}
+	if !s.IsEveryServerUsable() || slices.ContainsFunc(s.Members, needsPush) {
 		return false
 	}
 	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error { return c.checks[m].Finish(ctx) })

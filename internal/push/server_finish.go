@@ -94,6 +94,7 @@ func (p *serverPush) newListingFollowUp() remote.FollowUp {
 
 // verify runs once the server has every head. It returns a *remote.LossError if the pack of an unchanged head is short.
 // After an uncontended push it also lists the unfinished pushes and, if there are few packs, checks the size of each.
+// It also checks each if the heads may be those of an interrupted push, which has not checked the packs of its parts.
 func (p *serverPush) verify(ctx context.Context) error {
 	s := p.server
 	var offerCheck remote.Task // another client's merge may have moved the ref to what this session has uploaded
@@ -106,6 +107,10 @@ func (p *serverPush) verify(ctx context.Context) error {
 	}
 	if err := s.ConfirmShortMarkers(ctx); err != nil {
 		return err
+	}
+	if p.status == serverUpToDate && s.State.HasUnfinishedPush {
+		p.claimPacks() // so that cleanUp clears the flag
+		return s.CheckPackSizes(ctx)
 	}
 	if p.status != serverSaved || p.concurrentCommitCount > 0 {
 		return nil

@@ -42,7 +42,9 @@ func (p *serverPush) startEarly(ctx context.Context) error {
 }
 
 func (p *serverPush) startTransfer(plan *upload.Plan, epoch int64) {
-	p.claimPacks(plan)
+	if plan.HasCommits() {
+		p.claimPacks()
+	}
 	p.current = upload.StartTransfer(p.background, p.server, p.local, plan, p.id, epoch, p.identified)
 }
 

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// A push is killed before it has checked its packs, and its entry lands after a part is lost. The next command finds
+// the head on the server, in a pack that is intact.
+func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
+	for name, repeatPush := range map[string]step{"push": pushBranch, "sync": syncBranch} {
+		t.Run(name, func(t *testing.T) {
+			runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
+				s := w.servers[1]
+				w.sizes.Part, w.killsBackgroundSteps = 300, true
+				p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(5)), pushBranch)
+				held := w.holdRequest(p, func(r *request) bool { return r.server == s && isCommitAppend(r) && hasUpdate(r) })
+				w.killProcess(p)
+				w.runUntilIdle()
+				entry := newLogState().extendTo(held.data)[0]
+				isInHeadPack := func(part lengthlog.Slice) bool { return part.Pack == entry.Updates[0].Slice.Pack }
+				contents := s.disk.copyFiles()
+				delete(contents, getDataPath(slices.DeleteFunc(entry.Slices, isInHeadPack)[0].Pack))
+				s.replaceDisk(contents, 0)
+				w.deliverRequest(held, delivery{})
+				w.runUntilIdle()
+
+				w.requireStatus(w.startCommand(lab, name, repeatPush), bkv.PushPartial)
+				w.killsBackgroundSteps = false
+				w.runCommand(lab, "repair, verify", repairRemote(false), verifyRemote)
+			})
+		})
+	}
+}
+
+func TestOnlyTheFirstSyncAfterAnInterruptedPushListsThePacks(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		w.killsBackgroundSteps = true
+		p := w.startPush(lab, 1)
+		held := w.holdRequest(p, isCommitAppend)
+		w.killProcess(p)
+		w.deliverRequest(held, delivery{})
+		w.runUntilIdle()
+		w.runCommand(lab, "fetch", fetchEverything)
+		for syncIndex := range 2 {
+			p := w.startCommand(lab, "sync", syncBranch)
+			listing := w.tryHoldRequest(p, matchRequest(operationList, "packs"))
+			w.require((listing != nil) == (syncIndex == 0), "sync %d lists the packs: %t", syncIndex, listing != nil)
+			if listing != nil {
+				w.deliverRequest(listing, delivery{})
+			}
+			w.requireSuccess(p)
+		}
+	})
+}
