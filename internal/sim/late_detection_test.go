@@ -27,7 +27,7 @@ func (w *world) recordLateDetection(r *request) {
 		hasLock := slices.ContainsFunc(locks, func(lock transport.FileInfo) bool { return strings.HasPrefix(lock.Name, id.String()) })
 		if (upload.process == r.process || hasLock) && s.hasChangedPack(id) {
 			w.countEvent("fault: loss detected after the healing")
-			s.hasLostData, s.hasUntrackedLoss = true, true
+			s.hasLostData = true
 			return
 		}
 	}

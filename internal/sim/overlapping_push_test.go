@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 )
@@ -82,12 +83,31 @@ func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
 				return bytes.Contains(data, record) || (s.world.hasBegunUpgrade &&
 					(bytes.Contains(data, pack.AppendRecord(nil, kind, body)) || bytes.Contains(data, pack.AppendPlainRecord(nil, kind, body))))
 			}
-			if isNeeded && !slices.ContainsFunc(packPaths, hasRecord) && !s.hasLostOtherCopy(p, record) {
+			isMissing := isNeeded && !slices.ContainsFunc(packPaths, hasRecord)
+			if isMissing && (s.hasCommittedUpload(upload) || !s.hasLostOtherCopy(p, record)) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// hasCommittedUpload reports whether, on any disk of s, an entry of the process that sent upload has committed it. That
+// process must then detect its loss, whatever other copies there were.
+func (s *server) hasCommittedUpload(upload *request) bool {
+	isUploadSlice := func(slice lengthlog.Slice) bool {
+		return getDataPath(slice.Pack) == upload.path && slice.GetLengths().Data == int64(upload.endOffset)
+	}
+	for _, lost := range append(slices.Clone(s.lostDisks), lostDisk{disk: s.disk}) {
+		state := newLogState()
+		for _, record := range state.extendTo(lost.disk.getData(lengthsPath)) {
+			isEffective := state.tables.Apply(&record) != lengthlog.Voided
+			if isEffective && record.Author == upload.process.name && slices.ContainsFunc(record.Slices, isUploadSlice) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasLostOtherCopy reports whether a loss has removed a committed copy of record that another process than p

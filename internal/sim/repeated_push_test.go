@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -54,5 +55,23 @@ func TestOnlyTheFirstSyncAfterAnInterruptedPushListsThePacks(t *testing.T) {
 			}
 			w.requireSuccess(p)
 		}
+	})
+}
+
+// This is a control for hasLostOtherCopy: an earlier process's lost copy does not excuse the loss of a push's own.
+func TestCheckOfASavedPushRequiresTheUploadThatItCommitted(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s := w.servers[0]
+		w.killsBackgroundSteps = true
+		w.runCommand(lab, "commit", w.commitKeys(1))
+		w.runUntilIdle()
+		backup, copied := s.disk.copyFiles(), w.copyClient(lab)
+		w.runCommand(lab, "push", pushBranch)
+		w.runUntilIdle()
+		w.restoreServer(s, backup.copyFiles())
+		w.runFor(5 * time.Second)
+		p := w.startCommand(copied, "push", pushBranch)
+		w.requireStatus(p, bkv.PushSaved)
+		w.require(!s.hasUploads(backup, p, w.getLastCommit()), "hasUploads accepts a disk without the upload of %s", p.name)
 	})
 }
