@@ -10,10 +10,14 @@ RACE_PACKAGES = agent branchsync fetch fileserver filetree graph lazy maintenanc
 # These are slow under the race detector, and other tests cover the concurrency of their code.
 SEQUENTIAL_TESTS = TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|MatchesModel|MatchModel
 
+REMOTE_PACKAGES = branchsync fetch lazy maintenance mergequeue mirror push remote/... repair sim timeline tracking verify
+# The seeds of these tests choose their own formats.
+SEEDED_TESTS = TestSchedules|TestReplay$$|TestChecksCatch
+
 SEEDS ?= 0:10000
 WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)
 
-.PHONY: build install dist test race simulate lint demo
+.PHONY: build install dist test test-format-1 race simulate lint demo
 
 # Linux caches the linker's output in small pages, and a copy in large ones. The copy starts about
 # 1 ms sooner (journal/process-start.md).
@@ -41,6 +45,10 @@ test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
 	go test -timeout 30m ./...
+
+# Repeats the tests of remotes on format 1, which a remote keeps until it is upgraded.
+test-format-1:
+	BKV_TEST_FORMAT=1 go test -timeout 30m -skip '$(SEEDED_TESTS)' $(addprefix ./internal/,$(REMOTE_PACKAGES))
 
 # Runs the packages that use goroutines under the race detector, which needs a C compiler.
 race:

@@ -34,7 +34,7 @@ func RunOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
 	RunInBubble(t, func(t *testing.T) {
 		r := newRemote(t, 2)
 		r.Options = bkv.Options{Author: "lab@machine", Remote: bkv.RemoteOptions{StartUpkeep: skipUpkeep}}
-		r.WithLinks(NewFastLink()).initServers(bkv.LatestFormat)
+		r.WithLinks(NewFastLink()).initServers(GetDefaultFormat())
 		test(t, r)
 	})
 }

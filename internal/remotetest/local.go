@@ -45,7 +45,7 @@ func newLocalRemote(t *testing.T, serverCount int, sizes remote.Sizes) *Remote {
 			}, nil
 		}
 	})
-	r.initServers(bkv.LatestFormat)
+	r.initServers(GetDefaultFormat())
 	return r
 }
 

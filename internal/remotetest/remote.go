@@ -6,7 +6,9 @@
 package remotetest
 
 import (
+	"os"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,6 +59,14 @@ func newRemote(t *testing.T, serverCount int) *Remote {
 	return r
 }
 
+// GetDefaultFormat returns the format of the remotes of tests that name none: BKV_TEST_FORMAT, or else the latest.
+func GetDefaultFormat() int {
+	if version := os.Getenv("BKV_TEST_FORMAT"); version != "" {
+		return MustReturn(strconv.Atoi(version))
+	}
+	return bkv.LatestFormat
+}
+
 func (r *Remote) initServers(version int) {
 	MustSucceed(bkv.InitRemoteWithFormat(r.T.Context(), r.URLs, version, r.Options.Remote))
 }
@@ -66,7 +76,7 @@ func skipUpkeep(string, string, time.Duration) error { return nil }
 
 // StartOnHTTP returns a remote on in-process file servers, whose clones are on disk.
 func StartOnHTTP(t *testing.T, serverCount int) *Remote {
-	return StartWithFormat(t, serverCount, bkv.LatestFormat)
+	return StartWithFormat(t, serverCount, GetDefaultFormat())
 }
 
 // StartWithFormat is StartOnHTTP with a format version.

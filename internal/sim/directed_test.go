@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 // runDirected runs script on a new remote, with every check of a seeded run, and then the recovery
 // check. The remote has one commit on the shared branch, which the client passed to script has pushed.
 func runDirected(t *testing.T, serverCount int, script func(w *world, first *client)) {
 	t.Helper()
-	runDirectedWithFormat(t, serverCount, bkv.LatestFormat, script)
+	runDirectedWithFormat(t, serverCount, remotetest.GetDefaultFormat(), script)
 }
 
 // runDirectedOnEachFormat is runDirected for a script whose course depends on what a header says about its table.

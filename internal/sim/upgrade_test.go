@@ -164,7 +164,7 @@ func TestEarlyUploadInFormat2IsNotCommittedOnFormat1(t *testing.T) {
 }
 
 func TestUnknownFeatureAsksForAnUpgradeAndChangesNothing(t *testing.T) {
-	runDirected(t, 2, func(w *world, lab *client) {
+	runDirectedWithFormat(t, 2, bkv.LatestFormat, func(w *world, lab *client) {
 		w.runUntilIdle()
 		w.replaceInFormats(`[]`, `["deltas"]`)
 		before := w.servers[0].getDurableSummary()
