@@ -11,6 +11,9 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// errLostDuringPush reports a loss whose repair has already begun, so that the server needs no stale flag.
+var errLostDuringPush = failure.Errorf(failure.ErrCorrupt, "the server lost data during the push")
+
 // verifyOrWithdraw checks the packs on each server that has the heads, and withdraws the push from the others. It is
 // the last step that can change the result of the push, and does so only if it detects a data loss.
 func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
@@ -27,7 +30,11 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 		} else if err := current.withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
 			return err
 		}
-		return current.verify(ctx)
+		err := current.verify(ctx)
+		if errors.Is(err, remote.ErrPackSealed) {
+			return errLostDuringPush
+		}
+		return err
 	})
 }
 
@@ -39,7 +46,7 @@ func (p *pairPush) excludeStale() {
 		// The comparison of the servers follows an early commit, and may have read a later epoch of m.
 		isInStaleEpoch := func(head remote.Head) bool { return m.State.Refs[head.Name].Epoch <= peer.GetSummary().PeerStaleEpoch }
 		if peer != nil && p.attempts[m].hasHeads() && slices.ContainsFunc(p.heads, isInStaleEpoch) {
-			m.SetError(failure.Errorf(failure.ErrCorrupt, "the server lost data during the push"))
+			m.SetError(errLostDuringPush)
 		}
 	}
 }
@@ -59,7 +66,7 @@ func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Co
 	remaining := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].skipsCleanUp })
 	p.RunOn(ctx, remaining, func(ctx context.Context, m *mirror.Member) error {
 		err := step(ctx, m)
-		if err == nil || remote.IsLoss(err) {
+		if err == nil || remote.IsLoss(err) || errors.Is(err, errLostDuringPush) {
 			return err
 		}
 		p.attempts[m].skipsCleanUp = true

@@ -110,7 +110,7 @@ func (p *serverPush) verify(ctx context.Context) error {
 	}
 	if p.status == serverUpToDate && s.State.HasUnfinishedPush {
 		p.claimPacks() // so that cleanUp clears the flag
-		return s.CheckPackSizes(ctx)
+		return s.ConfirmPackSizes(ctx)
 	}
 	if p.status != serverSaved || p.concurrentCommitCount > 0 {
 		return nil

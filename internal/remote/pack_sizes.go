@@ -199,6 +199,15 @@ func (s *Server) ConfirmShortMarkers(ctx context.Context) error {
 	return ErrPackSealed
 }
 
+// ConfirmPackSizes is CheckPackSizes for a push, which must not rely on the markers of a repair that has just begun.
+func (s *Server) ConfirmPackSizes(ctx context.Context) error {
+	if err := s.CheckPackSizes(ctx); err != nil {
+		return err
+	}
+	s.hasUnconfirmedMarker.Store(true)
+	return s.ConfirmShortMarkers(ctx)
+}
+
 func (l PackLengths) listIDs() []lengthlog.ID {
 	return slices.SortedFunc(maps.Keys(l), lengthlog.ID.Compare)
 }

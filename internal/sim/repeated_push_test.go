@@ -75,3 +75,27 @@ func TestCheckOfASavedPushRequiresTheUploadThatItCommitted(t *testing.T) {
 		w.require(!s.hasUploads(backup, p, w.getLastCommit()), "hasUploads accepts a disk without the upload of %s", p.name)
 	})
 }
+
+// The push has read the head, and its size check then passes because of the marker of a repair that has given the
+// head up. That repair is complete, so only its epoch shows it.
+func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		s, operator := w.servers[0], w.addClone(false)
+		w.killsBackgroundSteps = true
+		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+		w.runUntilIdle()
+		slice, contents := s.getDurableRefs()[sharedRef].Slice, s.disk.copyFiles()
+		dataFile := contents[getDataPath(slice.Pack)]
+		dataFile.data, dataFile.durableLength = dataFile.data[:slice.DataOffset], int(slice.DataOffset)
+		s.replaceDisk(contents, 0)
+
+		p := w.startCommand(lab, "push", pushBranch)
+		held := w.holdRequest(p, matchRequest(operationStat, ".data"))
+		w.runUntil("the read of the length record", func() bool { return p.hasReadRecord[0] })
+		w.pauseProcess(p, 5*time.Second)
+		w.waitForExit(w.startCommand(operator, "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
+		w.require(hasNewEpoch(s) && !s.getDurableSummary().IsStale(), "the repair has not returned the server to service")
+		w.deliverRequest(held, delivery{})
+		w.require(w.waitForExit(p).err != nil, "the status is %q without an error, although the head is lost", p.status)
+	})
+}
