@@ -144,6 +144,17 @@ The check of a push that overlaps a restore was too strict in three cases:
   repetition of a push that was killed between its entry and its read-back.
 - A second restore between the entry and the read-back can remove the entry and bring back the upload.
 
+The second case was first taken for a fault of the check alone. In its three seeds the server really lacked an object of
+the reported head:
+
+| Cause | Result |
+|---|---|
+| A push saw that its part was lost, and a full disk refused the stale flag. Its repetition checked only the head's pack. | **A false result**, fixed: after an unfinished push, an up-to-date push checks every pack once. |
+| A copied clone's appends had filled the ranges of the lost parent. | A limit. |
+| A rollback's truncate, decided before the restore, had filled the parent's pack with zeros. | A limit. |
+
+The exemption also covered an upload that the push itself had committed. It no longer does.
+
 A mutation in which a fetch pushes no lost head back was not caught in 500 seeds, because the recovery's syncs and
 repairs restore those heads too. It was dropped; directed tests cover that path.
 
