@@ -43,7 +43,7 @@ func (p *pairPush) runRound(
 		return
 	}
 	p.attempts[idle].waitForUpload(busyContext)
-	if busy.Client.WaitUntilStalled(busyContext) == nil {
+	if busy.Client.WaitUntilStalled(busyContext, idle.Client) == nil {
 		p.RunOn(ctx, []*mirror.Member{idle}, p.commitAlone)
 	}
 }

@@ -98,20 +98,28 @@ const (
 )
 
 // WaitUntilStalled returns nil once stallGraceTime has passed, and requests have at some point been without progress
-// for minStallTime and for 1.5 times the longest wait that ended in progress, which is long on a slow link.
-// It is no verdict: it tells the caller to let the other server go first.
-func (c *Client) WaitUntilStalled(ctx context.Context) error {
+// for minStallTime and for 1.5 times the longest wait that a slow link explains: one that ended in progress, or any of
+// peer. It is no verdict: it tells the caller to let peer go first.
+func (c *Client) WaitUntilStalled(ctx context.Context, peer *Client) error {
 	var longestWait time.Duration
 	for start, hasStalled := time.Now(), false; !hasStalled || time.Since(start) < stallGraceTime; {
 		if err := Sleep(ctx, maxMonitorStep); err != nil {
 			return err
 		}
-		c.mutex.Lock()
-		if c.current.requestCount > 0 {
-			longestWait = max(longestWait, time.Since(c.current.waitStart))
-		}
-		hasStalled = longestWait >= max(minStallTime, c.health.replyWait.getValue()*3/2)
-		c.mutex.Unlock()
+		currentWait, replyWait := c.getWaits()
+		peerCurrentWait, peerReplyWait := peer.getWaits()
+		longestWait = max(longestWait, currentWait)
+		hasStalled = longestWait >= max(minStallTime, max(replyWait, peerCurrentWait, peerReplyWait)*3/2)
 	}
 	return nil
+}
+
+// getWaits returns how long the requests in progress, if any, have been without progress, and health.replyWait.
+func (c *Client) getWaits() (currentWait, replyWait time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.requestCount > 0 {
+		currentWait = time.Since(c.current.waitStart)
+	}
+	return currentWait, c.health.replyWait.getValue()
 }

@@ -12,13 +12,16 @@ import (
 func TestStallThresholdFollowsRecentWaits(t *testing.T) {
 	slowReply, noReply := stall{5 * time.Second, transport.SignalSyncing}, stall{forever, transport.SignalSyncing}
 	for name, test := range map[string]struct {
-		mkdirStalls  []stall
-		timeout      time.Duration
-		expectsStall bool
+		mkdirStalls, peerStalls []stall
+		timeout                 time.Duration
+		expectsStall            bool
 	}{
-		"a slow server keeps its pace": {[]stall{slowReply}, time.Minute, false},
-		"a slow server stops":          {[]stall{slowReply, noReply}, 8 * time.Second, true},
-		"a fast server stops":          {[]stall{{}, noReply}, stallGraceTime + maxMonitorStep, true},
+		"a slow server keeps its pace": {[]stall{slowReply}, nil, time.Minute, false},
+		"a slow server stops":          {[]stall{slowReply, noReply}, nil, 8 * time.Second, true},
+		"a fast server stops":          {[]stall{{}, noReply}, nil, stallGraceTime + maxMonitorStep, true},
+		"the first replies of both servers are slow": {
+			[]stall{{}, {6 * time.Second, transport.SignalSyncing}}, []stall{slowReply}, time.Minute, false,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -29,7 +32,9 @@ func TestStallThresholdFollowsRecentWaits(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 				defer cancel()
 				result := make(chan error, 1)
-				go func() { result <- client.WaitUntilStalled(ctx) }()
+				peer := (&observableServer{mkdirStalls: test.peerStalls}).newMonitor(t).Server
+				go func() { _ = peer.Mkdir(ctx, "lock") }() // Only its duration matters.
+				go func() { result <- client.WaitUntilStalled(ctx, peer) }()
 				for ctx.Err() == nil {
 					_ = client.Mkdir(ctx, "lock") // The last request fails with ctx.
 				}
