@@ -31,7 +31,7 @@ The test of the 400 KB case was at first relaxed to 600 KB, wrongly; its values 
 expected to keep size-independent failures from shrinking the parts. That was measured late, and it does not.
 
 So an index append that fails while its larger data append succeeds now suspends the limit until the eighth
-interruption after it. A reset of a shared connection fails both appends, and suspends nothing. The table has the median
+interruption after it. Appends that share a connection suspend nothing. The table has the median
 fraction of the link for the push of `bkv-bench resume` (400, 400 and 200 MB), with the number of runs in parentheses.
 
 | option | 5% aborted | 15% | 30% |
@@ -91,3 +91,53 @@ The server answers only at the end, and its temporary file is hidden. Interim re
 depend on each reverse proxy. The client watches its socket's send queue instead, on Linux and macOS. At 12 KB/s,
 `remote init` then finished but sent 2.5x its bytes, because the queue drains in bursts and the gaps caused hedges.
 A write that has been seen to be slow now waits up to 10 s longer before a hedge (1.01x).
+
+## After pipelining
+
+Measuring every case again after the [push in three round trips](three-round-push.md) found three regressions and one
+older fault. The load was 30 to 250.
+
+| case | e58a721 | pipelined | fixed | cause and fix |
+|---|---|---|---|---|
+| 250 KB values, cut after 1 MB | 1.33 to 1.35x | 1.63 to 1.78x | 1.33 to 1.39x | Each cut wasted three interleaved records. A record above the interruption limit is now sent alone. |
+| 4 MB, cut after 150 KB | 1.35 to 1.71x | 1.56 to 1.65x | 1.31 to 1.43x | Sending records alone first gave 1.7 to 1.8x: a cut between the two replies of a slice looked size-independent. Pipelined appends no longer suspend the limit. |
+| 24 MiB at 6 MB/s, killed at 56 to 65% | 1.09 to 1.13x | 1.14 to 1.18x | 1.09 to 1.14x | A commit of lengths waited behind a whole part on each slot. Concurrent segments are now half as long. |
+
+For the killed push, more frequent commits (1.15 to 1.19x) and parts of 200 ms and 3 round trips (1.13 to 1.15x) did not
+help. Parts of half the duration gave 1.11 to 1.13x, but up to 1.17x with a link for each server. The shorter segments
+leave 40 MB at 100 Mbit/s at 7.4 s for 40 ms; for 150 ms it takes 9.7 and 10.1 s, against 9.6 and 9.9 s.
+
+At 0.1 Mbit/s, one SSH packet takes 5 s, which counted as a stall. The push then sent everything to the other server
+first, and its idle packs on the stalled one were rolled back.
+
+| a stall is a wait of | pushes that went to one server first |
+|---|---|
+| 1.5 s | 3 of 4 |
+| and 1.5 times the server's own recent waits | 10 of 24, after 0 of the first 4 had suggested a fix |
+| **and 1.5 times the other server's recent and current waits** | 0 of 24 |
+
+The cost is that a hung disk is noticed later where the healthy server's replies take more than 1 s.
+
+## Aborted requests: the remaining gap
+
+Mean seconds for an unkilled push of 50 MB of incompressible values over HTTP, with the number of pushes in parentheses.
+The two groups of rows ran at different loads, and means of five pushes differ by up to 0.5 s and 1 s.
+
+| option | 15% aborted | 30% |
+|---|---|---|
+| c79c3ca (15) | 5.3 | 6.4 |
+| **Unchanged** (15) | 5.8 | 7.4 |
+| No interruption limit (5) | 5.8 | 6.9 |
+| No limit, and parts of 2 MiB from the start (15) | 5.7 | 6.7 |
+| The same, and no size check after an interruption (5) | 5.5 | 6.5 |
+| A part is at least 3/4 of the last (5) | 5.4 | 7.8 |
+| Four slots (5) | 5.6 | 7.1 |
+| | | |
+| **Unchanged** (20) | 5.9 | 7.6 |
+| Each piece of a split part takes the current limit (20) | 5.9 | 7.3 |
+| The same, and unequal first parts (20) | 6.0 | 7.5 |
+
+With 30%, about two thirds of the gap come from the adaptive part size, which the cut and killed pushes need. In one
+server log, four early aborts shrank the parts to 119 KB. With 15%, no option gained more than the noise, so the cause
+is still unconfirmed, and none was kept. For the tables of `bkv-bench resume`, format 2 sends 24% fewer bytes, which
+outweighs the gap at 5 and 15%.
