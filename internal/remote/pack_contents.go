@@ -16,6 +16,8 @@ type ExpectedBytes struct {
 	Content []byte
 }
 
+func (e ExpectedBytes) getEnd() int64 { return e.Offset + int64(len(e.Content)) }
+
 // PackContents is what the packs must contain in Epoch.
 type PackContents struct {
 	Epoch   int64
@@ -27,15 +29,39 @@ type PackContents struct {
 const maxKeptSampleCount = 256
 
 // AddEarlierContents adds earlier to c, unless it is of another epoch. It adds only the newest samples, whose appends a
-// restore removes first.
+// restore removes first, and the last one of each file.
 func (c *PackContents) AddEarlierContents(earlier PackContents) {
 	if earlier.Epoch != c.Epoch {
 		return
 	}
-	for id, lengths := range earlier.Lengths {
+	c.Samples = slices.Concat(earlier.Samples[max(len(earlier.Samples)-maxKeptSampleCount, 0):], c.Samples)
+	c.AddFileEnds(earlier)
+}
+
+// AddFileEnds adds the lengths of other to c, and the last sample of each file unless c has one that ends no earlier.
+// If c is of another epoch, its contents are discarded first.
+func (c *PackContents) AddFileEnds(other PackContents) {
+	if c.Epoch != other.Epoch {
+		*c = PackContents{Epoch: other.Epoch, Lengths: PackLengths{}}
+	}
+	for id, lengths := range other.Lengths {
 		c.Lengths[id] = c.Lengths[id].Extend(lengths)
 	}
-	c.Samples = slices.Concat(earlier.Samples[max(len(earlier.Samples)-maxKeptSampleCount, 0):], c.Samples)
+	sampledEnds, otherEnds := c.getSampledEnds(), other.getSampledEnds()
+	for _, sample := range other.Samples {
+		if end := sample.getEnd(); end == otherEnds[sample.Path] && end > sampledEnds[sample.Path] {
+			c.Samples, sampledEnds[sample.Path] = append(c.Samples, sample), end
+		}
+	}
+}
+
+// getSampledEnds returns the end offset of the last sample of each path.
+func (c *PackContents) getSampledEnds() map[string]int64 {
+	ends := map[string]int64{}
+	for _, sample := range c.Samples {
+		ends[sample.Path] = max(ends[sample.Path], sample.getEnd())
+	}
+	return ends
 }
 
 // ListRequests returns the requests of CheckPackContents.

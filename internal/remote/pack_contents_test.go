@@ -19,3 +19,15 @@ func TestAddEarlierContentsKeepsTheNewestSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestAddEarlierContentsKeepsTheLastSampleOfEachFile(t *testing.T) {
+	earlier := PackContents{Epoch: 1, Samples: []ExpectedBytes{{Path: "old", Offset: 1}, {Path: "old", Offset: 2}}}
+	for offset := range int64(maxKeptSampleCount) {
+		earlier.Samples = append(earlier.Samples, ExpectedBytes{Path: "new", Offset: offset})
+	}
+	kept := PackContents{Epoch: 1}
+	kept.AddEarlierContents(earlier)
+	if end := kept.getSampledEnds()["old"]; end != 2 || len(kept.Samples) != maxKeptSampleCount+1 {
+		t.Errorf("%d samples remain and those of the old file end at %d, expected %d and 2", len(kept.Samples), end, maxKeptSampleCount+1)
+	}
+}

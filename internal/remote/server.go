@@ -111,8 +111,8 @@ type Server struct {
 
 	environment Environment
 	view        view
-	// UnreferencedUploads is what this session has committed since it last moved a ref. A restore may remove it, so the
-	// entry that moves the ref checks it again.
+	// UnreferencedUploads is what this session has committed since it last moved a ref, and what it relies on from
+	// refused or interrupted pushes. A restore may remove it, so the entry that moves the ref checks it again.
 	UnreferencedUploads PackContents
 	// isRepairing is set by BeginRepair.
 	isRepairing bool

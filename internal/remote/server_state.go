@@ -85,6 +85,8 @@ type KnownRef struct {
 	MayBeRefused bool `json:",omitzero"`
 	// Header is the slice's header, if this client wrote it.
 	Header []byte `json:",omitempty"`
+	// Upload is set for an unreferenced head that this client has uploaded. A push that relies on the head checks it.
+	Upload PackContents `json:",omitzero"`
 	// IsOwn is set if the token is that of this client's accepted update to Head. Another token may be that of a
 	// descendant of Head.
 	IsOwn bool `json:",omitzero"`
@@ -111,12 +113,25 @@ type OwnPart struct {
 	DataSuffix, IndexSuffix lengthlog.ID
 }
 
-// ListSamples returns the ranges that show whether the pack still has p, and so the parts before it.
-func (p OwnPart) ListSamples() []ExpectedBytes {
-	end := p.GetLengths()
-	return []ExpectedBytes{
-		{Path: GetDataPath(p.Pack), Offset: end.Data - MarkerSize, Content: p.DataSuffix[:]},
-		{Path: GetIndexPath(p.Pack), Offset: end.Index - MarkerSize, Content: p.IndexSuffix[:]},
+// LacksSamples reports whether p is from the state of an earlier release.
+func (p OwnPart) LacksSamples() bool { return p.DataSuffix.IsZero() && p.IndexSuffix.IsZero() }
+
+// RequireOwnParts adds ServerState.Parts to UnreferencedUploads. A push depends on those parts if it resumes their
+// upload, or if the interrupted push has already moved a ref.
+func (s *Server) RequireOwnParts() {
+	contents := PackContents{Epoch: s.State.PackEpoch, Lengths: PackLengths{}}
+	for _, part := range slices.Backward(s.State.Parts) {
+		if _, isSampled := contents.Lengths[part.Pack]; isSampled || part.LacksSamples() {
+			continue
+		}
+		end := part.GetLengths()
+		contents.Lengths[part.Pack] = end
+		contents.Samples = append(contents.Samples,
+			ExpectedBytes{Path: GetDataPath(part.Pack), Offset: end.Data - MarkerSize, Content: part.DataSuffix[:]},
+			ExpectedBytes{Path: GetIndexPath(part.Pack), Offset: end.Index - MarkerSize, Content: part.IndexSuffix[:]})
+	}
+	if len(contents.Samples) > 0 {
+		s.UnreferencedUploads.AddFileEnds(contents)
 	}
 }
 
@@ -157,6 +172,9 @@ func (s *Server) RecordUploadedRef(name string, ref lengthlog.Ref, header []byte
 	}
 	state := s.State
 	if name == "" {
+		if header != nil {
+			known.Upload.AddFileEnds(s.UnreferencedUploads)
+		}
 		state.AddUnreferenced(known)
 		return
 	}

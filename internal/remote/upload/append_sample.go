@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -35,18 +34,6 @@ func (l *sampleList) addSample(start int64, buffer []byte) {
 
 func getSuffix(buffer []byte) lengthlog.ID {
 	return lengthlog.ID(buffer[len(buffer)-remote.MarkerSize:])
-}
-
-// listResumedSamples returns the samples of the last of parts in each pack that lies within required.
-func listResumedSamples(parts []remote.OwnPart, required remote.PackLengths) (samples []remote.ExpectedBytes) {
-	isSampled := map[lengthlog.ID]bool{}
-	for _, part := range slices.Backward(parts) {
-		if !isSampled[part.Pack] && required[part.Pack].Covers(part.GetLengths()) {
-			isSampled[part.Pack] = true
-			samples = append(samples, part.ListSamples()...)
-		}
-	}
-	return samples
 }
 
 func (l *sampleList) recordUnverifiedBytes() {

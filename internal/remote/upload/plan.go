@@ -122,7 +122,8 @@ func (p *Plan) NeedsBarrier(durable lengthlog.Position) bool {
 }
 
 // ConfirmPlan reports whether every slice that p relies on is durably committed (I4, I5). If not, it
-// corrects ServerState, so that another plan gets further.
+// corrects ServerState, so that another plan gets further. Otherwise it adds the uploads of earlier sessions that p
+// relies on to server.UnreferencedUploads.
 func ConfirmPlan(ctx context.Context, server *remote.Server, local remote.Local, p *Plan) (bool, error) {
 	if lost, err := listLostClosureSlices(ctx, server, p); err != nil {
 		return false, err
@@ -167,7 +168,15 @@ func ConfirmPlan(ctx context.Context, server *remote.Server, local remote.Local,
 			server.State.Refs[relied.name] = stored
 		}
 	}
-	return len(unconfirmed) == 0, replaceClosureSlices(ctx, server, local, unconfirmed)
+	if len(unconfirmed) > 0 {
+		return false, replaceClosureSlices(ctx, server, local, unconfirmed)
+	}
+	for _, relied := range p.relied {
+		if relied.Upload.Epoch == epoch {
+			server.UnreferencedUploads.AddFileEnds(relied.Upload)
+		}
+	}
+	return true, nil
 }
 
 // listLostClosureSlices returns the durable, unreferenced closure slices of p that are no longer committed. If

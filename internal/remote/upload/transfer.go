@@ -62,8 +62,7 @@ func StartTransfer(ctx context.Context, server *remote.Server, local remote.Loca
 	ctx, t.cancel = context.WithCancel(ctx)
 	idleContext, markAwaited := context.WithCancel(ctx)
 	t.markAwaited = markAwaited
-	lacksSamples := func(part remote.OwnPart) bool { return part.DataSuffix.IsZero() && part.IndexSuffix.IsZero() }
-	t.resumedParts = slices.DeleteFunc(slices.Clone(server.State.Parts), lacksSamples)
+	t.resumedParts = slices.DeleteFunc(slices.Clone(server.State.Parts), remote.OwnPart.LacksSamples)
 	go func() {
 		defer close(t.done)
 		if t.err = t.sendPlan(ctx, plan); t.err == nil {
@@ -180,7 +179,7 @@ func (t *Transfer) RecordHeads(entry lengthlog.Entry, result remote.CommitResult
 		if result.Outcome == lengthlog.Accepted && updateIndex >= 0 {
 			onAccepted(entry.Updates[updateIndex], ref, step.result.Header)
 		} else if !t.isRecorded && len(step.commits) > 0 && step.result.Header != nil {
-			t.server.RecordRef("", ref)
+			t.server.RecordUploadedRef("", ref, step.result.Header)
 		}
 	}
 	t.isRecorded = true

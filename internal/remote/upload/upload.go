@@ -284,7 +284,6 @@ func (u *upload) commit(
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
 	parts := slices.Clone(u.newParts)
 	required := remote.PackContents{Epoch: u.epoch, Lengths: u.getRequiredLengths(entry)}
-	required.Samples = listResumedSamples(u.resumedParts, required.Lengths)
 	for _, writer := range u.writers {
 		required.Samples = append(required.Samples, writer.dataSamples.listExpected(required.Lengths[writer.id].Data)...)
 		required.Samples = append(required.Samples, writer.indexSamples.listExpected(required.Lengths[writer.id].Index)...)
