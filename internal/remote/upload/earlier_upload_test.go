@@ -92,3 +92,41 @@ func TestRepeatedPushDetectsAPartThatALateAppendHasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// appendHookTransport calls beforeAppend and afterAppend around the append of each entry that names heads/main.
+type appendHookTransport struct {
+	transport.Transport
+	beforeAppend, afterAppend func()
+}
+
+func (a appendHookTransport) Append(ctx context.Context, path string, data []byte) error {
+	if path == remote.LengthsPath && bytes.Contains(data, []byte("heads/main")) {
+		a.beforeAppend()
+		defer a.afterAppend()
+	}
+	return a.Transport.Append(ctx, path, data)
+}
+
+func TestPushChecksItsUploadIfAFenceFollowsItsEntry(t *testing.T) {
+	for name, isUploadLost := range map[string]bool{"lost upload": true, "intact upload": false} {
+		t.Run(name, func(t *testing.T) {
+			servers := StartWithFormat(t, 1, 1)
+			operator, lab := servers.CloneFrom(), servers.CloneFrom()
+			CommitRandomValues(t, lab, "first", 2, 1000)
+			loseUpload := func() {
+				if isUploadLost {
+					servers.EditFiles(0, "packs/*.data", func(data []byte) []byte { return append(make([]byte, 100), data[100:]...) })
+				}
+			}
+			appendFence := func() { MustSucceed(operator.UpgradeRemote(t.Context(), "")) }
+			WrapTransport(&GetOptions(lab).Remote, servers.URLs[0], func(server transport.Transport) transport.Transport {
+				return appendHookTransport{server, loseUpload, appendFence}
+			})
+			if isUploadLost {
+				expectPushDetectsLoss(t, lab)
+			} else {
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+			}
+		})
+	}
+}

@@ -91,11 +91,7 @@ func (w *packWriter) writeSlice(
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		if loss := (*remote.LossError)(nil); errors.As(err, &loss) {
-			// The writers of other packs may have the same error, as the cause of their cancellation.
-			return slice, &remote.LossError{Cause: loss.Cause, Epoch: w.epoch, IsVisibleToAll: loss.IsVisibleToAll}
-		}
-		return slice, err
+		return slice, setLossEpoch(err, w.epoch)
 	}
 	// Pipelined appends share a connection, whose reset between the two replies depends on their size too.
 	if isIndexTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 && !w.server.Client.CanPipeline() {
@@ -105,6 +101,15 @@ func (w *packWriter) writeSlice(
 	w.verified, w.hasUnverified = slice.GetLengths(), false
 	w.recordProgress()
 	return slice, nil
+}
+
+// setLossEpoch returns err, with Epoch set to epoch if it is a *remote.LossError. It makes a copy, as the writers of
+// other packs may have the same error as the cause of their cancellation.
+func setLossEpoch(err error, epoch int64) error {
+	if loss := (*remote.LossError)(nil); errors.As(err, &loss) {
+		return &remote.LossError{Cause: loss.Cause, Epoch: epoch, IsVisibleToAll: loss.IsVisibleToAll}
+	}
+	return err
 }
 
 func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {

@@ -313,7 +313,10 @@ func (u *upload) commit(
 	}
 	// An entry proves nothing about a later epoch, whose repair may have accepted the loss of its slices.
 	if result.Outcome == lengthlog.Voided || s.GetSummary().Position.Epoch != u.epoch {
-		return result, remote.ErrPackSealed
+		if result.MayHaveMovedRefs(entry) { // the caller would find its heads on the server, and report them as saved
+			err = setLossEpoch(check.Wait(ctx), u.epoch)
+		}
+		return result, cmp.Or(err, remote.ErrPackSealed)
 	}
 	if err := check.Wait(ctx); err != nil {
 		return result, err
