@@ -42,6 +42,8 @@ type Request struct {
 	IsBulk bool
 	// BytesPerSecond is the expected upload rate of a bulk append, or 0 if that is unknown.
 	BytesPerSecond int64
+	// WindowSize, if not 0, is the number of unanswered bytes at which a Pipeliner pauses a bulk append.
+	WindowSize int64
 }
 
 // NewStatRequest returns the Request for Transport.Stat.

@@ -137,7 +137,7 @@ func (w *packWriter) appendVerified(
 		copy(buffer, marker[:])
 		request := transport.Request{
 			Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true, HasDurableEntry: durable > 0,
-			BytesPerSecond: s.GetUploadRate(),
+			BytesPerSecond: s.GetUploadRate(), WindowSize: w.sizer.getWindowSize(length, attemptCount),
 		}
 		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)

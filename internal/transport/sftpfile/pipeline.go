@@ -73,6 +73,9 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
 		if write.IsBulk {
 			requests.addPieces(next, s.packetDataSize)
+			for index := range requests {
+				requests[index].windowSize = write.WindowSize
+			}
 		} else {
 			requests.addWrites(1, 0, next.data, s.packetDataSize)
 		}

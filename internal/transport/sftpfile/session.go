@@ -29,10 +29,24 @@ type session struct {
 	hasPredictableHandles bool
 	packetDataSize        int
 
-	outgoing chan []byte // encoded batches
+	outgoing chan encodedBatch
+	window   *sendWindow
 	mutex    sync.Mutex
 	nextID   uint32
 	pending  map[uint32]pendingRequest
+}
+
+// encodedBatch is a batch as it is sent.
+type encodedBatch struct {
+	packets []byte
+	writes  []encodedWrite
+}
+
+// encodedWrite describes the write request that begins at offset in encodedBatch.packets.
+type encodedWrite struct {
+	id               uint32
+	offset, dataSize int
+	windowSize       int64
 }
 
 // call collects the replies to one exchangePackets.
@@ -70,9 +84,14 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	}
 	s.mutex.Unlock()
 	// The copy lets the caller return while the batch is being sent.
-	encoded := make([]byte, 0, encodedSize)
+	encoded := encodedBatch{packets: make([]byte, 0, encodedSize)}
 	for requestIndex, r := range requests {
-		encoded = appendRequest(encoded, r, firstID+uint32(requestIndex), handles[r.handleSlot])
+		id := firstID + uint32(requestIndex)
+		if r.packetType == typeWrite {
+			write := encodedWrite{id: id, offset: len(encoded.packets), dataSize: len(r.data), windowSize: r.windowSize}
+			encoded.writes = append(encoded.writes, write)
+		}
+		encoded.packets = appendRequest(encoded.packets, r, id, handles[r.handleSlot])
 	}
 
 	var err error
@@ -106,7 +125,7 @@ func (s *session) sendBatches(channel io.Writer) {
 	for {
 		select {
 		case encoded := <-s.outgoing:
-			if _, err := channel.Write(encoded); err != nil {
+			if err := s.sendBatch(channel, encoded); err != nil {
 				s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
 			}
 		case <-s.lifetime.Done():
@@ -115,11 +134,29 @@ func (s *session) sendBatches(channel io.Writer) {
 	}
 }
 
+// sendBatch writes encoded to channel, in as few calls as the window permits.
+func (s *session) sendBatch(channel io.Writer, encoded encodedBatch) error {
+	sentSize := 0
+	for _, write := range encoded.writes {
+		if !s.window.isOpen(write.windowSize) {
+			if _, err := channel.Write(encoded.packets[sentSize:write.offset]); err != nil {
+				return err
+			}
+			sentSize = write.offset
+			s.window.waitUntilOpen(s.lifetime, write.windowSize)
+		}
+		s.window.recordWrite(write.id, write.dataSize)
+	}
+	_, err := channel.Write(encoded.packets[sentSize:])
+	return err
+}
+
 func (s *session) receiveReplies(channel io.Reader) {
 	for {
 		packet, id, err := readCountedPacket(channel, s.onReceive)
 		if err == nil {
 			s.onReceive(0)
+			s.window.recordReply(id)
 			s.deliverReply(id, packet)
 			continue
 		}

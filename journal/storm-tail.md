@@ -1,0 +1,77 @@
+# The slowest pushes of a storm with faults
+
+## Problem
+
+300 warm standard pushes had a p99 of 9.5 and 9.7 s when one in twenty lost a connection, and of 1.9 and 2.2 s otherwise.
+All figures are from two 8-core servers and 20 clients of 4 cores at 40 ms, with `--packet-faults busiest`. The clients use BBR,
+and the network has an MTU of 60,000 bytes. Each figure is one round's p99 in seconds. Machines differ between the runs, so
+only alternating rounds show a small gain.
+
+## The limit
+
+`perf` on a server showed one thread that carries all of its traffic. It took 1.1 s for 260 MB, and 0.73 s on other machines
+after pipelining. With the codec a server receives 195 MB, so the bytes take about 0.55 s. Starting 15 processes on
+4 cores and three round trips add about 0.2 s. The limit is therefore near 0.75 s without faults. A connection that dies just
+before its last byte adds 0.14 s to detect and four round trips to resend, or 0.3 s.
+
+sshd used 8.0 CPU seconds for each server and round before pipelining, and 4.2 after it. That is 0.5 s on 8 cores.
+
+## What each step gained
+
+| step | with faults | slowest | without faults |
+|---|---|---|---|
+| e58a721 | 9.47, 9.73 | 10.1 | 1.90, 2.24 |
+| [failure detector](failure-detection.md) with a standby | 2.11, 2.08, 2.02 | 2.72 | 2.08, 1.84, 1.68 |
+| [three round trips](three-round-push.md) | 1.65, 1.49, 1.74 | 2.23 | 1.79, 1.35, 1.53 |
+| racing the standby sooner | 1.50, 1.41, 1.28 | 2.68 | 1.41, 1.35, 1.28 |
+| [columnar records](format-2.md), 25% fewer bytes; 285 of the pushes | 1.43, 1.26, 1.31, 1.30 | 2.84 | 1.13, 1.25, 1.23, 1.28 |
+| a send window | 0.99, 0.91, 0.86, 1.10 | 1.60 | 0.98, 0.85, 0.74, 1.09 |
+
+## The send window
+
+After the codec the median was 0.8 s, but the p99 stayed at 1.3 s, with or without faults. About 80 of 300 pushes without a fault
+replaced a connection, and `ss` showed up to 18% of a connection's bytes retransmitted.
+
+I first blamed the early race against the standby. Alternating rounds disproved that: without it the p99 was 1.64, 1.57 and 1.79
+against 1.25 and 1.59. Those connections really had stalled.
+
+The clue was each run's first round, which had almost no retries and a p99 near 1.0 s, although it takes one more round trip. A new
+connection starts with the server's small receive window. A kept one has 1.4 MB, and BBR does not restart slowly after an idle
+period. So 300 pushes arrived as one burst, overflowed the queue, and waited for retransmission timeouts of 0.5 s.
+
+Each row is one alternating run, with faults:
+
+| candidate | p99 | compared with | p99 |
+|---|---|---|---|
+| 124 KiB, doubling in each round trip | 1.92, 1.19 | the same, growing by a quarter | 0.99, 1.25, 1.15 |
+| two round trips at the stored rate, also for a resend (busy hosts) | 1.54, 1.38, 1.71 | no window | 1.19, 1.49, 1.53 |
+| the same, but none for a resend | 1.02, 1.12, 1.54, 1.32 | no window | 1.35, 1.38, 1.78, 1.62 |
+| two standbys, no window | 1.17, 1.32, 1.29 | one standby, no window | 1.17, 1.51, 1.38 |
+| **128 KiB, none for a resend** | **0.99, 0.91, 0.86, 1.10** | two standbys, no window | 1.15, 1.18, 1.17, 1.25 |
+
+In three of those rounds one machine started 0.5 s late: 1.02 and 1.62 in the third row, and 1.25 in the last.
+
+The fixed window is kept. The one that follows the stored rate would spare a lone push, but a storm inflates the stored latency, and
+it left about three times as many needless retries. The fixed window costs a lone standard push up to three round trips, and only
+where TCP would have sent everything at once; cubic restarts more slowly than this after an idle period. Uploads of 1.5 MiB or more,
+and those in parts, have no window. Neither rejected variant was committed: each is a few lines in `upload/window.go` or `agent/limits.go`.
+
+Clients on cubic gave 1.48, 1.46 and 1.53 against BBR's 1.65, 1.49 and 1.74, in consecutive runs before the window. bkv leaves that choice
+to the administrator, as BBR does better on lossy links.
+
+## 3,000 pushers
+
+This is unsolved. The floor takes 10.3 s. Pushes took 55, 62 and 74 s, and 98 to 202 of 3,000 exited 5 after up to 30 s without a reply.
+
+- The uploads end after about 15 s. Each push then reads 1.5 MB of the other pushes' entries, 5 GB in all, which exceeds the data.
+  A server sent only about 65 MB/s, and retransmitted much of it.
+- Stalled connections caused about 2.9 logins for each lab, and standbys and maintenance 1.7 more. The accept queue overflowed, which
+  probably delays the checkpoints that would shorten the tail.
+- One attempt failed: waiting 8 s before a second replacement, and running maintenance on the standby, gave 74 s and 258 partial pushes.
+
+Not tried: writing a checkpoint from the push's own connection, and waiting for one instead of reading a long tail.
+
+## Packet faults
+
+A `drop` rule in the sender's output chain is no black hole: TCP sees the error, and keeps the segment as unsent. The benchmark therefore
+redirects outgoing segments to a closed port. It finds the connection that carries a push by comparing `TCP_INFO` before and after the release.
