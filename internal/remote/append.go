@@ -160,8 +160,11 @@ type CommitResult struct {
 // hides that outcome, the refs or the committed lengths still show it.
 func (r CommitResult) MayHaveMovedRefs(entry lengthlog.Entry) bool {
 	isCurrent := func(update lengthlog.Update) bool { return r.state.Refs[update.Name].Slice == update.Slice }
-	isCommitted := func(slice lengthlog.Slice) bool { return r.state.Packs[slice.Pack].Covers(slice.GetLengths()) }
-	isOutcomeHidden := r.Outcome == lengthlog.Voided && slices.ContainsFunc(entry.Slices, isCommitted)
+	isUncommitted := func(slice lengthlog.Slice) bool { return !r.state.Packs[slice.Pack].Covers(slice.GetLengths()) }
+	if r.Outcome != lengthlog.Accepted && slices.ContainsFunc(entry.Slices, isUncommitted) {
+		return false // a rollback may rightly have removed that slice
+	}
+	isOutcomeHidden := r.Outcome == lengthlog.Voided && len(entry.Slices) > 0
 	return len(entry.Updates) > 0 && (r.Outcome == lengthlog.Accepted || isOutcomeHidden || slices.ContainsFunc(entry.Updates, isCurrent))
 }
 
