@@ -77,10 +77,15 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(listNames(), func(name string) bool {
+	// The refs of one push share a token, and are selected together.
+	differing, isSelected := listNames(), map[lengthlog.ID]bool{}
+	for _, name := range differing {
 		_, differedBefore := slices.BinarySearch(names, name)
-		return !differedBefore || target.tables.Refs[name].Token != before[name].Token
-	}), nil
+		if differedBefore && target.tables.Refs[name].Token == before[name].Token {
+			isSelected[target.peer.tables.Refs[name].Token] = true
+		}
+	}
+	return slices.DeleteFunc(differing, func(name string) bool { return !isSelected[target.peer.tables.Refs[name].Token] }), nil
 }
 
 // waitForPushes waits, for at most maxPushWait, until the present locks of server are gone.
@@ -165,7 +170,8 @@ func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *
 }
 
 // replicateRecords copies to target the commits to which records move the selected refs, and advances cursor past
-// records. It also fast-forwards each ref whose head on target is an earlier head of that ref on the other server.
+// records. It also applies each entry whose refs all have their previous heads on target. The other entries are left to
+// restoreHeads, so that the refs of one push move together (promise 2).
 func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *replicationCursor,
 	records []lengthlog.Record, isSelected map[string]bool,
 ) error {
@@ -182,6 +188,11 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 		isAccepted := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
 			return cursor.Refs[update.Name].Token != update.Expected
 		})
+		// The source's refs only move forward, so from the target's head on, each move is a fast-forward.
+		isFastForward := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
+			head := cmp.Or(updates[update.Name].Head, target.tables.Refs[update.Name].Head)
+			return head != update.Head && (!isSelected[update.Name] || head != cursor.Refs[update.Name].Head)
+		})
 		for _, update := range record.Updates {
 			if remote.IsLabel(update) || (isSelected[update.Name] && (isAccepted || isCorrupt)) {
 				roots = append(roots, getReference(source, update))
@@ -189,13 +200,11 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 			if !isAccepted {
 				continue
 			}
-			// The source's ref only moves forward, so from the target's head on, each move is a fast-forward.
-			current := target.tables.Refs[update.Name]
-			_, hasMoved := updates[update.Name]
 			if record.Author == lossAuthor || record.Author == replacementAuthor {
 				delete(updates, update.Name)
-			} else if hasMoved || current.Head.IsZero() || current.Head == cursor.Refs[update.Name].Head {
-				updates[update.Name] = lengthlog.Update{Name: update.Name, Expected: current.Token, Head: update.Head}
+			} else if isFastForward {
+				token := target.tables.Refs[update.Name].Token
+				updates[update.Name] = lengthlog.Update{Name: update.Name, Expected: token, Head: update.Head}
 			}
 			cursor.Refs[update.Name] = cursorRef{update.Head, record.Nonce}
 		}
