@@ -97,7 +97,9 @@ func (p *serverPush) begin(ctx context.Context) error {
 	s := p.server
 	p.selection = lengthlog.Selection{AllRefs: len(s.State.Refs) == 0 && s.State.Format.IsZero(), Refs: p.getNames()}
 	p.selection.Packs = s.State.ListPackIDs()
-	s.RequireOwnParts()
+	if err := s.RequireOwnParts(ctx); err != nil {
+		return err
+	}
 	s.StartSizeCheck(p.background, &p.earlySizeCheck, p.getUnmovedLengths())
 	if s.GetProbe() != nil {
 		s.State.Packs = nil // a new pack waits for the probe

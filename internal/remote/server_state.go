@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -44,6 +45,8 @@ type ServerState struct {
 	PackEpoch int64     `json:",omitzero"`
 	Packs     []OwnPack `json:",omitempty"`
 	Parts     []OwnPart `json:",omitempty"`
+	// PartsMayBeReferenced is set before an entry with updates is sent, since a ref may then depend on Parts.
+	PartsMayBeReferenced bool `json:",omitzero"`
 	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
 	HasUnfinishedPush bool `json:",omitzero"`
 
@@ -118,7 +121,9 @@ func (p OwnPart) LacksSamples() bool { return p.DataSuffix.IsZero() && p.IndexSu
 
 // RequireOwnParts adds ServerState.Parts to UnreferencedUploads. A push depends on those parts if it resumes their
 // upload, or if the interrupted push has already moved a ref.
-func (s *Server) RequireOwnParts() {
+//
+// Corrupt parts on which no ref can depend are discarded instead, and their objects are sent again.
+func (s *Server) RequireOwnParts(ctx context.Context) error {
 	contents := PackContents{Epoch: s.State.PackEpoch, Lengths: PackLengths{}}
 	for _, part := range slices.Backward(s.State.Parts) {
 		if _, isSampled := contents.Lengths[part.Pack]; isSampled || part.LacksSamples() {
@@ -130,10 +135,23 @@ func (s *Server) RequireOwnParts() {
 			ExpectedBytes{Path: GetDataPath(part.Pack), Offset: end.Data - MarkerSize, Content: part.DataSuffix[:]},
 			ExpectedBytes{Path: GetIndexPath(part.Pack), Offset: end.Index - MarkerSize, Content: part.IndexSuffix[:]})
 	}
-	if len(contents.Samples) > 0 {
-		s.UnreferencedUploads.AddFileEnds(contents)
+	if len(contents.Samples) == 0 {
+		return nil
 	}
+	if !s.State.PartsMayBeReferenced {
+		if err := s.checkExpectedBytes(ctx, contents.Samples, nil); IsLoss(err) {
+			s.State.DiscardParts()
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	s.UnreferencedUploads.AddFileEnds(contents)
+	return nil
 }
+
+// DiscardParts empties m.Parts.
+func (m *ServerState) DiscardParts() { m.Parts, m.PartsMayBeReferenced = nil, false }
 
 // maxUnreferencedCount bounds ServerState.Unreferenced, above the heads that one sync merges.
 const maxUnreferencedCount = 1024

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
@@ -29,5 +30,25 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 		getHeader(s.getDurableRefs()[sharedRef].Slice)[0] ^= 1
 		w.runCommand(lab, "repair", repairRemote(false))
 		w.require(!slices.Contains(s.listDependencies(sharedRef), corrupt), "the copy of the head's slice depends on the corrupt part")
+	})
+}
+
+// The bit rot is in a part that no head needs, so the server is intact.
+func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) {
+	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
+		s := w.servers[1]
+		w.sizes.Part = 300
+		p := w.startCommand(lab, "commit, push", w.commitEdits(w.drawPartEdits(30)), pushBranch)
+		w.runUntil("a committed part", func() bool { return len(p.listCommittedSlices(s)) > 12 })
+		w.killProcess(p)
+		w.runUntilIdle()
+		for _, part := range p.listCommittedSlices(s) {
+			clear(s.disk.getData(getDataPath(part.Pack))[part.DataOffset:][:part.DataLength])
+		}
+		s.replaceDisk(s.disk, 0)
+		w.runCommand(lab, "verify", verifyRemote)
+		s.hasLostData = false
+		w.requireStatus(w.startCommand(lab, "push", pushBranch), bkv.PushSaved)
+		w.runCommand(lab, "verify", verifyRemote)
 	})
 }

@@ -27,9 +27,13 @@ func (s statHookTransport) Stat(ctx context.Context, path string) (transport.Fil
 }
 
 // interruptLargePush returns a clone whose push has failed after it committed parts, and the data file of one of them.
-func interruptLargePush(t *testing.T, servers *Remote) (lab *bkv.Repository, dataPath string) {
+// A later push calls beforeUpdate with that file before it appends the entry that moves its branch.
+func interruptLargePush(t *testing.T, servers *Remote, beforeUpdate func(dataPath string)) (lab *bkv.Repository, dataPath string) {
 	var isInterrupting atomic.Bool
-	lab = servers.WithAppendHook(0, func(path string, _ []byte) error {
+	lab = servers.WithAppendHook(0, func(path string, data []byte) error {
+		if path == remote.LengthsPath && bytes.Contains(data, []byte("heads/main")) {
+			beforeUpdate(dataPath)
+		}
 		if isInterrupting.Load() && strings.HasSuffix(path, ".data") && len(servers.ListSlices(0)) >= 16 {
 			return transport.ErrRejected
 		}
@@ -66,8 +70,9 @@ func pushDuringRepair(t *testing.T, servers *Remote, lab, operator *bkv.Reposito
 func TestResumedPushIgnoresTheShortPackMarkerOfAConcurrentRepair(t *testing.T) {
 	servers := StartWithSmallPacks(t, 1)
 	operator := servers.CloneFrom()
-	lab, dataPath := interruptLargePush(t, servers)
-	MustSucceed(os.Truncate(servers.GlobFiles(0, dataPath)[0], 100))
+	lab, dataPath := interruptLargePush(t, servers, func(dataPath string) {
+		MustSucceed(os.Truncate(servers.GlobFiles(0, dataPath)[0], 100))
+	})
 	pushDuringRepair(t, servers, lab, operator, dataPath)
 }
 
@@ -94,9 +99,10 @@ func TestPushAfterARefusalIgnoresTheShortPackMarkerOfAConcurrentRepair(t *testin
 
 func TestResumedPushDetectsAPartThatALateAppendHasReplaced(t *testing.T) {
 	servers := StartWithSmallPacks(t, 1)
-	lab, dataPath := interruptLargePush(t, servers)
-	servers.EditFiles(0, dataPath, func(data []byte) []byte {
-		return append(data[:100], bytes.Repeat([]byte("late"), len(data))...)
+	lab, dataPath := interruptLargePush(t, servers, func(dataPath string) {
+		servers.EditFiles(0, dataPath, func(data []byte) []byte {
+			return append(data[:100], bytes.Repeat([]byte("late"), len(data))...)
+		})
 	})
 	if result, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
 		t.Errorf("push status = %q without an error, although %s lacks its objects", result.Status, dataPath)

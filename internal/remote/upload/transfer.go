@@ -156,6 +156,12 @@ func (t *Transfer) CommitAndUnlock(
 	ctx context.Context, entry lengthlog.Entry, followUps ...remote.FollowUp,
 ) (remote.CommitResult, error) {
 	t.pushID = entry.Push
+	if state := t.server.State; len(entry.Updates) > 0 && len(state.Parts) > 0 && !state.PartsMayBeReferenced {
+		state.PartsMayBeReferenced = true
+		if err := t.local.SaveState(t.server); err != nil {
+			return remote.CommitResult{}, err
+		}
+	}
 	var releases []remote.FollowUp
 	for _, writer := range t.writers {
 		if !writer.hasUnverified {
@@ -171,7 +177,7 @@ func (t *Transfer) RecordHeads(entry lengthlog.Entry, result remote.CommitResult
 	onAccepted func(update lengthlog.Update, ref lengthlog.Ref, header []byte),
 ) {
 	if t.err == nil {
-		t.server.State.Parts = nil
+		t.server.State.DiscardParts()
 	}
 	for _, step := range t.Plan.steps {
 		ref := result.Record.GetRef(lengthlog.Update{Head: step.Commit, Slice: step.result.Slice})

@@ -89,7 +89,8 @@ func newUpload(
 	ctx context.Context, server *remote.Server, local remote.Local, pushID lengthlog.ID, epoch int64,
 ) *upload {
 	if server.State.PackEpoch != epoch {
-		server.State.PackEpoch, server.State.Packs, server.State.Parts = epoch, nil, nil
+		server.State.PackEpoch, server.State.Packs = epoch, nil
+		server.State.DiscardParts()
 	}
 	identified := make(chan struct{})
 	close(identified)
