@@ -208,7 +208,10 @@ func replaceClosureSlices(
 	var selection lengthlog.Selection
 	for _, stale := range closureSlices {
 		if stale.name == "" {
-			server.State.Unreferenced = slices.DeleteFunc(server.State.Unreferenced, func(ref remote.KnownRef) bool { return ref.Token == stale.Token })
+			// No slice of another epoch can be confirmed, and each would cost a further plan.
+			server.State.Unreferenced = slices.DeleteFunc(server.State.Unreferenced, func(ref remote.KnownRef) bool {
+				return ref.Token == stale.Token || ref.Epoch != server.GetSummary().Position.Epoch
+			})
 		} else {
 			selection.Refs = append(selection.Refs, stale.name)
 		}
