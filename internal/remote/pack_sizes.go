@@ -145,7 +145,8 @@ func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) 
 		}
 	}
 	packs, err := s.examinePacks(ctx, candidates)
-	if err == nil {
+	if err == nil && len(packs) > 0 {
+		s.hasUnconfirmedMarker.Store(true)
 		packs, err = s.dropAcceptedPacks(ctx, packs)
 	}
 	if err != nil || len(packs) == 0 {
@@ -204,7 +205,6 @@ func (s *Server) ConfirmPackSizes(ctx context.Context) error {
 	if err := s.CheckPackSizes(ctx); err != nil {
 		return err
 	}
-	s.hasUnconfirmedMarker.Store(true)
 	return s.ConfirmShortMarkers(ctx)
 }
 

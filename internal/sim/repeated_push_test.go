@@ -40,11 +40,7 @@ func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 func TestOnlyTheFirstSyncAfterAnInterruptedPushListsThePacks(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
-		p := w.startPush(lab, 1)
-		held := w.holdRequest(p, isCommitAppend)
-		w.killProcess(p)
-		w.deliverRequest(held, delivery{})
-		w.runUntilIdle()
+		w.completeKilledPush(lab)
 		w.runCommand(lab, "fetch", fetchEverything)
 		for syncIndex := range 2 {
 			p := w.startCommand(lab, "sync", syncBranch)
@@ -98,4 +94,30 @@ func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile(t *testing.T
 		w.deliverRequest(held, delivery{})
 		w.require(w.waitForExit(p).err != nil, "the status is %q without an error, although the head is lost", p.status)
 	})
+}
+
+// A fence starts an epoch although nothing is lost, so it must not fail a size check that has used no marker.
+func TestRepeatedPushIsUpToDateIfAFenceOverlapsItsSizeCheck(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		operator := w.addClone(false)
+		w.killsBackgroundSteps = true
+		w.completeKilledPush(lab)
+
+		p := w.startCommand(lab, "push", pushBranch)
+		listing := w.holdRequest(p, matchRequest(operationList, "packs"))
+		w.pauseProcess(p, 5*time.Second)
+		w.runCommand(operator, "repair", repairRemote(false))
+		w.require(hasNewEpoch(w.servers[0]), "the repair has started no epoch")
+		w.deliverRequest(listing, delivery{})
+		w.requireStatus(p, bkv.PushUpToDate)
+	})
+}
+
+// completeKilledPush kills a push of lab, and then delivers its commit entry.
+func (w *world) completeKilledPush(lab *client) {
+	p := w.startPush(lab, 1)
+	held := w.holdRequest(p, isCommitAppend)
+	w.killProcess(p)
+	w.deliverRequest(held, delivery{})
+	w.runUntilIdle()
 }
