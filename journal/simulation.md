@@ -163,3 +163,41 @@ machine, or 60 core-hours for a million. That includes the product's own new che
 profile is flat, and half of the requests are maintenance in tiny batches, which is what finds the faults of healing.
 Killing the background steps of the final syncs gained 2%, within the noise. Larger parts gained 8% more, but give
 fewer pushes of several parts. Neither was kept.
+
+## The last long runs
+
+A seed reproduces only at its commit.
+
+| Commit | Schedules | Failures |
+|---|---|---|
+| 2772fd1 | about 1,000,000 | 20 |
+| e83d2fc | 1,000,032 | 303 |
+
+### Fixed
+
+| Commit | Seeds | Fault | Fix |
+|---|---|---|---|
+| 2772fd1 | 110288384 | **False exit 0.** A restore removed a part, and an upgrade's fence followed the entry. The push ignored its pack check, and found its head in the ref. | The check counts in a later epoch too |
+| 2772fd1 | 110642155 | **Half of a push was visible.** The replication cursor had passed a push of two branches, and a later entry named one of them. | Replication applies an entry whole, or leaves it to the final comparison |
+| 2772fd1 | 110089404 | After a fence, each stored refused upload cost a plan and a backoff, until the sync timed out. | All are discarded at once |
+| 2772fd1 | 110201716 and 14 more | A resumed push committed a head on a corrupt part that no ref needed, and then flagged the server. | It reads the samples first, and sends corrupt parts again |
+| e83d2fc | 120249487 and 282 more, classified by their message | A repeated push took a fence during its check of all packs for a loss. | b8304f2 |
+
+The new reads of a resumed push change every later draw, so a pass of those 15 seeds would prove nothing. They were rerun with a
+prototype of the fix that starts at the failing command, and 14 passed. In 110065725 the corrupt part was not the last of its
+pack. Such a part is no longer sampled, and is left to the scrub.
+
+### Not fixed
+
+No saved commit was lost in these runs, except through the restore in 110936084. A run ends at its first violation, so
+none shows whether the pair would then have healed.
+
+| Commit | Seeds | Symptom | Cause |
+|---|---|---|---|
+| e83d2fc | 120158286 | **An epoch number is reused**, and a client flags the healed server. | A fence of the intact server voided the entry of `RecordPeerEpoch`, which does not check its effect. After the healed disk was emptied, the repair chose epoch 3 again. Entries in transit from the first epoch 3 would not be void. The append should be repeated until the summary has that epoch. |
+| e83d2fc | 120177544 | **An intact server is flagged** (I9). | A copied clone committed an append of equal size to the same pack, and a rollback removed this push's append. Its entry was void, but the committed lengths covered its slice. So `MayHaveMovedRefs` let the failed pack check count. |
+| 2772fd1 | 110936084 | A push is saved, although no single disk had its entry and all of its parts. | One restore removed a part. A further restore, in the middle of the read-back, brought that part back and removed one that had already been read. Each read succeeded, as if the loss had followed the push. |
+| e83d2fc | 120082118 | `verify` finds a corrupt table of a saved head on one server. | The push built on its earlier upload, which had bit rot outside the samples. No ref had needed that slice, so `verify` had passed. The objects and the other server were intact. |
+| e83d2fc | 120007990, 120010527, 120031297, 120105674, 120226388, 120334260, 120392985, 120605227, 120612424, 120653548, 120705301, 120733887, 120801049, 120943513, 120960875, 120973398 | A push is partial, and flags a server that had passed `verify`. | An earlier refused or interrupted upload really is corrupt. Only parts on which no ref can depend are sampled before the entry. For the other uploads, a difference still counts as a loss. Refused uploads could be sampled first too. |
+| e83d2fc | 120682211 | A push fails with `missing object`. | `CompareHead` reads a history again once after a corrupt reply, and each attempt had one, from different files. |
+| 2772fd1 | 110977452 | A push of release 0.1 is partial. | It met the unfinished fence of a background step, after bit rot in unreferenced parts. The allowance covers only the fence of a `repair`. |
