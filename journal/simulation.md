@@ -172,6 +172,7 @@ A seed reproduces only at its commit.
 |---|---|---|
 | 2772fd1 | about 1,000,000 | 20 |
 | e83d2fc | 1,000,032 | 303 |
+| b8304f2 | 1,000,032 | 20 |
 
 ### Fixed
 
@@ -194,10 +195,14 @@ none shows whether the pair would then have healed.
 
 | Commit | Seeds | Symptom | Cause |
 |---|---|---|---|
+| b8304f2 | 130867387 | **Half of an unsaved push is visible** (promise 2). | A push saw two branches in a provisional entry, which a power loss then removed. A later plan relied on one of them, so `replaceClosureSlices` deleted only that one from the stored state. The next fetch pushed the other back alone. |
 | e83d2fc | 120158286 | **An epoch number is reused**, and a client flags the healed server. | A fence of the intact server voided the entry of `RecordPeerEpoch`, which does not check its effect. After the healed disk was emptied, the repair chose epoch 3 again. Entries in transit from the first epoch 3 would not be void. The append should be repeated until the summary has that epoch. |
 | e83d2fc | 120177544 | **An intact server is flagged** (I9). | A copied clone committed an append of equal size to the same pack, and a rollback removed this push's append. Its entry was void, but the committed lengths covered its slice. So `MayHaveMovedRefs` let the failed pack check count. |
+| b8304f2 | 130904822 | The same. | The same. |
 | 2772fd1 | 110936084 | A push is saved, although no single disk had its entry and all of its parts. | One restore removed a part. A further restore, in the middle of the read-back, brought that part back and removed one that had already been read. Each read succeeded, as if the loss had followed the push. |
 | e83d2fc | 120082118 | `verify` finds a corrupt table of a saved head on one server. | The push built on its earlier upload, which had bit rot outside the samples. No ref had needed that slice, so `verify` had passed. The objects and the other server were intact. |
 | e83d2fc | 120007990, 120010527, 120031297, 120105674, 120226388, 120334260, 120392985, 120605227, 120612424, 120653548, 120705301, 120733887, 120801049, 120943513, 120960875, 120973398 | A push is partial, and flags a server that had passed `verify`. | An earlier refused or interrupted upload really is corrupt. Only parts on which no ref can depend are sampled before the entry. For the other uploads, a difference still counts as a loss. Refused uploads could be sampled first too. |
+| b8304f2 | 130040005, 130172260, 130256359, 130277872, 130282469, 130310499, 130399011, 130559329, 130559632, 130679482, 130709626, 130783329, 130826684, 130858532, 130994716, 130995511, 130997356 | The same. | The same. For both rows, each trace was checked only for an injected fault in that pack, and for the result of the earlier push. In 130559329 that push was saved, and why its upload was still sampled is unknown. |
 | e83d2fc | 120682211 | A push fails with `missing object`. | `CompareHead` reads a history again once after a corrupt reply, and each attempt had one, from different files. |
-| 2772fd1 | 110977452 | A push of release 0.1 is partial. | It met the unfinished fence of a background step, after bit rot in unreferenced parts. The allowance covers only the fence of a `repair`. |
+| 2772fd1 | 110977452 | A push of release 0.1 is partial. | It met an unfinished fence, probably that of a background scrub which had found bit rot in unreferenced parts. The allowance covers only the fence of a `repair`. |
+| b8304f2 | 130032047 | The same. | The fence of a `repair` landed 69 s after that process had ended, and no current client had completed it yet. |
