@@ -3,7 +3,15 @@
 The checker wrote none of the product code. Every run had a new seed, and every run is counted here.
 
 **All 15 histories on e83d2fc pass.** No run, on any commit, lost a saved push or returned a wrong value. One reproduction
-script still fails: `reflog` omits pushes after both servers have been refilled. All of these runs used one machine.
+script still fails: `reflog` omits pushes after both servers have been refilled. Those runs used one machine.
+
+## Separate machines
+
+40 clients with agents on four machines used two OpenSSH servers for 150 s. Each run had five real power losses of servers, two of
+them simultaneous, and two partitions, one of them in one direction only. e83d2fc gave 21,203 operations, and b8304f2, which has the last
+change of the protocol, 21,222. Neither had a violation. That change has had no second reader.
+
+Histories miss rare races: 20 of a million schedules still fail on b8304f2 ([simulation.md](simulation.md)).
 
 ## Histories on e83d2fc
 

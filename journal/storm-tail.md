@@ -59,6 +59,23 @@ and those in parts, have no window. Neither rejected variant was committed: each
 Clients on cubic gave 1.48, 1.46 and 1.53 against BBR's 1.65, 1.49 and 1.74, in consecutive runs before the window. bkv leaves that choice
 to the administrator, as BBR does better on lossy links.
 
+## The final runs
+
+The window's run was the best of all. With e83d2fc and b8304f2, three other sets of machines gave medians of 1.08, 1.55 and 1.74 s
+(docs/performance.md). Six other sets were running at the same time, and for part of it 768 cores of simulation. On the two slower
+sets the floor took 1.2 s. I did not separate slower processors from shared hosts.
+
+On one idle machine, the cold storm took 1.90, 1.86 and 2.30 s against 2.46, 2.36 and 2.32 s for f4ad647, in the faster of two rounds.
+
+Open, and not profiled:
+
+- The HTTP storm is 17% slower than e58a721's. The probable cause is that HTTP has no append that refuses to create a file, so the
+  upload now waits one round trip for `format`. That is the price of never uploading to another repository.
+- Watchers had a p99 of 0.32 s in a run of 40 s at a81da14, and 0.55 s in the final one of 10 minutes. At 800 commits a second they
+  complete fewer syncs than at 300, so the overload feeds itself.
+- 300 lazy clones of one branch needed over 3 minutes, the benchmark's check included, to complete their syncs after an outage.
+- A run of 3,000 watchers failed because they were not ready in time: one machine was 84 s late after a lead of 110 s.
+
 ## 3,000 pushers
 
 This is unsolved. The floor takes 10.3 s. Pushes took 55, 62 and 74 s, and 98 to 202 of 3,000 exited 5 after up to 30 s without a reply.
