@@ -9,9 +9,20 @@ script still fails: `reflog` omits pushes after both servers have been refilled.
 
 40 clients with agents on four machines used two OpenSSH servers for 150 s. Each run had five real power losses of servers, two of
 them simultaneous, and two partitions, one of them in one direction only. e83d2fc gave 21,203 operations, and b8304f2, which has the last
-change of the protocol, 21,222. Neither had a violation. That change has had no second reader.
+change of the protocol, 21,222. Neither had a violation.
 
 Histories miss rare races: 20 of a million schedules still fail on b8304f2 ([simulation.md](simulation.md)).
+
+### Gaps found by reading b8304f2
+
+None is reproduced or fixed. Each needs a short pack on the server.
+
+- A possible false exit 0: `dropRolledBackPacks` can refresh the view before `ConfirmShortMarkers` reads its baseline epoch, which hides
+  a completed repair. The epoch should be read before `CheckPackSizes`.
+- The same: a transport error in that confirming `Refresh` is only a warning.
+- The same: a push that repeats an unfinished one with a new commit can clear `HasUnfinishedPush` without checking every pack.
+- The same: `serverPush.verify` skips an offer's pack check after a fence.
+- A possible false failure: `ListCheckedPacks` leaves `hasUnconfirmedMarker` set for the session's next push, which a fence then fails.
 
 ## Histories on e83d2fc
 
