@@ -28,6 +28,7 @@ func newStormCommand() *cobra.Command {
 		func(ctx context.Context, environment *bench.Environment) error {
 			return storm.Run(ctx, environment, options)
 		})
+	command.PreRunE = func(*cobra.Command, []string) error { return options.PacketLink.IsolateProcess() }
 	options.AddFlags(command.Flags())
 	return command
 }

@@ -203,3 +203,13 @@ func TestStormsOnSeveralMachinesShareAServer(t *testing.T) {
 	mustRunBench(t, fmt.Sprintf("storm-report --cpu-logs %s/cpu.jsonl %[1]s/a.jsonl %[1]s/b.jsonl", directory),
 		"round 1 git      n=8", "round 1 push     n=8", "rounds=1 failures=0")
 }
+
+func TestStormOnPacketLink(t *testing.T) {
+	t.Parallel()
+	skipWithoutSSHD(t)
+	if output, err := exec.Command("unshare", "--net", "ip", "tuntap", "add", "mode", "tun").CombinedOutput(); err != nil {
+		t.Skipf("a packet link is not available: %v: %s", err, output)
+	}
+	mustRunBench(t, smallSSHStorm+"--packet-link standard --git --server-fault silent",
+		"partial=4", "8 commits and 24 values are on each of 2 servers", "link packets=")
+}

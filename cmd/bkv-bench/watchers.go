@@ -20,6 +20,7 @@ func newWatchersCommand() *cobra.Command {
 		func(ctx context.Context, environment *bench.Environment) error {
 			return watchers.Run(ctx, environment, options)
 		})
+	command.PreRunE = func(*cobra.Command, []string) error { return options.PacketLink.IsolateProcess() }
 	options.AddFlags(command.Flags())
 	return command
 }

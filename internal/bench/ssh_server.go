@@ -18,10 +18,11 @@ type SSHServer struct {
 	isPaused bool
 }
 
-// StartSSHServer starts an sshd with further lines of sshd_config(5), which runs until the environment
-// is closed. The first call adds the credentials to Variables, so calls must not be concurrent.
-func (e *Environment) StartSSHServer(directives []string, link sshtest.ProxyConfig) (*SSHServer, error) {
-	sshd, err := sshtest.Start(sshtest.Config{Peer: e.firstSSHD, Directives: directives})
+// startSSHD starts an sshd, which runs until the environment is closed. The first call adds the
+// credentials to Variables, so calls must not be concurrent.
+func (e *Environment) startSSHD(config sshtest.Config) (*sshtest.Server, error) {
+	config.Peer = e.firstSSHD
+	sshd, err := sshtest.Start(config)
 	if err != nil {
 		return nil, err
 	}
@@ -29,6 +30,15 @@ func (e *Environment) StartSSHServer(directives []string, link sshtest.ProxyConf
 	if e.firstSSHD == nil {
 		e.firstSSHD = sshd
 		e.Variables = append(e.Variables, sshd.GetEnvironment()...)
+	}
+	return sshd, nil
+}
+
+// StartSSHServer starts an sshd with further lines of sshd_config(5), and its proxy. Calls must not be concurrent.
+func (e *Environment) StartSSHServer(directives []string, link sshtest.ProxyConfig) (*SSHServer, error) {
+	sshd, err := e.startSSHD(sshtest.Config{Directives: directives})
+	if err != nil {
+		return nil, err
 	}
 	proxy, err := sshd.StartProxy(link)
 	if err != nil {

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartSSHDAccounting returns a function that gives the cumulative CPU time of every sshd that this process
+// startSSHDAccounting returns a function that gives the cumulative CPU time of every sshd that this process
 // starts afterwards, with its descendants. A session's processes can outlive their parent, whose total
 // then omits them, so this process adopts orphans.
-func StartSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}

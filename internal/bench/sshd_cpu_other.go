@@ -4,7 +4,7 @@ package bench
 
 import "time"
 
-// StartSSHDAccounting returns a function that gives 0, because this system has no /proc.
-func StartSSHDAccounting() (getCPUTime func() time.Duration, err error) {
+// startSSHDAccounting returns a function that gives 0, because this system has no /proc.
+func startSSHDAccounting() (getCPUTime func() time.Duration, err error) {
 	return func() time.Duration { return 0 }, nil
 }

@@ -3,6 +3,7 @@
 package sshtest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
@@ -35,6 +36,8 @@ type Config struct {
 	Directives []string
 	// Peer, if not nil, is a server whose client key and known_hosts file this server shares.
 	Peer *Server
+	// ListenHost is the IP address on which the server takes a free port. The default is 127.0.0.1.
+	ListenHost string
 }
 
 // Endpoint is an address of the server, with the files that a client needs.
@@ -131,7 +134,7 @@ func Start(config Config) (*Server, error) {
 	if err = s.writeFiles(config); err == nil {
 		// Another process can take the port between its selection and sshd's bind.
 		for range 3 {
-			if err = s.startProcess(executable); err == nil {
+			if err = s.startProcess(executable, cmp.Or(config.ListenHost, "127.0.0.1")); err == nil {
 				return s, nil
 			}
 		}
@@ -171,8 +174,8 @@ func (s *Server) writeFiles(config Config) (err error) {
 		os.WriteFile(s.getPath("sshd_config"), []byte(strings.Join(directives, "\n")+"\n"), 0o600))
 }
 
-func (s *Server) startProcess(executable string) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (s *Server) startProcess(executable, listenHost string) error {
+	listener, err := net.Listen("tcp", net.JoinHostPort(listenHost, "0"))
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (b *build) createLab(ctx context.Context, index int) (err error) {
 	case b.SharedBranch != "":
 		lab.Branch = b.SharedBranch
 		return b.cloneLab(ctx, lab, urls, []string{"--branch", lab.Branch}, "switch", lab.Branch)
-	case len(b.servers) > 0 && len(b.ServerRoots) == 0:
+	case b.hasNewRemotes:
 		return b.cloneLab(ctx, lab, urls, nil, "switch", "-c", name)
 	}
 	return lab.InitOwnBranch(ctx, urls)

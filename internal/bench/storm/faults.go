@@ -65,6 +65,10 @@ func (f *faultInjector) prepareServers(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if len(f.hosts) > 0 {
+		f.hosts[f.FaultyServer].IsSilent.Store(f.ServerFault == faultSilent)
+		return nil
+	}
 	switch f.getServerFault() {
 	case faultDead:
 		f.servers[f.FaultyServer].Stop()
@@ -80,6 +84,10 @@ func (f *faultInjector) prepareServers(ctx context.Context) (err error) {
 // failServerAtPeak applies the server faults that follow the release.
 func (f *faultInjector) failServerAtPeak() {
 	time.Sleep(f.typicalDuration / 2)
+	if len(f.hosts) > 0 {
+		f.hosts[f.FaultyServer].IsSilent.Store(f.ServerFault != "")
+		return
+	}
 	switch f.getServerFault() {
 	case faultDying:
 		f.servers[f.FaultyServer].Stop()
@@ -96,6 +104,10 @@ func (f *faultInjector) restoreServers(ctx context.Context) (err error) {
 		if err := f.firewall.RemoveFaults(); err != nil {
 			return err
 		}
+	}
+	if len(f.hosts) > 0 {
+		f.hosts[f.FaultyServer].IsSilent.Store(false)
+		return nil
 	}
 	if f.releasePort != nil {
 		f.releasePort()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/packetfault"
+	"github.com/cuvela/bkv/internal/bench/packetlink"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
@@ -44,6 +45,7 @@ type Options struct {
 
 	HTTP, SFTP         bool
 	Link               bench.Link
+	PacketLink         packetlink.Options
 	ServerRoots        []string
 	AccessLogDirectory string
 
@@ -95,6 +97,7 @@ func (o *Options) addServerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.HTTP, "http", false, "push to two bkv-fileserver processes")
 	o.Link = bench.GetStandardLink()
 	o.Link.AddFlags(flags)
+	o.PacketLink.AddFlags(flags)
 	flags.StringSliceVar(&o.ServerRoots, "server-roots", nil,
 		"serve the existing remote in these directories; the run adds its pushes to it")
 	flags.StringVar(&o.AccessLogDirectory, "access-log", "", "with --http, directory for the servers' access logs")
@@ -168,6 +171,11 @@ func (o *Options) validateCombinations() error {
 		return errors.New("--small excludes --values and --value-size")
 	case o.PacketFaults != "" && o.ConnectionFaultRate == 0:
 		return errors.New("--packet-faults requires --connection-fault-rate")
+	case o.PacketLink.Preset != "" && (o.HTTP || o.ConnectionLifetime > 0):
+		return errors.New("--packet-link requires --sftp, and excludes --connection-lifetime")
+	case o.PacketLink.Preset != "" && !slices.Contains([]string{"", faultSilent, faultSilentAtPeak}, o.ServerFault):
+		return fmt.Errorf("--server-fault is %q; with --packet-link, expected %s or %s",
+			o.ServerFault, faultSilent, faultSilentAtPeak)
 	case o.HTTP && o.SFTP:
 		return errors.New("--http excludes --sftp")
 	case isExternal && (o.HTTP || o.SFTP || len(o.ServerRoots) > 0 || o.ConnectionLifetime > 0):

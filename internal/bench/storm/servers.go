@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetlink"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
@@ -38,7 +39,11 @@ func (s *storm) describeServers() string {
 
 // startServers starts the run's own servers, unless it uses existing ones. It creates their remotes,
 // and sets URLs, BaselineURLs and GitURLs.
-func (s *storm) startServers(ctx context.Context) (err error) {
+func (s *storm) startServers(ctx context.Context) error {
+	packetLink, err := s.PacketLink.GetConfig()
+	if err != nil {
+		return err
+	}
 	if s.BaselinePath != "" {
 		if s.BaselinePath, err = bench.FindProgram("baseline", s.BaselinePath); err != nil {
 			return err
@@ -46,7 +51,7 @@ func (s *storm) startServers(ctx context.Context) (err error) {
 	}
 	switch {
 	case s.SFTP:
-		err = s.startSSHServers(ctx)
+		err = s.startSSHServers(ctx, packetLink)
 	case s.HTTP:
 		err = s.startHTTPServers()
 	default:
@@ -87,50 +92,44 @@ func (s *storm) startHTTPServers() error {
 	return nil
 }
 
-func (s *storm) startSSHServers(ctx context.Context) error {
-	roots, err := s.environment.CreateServerRoots(s.ServerRoots)
+func (s *storm) startSSHServers(ctx context.Context, packetLink *packetlink.Config) error {
+	pair, err := s.environment.StartSSHPair(bench.SSHPairOptions{
+		Roots: s.ServerRoots, PacketLink: packetLink,
+		Proxy: sshtest.ProxyConfig{
+			RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth, MeanLifetime: s.ConnectionLifetime, Seed: s.Seed,
+		},
+	})
 	if err != nil {
 		return err
 	}
-	if s.getServerCPUTime, err = bench.StartSSHDAccounting(); err != nil {
-		return err
-	}
-	for index, root := range roots {
-		link := sshtest.ProxyConfig{
-			RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth,
-			MeanLifetime: s.ConnectionLifetime, Seed: s.Seed + uint64(index)<<32,
-		}
-		started, err := s.environment.StartSSHServer(bench.GetSFTPDirectives(), link)
-		if err != nil {
-			return err
-		}
+	s.URLs, s.hosts, s.getServerCPUTime = pair.RootURLs, pair.Hosts, pair.GetCPUTime
+	for _, started := range pair.ProxiedServers {
 		s.servers = append(s.servers, started)
-		s.URLs = append(s.URLs, started.GetURL(root))
-		if s.Git {
-			if err := s.startGitServer(ctx, index); err != nil {
-				return err
-			}
-		}
+	}
+	if s.Git {
+		return s.startGitServers(ctx, pair)
 	}
 	return nil
 }
 
-func (s *storm) startGitServer(ctx context.Context, index int) error {
-	directory := s.environment.GetPath(fmt.Sprintf("server-%d.git", index))
-	if err := initGitRepository(ctx, directory); err != nil {
-		return err
+func (s *storm) startGitServers(ctx context.Context, pair *bench.SSHPair) error {
+	for index := range pair.RootURLs {
+		directory := s.environment.GetPath(fmt.Sprintf("server-%d.git", index))
+		if err := initGitRepository(ctx, directory); err != nil {
+			return err
+		}
+		url, err := pair.StartSSHD(index, getGitDirectives(directory), directory)
+		if err != nil {
+			return err
+		}
+		s.GitURLs = append(s.GitURLs, convertToGitURL(url))
 	}
-	link := sshtest.ProxyConfig{RoundTripTime: s.Link.Latency, Bandwidth: s.Link.Bandwidth}
-	started, err := s.environment.StartSSHServer(getGitDirectives(directory), link)
-	if err != nil {
-		return err
-	}
-	s.GitURLs = append(s.GitURLs, convertToGitURL(started.GetURL(directory)))
 	return nil
 }
 
 // createRemotes creates an empty remote for each build below the servers' roots, which URLs holds so far.
 func (s *storm) createRemotes(ctx context.Context) (err error) {
+	s.hasNewRemotes = true
 	rootURLs := s.URLs
 	createRemote := func(program, directory string) (urls []string, err error) {
 		for _, rootURL := range rootURLs {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/packetfault"
+	"github.com/cuvela/bkv/internal/bench/packetlink"
 )
 
 // program is one of the compared ways to push: a build of bkv, git or the floor.
@@ -29,10 +30,12 @@ type program interface {
 // storm is the state that the programs of one run share.
 type storm struct {
 	Options
-	corpus      bench.Corpus
-	environment *bench.Environment
-	servers     []server              // empty with Options.URLs
-	firewall    *packetfault.Firewall // nil without Options.PacketFaults
+	corpus        bench.Corpus
+	environment   *bench.Environment
+	servers       []server           // empty with Options.URLs or a packet link
+	hosts         []*packetlink.Host // empty without a packet link
+	hasNewRemotes bool
+	firewall      *packetfault.Firewall // nil without Options.PacketFaults
 	// getServerCPUTime returns the cumulative CPU time of servers.
 	getServerCPUTime func() time.Duration
 	phaseCount       int

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/bench"
 	"github.com/cuvela/bkv/internal/bench/packetfault"
+	"github.com/cuvela/bkv/internal/bench/packetlink"
 )
 
 // Options configure a run. AddFlags describes each field and sets its default.
@@ -24,6 +25,7 @@ type Options struct {
 
 	Latency     time.Duration
 	Bandwidth   int64
+	PacketLink  packetlink.Options
 	ServerRoots []string
 
 	ConnectionFaultRate float64
@@ -54,6 +56,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	link := bench.GetStandardLink()
 	flags.DurationVar(&o.Latency, "latency", link.Latency, "round-trip time to the run's own servers")
 	flags.Int64Var(&o.Bandwidth, "bandwidth", link.Bandwidth, "bytes per second for each connection (0: unlimited)")
+	o.PacketLink.AddFlags(flags)
 	flags.StringSliceVar(&o.ServerRoots, "server-roots", nil,
 		"serve the existing remote in these directories; the run adds its commits to it")
 

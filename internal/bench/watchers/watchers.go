@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/bench/packetlink"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
@@ -33,6 +34,10 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if err := options.validate(); err != nil {
 		return err
 	}
+	packetLink, err := options.PacketLink.GetConfig()
+	if err != nil {
+		return err
+	}
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
 	w := &workload{
 		Options: options, environment: environment, prefix: fmt.Sprintf("lab/%x-%d-", options.Seed, options.MachineIndex),
@@ -41,7 +46,7 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	environment.Printf("watchers: %d on %d machines, %g commits per second for %v, each with %d values of mean size %d; seed %d\n",
 		w.WatcherCount, w.MachineCount, w.CommitRate, w.Duration, w.ValueCount, w.ValueSize, w.Seed)
 	if len(w.URLs) == 0 {
-		if err := w.startServers(ctx); err != nil {
+		if err := w.startServers(ctx, packetLink); err != nil {
 			return err
 		}
 	}
@@ -58,22 +63,15 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	return errors.Join(results.writeFile(w.ResultsPath), printReport(environment.Output, results))
 }
 
-func (w *workload) startServers(ctx context.Context) error {
-	roots, err := w.environment.CreateServerRoots(w.ServerRoots)
+func (w *workload) startServers(ctx context.Context, packetLink *packetlink.Config) error {
+	pair, err := w.environment.StartSSHPair(bench.SSHPairOptions{
+		Roots: w.ServerRoots, PacketLink: packetLink,
+		Proxy: sshtest.ProxyConfig{RoundTripTime: w.Latency, Bandwidth: w.Bandwidth},
+	})
 	if err != nil {
 		return err
 	}
-	if w.getServerCPUTime, err = bench.StartSSHDAccounting(); err != nil {
-		return err
-	}
-	for _, root := range roots {
-		link := sshtest.ProxyConfig{RoundTripTime: w.Latency, Bandwidth: w.Bandwidth}
-		server, err := w.environment.StartSSHServer(bench.GetSFTPDirectives(), link)
-		if err != nil {
-			return err
-		}
-		w.URLs = append(w.URLs, server.GetURL(root))
-	}
+	w.URLs, w.getServerCPUTime = pair.RootURLs, pair.GetCPUTime
 	if len(w.ServerRoots) == 0 {
 		_, err = w.environment.RunBKV(ctx, append([]string{"remote", "init"}, w.URLs...)...)
 	}
