@@ -1,10 +1,11 @@
 package bkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -104,8 +105,6 @@ type directoryBaseline struct {
 	mapping baseline.Mapping
 	// stored is the record as it was last read or written, and record is the working copy.
 	stored, record baseline.Record
-	// privateKeys is the root of the tree of the keys that came from private files.
-	privateKeys Hash
 }
 
 // openBaseline reads the record of the files under directory whose keys start with prefix. root is the
@@ -130,12 +129,11 @@ func (r *Repository) openBaseline(ctx context.Context, directory, prefix string,
 			return nil, err
 		}
 	}
-	record, recordErr := index.ReadRecord(ctx, mapping, root)
-	privateKeys, privateErr := index.ReadPrivateKeys(ctx)
-	if err := cmp.Or(recordErr, privateErr); err != nil {
+	record, err := index.ReadRecord(ctx, mapping, root)
+	if err != nil {
 		return nil, explainCorruptBaseline(err)
 	}
-	opened := &directoryBaseline{mapping: mapping, stored: record, record: record, privateKeys: privateKeys}
+	opened := &directoryBaseline{mapping: mapping, stored: record, record: record}
 	return opened, explainCorruptBaseline(opened.record.RecoverExport(ctx, r.store, mapping))
 }
 
@@ -143,4 +141,29 @@ func (r *Repository) openBaseline(ctx context.Context, directory, prefix string,
 func (r *Repository) getRecorded(ctx context.Context, root Hash, key string) (value.Ref, error) {
 	ref, _, err := tree.Get(ctx, r.store, root, []byte(key))
 	return ref, explainCorruptBaseline(err)
+}
+
+// outdatedVersionLister returns the versions of key in all recorded directories, unless one of them is current.
+// A file without a record may then descend from one of those, since its directory may have been copied or renamed.
+type outdatedVersionLister func(key []byte, current value.Ref) ([]value.Ref, error)
+
+func (r *Repository) newOutdatedVersionLister(ctx context.Context) outdatedVersionLister {
+	getFileTrees := sync.OnceValues(func() ([]Hash, error) {
+		index, err := r.readBaselineIndex()
+		if err != nil {
+			return nil, err
+		}
+		return index.ListFileTrees(ctx)
+	})
+	return func(key []byte, current value.Ref) ([]value.Ref, error) {
+		roots, err := getFileTrees()
+		if err != nil {
+			return nil, explainCorruptBaseline(err)
+		}
+		versions, err := tree.GetInTrees(ctx, r.store, roots, key)
+		if err != nil || slices.Contains(versions, current) {
+			return nil, explainCorruptBaseline(err)
+		}
+		return slices.DeleteFunc(versions, value.Ref.IsZero), nil
+	}
 }

@@ -22,6 +22,21 @@ func TestImportOfCopiedDirectoryKeepsNewerChanges(t *testing.T) {
 	copied.expectValue("cal.csv", copied.readFile("cal.csv"))
 }
 
+func TestExportKeepsEditedFileOfRenamedDirectory(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.commitValue("cal.csv", "pulled")
+	w.commitValue("notes", "pulled")
+	w.writeFile("notes", "edited")
+	mustSucceed(os.Rename(w.path, w.path+"-renamed"))
+	w.path += "-renamed"
+	for range 2 {
+		if result, err := w.exportFiles(ExportOptions{}); err == nil || result.SkippedCount != 1 {
+			t.Errorf("ExportDirectory = %+v, %v; expected one skipped key", result, err)
+		}
+		expectFiles(t, w.path, map[string]string{RulesKey: tableRules, "cal.csv": "pulled", "notes": "edited"})
+	}
+}
+
 func TestFileMergedOnAnotherBranchConflicts(t *testing.T) {
 	w := newWorkingDirectory(t)
 	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,9 @@ type ExportOptions struct {
 	DeleteMissing bool
 	// Force makes ExportDirectory also replace or delete the files that were edited since their last export or import.
 	Force bool
+	// Shared creates new files with the mode that the umask allows. Otherwise only their owner can read them, unless
+	// every user can read the repository.
+	Shared bool
 	// AddProgress, if not nil, receives the number of value bytes written since its last call. It is called concurrently.
 	AddProgress func(byteCount int64)
 }
@@ -99,6 +103,13 @@ func (s *Snapshot) newExporter(options ExportOptions) (*exporter, error) {
 	return e, nil
 }
 
+// isPrivate reports whether new files are for their owner only. Permissions are not stored, so any value may have
+// come from a private file.
+func (e *exporter) isPrivate() bool {
+	info, err := os.Stat(getStoreDirectory(e.snapshot.repository.directory))
+	return !e.options.Shared && (err != nil || filetree.IsPrivate(info))
+}
+
 // MeasureExport returns the total size in bytes of the values that options selects, without reading them.
 func (s *Snapshot) MeasureExport(ctx context.Context, options ExportOptions) (int64, error) {
 	e, err := s.newExporter(options)
@@ -154,6 +165,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, directory string, destina
 		directory:         directory,
 		strippedPrefix:    e.strippedPrefix,
 		hasWriter:         destination.NewWriterTest(),
+		listOutdated:      repository.newOutdatedVersionLister(ctx),
 		isForced:          e.options.Force,
 		corrections:       staging.NewSorter(getStoreDirectory(repository.directory)),
 	}
@@ -187,7 +199,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 	counts, err := destination.Write(ctx, e.snapshot.repository.objects, entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
 		IsEdited:       e.recorder.isEdited,
-		PrivateKeys:    e.recorder.privateKeys,
+		IsPrivate:      e.isPrivate(),
 		ReportSkipped:  e.addSkippedKey,
 		AddProgress:    ensureCallback(e.options.AddProgress),
 	})

@@ -28,6 +28,7 @@ type exportRecorder struct {
 	strippedPrefix string
 	isForced       bool
 	hasWriter      func(relativePath string) bool
+	listOutdated   outdatedVersionLister
 
 	mutex sync.Mutex
 	// corrections are the edits that turn Record.Exporting into what the export has done.
@@ -115,12 +116,16 @@ func (x *exportRecorder) isEdited(ctx context.Context, entry tree.Entry) (bool, 
 	if err != nil || (base.IsZero() && entry.Value.IsZero()) {
 		return false, err
 	}
+	hasContent := func(version value.Ref) bool { return filetree.HasContent(ctx, x.directory, relativePath, version) }
 	if base.IsZero() {
-		// A file of unknown origin is replaced, unless its key has changed since the directory was first used.
-		base, _, err = tree.Get(ctx, repository.objects, x.record.Initial, entry.Key)
-		if err != nil || base == entry.Value {
+		if base, _, err = tree.Get(ctx, repository.objects, x.record.Initial, entry.Key); err != nil {
 			return false, err
 		}
+		if base == entry.Value {
+			// A file of unknown origin is replaced, unless it may be an edited copy from another directory.
+			versions, err := x.listOutdated(entry.Key, entry.Value)
+			return len(versions) > 0 && !slices.ContainsFunc(versions, hasContent), cmp.Or(err, ctx.Err())
+		}
 	}
-	return !filetree.HasContent(ctx, x.directory, relativePath, base), ctx.Err()
+	return !hasContent(base), ctx.Err()
 }

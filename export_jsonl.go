@@ -29,31 +29,11 @@ func (s *Snapshot) ExportJSONLinesFile(ctx context.Context, path string, options
 	if err != nil {
 		return ExportResult{}, err
 	}
-	isPrivate, err := e.hasPrivateKey(ctx)
-	if err != nil {
-		return ExportResult{}, err
-	}
-	err = filetree.WriteFile(ctx, path, isPrivate, func(output io.Writer) error { return e.writeJSONLines(ctx, output) })
+	err = filetree.WriteFile(ctx, path, e.isPrivate(), func(output io.Writer) error { return e.writeJSONLines(ctx, output) })
 	if err != nil {
 		return ExportResult{}, err
 	}
 	return e.result, nil
-}
-
-// hasPrivateKey reports whether the selection covers a key that came from a private file.
-func (e *exporter) hasPrivateKey(ctx context.Context) (bool, error) {
-	index, err := e.snapshot.repository.readBaselineIndex()
-	if err != nil {
-		return false, err
-	}
-	privateKeys := &Snapshot{repository: e.snapshot.repository}
-	if privateKeys.root, err = index.ReadPrivateKeys(ctx); err != nil {
-		return false, err
-	}
-	for _, err := range privateKeys.scanSelection(ctx, e.selection) {
-		return true, err
-	}
-	return false, nil
 }
 
 func (s *Snapshot) newJSONLinesExporter(ctx context.Context, options ExportOptions) (*exporter, error) {

@@ -20,13 +20,13 @@ type directoryImporter struct {
 	*directoryBaseline
 	repository *Repository
 	source     *filetree.Source
-	// The sorters collect the edits of Record.Files, of Record.Observed and of the private keys.
-	versionEdits, observations, privacyEdits *staging.Sorter
+	// The sorters collect the edits of Record.Files and of Record.Observed.
+	versionEdits, observations *staging.Sorter
 }
 
 func (i *importer) readDirectory(ctx context.Context, directory string) (err error) {
 	d := &directoryImporter{importer: i, repository: i.batch.repository}
-	d.versionEdits, d.observations, d.privacyEdits = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
+	d.versionEdits, d.observations = i.batch.newSorter(), i.batch.newSorter()
 	d.source, err = filetree.NewSource(directory, i.target, filetree.ReadOptions{
 		Prefix:        i.options.Prefix,
 		Exclude:       i.options.Exclude,
@@ -91,11 +91,6 @@ func (d *directoryImporter) addFile(file filetree.File) error {
 	if file.IsGrowing {
 		d.addGrowingFile(GrowingFile{Path: path, ImportedBytes: file.Value.Size, Size: file.Size})
 	}
-	if file.IsPrivate || d.privateKeys != tree.EmptyRoot {
-		if err := d.privacyEdits.Add(baseline.NewPrivacyEdit(file.Key, file.IsPrivate)); err != nil {
-			return err
-		}
-	}
 	return d.batch.addEdit(file.Entry)
 }
 
@@ -149,7 +144,6 @@ func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
 	}
 	d.record.Commit = cmp.Or(d.record.Commit, d.batch.after.Commit)
 	d.batch.baselineEdits = append(d.batch.baselineEdits,
-		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, d.stored, d.record) },
-		func(index *baseline.Index) error { return index.UpdatePrivateKeys(ctx, d.privacyEdits.Drain()) })
+		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, d.stored, d.record) })
 	return nil
 }

@@ -29,11 +29,6 @@ func (r *Repository) PutFile(ctx context.Context, key, filePath string, content 
 	return r.Update(ctx, func(batch *Batch) error {
 		file := tree.Entry{Key: []byte(key)}
 		batch.editExistingBaseline(func(index *baseline.Index) error { return r.recordFile(ctx, index, filePath, file) })
-		if filetree.IsPrivate(info) {
-			edits := pipeline.IterateSlice([]tree.Entry{baseline.NewPrivacyEdit(file.Key, true)})
-			batch.baselineEdits = append(batch.baselineEdits,
-				func(index *baseline.Index) error { return index.UpdatePrivateKeys(ctx, edits) })
-		}
 		return batch.setValue(key, func() (_ value.Ref, err error) {
 			file.Value, err = value.Write(r.objects, pipeline.NewContextReader(ctx, content))
 			return file.Value, err

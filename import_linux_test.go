@@ -114,12 +114,21 @@ func TestPrivateFileStaysPrivate(t *testing.T) {
 		stageFile()
 		expectMode(storeDirectory, 0o700)
 	}
-	w.path = t.TempDir()
-	mustReturn(w.exportFiles(ExportOptions{}))
-	snapshot := mustReturn(w.repository.OpenSnapshot(t.Context(), Staged))
-	mustReturn(snapshot.ExportJSONLinesFile(t.Context(), filepath.Join(w.path, "all.jsonl"), ExportOptions{}))
-	for name, expected := range map[string]fs.FileMode{".env": 0o600, "token": 0o600, "all.jsonl": 0o600, "a.csv": defaultMode} {
-		expectMode(filepath.Join(w.path, name), expected)
+	// No file was imported into the second repository, as in another clone.
+	for _, w.repository = range []*Repository{w.repository, initWithValues(t, map[string]string{".env": "secret"})} {
+		expectExportedMode := func(options ExportOptions, expected fs.FileMode) {
+			t.Helper()
+			w.path = t.TempDir()
+			mustReturn(w.exportFiles(options))
+			snapshot := mustReturn(w.repository.OpenSnapshot(t.Context(), Staged))
+			mustReturn(snapshot.ExportJSONLinesFile(t.Context(), filepath.Join(w.path, "all.jsonl"), options))
+			expectMode(filepath.Join(w.path, ".env"), expected)
+			expectMode(filepath.Join(w.path, "all.jsonl"), expected)
+		}
+		expectExportedMode(ExportOptions{}, 0o600)
+		expectExportedMode(ExportOptions{Shared: true}, defaultMode)
+		mustSucceed(os.Chmod(getStoreDirectory(w.repository.Directory()), 0o755))
+		expectExportedMode(ExportOptions{}, defaultMode)
 	}
 }
 

@@ -18,14 +18,13 @@ import (
 // fileMerger decides what an import stages for each file. That is a three-way merge of the file and its key,
 // whose base is the version that was last exported or imported. It is safe for concurrent use.
 type fileMerger struct {
-	repository *Repository
-	head       headState
-	record     baseline.Record
-	isForced   bool
-	getRules   func() (rules.Set, error)
-	getFork    func() (*branchFork, error)
-	// getFileTrees returns Record.Files of every directory.
-	getFileTrees func() ([]Hash, error)
+	repository   *Repository
+	head         headState
+	record       baseline.Record
+	isForced     bool
+	getRules     func() (rules.Set, error)
+	getFork      func() (*branchFork, error)
+	listOutdated outdatedVersionLister
 	// contentMutex limits the values in memory to those of one key.
 	contentMutex sync.Mutex
 }
@@ -59,13 +58,7 @@ func (r *Repository) newFileMerger(ctx context.Context, head headState, record b
 		return merge.ReadRules(ctx, r.objects, ref)
 	})
 	m.getFork = sync.OnceValues(func() (*branchFork, error) { return m.findFork(ctx) })
-	m.getFileTrees = sync.OnceValues(func() ([]Hash, error) {
-		index, err := r.readBaselineIndex()
-		if err != nil {
-			return nil, err
-		}
-		return index.ListFileTrees(ctx)
-	})
+	m.listOutdated = r.newOutdatedVersionLister(ctx)
 	return m
 }
 
@@ -136,7 +129,7 @@ func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded
 	if recorded.IsZero() {
 		base, err = m.getValue(ctx, m.record.Initial, key)
 		if err == nil && base == current && !current.IsZero() {
-			err = m.checkOtherDirectories(ctx, key, current)
+			err = m.checkOtherDirectories(key, current)
 		}
 	} else if recorded != baseline.Absent {
 		base = recorded
@@ -159,17 +152,10 @@ func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded
 	return base, fmt.Errorf("%w, because the directory was last used on another branch", errUnknownBase)
 }
 
-// checkOtherDirectories returns errUnknownBase if some directories have an earlier version of key, and none has
-// current. A file without a record may then be a copy of such a version, or its directory may have been renamed.
-func (m *fileMerger) checkOtherDirectories(ctx context.Context, key []byte, current value.Ref) error {
-	roots, err := m.getFileTrees()
-	if err != nil {
-		return explainCorruptBaseline(err)
-	}
-	versions, err := tree.GetInTrees(ctx, m.repository.store, roots, key)
-	versions = slices.DeleteFunc(versions, value.Ref.IsZero)
-	if err != nil || len(versions) == 0 || slices.Contains(versions, current) {
-		return explainCorruptBaseline(err)
+// checkOtherDirectories returns errUnknownBase if a file without a record may descend from an outdated version of key.
+func (m *fileMerger) checkOtherDirectories(key []byte, current value.Ref) error {
+	if versions, err := m.listOutdated(key, current); len(versions) == 0 {
+		return err
 	}
 	return fmt.Errorf("%w, because the file may be a copy from an outdated directory", errUnknownBase)
 }

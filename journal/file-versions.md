@@ -71,3 +71,11 @@ Seconds, lowest to highest of three alternating runs, on 32 shared cores at a lo
 
 c79c3ca exports to one directory in 4.7-4.8 s, but syncs nothing. Large imports are 15 to 50% slower than in e58a721 at
 the median: each file is looked up in two trees, and the last byte of a recent one is read.
+
+## Private files
+
+| option | result |
+|---|---|
+| Store the mode with the value | Not built: it changes hashes. |
+| Record in the importing clone which keys came from private files (b7c6484) | A 0600 file was exported as 0644 from another clone, and at an old revision once its key was public. |
+| **An export is as private as `.bkv`** | Both give 0600, and the record is gone. A clone that 0.2 created exports as before until it stores a private file. Other exports need `--shared` for other readers. |

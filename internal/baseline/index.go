@@ -20,8 +20,6 @@ const (
 	recordPrefix = "directory/"
 	// uncommittedPrefix holds the root of Record.Files before the imports that are not committed yet.
 	uncommittedPrefix = "uncommitted/"
-	// privateKey holds the root of the tree of the keys that came from private files.
-	privateKey = "private"
 )
 
 // Index holds every Record of a repository. Its methods change Root, which the caller makes durable.
@@ -161,52 +159,15 @@ func (x *Index) editUncommitted(ctx context.Context, edit func(id string, record
 	return nil
 }
 
-// ReadPrivateKeys returns the root of the tree of the keys that came from private files.
-func (x *Index) ReadPrivateKeys(ctx context.Context) (object.Hash, error) {
-	root := tree.EmptyRoot
-	_, err := x.readEntry(ctx, privateKey, &root)
-	return root, err
-}
-
-// NewPrivacyEdit returns an edit for UpdatePrivateKeys.
-func NewPrivacyEdit(key []byte, isPrivate bool) tree.Entry {
-	if isPrivate {
-		return tree.Entry{Key: key, Value: Absent} // only the key matters
-	}
-	return tree.Entry{Key: key}
-}
-
-// UpdatePrivateKeys applies edits, which are ascending results of NewPrivacyEdit.
-func (x *Index) UpdatePrivateKeys(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
-	before, err := x.ReadPrivateKeys(ctx)
-	if err != nil {
-		return err
-	}
-	after, err := tree.Apply(ctx, x.Objects, before, edits)
-	if err != nil || after == before {
-		return err
-	}
-	return x.writeEntry(ctx, privateKey, after)
-}
-
 // DropCorrupt deletes each part of x that mapping needs and that is corrupt. No server has a copy of it.
 func (x *Index) DropCorrupt(ctx context.Context, mapping Mapping) error {
 	if x.isCorrupt(ctx, nil, x.Root) {
 		x.Root = tree.EmptyRoot
 	}
-	var corruptKeys []string
 	record, err := x.ReadRecord(ctx, mapping, tree.EmptyRoot)
 	_, uncommittedErr := x.readEntry(ctx, uncommittedPrefix+mapping.id, new(object.Hash))
 	if x.isCorrupt(ctx, errors.Join(err, uncommittedErr), record.Files, record.Observed, record.Exporting) {
-		corruptKeys = append(corruptKeys, recordPrefix+mapping.id, uncommittedPrefix+mapping.id)
-	}
-	if root, err := x.ReadPrivateKeys(ctx); x.isCorrupt(ctx, err, root) {
-		corruptKeys = append(corruptKeys, privateKey)
-	}
-	for _, key := range corruptKeys {
-		if err := x.writeEntry(ctx, key, nil); err != nil {
-			return err
-		}
+		return cmp.Or(x.writeEntry(ctx, recordPrefix+mapping.id, nil), x.writeEntry(ctx, uncommittedPrefix+mapping.id, nil))
 	}
 	return nil
 }

@@ -35,6 +35,7 @@ edited since its last export or import. The other keys are written, and the exit
 	flags.BoolVar(&options.DeleteMissing, "delete", false,
 		"also delete the files that --prefix and --match would select, but that have no key")
 	flags.BoolVar(&options.Force, "force", false, "also replace or delete the files that have changes which are not imported")
+	flags.BoolVar(&options.Shared, "shared", false, "let other users read new files, as the umask allows")
 	run := func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
 		return a.runExport(ctx, snapshot, args[0], options)
 	}

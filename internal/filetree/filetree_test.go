@@ -40,7 +40,6 @@ func writeKeys(t *testing.T, directory string, keys []string) (skipped []string)
 		}
 	}, WriteOptions{
 		IsEdited:      func(context.Context, tree.Entry) (bool, error) { return false, nil },
-		PrivateKeys:   tree.EmptyRoot,
 		AddProgress:   func(int64) {},
 		ReportSkipped: func(key, _ string) { skipped = append(skipped, key) },
 	})

@@ -57,8 +57,6 @@ type File struct {
 	IsGrowing bool
 	// IsObservation is set if the file was skipped because it is being written. Its value is not stored.
 	IsObservation bool
-	// IsPrivate is set if the mode of the file or of one of its directories denies other users to read it.
-	IsPrivate bool
 }
 
 // Source is a directory that is imported once.
@@ -86,8 +84,6 @@ type sourceFile struct {
 	// path is relative to the Source's directory.
 	path string
 	key  string
-	// isInPrivateDirectory is set if other users cannot enter the Source's directory, or one below it on path.
-	isInPrivateDirectory bool
 	// knownValue, unless it is zero, is a value that need not be stored for key.
 	knownValue value.Ref
 }

@@ -128,8 +128,7 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 }
 
 func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
-	isPrivate := r.isInPrivateDirectory || IsPrivate(info)
-	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), IsPrivate: isPrivate}
+	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size()}
 }
 
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.

@@ -39,23 +39,20 @@ type walker struct {
 	source *Source
 	yield  func(sourceFile, error) bool
 	// visibleCount is the number of visited entries that are neither hidden nor empty directories.
-	visibleCount         *int
-	isInPrivateDirectory bool
+	visibleCount *int
 }
 
 // walkDirectory visits the entries whose paths start with pathPrefix, which is empty or ends in "/".
 // Their keys start with keyPrefix. It returns a skipError if a subdirectory cannot be listed.
 func (w walker) walkDirectory(ctx context.Context, pathPrefix, keyPrefix string) error {
 	directory := filepath.Join(w.source.directory, pathPrefix)
-	if info, err := os.Stat(directory); err == nil && IsPrivate(info) { // listDirectory reports the error
-		w.isInPrivateDirectory = true
+	if info, err := os.Stat(directory); err == nil { // listDirectory reports the error
 		if err := ProtectStore(w.source.target.StoreDirectory, info); err != nil {
 			return &skipError{SkipUnreadable, err.Error()}
 		}
 	}
 	visitEntry := func(entry fs.DirEntry, keyName string) error {
 		file := sourceFile{path: pathPrefix + entry.Name(), key: keyPrefix + keyName}
-		file.isInPrivateDirectory = w.isInPrivateDirectory
 		previousCount := *w.visibleCount
 		err := w.visitEntry(ctx, entry, file)
 		if IsHidden(entry.Name()) {

@@ -44,8 +44,8 @@ type WriteOptions struct {
 	StrippedPrefix string
 	// IsEdited reports whether the existing file of entry must be kept. Calls are concurrent.
 	IsEdited func(ctx context.Context, entry tree.Entry) (bool, error)
-	// PrivateKeys is the root of the tree of the keys whose new files only their owner may open.
-	PrivateKeys object.Hash
+	// IsPrivate lets only their owner open new files.
+	IsPrivate bool
 	// ReportSkipped receives each key whose file is not written, with the reason. Calls are sequential.
 	ReportSkipped func(key, reason string)
 	// AddProgress receives the size of each file that was written or found equal, concurrently.
@@ -163,10 +163,6 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 	if err := staging.PrefetchValues(ctx, w.reader, changed); err != nil {
 		return nil, err
 	}
-	privateKeys, err := w.selectPrivate(ctx, changed)
-	if err != nil {
-		return nil, err
-	}
 	files := make([]pendingFile, 0, len(changed))
 	var syncs errgroup.Group
 	syncs.SetLimit(maxConcurrentSyncCount)
@@ -174,8 +170,7 @@ func (w *directoryWriter) writeGroup(ctx context.Context, group []tree.Entry) ([
 	for index, entry := range changed {
 		copyValue := func(output io.Writer) error { return value.Copy(ctx, output, w.reader, entry.Value) }
 		err := w.runInParent(ctx, cursor, entry, func(parent *os.Root, _ string) error {
-			_, isPrivate := privateKeys[string(entry.Key)]
-			temporary, err := w.destination.writeTemporary(parent, scratchDirectory, replaced[index], isPrivate, copyValue)
+			temporary, err := w.destination.writeTemporary(parent, scratchDirectory, replaced[index], w.options.IsPrivate, copyValue)
 			if err != nil {
 				return err
 			}
@@ -216,15 +211,6 @@ func (w *directoryWriter) createScratchDirectory(cursor *directoryCursor, entrie
 		return "" // writing the first file reports the cause
 	}
 	return w.destination.createTemporaryDirectory(parent)
-}
-
-// selectPrivate returns a map with those keys of entries that are in options.PrivateKeys.
-func (w *directoryWriter) selectPrivate(ctx context.Context, entries []tree.Entry) (map[string]value.Ref, error) {
-	keys := make([]string, len(entries))
-	for index, entry := range entries {
-		keys[index] = string(entry.Key)
-	}
-	return tree.GetMany(ctx, w.reader, w.options.PrivateKeys, keys)
 }
 
 // selectChanged returns the entries of group whose files differ from their values. For each, replaced
