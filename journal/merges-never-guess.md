@@ -25,6 +25,26 @@ needed only where that merges cleanly but wrongly: a rename that meets a deletio
 Keys that are one number still match under `compare = "numeric"`, since the rule declares that. The history of each head's renames
 is gone. If only the merge of several heads looks like a rename, and no single head does, the step is repeated without that suspicion.
 
+### A second reader's cases
+
+On b7c6484, six new renumberings misplaced an edit: three short shifts or swaps beside an unrelated edit, repeated rows, a change of
+case, and a column that was renamed and moved. Eight tables that were cut in their last cell merged cleanly. All now conflict. So does
+a complete new last row without a line break, which has the same bytes as a cut one.
+
+The figures count 5,000 merges of 3 to 32 rows with three numeric columns, for 5, 20 and 200 distinct values. The renumberings are
+deletions, insertions, swaps and sorts, with up to two other edits. The independent edits change a third of the cells.
+
+| suspicion | misplaced edits | false conflicts | the same, with an appended row |
+|---|---|---|---|
+| b7c6484 | 1,270, 140, 49 | 86, 13, 0 | 122, 46, 6 |
+| and shifts from a diff of whole rows, and swaps of whole rows | 623, 74, 30 | 118, 13, 0 | 212, 46, 6 |
+| the same, also in each distinctive column | 621, 64, 18 | 136, 26, 2 | 251, 108, 34 |
+| those shifts, and two distinctive cells that moved between the same rows | 710, 81, 2 | 86, 25, 2 | 180, 58, 8 |
+| **shifts that align the tables' ends, and such cells among at most 16 changes** | 784, 81, 2 | 86, 25, 2 | 133, 58, 8 |
+
+The fourth option refused 236 of 1,110 larger tables in which every cell was rewritten, and the chosen one none. No option had fewer
+false conflicts than b7c6484. Each one that remains has values that moved between rows, so accepting it would accept a renumbering.
+
 ## Union
 
 The diff between two insertions is gone. Always writing both would duplicate a list item or a shared first line, which e58a721 wrote

@@ -58,21 +58,15 @@ func (p *tablePair) checkLastRow() error {
 	if p.side.trailer != "" || !p.isRowChanged(lastName) {
 		return nil
 	}
-	// The base's rows from missingIndex on are not in the side.
-	missingIndex := len(p.base.rows.names)
-	for missingIndex > 0 && !p.side.rows.hasElement(p.base.rows.names[missingIndex-1]) {
-		missingIndex--
-	}
-	lacksRows := missingIndex < len(p.base.rows.names)
-	lacksNextRows := lacksRows && baseRow != nil && p.base.rows.names[missingIndex-1] == lastName
-	if baseRow == nil && lacksRows {
-		baseRow = p.base.rows.elements[p.base.rows.names[missingIndex]] // the key itself may be truncated
-	}
 	cells, baseCells := p.side.splitCells(last), p.base.splitCells(baseRow)
 	isShort := len(cells) < len(p.side.columns.names) && (!p.base.isRagged || len(cells) < len(baseCells))
-	isPrefix := baseRow != nil && baseRow.terminator != "" && strings.HasPrefix(baseRow.text, last.text)
-	hasNewLastCell := lacksNextRows && decodeName(cells[len(cells)-1]) != decodeName(baseCells[len(baseCells)-1])
-	if last.terminator == "" && (isShort || isPrefix || hasNewLastCell) || isShort && lacksNextRows {
+	lacksRows := len(listUnshared(&p.base.rows, &p.side.rows)) > 0
+	lastColumn := p.side.columns.names[len(p.side.columns.names)-1]
+	before := p.base.getValue(baseCells, p.base.columns.elements[lastColumn])
+	after := p.side.getValue(cells, p.side.columns.elements[lastColumn])
+	// A missing line break is no evidence by itself if the base lacks it too.
+	hasOpenCell := before != after && (p.base.style.hasFinalNewline || lacksRows || strings.HasPrefix(before.text, after.text))
+	if last.terminator == "" && (isShort || hasOpenCell) || isShort && lacksRows && baseRow != nil {
 		return newTruncationError(last)
 	}
 	return nil

@@ -70,7 +70,7 @@ func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 // header differently, or respelled the deleted cells. If that is a rename, the column could return after its
 // deletion, or appear under two new names. An edit of those cells conflicts with the deletion alone.
 func (p *tablePair) checkReplacedColumns(other *tablePair) error {
-	names := gap{listUnshared(&p.base.columns, &p.side.columns), listUnshared(&p.side.columns, &p.base.columns)}
+	names := findGap(&p.base.columns, &p.side.columns)
 	otherHeader := other.side.header.getContent()
 	if !names.isReplacement() || p.isCombined || otherHeader == p.side.header.getContent() {
 		return nil

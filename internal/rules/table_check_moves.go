@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // This file finds rows whose values appear under another key, as after pandas' reset_index. What it finds only
@@ -52,6 +53,7 @@ func findMoves[T comparable](sources, targets []T) (moves []move, sharedCount in
 type projection struct {
 	columns       []int
 	before, after []uint64
+	isCombination bool
 }
 
 // moveFinder looks for the values of one row in another.
@@ -64,6 +66,8 @@ type moveFinder struct {
 	// replacedCount is the smaller of the numbers of deleted and added rows.
 	replacedCount int
 	baseSample    [][]string
+	// moveCounts holds the number of distinctive cells that moved between two rows, in either direction.
+	moveCounts map[move]int
 }
 
 // checkMovedValues refuses a side that has the values of a row under another key, if the other side changed
@@ -80,7 +84,7 @@ func (p *tablePair) checkMovedValues(other *tablePair) error {
 		return nil
 	}
 	addedNames := listUnshared(&p.side.rows, &p.base.rows)
-	finder := moveFinder{pair: p, other: other, names: slices.Concat(names, addedNames)}
+	finder := moveFinder{pair: p, other: other, names: slices.Concat(names, addedNames), moveCounts: map[move]int{}}
 	finder.replacedCount = min(len(addedNames), len(listUnshared(&p.base.rows, &p.side.rows)))
 	finder.isKept = mapSlice(finder.names, func(name string) bool {
 		return p.base.rows.hasElement(name) && p.side.rows.hasElement(name)
@@ -101,8 +105,12 @@ func newRowRenameError(baseName, sideName string) error {
 // listProjections returns one for each column, one for all columns, and one for those that mostly keep their
 // values in some row. The last finds rows that only several columns identify, even if another was recalculated.
 func (f *moveFinder) listProjections() []projection {
-	base, side := f.pair.newRowReaders(getFingerprint)
-	for _, names := range listReplacements(&base.table.columns, &side.table.columns) {
+	base, side := f.pair.newRowReaders(func(value string) string { return strings.ToLower(getFingerprint(value)) })
+	replacements := listReplacements(&base.table.columns, &side.table.columns)
+	if unshared := findGap(&base.table.columns, &side.table.columns); len(replacements) == 0 && unshared.isReplacement() {
+		replacements = []gap{unshared} // a renamed column was also moved
+	}
+	for _, names := range replacements {
 		for index, name := range names.baseNames {
 			base.indexes = append(base.indexes, base.table.columns.elements[name].index)
 			side.indexes = append(side.indexes, side.table.columns.elements[names.getReplacement(index)].index)
@@ -112,7 +120,7 @@ func (f *moveFinder) listProjections() []projection {
 	before, after := base.hashColumns(f.names), side.hashColumns(f.names)
 	var all, permuted []projection
 	for column := range base.indexes {
-		projected := projection{[]int{column}, before[column], after[column]}
+		projected := projection{columns: []int{column}, before: before[column], after: after[column]}
 		all = append(all, projected)
 		lost, gained, changeCount := f.listChanges(projected)
 		if _, sharedCount := findMoves(lost, gained); 2*sharedCount >= changeCount {
@@ -124,7 +132,7 @@ func (f *moveFinder) listProjections() []projection {
 
 func (f *moveFinder) combineProjections(parts []projection) projection {
 	const multiplier = 1099511628211 // the prime of 64-bit FNV
-	combined := projection{before: make([]uint64, len(f.names)), after: make([]uint64, len(f.names))}
+	combined := projection{before: make([]uint64, len(f.names)), after: make([]uint64, len(f.names)), isCombination: true}
 	for _, part := range parts {
 		combined.columns = append(combined.columns, part.columns...)
 		for row := range f.names {
@@ -177,28 +185,39 @@ func (f *moveFinder) classifyColumns(columns []int) (areDistinct, areNames bool)
 func (f *moveFinder) findContendedMove(projected projection) (_ move, isFound bool) {
 	lost, gained, changeCount := f.listChanges(projected)
 	moves, _ := findMoves(lost, gained)
-	if len(moves) == 0 {
-		return move{}, false
-	}
 	areDistinct, areNames := f.classifyColumns(projected.columns)
 	isWholeRow := len(projected.columns) == len(f.baseSample[0])
 	isSystematic := (areDistinct || len(moves) >= minMoveCount) && explainsChanges(moves, changeCount)
 	isInBothSides := f.pair.newCommonRowTest(f.other)
-	moves = slices.DeleteFunc(moves, func(found move) bool { return isInBothSides(f.names[found.target]) })
+	isAgreed := func(found move) bool { return isInBothSides(f.names[found.target]) }
+	moves = slices.DeleteFunc(moves, isAgreed)
+	var suspects []move
 	for _, found := range moves {
-		source, target := f.names[found.source], f.names[found.target]
-		isRename := !f.isKept[found.source] && !f.isKept[found.target]
 		// With numbers or times as keys, equal rows are more likely an expired sample and a new one.
-		isCopy := isWholeRow && isRename && f.replacedCount <= maxFewRowCount && !areInSeries(source, target)
-		isContended := f.isContended(source, isRename) || f.isContended(target, isRename)
-		if (isSystematic || areNames || isCopy) && isContended {
+		isCopy := isWholeRow && f.isRename(found) && f.replacedCount <= maxFewRowCount &&
+			!areInSeries(f.names[found.source], f.names[found.target])
+		rows := move{min(found.source, found.target), max(found.source, found.target)}
+		if areDistinct && !projected.isCombination && changeCount <= 2*maxFewRowCount {
+			f.moveCounts[rows]++
+		}
+		if isSystematic || areNames || isCopy || f.moveCounts[rows] > 1 && !f.isRename(found) {
+			suspects = append(suspects, found)
+		}
+	}
+	if isWholeRow {
+		suspects = append(suspects, slices.DeleteFunc(findShift(projected, changeCount), func(found move) bool {
+			return lost[found.source] == 0 || gained[found.target] == 0 || f.isRename(found) || isAgreed(found)
+		})...)
+	}
+	for _, found := range suspects {
+		if f.isContended(found.source, f.isRename(found)) || f.isContended(found.target, f.isRename(found)) {
 			return found, true
 		}
 	}
 	if isSystematic && len(moves) >= minMoveCount {
 		// Rows with repeated or edited values have moved with the others.
-		for row, name := range f.names {
-			if lost[row] != gained[row] && f.isContended(name, !f.isKept[row]) {
+		for row := range f.names {
+			if lost[row] != gained[row] && f.isContended(row, !f.isKept[row]) {
 				return moves[0], true
 			}
 		}
@@ -206,19 +225,51 @@ func (f *moveFinder) findContendedMove(projected projection) (_ move, isFound bo
 	return move{}, false
 }
 
+// isRename reports whether found leads from a deleted row to an added one.
+func (f *moveFinder) isRename(found move) bool {
+	return !f.isKept[found.source] && !f.isKept[found.target]
+}
+
+// findShift aligns the last rows of the base and the side, as a renumbering after an insertion or deletion requires.
+// It returns the pairs of equal rows if they are most of changeCount, and otherwise those at the end of the table.
+// Unlike findMoves, it includes repeated values.
+func findShift(projected projection, changeCount int) (moves []move) {
+	findLast := func(hashes []uint64) int {
+		index := len(hashes) - 1
+		for index >= 0 && hashes[index] == 0 {
+			index--
+		}
+		return index
+	}
+	source, target, suffixLength := findLast(projected.before), findLast(projected.after), 0
+	for offset := 0; source != target && offset <= min(source, target); offset++ {
+		if projected.before[source-offset] == projected.after[target-offset] {
+			moves = append(moves, move{source - offset, target - offset})
+		}
+		if len(moves) == offset+1 {
+			suffixLength++
+		}
+	}
+	if 2*len(moves) > changeCount {
+		return moves
+	}
+	return moves[:suffixLength]
+}
+
 // explainsChanges reports whether moves account for all of changeCount changed rows, or for most of them. If
 // the latter are few, they must include two neighbors that moved together.
 func explainsChanges(moves []move, changeCount int) bool {
 	hasShift := false
-	for index, next := range moves[1:] {
-		hasShift = hasShift || next == move{moves[index].source + 1, moves[index].target + 1}
+	for index := range len(moves) - 1 {
+		hasShift = hasShift || moves[index+1] == move{moves[index].source + 1, moves[index].target + 1}
 	}
 	return len(moves) >= changeCount || 2*len(moves) > changeCount && (hasShift || len(moves) >= maxFewRowCount)
 }
 
 // isContended reports whether the other side deleted or edited a row of the base. An edit of a renamed row does
 // not count, since it conflicts with the deletion of that row alone.
-func (f *moveFinder) isContended(name string, isRenamed bool) bool {
+func (f *moveFinder) isContended(row int, isRenamed bool) bool {
+	name := f.names[row]
 	if !f.other.base.rows.hasElement(name) || !f.other.isRowChanged(name) {
 		return false
 	}

@@ -14,6 +14,18 @@ func TestSuspectedRenameNeverMovesAnEdit(t *testing.T) {
 	runMergeCases(t, newTableRule("id"), []mergeCase{
 		{"two rows renumbered", header + "0,A,ok\n1,B,ok\n2,C,ok\n3,D,ok\n4,E,ok\n",
 			header + "0,A,ok\n1,B,ok\n2,D,ok\n3,E,ok\n", header + "0,A,ok\n1,B,ok\n2,C,ok\n3,D,BROKEN\n4,E,ok\n", renumbered},
+		{"last row renumbered, and another edited", header + "1,10,ok\n2,20,ok\n3,30,ok\n",
+			header + "1,11,ok\n2,20,ok\n3,25,ok\n4,30,ok\n", header + "1,10,ok\n2,20,ok\n3,30,BROKEN\n", renumbered},
+		{"last row renumbered after a deletion", header + "1,10,ok\n2,20,ok\n3,30,ok\n",
+			header + "1,11,ok\n2,30,ok\n", header + "1,10,ok\n2,20,BROKEN\n3,30,ok\n", renumbered},
+		{"two rows swapped, and others edited", header + "1,10,ok\n2,20,ok\n3,30,ok\n4,40,ok\n",
+			header + "1,11,ok\n2,30,ok\n3,20,ok\n4,41,ok\n", header + "1,10,ok\n2,20,BROKEN\n3,30,ok\n4,40,ok\n", renumbered},
+		{"repeated rows renumbered", header + "0,A,ok\n1,A,ok\n2,B,ok\n3,B,ok\n4,C,ok\n5,C,ok\n",
+			header + "0,B,ok\n1,B,ok\n2,C,ok\n3,C,ok\n", header + "0,A,ok\n1,A,ok\n2,B,BROKEN\n3,B,ok\n4,C,ok\n5,C,ok\n", renumbered},
+		{"renumbered in another case", header + "0,A,ok\n1,B,ok\n2,C,ok\n",
+			header + "0,b,ok\n1,c,ok\n", header + "0,A,ok\n1,B,BROKEN\n2,C,ok\n", renumbered},
+		{"renumbered, with a column renamed and moved", header + "0,A,ok\n1,B,ok\n2,C,ok\n",
+			"id,status,name\n0,ok,B\n1,ok,C\n", header + "0,A,ok\n1,B,BROKEN\n2,C,ok\n", renumbered},
 		{"column replaced", "id,faulty\n1,no\n2,no\n", "id,approved\n1,no\n2,no\n", "id,faulty\n1,no\n2,yes\n",
 			`conflict: column "faulty" was deleted on one side or renamed to "approved"`},
 		{"numerically equal key", header + "1.1,A,ok\n1.2,B,ok\n", header + "1.2,B,ok\n1.10,Z,ok\n",
@@ -161,7 +173,12 @@ func TestTableTruncatedInARowConflicts(t *testing.T) {
 	runMergeCases(t, newTableRule("id"), []mergeCase{
 		{"new short row", base, base + "13,12", other, `conflict: truncated in its last row, "13,12"`},
 		{"line break after the truncation", base, "id,gain,offset\n10,1\n", other, "conflict: truncated"},
-		{"new row without a line break", base, base + "13,1,2", other, other + "13,1,2"},
+		{"new row without a line break", base, base + "13,1,2", other, "conflict: truncated"},
+		{"edited last row", base, strings.Replace(base, "125.5,0.45\n", "126,0.4", 1), other, "conflict: truncated"},
+		{"sorted and edited", base, "id,gain,offset\n12,126,0.45\n11,125,0.3", other, "conflict: truncated"},
+		{"other delimiter", base, strings.ReplaceAll(base[:len(base)-2], ",", ";"), other, "conflict: truncated"},
+		{"base without a line break", base[:len(base)-1], base[:len(base)-2], other, "conflict: truncated"},
+		{"new row in a base without a line break", base[:len(base)-1], base + "13,1,2", other, other + "13,1,2\n"},
 		{"footer", base, base + "End\n", other, other + "End\n"},
 	})
 }

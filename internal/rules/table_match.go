@@ -68,7 +68,7 @@ func (p *tablePair) matchKeyColumns() {
 // findEquivalentKeys maps each added row to the deleted row whose key is the same after normalize, if
 // neither is ambiguous.
 func (p *tablePair) findEquivalentKeys(normalize func(string) string) map[string]string {
-	unshared := gap{listUnshared(&p.base.rows, &p.side.rows), listUnshared(&p.side.rows, &p.base.rows)}
+	unshared := findGap(&p.base.rows, &p.side.rows)
 	if !unshared.isReplacement() {
 		return nil
 	}
@@ -105,6 +105,10 @@ func listUnshared[T any](from, other *sequence[T]) []string {
 
 // gap holds some names that only the base has, and some that only the side has.
 type gap struct{ baseNames, sideNames []string }
+
+func findGap[T any](base, side *sequence[T]) gap {
+	return gap{listUnshared(base, side), listUnshared(side, base)}
+}
 
 func (g gap) isReplacement() bool { return len(g.baseNames) > 0 && len(g.sideNames) > 0 }
 
