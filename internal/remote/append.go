@@ -12,7 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
-var errTornEntry = errors.New("the entry was torn by other appends")
+var errIneffectiveEntry = errors.New("the entry was torn by other appends, or voided by a new epoch")
 
 // maxUpdateCount bounds the updates of one entry of MoveRefs.
 const maxUpdateCount = 2048
@@ -86,29 +86,50 @@ func (s *Server) appendAttempts(
 	return sent, err
 }
 
-// appendEntry appends entry and reads back until the durable prefix ends with one of its attempts. The read-back
-// completes a pending load. It returns the nonces of all attempts.
+// repeatUntilApplied calls appendAndCheck, with a backoff, until it reports that a replay shows its entry's effect. An
+// acknowledgement does not prove that: other appends can tear an entry, and a fence that precedes it makes it void.
+func (s *Server) repeatUntilApplied(ctx context.Context, appendAndCheck func() (isApplied bool, err error)) error {
+	for backoff := s.Client.StartBackoff(); ; {
+		if isApplied, err := appendAndCheck(); isApplied || err != nil {
+			return err
+		}
+		if err := backoff.Wait(ctx, errIneffectiveEntry); err != nil {
+			return err
+		}
+	}
+}
+
+// appendUntil appends entry in the current epoch, also on a full disk, until isApplied accepts the durable state.
+func (s *Server) appendUntil(ctx context.Context, entry lengthlog.Entry, isApplied func() (bool, error)) error {
+	return s.useReserve(ctx, func() error {
+		return s.repeatUntilApplied(ctx, func() (bool, error) {
+			_, err := s.appendEntry(ctx, s.NewEntry(entry))
+			if errors.Is(err, ErrPackSealed) { // a power loss has removed the fence that started the entry's epoch
+				return false, nil
+			} else if err != nil {
+				return false, err
+			}
+			return isApplied()
+		})
+	})
+}
+
+// appendEntry appends entry and reads back until the durable prefix ends with one of its attempts, which may be void.
+// The read-back completes a pending load. It returns the nonces of all attempts.
 func (s *Server) appendEntry(
 	ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp,
-) ([]lengthlog.ID, error) {
-	var nonces []lengthlog.ID
-	for backoff := s.Client.StartBackoff(); ; {
+) (nonces []lengthlog.ID, err error) {
+	err = s.repeatUntilApplied(ctx, func() (bool, error) {
 		if s.view.pending == nil { // otherwise the entry has a durable epoch, or none
 			if err := s.confirmFence(ctx, entry.Epoch); err != nil {
-				return nonces, err
+				return false, err
 			}
 		}
 		sent, err := s.appendAndReadBack(ctx, entry, followUps)
-		if nonces = append(nonces, sent.nonces...); err != nil {
-			return nonces, err
-		}
-		if s.advanceDurable(sent.acknowledged) {
-			return nonces, nil
-		}
-		if err := backoff.Wait(ctx, errTornEntry); err != nil {
-			return nonces, err
-		}
-	}
+		nonces = append(nonces, sent.nonces...)
+		return err == nil && s.advanceDurable(sent.acknowledged), err
+	})
+	return nonces, err
 }
 
 // appendAndReadBack appends entry, and then reads the tail and starts followUps. With pipelining that takes one

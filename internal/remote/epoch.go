@@ -101,23 +101,17 @@ func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.I
 	send := func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, s.Client.Append(ctx, LengthsPath, encoded)
 	}
-	// Another append can tear both copies of an acknowledged entry, so the epoch is read back.
-	for backoff := s.Client.StartBackoff(); ; {
+	return s.repeatUntilApplied(ctx, func() (bool, error) {
 		if _, err := reliable.Run(ctx, s.Client, reliable.Request{IsWrite: true}, send); err != nil {
-			return err
+			return false, err
 		}
 		s.view.replay.Rewind(s.view.durableCount)
 		err := s.readRecords(ctx, &s.view.replay, keepEntries)
 		if errors.Is(err, ErrAnchorMismatch) {
 			err = s.replayRecord(ctx, lengthlog.Position{})
 		}
-		if err != nil || s.GetSummary().Position.Epoch >= epoch {
-			return err
-		}
-		if err := backoff.Wait(ctx, errTornEntry); err != nil {
-			return err
-		}
-	}
+		return s.GetSummary().Position.Epoch >= epoch, err
+	})
 }
 
 // Fence starts an epoch on a server that stays in service. Entries from before it, which may still be
@@ -170,7 +164,16 @@ func (s *Server) CompleteFence(ctx context.Context) error {
 	if err := s.writeFenceCheckpoint(ctx); err != nil {
 		return err
 	}
-	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: summary.Mark})
+	if err := s.ProbeStorage(ctx); err != nil {
+		return err
+	}
+	return s.clearMark(ctx, summary.Mark)
+}
+
+// clearMark appends an entry that clears mark, until Summary.Mark is zero or that of a later entry.
+func (s *Server) clearMark(ctx context.Context, mark lengthlog.ID) error {
+	isCleared := func() (bool, error) { return s.GetDurableSummary().Mark != mark, nil }
+	return s.appendUntil(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark}, isCleared)
 }
 
 // writeFenceCheckpoint gives a fence's epoch a checkpoint, unless the disk is full.
@@ -179,17 +182,6 @@ func (s *Server) writeFenceCheckpoint(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-// appendRepairEntry completes entry and appends it, also as the first write of a session or to a full disk.
-func (s *Server) appendRepairEntry(ctx context.Context, entry lengthlog.Entry) error {
-	if err := s.ProbeStorage(ctx); err != nil {
-		return err
-	}
-	return s.useReserve(ctx, func() error {
-		_, err := s.appendEntry(ctx, s.NewEntry(entry))
-		return err
-	})
 }
 
 // hasFenceOverLoss reports whether a fence in the view was appended to a stale or corrupt length record, and no repair
@@ -212,21 +204,9 @@ func (s *Server) hasFenceOverLoss() bool {
 	return false
 }
 
-// AppendPeerPosition appends an entry whose only effect is to record peer, a durable position of the other server.
-func (s *Server) AppendPeerPosition(ctx context.Context, peer lengthlog.Position) error {
-	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
-}
-
-// RecordPeerEpoch records that the other server has the durable position peer, and lost data in the
-// epochs before. Clients then distrust a disk from before that position.
-func (s *Server) RecordPeerEpoch(ctx context.Context, peer lengthlog.Position) error {
-	return s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: peer.Epoch - 1, Peer: peer})
-}
-
 // ClearStaleFlag ends the repair that StartEpoch began with epoch. It has no effect after a further loss.
 func (s *Server) ClearStaleFlag(ctx context.Context, epoch int64) error {
-	entry := s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: s.getEpochNonce(epoch)})
-	if _, err := s.appendEntry(ctx, entry); err != nil {
+	if err := s.clearMark(ctx, s.getEpochNonce(epoch)); err != nil {
 		return err
 	}
 	if s.IsStale() {

@@ -175,8 +175,30 @@ func (s *Server) SetStaleFlag(ctx context.Context) error {
 	if s.view.format.IsZero() || s.isOutOfService() || summary.Position.Epoch == 0 {
 		return nil
 	}
-	_, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindStale, Epoch: summary.Position.Epoch})
-	return err
+	// Refresh fails on a server that has lost data, so the read-back does not use the view.
+	lossEpoch, epoch := summary.Position.Epoch, summary.Position.Epoch
+	return s.repeatUntilApplied(ctx, func() (isFlagged bool, err error) {
+		if _, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindStale, Epoch: epoch}); err != nil {
+			return false, err
+		}
+		err = s.ScanRecords(ctx, s.GetDurableSummary().Position, -1, func(record *lengthlog.Record) error {
+			epoch = max(epoch, record.After.Position.Epoch)
+			isFlagged = isFlagged || isFlagForLoss(record, lossEpoch)
+			return nil
+		})
+		if errors.Is(err, ErrAnchorMismatch) {
+			return true, nil // the disk has been replaced again, and the next Load judges the new one
+		}
+		return isFlagged, err
+	})
+}
+
+// isFlagForLoss reports whether record takes the server out of service until a repair in an epoch after lossEpoch.
+func isFlagForLoss(record *lengthlog.Record, lossEpoch int64) bool {
+	epoch := record.After.Position.Epoch
+	// A flag of an epoch that the record lacks is void, but every replay reports it as corruption.
+	isFlagEntry := record.Kind == lengthlog.KindStale && record.Epoch >= max(epoch, lossEpoch)
+	return isFlagEntry || (record.After.IsStale() && epoch > lossEpoch)
 }
 
 // FlagLoss calls SetStaleFlag if err is a loss that no Load would show, and returns err.
@@ -185,15 +207,6 @@ func (s *Server) FlagLoss(ctx context.Context, err error) error {
 	if errors.As(err, &loss) && !loss.IsVisibleToAll {
 		return cmp.Or(s.SetStaleFlag(ctx), err)
 	}
-	return err
-}
-
-// SetPeerStaleFlag records on this server that the other server has lost data in epoch.
-func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
-	if s.GetSummary().PeerStaleEpoch >= epoch {
-		return nil
-	}
-	_, err := s.appendEntry(ctx, s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch}))
 	return err
 }
 

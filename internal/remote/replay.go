@@ -101,7 +101,10 @@ func (s *Server) GetDurableSummary() lengthlog.Summary { return s.view.getDurabl
 // records read so far.
 func (s *Server) ResolveDurable(ctx context.Context) (lengthlog.Tables, error) {
 	if s.view.durableCount < len(s.view.replay.Records) {
-		if err := s.appendRepairEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindBarrier}); err != nil {
+		if err := s.ProbeStorage(ctx); err != nil {
+			return lengthlog.Tables{}, err
+		}
+		if err := s.ForceBarrier(ctx); err != nil {
 			return lengthlog.Tables{}, err
 		}
 	}

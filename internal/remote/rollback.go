@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -57,42 +56,33 @@ func (s *Server) RollBack(ctx context.Context, packs []AbandonedPack) error {
 	return nil
 }
 
-// sealPacks appends a seal for those of packs that have none, and returns the durably sealed ones.
+// sealPacks appends a seal for those of packs that have none, until all are durably sealed.
 func (s *Server) sealPacks(ctx context.Context, packs []AbandonedPack) (sealed []*sealedPack, err error) {
-	var selection lengthlog.Selection
+	var ids, unsealed []lengthlog.ID
 	for _, pack := range packs {
-		selection.Packs = append(selection.Packs, pack.ID)
+		ids = append(ids, pack.ID)
 	}
-	s.DeleteOwnPacks(selection.Packs...)
-	state, err := s.ResolveDurablePrefix(ctx, selection)
-	if err != nil {
-		return nil, err
-	}
+	s.DeleteOwnPacks(ids...)
+	var state ResolvedState
 	isSealed := func(id lengthlog.ID) bool {
 		return state.Packs[id].IsSealed(s.view.getDurableSummary().Position)
 	}
-	if unsealed := slices.DeleteFunc(slices.Clone(selection.Packs), isSealed); len(unsealed) > 0 {
-		if err := s.appendSeal(ctx, unsealed, lengthlog.Position{}); err != nil {
-			return nil, err
-		}
-		if state, err = s.ResolveDurablePrefix(ctx, selection); err != nil {
-			return nil, err
-		}
+	areAllSealed := func() (_ bool, err error) {
+		state, err = s.ResolveDurablePrefix(ctx, lengthlog.Selection{Packs: ids})
+		unsealed = slices.DeleteFunc(slices.Clone(ids), isSealed)
+		return len(unsealed) == 0, err
+	}
+	isDone, err := areAllSealed()
+	if err == nil && !isDone {
+		err = s.appendUntil(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Packs: unsealed}, areAllSealed)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, pack := range packs {
-		if isSealed(pack.ID) { // otherwise a new epoch has voided the seal, and the next writer tries again
-			sealed = append(sealed, &sealedPack{AbandonedPack: pack, final: state.Packs[pack.ID].Lengths})
-		}
+		sealed = append(sealed, &sealedPack{AbandonedPack: pack, final: state.Packs[pack.ID].Lengths})
 	}
 	return sealed, nil
-}
-
-// appendSeal appends a seal entry, also on a full disk. peer is a durable position of the other server, or zero.
-func (s *Server) appendSeal(ctx context.Context, packs []lengthlog.ID, peer lengthlog.Position) error {
-	return s.useReserve(ctx, func() error {
-		_, err := s.appendEntry(ctx, s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindSeal, Packs: packs, Peer: peer}))
-		return err
-	})
 }
 
 // planTruncations sets pack.truncations. It returns a *LossError if a rollback copy exceeds the final lengths.
@@ -139,22 +129,6 @@ func (s *Server) confirmSeals(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	return s.GetSummary().Position.Epoch == position.Epoch, nil
-}
-
-// RecordPeerPosition appends an entry that records position, a durable position of the other server, whose
-// format is peerFormat. It reads the server's state into a view of its own, so it is safe for concurrent use.
-func (s *Server) RecordPeerPosition(ctx context.Context, peerFormat Format, position lengthlog.Position) error {
-	session := s.ForkSession(&ServerState{Format: peerFormat.GetPeerFormat()})
-	if err := session.Load(ctx, lengthlog.Selection{}); err != nil {
-		return err
-	}
-	if err := session.appendSeal(ctx, nil, position); err != nil {
-		return err
-	}
-	if session.GetSummary().Peer.Compare(position) < 0 {
-		return errors.New("a new epoch has voided the entry")
-	}
-	return nil
 }
 
 // truncatePack removes the uncommitted bytes of pack, and then its locks.

@@ -1,0 +1,53 @@
+package remote
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// Each length record of a pair stores a durable position of the other server, and the latest epoch in which that server
+// lost data. Clients detect a restore by them (I9), and a repair chooses an unused epoch by them.
+
+// appendPeerEntry appends entry until the durable summary includes its Peer and PeerEpoch.
+func (s *Server) appendPeerEntry(ctx context.Context, entry lengthlog.Entry) error {
+	return s.appendUntil(ctx, entry, func() (bool, error) {
+		summary := s.GetDurableSummary()
+		return summary.Peer.Compare(entry.Peer) >= 0 && summary.PeerStaleEpoch >= entry.PeerEpoch, nil
+	})
+}
+
+// AppendPeerPosition appends an entry whose only effect is to record peer, a durable position of the other server.
+func (s *Server) AppendPeerPosition(ctx context.Context, peer lengthlog.Position) error {
+	if err := s.ProbeStorage(ctx); err != nil {
+		return err
+	}
+	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
+}
+
+// RecordPeerPosition records position, a durable position of the other server, whose format is peerFormat. It reads
+// this server's state into a view of its own, so it is safe for concurrent use.
+func (s *Server) RecordPeerPosition(ctx context.Context, peerFormat Format, position lengthlog.Position) error {
+	session := s.ForkSession(&ServerState{Format: peerFormat.GetPeerFormat()})
+	if err := session.Load(ctx, lengthlog.Selection{}); err != nil {
+		return err
+	}
+	return session.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: position})
+}
+
+// RecordPeerEpoch records that the other server has the durable position peer, and lost data in the
+// epochs before. Clients then distrust a disk from before that position.
+func (s *Server) RecordPeerEpoch(ctx context.Context, peer lengthlog.Position) error {
+	if err := s.ProbeStorage(ctx); err != nil {
+		return err
+	}
+	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: peer.Epoch - 1, Peer: peer})
+}
+
+// SetPeerStaleFlag records on this server that the other server has lost data in epoch.
+func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
+	if s.GetSummary().PeerStaleEpoch >= epoch {
+		return nil
+	}
+	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch})
+}
