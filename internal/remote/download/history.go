@@ -30,16 +30,21 @@ const (
 func CompareHead(
 	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
 ) (HeadOrder, error) {
-	order, err := compareHeadOnce(ctx, server, local, ref, commit)
-	if errors.Is(err, object.ErrMissing) {
-		// A commit that was corrupt in a reply can still decode, and then has another hash.
-		order, err = compareHeadOnce(ctx, server, local, ref, commit)
+	// A commit that was corrupt in a reply can still decode, and then has another hash. So the history is read until
+	// the same commit is missing twice. The attempts share their objects, which makes each one progress.
+	commits, hasOccurred := &object.Memory{Base: local.Reader}, map[string]bool{}
+	for {
+		order, err := compareHeadOnce(ctx, server, local, ref, commit, commits)
+		if !errors.Is(err, object.ErrMissing) || hasOccurred[err.Error()] {
+			return order, checkLostEntry(ctx, server, ref, err)
+		}
+		hasOccurred[err.Error()] = true // the message names the commit
 	}
-	return order, checkLostEntry(ctx, server, ref, err)
 }
 
+// compareHeadOnce is one attempt of CompareHead. It adds the history that it reads to commits.
 func compareHeadOnce(
-	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
+	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash, commits *object.Memory,
 ) (HeadOrder, error) {
 	if ref.Head == commit {
 		return ServerHasCommit, nil
@@ -49,8 +54,7 @@ func compareHeadOnce(
 		if merged, err := ListMerged(ctx, server, local, ref); err != nil || merged[commit] {
 			return ServerHasCommit, err
 		}
-		commits, err := readHistory(ctx, server, local, ref, commit)
-		if err != nil {
+		if err := readHistory(ctx, server, local, ref, commit, commits); err != nil {
 			return 0, fmt.Errorf("read the history of %s: %w", ref.Head, err)
 		}
 		history = graph.New(commits)
@@ -75,16 +79,15 @@ func newMemoryWriter(objects *object.Memory) recordFunc {
 	return func(_ object.Hash, record []byte) error { return pack.CopyRecord(objects, record) }
 }
 
-// readHistory returns a reader of the local objects and the commits from ref back to local ones.
+// readHistory adds to commits the history from ref back to local commits.
 func readHistory(
-	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash,
-) (object.Reader, error) {
+	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref, commit object.Hash, commits *object.Memory,
+) error {
 	known := ListReadableHeads(server, local)
 	if local.HasHistory(commit) {
 		known = append(known, commit)
 	}
-	commits := &object.Memory{Base: local.Reader}
-	return commits, walkCommits(ctx, server, local, []remote.Link{remote.NewLink(ref.Slice, ref.Head)}, CommitOptions{Known: known}, newMemoryWriter(commits))
+	return walkCommits(ctx, server, local, []remote.Link{remote.NewLink(ref.Slice, ref.Head)}, CommitOptions{Known: known}, newMemoryWriter(commits))
 }
 
 // ListReadableHeads returns the recorded heads that a lazy clone has, whether or not it has their
