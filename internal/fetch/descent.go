@@ -22,6 +22,15 @@ type MissingHead struct {
 	WasSaved bool
 }
 
+// NewHeadSet returns the set of the heads in missing.
+func NewHeadSet(missing []MissingHead) map[remote.Head]bool {
+	heads := map[remote.Head]bool{}
+	for _, head := range missing {
+		heads[head.Head] = true
+	}
+	return heads
+}
+
 // wasOnPeer reports whether every server of the remote other than m was last seen to contain head.
 func wasOnPeer(ctx context.Context, session *mirror.Session, m *mirror.Member, head remote.Head) bool {
 	peer := session.GetPeer(m)

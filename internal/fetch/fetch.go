@@ -88,11 +88,12 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 		m.State.Fetched = nil
 		maps.DeleteFunc(m.State.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return session.Local.Graph.Contains(head) })
 	}
-	isSelected := patterns.NewMatcher()
+	isSelected, isMissing := patterns.NewMatcher(), NewHeadSet(missing)
 	for _, m := range usable {
-		maps.DeleteFunc(m.State.Refs, func(name string, _ remote.KnownRef) bool {
+		maps.DeleteFunc(m.State.Refs, func(name string, known remote.KnownRef) bool {
 			_, found := refs[m][name]
-			return !found && isSelected(name)
+			isKept := isMissing[remote.Head{Name: name, Commit: known.Head}] && m.State.MarkTagMissing(name)
+			return !found && isSelected(name) && !isKept
 		})
 		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
 			// Without the history, nothing else shows that the server holds the previous head.

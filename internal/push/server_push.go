@@ -146,7 +146,8 @@ func (p *serverPush) compareRefs(ctx context.Context) (serverStatus, error) {
 	}
 	if selection.AllRefs {
 		for name, ref := range state.Refs {
-			if p.local.Has(ref.Head) {
+			// A fetch would push a recorded tag back after a loss, without the branches of its push.
+			if strings.HasPrefix(name, lengthlog.BranchPrefix) && p.local.Has(ref.Head) {
 				s.RecordRef(name, ref)
 			}
 		}

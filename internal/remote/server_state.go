@@ -95,6 +95,8 @@ type KnownRef struct {
 	IsOwn bool `json:",omitzero"`
 	// IsShared is set if another client has written the ref since this client's second most recent update of it.
 	IsShared bool `json:",omitzero"`
+	// IsMissing is set by MarkTagMissing: the server no longer has Head under this name.
+	IsMissing bool `json:",omitzero"`
 }
 
 // IsDurable reports whether the entry behind r is known to be durable.
@@ -171,6 +173,18 @@ func (m *ServerState) SetRef(name string, ref KnownRef) {
 	m.Refs[name] = ref
 }
 
+// MarkTagMissing sets IsMissing if name is a tag in m.Refs, and reports whether it is. A tag has no tracking ref, so it
+// must stay in m.Refs until a fetch has queued it to be pushed back, together with the other refs of its push.
+func (m *ServerState) MarkTagMissing(name string) bool {
+	known, found := m.Refs[name]
+	if !found || !strings.HasPrefix(name, lengthlog.TagPrefix) {
+		return false
+	}
+	known.IsMissing = true
+	m.Refs[name] = known
+	return true
+}
+
 // AddUnreferenced records a head that the server holds, although no ref may point at it.
 func (m *ServerState) AddUnreferenced(known KnownRef) {
 	known.Header = nil
@@ -208,7 +222,7 @@ func (s *Server) RecordUploadedRef(name string, ref lengthlog.Ref, header []byte
 // HasDurableHead reports whether head was durable on the server when it was last seen.
 func (m *ServerState) HasDurableHead(head Head) bool {
 	known := m.Refs[head.Name]
-	return known.Head == head.Commit && known.IsDurable() && !known.MayBeRefused
+	return known.Head == head.Commit && known.IsDurable() && !known.MayBeRefused && !known.IsMissing
 }
 
 // RecordSaved records that a push has found its heads on every server.

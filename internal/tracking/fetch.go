@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -59,10 +60,7 @@ func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (f
 	if err != nil {
 		return fetched, err
 	}
-	isMissing := map[remote.Head]bool{}
-	for _, missing := range fetched.Missing {
-		isMissing[missing.Head] = true
-	}
+	isMissing := fetch.NewHeadSet(fetched.Missing)
 	refs := slices.Clone(fetched.Refs)
 	for _, head := range expected {
 		if !isMissing[head] {
@@ -76,27 +74,65 @@ func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (f
 			return fetched, err
 		}
 	}
-	if fetched.Missing, err = changes.addPendingHeads(fetched.Missing); err != nil {
+	if fetched.Missing, err = changes.addPendingHeads(ctx, fetched.Missing, expected); err != nil {
 		return fetched, err
 	}
-	return fetched, changes.commitUpdates()
+	if err := changes.commitUpdates(); err != nil {
+		return fetched, err
+	}
+	s.deleteMissingTags(isMissing)
+	return fetched, nil
 }
 
-// addPendingHeads adds to pendingHeads, and returns, those of missing that this clone may push back.
-func (c *trackingChanges) addPendingHeads(missing []fetch.MissingHead) (pending []fetch.MissingHead, err error) {
+// deleteMissingTags deletes the tags in isMissing from each ServerState, once pendingHeads holds them.
+func (s *Session) deleteMissingTags(isMissing map[remote.Head]bool) {
+	if len(isMissing) == 0 {
+		return
+	}
+	for _, server := range s.Servers.ListServers() {
+		maps.DeleteFunc(server.State.Refs, func(name string, known remote.KnownRef) bool {
+			return known.IsMissing && isMissing[remote.Head{Name: name, Commit: known.Head}]
+		})
+	}
+	s.Servers.SaveStates()
+}
+
+// addPendingHeads adds to pendingHeads, and returns, those of missing that this clone may push back. expected is sorted.
+func (c *trackingChanges) addPendingHeads(
+	ctx context.Context, missing []fetch.MissingHead, expected []remote.Head,
+) (pending []fetch.MissingHead, err error) {
 	for _, head := range missing {
-		isLocal, err := c.Store.Has(head.Commit)
-		if err != nil {
-			return nil, err
-		}
 		if keptHeads.containsHead(c.state, c.RemoteName, head.Head) {
 			c.warnOfKeptHead(head.Head)
-		} else if isLocal {
+		} else if mayPushBack, err := c.mayPushBack(ctx, head.Head, expected); err != nil {
+			return nil, err
+		} else if mayPushBack {
 			c.addUpdate(pendingHeads.addHead(c.RemoteName, head.Head))
 			pending = append(pending, head)
 		}
 	}
 	return pending, nil
+}
+
+// mayPushBack reports whether head is local and, if it is a branch, contained in one of expected with the same name.
+//
+// A branch head that only ServerState has does not qualify. A push adds and replaces those one at a time, so they may
+// be a subset of the refs that one entry moved. Tracking refs move in one transaction.
+func (s *Session) mayPushBack(ctx context.Context, head remote.Head, expected []remote.Head) (bool, error) {
+	isLocal, err := s.Store.Has(head.Commit)
+	if err != nil || !isLocal || strings.HasPrefix(head.Name, lengthlog.TagPrefix) {
+		return isLocal, err
+	}
+	index, _ := slices.BinarySearchFunc(expected, remote.Head{Name: head.Name}, remote.Head.Compare)
+	for ; index < len(expected) && expected[index].Name == head.Name; index++ {
+		if expected[index] == head {
+			return true, nil
+		}
+		if isContained, err := s.isFastForward(ctx, fetch.Ref{Head: head.Commit}, expected[index].Commit); isContained || err != nil {
+			return isContained, err
+		}
+	}
+	return false, nil
 }
 
 func (s *Session) warnOfKeptHead(head remote.Head) {

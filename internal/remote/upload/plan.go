@@ -59,7 +59,7 @@ func NewPlan(ctx context.Context, server *remote.Server, local remote.Local, hea
 		names[index] = head.Name
 	}
 	for _, name := range append(names, slices.Sorted(maps.Keys(server.State.Refs))...) {
-		if ref, found := server.State.Refs[name]; found {
+		if ref, found := server.State.Refs[name]; found && !ref.IsMissing {
 			addClosureSlice(&closureSlice{KnownRef: ref, name: name})
 		}
 	}
@@ -226,6 +226,9 @@ func replaceClosureSlices(
 	for _, name := range selection.Refs {
 		previous := server.State.Refs[name]
 		current, found := state.Refs[name]
+		if current.Head != previous.Head && server.State.MarkTagMissing(name) {
+			continue
+		}
 		if !found {
 			delete(server.State.Refs, name)
 			continue

@@ -1,0 +1,70 @@
+package tracking_test
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/fetch"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/tracking"
+)
+
+// loseBranchAndTag returns a clone whose push of the branch copy and the tag v1 both servers have lost. Its current
+// commit is that of v1, a child of that of copy.
+func loseBranchAndTag(t *testing.T, servers *Remote) *bkv.Repository {
+	ctx, author := t.Context(), servers.OpenClone(false)
+	SaveNewCommit(t, author, "old")
+	restoreBackups := servers.TakeBackups()
+	operator := servers.OpenClone(false)
+	MustReturn(author.CreateBranch(ctx, "copy", "HEAD"))
+	CommitRandomValues(t, author, "new", 2, 100)
+	MustReturn(author.CreateTag(ctx, "v1", "HEAD"))
+	MustReturn(author.Push(ctx, bkv.PushOptions{Branches: []string{"copy", "v1"}}))
+	restoreBackups()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	return author
+}
+
+func TestLostTagIsPushedBackAfterAPushHasPlannedOnIt(t *testing.T) {
+	servers := StartLocal(t, 2)
+	author := loseBranchAndTag(t, servers)
+	SaveNewCommit(t, author, "later")
+
+	MustReturn(author.Fetch(t.Context(), bkv.FetchOptions{}))
+	expectLastUpdate(t, servers, "heads/copy", "tags/v1")
+}
+
+func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
+	servers := StartLocal(t, 2)
+	author := loseBranchAndTag(t, servers)
+	session, names := MustReturn(OpenSession(author, bkv.DefaultRemote)), fetch.Patterns{"heads/copy", "tags/v1"}
+	defer session.Close()
+	// This updates ServerState and moves no local ref, like a fetch that is killed between the two.
+	MustReturn(fetch.Run(t.Context(), session, names, nil))
+
+	tracker := tracking.Session{Servers: session, RemoteName: bkv.DefaultRemote, Store: GetStore(author), Warn: func(string) {}}
+	MustReturn(tracker.Fetch(t.Context(), names))
+	expectLastUpdate(t, servers, "heads/copy", "tags/v1")
+}
+
+func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	author := servers.OpenClone(false)
+	SaveNewCommit(t, author, "old")
+	restoreBackups := servers.TakeBackups()
+	operator, observer := servers.OpenClone(false), servers.OpenClone(false)
+	MustReturn(author.CreateBranch(ctx, "first", "HEAD"))
+	MustReturn(author.CreateTag(ctx, "v1", "HEAD"))
+	CommitRandomValues(t, author, "new", 2, 100)
+	MustReturn(author.CreateBranch(ctx, "second", "HEAD"))
+	MustReturn(author.Push(ctx, bkv.PushOptions{Branches: []string{"first", "second", "v1"}}))
+
+	// The first push to a remote records each of its refs whose commit is local.
+	MustSucceed(observer.AddRemote(ctx, "other", servers.URLs...))
+	MustReturn(observer.Push(ctx, bkv.PushOptions{Remote: "other"}))
+	restoreBackups()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+
+	MustReturn(observer.Fetch(ctx, bkv.FetchOptions{Remote: "other", Tags: true}))
+	expectLastUpdate(t, servers, "heads/main")
+}
