@@ -50,6 +50,14 @@ type Entry struct {
 	Length int
 }
 
+// SumLengths returns the total length of the records of entries.
+func SumLengths(entries []Entry) (byteCount int64) {
+	for _, entry := range entries {
+		byteCount += int64(entry.Length)
+	}
+	return byteCount
+}
+
 // GetTableSize returns the length of an object table with entryCount entries.
 func GetTableSize(entryCount int) int64 { return getTableLayout().GetRunSize(entryCount) }
 

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -116,26 +115,60 @@ func DecodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
 		header.Commits = decoder.ReadRaw(max(decoder.Len(), 1))
 	}
 	if decoder.Finish("slice header") != nil || lengthlog.ComputeDigest(data) != slice.HeaderDigest {
-		return nil, failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrCorruptHeader, slice.IndexOffset, GetIndexPath(slice.Pack))
+		return nil, NewCorruptHeaderError(slice)
 	}
 	return header, nil
 }
 
-// ReadHeader reads one header, twice if the first reply is corrupt. It is safe for concurrent use.
-func (s *Server) ReadHeader(ctx context.Context, slice lengthlog.Slice) (header *Header, err error) {
-	for range 2 {
-		data, readErr := s.Client.ReadImmutable(ctx, GetIndexPath(slice.Pack), slice.IndexOffset, slice.HeaderLength)
-		if readErr = IgnoreAbsence(readErr); readErr != nil {
-			return nil, readErr
-		}
-		if header, err = DecodeHeader(slice, data); err == nil {
-			break
-		}
-		if lengthlog.ComputeDigest(data) == slice.HeaderDigest { // intact, but of an unknown layout
-			return nil, cmp.Or(s.CheckRequiredFeatures(ctx), err)
-		}
+const (
+	// MaxIndexGap is the number of unneeded bytes that a bulk read of index files reads to save a request.
+	MaxIndexGap = 2 << 10
+	// manyHeadersCount is the number of headers above which VisitHeaders uses MaxIndexGap.
+	manyHeadersCount = 64
+)
+
+// VisitHeaders calls visit concurrently with the index and the header of each of selected. A corrupt header is nil.
+// It is safe for concurrent use.
+func (s *Server) VisitHeaders(ctx context.Context, selected []lengthlog.Slice, visit func(int, *Header, Integrity) error) error {
+	read := VerifiedRead[*Header]{
+		Decode: func(r FileRange, data []byte) (*Header, bool) {
+			header, err := DecodeHeader(selected[r.Index], data)
+			return header, err == nil
+		},
+		Visit: func(r FileRange, header *Header, integrity Integrity) error { return visit(r.Index, header, integrity) },
 	}
-	return header, err
+	for index, slice := range selected {
+		r := GetIndexRange(slice, index)
+		r.Length = slice.HeaderLength
+		read.Ranges = append(read.Ranges, r)
+	}
+	if len(selected) > manyHeadersCount {
+		read.MaxGap = MaxIndexGap
+	}
+	return read.Run(ctx, s)
+}
+
+// ReadHeaders returns the header of each of selected, or nil if it is corrupt. It is safe for concurrent use.
+func (s *Server) ReadHeaders(ctx context.Context, selected []lengthlog.Slice) ([]*Header, error) {
+	headers := make([]*Header, len(selected))
+	return headers, s.VisitHeaders(ctx, selected, func(index int, header *Header, _ Integrity) error {
+		headers[index] = header
+		return nil
+	})
+}
+
+// ReadHeader returns the header of slice, or ErrCorruptHeader. It is safe for concurrent use.
+func (s *Server) ReadHeader(ctx context.Context, slice lengthlog.Slice) (*Header, error) {
+	headers, err := s.ReadHeaders(ctx, []lengthlog.Slice{slice})
+	if err == nil && headers[0] == nil {
+		err = NewCorruptHeaderError(slice)
+	}
+	return headers[0], err
+}
+
+// NewCorruptHeaderError returns an error that matches ErrCorruptHeader and failure.ErrCorrupt.
+func NewCorruptHeaderError(slice lengthlog.Slice) error {
+	return failure.Errorf(failure.ErrCorrupt, "%w at offset %d of %s", ErrCorruptHeader, slice.IndexOffset, GetIndexPath(slice.Pack))
 }
 
 // ExtendChain makes h the successor of the slice behind parent, whose header is parentHeader.

@@ -16,10 +16,10 @@ const (
 	maxReadSize     = 2 << 20
 	maxReadingBytes = 12 << 20
 	// MaxReadCount bounds the requests in progress. A call with more than manyRangesCount ranges may
-	// have MaxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB. So may any call
+	// have maxBulkReadCount, which fill a link of 100 Mbit/s and 40 ms with replies of 2 KB. So may any call
 	// on a pipelined connection, where a request does not need a connection of its own.
 	MaxReadCount     = 64
-	MaxBulkReadCount = 256
+	maxBulkReadCount = 256
 	manyRangesCount  = 512
 )
 
@@ -45,17 +45,18 @@ func (r FileRange) GetEnd() int64 { return r.Offset + r.Length }
 func (s *Server) ReadRanges(
 	ctx context.Context, ranges []FileRange, maxGap int64, visit func(FileRange, []byte) error,
 ) error {
-	readCount := int64(MaxReadCount)
-	if len(ranges) > manyRangesCount || s.Client.CanPipeline() {
-		readCount = MaxBulkReadCount
-	}
-	return s.ReadRangesAtOnce(ctx, readCount, ranges, maxGap, visit)
+	return s.readRanges(ctx, ranges, maxGap, false, func(r FileRange, data []byte, _ bool) error { return visit(r, data) })
 }
 
-// ReadRangesAtOnce is ReadRanges with up to readCount requests in progress.
-func (s *Server) ReadRangesAtOnce(
-	ctx context.Context, readCount int64, ranges []FileRange, maxGap int64, visit func(FileRange, []byte) error,
+// readRanges is ReadRanges, and also tells visit whether a bad sector has ended the request. isBulk is
+// VerifiedRead.IsBulk.
+func (s *Server) readRanges(ctx context.Context, ranges []FileRange, maxGap int64, isBulk bool,
+	visit func(r FileRange, data []byte, isUnreadable bool) error,
 ) error {
+	readCount := int64(MaxReadCount)
+	if isBulk || len(ranges) > manyRangesCount || s.Client.CanPipeline() {
+		readCount = maxBulkReadCount
+	}
 	slices.SortFunc(ranges, func(a, b FileRange) int {
 		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Index, b.Index))
 	})
@@ -77,14 +78,14 @@ func (s *Server) ReadRangesAtOnce(
 		}
 		group.Go(func() error {
 			defer budget.Release(weight)
-			data, err := s.Client.ReadImmutable(groupContext, span.Path, span.Offset, span.Length)
+			data, isUnreadable, err := s.Client.ReadUntilBadSector(groupContext, span.Path, span.Offset, span.Length)
 			if err := IgnoreAbsence(err); err != nil {
 				return err
 			}
 			for _, member := range members {
 				size := int64(len(data))
 				start, end := min(member.Offset-span.Offset, size), min(member.GetEnd()-span.Offset, size)
-				if err := visit(member, data[start:end:end]); err != nil {
+				if err := visit(member, data[start:end:end], isUnreadable); err != nil {
 					return err
 				}
 			}

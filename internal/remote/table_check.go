@@ -12,6 +12,8 @@ type StoredTable struct {
 	Data []byte
 	// ExpectedDigest is zero if the header is of format 1, or is corrupt.
 	ExpectedDigest lengthlog.ID
+	// dataLength is the length of the slice's extent.
+	dataLength int64
 }
 
 // GetIndexRange returns the range of a slice's header and table.
@@ -23,35 +25,49 @@ func GetIndexRange(slice lengthlog.Slice, index int) FileRange {
 // ExtractTable returns the table in data, which is the content of GetIndexRange.
 func ExtractTable(slice lengthlog.Slice, data []byte) StoredTable {
 	headerLength := min(slice.HeaderLength, int64(len(data)))
-	table := StoredTable{Data: data[headerLength:]}
+	table := StoredTable{Data: data[headerLength:], dataLength: slice.DataLength}
 	if header, err := DecodeHeader(slice, data[:headerLength]); err == nil {
 		table.ExpectedDigest = header.TableDigest
 	}
 	return table
 }
 
-// ReadTable reads the header and the table of slice.
-func (s *Server) ReadTable(ctx context.Context, slice lengthlog.Slice) (StoredTable, error) {
-	whole := GetIndexRange(slice, 0)
-	data, err := s.Client.ReadImmutable(ctx, whole.Path, whole.Offset, whole.Length)
-	return ExtractTable(slice, data), IgnoreAbsence(err)
-}
-
-// DecodeEntries returns the entries in hash order, or nil if the table is corrupt or is that of another slice.
+// DecodeEntries returns the entries in hash order, or nil if the table is corrupt or is that of another slice. An
+// append to an index file that has lost its end can put another slice's valid table at the same offset.
 func (t StoredTable) DecodeEntries() []pack.Entry {
 	if !t.ExpectedDigest.IsZero() && lengthlog.ComputeDigest(t.Data) != t.ExpectedDigest {
 		return nil
 	}
-	entries, _ := pack.DecodeTable(t.Data)
+	entries, err := pack.DecodeTable(t.Data)
+	if err != nil || pack.SumLengths(entries) != t.dataLength {
+		return nil
+	}
 	return entries
 }
 
-// DecodeOrReadTable returns the entries in data, the content of GetIndexRange. A corrupt reply is not a corrupt
-// file, so it reads the table again before it returns nil.
-func (s *Server) DecodeOrReadTable(ctx context.Context, slice lengthlog.Slice, data []byte) ([]pack.Entry, error) {
-	if entries := ExtractTable(slice, data).DecodeEntries(); entries != nil {
-		return entries, nil
+// Table is a result of VisitTables.
+type Table struct {
+	StoredTable
+	// Entries is the result of DecodeEntries.
+	Entries []pack.Entry
+}
+
+// VisitTables calls visit concurrently with the index and the object table of each of selected. maxGap is
+// VerifiedRead.MaxGap. It is safe for concurrent use.
+func (s *Server) VisitTables(
+	ctx context.Context, selected []lengthlog.Slice, maxGap int64, visit func(int, Table, Integrity) error,
+) error {
+	read := VerifiedRead[Table]{
+		MaxGap: maxGap,
+		Decode: func(r FileRange, data []byte) (Table, bool) {
+			stored := ExtractTable(selected[r.Index], data)
+			table := Table{stored, stored.DecodeEntries()}
+			return table, table.Entries != nil
+		},
+		Visit: func(r FileRange, table Table, integrity Integrity) error { return visit(r.Index, table, integrity) },
 	}
-	table, err := s.ReadTable(ctx, slice)
-	return table.DecodeEntries(), err
+	for index, slice := range selected {
+		read.Ranges = append(read.Ranges, GetIndexRange(slice, index))
+	}
+	return read.Run(ctx, s)
 }

@@ -137,7 +137,7 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 			candidates = append(candidates, usable[0])
 		}
 	}
-	headers, err := download.ReadHeaders(ctx, target.server, candidates)
+	headers, err := target.server.ReadHeaders(ctx, candidates)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func (r *replica) addCompleteClosureSlices(
 			unknown = append(unknown, link)
 		}
 	}
-	headers, err := download.ReadHeaders(ctx, r.server, known)
+	headers, err := r.server.ReadHeaders(ctx, known)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.P
 // dropLostObjects returns the records of checked, a slice of r, without those of which no copy is left.
 // It returns nil if one of those is a commit, as the slice would then not hold it.
 func dropLostObjects(ctx context.Context, r *replica, checked *download.CheckedSlice) ([]download.ObjectRecord, error) {
-	headers, err := download.ReadHeaders(ctx, r.server, []lengthlog.Slice{checked.Slice})
+	headers, err := r.server.ReadHeaders(ctx, []lengthlog.Slice{checked.Slice})
 	if err != nil || headers[0] == nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -76,7 +75,7 @@ func (r *replica) hashSlicesOfCorruptPacks(ctx context.Context, selected []lengt
 		_, isChecked := r.isReadable[slice]
 		return isChecked || !r.scrub.CorruptPacks[slice.Pack]
 	})
-	headers, err := download.ReadHeaders(ctx, r.server, selected)
+	headers, err := r.server.ReadHeaders(ctx, selected)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type sharedValue[T any] struct {
 
 func newSharedValue[T any]() *sharedValue[T] { return &sharedValue[T]{slot: make(chan struct{}, 1)} }
 
-// get returns the value, which it computes if it is absent or still outdated.
+// get returns the cached value. It calls compute first if there is none, or if the cached one is outdated.
 func (v *sharedValue[T]) get(ctx context.Context, outdated *T, compute func() (T, error)) (*T, error) {
 	select {
 	case v.slot <- struct{}{}:
@@ -40,7 +40,7 @@ func (v *sharedValue[T]) get(ctx context.Context, outdated *T, compute func() (T
 	return v.value, nil
 }
 
-// catalog is the object index with the slices after its cursor.
+// catalog is the object index, with the uncovered slices: those whose entries follow its cursor.
 type catalog struct {
 	server    *remote.Server
 	index     *objectindex.Index
@@ -48,8 +48,9 @@ type catalog struct {
 	uncovered *sharedValue[[]lengthlog.Slice]
 }
 
-// getCatalog returns the catalog, which it reads again if it is still outdated. The first one takes the
-// manifest on trust, which saves a round trip: a wrong index can only make an object seem absent.
+// getCatalog returns the cached catalog, or reads a new one if there is none or the cached one is outdated. If outdated
+// is nil, it does not check the index's cursor against the length record. That saves a round trip, and a wrong index
+// can only make an object seem absent.
 func (f *Finder) getCatalog(ctx context.Context, outdated *catalog) (*catalog, error) {
 	return f.catalog.get(ctx, outdated, func() (current catalog, err error) {
 		current = catalog{server: f.server, uncovered: newSharedValue[[]lengthlog.Slice]()}
@@ -73,9 +74,9 @@ func (c *catalog) listUncovered(ctx context.Context) ([]lengthlog.Slice, error) 
 	return *uncovered, nil
 }
 
-// locate returns the locations of each of hashes in the index and in the newest uncovered slices, and any
-// part of the index that could not be read. Unless isExhaustive, it may leave out further copies, and it
-// passes partial results to onFound if that is not nil.
+// locate looks up hashes in the index and in the newest uncovered slices. gap is the interval of the length record that
+// the index lacks, if any. Without isExhaustive, it may return only one location for each hash. onFound, if not nil,
+// receives locations as soon as they are found.
 func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Hash, isExhaustive bool,
 	onFound func([]object.Hash, [][]objectindex.Location),
 ) (locations [][]objectindex.Location, gap *objectindex.IncompleteError, err error) {
@@ -108,15 +109,26 @@ func (c *catalog) locate(ctx context.Context, finder *Finder, hashes []object.Ha
 	return locations, gap, nil
 }
 
-// ReadCatalog reads ahead what the first download needs. That download meets any error again.
+// listUnsearched returns the slices that locate has not searched. gap is the result of that call.
+func (c *catalog) listUnsearched(ctx context.Context, gap *objectindex.IncompleteError) ([]lengthlog.Slice, error) {
+	uncovered, err := c.listUncovered(ctx)
+	older := uncovered[min(len(uncovered), sliceBatchSize):]
+	if err != nil || gap == nil {
+		return older, err
+	}
+	inGap, err := listNamedSlices(ctx, c.server, gap.From, gap.EndOffset)
+	return slices.Concat(older, inGap), err
+}
+
+// ReadCatalog prefetches the catalog. It ignores errors, since the first download then repeats the reads.
 func (f *Finder) ReadCatalog(ctx context.Context) {
 	if current, err := f.getCatalog(ctx, nil); err == nil {
 		_, _ = current.listUncovered(ctx)
 	}
 }
 
-// AddSlices makes later downloads search added together with the catalog, which may predate them. It reads their
-// tables ahead, and a download meets any error again.
+// AddSlices makes later downloads also search added, which may be newer than the catalog. It prefetches their tables,
+// and ignores errors as ReadCatalog does.
 func (f *Finder) AddSlices(ctx context.Context, added []lengthlog.Slice) {
 	f.mutex.Lock()
 	f.addedSlices = append(f.addedSlices, added...)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -16,10 +17,10 @@ import (
 type CommitOptions struct {
 	// Known are commits at which the walk stops, besides those in the graph.
 	Known []object.Hash
-	// MaxBytes, if above 0, makes a longer history fail with ErrWalkLimit. The commits of the roots
-	// themselves are then stored if they are few.
+	// MaxBytes, if above 0, limits the bytes that are read. A longer history fails with ErrWalkLimit, after the commits
+	// of each root slice that fit in its share of MaxBytes have been stored.
 	MaxBytes int64
-	// WholeSliceSize is the length up to which a visited slice's other objects are stored too.
+	// WholeSliceSize is the extent length up to which all objects of a slice are stored, and not only its commits.
 	WholeSliceSize int64
 }
 
@@ -30,8 +31,7 @@ func GetEagerHistoryLimit(server *remote.Server, refCount int) int64 {
 	return base + base/12*int64(refCount)
 }
 
-// FetchCommits stores the commits that roots lead to, as far as local lacks them, and no other
-// object. It skips what is corrupt, and then returns failure.ErrCorrupt after storing the rest.
+// FetchCommits is FetchSlices for a lazy clone: it stores only the commits of the slices.
 func FetchCommits(
 	ctx context.Context, server *remote.Server, local remote.Local, roots []remote.Link, options CommitOptions,
 ) error {
@@ -41,8 +41,8 @@ func FetchCommits(
 func walkCommits(
 	ctx context.Context, server *remote.Server, local remote.Local, roots []remote.Link, options CommitOptions, store recordFunc,
 ) error {
-	// The graph holds every ancestor of its commits, so it rejects a link to any older slice. Another
-	// known commit does not, and the walk must then not get ahead of the commits that it has seen.
+	// The graph contains all ancestors of its commits, so isNeeded rejects every link behind one of them. A commit in
+	// known rejects only the link to itself. If there is one, the walk follows no skip link that could bypass it.
 	known := slices.DeleteFunc(slices.Clone(options.Known), local.Graph.Contains)
 	hasCommit, isKnown := newCommitFilter(local, known), map[object.Hash]bool{}
 	for _, commit := range known {
@@ -65,7 +65,8 @@ func walkCommits(
 		if len(extents) > 0 {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if ranges = append(ranges, extents...); walk.roundCount == 1 && header.CommitLength <= options.MaxBytes/int64(len(roots)) {
+			ranges = append(ranges, extents...)
+			if walk.roundCount == 1 && header.CommitLength <= options.MaxBytes/int64(len(roots)) {
 				rootRanges = append(rootRanges, extents...)
 			}
 		}
@@ -77,7 +78,7 @@ func walkCommits(
 	err := runWalk(ctx, server, &walk, roots)
 	for _, extent := range ranges {
 		if err == nil {
-			err = walk.spend(extent.Length)
+			err = walk.countRead(extent.Length)
 		}
 	}
 	if errors.Is(err, ErrWalkLimit) {
@@ -88,15 +89,16 @@ func walkCommits(
 	return cmp.Or(readExtents(ctx, server, ranges, store, nil), walk.corruption)
 }
 
-// storeEmbedded stores the commits in header, and returns the range of the slice's commits if header
-// does not hold them.
+// storeEmbedded stores the commits that are embedded in header. If there are none, it returns the range of the
+// slice's commits in the data file, which the caller must read.
 func storeEmbedded(
 	server *remote.Server, slice lengthlog.Slice, header *remote.Header, store recordFunc,
 ) ([]remote.FileRange, error) {
-	recordCount, isIntact, err := storeRecords(header.Commits, store)
-	server.ReportProgress(0, int64(len(header.Commits)))
-	server.RecordReceived(recordCount, int64(len(header.Commits)))
-	if header.CommitLength == 0 || (recordCount > 0 && isIntact) {
+	embedded, byteCount := decodeRecords(header.Commits), int64(len(header.Commits))
+	server.ReportProgress(0, byteCount)
+	server.RecordReceived(len(embedded.entries), byteCount)
+	err := embedded.storeAll(store)
+	if header.CommitLength == 0 || (byteCount > 0 && pack.SumLengths(embedded.entries) == byteCount) {
 		return nil, err
 	}
 	return []remote.FileRange{remote.GetDataRange(slice, header.CommitLength, 0)}, err

@@ -19,15 +19,15 @@ import (
 const (
 	// sliceBatchSize is the number of slices outside the index that are searched at once.
 	sliceBatchSize = 256
-	// A download of more than manyObjectsCount objects reads across gaps to save requests.
+	// In a download of more than manyObjectsCount objects, those at most maxObjectGap bytes apart share a request.
 	manyObjectsCount = 256
 	maxObjectGap     = 2 << 10
 
 	// A push stores a node before its children, and values in key order. So the readAheadSize bytes
 	// after an object often hold the next ones that are needed, which then need no lookup.
 	readAheadSize = 16 << 10
-	// A large download looks up every sampleStride-th object first, if it would otherwise read more
-	// than minSampledIndexSize bytes of the index, and goes on while each yields minSampleYield objects.
+	// A download that would read more than minSampledIndexSize bytes of the index first downloads every sampleStride-th
+	// object with read-ahead. It repeats that while each sample yields at least minSampleYield objects on average.
 	sampleStride        = 32
 	minSampledIndexSize = 1 << 20
 	minSampleYield      = 4
@@ -40,11 +40,12 @@ type Finder struct {
 	server  *remote.Server
 	catalog *sharedValue[catalog]
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// tables caches object tables, which have cachedCount entries in all.
 	tables      map[lengthlog.Slice][]pack.Entry
 	cachedCount int
 	addedSlices []lengthlog.Slice
-	// following holds the records that followed the object of the last single download.
+	// following holds the records that the last download of a single object has read ahead.
 	following map[object.Hash][]byte
 }
 
@@ -68,10 +69,11 @@ func (f *Finder) Download(
 	f.mutex.Unlock()
 	for index := 0; err == nil && len(following) > 0 && index < len(hashes); index++ {
 		if record := following[hashes[index]]; record != nil {
-			err = d.accept(hashes[index], record)
+			err = d.storeRecord(hashes[index], record)
 		}
 	}
-	if d.updateMissing(); err == nil {
+	d.updateMissing()
+	if err == nil {
 		if len(d.missing) == 1 {
 			hints = append(f.listCachedSlices(d.missing[0]), hints...)
 		}
@@ -86,9 +88,6 @@ func (f *Finder) Download(
 	}
 	if len(d.missing) == 0 {
 		return nil, nil, err
-	}
-	if err == nil && d.corruption != nil {
-		err = f.server.CheckRequiredFeatures(ctx)
 	}
 	return d.missing, d.corruption, err
 }
@@ -115,8 +114,8 @@ func (d *search) updateMissing() {
 	d.missing = slices.DeleteFunc(d.missing, func(hash object.Hash) bool { return !d.pending[hash] })
 }
 
-// accept stores the verified record of hash, if that is pending.
-func (d *search) accept(hash object.Hash, record []byte) error {
+// storeRecord stores the verified record of hash, if that is pending.
+func (d *search) storeRecord(hash object.Hash, record []byte) error {
 	d.mutex.Lock()
 	isPending := d.pending[hash]
 	delete(d.pending, hash)
@@ -153,18 +152,11 @@ func (d *search) searchCatalog(ctx context.Context, current *catalog, isExhausti
 	if err != nil || len(d.missing) == 0 {
 		return err
 	}
-	uncovered, err := current.listUncovered(ctx)
-	if err == nil {
-		err = d.searchSlices(ctx, uncovered[min(len(uncovered), sliceBatchSize):])
-	}
-	if err != nil || gap == nil || len(d.missing) == 0 {
-		return err
-	}
-	inGap, err := listNamedSlices(ctx, d.finder.server, gap.From, gap.EndOffset)
+	unsearched, err := current.listUnsearched(ctx, gap)
 	if err != nil {
 		return err
 	}
-	return d.searchSlices(ctx, inGap)
+	return d.searchSlices(ctx, unsearched)
 }
 
 // searchIndex downloads those of hashes that the index or the newest uncovered slices hold. It returns
@@ -180,8 +172,9 @@ func (d *search) searchIndex(
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
 
-	// A few objects are read as each is located, and the search ends once all have arrived. So they do
-	// not wait for the retries of searches elsewhere. Many objects are read together, in fewer requests.
+	// In a small download, each object is read as soon as it is located, and the lookup is cancelled once all have
+	// arrived. A stalled read of another index run then causes no delay. A large download first locates all objects,
+	// so that they can share requests.
 	var earlyReads errgroup.Group
 	var onFound func([]object.Hash, [][]objectindex.Location)
 	if !isExhaustive && len(hashes) <= manyObjectsCount {
@@ -223,77 +216,75 @@ func (d *search) searchSlices(ctx context.Context, candidates []lengthlog.Slice)
 		if err == nil {
 			err = d.readLocations(ctx, d.missing, locations, false)
 		}
-		if d.updateMissing(); err != nil {
+		d.updateMissing()
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readLocations tries the locations of each of hashes in turn. It reads ahead for a sample, and for
-// the only missing object. It is safe for concurrent use.
+// readLocations downloads each pending one of hashes, trying its locations in turn. It reads readAheadSize more bytes
+// after each object if isSample is set, or if only one object is missing. It is safe for concurrent use.
 func (d *search) readLocations(
 	ctx context.Context, hashes []object.Hash, locations [][]objectindex.Location, isSample bool,
 ) error {
-	var readAhead, maxGap int64
+	var readAhead int64
 	isSingle := len(d.missing) == 1
 	if isSingle || isSample {
 		readAhead = readAheadSize
 	}
-	for attempt := 0; ; attempt++ {
-		var ranges []remote.FileRange
-		for index, candidates := range locations {
-			if attempt < len(candidates) && d.isPending(hashes[index]) {
-				location := candidates[attempt]
-				ranges = append(ranges, remote.FileRange{Path: remote.GetDataPath(location.Pack), Offset: location.Offset, Length: int64(min(location.Length, pack.MaxRecordSize)) + readAhead, Index: index})
-			}
+	read := remote.VerifiedRead[[]byte]{IsBulk: true}
+	read.Decode = func(r remote.FileRange, data []byte) ([]byte, bool) {
+		_, _, err := pack.VerifyRecord(data[:min(r.Length-readAhead, int64(len(data)))], hashes[r.Index])
+		return data, err == nil
+	}
+	read.Visit = func(r remote.FileRange, data []byte, integrity remote.Integrity) error {
+		hash, recordLength := hashes[r.Index], r.Length-readAhead
+		if len(data) == 0 {
+			return nil // a slice that an entry names may have been rolled back
 		}
-		if len(ranges) == 0 {
+		if integrity != remote.Intact {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is corrupt", hash, r.Offset, r.Path)
 			return nil
-		} else if len(ranges) > manyObjectsCount {
-			maxGap = maxObjectGap
 		}
-		err := d.finder.server.ReadRangesAtOnce(ctx, remote.MaxBulkReadCount, ranges, maxGap, func(location remote.FileRange, data []byte) error {
-			hash, length := hashes[location.Index], min(location.Length-readAhead, int64(len(data)))
-			_, _, err := pack.VerifyRecord(data[:length], hash)
-			if err != nil { // only the reply may be corrupt
-				if data, err = d.finder.server.Client.ReadImmutable(ctx, location.Path, location.Offset, length); remote.IgnoreAbsence(err) != nil {
-					return err
-				}
-				length = int64(len(data))
-				_, _, err = pack.VerifyRecord(data, hash)
+		if err := d.storeRecord(hash, data[:recordLength]); err != nil {
+			return err
+		}
+		return d.storeFollowing(data[recordLength:], isSingle)
+	}
+	for rank := 0; ; rank++ {
+		read.Ranges = nil
+		for index, candidates := range locations {
+			if rank < len(candidates) && d.isPending(hashes[index]) {
+				location := candidates[rank]
+				path, length := remote.GetDataPath(location.Pack), int64(min(location.Length, pack.MaxRecordSize))+readAhead
+				read.Ranges = append(read.Ranges, remote.FileRange{Path: path, Offset: location.Offset, Length: length, Index: index})
 			}
-			if err != nil && length == 0 {
-				return nil // a slice that an entry names may have been rolled back
-			} else if err != nil {
-				d.mutex.Lock()
-				defer d.mutex.Unlock()
-				d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is corrupt", hash, location.Offset, location.Path)
-				return nil
-			}
-			if err := d.accept(hash, data[:length]); err != nil {
-				return err
-			}
-			return d.acceptFollowing(data[length:], isSingle)
-		})
-		if err != nil {
+		}
+		if len(read.Ranges) > manyObjectsCount {
+			read.MaxGap = maxObjectGap
+		}
+		if err := read.Run(ctx, d.finder.server); err != nil || len(read.Ranges) == 0 {
 			return err
 		}
 	}
 }
 
-// acceptFollowing stores the pending objects among the records at the start of data. With isKept, the
-// next download can use the others. They may be uncommitted, but only their hash ever selects them.
-func (d *search) acceptFollowing(data []byte, isKept bool) error {
+// storeFollowing stores the pending objects among the records that were read ahead into data. With isCached, it keeps
+// the records for the next download instead. They may be uncommitted, which is safe because each is selected by its hash.
+func (d *search) storeFollowing(data []byte, isCached bool) error {
 	following := map[object.Hash][]byte{}
 	for hash, record := range scanAcrossSlices(data) {
-		if isKept {
+		if isCached {
 			following[hash] = record
-		} else if err := d.accept(hash, record); err != nil {
+		} else if err := d.storeRecord(hash, record); err != nil {
 			return err
 		}
 	}
-	if isKept {
+	if isCached {
 		d.finder.mutex.Lock()
 		defer d.finder.mutex.Unlock()
 		d.finder.following = following
@@ -301,8 +292,8 @@ func (d *search) acceptFollowing(data []byte, isKept bool) error {
 	return nil
 }
 
-// scanAcrossSlices yields the records at the start of data, which is any part of a data file. It guesses
-// that a marker, and then another slice, follows the last of a sequence of commits.
+// scanAcrossSlices yields the records at the start of data, which may span several slices of a data file. A slice
+// ends with its commits, so it skips a marker after each sequence of commits. If that is wrong, the scan just ends.
 func scanAcrossSlices(data []byte) iter.Seq2[object.Hash, []byte] {
 	return func(yield func(object.Hash, []byte) bool) {
 		for len(data) > 0 {

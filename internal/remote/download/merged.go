@@ -12,14 +12,14 @@ import (
 const (
 	// MaxPreviousRefCount bounds the earlier heads of a ref that ListMerged reads.
 	MaxPreviousRefCount = 16
-	// ListMerged follows the dependencies of merges with up to maxFollowedCount of them, for up to
-	// maxMergedRoundCount round trips. A leader that has lost races wraps its large merge in such merges.
+	// ListMerged follows the dependencies of a merge that has at most maxFollowedCount of them, for at most
+	// maxMergedRoundCount round trips. A leader adds one such merge on top of its large merge for each race that it loses.
 	maxFollowedCount    = 3
 	maxMergedRoundCount = 5
 )
 
 // ListMerged returns some ancestors of ref's head: the commits of its recent pushes, and their parents.
-// It reads none of the offers that those merge, of which there may be hundreds, and no slice twice.
+// It does not read the slices of the merged offers, which may be hundreds, nor a slice that an earlier call has read.
 func ListMerged(
 	ctx context.Context, server *remote.Server, local remote.Local, ref lengthlog.Ref,
 ) (map[object.Hash]bool, error) {
@@ -45,12 +45,9 @@ func ListMerged(
 		enqueue(remote.NewLink(recent.Slice, recent.Head))
 	}
 	for roundCount := 0; len(queue) > 0 && roundCount < maxMergedRoundCount; roundCount++ {
-		round, headers := queue, make([]*remote.Header, len(queue))
+		round := queue
 		queue = nil
-		err := readHeaders(ctx, server, round, func(index int, header *remote.Header, _ error) error {
-			headers[index] = header
-			return nil
-		})
+		headers, err := server.ReadHeaders(ctx, round)
 		if err != nil {
 			return nil, err
 		}
@@ -94,8 +91,8 @@ func ListMerged(
 	return merged, nil
 }
 
-// listRecentRefs returns ref, and the states that it replaced since the checkpoint, newest first. Each
-// head descends from the next, because the list ends at an entry of a repair, which can move a ref otherwise.
+// listRecentRefs returns ref and its earlier states since the checkpoint, newest first. Each head descends from the
+// next: the list ends at an entry of a repair, since only such an entry can move a ref to a non-descendant.
 func listRecentRefs(server *remote.Server, ref lengthlog.Ref) []lengthlog.Ref {
 	refs, token, name := []lengthlog.Ref{ref}, ref.Token, ""
 	records := server.GetRecords()

@@ -16,10 +16,10 @@ import (
 // maxProvisionalDownloadSize is the number of bytes above which a barrier is cheaper than a download.
 const maxProvisionalDownloadSize = 64 << 10
 
-// KeepProvisional protects a lazy clone from a power loss that removes the entries behind refs, after which
-// their slices would be rolled back (I4). It downloads those slices; their dependencies are durable (I5).
-// If they are large and the server accepts a write, it makes the entries durable instead. The error matches
-// failure.ErrCorrupt if a power loss came first.
+// KeepProvisional keeps the objects of refs, whose entries are provisional, available to a lazy clone. A power loss
+// could remove those entries, and a rollback then their slices (I4). So it downloads the slices; their dependencies are
+// already durable (I5). If they exceed maxProvisionalDownloadSize and the server accepts a write, it appends a barrier
+// instead. The error matches failure.ErrCorrupt if an entry has already been lost.
 //
 // It returns the hashes in the object tables of the downloaded slices. The caller must download those that
 // local still lacks, since a corrupt record can decode to another object.

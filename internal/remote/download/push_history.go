@@ -13,8 +13,8 @@ import (
 const (
 	// minBackwardWindow is the length of a PushHistory's first read of the length record. Later ones double.
 	minBackwardWindow = 32 << 10
-	// maxMirroredPushCount ends the backward scan. A pair that has taken so many pushes on both servers has
-	// had the time to replicate the earlier ones.
+	// maxMirroredPushCount is the number of pushes to both servers after which the backward scan ends. Maintenance has
+	// had the time to replicate any earlier push.
 	maxMirroredPushCount = 1024
 )
 
@@ -33,17 +33,17 @@ type pushSummary struct {
 	start int64
 	last  lengthlog.Ref
 	flags remote.PushFlags
-	// The other fields matter for a push without annotations.
-	isAnnotated, isRepair, quotesPeer, startsWithDurablePosition bool
+	// A push without an annotation has no flags, so isSingleCopy infers them from the other fields.
+	isAnnotated, isRepair, hasPeerPosition, startsWithDurablePosition bool
 }
 
 func (p *pushSummary) isSingleCopy() bool {
 	if p.isAnnotated {
 		return p.flags&remote.FlagSingleCopy != 0
 	}
-	// A push records a position of the other server if it has reached it. The exception is a clone's first push to a
-	// remote without a checkpoint, which has no durable position on either server.
-	return !p.quotesPeer && !p.isRepair && p.startsWithDurablePosition
+	// A push that has reached the other server records a peer position, unless it knows no durable position at all.
+	// That is the case for a clone's first push to a remote without a checkpoint.
+	return !p.hasPeerPosition && !p.isRepair && p.startsWithDurablePosition
 }
 
 // PushHistory finds the pushes that have stored commits on a server. It reads the length record backward
@@ -79,7 +79,7 @@ func NewPushHistory(server *remote.Server) *PushHistory {
 
 // LocateCommits returns some committed locations of each of commits, and none for a commit that the server lacks.
 func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) ([][]objectindex.Location, error) {
-	// An outdated catalog as the argument makes getCatalog check the index against the record.
+	// An argument other than nil makes getCatalog check the index's cursor against the length record.
 	current, err := h.finder.getCatalog(ctx, &catalog{})
 	if err != nil {
 		return nil, err
@@ -114,8 +114,8 @@ func (h *PushHistory) LocateCommits(ctx context.Context, commits []object.Hash) 
 	return locations, nil
 }
 
-// dropUncommitted deletes the locations beyond their packs' committed lengths. An entry without effect names
-// such slices, and a rollback removes them.
+// dropUncommitted deletes the locations beyond their packs' committed lengths. Such a location is in a slice of
+// a void entry, which a rollback removes.
 func (h *PushHistory) dropUncommitted(ctx context.Context, locations [][]objectindex.Location) error {
 	var packs []lengthlog.ID
 	for _, location := range slices.Concat(locations...) {
@@ -130,17 +130,6 @@ func (h *PushHistory) dropUncommitted(ctx context.Context, locations [][]objecti
 		locations[index] = slices.DeleteFunc(locations[index], isUncommitted)
 	}
 	return nil
-}
-
-// listUnsearched returns the slices that locate has not searched. gap is its result.
-func (c *catalog) listUnsearched(ctx context.Context, gap *objectindex.IncompleteError) ([]lengthlog.Slice, error) {
-	uncovered, err := c.listUncovered(ctx)
-	older := uncovered[min(len(uncovered), sliceBatchSize):]
-	if err != nil || gap == nil {
-		return older, err
-	}
-	inGap, err := listNamedSlices(ctx, c.server, gap.From, gap.EndOffset)
-	return slices.Concat(older, inGap), err
 }
 
 // FindUpload returns the upload that contains location, or nil if that is older than maxMirroredPushCount
@@ -194,7 +183,7 @@ func (h *PushHistory) scanWindow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Without the state at offset, only the entries themselves are meaningful, and not their effects.
+	// This replay lacks the state at offset, so it decodes the entries but cannot tell which were accepted.
 	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: lengthlog.Position{Offset: offset}}}
 	replay.Feed(data)
 	for index := len(replay.Records) - 1; index >= 0; index-- {
@@ -224,7 +213,7 @@ func (h *PushHistory) addRecord(record *lengthlog.Record) {
 	push.flags |= stamp.Flags
 	push.isAnnotated = isAnnotated
 	push.isRepair = push.isRepair || remote.HasRepairLabel(record)
-	push.quotesPeer = push.quotesPeer || record.Peer.Offset > 0
+	push.hasPeerPosition = push.hasPeerPosition || record.Peer.Offset > 0
 	push.start, push.startsWithDurablePosition = record.Start, record.Durable.Offset > 0
 	for _, slice := range record.Slices {
 		h.slicesByPack[slice.Pack] = append(h.slicesByPack[slice.Pack], scannedSlice{slice, push})

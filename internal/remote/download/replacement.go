@@ -3,16 +3,15 @@ package download
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// A replacement is a slice with the objects of a corrupt one, its original. Links keep leading to the
-// original, so nothing that depends on it is written again. A client finds the replacement's objects
-// by hash like any others, or all at once through a pointer file, which is derived data.
+// A replacement is a slice with intact copies of all objects of a corrupt slice, its original. Links still name the
+// original, so no slice that depends on it is rewritten. A Finder locates the replacement's objects through the object
+// index. A bulk read locates the replacement through a pointer file, which is derived data (I7).
 
 const maxPointerSize = 128
 
@@ -21,41 +20,23 @@ func getPointerPath(extent remote.FileRange) string {
 	return fmt.Sprintf("%s/replacement-%s", remote.BucketsDirectory, lengthlog.ComputeDigest(fmt.Appendf(nil, "%s %d", extent.Path, extent.GetEnd())))
 }
 
-// WritePointer leads the readers of original to its committed replacement.
+// WritePointer writes the pointer file of original. replacement must be committed.
 func WritePointer(ctx context.Context, server *remote.Server, original, replacement lengthlog.Slice) error {
 	return server.ReplaceDerivedFile(ctx, getPointerPath(remote.GetDataRange(original, 0, 0)), replacement.Append(nil))
 }
 
-// readReplacements stores the records of the replacements of corrupt extents, as readExtents would.
-// It returns the extents that have no intact one.
-func readReplacements(ctx context.Context, server *remote.Server, corrupt []remote.FileRange, store recordFunc,
-	onComplete func(remote.FileRange) error,
-) ([]remote.FileRange, error) {
-	remaining, indexes := slices.Clone(corrupt), make([]int, len(corrupt))
-	for index := range indexes {
-		indexes[index] = index
+// readReplacement returns the records of the replacement of the slice that ends with extent, or nil if it has no
+// intact replacement.
+func readReplacement(ctx context.Context, server *remote.Server, extent remote.FileRange) (*recordList, error) {
+	pointer, err := server.Client.Read(ctx, getPointerPath(extent), 0, maxPointerSize)
+	decoder := codec.NewDecoder(pointer)
+	replacement := lengthlog.ReadSlice(decoder)
+	if err != nil || decoder.Finish("replacement pointer") != nil {
+		return nil, remote.IgnoreAbsence(err)
 	}
-	err := remote.ForEach(ctx, indexes, func(ctx context.Context, index int) error {
-		pointer, err := server.Client.Read(ctx, getPointerPath(corrupt[index]), 0, maxPointerSize)
-		decoder := codec.NewDecoder(pointer)
-		replacement := lengthlog.ReadSlice(decoder)
-		if err != nil || decoder.Finish("replacement pointer") != nil {
-			return remote.IgnoreAbsence(err)
-		}
-		data, err := server.Client.ReadImmutable(ctx, remote.GetDataPath(replacement.Pack), replacement.DataOffset, replacement.DataLength)
-		if err != nil {
-			return remote.IgnoreAbsence(err)
-		}
-		recordCount, isIntact, err := storeRecords(data, store)
-		if err != nil || !isIntact || int64(len(data)) != replacement.DataLength {
-			return err
-		}
-		server.RecordReceived(recordCount, replacement.DataLength)
-		remaining[index] = remote.FileRange{}
-		if onComplete == nil {
-			return nil
-		}
-		return onComplete(corrupt[index])
-	})
-	return slices.DeleteFunc(remaining, func(extent remote.FileRange) bool { return extent.Path == "" }), err
+	records, integrity, err := readExtent(ctx, server, remote.GetDataRange(replacement, replacement.DataLength, 0))
+	if err != nil || integrity != remote.Intact {
+		return nil, err
+	}
+	return &records, nil
 }

@@ -13,12 +13,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// ObjectRecord is the verified record of an object.
-type ObjectRecord struct {
-	Hash   object.Hash
-	Record []byte
-}
-
 // CheckedSlice is the content of a slice, checked against its object table.
 type CheckedSlice struct {
 	lengthlog.Slice
@@ -76,88 +70,58 @@ func NewEntryProblem(slice lengthlog.Slice) remote.Problem {
 func CheckSlices(
 	ctx context.Context, server *remote.Server, selected []lengthlog.Slice, visit func(int, *CheckedSlice) error,
 ) error {
-	tables := make([][]pack.Entry, len(selected))
-	ranges := make([]remote.FileRange, len(selected))
-	for index, slice := range selected {
-		ranges[index] = remote.GetIndexRange(slice, index)
-	}
-	err := server.ReadRanges(ctx, ranges, maxHeaderGap, func(table remote.FileRange, data []byte) (err error) {
-		tables[table.Index], err = server.DecodeOrReadTable(ctx, selected[table.Index], data)
-		return err
+	tables := make([]remote.Table, len(selected))
+	err := server.VisitTables(ctx, selected, remote.MaxIndexGap, func(index int, table remote.Table, integrity remote.Integrity) error {
+		if integrity == remote.Intact {
+			table.Data = nil // only a corrupt table's bytes are needed
+		}
+		slices.SortFunc(table.Entries, func(a, b pack.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+		tables[index] = table
+		return nil
 	})
 	if err != nil {
 		return err
 	}
+	read := remote.VerifiedRead[*CheckedSlice]{MaxGap: maxObjectGap}
 	for index, slice := range selected {
-		ranges[index] = remote.GetDataRange(slice, slice.DataLength, index)
+		read.Ranges = append(read.Ranges, remote.GetDataRange(slice, slice.DataLength, index))
 	}
-	return server.ReadRanges(ctx, ranges, maxObjectGap, func(extent remote.FileRange, data []byte) error {
-		checked, err := checkExtent(ctx, server, selected[extent.Index], tables[extent.Index], data)
-		if err != nil {
-			return err
-		}
+	read.Decode = func(extent remote.FileRange, data []byte) (*CheckedSlice, bool) {
+		server.RecordHashed(len(data))
+		checked := checkExtent(selected[extent.Index], tables[extent.Index], data)
+		return checked, checked.IsListed && len(checked.ListCorrupt()) == 0
+	}
+	read.Visit = func(extent remote.FileRange, checked *CheckedSlice, _ remote.Integrity) error {
 		return visit(extent.Index, checked)
-	})
+	}
+	return read.Run(ctx, server)
 }
 
-// checkExtent checks data, the extent of slice, against entries, which is nil for a corrupt table.
-func checkExtent(ctx context.Context, server *remote.Server, slice lengthlog.Slice, entries []pack.Entry, data []byte,
-) (*CheckedSlice, error) {
-	server.RecordHashed(len(data))
-	if !coversExtent(slice, entries) {
-		entries = nil
-	}
-	if checked := checkRecordHashes(slice, entries, data); checked.IsIntact() {
-		return checked, nil
-	}
-	if err := server.CheckRequiredFeatures(ctx); err != nil {
-		return nil, err
-	}
-	// A corrupt reply is not a corrupt file.
-	data, err := server.Client.ReadImmutable(ctx, remote.GetDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
-	if err := remote.IgnoreAbsence(err); err != nil {
-		return nil, err
-	}
-	server.RecordHashed(len(data))
-	checked := checkRecordHashes(slice, entries, data)
-	if checked.HasTable {
-		return checked, nil
-	}
-	table, err := server.ReadTable(ctx, slice)
-	checked.IsListed = checked.MatchesCorruptTable(table)
-	return checked, err
-}
-
-func checkRecordHashes(slice lengthlog.Slice, entries []pack.Entry, data []byte) *CheckedSlice {
+// checkExtent checks data, the extent of slice, against table, whose entries are in file order.
+func checkExtent(slice lengthlog.Slice, table remote.Table, data []byte) *CheckedSlice {
 	size := int64(len(data))
-	checked := &CheckedSlice{Slice: slice, HasTable: entries != nil, IsListed: entries != nil, IsShort: size < slice.DataLength}
-	if !checked.HasTable {
-		entries = slices.DeleteFunc(slices.Collect(pack.ScanRecords(data)), func(entry pack.Entry) bool { return entry.Hash.IsZero() })
-	}
-	slices.SortFunc(entries, func(a, b pack.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
-	for _, entry := range entries {
+	checked := &CheckedSlice{Slice: slice, HasTable: table.Entries != nil, IsShort: size < slice.DataLength}
+	for _, entry := range table.Entries {
 		record := data[min(entry.Offset, size):min(entry.Offset+int64(entry.Length), size)]
 		if _, _, err := pack.VerifyRecord(record, entry.Hash); err != nil {
 			record = nil
 		}
 		checked.Records = append(checked.Records, ObjectRecord{entry.Hash, record})
 	}
+	if !checked.HasTable {
+		records := decodeRecords(data)
+		for _, entry := range records.entries {
+			checked.Records = append(checked.Records, ObjectRecord{entry.Hash, records.getRecord(entry)})
+		}
+	}
+	checked.IsListed = checked.HasTable || checked.matchesCorruptTable(table.StoredTable)
 	return checked
 }
 
-// coversExtent reports whether entries have the total length of the extent of slice. A valid table may be that of
-// another slice, since an append to an index file that has lost its end can replace one.
-func coversExtent(slice lengthlog.Slice, entries []pack.Entry) bool {
-	var listedLength int64
-	for _, entry := range entries {
-		listedLength += int64(entry.Length)
-	}
-	return listedLength == slice.DataLength
-}
-
-// MatchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the
-// slice's objects: by the digest in the header or, without one, by its entries or their checksums.
-func (c *CheckedSlice) MatchesCorruptTable(stored remote.StoredTable) bool {
+// matchesCorruptTable reports whether stored, a corrupt table, still shows that Records are all of the
+// slice's objects. It encodes the table of Records, and compares that with the digest in the header. Format 1 has no such
+// digest, so there either the entries or the checksums of stored must be equal.
+func (c *CheckedSlice) matchesCorruptTable(stored remote.StoredTable) bool {
 	entries := make([]pack.Entry, len(c.Records))
 	var offset int64
 	for index, next := range c.Records {

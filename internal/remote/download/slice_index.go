@@ -20,24 +20,17 @@ import (
 
 const (
 	sliceIndexDirectory = remote.BucketsDirectory + "/slices"
-	// storedIntervalCount is the number of checkpoint intervals of the record that are worth a run of the
-	// slice index. A client that needs the index reads the rest for itself.
+	// storedIntervalCount is the length of the unindexed end of the record, in checkpoint intervals, from which Extend
+	// stores a run. LoadRecent reads a shorter end into memory.
 	storedIntervalCount = 12
-	// maxUnindexedLength is the length of that rest above which LoadRecent fails.
+	// maxUnindexedLength is the length in bytes of the unindexed end above which LoadRecent fails.
 	maxUnindexedLength = 16 * remote.ReadWindow
-)
-
-var (
-	// unreadableKey is the key of a slice whose keys a read error has hidden. Find reads such a slice again.
-	unreadableKey = lengthlog.ComputeDigest([]byte("unreadable"))
-	// pendingPartKey is the key of a part until its table is read. It is never stored.
-	pendingPartKey = lengthlog.ComputeDigest([]byte("pending part"))
 )
 
 // SliceIndex finds a server's slices by their content. A slice has one of three kinds of key:
 //
-//   - The last slice of an upload is the closure slice of that upload's commits, which are in it or in its
-//     parts. Its keys are the remote.GetCommitID of each. With its dependencies, it has their closures.
+//   - The last slice of an upload is the closure slice of the upload's commits: with its dependencies, it has their
+//     closures. Its keys are the remote.GetCommitID of each of those commits.
 //   - A part has the key that ReadPartKeys returns.
 //   - A replacement has the remote.GetSliceID of its original.
 //
@@ -46,7 +39,7 @@ var (
 type SliceIndex struct {
 	server *remote.Server
 	index  *objectindex.Index
-	// recent has the slices that the entries between cursor and end name, oldest first.
+	// cursor is the end of the stored runs. recent has, by key, the slices of the entries between cursor and end.
 	cursor objectindex.Cursor
 	end    lengthlog.Position
 	recent map[lengthlog.ID][]keyedSlice
@@ -56,14 +49,7 @@ type SliceIndex struct {
 	partKeys map[lengthlog.Slice]lengthlog.ID
 }
 
-// keyedSlice is a slice under one of its keys, with the entry that names it.
-type keyedSlice struct {
-	lengthlog.Slice
-	key    lengthlog.ID
-	record *lengthlog.Record
-}
-
-// encodeSliceLocator returns what a location has in place of a pack ID: the index of the slice in its
+// encodeSliceLocator returns the value that this index stores in Location.Pack: the index of the slice in its
 // entry, and the start of the entry's nonce.
 func encodeSliceLocator(record *lengthlog.Record, sliceIndex int) (locator lengthlog.ID) {
 	binary.BigEndian.PutUint32(locator[:], uint32(sliceIndex))
@@ -158,29 +144,41 @@ func (x *SliceIndex) LoadRecentParts(ctx context.Context, endOffset int64) error
 	}
 	delete(x.recent, pendingPartKey)
 	x.addRecent(parts)
-	for _, part := range parts {
-		if part.key != unreadableKey {
-			x.partKeys[part.Slice] = part.key
-		}
-	}
+	maps.Copy(x.partKeys, getKeysByPart(parts))
 	return nil
 }
 
-// ReadPartKeys is the function ReadPartKeys, but reads no table that LoadRecentParts has read.
+// ReadPartKeys returns the key of each of parts, which is the digest of its object table. Parts with equal keys list
+// the same objects, also on different servers. The key of a corrupt table is zero.
 func (x *SliceIndex) ReadPartKeys(ctx context.Context, parts []lengthlog.Slice) ([]lengthlog.ID, error) {
-	isCached := func(part lengthlog.Slice) bool { return !x.partKeys[part].IsZero() }
-	uncachedKeys, err := ReadPartKeys(ctx, x.server, slices.DeleteFunc(slices.Clone(parts), isCached))
+	var uncached []keyedSlice
+	for _, part := range parts {
+		if x.partKeys[part].IsZero() {
+			uncached = append(uncached, keyedSlice{Slice: part, key: pendingPartKey})
+		}
+	}
+	resolved, err := resolvePartKeys(ctx, x.server, uncached)
+	newKeys := getKeysByPart(resolved)
 	keys := make([]lengthlog.ID, len(parts))
 	for index, part := range parts {
-		if keys[index] = x.partKeys[part]; !isCached(part) {
-			keys[index], uncachedKeys = uncachedKeys[0], uncachedKeys[1:]
-		}
+		keys[index] = cmp.Or(x.partKeys[part], newKeys[part])
 	}
 	return keys, err
 }
 
-// Find returns the slices with each of keys, newest first, as far as LoadRecent has read. It leaves out
-// those whose entries had no effect because of a seal in tables.
+// getKeysByPart returns the key of each of parts whose table was readable.
+func getKeysByPart(parts []keyedSlice) map[lengthlog.Slice]lengthlog.ID {
+	keys := map[lengthlog.Slice]lengthlog.ID{}
+	for _, part := range parts {
+		if part.key != unreadableKey {
+			keys[part.Slice] = part.key
+		}
+	}
+	return keys
+}
+
+// Find returns the slices with each of keys, newest first, among the entries that are indexed or that LoadRecent has
+// read. It omits the slices of entries that a seal in tables has voided.
 func (x *SliceIndex) Find(ctx context.Context, keys []lengthlog.ID, tables lengthlog.Tables,
 ) (map[lengthlog.ID][]lengthlog.Slice, error) {
 	if !x.hasRetriedUnreadable {
@@ -290,97 +288,5 @@ func readEntries(ctx context.Context, server *remote.Server, locations []objecti
 		}
 		return err
 	}
-	return records, server.ReadRanges(ctx, slices.Collect(maps.Keys(ranges)), maxHeaderGap, decode)
-}
-
-// scanKeyedSlices visits the slices that the entries between from and endOffset name, and returns the
-// position after those entries.
-func scanKeyedSlices(
-	ctx context.Context, server *remote.Server, from lengthlog.Position, endOffset int64, visit func([]keyedSlice) error,
-) (lengthlog.Position, error) {
-	for {
-		keyed, end, err := readKeyedSlices(ctx, server, from, endOffset)
-		if err != nil || end == from {
-			return from, err
-		}
-		if err := visit(keyed); err != nil {
-			return from, err
-		}
-		from = end
-	}
-}
-
-// readKeyedSlices returns the slices that one window of entries names, and the position after the window.
-func readKeyedSlices(ctx context.Context, server *remote.Server, from lengthlog.Position, endOffset int64,
-) (keyed []keyedSlice, end lengthlog.Position, err error) {
-	records, err := server.ReadRecordWindow(ctx, lengthlog.Summary{Position: from}, endOffset, remote.ReadWindow)
-	if err != nil || len(records) == 0 {
-		return nil, from, err
-	}
-	var named []keyedSlice
-	for index := range records {
-		if record := &records[index]; !record.Void {
-			for _, slice := range record.Slices {
-				named = append(named, keyedSlice{Slice: slice, record: record})
-			}
-		}
-	}
-	keyed, err = readKeys(ctx, server, named)
-	return keyed, records[len(records)-1].After.Position, err
-}
-
-// readKeys returns each of named under each of its keys. A part gets pendingPartKey.
-func readKeys(ctx context.Context, server *remote.Server, named []keyedSlice) (keyed []keyedSlice, err error) {
-	selected := make([]lengthlog.Slice, len(named))
-	for index, next := range named {
-		selected[index] = next.Slice
-	}
-	badSectorCount := server.Client.GetBadSectorCount()
-	infos, err := ReadSliceInfos(ctx, server, selected)
-	if err != nil {
-		return nil, err
-	}
-	hadReadError := server.Client.GetBadSectorCount() > badSectorCount
-	for index, info := range infos {
-		record := named[index].record
-		if hadReadError && (info.Header == nil || info.hasUnreadCommits) {
-			keyed = append(keyed, keyedSlice{info.Slice, unreadableKey, record})
-		}
-		switch {
-		case info.Header == nil:
-		case info.Header.IsReplacement():
-			keyed = append(keyed, keyedSlice{info.Slice, remote.GetSliceID(info.Header.Skips[0].Slice), record})
-		case info.isClosureSlice(record.Updates):
-			for _, commit := range info.ListHeldCommits(record.Updates) {
-				keyed = append(keyed, keyedSlice{info.Slice, remote.GetCommitID(commit), record})
-			}
-		case len(info.Header.Dependencies) == 0:
-			keyed = append(keyed, keyedSlice{info.Slice, pendingPartKey, record})
-		}
-	}
-	return keyed, nil
-}
-
-// resolvePartKeys returns keyed with the result of ReadPartKeys for each pendingPartKey. It omits a part whose table
-// is corrupt.
-func resolvePartKeys(ctx context.Context, server *remote.Server, keyed []keyedSlice) (resolved []keyedSlice, err error) {
-	var parts []lengthlog.Slice
-	for _, next := range keyed {
-		if next.key == pendingPartKey {
-			parts = append(parts, next.Slice)
-		}
-	}
-	badSectorCount := server.Client.GetBadSectorCount()
-	partKeys, err := ReadPartKeys(ctx, server, parts)
-	hadReadError := server.Client.GetBadSectorCount() > badSectorCount
-	for _, next := range keyed {
-		if next.key == pendingPartKey {
-			next.key, partKeys = partKeys[0], partKeys[1:]
-		}
-		if !next.key.IsZero() || hadReadError {
-			next.key = cmp.Or(next.key, unreadableKey)
-			resolved = append(resolved, next)
-		}
-	}
-	return resolved, err
+	return records, server.ReadRanges(ctx, slices.Collect(maps.Keys(ranges)), remote.MaxIndexGap, decode)
 }

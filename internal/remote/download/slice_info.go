@@ -18,8 +18,8 @@ type SliceInfo struct {
 	Header *remote.Header
 	// commits are those that could be read, in order of their hashes.
 	commits []sliceCommit
-	// hasUnreadCommits is set if the header of a part with commits is corrupt, or a read of commits was short.
-	hasUnreadCommits bool
+	// hadReadError is set if a header or some commits were remote.Unreadable, so that a later read may find more.
+	hadReadError bool
 }
 
 type sliceCommit struct {
@@ -71,15 +71,15 @@ func (i *SliceInfo) FindCommits(commits []lengthlog.ID) (hashes []object.Hash) {
 // ListSlices returns the slice's parts, and then the slice. Its header must be intact.
 func (i *SliceInfo) ListSlices() []lengthlog.Slice { return append(i.Header.ListParts(), i.Slice) }
 
-// isClosureSlice reports whether the slice is the last of an upload, as its links or one of updates show.
+// isClosureSlice reports whether the slice is the last of an upload: it links to a commit, or one of updates names it.
 func (i *SliceInfo) isClosureSlice(updates []lengthlog.Update) bool {
 	namesSlice := func(update lengthlog.Update) bool { return update.Slice == i.Slice }
 	return i.Header != nil && (len(i.Header.ListCommitLinks()) > 0 || slices.ContainsFunc(updates, namesSlice))
 }
 
-// ListHeldCommits returns the commits whose closures the slice leads to: those in its own extent, the heads
-// that updates give it, and their ancestors in its parts. A part that was reused from an interrupted push
-// may also have later commits, whose closures the slice does not lead to.
+// ListHeldCommits returns the commits of which the slice is a closure slice: those in its own extent, the heads of the
+// updates that name it, and their ancestors in its parts. A part that was reused from an interrupted push may also have
+// other commits, whose trees were never uploaded.
 func (i *SliceInfo) ListHeldCommits(updates []lengthlog.Update) (held []object.Hash) {
 	if !i.isClosureSlice(updates) {
 		return nil
@@ -106,68 +106,75 @@ func (i *SliceInfo) ListHeldCommits(updates []lengthlog.Update) (held []object.H
 	return held
 }
 
-// ReadHeaders returns the header of each of selected, or nil if it is corrupt. It is safe for concurrent use.
-func ReadHeaders(ctx context.Context, server *remote.Server, selected []lengthlog.Slice) ([]*remote.Header, error) {
-	headers := make([]*remote.Header, len(selected))
-	return headers, readHeaders(ctx, server, selected, func(index int, header *remote.Header, _ error) error {
-		headers[index] = header
-		return nil
-	})
-}
-
 // ReadSliceInfos describes each of selected. It is safe for concurrent use.
 func ReadSliceInfos(ctx context.Context, server *remote.Server, selected []lengthlog.Slice) ([]*SliceInfo, error) {
-	headers, err := ReadHeaders(ctx, server, selected)
-	if err != nil {
-		return nil, err
-	}
 	infos := make([]*SliceInfo, len(selected))
-	var extents []remote.FileRange
-	var parts []lengthlog.Slice
-	var ownerIndexes []int
-	for index, header := range headers {
-		infos[index] = &SliceInfo{Slice: selected[index], Header: header}
-		if header == nil {
-			continue
+	err := server.VisitHeaders(ctx, selected, func(index int, header *remote.Header, integrity remote.Integrity) error {
+		infos[index] = &SliceInfo{Slice: selected[index], Header: header, hadReadError: integrity == remote.Unreadable}
+		if infos[index].embedsOwnCommits() {
+			infos[index].addCommits(decodeRecords(header.Commits), false)
 		}
-		if header.Span == 0 && len(header.Commits) > 0 {
-			infos[index].addCommits(header.Commits, false)
-			continue
-		}
-		extents = append(extents, remote.GetDataRange(selected[index], header.CommitLength, index))
-		for _, link := range header.Dependencies {
-			if link.Commit.IsZero() && link.HasCommits {
-				parts = append(parts, link.Slice)
-				ownerIndexes = append(ownerIndexes, index)
-			}
-		}
-	}
-	partHeaders, err := ReadHeaders(ctx, server, parts)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	for index, header := range partHeaders {
-		if header != nil {
-			extents = append(extents, remote.GetDataRange(parts[index], header.CommitLength, ownerIndexes[index]))
-		} else {
-			infos[ownerIndexes[index]].hasUnreadCommits = true
-		}
+	read := remote.VerifiedRead[recordList]{MaxGap: maxObjectGap, Decode: decodeExtent}
+	if read.Ranges, err = listCommitExtents(ctx, server, infos); err != nil {
+		return nil, err
 	}
-	extents = slices.DeleteFunc(extents, func(extent remote.FileRange) bool { return extent.Length == 0 })
 	var mutex sync.Mutex
-	err = server.ReadRanges(ctx, extents, maxObjectGap, func(extent remote.FileRange, data []byte) error {
+	read.Visit = func(extent remote.FileRange, records recordList, integrity remote.Integrity) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		info := infos[extent.Index]
-		info.hasUnreadCommits = info.hasUnreadCommits || int64(len(data)) < extent.Length
-		info.addCommits(data, extent != remote.GetDataRange(info.Slice, info.Header.CommitLength, extent.Index))
+		info.hadReadError = info.hadReadError || integrity == remote.Unreadable
+		info.addCommits(records, extent != remote.GetDataRange(info.Slice, info.Header.CommitLength, extent.Index))
 		return nil
-	})
+	}
+	err = read.Run(ctx, server)
 	for _, info := range infos {
 		slices.SortFunc(info.commits, func(a, b sliceCommit) int { return a.hash.Compare(b.hash) })
 		info.removeLinkedCommits()
 	}
 	return infos, err
+}
+
+// embedsOwnCommits reports whether the header has a copy of exactly the commits of the slice.
+func (i *SliceInfo) embedsOwnCommits() bool {
+	return i.Header != nil && i.Header.Span == 0 && len(i.Header.Commits) > 0
+}
+
+// listCommitExtents returns the ranges of the commits in the slices of infos and in their parts, except for embedded
+// commits. The Index of each range is an index in infos.
+func listCommitExtents(ctx context.Context, server *remote.Server, infos []*SliceInfo) ([]remote.FileRange, error) {
+	var extents []remote.FileRange
+	var parts []lengthlog.Slice
+	var infoIndexes []int
+	for index, info := range infos {
+		if info.Header == nil || info.embedsOwnCommits() {
+			continue
+		}
+		extents = append(extents, remote.GetDataRange(info.Slice, info.Header.CommitLength, index))
+		for _, link := range info.Header.Dependencies {
+			if link.Commit.IsZero() && link.HasCommits {
+				parts = append(parts, link.Slice)
+				infoIndexes = append(infoIndexes, index)
+			}
+		}
+	}
+	var mutex sync.Mutex
+	err := server.VisitHeaders(ctx, parts, func(index int, header *remote.Header, integrity remote.Integrity) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if header != nil {
+			extents = append(extents, remote.GetDataRange(parts[index], header.CommitLength, infoIndexes[index]))
+		} else if integrity == remote.Unreadable {
+			infos[infoIndexes[index]].hadReadError = true
+		}
+		return nil
+	})
+	return slices.DeleteFunc(extents, func(extent remote.FileRange) bool { return extent.Length == 0 }), err
 }
 
 // removeLinkedCommits removes the commits that the slice links to, and their ancestors. A reused part can have such a
@@ -192,30 +199,13 @@ func (i *SliceInfo) removeLinkedCommits() {
 	i.commits = slices.DeleteFunc(i.commits, func(commit sliceCommit) bool { return isLinked[commit.hash] })
 }
 
-func (i *SliceInfo) addCommits(records []byte, isInPart bool) {
-	for entry := range pack.ScanRecords(records) {
-		kind, body, _ := pack.DecodeRecord(records[entry.Offset:][:entry.Length])
+func (i *SliceInfo) addCommits(records recordList, isInPart bool) {
+	for _, entry := range records.entries {
+		kind, body, _ := pack.DecodeRecord(records.getRecord(entry))
 		if commit, err := object.DecodeCommit(body); kind == object.KindCommit && err == nil {
 			i.commits = append(i.commits, sliceCommit{entry.Hash, commit.Parents, commit.Generation, isInPart})
 		}
 	}
-}
-
-// ReadPartKeys returns the digest of the object table of each of parts. Parts with equal digests hold the
-// same objects, also on different servers. The key of a corrupt table is zero.
-func ReadPartKeys(ctx context.Context, server *remote.Server, parts []lengthlog.Slice) ([]lengthlog.ID, error) {
-	keys := make([]lengthlog.ID, len(parts))
-	ranges := make([]remote.FileRange, len(parts))
-	for index, part := range parts {
-		ranges[index] = remote.GetIndexRange(part, index)
-	}
-	return keys, server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
-		entries, err := server.DecodeOrReadTable(ctx, parts[table.Index], data)
-		if entries != nil {
-			keys[table.Index] = lengthlog.ComputeDigest(pack.EncodeTable(entries))
-		}
-		return err
-	})
 }
 
 // dataSuffixLength is the number of bytes that ReadDataSuffixes returns for a slice that has as many.

@@ -7,16 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// FetchSlices stores the objects of the slices that roots lead to, as far as local lacks their
-// commits. It does not check that they form a closure. It skips what is corrupt, and then returns
-// failure.ErrCorrupt after storing the rest.
+// FetchSlices follows the links from roots until it reaches commits that local has, and stores the objects of the
+// slices on the way. It does not check that they form a closure. If a corrupt slice has neither a replacement nor a
+// substitute, it stores the other slices and returns failure.ErrCorrupt.
 func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local, roots []remote.Link) error {
 	fetched := map[lengthlog.ID]bool{}
 	for _, id := range server.State.Fetched {
@@ -26,7 +24,6 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 		mutex  sync.Mutex
 		needed []lengthlog.Slice
 	)
-	// The extent of a slice is of use even if its header is corrupt.
 	addSlice := func(slice lengthlog.Slice) {
 		if !fetched[remote.GetSliceID(slice)] {
 			mutex.Lock()
@@ -46,7 +43,7 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 			addSlice(slice)
 			return append(header.Dependencies, header.Skips...), nil
 		},
-		onCorruption: addSlice,
+		onCorruption: addSlice, // the extent may be intact although the header is not
 	}
 	progress := fetchProgress{server: server, local: local, startTime: time.Now(), lastSave: time.Now()}
 	var corruption error
@@ -93,13 +90,13 @@ func (p *fetchProgress) storeSlices(
 			corrupt = append(corrupt, slice)
 		}
 		if !isStored[index] && errors.Is(err, ErrSlowerServer) {
-			p.server.ReportProgress(0, -slice.DataLength) // The other server plans its own slices.
+			p.server.ReportProgress(0, -slice.DataLength) // the fetch from the other server adds its own total
 		}
 	}
 	return corrupt, err
 }
 
-// newCommitFilter returns a test of whether a link's commit is in the graph or among known.
+// newCommitFilter returns a function that reports whether a link's commit is in the graph or among known.
 func newCommitFilter(local remote.Local, known []object.Hash) func(remote.Link) bool {
 	isKnown := map[lengthlog.ID]bool{}
 	for _, commit := range known {
@@ -108,8 +105,8 @@ func newCommitFilter(local remote.Local, known []object.Hash) func(remote.Link) 
 	return func(link remote.Link) bool { return isKnown[link.Commit] || local.Graph.ContainsPrefix(link.Commit[:]) }
 }
 
-// fetchProgress records stored slices in ServerState, so that a killed fetch loses at most 2% of what it
-// had stored, or a few parts.
+// fetchProgress records stored slices in ServerState, so that an interrupted fetch can resume. It saves the state
+// often enough that a killed fetch repeats at most 2% of its bytes, or a few parts.
 type fetchProgress struct {
 	server    *remote.Server
 	local     remote.Local
@@ -153,71 +150,4 @@ func (p *fetchProgress) saveSlices() error {
 	}
 	p.server.State.Fetched = append(p.server.State.Fetched, stored...)
 	return p.local.SaveState(p.server)
-}
-
-// A recordFunc receives a record that decodes to an object with the given hash.
-type recordFunc func(hash object.Hash, record []byte) error
-
-// readExtents passes the records of each range to store, and then calls any onComplete, concurrently.
-// It reads a corrupt range once more. If that does not help it carries on, and returns the corruption.
-func readExtents(
-	ctx context.Context, server *remote.Server, ranges []remote.FileRange, store recordFunc, onComplete func(remote.FileRange) error,
-) error {
-	for _, extent := range ranges {
-		server.ReportProgress(0, extent.Length)
-	}
-	var (
-		mutex      sync.Mutex
-		corrupt    []remote.FileRange
-		corruption error
-	)
-	// Consecutive slices of one pack are a marker apart. The second attempt reads each by itself, since a
-	// bad sector also cuts off the ranges that follow it in a request.
-	for _, maxGap := range []int64{remote.MarkerSize, 0} {
-		err := server.ReadRanges(ctx, ranges, maxGap, func(extent remote.FileRange, data []byte) error {
-			recordCount, isIntact, err := storeRecords(data, store)
-			if err != nil {
-				return err
-			}
-			if isIntact && int64(len(data)) == extent.Length {
-				server.RecordReceived(recordCount, extent.Length)
-				if onComplete == nil {
-					return nil
-				}
-				return onComplete(extent)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			corrupt = append(corrupt, extent)
-			corruption = failure.Errorf(failure.ErrCorrupt, "the %d bytes at offset %d of %s are corrupt or missing", extent.Length, extent.Offset, extent.Path)
-			return nil
-		})
-		if err != nil || len(corrupt) == 0 {
-			return err
-		}
-		ranges, corrupt = corrupt, nil
-	}
-	if err := server.CheckRequiredFeatures(ctx); err != nil {
-		return err
-	}
-	if ranges, err := readReplacements(ctx, server, ranges, store, onComplete); err != nil || len(ranges) == 0 {
-		return err
-	}
-	return corruption
-}
-
-// storeRecords stores each decodable record of data under the hash of its content (I6). A record
-// whose content has changed thus becomes an object that nothing refers to.
-func storeRecords(data []byte, store recordFunc) (recordCount int, isIntact bool, err error) {
-	var intactLength int
-	for entry := range pack.ScanRecords(data) {
-		if entry.Hash.IsZero() {
-			continue
-		}
-		if err := store(entry.Hash, data[entry.Offset:][:entry.Length:entry.Length]); err != nil {
-			return recordCount, false, err
-		}
-		recordCount, intactLength = recordCount+1, intactLength+entry.Length
-	}
-	return recordCount, intactLength == len(data), nil
 }

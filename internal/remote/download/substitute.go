@@ -11,8 +11,8 @@ import (
 // A slice whose header is lost, or whose data file is short, gets no replacement. Its commits are instead
 // copied into new slices, its substitutes, which a reader finds in the slice index.
 
-// findSubstitutes returns links to the substitutes of corrupt, which are slices that walk has reached,
-// and those of corrupt that have none.
+// findSubstitutes returns links to the substitutes of the slices in corrupt, which walk must have reached.
+// remaining are the slices without a substitute.
 func findSubstitutes(ctx context.Context, server *remote.Server, walk *sliceWalk, corrupt []lengthlog.Slice,
 ) (substitutes []remote.Link, remaining []lengthlog.Slice, err error) {
 	if len(corrupt) == 0 {
@@ -43,8 +43,8 @@ func findSubstitutes(ctx context.Context, server *remote.Server, walk *sliceWalk
 	return substitutes, remaining, err
 }
 
-// openCurrentSliceIndex opens the slice index with the entries up to the end of the record, or without
-// the recent ones if it is far behind. It needs no Load, and writes nothing.
+// openCurrentSliceIndex opens the slice index, and loads the unindexed entries unless they are too many. It needs no
+// Load, and writes nothing.
 func openCurrentSliceIndex(ctx context.Context, server *remote.Server) (*SliceIndex, error) {
 	index, err := OpenSliceIndex(ctx, server)
 	if err != nil {

@@ -30,7 +30,7 @@ func TestHeaderOfFormat2RejectsTheTableAndRecordsOfAnotherSlice(t *testing.T) {
 			stored := remote.ExtractTable(slice, slices.Concat(encoded, table))
 			checked := &CheckedSlice{Slice: slice, Records: records[index : index+1]}
 			expected := index == 0 || !isFormat2
-			if (stored.DecodeEntries() != nil) != expected || checked.MatchesCorruptTable(stored) != expected {
+			if (stored.DecodeEntries() != nil) != expected || checked.matchesCorruptTable(stored) != expected {
 				t.Errorf("with isFormat2 = %t, the acceptance of table %d is not %t", isFormat2, index, expected)
 			}
 		}

@@ -15,17 +15,18 @@ import (
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
 	// A table of at most maxWholeTableSize bytes is read whole, and cached within maxCachedEntryCount.
 	maxWholeTableSize   = 32 << 10
 	maxCachedEntryCount = 1 << 20
-	// bytesPerSearch is roughly what the range reads for one hash cost in a large table.
+	// bytesPerSearch is about the number of bytes that searchLargeTable reads for each hash.
 	bytesPerSearch = 4 << 10
 )
 
-// ReadTables returns the entries of the object tables of slices, each once. It is safe for concurrent use.
+// ReadTables returns the entries of the object tables of committed, which may have duplicates. It is safe for concurrent use.
 func ReadTables(ctx context.Context, server *remote.Server, committed []lengthlog.Slice) ([]objectindex.Entry, error) {
 	entries, _, err := readAvailableTables(ctx, server, committed)
 	return entries, err
@@ -34,61 +35,56 @@ func ReadTables(ctx context.Context, server *remote.Server, committed []lengthlo
 // readAvailableTables is ReadTables, and also returns the slices of which read errors have hidden entries.
 func readAvailableTables(ctx context.Context, server *remote.Server, committed []lengthlog.Slice,
 ) (result []objectindex.Entry, unreadable map[lengthlog.Slice]bool, err error) {
-	var ranges []remote.FileRange
-	seen := map[lengthlog.Slice]bool{}
-	for index, slice := range committed {
-		if !seen[slice] {
-			seen[slice], ranges = true, append(ranges, remote.GetIndexRange(slice, index))
-		}
-	}
+	committed = sliceutil.RemoveDuplicates(slices.Clone(committed))
 	var mutex sync.Mutex
 	unreadable = map[lengthlog.Slice]bool{}
-	err = server.ReadRanges(ctx, ranges, maxHeaderGap, func(table remote.FileRange, data []byte) error {
-		entries, isUnreadable, err := decodeTable(ctx, server, committed[table.Index], data)
+	err = visitEntries(ctx, server, committed, remote.MaxIndexGap, func(index int, entries []pack.Entry, isUnreadable bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if isUnreadable {
-			unreadable[committed[table.Index]] = true
+			unreadable[committed[index]] = true
 		}
 		for _, entry := range entries {
-			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[table.Index], entry)})
+			result = append(result, objectindex.Entry{Hash: entry.Hash, Location: getLocation(committed[index], entry)})
 		}
-		return err
 	})
 	return result, unreadable, err
 }
 
-// decodeTable returns the entries of slice's table, in hash order. If data, the content of remote.GetIndexRange, is
-// corrupt, it returns the results of recoverTable.
-func decodeTable(ctx context.Context, server *remote.Server, slice lengthlog.Slice, data []byte,
-) (entries []pack.Entry, isUnreadable bool, err error) {
-	if entries := remote.ExtractTable(slice, data).DecodeEntries(); entries != nil {
-		return entries, false, nil
-	}
-	return recoverTable(ctx, server, slice)
+// visitEntries calls visit concurrently with the index and the entries, in hash order, of each of selected. The entries
+// of a corrupt table are computed from the slice's records. isUnreadable is set if a read error has hidden some of
+// those records, so that a later call may find more entries.
+func visitEntries(ctx context.Context, server *remote.Server, selected []lengthlog.Slice, maxGap int64,
+	visit func(index int, entries []pack.Entry, isUnreadable bool),
+) error {
+	return server.VisitTables(ctx, selected, maxGap, func(index int, table remote.Table, integrity remote.Integrity) error {
+		if integrity == remote.Intact {
+			visit(index, table.Entries, false)
+			return nil
+		}
+		slice := selected[index]
+		records, integrity, err := readExtent(ctx, server, remote.GetDataRange(slice, slice.DataLength, 0))
+		if err == nil {
+			visit(index, sortEntries(records.entries), integrity == remote.Unreadable)
+		}
+		return err
+	})
 }
 
-// recoverTable reads a table once more. If it is corrupt, its entries are computed from the records.
-// isUnreadable is set if a read error has hidden some of those, so that a later call may return more entries.
-func recoverTable(
-	ctx context.Context, server *remote.Server, slice lengthlog.Slice,
-) (entries []pack.Entry, isUnreadable bool, err error) {
-	table, err := server.ReadTable(ctx, slice)
-	entries = table.DecodeEntries()
-	if entries != nil || err != nil {
-		return entries, false, err
-	}
-	data, isUnreadable, err := server.Client.ReadUntilBadSector(ctx, remote.GetDataPath(slice.Pack), slice.DataOffset, slice.DataLength)
-	if err := remote.IgnoreAbsence(err); err != nil {
-		return nil, false, err
-	}
-	for entry := range pack.ScanRecords(data) {
-		if !entry.Hash.IsZero() {
-			entries = append(entries, entry)
-		}
-	}
+func sortEntries(entries []pack.Entry) []pack.Entry {
 	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
-	return entries, isUnreadable, nil
+	return entries
+}
+
+// readWholeTables returns the entries of each of selected, and caches those that are complete.
+func (f *Finder) readWholeTables(ctx context.Context, selected []lengthlog.Slice) ([][]pack.Entry, error) {
+	tables := make([][]pack.Entry, len(selected))
+	return tables, visitEntries(ctx, f.server, selected, remote.MaxRangeGap, func(index int, entries []pack.Entry, isUnreadable bool) {
+		tables[index] = entries
+		if !isUnreadable {
+			f.cacheTable(selected[index], entries)
+		}
+	})
 }
 
 func (f *Finder) getCachedTable(slice lengthlog.Slice) (entries []pack.Entry, found bool) {
@@ -107,16 +103,16 @@ func (f *Finder) cacheTable(slice lengthlog.Slice, entries []pack.Entry) {
 }
 
 // listCachedSlices returns the slices whose cached tables have hash, in a deterministic order.
-func (f *Finder) listCachedSlices(hash object.Hash) (closureSlices []lengthlog.Slice) {
+func (f *Finder) listCachedSlices(hash object.Hash) (containing []lengthlog.Slice) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for slice, entries := range f.tables {
 		if _, found := slices.BinarySearchFunc(entries, hash, compareEntry); found {
-			closureSlices = append(closureSlices, slice)
+			containing = append(containing, slice)
 		}
 	}
-	slices.SortFunc(closureSlices, func(a, b lengthlog.Slice) int { return remote.GetSliceID(a).Compare(remote.GetSliceID(b)) })
-	return closureSlices
+	slices.SortFunc(containing, func(a, b lengthlog.Slice) int { return remote.GetSliceID(a).Compare(remote.GetSliceID(b)) })
+	return containing
 }
 
 // searchTables returns the locations of each of hashes in the tables of candidates.
@@ -124,7 +120,8 @@ func (f *Finder) searchTables(
 	ctx context.Context, candidates []lengthlog.Slice, hashes []object.Hash,
 ) ([][]objectindex.Location, error) {
 	tables := make([][]pack.Entry, len(candidates))
-	var ranges []remote.FileRange
+	var small []lengthlog.Slice
+	var smallIndexes []int
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(remote.MaxReadCount)
 	for index, slice := range candidates {
@@ -133,7 +130,8 @@ func (f *Finder) searchTables(
 			continue
 		}
 		if slice.TableLength <= max(maxWholeTableSize, int64(len(hashes))*bytesPerSearch) {
-			ranges = append(ranges, remote.GetIndexRange(slice, index))
+			small = append(small, slice)
+			smallIndexes = append(smallIndexes, index)
 			continue
 		}
 		group.Go(func() (err error) {
@@ -141,16 +139,12 @@ func (f *Finder) searchTables(
 			return err
 		})
 	}
-	err := f.server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
-		entries, isUnreadable, err := decodeTable(ctx, f.server, candidates[table.Index], data)
-		tables[table.Index] = entries
-		if !isUnreadable {
-			f.cacheTable(candidates[table.Index], entries)
-		}
-		return err
-	})
+	smallTables, err := f.readWholeTables(ctx, small)
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return nil, err
+	}
+	for index, entries := range smallTables {
+		tables[smallIndexes[index]] = entries
 	}
 
 	locations := make([][]objectindex.Location, len(hashes))
@@ -180,12 +174,8 @@ func (f *Finder) searchLargeTable(
 		return data, remote.IgnoreAbsence(err)
 	}, hashes)
 	if errors.Is(err, failure.ErrCorrupt) {
-		entries, isUnreadable, err := recoverTable(ctx, f.server, slice)
-		if !isUnreadable {
-			f.cacheTable(slice, entries)
-		}
-		return entries, err
+		tables, err := f.readWholeTables(ctx, []lengthlog.Slice{slice})
+		return tables[0], err
 	}
-	slices.SortFunc(entries, func(a, b pack.Entry) int { return compareEntry(a, b.Hash) })
-	return entries, err
+	return sortEntries(entries), err
 }

@@ -4,24 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// A round of a walk that needs more than manyHeadersCount headers also reads the small object
-// tables between them, which saves most of its requests.
 const (
-	manyHeadersCount = 64
-	maxHeaderGap     = 2 << 10
-)
-
-const (
-	// maxRoundSize bounds the headers whose links a walk holds at once.
+	// maxRoundSize bounds the number of headers that a walk reads in one round, and so its memory.
 	maxRoundSize = 16384
-	// requestCost is the number of bytes that one request counts for in a walk's limit.
+	// requestCost is the overhead in bytes that each request adds to sliceWalk.spentBytes.
 	requestCost = 512
 )
 
@@ -30,28 +21,30 @@ var ErrWalkLimit = errors.New("the history is too long")
 
 // sliceWalk is a breadth-first walk of slice headers.
 type sliceWalk struct {
+	// isNeeded reports whether the walk follows a link.
 	isNeeded func(remote.Link) bool
 	// visit is called concurrently, once for each intact header, and returns the links to consider.
 	visit func(lengthlog.Slice, *remote.Header) ([]remote.Link, error)
 	// onCorruption, if not nil, is called for each corrupt header that has no substitute.
 	onCorruption func(lengthlog.Slice)
-	// maxBytes, if above 0, limits the reads. The roots are read even if they exceed it.
+	// maxBytes, if above 0, limits the bytes that the walk reads. The headers of the roots are read even if they exceed it.
 	maxBytes int64
 
 	spentBytes int64
 	roundCount int
-	// links has a link to each slice that the walk has reached, by remote.GetSliceID. That of a part is the
-	// link to the slice that depends on it.
+	// links maps the remote.GetSliceID of each reached slice to the link by which the walk reached it. A part maps to
+	// the link of its upload's last slice, because a substitute replaces a whole upload.
 	links map[lengthlog.ID]*remote.Link
 	// index is opened for the first corrupt slice.
 	index *SliceIndex
-	// corruption is the first corrupt header that has no substitute.
+	// corruption describes the first corrupt header that has no substitute.
 	corruption error
 }
 
-// spend accounts for a read of length bytes.
-func (w *sliceWalk) spend(length int64) error {
-	if w.spentBytes += length + requestCost; w.maxBytes > 0 && w.spentBytes > w.maxBytes {
+// countRead adds a read of length bytes to spentBytes, and returns ErrWalkLimit if that exceeds maxBytes.
+func (w *sliceWalk) countRead(length int64) error {
+	w.spentBytes += length + requestCost
+	if w.maxBytes > 0 && w.spentBytes > w.maxBytes {
 		return ErrWalkLimit
 	}
 	return nil
@@ -75,7 +68,7 @@ func runWalk(ctx context.Context, server *remote.Server, walk *sliceWalk, roots 
 				walk.links[id] = new(link)
 			}
 			queue = append(queue, link.Slice)
-			limitErr = walk.spend(link.HeaderLength)
+			limitErr = walk.countRead(link.HeaderLength)
 		}
 	}
 	for enqueue(roots, nil); len(queue) > 0; {
@@ -85,10 +78,10 @@ func runWalk(ctx context.Context, server *remote.Server, walk *sliceWalk, roots 
 		}
 		round := queue[:min(len(queue), maxRoundSize)]
 		queue = queue[len(round):]
-		links, corruption := make([][]remote.Link, len(round)), make([]error, len(round))
-		err := readHeaders(ctx, server, round, func(index int, header *remote.Header, headerErr error) (err error) {
-			corruption[index] = headerErr
-			if headerErr == nil {
+		links, isCorrupt := make([][]remote.Link, len(round)), make([]bool, len(round))
+		err := server.VisitHeaders(ctx, round, func(index int, header *remote.Header, _ remote.Integrity) (err error) {
+			isCorrupt[index] = header == nil
+			if header != nil {
 				links[index], err = walk.visit(round[index], header)
 			}
 			return err
@@ -99,7 +92,7 @@ func runWalk(ctx context.Context, server *remote.Server, walk *sliceWalk, roots 
 		var corrupt []lengthlog.Slice
 		for index, slice := range round {
 			enqueue(links[index], walk.links[remote.GetSliceID(slice)])
-			if corruption[index] != nil {
+			if isCorrupt[index] {
 				corrupt = append(corrupt, slice)
 			}
 		}
@@ -109,35 +102,11 @@ func runWalk(ctx context.Context, server *remote.Server, walk *sliceWalk, roots 
 		}
 		enqueue(substitutes, nil)
 		for _, slice := range remaining {
-			walk.corruption = cmp.Or(walk.corruption, corruption[slices.Index(round, slice)])
+			walk.corruption = cmp.Or(walk.corruption, remote.NewCorruptHeaderError(slice))
 			if walk.onCorruption != nil {
 				walk.onCorruption(slice)
 			}
 		}
 	}
 	return nil
-}
-
-// readHeaders calls visit, concurrently, with the header of each of round, or else with its corruption.
-func readHeaders(
-	ctx context.Context, server *remote.Server, round []lengthlog.Slice, visit func(index int, header *remote.Header, corruption error) error,
-) error {
-	ranges := make([]remote.FileRange, len(round))
-	for index, slice := range round {
-		ranges[index] = remote.FileRange{Path: remote.GetIndexPath(slice.Pack), Offset: slice.IndexOffset, Length: slice.HeaderLength, Index: index}
-	}
-	var maxGap int64
-	if len(round) > manyHeadersCount {
-		maxGap = maxHeaderGap
-	}
-	return server.ReadRanges(ctx, ranges, maxGap, func(part remote.FileRange, data []byte) error {
-		header, err := remote.DecodeHeader(round[part.Index], data)
-		if err != nil {
-			header, err = server.ReadHeader(ctx, round[part.Index])
-		}
-		if err != nil && !errors.Is(err, failure.ErrCorrupt) {
-			return err
-		}
-		return visit(part.Index, header, err)
-	})
 }

@@ -46,8 +46,7 @@ type Client struct {
 
 	requests, retries, receivedBytes atomic.Int64
 	// transferCount counts the appends to packs, and the whole or partial immutable reads, that have succeeded.
-	transferCount  atomic.Int64
-	badSectorCount atomic.Int64
+	transferCount atomic.Int64
 	// failingCount is the number of operations that a Monitor has cancelled, and that have not yet returned.
 	failingCount atomic.Int64
 	// readSlots bounds the reads in progress, if each needs a file descriptor. Otherwise it is nil.
@@ -279,7 +278,6 @@ func (c *Client) ReadUntilBadSector(ctx context.Context, path string, offset, le
 				return reply{data: data, isPartial: true}, nil
 			}
 			if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= maxUnreadableCount {
-				c.badSectorCount.Add(1)
 				return reply{isUnreadable: true}, nil
 			}
 			return reply{data: data}, err
@@ -298,9 +296,6 @@ func (c *Client) ReadUntilBadSector(ctx context.Context, path string, offset, le
 		c.retries.Add(1)
 	}
 }
-
-// GetBadSectorCount returns the number of immutable reads that have ended before a bad sector.
-func (c *Client) GetBadSectorCount() int64 { return c.badSectorCount.Load() }
 
 // Append implements transport.Transport. It sends the request once.
 func (c *Client) Append(ctx context.Context, path string, data []byte) error {
