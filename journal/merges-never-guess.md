@@ -50,6 +50,11 @@ false conflicts than b7c6484. Each one that remains has values that moved betwee
 The diff between two insertions is gone. Always writing both would duplicate a list item or a shared first line, which e58a721 wrote
 once, and so change a correct hash. Those cases conflict. A line is written twice if it repeats in a version, or is a later field of a record.
 
+A text without repeated lines was merged like a table if one side moved lines, so a new line followed its predecessor. With the records
+`p1, good` and `p2, bad` exchanged on one side, and `p2` corrected to `p9` on the other, b7c6484 gave `bad, p1, good, p9`. That merge is
+deleted, and such a move conflicts. Of 1,000 generated lists, a quarter of them sorted, 139 more conflict. Of 71,000 generated tables and
+texts, none merges to other bytes than on b7c6484.
+
 ## Rules that a merged branch changes
 
 The commit graph cannot tell an analyst's new rule from a lab's. Requiring the current branch's rules in every merge of several heads

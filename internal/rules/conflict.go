@@ -53,15 +53,16 @@ func (l Location) String() string {
 	return strings.Join(parts, ", ")
 }
 
-// locationKey is a Location as a map key.
-type locationKey struct {
+// LocationID is equal for two locations exactly if they identify the same element.
+type LocationID struct {
 	row, column, lines string
 	field              content
 	occurrence         int
 }
 
-func (l Location) getKey() locationKey {
-	key := locationKey{column: l.Column, field: newContent(l.Field), occurrence: max(l.Occurrence, 1)}
+// GetID returns l in a form that can be a map key.
+func (l Location) GetID() LocationID {
+	key := LocationID{column: l.Column, field: newContent(l.Field), occurrence: max(l.Occurrence, 1)}
 	for _, cell := range l.Row {
 		key.row += cell + rowKeySeparator
 	}
@@ -145,27 +146,27 @@ type decision struct {
 
 // resolver gives a merge the decisions made so far, and collects the conflicts that have none.
 type resolver struct {
-	decisions map[locationKey]decision
+	decisions map[LocationID]decision
 	// containers holds the JSON objects that contain a decided field.
-	containers map[locationKey]bool
+	containers map[LocationID]bool
 	conflicts  []Conflict
-	isListed   map[locationKey]bool
+	isListed   map[LocationID]bool
 	// combinedSide is the side that has tablePair.isCombined, or baseIndex for neither.
 	combinedSide int
 }
 
 func newResolver() *resolver {
 	return &resolver{
-		decisions:  map[locationKey]decision{},
-		containers: map[locationKey]bool{},
-		isListed:   map[locationKey]bool{},
+		decisions:  map[LocationID]decision{},
+		containers: map[LocationID]bool{},
+		isListed:   map[LocationID]bool{},
 	}
 }
 
 func (r *resolver) addDecision(conflict Conflict, decided decision) {
-	r.decisions[conflict.getKey()] = decided
+	r.decisions[conflict.GetID()] = decided
 	for _, container := range conflict.listContainers() {
-		r.containers[container.getKey()] = true
+		r.containers[container.GetID()] = true
 	}
 }
 
@@ -173,7 +174,7 @@ func (r *resolver) findDecision(location Location) (decision, bool) {
 	if len(r.decisions) == 0 {
 		return decision{}, false
 	}
-	decided, isDecided := r.decisions[location.getKey()]
+	decided, isDecided := r.decisions[location.GetID()]
 	return decided, isDecided
 }
 
@@ -183,7 +184,7 @@ func (r *resolver) isRestored(location Location) bool {
 }
 
 func (r *resolver) containsDecision(location Location) bool {
-	return len(r.containers) > 0 && r.containers[location.getKey()]
+	return len(r.containers) > 0 && r.containers[location.GetID()]
 }
 
 // addConflict records a conflict. format continues a sentence that starts with the location.
@@ -204,7 +205,7 @@ func (r *resolver) addDeletionConflict(location Location, replacement, edit stri
 
 // recordConflict keeps the first conflict at each location, up to one more than maxElementCount.
 func (r *resolver) recordConflict(conflict Conflict) {
-	key := conflict.getKey()
+	key := conflict.GetID()
 	if r.isListed[key] || len(r.conflicts) > maxElementCount {
 		return
 	}
@@ -221,7 +222,7 @@ func (r *resolver) recordConflict(conflict Conflict) {
 // truncateConflicts keeps the first count conflicts.
 func (r *resolver) truncateConflicts(count int) {
 	for _, conflict := range r.conflicts[count:] {
-		delete(r.isListed, conflict.getKey())
+		delete(r.isListed, conflict.GetID())
 	}
 	r.conflicts = r.conflicts[:count]
 }

@@ -27,8 +27,6 @@ type Outcome struct {
 	// Conflicts lists the first MaxConflictCount of the ConflictCount unresolved conflicts.
 	Conflicts     []Conflict
 	ConflictCount int
-	// UnusedChoices holds the indexes of the choices that were not applied, since they match no conflict.
-	UnusedChoices []int
 }
 
 // DescribeConflicts returns the reasons of the first conflicts, on one line.
@@ -67,9 +65,6 @@ func (r *Rule) ContainsChange(value, base, changed []byte) bool {
 // MergeHeads merges heads 1 to headCount-1 into head 0, in that order, and holds only a few values in
 // memory at a time. The error is one from read, or failure.ErrInvalid for a resolution that cannot apply.
 func (r *Rule) MergeHeads(headCount int, read HeadReader, resolution Resolution) (Outcome, error) {
-	if err := resolution.checkHeads(headCount); err != nil {
-		return Outcome{}, err
-	}
 	m := &headMerger{
 		rule: r, headCount: headCount, read: read, resolution: resolution,
 		resolver: newResolver(), rejections: map[int]string{},
@@ -196,11 +191,6 @@ func (m *headMerger) rejectMergedHead(mergedHeads []int, base, value []byte) err
 func (m *headMerger) buildOutcome(merged []byte) (Outcome, error) {
 	conflicts := m.listRejections()
 	outcome := Outcome{ConflictCount: len(conflicts) + len(m.resolver.conflicts)}
-	for index, choice := range m.resolution.Choices {
-		if _, isUsed := m.resolver.findDecision(choice.Location); !isUsed {
-			outcome.UnusedChoices = append(outcome.UnusedChoices, index)
-		}
-	}
 	if outcome.ConflictCount == 0 {
 		outcome.Value = merged
 		return outcome, nil

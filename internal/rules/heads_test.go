@@ -87,7 +87,7 @@ func TestResolveElements(t *testing.T) {
 		{document, objects, choose(field, nil, new(`{"c": 3}`)), `{"n":{"c": 3}}`},
 	} {
 		outcome, err := mergeTexts(test.rule, test.texts[0], test.texts[1:], test.resolution)
-		if actual := formatOutcome(outcome); err != nil || actual != test.expected || len(outcome.UnusedChoices) > 0 {
+		if actual := formatOutcome(outcome); err != nil || actual != test.expected {
 			t.Errorf("case %d: outcome = %q, %v; expected %q", index, actual, err, test.expected)
 		}
 	}
@@ -103,7 +103,7 @@ func TestResolveElements(t *testing.T) {
 	resolution := choose(Location{Row: []string{"1"}, Column: "b"}, nil, new("unused"))
 	resolution.Preferred = []int{0}
 	outcome, err := mergeTexts(table, cells[0], cells[1:], resolution)
-	if err != nil || string(outcome.Value) != "id,a,b\n1,x,q\n" || !slices.Equal(outcome.UnusedChoices, []int{0}) {
+	if err != nil || string(outcome.Value) != "id,a,b\n1,x,q\n" {
 		t.Errorf("a choice without a conflict gives %+v, %v", outcome, err)
 	}
 }

@@ -17,9 +17,3 @@ func (r *Rule) InspectElements(base, value []byte, conflicts []Conflict) []Eleme
 	}
 	return converted
 }
-
-// LocationID is equal for two locations exactly if they identify the same element.
-type LocationID struct{ key locationKey }
-
-// GetID returns l in a form that can be a map key.
-func (l Location) GetID() LocationID { return LocationID{l.getKey()} }

@@ -12,7 +12,8 @@ import (
 // BaseHead stands for the base in Choice.Head.
 const BaseHead = -1
 
-// Resolution decides conflicts between elements. Every edit that is not in conflict is kept.
+// Resolution decides conflicts between elements. Every edit that is not in conflict is kept. Its heads are indexes
+// for the HeadReader.
 type Resolution struct {
 	// Preferred lists heads by descending priority. The first one that changed an element wins its conflict,
 	// so a conflict only among other heads remains.
@@ -31,21 +32,6 @@ type Choice struct {
 	Head *int
 	// Value is the new value if Head is nil. Nil deletes a field, row, column or lines, and empties a cell.
 	Value *string
-}
-
-func (r Resolution) checkHeads(headCount int) error {
-	heads := slices.Clone(r.Preferred)
-	for _, choice := range r.Choices {
-		if choice.Head != nil && *choice.Head != BaseHead {
-			heads = append(heads, *choice.Head)
-		}
-	}
-	for _, head := range heads {
-		if head < 0 || head >= headCount {
-			return failure.Errorf(failure.ErrInvalid, "a resolution names head %d of %d", head, headCount)
-		}
-	}
-	return nil
 }
 
 // decideConflicts adds a decision for each conflict of the last pass that the resolution covers.
@@ -76,15 +62,15 @@ func (m *headMerger) applyChoices(merged []byte) error {
 	if len(m.resolution.Choices) == 0 {
 		return nil
 	}
-	choices := map[locationKey]Choice{}
+	choices := map[LocationID]Choice{}
 	for _, choice := range m.resolution.Choices {
-		choices[choice.getKey()] = choice
+		choices[choice.GetID()] = choice
 	}
 	mergedText, _, _ := decodeText(merged) // a value that is not text has no conflicting elements
 	isUnicode := utf8.ValidString(mergedText)
 	conflictsByHead := map[int][]Conflict{}
 	for _, conflict := range m.resolver.conflicts {
-		choice, isChosen := choices[conflict.getKey()]
+		choice, isChosen := choices[conflict.GetID()]
 		if !isChosen {
 			continue
 		}

@@ -61,12 +61,13 @@ func (p *tablePair) checkLastRow() error {
 	cells, baseCells := p.side.splitCells(last), p.base.splitCells(baseRow)
 	isShort := len(cells) < len(p.side.columns.names) && (!p.base.isRagged || len(cells) < len(baseCells))
 	lacksRows := len(listUnshared(&p.base.rows, &p.side.rows)) > 0
-	lastColumn := p.side.columns.names[len(p.side.columns.names)-1]
+	lastColumn := p.side.columns.names[min(len(cells), len(p.side.columns.names))-1]
 	before := p.base.getValue(baseCells, p.base.columns.elements[lastColumn])
 	after := p.side.getValue(cells, p.side.columns.elements[lastColumn])
 	// A missing line break is no evidence by itself if the base lacks it too.
 	hasOpenCell := before != after && (p.base.style.hasFinalNewline || lacksRows || strings.HasPrefix(before.text, after.text))
-	if last.terminator == "" && (isShort || hasOpenCell) || isShort && lacksRows && baseRow != nil {
+	isPrefix := baseRow != nil && strings.HasPrefix(baseRow.text, last.text)
+	if last.terminator == "" && (isShort || isPrefix || hasOpenCell) || isShort && lacksRows && baseRow != nil {
 		return newTruncationError(last)
 	}
 	return nil

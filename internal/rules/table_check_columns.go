@@ -30,36 +30,22 @@ func (t *table) readColumns(rowNames []string) map[string][]string {
 	return values
 }
 
-// mapPredecessors returns, for each title, the titles that precede the columns with that title.
-func (t *table) mapPredecessors() map[content][]content {
-	predecessors, previous := map[content][]content{}, content{}
-	for _, name := range t.columns.names {
-		title := t.columns.elements[name].getTitle()
-		predecessors[title] = append(predecessors[title], previous)
-		previous = title
-	}
-	return predecessors
-}
-
-// checkRepeatedColumns refuses a side that added, deleted or moved one of several columns with the same title, if
-// the other side edited one of them or changed the header. Such columns are identified by their order.
+// checkRepeatedColumns refuses a side that changed a header with several columns of one title, if the other side
+// edited one of them or changed the header. Such columns are identified by their order.
 func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 	if slices.Equal(p.base.columns.names, p.side.columns.names) {
 		return nil
 	}
 	otherNames := other.side.columns.names
 	hasThirdHeader := !slices.Equal(otherNames, p.base.columns.names) && !slices.Equal(otherNames, p.side.columns.names)
-	inSide, isRearranged := p.side.mapPredecessors(), map[content]bool{}
-	for title, inBase := range p.base.mapPredecessors() {
-		isRearranged[title] = max(len(inBase), len(inSide[title])) > 1 && !slices.Equal(inBase, inSide[title])
-	}
 	for _, name := range p.base.columns.names {
 		title := p.base.columns.elements[name].getTitle()
-		if !isRearranged[title] {
+		secondName := formatColumnName(title.text, 2)
+		if !p.base.columns.hasElement(secondName) && !p.side.columns.hasElement(secondName) {
 			continue
 		}
 		if _, isEdited := other.getColumnEdits()[name]; isEdited || hasThirdHeader {
-			return fmt.Errorf("one side rearranged the columns named %.80q, which only their order identifies, "+
+			return fmt.Errorf("one side may have rearranged the columns named %.80q, which only their order identifies, "+
 				"and the other changed them or the header", title.text)
 		}
 	}

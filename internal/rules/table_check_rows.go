@@ -63,31 +63,17 @@ func (p *tablePair) checkReplacedRows(other *tablePair) error {
 	return nil
 }
 
-// findSections returns, for each row, the nearest earlier row of base whose key is headerKey.
-func (t *table) findSections(base *table, headerKey string) map[string]string {
-	sections, section := map[string]string{}, ""
-	for _, name := range t.rows.names {
-		if getRowKey(name) == headerKey && base.rows.hasElement(name) {
-			section = name
-		}
-		sections[name] = section
-	}
-	return sections
-}
-
-// checkSections refuses new rows with one key that the sides added under different repetitions of the header.
-// They are different rows, and would be merged as one.
+// checkSections refuses a row that both sides added to a table that repeats its header. It may be two rows in
+// different sections, which would be merged as one.
 func (p *tablePair) checkSections(other *tablePair) error {
 	getTitle := func(index int) string { return p.base.columns.names[index] }
 	headerKey := strings.Join(mapSlice(p.base.keyIndexes, getTitle), rowKeySeparator)
 	if p.base.header == nil || headerKey == "" || !p.base.rows.hasElement(headerKey) {
 		return nil
 	}
-	sections, otherSections := p.side.findSections(p.base, headerKey), other.side.findSections(p.base, headerKey)
-	for _, name := range p.side.rows.names {
-		otherSection, isInOther := otherSections[name]
-		if isInOther && otherSection != sections[name] && !p.base.rows.hasElement(name) {
-			return fmt.Errorf("the sides added row %.80q under different repetitions of the header", formatRowKey(name))
+	for _, name := range listUnshared(&p.side.rows, &p.base.rows) {
+		if other.side.rows.hasElement(name) {
+			return fmt.Errorf("both sides added row %.80q, perhaps under different repetitions of the header", formatRowKey(name))
 		}
 	}
 	return nil

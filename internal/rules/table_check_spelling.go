@@ -75,11 +75,7 @@ func (t *table) findAllNumbers() map[notationKey]string {
 
 func (p *tablePair) checkNotations(other *tablePair) error {
 	written, otherWritten := p.getNotations(), other.getNotations()
-	return cmp.Or(
-		p.checkDecimalSeparators(other, written, otherWritten),
-		p.checkDateFormats(written, otherWritten),
-		p.checkDateOrder(written, otherWritten),
-	)
+	return cmp.Or(p.checkDecimalSeparators(other, written, otherWritten), p.checkDates(written, otherWritten))
 }
 
 // checkDecimalSeparators refuses a side that introduced a decimal separator, if the other side wrote numbers
@@ -113,9 +109,10 @@ func (p *tablePair) checkDecimalSeparators(other *tablePair, written, otherWritt
 	return nil
 }
 
-// checkDateFormats refuses a side that reformatted the dates of a column to which the other side wrote dates.
-func (p *tablePair) checkDateFormats(written, otherWritten notations) error {
-	for _, name := range p.side.columns.names {
+// checkDates refuses a side that reformatted dates, or exchanged day and month, in a column to which the other side
+// wrote dates. In a key column an exchange alone can make one key mean another row. One exchanged date may be a correction.
+func (p *tablePair) checkDates(written, otherWritten notations) error {
+	for index, name := range p.side.columns.names {
 		change, isReformatted := written.reformattedDates[name]
 		for _, otherDate := range otherWritten.dates[name] {
 			if isReformatted && hasOtherDateFormat(change.after.text, otherDate) {
@@ -124,14 +121,6 @@ func (p *tablePair) checkDateFormats(written, otherWritten notations) error {
 					name, change.before.text, change.after.text, otherDate)
 			}
 		}
-	}
-	return nil
-}
-
-// checkDateOrder refuses a side that exchanged day and month in a column to which the other side wrote dates,
-// or in a key column, where one key can then mean another row. One exchanged date may be a correction.
-func (p *tablePair) checkDateOrder(written, otherWritten notations) error {
-	for index, name := range p.side.columns.names {
 		changes := written.exchangedDates[name]
 		isContended := len(otherWritten.dates[name]) > 0 || slices.Contains(p.side.keyIndexes, index)
 		if len(changes) > 1 && len(otherWritten.exchangedDates[name]) < 2 && isContended {

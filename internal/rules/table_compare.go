@@ -140,12 +140,6 @@ func (r *Rule) compareTables(oldText, newText string) ([]Difference, error) {
 	return differences, nil
 }
 
-// tableInspector finds elements in one version of a table.
-type tableInspector struct {
-	*tablePair
-	inspectPreamble inspector
-}
-
 func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
 	pair, err := r.parseTablePair(baseText, text)
 	if err != nil {
@@ -155,30 +149,32 @@ func (r *Rule) newTableInspector(baseText, text string) (inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tableInspector{pair, inspectPreamble}.inspectElement, nil
+	return func(conflict Conflict) elementChange {
+		if len(conflict.Lines) > 0 {
+			return inspectPreamble(conflict)
+		}
+		return pair.inspectElement(conflict)
+	}, nil
 }
 
-func (i tableInspector) inspectElement(conflict Conflict) elementChange {
-	if len(conflict.Lines) > 0 {
-		return i.inspectPreamble(conflict)
-	}
+func (p *tablePair) inspectElement(conflict Conflict) elementChange {
 	columnName := conflict.Column
-	baseColumn, sideColumn := i.base.columns.elements[columnName], i.side.columns.elements[columnName]
+	baseColumn, sideColumn := p.base.columns.elements[columnName], p.side.columns.elements[columnName]
 	if len(conflict.Row) == 0 {
-		_, isEdited := i.getColumnEdits()[columnName]
+		_, isEdited := p.getColumnEdits()[columnName]
 		before, after := baseColumn.getTitle(), sideColumn.getTitle()
 		return elementChange{before, after, before != after || isEdited && conflict.isDeletion}
 	}
 
-	rowName := i.side.rule.getRowName(conflict.Location)
-	baseRow, sideRow := i.base.rows.elements[rowName], i.side.rows.elements[rowName]
+	rowName := p.side.rule.getRowName(conflict.Location)
+	baseRow, sideRow := p.base.rows.elements[rowName], p.side.rows.elements[rowName]
 	if conflict.Column == "" {
-		_, isEdited := i.findRowEdit(rowName)
+		_, isEdited := p.findRowEdit(rowName)
 		before, after := baseRow.getContent(), sideRow.getContent()
 		return elementChange{before, after, isEdited || before.isPresent != after.isPresent}
 	}
-	before := i.base.getValue(i.base.splitCells(baseRow), baseColumn)
-	after := i.side.getValue(i.side.splitCells(sideRow), sideColumn)
-	isChanged := after.isPresent && i.side.rule.getComparable(before) != i.side.rule.getComparable(after)
+	before := p.base.getValue(p.base.splitCells(baseRow), baseColumn)
+	after := p.side.getValue(p.side.splitCells(sideRow), sideColumn)
+	isChanged := after.isPresent && p.side.rule.getComparable(before) != p.side.rule.getComparable(after)
 	return elementChange{before, after, isChanged}
 }

@@ -175,6 +175,7 @@ func TestTableTruncatedInARowConflicts(t *testing.T) {
 		{"line break after the truncation", base, "id,gain,offset\n10,1\n", other, "conflict: truncated"},
 		{"new row without a line break", base, base + "13,1,2", other, "conflict: truncated"},
 		{"edited last row", base, strings.Replace(base, "125.5,0.45\n", "126,0.4", 1), other, "conflict: truncated"},
+		{"short rows", "id,a,b,note\n1,2,345\n", "id,a,b,note\n1,7,34", "id,a,b,note\n1,2,345,x\n", "conflict: truncated"},
 		{"sorted and edited", base, "id,gain,offset\n12,126,0.45\n11,125,0.3", other, "conflict: truncated"},
 		{"other delimiter", base, strings.ReplaceAll(base[:len(base)-2], ",", ";"), other, "conflict: truncated"},
 		{"base without a line break", base[:len(base)-1], base[:len(base)-2], other, "conflict: truncated"},

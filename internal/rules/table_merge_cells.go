@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,19 +90,10 @@ func (m *tableMerger) mergeCell(location Location, texts versions[string], value
 			verb = "renamed"
 		}
 		left, right := values[leftIndex].text, values[rightIndex].text
-		m.resolver.addConflict(location, "was %s to both %.40q and %.40q%s",
-			verb, min(left, right), max(left, right), describeCause(values))
+		hint := cmp.Or(describeRespelling(left, right), describeRespelling(values[baseIndex].text, left, right))
+		m.resolver.addConflict(location, "was %s to both %.40q and %.40q%s", verb, min(left, right), max(left, right), hint)
 	}
 	return m.convertCell(texts[source], source)
-}
-
-// describeCause returns a remark for the conflict of a cell, or "".
-func describeCause(values versions[content]) string {
-	left, right := values[leftIndex].text, values[rightIndex].text
-	if hint := describeRespelling(left, right); hint != "" {
-		return hint
-	}
-	return describeRespelling(values[baseIndex].text, left, right)
 }
 
 // selectCell is selectVersion for a cell. A change of its value wins over one of its padding or quoting.

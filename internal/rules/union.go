@@ -1,8 +1,8 @@
 package rules
 
 import (
+	"errors"
 	"slices"
-	"strconv"
 )
 
 // unionMerger merges texts by line, and keeps the lines of both sides where they insert at one position.
@@ -28,18 +28,16 @@ func mergeUnion(texts versions[string]) (string, error) {
 	m.style = mergeLineStyles(mapVersions(lines, func(list *lineList) lineStyle { return list.style }))
 	m.writer.style = m.style
 
-	err = diffSides(lines)
-	switch {
-	case m.isList && (err != nil || m.hasContendedMove(leftIndex) || m.hasContendedMove(rightIndex)):
-		err = m.checkReorderedList()
-		m.writeReorderedList()
-	case err == nil:
-		err = m.writeHunks()
+	if err := diffSides(lines); err != nil {
+		return "", err
 	}
-	if err == nil {
-		err = m.checkSections()
+	if m.isList && (m.hasContendedMove(leftIndex) || m.hasContendedMove(rightIndex)) {
+		return "", errors.New("one side moved lines, so the position of the other side's edit is unknown")
 	}
-	return m.writer.finishText(), err
+	if err := m.writeHunks(); err != nil {
+		return "", err
+	}
+	return m.writer.finishText(), m.checkSections()
 }
 
 // containsLineChanges reports whether the left side inserted and deleted each line at least as often as the right.
@@ -114,28 +112,6 @@ func (m *unionMerger) hasContendedMove(side int) bool {
 		}
 	}
 	return false
-}
-
-// writeReorderedList merges distinct lines like the rows of a table, with their text as the key.
-func (m *unionMerger) writeReorderedList() {
-	sequences := mapVersions(m.lines, func(list *lineList) *sequence[int] {
-		indexes, emptyCount := &sequence[int]{}, 0
-		for index, name := range list.texts {
-			if name == "" {
-				emptyCount++
-				name = "\n" + strconv.Itoa(emptyCount)
-			}
-			indexes.addElement(name, &index)
-		}
-		return indexes
-	})
-	for _, name := range mergeOrder(sequences) {
-		indexes := findVersions(sequences, name)
-		source := findKeepingSide(indexes)
-		if !isDeleted(indexes) {
-			m.writeLines(source, *indexes[source], *indexes[source]+1)
-		}
-	}
 }
 
 // writeHunks applies the hunks of both sides to the base.

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -105,26 +104,4 @@ func getLineLabel(line string) string {
 		return removeDigits(line[:index+1])
 	}
 	return getLineMarker(line)
-}
-
-// checkReorderedList refuses what a merge of lines by their text would get wrong: an edit of a line that the
-// other side also lacks, and lines that are fields of records.
-func (m *unionMerger) checkReorderedList() error {
-	hasCounts, labels := map[versions[int32]]bool{}, map[string]bool{}
-	for text, counts := range m.counts {
-		hasCounts[counts] = true
-		labels[getLineLabel(text)] = true
-	}
-	hasLine := func(base, left, right int32) bool { return hasCounts[versions[int32]{base, left, right}] }
-	leftAdds, rightAdds, bothAdd := hasLine(0, 1, 0), hasLine(0, 0, 1), hasLine(0, 1, 1)
-	leftDeletes, rightDeletes := hasLine(1, 0, 1), hasLine(1, 1, 0)
-	for _, text := range m.lines[baseIndex].texts {
-		if (leftAdds || rightAdds) && m.counts[text] == (versions[int32]{baseIndex: 1}) {
-			return fmt.Errorf("lines were moved, and it seems that %w", newLineConflict(text))
-		}
-	}
-	if len(labels) > 1 && (bothAdd || leftAdds && rightDeletes || rightAdds && leftDeletes) {
-		return errors.New("lines were moved, so it is unknown to which record or section the new lines belong")
-	}
-	return nil
 }

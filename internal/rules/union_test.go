@@ -37,10 +37,11 @@ func TestUnionKeepsEveryEdit(t *testing.T) {
 		{"edit before an append", "step 1: a\n", "step 1: b\n", "step 1: a\nstep 2\n", "step 1: b\nstep 2\n"},
 		{"line edited twice", "a\nv=0\nz\n", "a\nv=1\nz\n", "a\nv=2\nz\n", `conflict: changed the line "v=0"`},
 		{"deleted copies", "x\na\nx\nb\nx\n", "a\nx\nb\nx\n", "x\na\nx\nb\n", "a\nx\nb\n"},
-		{"sorted and deleted", "d\nc\nb\na\n", "a\nb\nc\nd\n", "d\na\ne\n", "a\ne\nd\n"},
-		{"sorted twice", "c\nb\na\n", "a\nb\nc\nd\n", "a\nb\nc\ne\n", "a\nb\nc\nd\ne\n"},
+		{"sorted and deleted", "d\nc\nb\na\n", "a\nb\nc\nd\n", "d\na\ne\n", "conflict: moved lines"},
+		{"sorted twice", "c\nb\na\n", "a\nb\nc\nd\n", "a\nb\nc\ne\n", "conflict: moved lines"},
 		{"sorted with the same addition", "b\na\nc\ne\nf\n", "a\nb\nc\nd\ne\nf\n", "b\na\nc\ne\nf\nd\n",
-			"a\nb\nc\nd\ne\nf\n"},
+			"conflict: moved lines"},
+		{"record moved and edited", "p1\ngood\np2\nbad\n", "p2\nbad\np1\ngood\n", "p1\ngood\np9\nbad\n", "conflict: moved lines"},
 		{"two moves", "a\nb\nc\nd\ne\nf\n", "b\na\nc\nd\ne\nf\n", "a\nb\nc\nd\nf\ne\n", "b\na\nc\nd\nf\ne\n"},
 		{"first records with a common field", "logbook\n", "logbook\nsensor: A\nresult: FAIL\n",
 			"logbook\nsensor: B\nresult: FAIL\n", "logbook\nsensor: A\nresult: FAIL\nsensor: B\nresult: FAIL\n"},
@@ -53,7 +54,7 @@ func TestUnionKeepsEveryEdit(t *testing.T) {
 		{"overlapping deletions", "a\nb\nc\nd\n", "a\nd\n", "a\nb\n", "a\n"},
 		{"same edit before two appends", "step 1: a\n", "step 1: b\nx\n", "step 1: b\ny\n", "step 1: b\nx\ny\n"},
 		{"sorted and edited twice", "z=1\ngain=1\na=1\n", "a=1\ngain=2\nz=1\n", "z=1\ngain=3\na=1\n",
-			`conflict: changed the line "gain=1"`},
+			"conflict: moved lines"},
 		{"legacy bytes", "25\xb0C\n", "20\xb0C\n25\xb0C\n", "25\xb0C\n5\xb5m\n", "20\xb0C\n25\xb0C\n5\xb5m\n"},
 	})
 }
