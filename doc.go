@@ -33,6 +33,6 @@
 //
 // Test for the class of an error with [errors.Is] and the values [ErrInvalid], [ErrNotFound],
 // [ErrConflict], [ErrRefused], [ErrPartial], [ErrUnreachable], [ErrCorrupt] and [ErrIncomplete].
-// [ErrKeyNotFound], [ErrRevisionNotFound], [ErrExists], [ErrPermission], [ErrRejected] and [ErrNoSpace]
-// identify specific causes.
+// [ErrKeyNotFound], [ErrRevisionNotFound], [ErrExists], [ErrPermission], [ErrRejected], [ErrNoSpace] and
+// [ErrReplaced] identify specific causes.
 package bkv
