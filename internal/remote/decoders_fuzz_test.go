@@ -11,7 +11,7 @@ import (
 
 func FuzzParseLockName(f *testing.F) {
 	server, pack, unique := lengthlog.ID{1}, lengthlog.ID{2}, lengthlog.ID{3}
-	f.Add(RollbackCopy{Server: server, Epoch: 1}.GetLockName(pack, unique), int64(1), int64(4096), int64(80))
+	f.Add(RollbackCopy{Server: server, Epoch: 1}.getLockName(pack, 3), int64(1), int64(4096), int64(80))
 	f.Add(pack.String()+"-"+unique.String(), int64(0), int64(0), int64(0))
 	f.Fuzz(func(t *testing.T, name string, epoch, dataLength, indexLength int64) {
 		parsedPack, parsed, isLock := parseLockName(name, server)
@@ -20,8 +20,8 @@ func FuzzParseLockName(f *testing.F) {
 		}
 
 		lengths := lengthlog.Lengths{Data: dataLength & codec.MaxInt, Index: indexLength & codec.MaxInt}
-		expected := RollbackCopy{server, epoch & codec.MaxInt, lengths}
-		validName := expected.GetLockName(pack, unique)
+		expected := RollbackCopy{server, epoch & codec.MaxInt, lengths, (dataLength ^ indexLength) & maxRecordOffset}
+		validName := expected.getLockName(pack, uint64(epoch))
 		if parsedPack, parsed, isLock := parseLockName(validName, server); parsedPack != pack || parsed != expected || !isLock {
 			t.Errorf("parseLockName(%q) = %v, %+v, %t; expected %+v", validName, parsedPack, parsed, isLock, expected)
 		}

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,10 +20,34 @@ type RollbackCopy struct {
 	Server lengthlog.ID
 	Epoch  int64
 	lengthlog.Lengths
+	// RecordOffset is an offset in the length record that precedes every entry of the push. It may be 0.
+	RecordOffset int64
 }
 
-// GetLockName returns the name of a lock on pack. unique is new for each lock.
-func (c RollbackCopy) GetLockName(pack, unique lengthlog.ID) string {
+// The UNIQUE field of a lock name has RecordOffset in its upper 40 bits, then 23 random bits, then a 0 bit. In the
+// locks of releases 0.1 and 0.2 the last bit is 1, and the others are random.
+const (
+	recordOffsetShift = 24
+	maxRecordOffset   = 1<<(64-recordOffsetShift) - 1
+	lockRandomMask    = 1<<recordOffsetShift - 2
+)
+
+// NewLockName returns the name of a new lock on pack, with the latest known offset of the length record in stored. It
+// is safe for concurrent use.
+func (s *Server) NewLockName(pack lengthlog.ID, stored RollbackCopy) string {
+	if position := s.latestPosition.Load(); position != nil && position.Epoch == stored.Epoch {
+		stored.RecordOffset = min(position.Offset, maxRecordOffset)
+	}
+	return stored.getLockName(pack, s.GenerateUint64())
+}
+
+func (c RollbackCopy) getLockName(pack lengthlog.ID, randomBits uint64) string {
+	var unique lengthlog.ID
+	binary.BigEndian.PutUint64(unique[:], uint64(c.RecordOffset)<<recordOffsetShift|randomBits&lockRandomMask)
+	return c.formatLockName(pack, unique)
+}
+
+func (c RollbackCopy) formatLockName(pack, unique lengthlog.ID) string {
 	name := fmt.Sprintf("%s-%s-%d-%d-%d", pack, unique, c.Epoch, c.Data, c.Index)
 	checksum := lengthlog.ComputeDigest(append(c.Server[:], name...))
 	return fmt.Sprintf("%s-%x", name, checksum[:4])
@@ -38,8 +63,11 @@ func parseLockName(name string, server lengthlog.ID) (pack lengthlog.ID, stored 
 	}
 	stored.Server = server
 	_, err := fmt.Sscanf(fields[len(fields)-1], "%d-%d-%d-", &stored.Epoch, &stored.Data, &stored.Index)
-	if err != nil || stored.GetLockName(pack, unique) != name {
-		stored = RollbackCopy{}
+	if err != nil || stored.formatLockName(pack, unique) != name {
+		return pack, RollbackCopy{}, true
+	}
+	if bits := binary.BigEndian.Uint64(unique[:]); bits&1 == 0 {
+		stored.RecordOffset = int64(bits >> recordOffsetShift)
 	}
 	return pack, stored, true
 }

@@ -72,34 +72,3 @@ func (s *Server) replaceAllCheckpoints(ctx context.Context) error {
 	}
 	return s.writeCheckpoint(ctx)
 }
-
-// RequireReplayForTruncation makes the session's rollbacks confirm each final length by a replay of the whole length
-// record. Without that, a client that may not truncate could forge a checkpoint that makes an administrator's command
-// do so. A push or a background step skips the costly replay, since it has no more permissions than any other client.
-func (s *Server) RequireReplayForTruncation() { s.replaysBeforeTruncation = true }
-
-// cancelUnconfirmedTruncations replays the whole length record, and cancels the truncations of each pack in sealed
-// whose seal or final lengths the replay does not confirm. It does nothing without RequireReplayForTruncation.
-func (s *Server) cancelUnconfirmedTruncations(ctx context.Context, sealed []*sealedPack) error {
-	if !s.replaysBeforeTruncation || !slices.ContainsFunc(sealed, (*sealedPack).needsTruncation) {
-		return nil
-	}
-	position, replayed := s.GetDurableSummary().Position, lengthlog.NewTables()
-	var replayedPosition lengthlog.Position
-	err := s.ScanRecords(ctx, lengthlog.Position{}, position.Offset, func(record *lengthlog.Record) error {
-		replayed.Apply(record)
-		replayedPosition = record.After.Position
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, pack := range sealed {
-		actual := replayed.Packs[pack.ID]
-		if pack.needsTruncation() && (!actual.IsSealed(replayedPosition) || !pack.final.Covers(actual.Lengths)) {
-			s.Warnf("%s is not truncated, because the checkpoint contradicts %q; run `bkv repair`", GetDataPath(pack.ID), LengthsPath)
-			pack.truncations = nil
-		}
-	}
-	return nil
-}

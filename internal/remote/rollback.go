@@ -20,6 +20,8 @@ type AbandonedPack struct {
 type sealedPack struct {
 	AbandonedPack
 	final lengthlog.Lengths
+	// stored is the rollback copy of the current epoch with the highest RecordOffset, or zero.
+	stored RollbackCopy
 	// truncations are the files with uncommitted bytes, each with its final length.
 	truncations []FileRange
 }
@@ -94,6 +96,12 @@ func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
 			return NewLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
 				LengthsPath, pack.final.Data, GetDataPath(pack.ID), GetLockPath(name), stored.Data)
 		}
+		if stored.Epoch == epoch && stored.RecordOffset > pack.stored.RecordOffset {
+			pack.stored = stored
+		}
+	}
+	if !s.mayReplayFrom(pack.stored.RecordOffset) && !s.mayReplayFrom(0) {
+		return nil // `bkv maintain` removes the bytes
 	}
 	files := []FileRange{
 		{Path: GetDataPath(pack.ID), Length: pack.final.Data},

@@ -62,6 +62,8 @@ type Sizes struct {
 	CheckpointInterval int64
 	// EagerHistory is the history that a lazy fetch reads before it defers the rest. Each branch adds a twelfth.
 	EagerHistory int64
+	// RollbackReplay is the longest part of the length record that a push or a step reads to confirm a truncation.
+	RollbackReplay int64
 	// Reserve is the length of the reserve file.
 	Reserve int
 }
@@ -85,6 +87,7 @@ func (e Environment) applyDefaults() Environment {
 	e.Sizes.Pack = cmp.Or(e.Sizes.Pack, 1<<30)
 	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, DefaultCheckpointInterval)
 	e.Sizes.EagerHistory = cmp.Or(e.Sizes.EagerHistory, 96<<10)
+	e.Sizes.RollbackReplay = cmp.Or(e.Sizes.RollbackReplay, 4<<20)
 	e.Sizes.Reserve = cmp.Or(e.Sizes.Reserve, ReserveSize)
 	return e
 }
@@ -124,6 +127,8 @@ type Server struct {
 	objectCount, dataBytes, receivedDataBytes atomic.Int64
 	// uploadRate is the current value of ServerState.UploadRate.
 	uploadRate atomic.Int64
+	// latestPosition is the current value of ServerState.getLatestPosition.
+	latestPosition atomic.Pointer[lengthlog.Position]
 	// clockOffset, once observed, is the server's clock minus the client's.
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
@@ -146,6 +151,7 @@ func NewServer(url string, state *ServerState, environment Environment) (*Server
 	}
 	s.random = mathrand.NewChaCha8(seed)
 	s.uploadRate.Store(max(state.UploadRate, 0))
+	s.latestPosition.Store(new(state.getLatestPosition()))
 	var err error
 	s.Client, err = reliable.New(reliable.Config{
 		Dial:         func(onReceive func(int)) (transport.Transport, error) { return environment.Dial(url, onReceive) },

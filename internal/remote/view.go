@@ -108,6 +108,7 @@ func (s *Server) advanceDurable(acknowledged lengthlog.ID) (found bool) {
 	}
 	s.State.Durable = lengthlog.SelectLater(s.State.Durable, s.view.getDurableSummary().Position)
 	s.State.Witnessed = lengthlog.SelectLater(s.State.Witnessed, s.GetSummary().Quoted)
+	s.latestPosition.Store(new(s.State.getLatestPosition()))
 	return found
 }
 

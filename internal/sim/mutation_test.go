@@ -25,9 +25,13 @@ type mutation struct {
 func listMutations() []mutation {
 	return []mutation{
 		{"I2: truncate without a seal", "^I2: .* not durably sealed",
-			"internal/remote/rollback.go", "return state.Packs[id].IsSealed(", "return true"},
+			"internal/remote/rollback.go", "sealed, err := s.sealPacks(", `state, _ := s.ResolveDurablePrefix(ctx, lengthlog.Selection{AllPacks: true})
+			return ForEach(ctx, batch, func(ctx context.Context, pack AbandonedPack) error {
+				return IgnoreAbsence(s.Client.Truncate(ctx, GetDataPath(pack.ID), state.Packs[pack.ID].Data))
+			})`},
 		{"I2: truncate to the rollback copy", "^I2: .* whose committed length is",
-			"internal/remote/rollback.go", "if stored.Epoch == epoch &&", "pack.final = stored.Lengths"},
+			"internal/remote/rollback.go", "for _, file := range pack.truncations",
+			"if pack.stored.Epoch != 0 { pack.truncations = []FileRange{{Path: GetDataPath(pack.ID), Length: pack.stored.Data}} }"},
 		{"I3: trust an acknowledged append", "^I3: ",
 			"internal/remote/upload/pack_writer.go", "hasMarker := func(", "return durable, nil"},
 		{"I3: trust a size without an acknowledgement", "^I3: ",

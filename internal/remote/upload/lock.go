@@ -31,7 +31,7 @@ func startLock(
 	ctx context.Context, server *remote.Server, pack lengthlog.ID, stored remote.RollbackCopy, identified <-chan struct{},
 ) *packLock {
 	released := make(chan struct{})
-	lock := &packLock{name: stored.GetLockName(pack, server.GenerateID()), release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
+	lock := &packLock{name: server.NewLockName(pack, stored), release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
 	lock.awaitsIdentity = stored.Data == 0 || !server.Client.CanPipeline()
 	ctx, lock.cancel = context.WithCancel(ctx)
 

@@ -1,0 +1,90 @@
+package remote
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	. "github.com/cuvela/bkv/internal/transport/transporttest" //nolint:staticcheck // assertion helpers
+)
+
+const testSliceLength = 100
+
+var testPack = lengthlog.ID{7}
+
+func appendTestData(t *testing.T, server *Server) {
+	MustSucceed(t, server.Client.Append(t.Context(), GetDataPath(testPack), make([]byte, testSliceLength)))
+}
+
+func commitTestSlice(t *testing.T, server *Server, index int64) {
+	appendTestData(t, server)
+	slice := lengthlog.Slice{Pack: testPack, DataOffset: index * testSliceLength, DataLength: testSliceLength}
+	_, err := server.CommitEntry(t.Context(), server.NewEntry(lengthlog.Entry{Slices: []lengthlog.Slice{slice}}))
+	MustSucceed(t, err)
+}
+
+// forgeCheckpoint writes a checkpoint with valid digests, in which testPack has the state forged.
+func forgeCheckpoint(t *testing.T, server *Server, forged lengthlog.Pack) {
+	tables, summary := lengthlog.NewTables(), server.GetDurableSummary()
+	tables.Packs[testPack] = forged
+	file, rootLength := lengthlog.EncodeCheckpoint(server.GetFormat().Server, summary, tables)
+	MustSucceed(t, server.Client.Replace(t.Context(), BucketsDirectory+"/"+getCheckpointName(summary.Position), file))
+	MustSucceed(t, server.Client.Replace(t.Context(), latestCheckpointPath, file[:rootLength]))
+}
+
+// The pack has 100 bytes from before the lock, 100 that the locked push has committed, and 100 uncommitted ones.
+func TestRollbackTruncatesOnlyWhatAReplayConfirms(t *testing.T) {
+	const maxReplayLength = 1000
+	newPack := func(dataLength, sealOffset int64) lengthlog.Pack {
+		return lengthlog.Pack{Lengths: lengthlog.Lengths{Data: dataLength}, Epoch: 1, SealOffset: sealOffset}
+	}
+	checkpoints := map[string]lengthlog.Pack{
+		"right": newPack(200, 0), "short": newPack(100, 0), "absent": {}, "sealed": newPack(200, 1),
+	}
+	for _, test := range []struct {
+		name                                         string
+		isLongRecord, hasLock, isCommand, mayConfirm bool
+	}{
+		{name: "short record", mayConfirm: true},
+		{name: "long record with a lock", isLongRecord: true, hasLock: true, mayConfirm: true},
+		{name: "long record without a lock", isLongRecord: true},
+		{name: "long record in a command", isLongRecord: true, isCommand: true, mayConfirm: true},
+	} {
+		for checkpointName, forged := range checkpoints {
+			t.Run(test.name+"/"+checkpointName, func(t *testing.T) {
+				ctx, writer := t.Context(), createLocalServer(t, 1)
+				commitTestSlice(t, writer, 0)
+				for test.isLongRecord && writer.GetSummary().Position.Offset < maxReplayLength {
+					MustSucceed(t, writer.AppendBarrier(ctx))
+				}
+				abandoned := AbandonedPack{ID: testPack}
+				if test.hasLock {
+					stored := RollbackCopy{Server: writer.GetFormat().Server, Epoch: 1, Lengths: lengthlog.Lengths{Data: 100}}
+					abandoned.LockNames = []string{writer.NewLockName(testPack, stored)}
+				}
+				commitTestSlice(t, writer, 1)
+				appendTestData(t, writer)
+				forgeCheckpoint(t, writer, forged)
+
+				other := loadNewSession(t, writer)
+				other.environment.Sizes.RollbackReplay = maxReplayLength
+				if test.isCommand {
+					other.RequireReplayForTruncation()
+				}
+				if err := other.RollBack(ctx, []AbandonedPack{abandoned}); !IsLoss(err) { // a rollback copy reveals some forgeries
+					MustSucceed(t, err)
+				}
+				expectedSize := int64(300)
+				if checkpointName == "right" && test.mayConfirm {
+					expectedSize = 200
+				}
+				info, err := os.Stat(filepath.Join(writer.URL, GetDataPath(testPack)))
+				MustSucceed(t, err)
+				if info.Size() != expectedSize {
+					t.Errorf("the data file has %d bytes, expected %d", info.Size(), expectedSize)
+				}
+			})
+		}
+	}
+}
