@@ -25,6 +25,15 @@ type Summary struct {
 	PeerStaleEpoch int64
 }
 
+// maxEpochStep bounds what one entry adds to the epochs in a Summary, so that no entry can exhaust them. It exceeds the
+// epoch of any real server, which the first entry on an empty disk must reach.
+const maxEpochStep = 1 << 19
+
+// GetEpochLimit returns the highest epoch that the next entry can give this server or the other one.
+func (s Summary) GetEpochLimit() int64 {
+	return max(s.Position.Epoch, s.Peer.Epoch, s.PeerStaleEpoch) + maxEpochStep
+}
+
 // GetFenceNonce returns the nonce of a fence: an entry that starts epoch on a server that has lost nothing.
 func GetFenceNonce(epoch int64) ID { return ComputeDigest(fmt.Appendf(nil, "fence %d", epoch)) }
 
@@ -154,10 +163,10 @@ func (r *Replay) addFrame(frame, payload []byte, checksum ID, endOffset int64) {
 
 func (r *Replay) applyEntry(record *Record) {
 	summary := &record.After
-	epoch := summary.Position.Epoch
+	epoch, epochLimit := summary.Position.Epoch, summary.GetEpochLimit()
 	switch {
 	case record.Kind == KindEpoch && record.Epoch > epoch:
-		summary.Position.Epoch, summary.DamageOffset, summary.Quoted = record.Epoch, 0, Position{}
+		summary.Position.Epoch, summary.DamageOffset, summary.Quoted = min(record.Epoch, epochLimit), 0, Position{}
 		if record.Epoch > 1 {
 			summary.Mark = record.Nonce
 		}
@@ -175,12 +184,14 @@ func (r *Replay) applyEntry(record *Record) {
 	} else {
 		summary.Quoted = SelectLater(summary.Quoted, record.Durable)
 	}
-	summary.Peer = SelectLater(summary.Peer, record.Peer)
+	peer := record.Peer
+	peer.Epoch = min(peer.Epoch, epochLimit)
+	summary.Peer = SelectLater(summary.Peer, peer)
 	switch record.Kind {
 	case KindStale:
 		summary.Mark = record.Nonce
 	case KindPeerStale:
-		summary.PeerStaleEpoch = max(summary.PeerStaleEpoch, record.PeerEpoch)
+		summary.PeerStaleEpoch = max(summary.PeerStaleEpoch, min(record.PeerEpoch, epochLimit))
 	case KindRestored:
 		if summary.Mark == record.Mark {
 			summary.Mark = ID{}

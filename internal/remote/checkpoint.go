@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,14 +32,14 @@ const (
 
 var errUnusableCheckpoint = errors.New("unusable checkpoint")
 
-// getCheckpointName returns a file name that sorts by position.
+// getCheckpointName returns a file name that, within an epoch, sorts by position.
 func getCheckpointName(position lengthlog.Position) string {
 	return fmt.Sprintf("%s%06d-%015d-%x", checkpointPrefix, position.Epoch, position.Offset, position.Hash)
 }
 
 // parseCheckpointEpoch returns the epoch in a result of getCheckpointName, or 0 for any other name.
 func parseCheckpointEpoch(name string) (epoch int64) {
-	_, _ = fmt.Sscanf(name, checkpointPrefix+"%6d-", &epoch)
+	_, _ = fmt.Sscanf(name, checkpointPrefix+"%17d-", &epoch)
 	return epoch
 }
 
@@ -99,8 +100,9 @@ func (s *Server) listCheckpoints(ctx context.Context) ([]string, error) {
 			names = append(names, entry.Name)
 		}
 	}
-	slices.Sort(names)
-	slices.Reverse(names)
+	slices.SortFunc(names, func(first, second string) int {
+		return cmp.Or(cmp.Compare(parseCheckpointEpoch(second), parseCheckpointEpoch(first)), cmp.Compare(second, first))
+	})
 	return names, IgnoreAbsence(err)
 }
 

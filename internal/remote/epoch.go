@@ -54,7 +54,8 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	}
 	// The new epoch sets the stale flag, so a higher version needs no fence of its own.
 	format = format.WithVersion(max(format.Version, current.Version, s.findRecordedVersion()))
-	if err := s.Create(ctx, format, max(highestEpoch, knownEpoch, 1)+1); err != nil {
+	epoch := min(max(highestEpoch, knownEpoch, 1)+1, s.GetSummary().GetEpochLimit())
+	if err := s.Create(ctx, format, epoch); err != nil {
 		return err
 	}
 	// This entry stores the durable position, which invalidates any checkpoint that includes entries lost from the
