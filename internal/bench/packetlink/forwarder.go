@@ -8,10 +8,16 @@ import (
 	"time"
 )
 
-// closePollInterval bounds the time until an idle forwarder notices that its network is closed.
-const closePollInterval = 100 * time.Millisecond
+const (
+	// closePollInterval bounds the time until an idle forwarder notices that its network is closed.
+	closePollInterval = 100 * time.Millisecond
+	// batchInterval is the time between two passes of a busy forwarder. Waking for each packet doubles its CPU time.
+	batchInterval = 500 * time.Microsecond
+	// forwarderCount threads share each direction, since a write also runs the receiver's TCP.
+	forwarderCount = 3
+)
 
-// forwarder carries one direction of one link.
+// forwarder carries some of the connections of one link, in one direction.
 type forwarder struct {
 	Statistics
 
@@ -35,22 +41,24 @@ func (f *forwarder) forwardPackets(isClosed *atomic.Bool) {
 	raiseThreadPriority()
 	initialCPUTime := getThreadCPUTime()
 	for !isClosed.Load() {
-		if timeout := f.deliverPackets(); waitUntilReadable(f.source, timeout) {
+		if len(f.inFlight) == 0 {
+			waitUntilReadable(f.source, closePollInterval)
+		} else {
+			sleepThread(batchInterval)
+		}
+		for waitUntilReadable(f.source, 0) {
 			f.receivePacket()
 		}
+		f.deliverPackets()
 	}
 	f.CPUTime = getThreadCPUTime() - initialCPUTime
 }
 
-// deliverPackets writes the packets that are due, and returns the time until it must be called again.
-func (f *forwarder) deliverPackets() time.Duration {
-	for ; len(f.inFlight) > 0; f.inFlight = f.inFlight[1:] {
+// deliverPackets writes the packets that are due.
+func (f *forwarder) deliverPackets() {
+	for now := time.Now(); len(f.inFlight) > 0 && f.inFlight[0].arrivalTime.Before(now); f.inFlight = f.inFlight[1:] {
 		next := f.inFlight[0]
-		remainingTime := time.Until(next.arrivalTime)
-		if remainingTime > 0 {
-			return min(remainingTime, closePollInterval)
-		}
-		if -remainingTime > maxLateness {
+		if time.Since(next.arrivalTime) > maxLateness {
 			f.LateCount++
 		}
 		if _, err := f.destination.Write(next.data); err != nil {
@@ -58,7 +66,6 @@ func (f *forwarder) deliverPackets() time.Duration {
 		}
 		f.freeBuffers = append(f.freeBuffers, next.data[:cap(next.data)])
 	}
-	return closePollInterval
 }
 
 func (f *forwarder) receivePacket() {

@@ -17,6 +17,7 @@ type Network struct {
 	uploadQueue, downloadQueue *queue // of the last host
 	hosts                      []*Host
 
+	files      []*os.File
 	forwarders []*forwarder
 	goroutines sync.WaitGroup
 	isClosed   atomic.Bool
@@ -63,27 +64,29 @@ func (n *Network) AddHost() (*Host, error) {
 		}
 	}()
 
-	var serverDevice *os.File
+	var serverFiles []*os.File
 	err := host.RunInNamespace(func() (err error) {
 		if err = enterNewNamespace(); err == nil {
-			serverDevice, err = n.createDevice(deviceName, host.Address, clientAddress)
+			serverFiles, err = n.createDevice(deviceName, host.Address, clientAddress)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	clientDevice, err := n.createDevice(deviceName, clientAddress, host.Address)
+	clientFiles, err := n.createDevice(deviceName, clientAddress, host.Address)
 	if err != nil {
-		serverDevice.Close()
 		return nil, err
 	}
 
 	if n.uploadQueue == nil || !n.config.IsRateShared {
 		n.uploadQueue, n.downloadQueue = &queue{config: n.config}, &queue{config: n.config}
 	}
-	n.startForwarder(&forwarder{host: host, source: clientDevice, destination: serverDevice, queue: n.uploadQueue})
-	n.startForwarder(&forwarder{host: host, source: serverDevice, destination: clientDevice, queue: n.downloadQueue})
+	for index, clientFile := range clientFiles {
+		serverFile := serverFiles[index]
+		n.startForwarder(&forwarder{host: host, source: clientFile, destination: serverFile, queue: n.uploadQueue})
+		n.startForwarder(&forwarder{host: host, source: serverFile, destination: clientFile, queue: n.downloadQueue})
+	}
 	return host, nil
 }
 
@@ -94,15 +97,19 @@ func (h *Host) RunInNamespace(run func() error) error {
 	return <-result
 }
 
-// createDevice creates one end of a link, in the namespace of the calling thread.
-func (n *Network) createDevice(name, localAddress, peerAddress string) (*os.File, error) {
+// createDevice creates one end of a link, in the namespace of the calling thread. It returns a file for each forwarder.
+func (n *Network) createDevice(name, localAddress, peerAddress string) ([]*os.File, error) {
 	// All clients have one address, and would otherwise inherit each other's TCP estimates.
 	if err := os.WriteFile("/proc/sys/net/ipv4/tcp_no_metrics_save", []byte("1"), 0); err != nil {
 		return nil, err
 	}
-	device, err := openTUNDevice(name)
-	if err != nil {
-		return nil, fmt.Errorf("create a TUN device: %w", err)
+	var files []*os.File
+	for range forwarderCount {
+		file, err := openTUNQueue(name)
+		if err != nil {
+			return nil, fmt.Errorf("create a TUN device: %w", err)
+		}
+		files, n.files = append(files, file), append(n.files, file)
 	}
 	addRoute := []string{"route", "add", peerAddress, "dev", name}
 	if n.config.CongestionControl != "" {
@@ -115,11 +122,10 @@ func (n *Network) createDevice(name, localAddress, peerAddress string) (*os.File
 		addRoute,
 	} {
 		if output, err := exec.Command("ip", args...).CombinedOutput(); err != nil {
-			device.Close()
 			return nil, fmt.Errorf("ip %s: %w: %s", strings.Join(args, " "), err, output)
 		}
 	}
-	return device, nil
+	return files, nil
 }
 
 func (n *Network) startForwarder(f *forwarder) {
@@ -134,8 +140,10 @@ func (n *Network) Close() (total Statistics) {
 	for _, host := range n.hosts {
 		close(host.calls)
 	}
+	for _, file := range n.files {
+		file.Close()
+	}
 	for _, f := range n.forwarders {
-		f.source.Close()
 		total.PacketCount += f.PacketCount
 		total.LossCount += f.LossCount
 		total.OverflowCount += f.OverflowCount

@@ -1,7 +1,7 @@
 package packetlink
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -9,19 +9,24 @@ import (
 type queue struct {
 	config Config
 
-	mutex     sync.Mutex
-	busyUntil time.Time
+	// busyUntil is the time since startTime. A mutex could make a forwarder wait for a thread of normal priority.
+	busyUntil atomic.Int64
 }
+
+var startTime = time.Now()
 
 // schedulePacket returns the time at which a packet that is sent now reaches the other end, or false if the queue is full.
 func (q *queue) schedulePacket(now time.Time, byteCount int) (arrivalTime time.Time, isAccepted bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	delay := max(q.busyUntil.Sub(now), 0)
-	if delay > q.config.MaxQueueDelay {
-		return time.Time{}, false
-	}
+	sendTime := now.Sub(startTime)
 	transmissionTime := time.Duration(float64(8*byteCount) / q.config.MegabitsPerSecond * float64(time.Microsecond))
-	q.busyUntil = now.Add(delay + transmissionTime)
-	return q.busyUntil.Add(q.config.RoundTripTime / 2), true
+	for {
+		busyUntil := time.Duration(q.busyUntil.Load())
+		if busyUntil-sendTime > q.config.MaxQueueDelay {
+			return time.Time{}, false
+		}
+		departureTime := max(busyUntil, sendTime) + transmissionTime
+		if q.busyUntil.CompareAndSwap(int64(busyUntil), int64(departureTime)) {
+			return startTime.Add(departureTime + q.config.RoundTripTime/2), true
+		}
+	}
 }

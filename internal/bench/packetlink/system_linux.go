@@ -40,13 +40,13 @@ func enterNewNamespace() error {
 	return nil
 }
 
-// openTUNDevice creates a device on which each read and each write is one IP packet.
-func openTUNDevice(name string) (*os.File, error) {
+// openTUNQueue adds a queue to a device, which it creates if necessary. Each read and each write is one IP packet.
+func openTUNQueue(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -65,8 +65,14 @@ func waitUntilReadable(device *os.File, timeout time.Duration) bool {
 	return err == nil && readyCount > 0
 }
 
+func sleepThread(duration time.Duration) {
+	timespec := unix.NsecToTimespec(duration.Nanoseconds())
+	_ = unix.Nanosleep(&timespec, nil) // An interruption only shortens one batch.
+}
+
 func raiseThreadPriority() {
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) // Statistics.LateCount shows the effect of a failure.
+	// Statistics.LateCount shows the effect of a failure.
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
 }
 
 func getThreadCPUTime() time.Duration {

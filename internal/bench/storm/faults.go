@@ -136,7 +136,9 @@ func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Pro
 	var group sync.WaitGroup
 	group.Go(f.failServerAtPeak)
 	random := bench.NewRandom(f.Seed, fmt.Sprint("faults ", f.Prefix, f.phaseCount))
-	for index, fault := range f.chooseFaults(random) {
+	intendedFaults := f.chooseFaults(random)
+	substitutes := f.listSubstitutes(intendedFaults)
+	for index, fault := range intendedFaults {
 		if fault == "" {
 			continue
 		}
@@ -144,9 +146,12 @@ func (f *faultInjector) injectFaults(ctx context.Context, processes []*bench.Pro
 		serverIndex := random.IntN(len(f.urls))
 		group.Go(func() {
 			time.Sleep(delay)
-			var isInjected bool
-			if isInjected, errs[index] = f.injectFault(fault, processes[index], index, serverIndex); isInjected {
-				faults[index] = fault
+			for target, hasTarget := index, true; hasTarget; target, hasTarget = <-substitutes {
+				var isInjected bool
+				if isInjected, errs[target] = f.injectFault(fault, processes[target], target, serverIndex); isInjected {
+					faults[target] = fault
+					return
+				}
 			}
 		})
 	}
@@ -173,6 +178,19 @@ func (f *faultInjector) chooseFaults(random *rand.Rand) []string {
 		}
 	}
 	return faults
+}
+
+// listSubstitutes returns the labs that get a fault in place of a push that has ended before it, so that the rate holds.
+// Without packet faults there are none, as only the chosen labs have proxies.
+func (f *faultInjector) listSubstitutes(intendedFaults []string) <-chan int {
+	substitutes := make(chan int, len(intendedFaults))
+	defer close(substitutes)
+	for index, fault := range intendedFaults {
+		if fault == "" && f.packetFaults != nil {
+			substitutes <- index
+		}
+	}
+	return substitutes
 }
 
 // injectFault applies fault to the push of one lab, and reports whether its process was still running.
