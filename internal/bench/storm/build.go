@@ -135,8 +135,13 @@ func (b *build) runPushPhase(ctx context.Context, p phase) ([]Sample, error) {
 	return samples, b.completePushes(ctx, samples)
 }
 
-// completePushes repeats, untimed, each push whose sample is not saved.
+// completePushes repeats each push whose sample is not saved. After a server fault, it prints the total duration.
 func (b *build) completePushes(ctx context.Context, samples []Sample) error {
+	if start := time.Now(); b.ServerFault != "" && samples[0].Phase == b.phase {
+		defer func() {
+			b.environment.Printf("round %d %s recovery_seconds=%.3f\n", samples[0].Round, b.phase, time.Since(start).Seconds())
+		}()
+	}
 	return b.runForEachPusher(ctx, func(ctx context.Context, index int) error {
 		if samples[index].ExitCode == bench.ExitOK {
 			return nil
