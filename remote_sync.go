@@ -139,7 +139,8 @@ func (r *Repository) Sync(ctx context.Context, options SyncOptions) (result Sync
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
 		merger := &syncMerger{transfer: t, branch: current.Name, options: options.Merge, result: &result}
 		synced, err := branchsync.Run(ctx, t.tracker, branchsync.Request{
-			Name: branchNamespace + current.Name, Rules: options.Merge.Rules.getSet(), Pull: merger.pull,
+			Name: branchNamespace + current.Name, Rules: options.Merge.Rules.getSet(),
+			Fetch: merger.fetchBranch, Merge: merger.mergeBranch,
 			// Only a merge validates rules and resolutions.
 			RequiresPull: options.Merge.Rules != nil || len(options.Merge.Resolutions) > 0,
 		})

@@ -14,23 +14,27 @@ type syncMerger struct {
 	branch  string
 	options MergeOptions
 	result  *SyncResult
+	// listing is the result of the last fetch.
+	listing RemoteListing
 	// The merges since the last commit of another writer have moved the local branch from unmergedHead
 	// to mergedHead.
 	unmergedHead, mergedHead Hash
 }
 
-// pull is branchsync.Request.Pull.
-func (s *syncMerger) pull(ctx context.Context) (mayOffer bool, err error) {
+// fetchBranch is branchsync.Request.Fetch.
+func (s *syncMerger) fetchBranch(ctx context.Context) (err error) {
 	s.result.RoundCount++
-	listing, _, err := s.fetch(ctx, fetch.Patterns{branchNamespace + s.branch})
-	if err != nil {
-		return false, err
-	}
-	err = s.mergeOrRestore(s.repository.objects.WithSession(ctx, s.Session, s.remote.URLs), listing)
-	// A leader creates a merge commit without resolutions, also of unrelated histories. The caller must permit that.
-	hasOwnOptions := len(s.options.Resolutions) > 0 || s.options.FastForwardOnly
+	s.listing, _, err = s.fetch(ctx, fetch.Patterns{branchNamespace + s.branch})
+	return err
+}
+
+// mergeBranch is branchsync.Request.Merge.
+func (s *syncMerger) mergeBranch(ctx context.Context) (mayOffer bool, err error) {
+	err = s.mergeOrRestore(s.repository.objects.WithSession(ctx, s.Session, s.remote.URLs), s.listing)
+	// A leader creates a merge commit, also of unrelated histories. The caller must permit that. It needs no resolutions:
+	// the offered commit has applied them, and an offer with a new conflict is left to its author.
 	allowsUnrelated := s.options.AllowUnrelated || s.remote.IsCloned
-	return !hasOwnOptions && (len(listing.Branches) > 0 || allowsUnrelated), err
+	return !s.options.FastForwardOnly && (len(s.listing.Branches) > 0 || allowsUnrelated), err
 }
 
 // mergeOrRestore merges the fetched branch. If that is refused, it undoes the merges of the earlier

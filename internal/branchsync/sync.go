@@ -1,6 +1,6 @@
 // Package branchsync is the loop of a sync: it pulls and pushes one branch until a push is not refused.
 //
-// The caller supplies the pull, which includes the local merge. Syncs that race meet in package mergequeue.
+// The caller supplies the fetch and the local merge. Syncs that race meet in package mergequeue.
 package branchsync
 
 import (
@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mergequeue"
@@ -26,13 +27,14 @@ const maxRefusalCount = 6
 type Request struct {
 	// Name is the full name of the local branch, and of the remote one.
 	Name string
-	// Rules are the merge rules of Pull. Nil selects the stored rules.
+	// Rules are the merge rules of Merge. Nil selects the stored rules.
 	Rules rules.Set
-	// RequiresPull makes Run call Pull even if a push shows that there is nothing to merge.
+	// RequiresPull makes Run call Fetch and Merge even if a push shows that there is nothing to merge.
 	RequiresPull bool
-	// Pull fetches the remote branch and merges it into the local one. It reports whether another client may merge the
-	// result.
-	Pull func(ctx context.Context) (mayOffer bool, err error)
+	// Fetch fetches the remote branch.
+	Fetch func(ctx context.Context) error
+	// Merge merges the last fetched head into the local branch. It reports whether another client may merge the result.
+	Merge func(ctx context.Context) (mayOffer bool, err error)
 }
 
 // Result is the result of Run, which is also meaningful with an error.
@@ -50,6 +52,12 @@ type syncRun struct {
 	result  Result
 	queue   *mergequeue.Queue
 	offered []object.Hash
+
+	// releaseLease is set once this sync holds the catch-up lease.
+	releaseLease func()
+	// holderCount is the number of other holders of that lease that this sync has waited for.
+	holderCount     int
+	catchUpDeadline time.Time
 }
 
 // Run syncs a branch with the remote of tracker.
@@ -59,6 +67,9 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	isDone, err := s.pushBeforePull(ctx)
 	if !isDone && err == nil {
 		err = s.runRounds(ctx)
+	}
+	if s.releaseLease != nil {
+		s.releaseLease()
 	}
 	return s.result, err
 }
@@ -111,7 +122,10 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 
 // pull merges the remote branch, and returns the mode of the push that follows.
 func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
-	if mayOffer, err := s.Pull(ctx); err != nil || !mayOffer {
+	if err := s.fetchAfterCatchUp(ctx); err != nil {
+		return push.Plain, err
+	}
+	if mayOffer, err := s.Merge(ctx); err != nil || !mayOffer {
 		return push.Plain, err
 	}
 	// A push that overtook the waiting syncs would make their leader start again.
@@ -142,7 +156,9 @@ func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
 }
 
 func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
-	pushed, err := s.tracker.Push(ctx, push.Request{Heads: []remote.Head{head}, Mode: mode})
+	// A server that has returned since the fetch may lag, and only the next fetch acquires the catch-up lease.
+	request := push.Request{Heads: []remote.Head{head}, Mode: mode, SkipsUnreachable: s.hasOtherWriters()}
+	pushed, err := s.tracker.Push(ctx, request)
 	if s.result.Status = pushed.Status; pushed.Status == push.UpToDate && len(s.offered) > 0 {
 		s.result.Status = push.Saved
 	}

@@ -86,7 +86,7 @@ func loadRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (
 		session.FlagLosses(ctx)
 		return nil, session.GetFailure(ctx)
 	}
-	recordLag(session, refs)
+	session.AddMaintenanceNeed(mirror.MaintenanceNeed{IsDue: hasLag(session, refs)})
 	return refs, nil
 }
 
@@ -233,10 +233,21 @@ func (c *memoryCache) WriteRecord(_ object.Hash, record []byte) error {
 	return pack.CopyRecord(c, record)
 }
 
-// recordLag makes a step due if the servers differ on one of refs, and no push in progress explains that.
-func recordLag(session *mirror.Session, refs serverRefs) {
+// HasLag follows a Run that has selected the ref name. It is hasLag for that ref.
+func HasLag(ctx context.Context, session *mirror.Session, name string) bool {
+	refs := serverRefs{}
+	for _, m := range session.ListUsable() {
+		if selected, err := selectRefs(ctx, m, Patterns{name}); err == nil {
+			refs[m] = selected
+		}
+	}
+	return hasLag(session, refs)
+}
+
+// hasLag reports whether the servers differ on one of refs, and no push in progress explains that.
+func hasLag(session *mirror.Session, refs serverRefs) bool {
 	if len(refs) < 2 {
-		return
+		return false
 	}
 	for m, ownRefs := range refs {
 		peer := session.GetPeer(m)
@@ -248,8 +259,9 @@ func recordLag(session *mirror.Session, refs serverRefs) {
 			isRecent, isSingleCopy := m.DescribePush(ref)
 			isPeerRecent, _ := peer.DescribePush(peerRef)
 			if isSingleCopy || (!isRecent && !isPeerRecent) {
-				session.AddMaintenanceNeed(mirror.MaintenanceNeed{IsDue: true})
+				return true
 			}
 		}
 	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -39,14 +40,14 @@ func LoadServers(ctx context.Context, session *mirror.Session) error {
 	return context.Cause(ctx)
 }
 
-// acquireLease is acquireServerLease on the first server, stale or not, that LoadServers reached.
+// acquireLease acquires the maintenance lease on the first server, stale or not, that LoadServers reached.
 func acquireLease(
 	ctx context.Context, session *mirror.Session, releaseTimeout time.Duration,
 ) (release func(), isAcquired bool) {
 	for index := range 2 {
 		for _, m := range session.Members {
 			if m.HasAnswered() && !m.GetFormat().IsZero() && m.GetFormat().Index == index {
-				return acquireServerLease(ctx, m.Server, releaseTimeout)
+				return lease.Lease{Server: m.Server, Name: "lease", Timeout: m.GetLockTimeout()}.Acquire(ctx, releaseTimeout)
 			}
 		}
 	}

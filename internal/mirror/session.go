@@ -159,9 +159,14 @@ func (s *Session) RunOn(ctx context.Context, members []*Member, step func(contex
 }
 
 // ClearErrors lets a new operation try every server again.
-func (s *Session) ClearErrors() {
+func (s *Session) ClearErrors() { s.ClearErrorsExcept(nil) }
+
+// ClearErrorsExcept is ClearErrors, except that a server whose error matches kept stays unusable.
+func (s *Session) ClearErrorsExcept(kept error) {
 	for _, m := range s.Members {
-		m.failure.Store(nil)
+		if !errors.Is(m.GetError(), kept) {
+			m.failure.Store(nil)
+		}
 		m.wasCompared = false
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -17,6 +18,8 @@ type Request struct {
 	Mode    Mode
 	// Flags are set in every entry of the push.
 	Flags remote.PushFlags
+	// SkipsUnreachable makes Run omit a server that was unreachable in the session's previous operation.
+	SkipsUnreachable bool
 
 	// previouslyFailed are the servers that failed in the session's previous operation.
 	previouslyFailed []*mirror.Member
@@ -55,7 +58,11 @@ func (a *attempt) hasHeads() bool { return a.status == serverSaved || a.status =
 func Run(ctx context.Context, session *mirror.Session, request Request) (Result, error) {
 	isUsable := func(m *mirror.Member) bool { return m.GetError() == nil }
 	request.previouslyFailed = slices.DeleteFunc(slices.Clone(session.Members), isUsable)
-	session.ClearErrors()
+	if request.SkipsUnreachable {
+		session.ClearErrorsExcept(failure.ErrUnreachable)
+	} else {
+		session.ClearErrors()
+	}
 	session.AllowMaintenance()
 	defer session.SaveStates()
 	return RunOnUsable(ctx, session, request)

@@ -1,0 +1,83 @@
+package branchsync
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lease"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+)
+
+// After an outage, a push sends the lagging server all the commits that it lacks, and a lazy clone first downloads them.
+// If each of n writers of a branch did that, they would transfer n² pushes. So only the holder of the branch's catch-up
+// lease does, and the others wait for it.
+
+const (
+	catchUpLeaseTimeout = 5 * time.Second
+	// maxCatchUpWait bounds the delay of a sync's commit on the server that is ahead.
+	maxCatchUpWait = time.Minute
+	// maxHolderCount is the number of holders that a sync waits for. If they all fail, the lagging server probably rejects
+	// writes, and the syncs must not run one at a time.
+	maxHolderCount = 3
+)
+
+var errCatchingUp = failure.Errorf(failure.ErrUnreachable, "another client is still copying the commits that this server lacks")
+
+// fetchAfterCatchUp calls Fetch. If a server lags on the branch, it acquires the catch-up lease or waits for its holder,
+// and calls Fetch again. After maxCatchUpWait it makes the lagging server unusable.
+func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
+	servers := s.tracker.Servers
+	for {
+		err := s.Fetch(ctx)
+		if err != nil || s.releaseLease != nil || !s.hasOtherWriters() || !fetch.HasLag(ctx, servers, s.Name) {
+			return err
+		}
+		if s.holderCount == 0 {
+			s.catchUpDeadline = time.Now().Add(maxCatchUpWait)
+		} else if !time.Now().Before(s.catchUpDeadline) {
+			return s.excludeLaggingServer(ctx)
+		} else if s.holderCount == maxHolderCount {
+			return nil
+		}
+		catchUp := lease.Lease{
+			Server:  servers.ListUsable()[0].Server,
+			Name:    "catch-up-" + lengthlog.ComputeDigest([]byte(s.Name)).String(),
+			Timeout: catchUpLeaseTimeout,
+		}
+		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
+			s.releaseLease = release
+			continue // the previous holder may have finished since the fetch
+		}
+		waitContext, cancel := context.WithDeadline(ctx, s.catchUpDeadline)
+		catchUp.WaitForRelease(waitContext)
+		cancel()
+		s.holderCount++
+	}
+}
+
+// excludeLaggingServer makes the server unusable whose head is an ancestor of the other's, or else the second one.
+func (s *syncRun) excludeLaggingServer(ctx context.Context) (err error) {
+	usable := s.tracker.Servers.ListUsable()
+	first, second := usable[0].State.Refs[s.Name].Head, usable[1].State.Refs[s.Name].Head
+	isFirstLagging := first.IsZero()
+	if !first.IsZero() && !second.IsZero() {
+		isFirstLagging, err = s.tracker.Store.Graph.IsAncestor(ctx, first, second)
+	}
+	if isFirstLagging {
+		slices.Reverse(usable)
+	}
+	usable[1].SetError(errCatchingUp)
+	return err
+}
+
+// hasOtherWriters follows a fetch, and reports whether another client has recently written the branch.
+func (s *syncRun) hasOtherWriters() bool {
+	return slices.ContainsFunc(s.tracker.Servers.ListUsable(), func(m *mirror.Member) bool {
+		known, found := m.State.Refs[s.Name]
+		return found && (!known.IsOwn || known.IsShared)
+	})
+}

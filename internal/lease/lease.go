@@ -1,0 +1,134 @@
+// Package lease keeps clients from repeating each other's work on a remote. Safety does not rest on it (I1).
+//
+// A claim is the empty file buckets/NAME-TIME-ID, where TIME is the client's clock in milliseconds. The earliest claim
+// that has been renewed within the timeout holds the lease.
+package lease
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	claimSuffixFormat = "-%016x-%s"
+	// shutdownTimeout bounds the deletion of a claim after the context of the lease has ended.
+	shutdownTimeout    = time.Second
+	minRenewalInterval = 100 * time.Millisecond
+	// maxRenewalDuration lets the claim of a stalled holder expire.
+	maxRenewalDuration = 10 * time.Minute
+	// WaitForRelease sleeps for minPollInterval, plus its elapsed time divided by pollIntervalDivisor.
+	minPollInterval     = 200 * time.Millisecond
+	pollIntervalDivisor = 16
+)
+
+// Lease describes one lease on one server.
+type Lease struct {
+	Server *remote.Server
+	Name   string
+	// Timeout is the time after its last renewal at which a claim expires.
+	Timeout time.Duration
+}
+
+// Acquire claims the lease, and renews it until release is called, for at most maxRenewalDuration. release deletes the
+// claim, and takes at most releaseTimeout. isAcquired is false if another client holds the lease. It is true if the
+// claim fails, since a full disk must not prevent the work.
+//
+// ctx should outlive the work that the lease covers: a cancelled write of the claim can follow its deletion.
+func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (release func(), isAcquired bool) {
+	server := l.Server
+	name := l.Name + fmt.Sprintf(claimSuffixFormat, max(server.GetClientTime().UnixMilli(), 0), server.GenerateID())
+	path := remote.BucketsDirectory + "/" + name
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	renewalContext, stopRenewal := context.WithTimeout(ctx, maxRenewalDuration)
+	var renewal sync.WaitGroup
+	release = func() {
+		defer cancelRequests()
+		defer time.AfterFunc(releaseTimeout, cancelRequests).Stop()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancelRequests) })()
+		stopRenewal()
+		renewal.Wait()
+		_ = server.Client.Delete(requestContext, path) // otherwise the claim expires
+	}
+	if err := server.Client.Replace(ctx, path, nil); err != nil {
+		return release, true
+	}
+	if l.hasEarlierClaim(ctx, name) {
+		release()
+		return func() {}, false
+	}
+	renewal.Go(func() {
+		for reliable.Sleep(renewalContext, max(l.Timeout/3, minRenewalInterval)) == nil {
+			_ = server.Client.Replace(requestContext, path, nil)
+		}
+	})
+	return release, true
+}
+
+// WaitForRelease returns once the lease has no claim, or none has changed for l.Timeout. It also returns if a request
+// fails or ctx ends.
+func (l Lease) WaitForRelease(ctx context.Context) {
+	var latestRenewal time.Time
+	for start, changeTime := time.Now(), time.Now(); time.Since(changeTime) <= l.Timeout; {
+		if reliable.Sleep(ctx, minPollInterval+time.Since(start)/pollIntervalDivisor) != nil {
+			return
+		}
+		entries, err := l.Server.Client.List(ctx, remote.BucketsDirectory)
+		claims := slices.DeleteFunc(entries, func(entry transport.FileInfo) bool {
+			return !strings.HasPrefix(entry.Name, l.Name+"-")
+		})
+		if err != nil || len(claims) == 0 {
+			return
+		}
+		for _, claim := range claims {
+			if claim.ModTime.After(latestRenewal) {
+				latestRenewal, changeTime = claim.ModTime, time.Now()
+			}
+		}
+	}
+}
+
+// hasEarlierClaim reports whether a live claim precedes the one named ownName. It deletes expired claims.
+func (l Lease) hasEarlierClaim(ctx context.Context, ownName string) (found bool) {
+	entries, err := l.Server.Client.List(ctx, remote.BucketsDirectory)
+	ownIndex := slices.IndexFunc(entries, func(entry transport.FileInfo) bool { return entry.Name == ownName })
+	if err != nil || ownIndex < 0 {
+		return false
+	}
+	serverTime := entries[ownIndex].ModTime
+	hasFileTimes := slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return !entry.ModTime.Equal(serverTime) })
+	var expiredPaths []string
+	for _, entry := range entries {
+		start, isClaim := l.parseClaimTime(entry.Name)
+		age := serverTime.Sub(entry.ModTime)
+		if !hasFileTimes { // the server's file times may never advance, so the clients' clocks decide
+			age = l.Server.GetClientTime().Sub(start)
+		}
+		switch {
+		case !isClaim || entry.Name == ownName:
+		case age.Abs() >= l.Timeout:
+			expiredPaths = append(expiredPaths, remote.BucketsDirectory+"/"+entry.Name)
+		case entry.Name < ownName || age > remote.MaxFileTimeResolution:
+			found = true
+		}
+	}
+	_ = remote.ForEach(ctx, expiredPaths, l.Server.Client.Delete) // the next claimant tries again
+	return found
+}
+
+// parseClaimTime returns the time in fileName, and whether that is the name of a claim of l.
+func (l Lease) parseClaimTime(fileName string) (start time.Time, isClaim bool) {
+	var (
+		milliseconds int64
+		id           string
+	)
+	_, err := fmt.Sscanf(fileName, l.Name+claimSuffixFormat, &milliseconds, &id)
+	return time.UnixMilli(milliseconds), err == nil
+}

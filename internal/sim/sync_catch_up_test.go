@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+)
+
+var isPackAppendRequest = matchRequest(operationAppend, "packs/")
+
+// syncDuringOutage makes each of clients commit and sync twice, while s refuses their connections.
+func (w *world) syncDuringOutage(clients []*client, s *server) {
+	for _, c := range clients {
+		defer w.refuseConnections(c, s)()
+	}
+	for range 2 {
+		for _, p := range w.startSyncs(clients) {
+			w.requireStatus(p, bkv.PushPartial)
+		}
+	}
+	w.runUntilIdle()
+}
+
+func TestOneSyncCopiesTheCommitsOfAnOutage(t *testing.T) {
+	const syncCount, maxUploaderCount = 16, 2
+	for downIndex := range 2 {
+		runDirected(t, 2, func(w *world, _ *client) {
+			clients, lagging := w.addClones(syncCount), w.servers[downIndex]
+			w.syncDuringOutage(clients, lagging)
+			var syncs []*process
+			for _, c := range clients {
+				syncs = append(syncs, w.startCommand(c, "sync", syncBranch))
+			}
+			uploaders := map[*process]bool{}
+			w.intercept = func(r *request) bool {
+				if isPackAppendRequest(r) {
+					uploaders[r.process] = true
+				}
+				return false
+			}
+			for _, p := range syncs {
+				w.requireSuccess(p)
+			}
+			w.intercept = nil
+			w.require(len(uploaders) <= maxUploaderCount, "%d syncs uploaded, expected at most %d", len(uploaders), maxUploaderCount)
+			for path := range w.servers[0].disk {
+				w.require(!strings.Contains(path, "catch-up"), "the syncs have left %s", path)
+			}
+		})
+	}
+}
+
+// holdCatchUp returns the first upload request of a sync that holds the catch-up lease, and other clones.
+func (w *world) holdCatchUp(lagging *server) (upload *request, others []*client) {
+	clients := w.addClones(5)
+	w.syncDuringOutage(clients, lagging)
+	holder := w.startCommand(clients[0], "sync", syncBranch)
+	return w.holdRequest(holder, isPackAppendRequest), clients[1:]
+}
+
+func TestKilledHolderOfTheCatchUpLeaseCostsOnlyTime(t *testing.T) {
+	runDirected(t, 2, func(w *world, _ *client) {
+		upload, others := w.holdCatchUp(w.servers[0])
+		w.killProcess(upload.process)
+		w.requireSavedWithin(10*time.Second, w.startSyncs(others))
+	})
+}
+
+// The test renews the claim of a killed holder, as a holder on a slow link would.
+func TestSyncsUseTheOtherServerDuringALongCatchUp(t *testing.T) {
+	for downIndex := range 2 {
+		runDirected(t, 2, func(w *world, _ *client) {
+			lagging := w.servers[downIndex]
+			upload, others := w.holdCatchUp(lagging)
+			holder, laggingHead := upload.process, lagging.getDurableHead(sharedRef)
+			w.killProcess(holder)
+			isRenewed := true
+			var renewClaims func()
+			renewClaims = func() {
+				for path, claim := range w.servers[0].disk {
+					if strings.Contains(path, "catch-up") {
+						claim.modTime = w.servers[0].getTime()
+					}
+				}
+				if isRenewed {
+					w.scheduleEvent(time.Second, renewClaims)
+				}
+			}
+			renewClaims()
+			for _, p := range w.startSyncs(others) {
+				w.requireStatus(p, bkv.PushPartial)
+				w.require(errors.Is(p.err, bkv.ErrPartial) && strings.Contains(p.err.Error(), "still copying"), "%s ended with %v", p.name, p.err)
+			}
+			w.require(lagging.getDurableHead(sharedRef) == laggingHead, "a sync without the lease has pushed to the lagging server")
+			isRenewed = false
+		})
+	}
+}
+
+func TestSyncWithResolutionsDoesNotStarve(t *testing.T) {
+	for rivalCount := 1; rivalCount <= 2; rivalCount++ {
+		checkOutsiderFinishes(t, rivalCount, func(w *world, c *client) *process {
+			w.runCommand(w.addClient(), "commit, sync", commitValue("disputed", "theirs"), syncBranch)
+			options := bkv.MergeOptions{Resolutions: []bkv.Resolution{{Key: "disputed", Take: "ours"}}}
+			return w.startCommand(c, "commit, sync", commitValue("disputed", "ours"), expectSyncError(options, nil))
+		})
+	}
+}
