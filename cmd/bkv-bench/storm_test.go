@@ -71,6 +71,13 @@ func TestStormOnSharedBranch(t *testing.T) {
 	mustRunBench(t, smallStorm+"--shared-branch main", "10 commits and 50 values are on each of 2 servers")
 }
 
+func TestStormOnSharedTable(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []string{"stored", "explicit"} {
+		mustRunBench(t, smallStorm+"--shared-branch main --table-rules "+rules, "20 commits and 50 values are on each of 2 servers")
+	}
+}
+
 func TestStormOverSFTPWithKilledConnections(t *testing.T) {
 	t.Parallel()
 	skipWithoutSSHD(t)

@@ -38,6 +38,11 @@ func (b *build) createClients(ctx context.Context) error {
 			return err
 		}
 	}
+	if b.TableRules != "" {
+		if err := b.createTable(ctx, b.newClient("base")); err != nil {
+			return err
+		}
+	}
 	b.labs = make([]*bench.Lab, b.PusherCount)
 	if err := b.runForEachPusher(ctx, b.createLab); err != nil {
 		return err
@@ -109,6 +114,9 @@ func (b *build) runRound(ctx context.Context, round int) error {
 }
 
 func (b *build) newPushCommand(ctx context.Context, index int) *exec.Cmd {
+	if b.TableRules == rulesExplicit {
+		return b.labs[index].NewCommand(ctx, "--json", "sync", "origin", "--rules", b.getRulesPath())
+	}
 	if b.SharedBranch != "" {
 		return b.labs[index].NewCommand(ctx, "--json", "sync", "origin")
 	}
@@ -119,7 +127,11 @@ func (b *build) newPushCommand(ctx context.Context, index int) *exec.Cmd {
 // pushes that were not saved.
 func (b *build) runPushPhase(ctx context.Context, p phase) ([]Sample, error) {
 	err := b.runForEachPusher(ctx, func(ctx context.Context, index int) error {
-		return b.labs[index].CommitBatch(ctx, b.getBatch(p.round, p.faults != nil))
+		err := b.labs[index].CommitBatch(ctx, b.getBatch(p.round, p.faults != nil))
+		if err != nil || b.TableRules == "" {
+			return err
+		}
+		return commitOwnRow(ctx, b.labs[index])
 	})
 	if err != nil {
 		return nil, err

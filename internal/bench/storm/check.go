@@ -64,5 +64,10 @@ func (b *build) checkHeads(ctx context.Context, serverIndex int, labs []*bench.L
 }
 
 func (b *build) finishRun(ctx context.Context) error {
+	if b.TableRules != "" {
+		if err := b.checkTable(ctx); err != nil {
+			return err
+		}
+	}
 	return b.environment.CheckLabs(ctx, b.phase, b.urls, b.labs, b.Prefix)
 }

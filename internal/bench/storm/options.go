@@ -36,7 +36,7 @@ type Options struct {
 	CommitCount, ValueCount, ValueSize int
 	CorpusDirectory, SetPattern        string
 	Small, Warm                        bool
-	SharedBranch                       string
+	SharedBranch, TableRules           string
 	Lazy                               bool
 	Seed                               uint64
 
@@ -85,6 +85,8 @@ func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.Warm, "warm", false, `log in before the timed phases; a build needs "bkv agent" for that`)
 	flags.StringVar(&o.SharedBranch, "shared-branch", "",
 		`run "bkv sync" on this one branch, instead of a push to a branch for each pusher`)
+	flags.StringVar(&o.TableRules, "table-rules", "",
+		`with --shared-branch, each pusher also edits its row of one table, under "stored" or "explicit" rules`)
 	flags.BoolVar(&o.Lazy, "lazy", false, "use lazy clones")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the faults (0: random)")
 	flags.BoolVar(&o.SkipFloor, "no-floor", false, "do not measure the floor")
@@ -155,6 +157,8 @@ func (o *Options) validateRanges() error {
 	case !slices.Contains([]string{"", packetfault.ScopeBusiest, packetfault.ScopeAll}, o.PacketFaults):
 		return fmt.Errorf("--packet-faults is %q; expected %s or %s",
 			o.PacketFaults, packetfault.ScopeBusiest, packetfault.ScopeAll)
+	case !slices.Contains([]string{"", rulesStored, rulesExplicit}, o.TableRules):
+		return fmt.Errorf("--table-rules is %q; expected %s or %s", o.TableRules, rulesStored, rulesExplicit)
 	case o.FaultyServer != 0 && o.FaultyServer != 1:
 		return fmt.Errorf("--faulty-server is %d; expected 0 or 1", o.FaultyServer)
 	case max(len(o.URLs), len(o.BaselineURLs), len(o.GitURLs), len(o.ServerRoots)) > 2:
@@ -194,6 +198,8 @@ func (o *Options) validateCombinations() error {
 		return errors.New("pass --baseline-urls if and only if you pass --baseline and --urls")
 	case (isExternal && o.Git) != (len(o.GitURLs) > 0):
 		return errors.New("pass --git-urls if and only if you pass --git and --urls")
+	case o.TableRules != "" && (o.SharedBranch == "" || isExternal):
+		return errors.New("--table-rules requires --shared-branch, and excludes --urls")
 	case o.Git && o.SharedBranch != "":
 		return errors.New("--git excludes --shared-branch")
 	}
