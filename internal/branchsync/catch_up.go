@@ -8,7 +8,6 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lease"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 )
 
@@ -17,7 +16,8 @@ import (
 // lease does, and the others wait for it.
 
 const (
-	catchUpLeaseTimeout = 5 * time.Second
+	// After maxCatchUpDuration a further client starts to copy, as it may have a faster link.
+	maxCatchUpDuration = 10 * time.Minute
 	// maxCatchUpWait bounds the delay of a sync's commit on the server that is ahead.
 	maxCatchUpWait = time.Minute
 	// maxHolderCount is the number of holders that a sync waits for. If they all fail, the lagging server probably rejects
@@ -43,11 +43,7 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 		} else if s.holderCount == maxHolderCount {
 			return nil
 		}
-		catchUp := lease.Lease{
-			Server:  servers.ListUsable()[0].Server,
-			Name:    "catch-up-" + lengthlog.ComputeDigest([]byte(s.Name)).String(),
-			Timeout: catchUpLeaseTimeout,
-		}
+		catchUp := lease.NewForRef(servers.ListUsable()[0].Server, "catch-up", s.Name, maxCatchUpDuration)
 		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
 			s.releaseLease = release
 			continue // the previous holder may have finished since the fetch

@@ -168,6 +168,7 @@ func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode
 // completeOffer waits until the offered commit is merged, by this machine if it becomes a leader.
 // After false, only a pull can make progress.
 func (s *syncRun) completeOffer(ctx context.Context, commit object.Hash) (isMerged bool, err error) {
+	defer s.queue.EndTakeover()
 	if isMerged, err = s.queue.WaitForMerge(ctx, commit); isMerged || err != nil {
 		return isMerged, err
 	}

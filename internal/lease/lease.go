@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -19,11 +20,10 @@ import (
 
 const (
 	claimSuffixFormat = "-%016x-%s"
+	refLeaseTimeout   = 5 * time.Second
 	// shutdownTimeout bounds the deletion of a claim after the context of the lease has ended.
 	shutdownTimeout    = time.Second
 	minRenewalInterval = 100 * time.Millisecond
-	// maxRenewalDuration lets the claim of a stalled holder expire.
-	maxRenewalDuration = 10 * time.Minute
 	// WaitForRelease sleeps for minPollInterval, plus its elapsed time divided by pollIntervalDivisor.
 	minPollInterval     = 200 * time.Millisecond
 	pollIntervalDivisor = 16
@@ -35,9 +35,19 @@ type Lease struct {
 	Name   string
 	// Timeout is the time after its last renewal at which a claim expires.
 	Timeout time.Duration
+	// MaxRenewalDuration lets the claim of a slow or stalled holder expire.
+	MaxRenewalDuration time.Duration
 }
 
-// Acquire claims the lease, and renews it until release is called, for at most maxRenewalDuration. release deletes the
+// NewForRef returns the lease on one kind of work for the ref name. Its Timeout is short, since syncs wait for it.
+func NewForRef(server *remote.Server, kind, name string, maxRenewalDuration time.Duration) Lease {
+	return Lease{
+		Server: server, Name: kind + "-" + lengthlog.ComputeDigest([]byte(name)).String(),
+		Timeout: refLeaseTimeout, MaxRenewalDuration: maxRenewalDuration,
+	}
+}
+
+// Acquire claims the lease, and renews it until release is called, for at most l.MaxRenewalDuration. release deletes the
 // claim, and takes at most releaseTimeout. isAcquired is false if another client holds the lease. It is true if the
 // claim fails, since a full disk must not prevent the work.
 //
@@ -47,7 +57,7 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 	name := l.Name + fmt.Sprintf(claimSuffixFormat, max(server.GetClientTime().UnixMilli(), 0), server.GenerateID())
 	path := remote.BucketsDirectory + "/" + name
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
-	renewalContext, stopRenewal := context.WithTimeout(ctx, maxRenewalDuration)
+	renewalContext, stopRenewal := context.WithTimeout(ctx, l.MaxRenewalDuration)
 	var renewal sync.WaitGroup
 	release = func() {
 		defer cancelRequests()
@@ -72,20 +82,20 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 	return release, true
 }
 
-// WaitForRelease returns once the lease has no claim, or none has changed for l.Timeout. It also returns if a request
-// fails or ctx ends.
-func (l Lease) WaitForRelease(ctx context.Context) {
+// WaitForRelease returns true once no claim has been renewed for l.Timeout. It returns false once the lease has no
+// claim, a request has failed, or ctx has ended.
+func (l Lease) WaitForRelease(ctx context.Context) (hasExpired bool) {
 	var latestRenewal time.Time
 	for start, changeTime := time.Now(), time.Now(); time.Since(changeTime) <= l.Timeout; {
 		if reliable.Sleep(ctx, minPollInterval+time.Since(start)/pollIntervalDivisor) != nil {
-			return
+			return false
 		}
 		entries, err := l.Server.Client.List(ctx, remote.BucketsDirectory)
 		claims := slices.DeleteFunc(entries, func(entry transport.FileInfo) bool {
 			return !strings.HasPrefix(entry.Name, l.Name+"-")
 		})
 		if err != nil || len(claims) == 0 {
-			return
+			return false
 		}
 		for _, claim := range claims {
 			if claim.ModTime.After(latestRenewal) {
@@ -93,6 +103,7 @@ func (l Lease) WaitForRelease(ctx context.Context) {
 			}
 		}
 	}
+	return true
 }
 
 // hasEarlierClaim reports whether a live claim precedes the one named ownName. It deletes expired claims.

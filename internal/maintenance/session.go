@@ -40,6 +40,9 @@ func LoadServers(ctx context.Context, session *mirror.Session) error {
 	return context.Cause(ctx)
 }
 
+// maxRenewalDuration is many times the duration of a step, so only a stalled step lets its claim expire.
+const maxRenewalDuration = 10 * time.Minute
+
 // acquireLease acquires the maintenance lease on the first server, stale or not, that LoadServers reached.
 func acquireLease(
 	ctx context.Context, session *mirror.Session, releaseTimeout time.Duration,
@@ -47,7 +50,8 @@ func acquireLease(
 	for index := range 2 {
 		for _, m := range session.Members {
 			if m.HasAnswered() && !m.GetFormat().IsZero() && m.GetFormat().Index == index {
-				return lease.Lease{Server: m.Server, Name: "lease", Timeout: m.GetLockTimeout()}.Acquire(ctx, releaseTimeout)
+				stepLease := lease.Lease{Server: m.Server, Name: "lease", Timeout: m.GetLockTimeout(), MaxRenewalDuration: maxRenewalDuration}
+				return stepLease.Acquire(ctx, releaseTimeout)
 			}
 		}
 	}

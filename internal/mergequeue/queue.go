@@ -39,6 +39,8 @@ type Queue struct {
 	watches map[*mirror.Member]*offerWatch
 	// isStoredByLeader has the commits that Combine, and not a fetch, has added to the clone.
 	isStoredByLeader map[object.Hash]bool
+	// takeover is nil unless the takeover delay has passed without progress.
+	takeover *takeover
 }
 
 // offerWatch is the state of the branch on one server. It keeps offers that a checkpoint has since hidden.
@@ -118,11 +120,13 @@ func (q *Queue) isOffered(servers []*mirror.Member, head object.Hash) bool {
 	})
 }
 
-// listPending returns those of heads that all of servers offer, and that the local repository lacks.
+// isPending reports whether all of servers offer head, and the local repository lacks it.
+func (q *Queue) isPending(servers []*mirror.Member, head object.Hash) bool {
+	return q.isOffered(servers, head) && !q.isFetched(head)
+}
+
 func (q *Queue) listPending(servers []*mirror.Member, heads []object.Hash) []object.Hash {
-	return slices.DeleteFunc(slices.Clone(heads), func(head object.Hash) bool {
-		return !q.isOffered(servers, head) || q.isFetched(head)
-	})
+	return slices.DeleteFunc(slices.Clone(heads), func(head object.Hash) bool { return !q.isPending(servers, head) })
 }
 
 // isFetched reports whether the clone has committed or fetched head.
@@ -190,15 +194,18 @@ func (q *Queue) computeTakeoverDelay(servers []*mirror.Member, commit object.Has
 }
 
 // getRank returns the number of unmerged offers before commit's, and a backlog that decreases whenever
-// one of them, or commit, is merged on a server.
+// one of them, or commit, is merged on a server. A cancellation does not decrease it, or syncs that all have
+// conflicts would find them one at a time.
 func (q *Queue) getRank(servers []*mirror.Member, commit object.Hash) (rank, backlog int) {
 	backlog = q.countLacking(servers, commit)
 	for _, m := range servers {
 		order := q.watches[m].order
 		if index := slices.Index(order, commit); index >= 0 {
-			for _, head := range q.listPending(servers, order[:index]) {
+			for _, head := range order[:index] {
 				count := q.countLacking(servers, head)
-				rank, backlog = rank+min(count, 1), backlog+count
+				if backlog += count; count > 0 && q.isPending(servers, head) {
+					rank++
+				}
 			}
 			break
 		}
@@ -207,7 +214,7 @@ func (q *Queue) getRank(servers []*mirror.Member, commit object.Hash) (rank, bac
 }
 
 // WaitForMerge follows a push that has offered commit. It returns true once another client has merged
-// commit on every usable server, and false once this client is a leader.
+// commit on every usable server, and false once this client is a leader. The caller must call EndTakeover.
 func (q *Queue) WaitForMerge(ctx context.Context, commit object.Hash) (bool, error) {
 	s := q.session
 	progressTime, leastBacklog := time.Now(), math.MaxInt
@@ -238,8 +245,10 @@ func (q *Queue) WaitForMerge(ctx context.Context, commit object.Hash) (bool, err
 		rank, backlog := q.getRank(usable, commit)
 		if backlog < leastBacklog {
 			progressTime, leastBacklog = time.Now(), backlog
+			q.EndTakeover()
 		}
-		if time.Since(progressTime) >= q.computeTakeoverDelay(usable, commit, rank) {
+		isOverdue := time.Since(progressTime) >= q.computeTakeoverDelay(usable, commit, rank)
+		if isOverdue && (rank == 0 || q.tryTakeover(ctx, usable[0])) {
 			return false, nil
 		}
 		interval := minPollInterval + time.Duration(rank)*pollIntervalPerRank
