@@ -22,6 +22,10 @@ var outputFlag = flag.String("output", "", "the path to which TestBuildSimulator
 // seedRuntime is set only in the simulator.
 var seedRuntime func(seed uint64)
 
+// advanceClock adds nanoseconds to the simulated time and returns true, unless a timer would fire by then. Only the
+// simulator can do that.
+var advanceClock = func(nanoseconds int64) bool { return false }
+
 const (
 	seededRuntimeSource = `
 var simulationSeed uint64
@@ -52,7 +56,7 @@ func drawSelectIndex(count uint32) uint32 {
 			}
 		}
 		delete(c.children, child)`
-	seedHookSource = "package sim\nimport \"runtime\"\nfunc init() { seedRuntime = runtime.SeedSimulation }\n"
+	seedHookSource = "package sim\nimport \"runtime\"\nfunc init() { seedRuntime, advanceClock = runtime.SeedSimulation, runtime.AdvanceClock }\n"
 )
 
 // overlay maps absolute paths to the contents that a build sees instead of the files'.
@@ -89,6 +93,19 @@ func (o overlay) replaceText(path, anchor, replacement string) error {
 		return fmt.Errorf("%s does not contain %q; update the anchor", path, anchor)
 	}
 	o[path] = strings.Replace(o[path], anchor, replacement, 1)
+	return nil
+}
+
+// replacePattern replaces every match of the regular expression pattern in the file at path.
+func (o overlay) replacePattern(path, pattern, replacement string) error {
+	if err := o.loadFile(path); err != nil {
+		return err
+	}
+	expression := regexp.MustCompile(pattern)
+	if !expression.MatchString(o[path]) {
+		return fmt.Errorf("%s has no match of %q; update the pattern", path, pattern)
+	}
+	o[path] = expression.ReplaceAllString(o[path], replacement)
 	return nil
 }
 
@@ -134,6 +151,7 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 			t.Fatal(err)
 		}
 	}
+	mustAddRuntimeTuning(t, sources, filepath.Join(root, "src", "runtime"))
 	directory, replacements := t.TempDir(), map[string]string{}
 	writeFile := func(name string, content []byte) string {
 		path := filepath.Join(directory, name)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/transport"
@@ -67,7 +68,7 @@ func (d disk) getInfo(name string) transport.FileInfo {
 func (d disk) listDirectory(directory string) (entries []transport.FileInfo) {
 	var names []string
 	for name := range d {
-		if name != "." && path.Dir(name) == directory {
+		if name != "." && (directory == "." || strings.HasPrefix(name, directory)) && path.Dir(name) == directory {
 			names = append(names, name)
 		}
 	}

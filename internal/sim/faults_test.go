@@ -108,6 +108,9 @@ func (w *world) drawDelivery(r *request) (plan delivery) {
 
 // triggerFaults starts faults shortly after r was sent, so that they fall on every step of the protocol.
 func (w *world) triggerFaults(r *request) {
+	if w.triggerBudget == 0 || w.rates == (faultRates{}) {
+		return // before the closures below are allocated
+	}
 	p, s, rates := r.process, r.server, &w.rates
 	trigger := func(rate float64, start func()) {
 		if !r.isWrite() {

@@ -112,9 +112,9 @@ func (w *world) acceptRequest(r *request) {
 	w.recordLateDetection(r)
 	w.countEarlyCommit(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
-	w.hashBuffer = binary.AppendVarint(binary.AppendVarint(append(append(w.hashBuffer[:0], r.operation...), r.path...), r.offset), r.length)
-	w.traceHash.Write(w.hashBuffer)
-	w.traceHash.Write(r.data)
+	fields := binary.AppendVarint(binary.AppendVarint(append(append(w.hashInput.AvailableBuffer(), r.operation...), r.path...), r.offset), r.length)
+	w.addToHash(fields)
+	w.addToHash(r.data)
 	if w.intercept == nil || !w.intercept(r) {
 		w.deliverRequest(r, w.drawDelivery(r))
 	}

@@ -29,8 +29,9 @@ var (
 	workerFlag  = flag.Bool("worker", false, "make TestWorker run -seeds and print each outcome as JSON")
 )
 
-// seedsPerWorker is the most seeds that one worker process runs.
-const seedsPerWorker = 50
+// A worker process runs a batch of seeds. Large batches amortize its page faults, and the small ones at the end of a
+// range keep every core busy.
+const minBatchSize, maxBatchSize = 50, 250
 
 func TestMain(m *testing.M) {
 	// The process-wide compressor's channels must be created outside any synctest bubble.
@@ -41,19 +42,7 @@ func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(2 << 30)
-	go holdStack(8)
 	os.Exit(m.Run())
-}
-
-// holdStack blocks forever with a deep stack. The runtime starts goroutines with the mean stack size,
-// so this saves the time that thousands of short goroutines would spend growing theirs.
-func holdStack(depth int) byte {
-	var frame [4096]byte
-	if depth == 0 {
-		select {}
-	}
-	frame[depth] = holdStack(depth - 1)
-	return frame[depth/2]
 }
 
 func parseSeedRange(t *testing.T) (first, end uint64) {
@@ -108,9 +97,12 @@ func TestSchedules(t *testing.T) {
 	)
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	workers.SetLimit(*workersFlag)
-	for seed := first; seed < end; seed += seedsPerWorker {
+	for next := first; next < end; {
+		batchSize := min(max((end-next)/uint64(2**workersFlag), minBatchSize), maxBatchSize)
+		batchFirst, batchEnd := next, min(next+batchSize, end)
+		next = batchEnd
 		workers.Go(func() error {
-			outcomes := runWorker(executable, nil, seed, min(seed+seedsPerWorker, end))
+			outcomes := runWorker(executable, nil, batchFirst, batchEnd)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, result := range outcomes {

@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"bufio"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"fmt"
-	"hash"
 	"hash/crc32"
 	"io"
 	"math"
@@ -70,8 +70,7 @@ type world struct {
 
 	processCount int
 	coverage     map[string]int
-	traceHash    hash.Hash32
-	hashBuffer   []byte
+	hashInput    *bufio.Writer // writes to the hash of the trace
 	traceOutput  io.Writer
 
 	inboxMutex sync.Mutex
@@ -98,11 +97,12 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 		if seedRuntime != nil {
 			seedRuntime(seed)
 		}
+		traceHash := crc32.NewIEEE()
 		w := &world{
 			random: rand.New(rand.NewPCG(seed, 0)), startTime: time.Now(), timer: time.NewTimer(time.Hour),
 			initialFormat: bkv.LatestFormat,
 			history:       newHistory(), lockTimeout: 3 * time.Second, sizes: remote.Sizes{Reserve: 2000},
-			coverage: map[string]int{}, traceHash: crc32.NewIEEE(), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
+			coverage: map[string]int{}, hashInput: bufio.NewWriter(traceHash), traceOutput: traceOutput, wakeup: make(chan struct{}, 1),
 		}
 		defer func() {
 			recovered := recover()
@@ -110,7 +110,8 @@ func runWorld(t *testing.T, seed uint64, traceOutput io.Writer, script func(*wor
 			if recovered != nil && !isViolation {
 				panic(recovered)
 			}
-			result = outcome{Seed: seed, Violation: string(message), TraceHash: w.traceHash.Sum32(), Coverage: w.coverage}
+			_ = w.hashInput.Flush() // a write to a hash cannot fail
+			result = outcome{Seed: seed, Violation: string(message), TraceHash: traceHash.Sum32(), Coverage: w.coverage}
 			for _, p := range w.processes {
 				p.terminate()
 				<-p.exited
@@ -130,11 +131,14 @@ func (w *world) failf(format string, args ...any) {
 
 // tracef adds an event to the trace. The hash covers its time and format, and the caller adds the rest.
 func (w *world) tracef(format string, args ...any) {
-	w.hashBuffer = append(binary.AppendVarint(w.hashBuffer[:0], int64(w.getElapsed())), format...)
-	w.traceHash.Write(w.hashBuffer)
+	w.addToHash(append(binary.AppendVarint(w.hashInput.AvailableBuffer(), int64(w.getElapsed())), format...))
 	if w.traceOutput != nil {
 		fmt.Fprintf(w.traceOutput, "%11.6f %s\n", w.getElapsed().Seconds(), fmt.Sprintf(format, args...))
 	}
+}
+
+func (w *world) addToHash(data []byte) {
+	_, _ = w.hashInput.Write(data) // a write to a hash cannot fail
 }
 
 // countEvent records that something happened which the coverage report lists.
@@ -213,7 +217,7 @@ func (w *world) runUntil(description string, isDone func() bool) {
 			w.failf("liveness: timeout while waiting for %s", description)
 		case next <= now:
 			heap.Pop(&w.events).(event).run()
-		default:
+		case !advanceClock(int64(next - now)):
 			w.timer.Reset(next - now)
 			select {
 			case <-w.timer.C:

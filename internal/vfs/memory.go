@@ -123,9 +123,12 @@ type entry struct {
 
 func (d *disk) resolvePath(name string) (entry, error) {
 	resolved := entry{node: d.root}
-	for component := range strings.SplitSeq(path.Clean("/"+filepath.ToSlash(name)), "/") {
+	if name = filepath.ToSlash(name); strings.Contains(name, "..") {
+		name = path.Clean("/" + name)
+	}
+	for component := range strings.SplitSeq(name, "/") {
 		switch {
-		case component == "":
+		case component == "" || component == ".":
 		case resolved.node == nil:
 			return entry{}, fs.ErrNotExist
 		case !resolved.node.isDirectory():
