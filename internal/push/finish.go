@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,7 +16,7 @@ import (
 var errLostDuringPush = failure.Errorf(failure.ErrCorrupt, "the server lost data during the push")
 
 // verifyOrWithdraw checks the packs on each server that has the heads, and withdraws the push from the others. It is
-// the last step that can change the result of the push, and does so only if it detects a data loss.
+// the last step that can change the result of the push.
 func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	p.wasRefused = p.isRefused()
 	p.excludeStale()
@@ -23,18 +24,11 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	for _, m := range p.ListUsable() {
 		p.flagSingleCopy(m) // it reads the views of both servers, which the concurrent steps modify
 	}
+	holders := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return !p.attempts[m].hasHeads() })
+	p.RunOn(ctx, holders, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].confirm(ctx) })
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
 		current := p.attempts[m]
-		if current.status == serverSaved {
-			defer m.StartWitness(ctx)()
-		} else if err := current.withdraw(ctx, current.peer); err != nil || !current.hasHeads() {
-			return err
-		}
-		err := current.verify(ctx)
-		if errors.Is(err, remote.ErrPackSealed) {
-			return errLostDuringPush
-		}
-		return err
+		return cmp.Or(current.finish(ctx, current.peer), current.deleteSavedUploads(ctx))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -46,7 +47,7 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 			isUncertain = isUncertain || current.hasWritten()
 			continue
 		}
-		if current.hasHeads() {
+		if current.verdict == upload.VerdictSaved {
 			completed = append(completed, m)
 		} else if current.status == serverRefused {
 			refusers, refusedNames = append(refusers, m), current.refusedNames

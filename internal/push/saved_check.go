@@ -7,6 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
 // SavedCheck determines, concurrently with a fetch, whether one branch is already saved, so that a sync can skip its
@@ -14,30 +15,31 @@ import (
 type SavedCheck struct {
 	session *mirror.Session
 	name    string
-	checks  map[*mirror.Member]*remote.HeadCheck
+	reads   map[*mirror.Member]*upload.PackReads
 }
 
 // StartSavedCheck must be called before the fetch of the ref name. The caller must call Stop.
 func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) *SavedCheck {
-	check := &SavedCheck{session: session, name: name, checks: map[*mirror.Member]*remote.HeadCheck{}}
+	check := &SavedCheck{session: session, name: name, reads: map[*mirror.Member]*upload.PackReads{}}
 	for _, m := range session.Members {
-		check.checks[m] = m.StartHeadCheck(ctx, name)
+		check.reads[m] = &upload.PackReads{}
+		upload.StartPackReads(ctx, m.Server, check.reads[m], getHeadContents(m.Server, []remote.Head{{Name: name}}))
 	}
 	return check
 }
 
-// ConfirmSaved must be called after the fetch. It reports whether commit is durably the head on every server, in a pack
-// that is not short, and no push is unfinished. If so, it updates ServerState as an up-to-date push does. Otherwise the
-// caller must push.
+// ConfirmSaved must be called after the fetch. It reports whether commit is durably the head on every server, and
+// confirmHeads succeeds there. If so, it updates ServerState as an up-to-date push does. Otherwise the caller must push.
 func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool {
-	s := c.session
-	needsPush := func(m *mirror.Member) bool {
-		return m.State.HasUnfinishedPush || !m.State.HasDurableHead(remote.Head{Name: c.name, Commit: commit})
-	}
+	s, head := c.session, remote.Head{Name: c.name, Commit: commit}
+	needsPush := func(m *mirror.Member) bool { return m.State.HasUnfinishedPush || !m.State.HasDurableHead(head) }
 	if !s.IsEveryServerUsable() || slices.ContainsFunc(s.Members, needsPush) {
 		return false
 	}
-	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error { return c.checks[m].Finish(ctx) })
+	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
+		_, err := confirmHeads(ctx, m.Server, s.Local, []remote.Head{head}, c.reads[m])
+		return err
+	})
 	if !s.IsEveryServerUsable() {
 		return false
 	}
@@ -50,7 +52,7 @@ func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool 
 
 // Stop ends the requests of c.
 func (c *SavedCheck) Stop() {
-	for _, check := range c.checks {
-		check.Stop()
+	for _, reads := range c.reads {
+		reads.Stop()
 	}
 }

@@ -1,7 +1,6 @@
 package push
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -50,7 +49,7 @@ func (p *serverPush) commitUploaded(ctx context.Context, peer lengthlog.Position
 
 // abort stops all requests of the push, and leaves its locks for the next writer.
 func (p *serverPush) abort() {
-	p.earlySizeCheck.Stop()
+	p.headReads.Stop()
 	p.listingPrefetch.Stop()
 	for _, t := range p.listTransfers() {
 		t.Abort()
@@ -92,27 +91,15 @@ func (p *serverPush) newListingFollowUp() remote.FollowUp {
 	})
 }
 
-// verify runs once the server has every head. It returns a *remote.LossError if the pack of an unchanged head is short.
-// After an uncontended push it also lists the unfinished pushes and, if there are few packs, checks the size of each.
-// It also checks each if the heads may be those of an interrupted push, which has not checked the packs of its parts.
-func (p *serverPush) verify(ctx context.Context) error {
+// finish follows confirm. It withdraws a push that has moved no ref. After an uncontended push it lists the unfinished
+// pushes and, if there are few packs, returns a *remote.LossError if any of them is short.
+func (p *serverPush) finish(ctx context.Context, peer lengthlog.Position) error {
 	s := p.server
-	var offerCheck remote.Task // another client's merge may have moved the ref to what this session has uploaded
-	defer offerCheck.Stop()
-	if uploads := s.UnreferencedUploads; uploads.Epoch == s.GetSummary().Position.Epoch {
-		offerCheck.Start(ctx, func(ctx context.Context) error { return s.CheckPackContents(ctx, uploads, nil) })
+	if p.status != serverSaved {
+		return p.withdraw(ctx, peer)
 	}
-	if err := cmp.Or(s.FinishSizeCheck(ctx, &p.earlySizeCheck, p.getUnmovedLengths()), offerCheck.Wait(ctx)); err != nil {
-		return err
-	}
-	if err := s.ConfirmShortMarkers(ctx); err != nil {
-		return err
-	}
-	if p.status == serverUpToDate && s.State.HasUnfinishedPush {
-		p.claimPacks() // so that cleanUp clears the flag
-		return s.ConfirmPackSizes(ctx)
-	}
-	if p.status != serverSaved || p.concurrentCommitCount > 0 {
+	defer s.StartWitness(ctx)()
+	if p.concurrentCommitCount > 0 {
 		return nil
 	}
 	prefetch := &p.listingPrefetch
@@ -131,7 +118,7 @@ func (p *serverPush) verify(ctx context.Context) error {
 }
 
 // cleanUp waits until the push's locks are released. It rolls back whatever the push left uncommitted, and the
-// abandoned pushes that verify has found.
+// abandoned pushes that finish has found.
 func (p *serverPush) cleanUp(ctx context.Context) error {
 	defer p.abort()
 	var abandoned []remote.AbandonedPack
@@ -165,23 +152,4 @@ func (p *serverPush) reclaimSpace(ctx context.Context) error {
 		return err
 	}
 	return s.RollBackAbandoned(ctx, true)
-}
-
-// getUnmovedLengths returns the pack lengths that are needed by the heads that p does not move, according to
-// ServerState.
-func (p *serverPush) getUnmovedLengths() remote.PackLengths {
-	isMoved := map[string]bool{}
-	for _, update := range p.updates {
-		isMoved[update.Name] = true
-	}
-	lengths := remote.PackLengths{}
-	for _, head := range p.heads {
-		known := p.server.State.Refs[head.Name]
-		// Until the state has been read, only an equal head is expected to stay.
-		isUnmoved := !isMoved[head.Name] && (p.status != serverPending || known.Head == head.Commit)
-		if isUnmoved && !known.Slice.Pack.IsZero() {
-			lengths.AddSlice(known.Slice)
-		}
-	}
-	return lengths
 }

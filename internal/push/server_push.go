@@ -29,8 +29,8 @@ const (
 	serverSaved
 )
 
-// serverPush saves heads on one server. The calls are begin, check or commitEarly, then proceed and commit or else
-// withdraw, then verify and cleanUp, and always abort. The steps are separate so that a caller
+// serverPush saves heads on one server. The calls are begin, check or commitEarly, then proceed and commit,
+// then confirm, finish and cleanUp, and always abort. The steps are separate so that a caller
 // can order them across two servers.
 type serverPush struct {
 	// expectsEarlyCommit makes begin read what MatchesState needs.
@@ -40,7 +40,7 @@ type serverPush struct {
 	defersUpload bool
 	// flags are stored in the entries of later calls of commit and withdraw.
 	flags remote.PushFlags
-	// expectsNoContention makes commit pipeline the listing of verify, which is unused after contention.
+	// expectsNoContention makes commit pipeline the listing of finish, which is unused after contention.
 	expectsNoContention bool
 	// refusedNames are the refs that made the status serverRefused.
 	refusedNames []string
@@ -73,12 +73,14 @@ type serverPush struct {
 
 	current   *upload.Transfer
 	discarded []*upload.Transfer
-	// earlySizeCheck covers the heads that the server had when it was last seen.
-	earlySizeCheck remote.SizeCheck
+	// headReads starts with the heads that the server had when it was last seen.
+	headReads upload.PackReads
+	// verdict is the result of confirm.
+	verdict upload.Verdict
 	// hasClaimedPacks is set by claimPacks.
 	hasClaimedPacks bool
 	listingPrefetch listingPrefetch
-	// listing, if not nil, holds the unfinished pushes that verify has found.
+	// listing, if not nil, holds the unfinished pushes that finish has found.
 	listing *remote.PackListing
 }
 
@@ -97,10 +99,7 @@ func (p *serverPush) begin(ctx context.Context) error {
 	s := p.server
 	p.selection = lengthlog.Selection{AllRefs: len(s.State.Refs) == 0 && s.State.Format.IsZero(), Refs: p.getNames()}
 	p.selection.Packs = s.State.ListPackIDs()
-	if err := s.RequireOwnParts(ctx); err != nil {
-		return err
-	}
-	s.StartSizeCheck(p.background, &p.earlySizeCheck, p.getUnmovedLengths())
+	upload.StartPackReads(p.background, s, &p.headReads, getHeadContents(s, p.listUnmovedHeads()))
 	if s.GetProbe() != nil {
 		s.State.Packs = nil // a new pack waits for the probe
 	}
@@ -325,6 +324,9 @@ func (p *serverPush) commitSlices(ctx context.Context, entry lengthlog.Entry) (r
 		p.newListingFollowUp().Start(nil) // it overlaps the commit on the other server
 	}
 	t.RecordHeads(entry, result, p.recordAccepted)
+	if p.mode == Combined && result.Outcome != lengthlog.Accepted {
+		s.State.DeleteUploads(t.ListUploads()) // the leader computes another merge, so no push would ever confirm this one
+	}
 	return result, nil
 }
 

@@ -36,16 +36,16 @@ func (p *serverPush) startEarly(ctx context.Context) error {
 	if !early.IsValidInEpoch(durable.Epoch) {
 		return nil
 	}
-	p.startTransfer(early, durable.Epoch)
 	p.needsBarrier = early.NeedsBarrier(durable)
-	return nil
+	return p.startTransfer(early, durable.Epoch)
 }
 
-func (p *serverPush) startTransfer(plan *upload.Plan, epoch int64) {
+func (p *serverPush) startTransfer(plan *upload.Plan, epoch int64) (err error) {
 	if plan.HasCommits() {
 		p.claimPacks()
 	}
-	p.current = upload.StartTransfer(p.background, p.server, p.local, plan, p.id, epoch, p.identified)
+	p.current, err = upload.StartTransfer(p.background, p.server, p.local, plan, p.id, epoch, p.identified)
+	return err
 }
 
 // discardTransfer stops the current transfer. cleanUp rolls its packs back.
@@ -83,8 +83,9 @@ func (p *serverPush) proceed(ctx context.Context) error {
 		epoch := s.GetSummary().Position.Epoch
 		isConfirmed, err := upload.ConfirmPlan(ctx, s, p.local, next)
 		if err == nil && isConfirmed {
-			p.startTransfer(next, epoch)
-			p.current.Proceed()
+			if err = p.startTransfer(next, epoch); err == nil {
+				p.current.Proceed()
+			}
 		} else if err == nil {
 			err = backoff.Wait(ctx, errUnconfirmedPlan)
 		}

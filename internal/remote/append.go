@@ -177,18 +177,6 @@ type CommitResult struct {
 	state ResolvedState
 }
 
-// MayHaveMovedRefs reports whether entry, whose result r is, has updates that may have been accepted. If a checkpoint
-// hides that outcome, the refs or the committed lengths still show it.
-func (r CommitResult) MayHaveMovedRefs(entry lengthlog.Entry) bool {
-	isCurrent := func(update lengthlog.Update) bool { return r.state.Refs[update.Name].Slice == update.Slice }
-	isUncommitted := func(slice lengthlog.Slice) bool { return !r.state.Packs[slice.Pack].Covers(slice.GetLengths()) }
-	if r.Outcome != lengthlog.Accepted && slices.ContainsFunc(entry.Slices, isUncommitted) {
-		return false // a rollback may rightly have removed that slice
-	}
-	isOutcomeHidden := r.Outcome == lengthlog.Voided && len(entry.Slices) > 0
-	return len(entry.Updates) > 0 && (r.Outcome == lengthlog.Accepted || isOutcomeHidden || slices.ContainsFunc(entry.Updates, isCurrent))
-}
-
 // CommitEntry appends a commit entry. If the view has moved to a checkpoint that already includes the entry, the
 // outcome may be Voided or refused although the entry was accepted. Sending the entry again is always harmless.
 func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp) (CommitResult, error) {

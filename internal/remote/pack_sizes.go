@@ -27,6 +27,13 @@ func (l PackLengths) AddSlice(slice lengthlog.Slice) {
 	l[slice.Pack] = l[slice.Pack].Extend(slice.GetLengths())
 }
 
+// AddLengths extends l to the lengths in other.
+func (l PackLengths) AddLengths(other PackLengths) {
+	for id, lengths := range other {
+		l[id] = l[id].Extend(lengths)
+	}
+}
+
 // shortPack is a pack whose files do not reach its committed lengths.
 type shortPack struct {
 	id        lengthlog.ID
@@ -35,8 +42,8 @@ type shortPack struct {
 	sizes lengthlog.Lengths
 }
 
-// limitLengths returns the smaller of each length.
-func limitLengths(lengths, limits lengthlog.Lengths) lengthlog.Lengths {
+// LimitLengths returns the smaller of each length.
+func LimitLengths(lengths, limits lengthlog.Lengths) lengthlog.Lengths {
 	return lengthlog.Lengths{Data: min(lengths.Data, limits.Data), Index: min(lengths.Index, limits.Index)}
 }
 
@@ -56,7 +63,7 @@ func (p shortPack) isAcceptedBy(entry transport.FileInfo) bool {
 	if err != nil || !accepted.sizes.Covers(lengthlog.Lengths{}) || accepted.getMarkerPath() != PacksDirectory+"/"+entry.Name {
 		return false
 	}
-	return p.sizes.Covers(limitLengths(accepted.sizes, p.committed))
+	return p.sizes.Covers(LimitLengths(accepted.sizes, p.committed))
 }
 
 // newShortPackError returns a *LossError that describes packs, or nil if there are none.
@@ -144,11 +151,11 @@ func (s *Server) findShortPacks(ctx context.Context, packInfos []*PackFileInfo) 
 			candidates[id] = pack.Lengths
 		}
 	}
-	packs, err := s.examinePacks(ctx, candidates)
-	if err == nil && len(packs) > 0 {
-		s.hasUnconfirmedMarker.Store(true)
-		packs, err = s.dropAcceptedPacks(ctx, packs)
+	sizes, err := s.ReadPackSizes(ctx, candidates)
+	if err != nil {
+		return nil, err
 	}
+	packs, err := s.dropAcceptedPacks(ctx, candidates.selectShortPacks(sizes))
 	if err != nil || len(packs) == 0 {
 		return nil, err
 	}
@@ -167,75 +174,54 @@ func (s *Server) dropRolledBackPacks(ctx context.Context, packs []shortPack) ([]
 		return nil, err
 	}
 	return slices.DeleteFunc(packs, func(pack shortPack) bool {
-		return pack.sizes.Covers(limitLengths(pack.committed, state.Packs[pack.id].Lengths))
+		return pack.sizes.Covers(LimitLengths(pack.committed, state.Packs[pack.id].Lengths))
 	}), nil
 }
 
-// checkCommittedLengths returns a *LossError if a pack does not reach the given lengths, and has not been
-// accepted. The error counts only if those lengths are durably committed. pipelined may hold replies to
-// listSizeRequests. It is safe for concurrent use. A nil result counts only after ConfirmShortMarkers.
-func (s *Server) checkCommittedLengths(ctx context.Context, committed PackLengths, pipelined ...transport.Reply) error {
-	packs, err := s.examinePacks(ctx, committed, pipelined...)
-	if err != nil || len(packs) == 0 {
-		return err
+// CompareSizes returns a *LossError if the sizes of a pack do not reach its committed lengths, and no marker accepts
+// them. reliesOnMarker is set if a marker was needed.
+func (s *Server) CompareSizes(ctx context.Context, committed, sizes PackLengths) (reliesOnMarker bool, err error) {
+	packs := committed.selectShortPacks(sizes)
+	unaccepted, err := s.dropAcceptedPacks(ctx, packs)
+	if err != nil {
+		return false, err
 	}
-	if packs, err = s.dropAcceptedPacks(ctx, packs); err != nil {
-		return err
-	}
-	s.hasUnconfirmedMarker.Store(true)
-	return newShortPackError(packs)
-}
-
-// ConfirmShortMarkers follows the size checks of a push. A repair starts an epoch, writes its markers, and only then
-// restores the content. So if a check has relied on a marker, this reads the length record again, and returns a
-// *LossError or ErrPackSealed if an epoch has started since the previous read.
-func (s *Server) ConfirmShortMarkers(ctx context.Context) error {
-	if !s.hasUnconfirmedMarker.Swap(false) {
-		return nil
-	}
-	epoch := s.GetSummary().Position.Epoch
-	if err := s.Refresh(ctx); err != nil || s.GetSummary().Position.Epoch == epoch {
-		return err
-	}
-	return ErrPackSealed
-}
-
-// ConfirmPackSizes is CheckPackSizes for a push, which must not rely on the markers of a repair that has just begun.
-func (s *Server) ConfirmPackSizes(ctx context.Context) error {
-	if err := s.CheckPackSizes(ctx); err != nil {
-		return err
-	}
-	return s.ConfirmShortMarkers(ctx)
+	return len(packs) > 0, newShortPackError(unaccepted)
 }
 
 func (l PackLengths) listIDs() []lengthlog.ID {
 	return slices.SortedFunc(maps.Keys(l), lengthlog.ID.Compare)
 }
 
-// listSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
-func (l PackLengths) listSizeRequests() (requests []transport.Request) {
+// ListSizeRequests returns the requests for the sizes of each pack's data and index files, in ID order.
+func (l PackLengths) ListSizeRequests() (requests []transport.Request) {
 	for _, id := range l.listIDs() {
 		requests = append(requests, transport.NewStatRequest(GetDataPath(id)), transport.NewStatRequest(GetIndexPath(id)))
 	}
 	return requests
 }
 
-// examinePacks returns, in ID order, the packs that do not reach the given lengths.
-func (s *Server) examinePacks(
-	ctx context.Context, committed PackLengths, pipelined ...transport.Reply,
-) ([]shortPack, error) {
-	replies, err := s.Client.CompleteRequests(ctx, committed.listSizeRequests(), pipelined)
+// ReadPackSizes returns the file sizes of packs. pipelined may hold replies to packs.ListSizeRequests.
+func (s *Server) ReadPackSizes(ctx context.Context, packs PackLengths, pipelined ...transport.Reply) (PackLengths, error) {
+	replies, err := s.Client.CompleteRequests(ctx, packs.ListSizeRequests(), pipelined)
 	if err != nil {
 		return nil, err
 	}
-	var packs []shortPack
-	for index, id := range committed.listIDs() {
-		sizes := lengthlog.Lengths{Data: replies[2*index].Info.Size, Index: replies[2*index+1].Info.Size}
-		if !sizes.Covers(committed[id]) {
-			packs = append(packs, shortPack{id: id, committed: committed[id], sizes: limitLengths(sizes, committed[id])})
+	sizes := PackLengths{}
+	for index, id := range packs.listIDs() {
+		sizes[id] = lengthlog.Lengths{Data: replies[2*index].Info.Size, Index: replies[2*index+1].Info.Size}
+	}
+	return sizes, nil
+}
+
+// selectShortPacks returns, in ID order, the packs whose sizes do not reach l.
+func (l PackLengths) selectShortPacks(sizes PackLengths) (packs []shortPack) {
+	for _, id := range l.listIDs() {
+		if !sizes[id].Covers(l[id]) {
+			packs = append(packs, shortPack{id: id, committed: l[id], sizes: LimitLengths(sizes[id], l[id])})
 		}
 	}
-	return packs, nil
+	return packs
 }
 
 // dropAcceptedPacks removes the packs that have a marker. The marker of the present sizes is found by its
@@ -259,24 +245,4 @@ func (s *Server) dropAcceptedPacks(ctx context.Context, packs []shortPack) ([]sh
 	entries, err := s.Client.List(ctx, PacksDirectory)
 	isAccepted := func(pack shortPack) bool { return slices.ContainsFunc(entries, pack.isAcceptedBy) }
 	return slices.DeleteFunc(packs, isAccepted), IgnoreAbsence(err)
-}
-
-// SizeCheck is a call of checkCommittedLengths that starts from ServerState, before the server's state has been read.
-type SizeCheck struct {
-	Task
-	lengths PackLengths
-}
-
-// StartSizeCheck starts check for lengths in the background.
-func (s *Server) StartSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) {
-	check.lengths = lengths
-	check.Start(ctx, func(ctx context.Context) error { return s.checkCommittedLengths(ctx, lengths) })
-}
-
-// FinishSizeCheck is checkCommittedLengths, and sends no request if check has passed with the same lengths.
-func (s *Server) FinishSizeCheck(ctx context.Context, check *SizeCheck, lengths PackLengths) error {
-	if maps.Equal(check.lengths, lengths) && check.Wait(ctx) == nil {
-		return nil
-	}
-	return s.checkCommittedLengths(ctx, lengths)
 }

@@ -19,7 +19,7 @@ func TestShortPackMarkerAppliesToAPrefixOfThePack(t *testing.T) {
 		{Data: 99, Index: 1000}:  false,
 		{Data: 100, Index: 299}:  false,
 	} {
-		pack := shortPack{committed: prefix, sizes: limitLengths(sizes, prefix)}
+		pack := shortPack{committed: prefix, sizes: LimitLengths(sizes, prefix)}
 		if actual := pack.isAcceptedBy(marker); actual != expected {
 			t.Errorf("isAcceptedBy(%q) is %t for sizes %+v, expected %t", marker.Name, actual, sizes, expected)
 		}

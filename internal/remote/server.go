@@ -114,9 +114,6 @@ type Server struct {
 
 	environment Environment
 	view        view
-	// UnreferencedUploads is what this session has committed since it last moved a ref, and what it relies on from
-	// refused or interrupted pushes. A restore may remove it, so the entry that moves the ref checks it again.
-	UnreferencedUploads PackContents
 	// isRepairing is set by BeginRepair.
 	isRepairing bool
 	// copyEpoch is set by PinCopyEpoch, and is 0 outside a repair.
@@ -133,8 +130,6 @@ type Server struct {
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
 	isDiskFull atomic.Bool
-	// hasUnconfirmedMarker is set once a size check has passed because of a short-pack marker. See ConfirmShortMarkers.
-	hasUnconfirmedMarker atomic.Bool
 	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
 	undecided PackListing
 

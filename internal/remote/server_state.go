@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -37,16 +36,18 @@ type ServerState struct {
 
 	// Refs are the refs as last pushed or fetched.
 	Refs map[string]KnownRef `json:",omitempty"`
-	// Unreferenced are heads that a refused push or a merge offer left committed, newest last.
-	Unreferenced []KnownRef `json:",omitempty"`
+	// Unreferenced are heads that a refused push or a merge offer left committed, newest last. The JSON name differs
+	// from that of earlier releases, which stored no UnsavedUploads by which to check them.
+	Unreferenced []KnownRef `json:"UnreferencedHeads,omitempty"`
+	// UnsavedUploads are the uploads for which an entry may have been sent, and whose heads no push has yet confirmed on
+	// this server, newest last. Every push that may depend on one checks it.
+	UnsavedUploads []OwnUpload `json:",omitempty"`
 
 	// Packs are this client's packs, one for each slot, and Parts the committed parts of an
 	// unfinished push. Both are valid only in PackEpoch.
-	PackEpoch int64     `json:",omitzero"`
-	Packs     []OwnPack `json:",omitempty"`
-	Parts     []OwnPart `json:",omitempty"`
-	// PartsMayBeReferenced is set before an entry with updates is sent, since a ref may then depend on Parts.
-	PartsMayBeReferenced bool `json:",omitzero"`
+	PackEpoch int64      `json:",omitzero"`
+	Packs     []OwnPack  `json:",omitempty"`
+	Parts     []OwnSlice `json:",omitempty"`
 	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
 	HasUnfinishedPush bool `json:",omitzero"`
 
@@ -88,8 +89,6 @@ type KnownRef struct {
 	MayBeRefused bool `json:",omitzero"`
 	// Header is the slice's header, if this client wrote it.
 	Header []byte `json:",omitempty"`
-	// Upload is set for an unreferenced head that this client has uploaded. A push that relies on the head checks it.
-	Upload PackContents `json:",omitzero"`
 	// IsOwn is set if the token is that of this client's accepted update to Head. Another token may be that of a
 	// descendant of Head.
 	IsOwn bool `json:",omitzero"`
@@ -111,51 +110,7 @@ type OwnPack struct {
 	LastIndex AppendSample `json:",omitzero"`
 }
 
-// OwnPart is a part that this client has written, with the last bytes of its data and of its table. Those are zero in
-// the state of an earlier release.
-type OwnPart struct {
-	Link
-	DataSuffix, IndexSuffix lengthlog.ID
-}
-
-// LacksSamples reports whether p is from the state of an earlier release.
-func (p OwnPart) LacksSamples() bool { return p.DataSuffix.IsZero() && p.IndexSuffix.IsZero() }
-
-// RequireOwnParts adds ServerState.Parts to UnreferencedUploads. A push depends on those parts if it resumes their
-// upload, or if the interrupted push has already moved a ref.
-//
-// Corrupt parts on which no ref can depend are discarded instead, and their objects are sent again.
-func (s *Server) RequireOwnParts(ctx context.Context) error {
-	contents := PackContents{Epoch: s.State.PackEpoch, Lengths: PackLengths{}}
-	for _, part := range slices.Backward(s.State.Parts) {
-		if _, isSampled := contents.Lengths[part.Pack]; isSampled || part.LacksSamples() {
-			continue
-		}
-		end := part.GetLengths()
-		contents.Lengths[part.Pack] = end
-		contents.Samples = append(contents.Samples,
-			ExpectedBytes{Path: GetDataPath(part.Pack), Offset: end.Data - MarkerSize, Content: part.DataSuffix[:]},
-			ExpectedBytes{Path: GetIndexPath(part.Pack), Offset: end.Index - MarkerSize, Content: part.IndexSuffix[:]})
-	}
-	if len(contents.Samples) == 0 {
-		return nil
-	}
-	if !s.State.PartsMayBeReferenced {
-		if err := s.checkExpectedBytes(ctx, contents.Samples, nil); IsLoss(err) {
-			s.State.DiscardParts()
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	s.UnreferencedUploads.AddFileEnds(contents)
-	return nil
-}
-
-// DiscardParts empties m.Parts.
-func (m *ServerState) DiscardParts() { m.Parts, m.PartsMayBeReferenced = nil, false }
-
-// maxUnreferencedCount bounds ServerState.Unreferenced, above the heads that one sync merges.
+// maxUnreferencedCount bounds ServerState.Unreferenced and UnsavedUploads, above the heads that one sync merges.
 const maxUnreferencedCount = 1024
 
 // SuggestRef records that the server probably has head under name. A push checks that before it relies on it.
@@ -204,9 +159,6 @@ func (s *Server) RecordUploadedRef(name string, ref lengthlog.Ref, header []byte
 	}
 	state := s.State
 	if name == "" {
-		if header != nil {
-			known.Upload.AddFileEnds(s.UnreferencedUploads)
-		}
 		state.AddUnreferenced(known)
 		return
 	}

@@ -37,17 +37,17 @@ func TestRepeatedPushIsNotSavedIfAPartOfTheInterruptedPushIsLost(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSyncAfterAnInterruptedPushListsThePacks(t *testing.T) {
+func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
 		w.killsBackgroundSteps = true
 		w.completeKilledPush(lab)
 		w.runCommand(lab, "fetch", fetchEverything)
 		for syncIndex := range 2 {
 			p := w.startCommand(lab, "sync", syncBranch)
-			listing := w.tryHoldRequest(p, matchRequest(operationList, "packs"))
-			w.require((listing != nil) == (syncIndex == 0), "sync %d lists the packs: %t", syncIndex, listing != nil)
-			if listing != nil {
-				w.deliverRequest(listing, delivery{})
+			read := w.tryHoldRequest(p, matchRequest(operationRead, ".data"))
+			w.require((read != nil) == (syncIndex == 0), "sync %d reads the upload: %t", syncIndex, read != nil)
+			if read != nil {
+				w.deliverRequest(read, delivery{})
 			}
 			w.requireSuccess(p)
 		}
@@ -76,24 +76,27 @@ func TestCheckOfASavedPushRequiresTheUploadThatItCommitted(t *testing.T) {
 // head up. That repair is complete, so only its epoch shows it.
 func TestPushIsNotUpToDateIfARepairAcceptsTheLossOfItsHeadMeanwhile(t *testing.T) {
 	runDirected(t, 1, func(w *world, lab *client) {
-		s, operator := w.servers[0], w.addClone(false)
-		w.killsBackgroundSteps = true
-		w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
-		w.runUntilIdle()
-		slice, contents := s.getDurableRefs()[sharedRef].Slice, s.disk.copyFiles()
-		dataFile := contents[getDataPath(slice.Pack)]
-		dataFile.data, dataFile.durableLength = dataFile.data[:slice.DataOffset], int(slice.DataOffset)
-		s.replaceDisk(contents, 0)
-
-		p := w.startCommand(lab, "push", pushBranch)
-		held := w.holdRequest(p, matchRequest(operationStat, ".data"))
-		w.runUntil("the read of the length record", func() bool { return p.hasReadRecord[0] })
-		w.pauseProcess(p, 5*time.Second)
-		w.waitForExit(w.startCommand(operator, "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
-		w.require(hasNewEpoch(s) && !s.getDurableSummary().IsStale(), "the repair has not returned the server to service")
-		w.deliverRequest(held, delivery{})
+		p := w.startPushAcrossAcceptedLoss(lab)
 		w.require(w.waitForExit(p).err != nil, "the status is %q without an error, although the head is lost", p.status)
 	})
+}
+
+// startPushAcrossAcceptedLoss returns a push of lab whose head a repair has given up between its read of the length
+// record and its size check.
+func (w *world) startPushAcrossAcceptedLoss(lab *client) *process {
+	s, operator := w.servers[0], w.addClone(false)
+	w.killsBackgroundSteps = true
+	w.requireStatus(w.startPush(lab, 1), bkv.PushSaved)
+	w.runUntilIdle()
+	s.truncateData(s.getDurableRefs()[sharedRef].Slice)
+
+	p := w.startCommand(lab, "push", pushBranch)
+	held := w.holdRequest(p, matchRequest(operationStat, ".data"))
+	w.runUntil("the read of the length record", func() bool { return p.hasReadRecord[0] })
+	w.pauseProcess(p, 5*time.Second)
+	w.acceptLoss(operator)
+	w.deliverRequest(held, delivery{})
+	return p
 }
 
 // A fence starts an epoch although nothing is lost, so it must not fail a size check that has used no marker.
@@ -104,11 +107,11 @@ func TestRepeatedPushIsUpToDateIfAFenceOverlapsItsSizeCheck(t *testing.T) {
 		w.completeKilledPush(lab)
 
 		p := w.startCommand(lab, "push", pushBranch)
-		listing := w.holdRequest(p, matchRequest(operationList, "packs"))
+		read := w.holdRequest(p, matchRequest(operationRead, ".data"))
 		w.pauseProcess(p, 5*time.Second)
 		w.runCommand(operator, "repair", repairRemote(false))
 		w.require(hasNewEpoch(w.servers[0]), "the repair has started no epoch")
-		w.deliverRequest(listing, delivery{})
+		w.deliverRequest(read, delivery{})
 		w.requireStatus(p, bkv.PushUpToDate)
 	})
 }

@@ -42,16 +42,18 @@ func (l *sampleList) recordUnverifiedBytes() {
 	l.hasUnverifiedBytes = true
 }
 
-// listExpected returns the ranges that a commit of length bytes must read back.
-func (l *sampleList) listExpected(length int64) (ranges []remote.ExpectedBytes) {
+// listExpected returns the samples that a commit of length bytes must read back. Adjacent ones are joined.
+func (l *sampleList) listExpected(length int64) (expected []remote.Sample) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	addRange := func(offset int64, content lengthlog.ID) {
-		if last := len(ranges) - 1; last >= 0 && ranges[last].Offset+int64(len(ranges[last].Content)) == offset {
-			ranges[last].Content = append(ranges[last].Content, content[:]...)
-		} else {
-			ranges = append(ranges, remote.ExpectedBytes{Path: l.path, Offset: offset, Content: content[:]})
+	var content []byte
+	addRange := func(offset int64, next lengthlog.ID) {
+		if last := len(expected) - 1; last < 0 || expected[last].Offset+expected[last].Length != offset {
+			expected, content = append(expected, remote.Sample{Path: l.path, Offset: offset}), nil
 		}
+		content = append(content, next[:]...)
+		last := &expected[len(expected)-1]
+		last.Length, last.Digest = int64(len(content)), lengthlog.ComputeDigest(content)
 	}
 	for index, sample := range l.samples {
 		if (index > 0 || l.hasUnverifiedBytes) && sample.End > 0 && sample.End <= length {
@@ -59,7 +61,7 @@ func (l *sampleList) listExpected(length int64) (ranges []remote.ExpectedBytes) 
 			addRange(sample.End-remote.MarkerSize, sample.Suffix)
 		}
 	}
-	return ranges
+	return expected
 }
 
 // recordCommit follows a commit of length bytes, and returns the last sample within them.

@@ -13,7 +13,7 @@ import (
 
 // IsPackLost reports whether err ended an upload that can be repeated in another pack.
 func IsPackLost(err error) bool {
-	return errors.Is(err, remote.ErrPackSealed) || errors.Is(err, errSharedPack)
+	return errors.Is(err, remote.ErrPackSealed) || errors.Is(err, errSharedPack) || errors.Is(err, errCorruptEarlierUpload)
 }
 
 // A HeaderFunc returns the header of the next slice of a batch, given the earlier slices of the batch.
@@ -94,7 +94,7 @@ func runCopyUpload(
 			copy(update.Head[:], label.Commit[:])
 			entry.Updates = append(entry.Updates, update)
 		}
-		_, err = u.commit(ctx, entry)
+		_, err = u.commit(ctx, entry, PackContents{})
 	}
 	if err != nil {
 		server.State.Packs = nil // their locks stay, and a later writer rolls them back

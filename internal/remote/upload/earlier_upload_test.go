@@ -32,8 +32,31 @@ func expectPushDetectsLoss(t *testing.T, lab *bkv.Repository) {
 	}
 }
 
-func TestPushDetectsARefusedUploadThatALateAppendHasReplaced(t *testing.T) {
-	for name, refusalCount := range map[string]int{"direct dependency": 1, "transitive dependency": 2} {
+// corruptTableStart changes the first byte of the table of slice, which no sample of its ends includes.
+func corruptTableStart(servers *Remote, slice lengthlog.Slice) {
+	servers.EditFiles(0, remote.GetIndexPath(slice.Pack), func(data []byte) []byte {
+		data[slice.IndexOffset+slice.HeaderLength] ^= 0xff
+		return data
+	})
+}
+
+// expectIntactPush checks that the push of lab is saved, and that the server then has all of its data.
+func expectIntactPush(t *testing.T, servers *Remote, lab *bkv.Repository) {
+	t.Helper()
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	servers.ExpectIntact(lab)
+	servers.ExpectOnEachServer(lab, "main")
+}
+
+func TestPushSendsACorruptRefusedUploadAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		refusalCount int
+		corruptSlice func(*Remote, lengthlog.Slice)
+	}{
+		"direct dependency":     {1, replaceByLateAppend},
+		"transitive dependency": {2, replaceByLateAppend},
+		"bit rot in the table":  {2, corruptTableStart},
+	} {
 		t.Run(name, func(t *testing.T) {
 			servers := StartWithSmallPacks(t, 1)
 			rival := servers.CloneFrom()
@@ -44,15 +67,15 @@ func TestPushDetectsARefusedUploadThatALateAppendHasReplaced(t *testing.T) {
 			SaveNewCommit(t, lab, "own")
 			MustReturn(rival.Pull(t.Context(), bkv.PullOptions{}))
 			var refused []lengthlog.Slice
-			for _, suffix := range []string{"1", "2"}[:refusalCount] {
+			for _, suffix := range []string{"1", "2"}[:test.refusalCount] {
 				SaveNewCommit(t, rival, "rival"+suffix)
 				CommitRandomValues(t, lab, "refused"+suffix, 2, 1000)
 				ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
 				refused = append(refused, getLastSlice(servers))
 				MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
 			}
-			replaceByLateAppend(servers, refused[0])
-			expectPushDetectsLoss(t, lab)
+			test.corruptSlice(servers, refused[0])
+			expectIntactPush(t, servers, lab)
 		})
 	}
 }

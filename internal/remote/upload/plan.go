@@ -122,8 +122,7 @@ func (p *Plan) NeedsBarrier(durable lengthlog.Position) bool {
 }
 
 // ConfirmPlan reports whether every slice that p relies on is durably committed (I4, I5). If not, it
-// corrects ServerState, so that another plan gets further. Otherwise it adds the uploads of earlier sessions that p
-// relies on to server.UnreferencedUploads.
+// corrects ServerState, so that another plan gets further.
 func ConfirmPlan(ctx context.Context, server *remote.Server, local remote.Local, p *Plan) (bool, error) {
 	if lost, err := listLostClosureSlices(ctx, server, p); err != nil {
 		return false, err
@@ -170,11 +169,6 @@ func ConfirmPlan(ctx context.Context, server *remote.Server, local remote.Local,
 	}
 	if len(unconfirmed) > 0 {
 		return false, replaceClosureSlices(ctx, server, local, unconfirmed)
-	}
-	for _, relied := range p.relied {
-		if relied.Upload.Epoch == epoch {
-			server.UnreferencedUploads.AddFileEnds(relied.Upload)
-		}
 	}
 	return true, nil
 }

@@ -93,7 +93,10 @@ func TestPushAfterARefusalIgnoresTheShortPackMarkerOfAConcurrentRepair(t *testin
 	// The next push starts a new pack, so no append detects the truncation.
 	AdjustEnvironment(&GetOptions(lab).Remote, func(environment *remote.Environment) { environment.Sizes.Pack = 1 })
 	dataPath := remote.GetDataPath(refused.Pack)
-	MustSucceed(os.Truncate(servers.GlobFiles(0, dataPath)[0], refused.DataOffset))
+	truncateUpload := func() { MustSucceed(os.Truncate(servers.GlobFiles(0, dataPath)[0], refused.DataOffset)) }
+	WrapTransport(&GetOptions(lab).Remote, servers.URLs[0], func(server transport.Transport) transport.Transport {
+		return appendHookTransport{server, truncateUpload, func() {}}
+	})
 	pushDuringRepair(t, servers, lab, operator, dataPath)
 }
 

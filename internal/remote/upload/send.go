@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -26,13 +27,14 @@ type shortHash [16]byte
 type sender struct {
 	upload *upload
 	// parts are those of an interrupted push, and resumed maps their objects to their indexes.
-	parts   []remote.OwnPart
+	parts   []remote.OwnSlice
 	resumed map[shortHash]int32
+	// uploads has an element for each step that has been written.
+	uploads []remote.OwnUpload
 }
 
 // sendPlan writes a slice for each step that has commits.
-func (u *upload) sendPlan(ctx context.Context, p *Plan) error {
-	s := &sender{upload: u, parts: u.resumedParts}
+func (s *sender) sendPlan(ctx context.Context, p *Plan) error {
 	steps := slices.DeleteFunc(slices.Clone(p.steps), func(step *planStep) bool { return len(step.commits) == 0 })
 	if len(steps) == 0 {
 		return nil
@@ -40,7 +42,7 @@ func (u *upload) sendPlan(ctx context.Context, p *Plan) error {
 	if err := s.readParts(ctx); err != nil {
 		return err
 	}
-	if u.server.NeedsEarlyTotal() {
+	if s.upload.server.NeedsEarlyTotal() {
 		defer s.startCount(ctx, steps)()
 	}
 	for _, step := range steps {
@@ -51,15 +53,22 @@ func (u *upload) sendPlan(ctx context.Context, p *Plan) error {
 	return nil
 }
 
-func (s *sender) readParts(ctx context.Context) error {
+// readParts fills s.resumed from the intact ones of s.parts. The objects of the others are sent again.
+func (s *sender) readParts(ctx context.Context) (err error) {
+	if s.parts, err = selectIntactParts(ctx, s.upload.server, s.parts); err != nil {
+		return err
+	}
 	s.resumed = map[shortHash]int32{}
 	var mutex sync.Mutex
 	ranges := make([]remote.FileRange, len(s.parts))
 	for index, part := range s.parts {
 		ranges[index] = remote.GetIndexRange(part.Slice, index)
+		s.upload.ownSlices[part.Slice] = part
 	}
 	return s.upload.server.ReadRanges(ctx, ranges, remote.MaxRangeGap, func(table remote.FileRange, data []byte) error {
-		// The objects of a corrupt table are sent again.
+		if lengthlog.ComputeDigest(data) != s.parts[table.Index].Index {
+			return nil
+		}
 		entries := remote.ExtractTable(s.parts[table.Index].Slice, data).DecodeEntries()
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -100,10 +109,30 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 		}
 		return header
 	})
-	if err == nil {
-		step.result.Slice, step.result.Header = slice, encodedHeader
+	if err != nil {
+		return err
 	}
-	return err
+	step.result.Slice, step.result.Header = slice, encodedHeader
+	return s.recordUpload(step)
+}
+
+// recordUpload adds the slices of step, which has been written, to s.uploads.
+func (s *sender) recordUpload(step *planStep) error {
+	header, err := remote.DecodeHeader(step.result.Slice, step.result.Header)
+	if err != nil {
+		return err
+	}
+	upload := remote.OwnUpload{Head: step.Commit, Dependencies: remote.PackLengths{}}
+	for _, link := range header.Dependencies {
+		if link.Commit.IsZero() {
+			upload.Slices = append(upload.Slices, s.upload.ownSlices[link.Slice])
+		} else {
+			upload.Dependencies.AddSlice(link.Slice)
+		}
+	}
+	upload.Slices = append(upload.Slices, s.upload.ownSlices[step.result.Slice])
+	s.uploads = append(s.uploads, upload)
+	return nil
 }
 
 // extendChain gives header its skip links. They are hints, so a failure leaves it without them.

@@ -39,7 +39,11 @@ func (t *Transfer) WaitForShortUpload(ctx context.Context) bool {
 // Transfer is a plan with its running upload.
 type Transfer struct {
 	*upload
-	Plan        *Plan
+	Plan   *Plan
+	sender *sender
+	// reused are the refused uploads that Plan relies on.
+	reused      PackContents
+	reusedReads PackReads
 	isConfirmed bool
 	// isRecorded is set once ServerState has the heads that the upload holds.
 	isRecorded bool
@@ -56,21 +60,24 @@ type Transfer struct {
 // closed, and commits nothing before proceed.
 func StartTransfer(ctx context.Context, server *remote.Server, local remote.Local, plan *Plan,
 	pushID lengthlog.ID, epoch int64, identified <-chan struct{},
-) *Transfer {
+) (*Transfer, error) {
 	t := &Transfer{upload: newUpload(ctx, server, local, pushID, epoch), Plan: plan, done: make(chan struct{})}
 	t.identified, t.sent = identified, make(chan struct{})
+	if err := t.startReuseCheck(ctx); err != nil {
+		return nil, err
+	}
 	ctx, t.cancel = context.WithCancel(ctx)
 	idleContext, markAwaited := context.WithCancel(ctx)
 	t.markAwaited = markAwaited
-	t.resumedParts = slices.DeleteFunc(slices.Clone(server.State.Parts), remote.OwnPart.LacksSamples)
+	t.sender = &sender{upload: t.upload, parts: slices.Clone(server.State.Parts)}
 	go func() {
 		defer close(t.done)
-		if t.err = t.sendPlan(ctx, plan); t.err == nil {
+		if t.err = t.sender.sendPlan(ctx, plan); t.err == nil {
 			close(t.sent)
 			t.err = t.commitWhileWaiting(ctx, idleContext)
 		}
 	}()
-	return t
+	return t, nil
 }
 
 // commitWhileWaiting commits the slices of a finished upload unless idleContext ends soon. The other server's
@@ -138,6 +145,7 @@ func (t *Transfer) Wait(ctx context.Context) error {
 // Stop cancels the upload, and waits until it has ended. The locks stay.
 func (t *Transfer) Stop() {
 	t.cancel()
+	t.reusedReads.Stop()
 	<-t.done
 }
 
@@ -151,16 +159,26 @@ func (t *Transfer) FindSlice(name string) (slice lengthlog.Slice, found bool) {
 }
 
 // CommitAndUnlock follows wait. It appends entry with the verified slices, and releases the locks of their packs. It
-// fails with remote.ErrPackSealed if the entry had no effect.
+// fails with an error that IsPackLost accepts if the upload must be repeated.
 func (t *Transfer) CommitAndUnlock(
 	ctx context.Context, entry lengthlog.Entry, followUps ...remote.FollowUp,
 ) (remote.CommitResult, error) {
 	t.pushID = entry.Push
-	if state := t.server.State; len(entry.Updates) > 0 && len(state.Parts) > 0 && !state.PartsMayBeReferenced {
-		state.PartsMayBeReferenced = true
-		if err := t.local.SaveState(t.server); err != nil {
+	for _, upload := range t.ListUploads() {
+		t.server.State.AddUpload(upload)
+	}
+	var earlier PackContents
+	if len(entry.Updates) > 0 {
+		err := t.finishReuseCheck(ctx)
+		if err == nil {
+			earlier, err = t.getEarlierContents(ctx)
+		}
+		if err != nil {
 			return remote.CommitResult{}, err
 		}
+		// If this push is interrupted after its entry, the next one checks the uploads. A clone whose disk fails must
+		// still be able to push.
+		_ = t.local.SaveState(t.server)
 	}
 	var releases []remote.FollowUp
 	for _, writer := range t.writers {
@@ -168,8 +186,24 @@ func (t *Transfer) CommitAndUnlock(
 			releases = append(releases, writer.lock.newReleaseFollowUp())
 		}
 	}
-	return t.commit(ctx, entry, append(releases, followUps...)...)
+	return t.commit(ctx, entry, earlier, append(releases, followUps...)...)
 }
+
+// getEarlierContents returns what the heads of the plan need besides the uncommitted slices.
+func (t *Transfer) getEarlierContents(ctx context.Context) (contents PackContents, err error) {
+	contents.Lengths = remote.PackLengths{}
+	isUncommitted := func(slice remote.OwnSlice) bool { return slices.Contains(t.uncommitted, slice.Slice) }
+	for _, upload := range t.ListUploads() {
+		contents.Lengths.AddUpload(upload)
+		upload.Slices = slices.DeleteFunc(slices.Clone(upload.Slices), isUncommitted)
+		contents.samples = append(contents.samples, upload.ListSamples(false)...)
+	}
+	contents.Uploads, err = t.listReliedUploads(ctx, func(*closureSlice) bool { return true })
+	return contents, err
+}
+
+// ListUploads follows Wait, and returns the upload of each head that has been written.
+func (t *Transfer) ListUploads() []remote.OwnUpload { return slices.Clone(t.sender.uploads) }
 
 // RecordHeads follows a CommitAndUnlock of entry. It passes each accepted update to onAccepted, and adds the other
 // uploaded heads to ServerState.Unreferenced.
@@ -177,7 +211,7 @@ func (t *Transfer) RecordHeads(entry lengthlog.Entry, result remote.CommitResult
 	onAccepted func(update lengthlog.Update, ref lengthlog.Ref, header []byte),
 ) {
 	if t.err == nil {
-		t.server.State.DiscardParts()
+		t.server.State.Parts = nil
 	}
 	for _, step := range t.Plan.steps {
 		ref := result.Record.GetRef(lengthlog.Update{Head: step.Commit, Slice: step.result.Slice})

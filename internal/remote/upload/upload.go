@@ -37,8 +37,6 @@ type upload struct {
 	epoch  int64
 	// isFormat2 is set if the slices have table digests, and keep their columnar records.
 	isFormat2 bool
-	// resumedParts are the committed parts of an interrupted push.
-	resumedParts []remote.OwnPart
 	// rollback is the rollback copy of every pack, without its lengths.
 	rollback remote.RollbackCopy
 	// lockContext outlives the upload's context, as locks are released after the commit.
@@ -67,7 +65,7 @@ type upload struct {
 	startCount  int
 	uncommitted []lengthlog.Slice
 	// newParts are the parts among uncommitted.
-	newParts       []remote.OwnPart
+	newParts       []remote.OwnSlice
 	committedCount int
 	// startTimes holds the time at which the writing of each uncommitted slice began.
 	startTimes map[lengthlog.Slice]time.Time
@@ -75,6 +73,8 @@ type upload struct {
 	withdrawnBytes int
 	// dependencies holds the links in the header of each uncommitted slice.
 	dependencies map[lengthlog.Slice][]remote.Link
+	// ownSlices holds each slice that the upload has written or resumed.
+	ownSlices map[lengthlog.Slice]remote.OwnSlice
 }
 
 type slot struct {
@@ -89,8 +89,7 @@ func newUpload(
 	ctx context.Context, server *remote.Server, local remote.Local, pushID lengthlog.ID, epoch int64,
 ) *upload {
 	if server.State.PackEpoch != epoch {
-		server.State.PackEpoch, server.State.Packs = epoch, nil
-		server.State.DiscardParts()
+		server.State.PackEpoch, server.State.Packs, server.State.Parts = epoch, nil, nil
 	}
 	identified := make(chan struct{})
 	close(identified)
@@ -106,6 +105,7 @@ func newUpload(
 
 		startTimes:   map[lengthlog.Slice]time.Time{},
 		dependencies: map[lengthlog.Slice][]remote.Link{},
+		ownSlices:    map[lengthlog.Slice]remote.OwnSlice{},
 	}
 	u.permitRequested = make(chan struct{})
 	u.requestPermit = sync.OnceFunc(func() { close(u.permitRequested) })
@@ -218,9 +218,13 @@ func (u *upload) writeSlice(
 		u.withdrawnBytes += int(slice.DataLength)
 		return slice, err
 	}
-	var parts []remote.OwnPart
+	own := remote.NewOwnSlice(content.getPartLink(slice), data[remote.MarkerSize:], index[remote.MarkerSize:])
+	u.mutex.Lock()
+	u.ownSlices[slice] = own
+	u.mutex.Unlock()
+	var parts []remote.OwnSlice
 	if content.isPart {
-		parts = []remote.OwnPart{{Link: content.getPartLink(slice), DataSuffix: getSuffix(data), IndexSuffix: getSuffix(index)}}
+		parts = append(parts, own)
 	}
 	u.addUncommitted(slice, content, start, parts...)
 	u.server.RecordSent(len(content.entries), slice.DataLength)
@@ -228,7 +232,7 @@ func (u *upload) writeSlice(
 	return slice, nil
 }
 
-func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, start time.Time, parts ...remote.OwnPart) {
+func (u *upload) addUncommitted(slice lengthlog.Slice, content *sliceContent, start time.Time, parts ...remote.OwnSlice) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.uncommitted = append(u.uncommitted, slice)
@@ -266,7 +270,7 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 		return nil
 	}
 	for u.isCommitDue() {
-		if _, err := u.commit(ctx, lengthlog.Entry{}); err != nil {
+		if _, err := u.commit(ctx, lengthlog.Entry{}, PackContents{}); err != nil {
 			return err
 		}
 		u.server.State.UploadRate = u.server.GetUploadRate()
@@ -277,17 +281,19 @@ func (u *upload) commitIfDue(ctx context.Context) error {
 	return nil
 }
 
-// commit appends entry with the verified slices. It fails with remote.ErrPackSealed if that had no effect.
+// commit appends entry with the verified slices, and then confirms those slices, their direct dependencies and earlier.
+// It fails with remote.ErrPackSealed unless the entry is known to have had an effect in the current epoch.
 func (u *upload) commit(
-	ctx context.Context, entry lengthlog.Entry, followUps ...remote.FollowUp,
+	ctx context.Context, entry lengthlog.Entry, earlier PackContents, followUps ...remote.FollowUp,
 ) (remote.CommitResult, error) {
 	u.mutex.Lock()
 	entry.Push, entry.Slices = u.pushID, slices.Clone(u.uncommitted)
 	parts := slices.Clone(u.newParts)
-	required := remote.PackContents{Epoch: u.epoch, Lengths: u.getRequiredLengths(entry)}
+	required := PackContents{Epoch: u.epoch, Lengths: u.getRequiredLengths(entry), samples: earlier.samples, Uploads: earlier.Uploads}
+	required.Lengths.AddLengths(earlier.Lengths)
 	for _, writer := range u.writers {
-		required.Samples = append(required.Samples, writer.dataSamples.listExpected(required.Lengths[writer.id].Data)...)
-		required.Samples = append(required.Samples, writer.indexSamples.listExpected(required.Lengths[writer.id].Index)...)
+		required.samples = append(required.samples, writer.dataSamples.listExpected(required.Lengths[writer.id].Data)...)
+		required.samples = append(required.samples, writer.indexSamples.listExpected(required.Lengths[writer.id].Index)...)
 	}
 	u.mutex.Unlock()
 
@@ -300,40 +306,22 @@ func (u *upload) commit(
 		return remote.CommitResult{}, remote.ErrPackSealed
 	}
 	// The packs are checked after the entry has landed, since a restore may have removed proved bytes.
-	if len(entry.Updates) > 0 && !s.IsRepairing() {
-		required.AddEarlierContents(s.UnreferencedUploads)
+	var reads PackReads
+	defer reads.Stop()
+	checkPacks := remote.FollowUp{
+		Requests: required.listRequests(),
+		Start:    func(pipelined []transport.Reply) { StartPackReads(ctx, s, &reads, required, pipelined...) },
 	}
-	var check remote.Task
-	defer check.Stop()
-	checkPacks := check.NewFollowUp(ctx, required.ListRequests(), func(ctx context.Context, pipelined []transport.Reply) error {
-		return s.CheckPackContents(ctx, required, pipelined)
-	})
 	result, err := s.CommitEntry(ctx, entry, append([]remote.FollowUp{checkPacks}, followUps...)...)
 	if err != nil {
 		return result, err
 	}
 	// An entry proves nothing about a later epoch, whose repair may have accepted the loss of its slices.
 	if result.Outcome == lengthlog.Voided || s.GetSummary().Position.Epoch != u.epoch {
-		if result.MayHaveMovedRefs(entry) { // the caller would find its heads on the server, and report them as saved
-			err = setLossEpoch(check.Wait(ctx), u.epoch)
-		}
-		return result, cmp.Or(err, remote.ErrPackSealed)
+		return result, remote.ErrPackSealed
 	}
-	if err := check.Wait(ctx); err != nil {
+	if verdict, err := ConfirmPacks(ctx, s, required, &reads); verdict != VerdictSaved {
 		return result, err
-	}
-	if err := s.ConfirmShortMarkers(ctx); err != nil {
-		return result, err
-	}
-	switch {
-	case s.IsRepairing():
-	case len(entry.Updates) == 0:
-		required.AddEarlierContents(s.UnreferencedUploads)
-		s.UnreferencedUploads = required
-	case result.Outcome == lengthlog.Accepted:
-		s.UnreferencedUploads = remote.PackContents{}
-	default:
-		s.UnreferencedUploads = required
 	}
 
 	u.mutex.Lock()

@@ -1,0 +1,144 @@
+package remote
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+const (
+	// sampleLength is the length of the samples of an OwnSlice.
+	sampleLength = 64
+	// maxSampledSliceCount bounds the reads that end a push, which may have a million parts.
+	maxSampledSliceCount = 120
+)
+
+// Sample is a range of a pack file, with the digest of the bytes that this client has written there.
+type Sample struct {
+	Path           string
+	Offset, Length int64
+	Digest         lengthlog.ID
+}
+
+// OwnSlice is a slice that this client has written, with digests of its content. Those are zero in the state of an
+// earlier release.
+type OwnSlice struct {
+	Link
+	// DataStart, DataEnd and IndexEnd are the digests of sampleLength bytes, and Index is that of the header and the table.
+	DataStart, DataEnd, IndexEnd, Index lengthlog.ID
+}
+
+// NewOwnSlice returns the OwnSlice of link. data and index are its two appends without their markers.
+func NewOwnSlice(link Link, data, index []byte) OwnSlice {
+	return OwnSlice{
+		Link:      link,
+		DataStart: lengthlog.ComputeDigest(data[:min(len(data), sampleLength)]),
+		DataEnd:   lengthlog.ComputeDigest(data[max(len(data)-sampleLength, 0):]),
+		IndexEnd:  lengthlog.ComputeDigest(index[max(len(index)-sampleLength, 0):]),
+		Index:     lengthlog.ComputeDigest(index),
+	}
+}
+
+// ListSamples returns the samples of o. With includesTable, one of them is its whole header and table.
+func (o OwnSlice) ListSamples(includesTable bool) []Sample {
+	data, index := GetDataRange(o.Slice, o.DataLength, 0), GetIndexRange(o.Slice, 0)
+	dataLength, indexLength, indexDigest := min(data.Length, sampleLength), min(index.Length, sampleLength), o.IndexEnd
+	if includesTable {
+		indexLength, indexDigest = index.Length, o.Index
+	}
+	return []Sample{
+		{data.Path, data.Offset, dataLength, o.DataStart},
+		{data.Path, data.GetEnd() - dataLength, dataLength, o.DataEnd},
+		{index.Path, index.GetEnd() - indexLength, indexLength, indexDigest},
+	}
+}
+
+// OwnUpload is what this client has written for Head.
+type OwnUpload struct {
+	Head object.Hash
+	// Slices are the parts, oldest first, and then the slice that links to them.
+	Slices []OwnSlice
+	// Dependencies are the lengths that the other links of that slice need.
+	Dependencies PackLengths `json:",omitempty"`
+}
+
+// GetLastSlice returns the slice that has the closure of u.Head, and identifies u.
+func (u OwnUpload) GetLastSlice() lengthlog.Slice {
+	if len(u.Slices) == 0 {
+		return lengthlog.Slice{}
+	}
+	return u.Slices[len(u.Slices)-1].Slice
+}
+
+// ListSamples returns the samples of the newest slices, which a restore removes first, and of the last one in each
+// pack. With includesTables it returns those of every slice.
+func (u OwnUpload) ListSamples(includesTables bool) (samples []Sample) {
+	ends := PackLengths{}
+	for _, slice := range u.Slices {
+		ends.AddSlice(slice.Slice)
+	}
+	for index, slice := range u.Slices {
+		if includesTables || index >= len(u.Slices)-maxSampledSliceCount || ends[slice.Pack] == slice.GetLengths() {
+			samples = append(samples, slice.ListSamples(includesTables)...)
+		}
+	}
+	return samples
+}
+
+// AddUpload extends l to the slices of upload, and to its dependencies.
+func (l PackLengths) AddUpload(upload OwnUpload) {
+	l.AddLengths(upload.Dependencies)
+	for _, slice := range upload.Slices {
+		l.AddSlice(slice.Slice)
+	}
+}
+
+// AddUpload adds upload to m.UnsavedUploads, unless that has it.
+func (m *ServerState) AddUpload(upload OwnUpload) {
+	isSame := func(other OwnUpload) bool { return other.GetLastSlice() == upload.GetLastSlice() }
+	if !slices.ContainsFunc(m.UnsavedUploads, isSame) {
+		m.UnsavedUploads = append(m.UnsavedUploads[max(len(m.UnsavedUploads)-maxUnreferencedCount, 0):], upload)
+	}
+}
+
+// DeleteUploads deletes uploads from m.UnsavedUploads. It also deletes them from m.Unreferenced, as no push could check
+// them any more.
+func (m *ServerState) DeleteUploads(uploads []OwnUpload) {
+	isDeleted := map[lengthlog.Slice]bool{}
+	for _, upload := range uploads {
+		isDeleted[upload.GetLastSlice()] = true
+	}
+	m.UnsavedUploads = slices.DeleteFunc(m.UnsavedUploads, func(upload OwnUpload) bool { return isDeleted[upload.GetLastSlice()] })
+	m.Unreferenced = slices.DeleteFunc(m.Unreferenced, func(ref KnownRef) bool { return isDeleted[ref.Slice] })
+}
+
+// ListUploadsOf returns the elements of m.UnsavedUploads whose heads are among commits or their ancestors. The server's
+// slices of commits may depend on those uploads.
+func (m *ServerState) ListUploadsOf(ctx context.Context, local Local, commits []object.Hash) ([]OwnUpload, error) {
+	if len(commits) == 0 {
+		return nil, nil
+	}
+	var candidates []object.Hash
+	isUnrelated := map[object.Hash]bool{}
+	for _, upload := range m.UnsavedUploads {
+		switch {
+		case slices.Contains(commits, upload.Head):
+		case local.HasHistory(upload.Head):
+			candidates = append(candidates, upload.Head)
+		default:
+			isUnrelated[upload.Head] = true
+		}
+	}
+	if len(candidates) > 0 {
+		unrelated, _, err := local.Graph.ListNew(ctx, candidates, commits)
+		if err != nil {
+			return nil, err
+		}
+		for _, commit := range unrelated {
+			isUnrelated[commit] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(m.UnsavedUploads), func(upload OwnUpload) bool { return isUnrelated[upload.Head] }), nil
+}

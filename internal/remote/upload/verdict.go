@@ -1,0 +1,142 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// PackContents is what the packs must contain for an entry or a head to count as saved.
+type PackContents struct {
+	// Epoch is the epoch in which the entry took effect, or in which the head was read.
+	Epoch int64
+	// Lengths and samples are of durably committed slices.
+	Lengths remote.PackLengths
+	samples []remote.Sample
+	// Uploads are earlier uploads on which those slices may depend.
+	Uploads []remote.OwnUpload
+	// isForReuse is set before a new slice is linked to Uploads. Every table is then read, and no copy counts.
+	isForReuse bool
+}
+
+// Verdict is the result of ConfirmPacks.
+type Verdict int
+
+// The verdicts. Each but VerdictSaved comes with an error.
+const (
+	// VerdictUnknown means that a request has failed, or that a repair has overlapped the check.
+	VerdictUnknown Verdict = iota
+	// VerdictLost means that a pack is short, or has other bytes. The error is a *remote.LossError.
+	VerdictLost
+	// VerdictSaved means that the packs have the expected contents.
+	VerdictSaved
+)
+
+// ConfirmPacks decides whether server has expected. It is the only source of VerdictSaved, without which no push
+// succeeds (I8). It uses the replies of reads if that was started with the same contents, and otherwise restarts it.
+func ConfirmPacks(ctx context.Context, server *remote.Server, expected PackContents, reads *PackReads) (Verdict, error) {
+	if !maps.Equal(reads.lengths, expected.getAllLengths()) || !slices.Equal(reads.samples, expected.listAllSamples()) {
+		StartPackReads(ctx, server, reads, expected)
+	}
+	if err := reads.task.Wait(ctx); err != nil {
+		return VerdictUnknown, err
+	}
+	committed, corruptUploads, err := selectCommitted(ctx, server, expected, reads)
+	if err != nil {
+		return VerdictUnknown, err
+	}
+	reliesOnMarker, err := server.CompareSizes(ctx, committed, reads.sizes)
+	if err = cmp.Or(err, reads.mismatched.checkSamples(expected.samples)); err == nil {
+		err = requireCopies(ctx, server, corruptUploads, reads.mismatched, expected.isForReuse)
+	}
+	if remote.IsLoss(err) {
+		return VerdictLost, err
+	} else if err != nil {
+		return VerdictUnknown, err
+	}
+
+	// A repair starts an epoch, writes its markers, and only then restores the content. So a marker or a copy counts only
+	// if the epoch is still the expected one after it has been read.
+	if reliesOnMarker || len(corruptUploads) > 0 {
+		if err := server.Refresh(ctx); err != nil {
+			return VerdictUnknown, err
+		}
+		if server.GetSummary().Position.Epoch != expected.Epoch {
+			return VerdictUnknown, remote.ErrPackSealed
+		}
+	}
+	return VerdictSaved, nil
+}
+
+// selectCommitted returns the lengths that expected requires, and those of its uploads that have a mismatched sample. It
+// omits what the length record has not committed: no ref can depend on that, and a rollback may have removed it.
+func selectCommitted(
+	ctx context.Context, server *remote.Server, expected PackContents, reads *PackReads,
+) (lengths remote.PackLengths, corruptUploads []remote.OwnUpload, err error) {
+	lengths = expected.getAllLengths()
+	isIntact := len(reads.mismatched) == 0
+	for id := range lengths {
+		isIntact = isIntact && reads.sizes[id].Covers(lengths[id])
+	}
+	if isIntact || len(expected.Uploads) == 0 {
+		return lengths, nil, nil
+	}
+	state, err := server.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	for id := range lengths {
+		lengths[id] = remote.LimitLengths(lengths[id], state.Packs[id].Lengths)
+	}
+	lengths.AddLengths(expected.Lengths)
+	for _, upload := range expected.Uploads {
+		last := upload.GetLastSlice()
+		isCommitted := state.Packs[last.Pack].Covers(last.GetLengths())
+		if isCommitted && reads.mismatched.checkSamples(upload.ListSamples(expected.isForReuse)) != nil {
+			corruptUploads = append(corruptUploads, upload)
+		}
+	}
+	return lengths, corruptUploads, nil
+}
+
+// requireCopies returns a *remote.LossError unless readers find the objects of each of corruptUploads elsewhere: in a
+// replacement of each corrupt slice, or in another upload of its head.
+func requireCopies(
+	ctx context.Context, server *remote.Server, corruptUploads []remote.OwnUpload, mismatched mismatchSet, isForReuse bool,
+) error {
+	if len(corruptUploads) == 0 {
+		return nil
+	}
+	if isForReuse {
+		return mismatched.checkSamples(corruptUploads[0].ListSamples(true))
+	}
+	var keys []lengthlog.ID
+	isCorrupt := map[lengthlog.Slice]bool{}
+	for _, upload := range corruptUploads {
+		isCorrupt[upload.GetLastSlice()] = true
+		keys = append(keys, remote.GetCommitID(upload.Head))
+		for _, slice := range upload.Slices {
+			keys = append(keys, remote.GetSliceID(slice.Slice))
+		}
+	}
+	copies, err := download.FindCommittedSlices(ctx, server, keys)
+	if err != nil {
+		return err
+	}
+	for _, upload := range corruptUploads {
+		if slices.ContainsFunc(copies[remote.GetCommitID(upload.Head)], func(other lengthlog.Slice) bool { return !isCorrupt[other] }) {
+			continue
+		}
+		for _, slice := range upload.Slices {
+			if err := mismatched.checkSamples(slice.ListSamples(false)); err != nil && len(copies[remote.GetSliceID(slice.Slice)]) == 0 {
+				return err
+			}
+		}
+	}
+	return nil
+}
