@@ -27,6 +27,16 @@ type RepairOptions struct {
 	Start bool
 }
 
+func (o RepairOptions) getMode() repair.Mode {
+	switch {
+	case o.Start:
+		return repair.Start
+	case o.Quick:
+		return repair.Quick
+	}
+	return repair.Full
+}
+
 // ServerRepair says what Repair did on one server.
 type ServerRepair struct {
 	URL string `json:"url"`
@@ -73,7 +83,7 @@ func (r *Repository) Repair(ctx context.Context, options RepairOptions) (result 
 		return result, err
 	}
 	defer session.Close()
-	request := repair.Options{IsQuick: options.Quick, AcceptsLoss: options.AcceptLoss, OnlyStarts: options.Start}
+	request := repair.Options{Mode: options.getMode(), AcceptsLoss: options.AcceptLoss}
 	tracker := r.newTracker(session, target.Name)
 	if request.Tracked, err = tracker.ListHeadsToRestore(ctx); err != nil {
 		return result, err

@@ -4,12 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -41,14 +39,12 @@ func wasOnPeer(ctx context.Context, session *mirror.Session, m *mirror.Member, h
 	if known.Epoch == 0 {
 		return false
 	}
-	if isTag(head.Name) || !session.Local.Graph.Contains(known.Head) {
+	if lengthlog.IsTag(head.Name) || !session.Local.Graph.Contains(known.Head) {
 		return known.Head == head.Commit
 	}
 	isAncestor, err := session.Local.Graph.IsAncestor(ctx, head.Commit, known.Head)
 	return err == nil && isAncestor
 }
-
-func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }
 
 // checkRemainingServer checks the only usable server of a pair against the refs last seen on it. Nothing
 // else shows the loss of its newest entries, which no later entry has reported as durable.
@@ -141,7 +137,7 @@ func selectMissing(
 func containsHead(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, current lengthlog.Ref, head remote.Head,
 ) (bool, error) {
-	if current.Head == head.Commit || current.Head.IsZero() || isTag(head.Name) {
+	if current.Head == head.Commit || current.Head.IsZero() || lengthlog.IsTag(head.Name) {
 		return current.Head == head.Commit, nil
 	}
 	_, isDeferred := m.State.Deferred[current.Head]
@@ -161,6 +157,6 @@ func containsHead(
 			return false, err
 		}
 	}
-	downloader := NewDownloader(session, &memoryCache{Memory: object.Memory{Base: session.Local.Store}})
+	downloader := NewDownloader(session, NewOverlay(session.Local.Store))
 	return graph.New(downloader).IsAncestor(ctx, head.Commit, current.Head)
 }

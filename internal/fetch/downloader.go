@@ -71,9 +71,6 @@ func (d *Downloader) GetFinder(m *mirror.Member) *download.Finder {
 	return d.sources[slices.Index(d.session.Members, m)].finder
 }
 
-// NewMemoryCache returns a Cache that adds objects to base in memory.
-func NewMemoryCache(base object.Reader) Cache { return &memoryCache{Memory: object.Memory{Base: base}} }
-
 // Read implements object.Reader.
 func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
 	kind, body, err := d.cache.Read(ctx, hash)

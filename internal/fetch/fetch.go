@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -19,15 +16,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
-
-// closureBatchSize is the number of objects whose presence is checked, and repaired, at once.
-const closureBatchSize = 4096
-
-// maxParallelBatchCount bounds the batches of one commit that are checked at once.
-const maxParallelBatchCount = 8
-
-// graphBatchSize is the number of commits that are added to the graph at once.
-const graphBatchSize = 1 << 17
 
 // Result is the result of Run.
 type Result struct {
@@ -232,86 +220,4 @@ func storeHeads(
 		return fmt.Errorf("%w: %w", corruption, err)
 	}
 	return err
-}
-
-// completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
-// and only then makes the commits durable and adds them to the graph (I6).
-func completeClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) error {
-	commits, err := listUnindexed(ctx, session, heads, downloader)
-	if err != nil {
-		return err
-	}
-	if !session.Local.IsLazy {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(runtime.GOMAXPROCS(0))
-		for _, commit := range commits {
-			if ctx.Err() == nil {
-				group.Go(func() error { return completeTree(ctx, commit.hash, downloader) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-	}
-	if err := cmp.Or(context.Cause(ctx), session.Local.Store.Flush()); err != nil {
-		return err
-	}
-	// Oldest first, so that each call adds about one batch, and needs memory for no more.
-	slices.SortFunc(commits, func(a, b datedCommit) int { return cmp.Compare(a.time, b.time) })
-	for len(commits) > graphBatchSize {
-		var batch []object.Hash
-		for _, commit := range commits[:graphBatchSize] {
-			if commit.time != 0 { // a merge has no time
-				batch = append(batch, commit.hash)
-			}
-		}
-		if err := session.Local.Graph.Add(ctx, batch...); err != nil {
-			return err
-		}
-		commits = commits[graphBatchSize:]
-	}
-	return session.Local.Graph.Add(ctx, heads...)
-}
-
-type datedCommit struct {
-	hash object.Hash
-	time int64
-}
-
-// listUnindexed returns the ancestors of heads that the graph lacks, and downloads those that are absent.
-func listUnindexed(
-	ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader,
-) (commits []datedCommit, err error) {
-	seen := map[object.Hash]struct{}{}
-	for stack := slices.Clone(heads); len(stack) > 0; {
-		hash := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		if _, isSeen := seen[hash]; isSeen || session.Local.Graph.Contains(hash) {
-			continue
-		}
-		commit, err := object.ReadCommit(ctx, downloader, hash)
-		if err != nil {
-			return nil, err
-		}
-		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)
-	}
-	return commits, nil
-}
-
-func completeTree(ctx context.Context, commit object.Hash, downloader *Downloader) error {
-	var batch []object.Hash
-	fullBatches, batchContext := errgroup.WithContext(ctx)
-	fullBatches.SetLimit(maxParallelBatchCount)
-	err := remote.WalkCommit(batchContext, downloader, commit, func(hash object.Hash, _ object.Kind) error {
-		if batch = append(batch, hash); len(batch) == closureBatchSize {
-			full := batch
-			batch = nil
-			fullBatches.Go(func() error { return downloader.Prefetch(batchContext, full) })
-		}
-		return nil
-	})
-	if err == nil {
-		err = downloader.Prefetch(batchContext, batch)
-	}
-	return cmp.Or(fullBatches.Wait(), err)
 }

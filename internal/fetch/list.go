@@ -14,7 +14,6 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/refname"
 )
 
@@ -112,7 +111,7 @@ func combineRefs(ctx context.Context, session *mirror.Session, refs serverRefs, 
 	group.SetLimit(maxParallelRefCount)
 	for index := range combined {
 		ref := &combined[index]
-		if ref.SplitHead.IsZero() || strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
+		if ref.SplitHead.IsZero() || lengthlog.IsTag(ref.Name) {
 			continue
 		}
 		group.Go(func() error {
@@ -176,7 +175,7 @@ func excludeCorruptHistories(
 	for _, m := range session.ListUsable() {
 		var heads []object.Hash
 		for _, ref := range paired {
-			if !ref.SplitHead.IsZero() && !isTag(ref.Name) {
+			if !ref.SplitHead.IsZero() && !lengthlog.IsTag(ref.Name) {
 				heads = append(heads, refs[m][ref.Name].Head)
 			}
 		}
@@ -194,7 +193,7 @@ func orderIntactRefs(ctx context.Context, session *mirror.Session, refs serverRe
 	if ordered, err := orderRefs(ctx, session, refs); !errors.Is(err, failure.ErrCorrupt) {
 		return ordered, err
 	}
-	history := graph.New(NewQuietDownloader(session, NewMemoryCache(session.Local.Store)))
+	history := graph.New(NewQuietDownloader(session, NewOverlay(session.Local.Store)))
 	if err := excludeCorruptHistories(ctx, session, refs, history); err != nil {
 		return nil, err
 	}
@@ -203,7 +202,7 @@ func orderIntactRefs(ctx context.Context, session *mirror.Session, refs serverRe
 
 // orderRefs is combineRefs with a history that it reads into memory.
 func orderRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([]Ref, error) {
-	downloader := NewDownloader(session, &memoryCache{Memory: object.Memory{Base: session.Local.Store}})
+	downloader := NewDownloader(session, NewOverlay(session.Local.Store))
 	for _, m := range session.ListUsable() {
 		var differing []lengthlog.Ref
 		for _, name := range slices.Sorted(maps.Keys(refs[m])) {
@@ -216,21 +215,6 @@ func orderRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([
 		}
 	}
 	return combineRefs(ctx, session, refs, graph.New(downloader))
-}
-
-// memoryCache is a Cache in memory.
-type memoryCache struct{ object.Memory }
-
-func (c *memoryCache) Has(hash object.Hash) (bool, error) {
-	_, _, err := c.Read(context.Background(), hash)
-	if errors.Is(err, object.ErrMissing) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func (c *memoryCache) WriteRecord(_ object.Hash, record []byte) error {
-	return pack.CopyRecord(c, record)
 }
 
 // HasLag follows a Run that has selected the ref name. It is hasLag for that ref.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/remote"
@@ -15,7 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// downloadBatchSize is the number of objects of a walk that are downloaded at once.
+// downloadBatchSize is the number of values that are downloaded at once.
 const downloadBatchSize = 8192
 
 // maxParallelCommitCount bounds the commits whose objects are downloaded at once.
@@ -60,7 +61,7 @@ func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash)
 	group.SetLimit(maxParallelCommitCount)
 	for _, commit := range commits {
 		group.Go(func() error {
-			return s.downloadWalked(ctx, func(visit objectVisitor) error {
+			return s.downloadWalked(ctx, func(ctx context.Context, visit fetch.ObjectVisitor) error {
 				return remote.WalkCommit(ctx, s, commit, visit)
 			})
 		})
@@ -68,24 +69,9 @@ func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash)
 	return group.Wait()
 }
 
-type objectVisitor = func(object.Hash, object.Kind) error
-
 // downloadWalked downloads the objects that walk visits.
-func (s *Store) downloadWalked(ctx context.Context, walk func(objectVisitor) error) error {
-	var batch []object.Hash
-	err := walk(func(hash object.Hash, _ object.Kind) error {
-		batch = append(batch, hash)
-		if len(batch) < downloadBatchSize {
-			return nil
-		}
-		full := batch
-		batch = nil
-		return s.Prefetch(ctx, full)
-	})
-	if err == nil {
-		err = s.Prefetch(ctx, batch)
-	}
-	if err != nil {
+func (s *Store) downloadWalked(ctx context.Context, walk func(context.Context, fetch.ObjectVisitor) error) error {
+	if err := fetch.DownloadWalked(ctx, s, walk); err != nil {
 		return fmt.Errorf("download the unsaved commits that this lazy clone would build on: %w", err)
 	}
 	return nil

@@ -66,7 +66,7 @@ func (s *Store) DownloadCopied(ctx context.Context, source, root, base object.Ha
 	if err != nil || safe.containsCommit(ctx, source) {
 		return err
 	}
-	return s.downloadWalked(ctx, func(visit objectVisitor) error {
+	return s.downloadWalked(ctx, func(ctx context.Context, visit fetch.ObjectVisitor) error {
 		return tree.WalkAdded(ctx, s, root, []object.Hash{base}, visit)
 	})
 }

@@ -166,6 +166,9 @@ const (
 	TagPrefix    = "tags/"
 )
 
+// IsTag reports whether name, the full name of a ref, is that of a tag.
+func IsTag(name string) bool { return strings.HasPrefix(name, TagPrefix) }
+
 func readRefName(decoder *codec.Decoder) string {
 	name := string(decoder.ReadBytes())
 	shortName, found := strings.CutPrefix(name, BranchPrefix)

@@ -43,7 +43,7 @@ func (r *Runner) runRepairStep(ctx context.Context, session *mirror.Session, dur
 	if err != nil {
 		return false, err
 	}
-	return repair.RunStep(ctx, session, repair.Options{Duration: duration, Tracked: tracked})
+	return repair.RunStep(ctx, session, tracked, duration)
 }
 
 // runStep runs one step, and reports whether another should follow at once. Unlike ctx, leaseContext does not

@@ -29,7 +29,7 @@ func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []cl
 	}
 	missing := map[object.Hash][]object.Hash{}
 	for _, gap := range gaps {
-		if !s.acceptedLosses[getLossID(gap)] && !s.dropsLostObjects[source.server.URL] {
+		if !s.acceptedLosses[getLossID(gap)] && !s.mayDropLostObjects(source) {
 			return false, nil
 		}
 		missing[gap.Commit] = append(missing[gap.Commit], gap.Hash)

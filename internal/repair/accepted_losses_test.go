@@ -18,7 +18,7 @@ func (emptyReader) Prefetch(_ context.Context, hashes []object.Hash) error {
 
 func TestAcceptedLossDoesNotIncludeALaterLossInTheSameCommit(t *testing.T) {
 	source := &replica{server: &remote.Server{URL: "first"}}
-	s := &step{local: remote.Local{Reader: emptyReader{}}, dropsLostObjects: map[string]bool{"first": true}}
+	s := &step{local: remote.Local{Reader: emptyReader{}}, acceptance: &lossAcceptance{isIncompleteSource: map[string]bool{"first": true}}}
 	expectAccepted := func(expected bool, gaps ...closure.Gap) {
 		t.Helper()
 		if actual, err := s.areLossesAccepted(t.Context(), source, gaps); actual != expected || err != nil {
@@ -29,7 +29,7 @@ func TestAcceptedLossDoesNotIncludeALaterLossInTheSameCommit(t *testing.T) {
 	later := closure.Gap{Commit: accepted.Commit, Hash: object.Hash{3}}
 	expectAccepted(true, accepted)
 
-	s.dropsLostObjects = nil
+	s.acceptance = nil
 	expectAccepted(true, accepted)
 	expectAccepted(false, accepted, later)
 	expectAccepted(false, later)

@@ -16,8 +16,8 @@ const (
 	maxBatchCount = 1000
 )
 
-// errOutOfTime ends a step whose progress has been stored.
-var errOutOfTime = errors.New("the step has used its time")
+// errStepTimeout ends a step whose progress has been stored.
+var errStepTimeout = errors.New("the step has reached its deadline")
 
 // budget limits the duration of a step, and sizes its batches by the measured rate.
 type budget struct {
@@ -36,10 +36,10 @@ func newBudget(duration time.Duration, partSize int) budget {
 	return b
 }
 
-// checkTime returns errOutOfTime after the deadline. Callers first make some progress, and store it.
+// checkTime returns errStepTimeout after the deadline. Callers first make some progress, and store it.
 func (b *budget) checkTime() error {
 	if !b.deadline.IsZero() && time.Now().After(b.deadline) {
-		return errOutOfTime
+		return errStepTimeout
 	}
 	return nil
 }

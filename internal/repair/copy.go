@@ -14,7 +14,7 @@ import (
 type copyResult struct {
 	// closureSlices has the target's closure slice of each root whose closure it now has, and causes says why it lacks
 	// each of the others.
-	closureSlices map[lengthlog.ID]lengthlog.Slice
+	closureSlices map[lengthlog.ID]*closureSlice
 	causes        map[lengthlog.ID]error
 	// sliceCount is the number of slices that were written.
 	sliceCount int
@@ -25,7 +25,7 @@ var errNoCopy = errors.New("neither a server nor this clone has an intact copy")
 // copyClosures gives target the closures of roots. It copies whole slices wherever a server has them,
 // and writes the other commits object by object. It moves no ref.
 func (s *step) copyClosures(ctx context.Context, target *replica, roots []reference) (copyResult, error) {
-	result := copyResult{closureSlices: map[lengthlog.ID]lengthlog.Slice{}, causes: map[lengthlog.ID]error{}}
+	result := copyResult{closureSlices: map[lengthlog.ID]*closureSlice{}, causes: map[lengthlog.ID]error{}}
 	isRebuilt := map[lengthlog.ID]bool{}
 	for {
 		plan, err := newCopyPlan(ctx, target, roots)
@@ -43,10 +43,10 @@ func (s *step) copyClosures(ctx context.Context, target *replica, roots []refere
 
 		roots = slices.DeleteFunc(slices.Clone(roots), func(root reference) bool {
 			found := plan.getClosureSlice(root.Commit)
-			if found.header != nil {
-				result.closureSlices[root.Commit] = found.slice
+			if found != nil {
+				result.closureSlices[root.Commit] = found
 			}
-			return found.header != nil
+			return found != nil
 		})
 		// Once an unavailable commit is rebuilt, the slices after it can be copied. The roots themselves
 		// are rebuilt only if that does not complete them.

@@ -62,8 +62,8 @@ type planNode struct {
 	info   *download.SliceInfo
 	// commits are those for which it is needed.
 	commits []lengthlog.ID
-	// copied is the copy on the target. Its header is nil until that is written.
-	copied closureSlice
+	// copied is the copy on the target. It is nil until that is written.
+	copied *closureSlice
 }
 
 // copyPlan says how a target obtains the closures of some commits.
@@ -71,7 +71,7 @@ type copyPlan struct {
 	target    *replica
 	startTime time.Time
 	// Each commit that the plan has reached is in one of held, nodes and unavailable.
-	held        map[lengthlog.ID]closureSlice
+	held        map[lengthlog.ID]*closureSlice
 	nodes       map[lengthlog.ID]*planNode
 	unavailable []reference
 	bySlice     map[sourceSlice]*planNode
@@ -80,7 +80,7 @@ type copyPlan struct {
 // newCopyPlan follows the links from roots until it reaches commits that target holds.
 func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copyPlan, error) {
 	p := &copyPlan{
-		target: target, startTime: time.Now(), held: map[lengthlog.ID]closureSlice{},
+		target: target, startTime: time.Now(), held: map[lengthlog.ID]*closureSlice{},
 		nodes: map[lengthlog.ID]*planNode{}, bySlice: map[sourceSlice]*planNode{},
 	}
 	isReached := map[lengthlog.ID]bool{}
@@ -97,7 +97,7 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 			return nil, err
 		}
 		maps.Copy(p.held, held)
-		pending = slices.DeleteFunc(pending, func(next reference) bool { return held[next.Commit].header != nil })
+		pending = slices.DeleteFunc(pending, func(next reference) bool { return held[next.Commit] != nil })
 		added, err := p.addSources(ctx, pending)
 		if err != nil {
 			return nil, err
@@ -147,8 +147,10 @@ func (p *copyPlan) addSources(ctx context.Context, pending []reference) (added [
 			return nil, err
 		}
 		err = tryCandidates(peer, func(next reference) (lengthlog.Slice, bool) {
-			found, isHeld := closureSlices[next.Commit]
-			return found.slice, isHeld
+			if found := closureSlices[next.Commit]; found != nil {
+				return found.slice, true
+			}
+			return lengthlog.Slice{}, false
 		})
 		if err != nil {
 			return nil, err
@@ -206,7 +208,7 @@ func (p *copyPlan) sortNodes(roots []reference) (sorted []*planNode) {
 	visit = func(commit lengthlog.ID) bool {
 		node := p.nodes[commit]
 		if node == nil {
-			return p.held[commit].header != nil
+			return p.held[commit] != nil
 		}
 		if result, isVisited := isCopyable[node]; isVisited {
 			return result
@@ -228,8 +230,8 @@ func (p *copyPlan) sortNodes(roots []reference) (sorted []*planNode) {
 	return sorted
 }
 
-// getClosureSlice returns the target's closure slice of commit. Its header is nil if there is none yet.
-func (p *copyPlan) getClosureSlice(commit lengthlog.ID) closureSlice {
+// getClosureSlice returns the target's closure slice of commit, or nil if there is none yet.
+func (p *copyPlan) getClosureSlice(commit lengthlog.ID) *closureSlice {
 	if node := p.nodes[commit]; node != nil {
 		return node.copied
 	}

@@ -201,37 +201,6 @@ func excludeUnreadItems(batch []copyItem) (err error) {
 	return err
 }
 
-// completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
-// the clone in place of the corrupt ones. It returns nil if some object has no intact copy, unless that
-// loss has been accepted.
-func (s *step) completeRecords(ctx context.Context, r *replica, checked *download.CheckedSlice,
-) ([]download.ObjectRecord, error) {
-	if !checked.IsListed {
-		return nil, nil
-	}
-	if err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt()); err != nil && !remote.IsUnavailable(err) {
-		return nil, err
-	}
-	for index, next := range checked.Records {
-		if next.Record != nil {
-			continue
-		}
-		record, err := s.local.Store.AppendRecord(nil, next.Hash)
-		if err == nil {
-			checked.Records[index].Record = record
-		} else if !remote.IsUnavailable(err) {
-			return nil, err
-		}
-	}
-	switch {
-	case len(checked.ListCorrupt()) == 0:
-		return checked.Records, nil
-	case s.dropsLostObjects[r.server.URL]:
-		return dropLostObjects(ctx, r, checked)
-	}
-	return nil, nil
-}
-
 // checkBatch runs the closure check on the closure slices that the target would get from batch, and returns the check
 // of each. The earlier batches must have been written.
 func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*planNode]*closure.Check, error) {
@@ -337,14 +306,14 @@ func (c *sliceCopier) translateHeader(node *planNode) *remote.Header {
 	if node == nil {
 		return &remote.Header{}
 	}
-	node.copied.header = node.info.Header.Translate(func(link remote.Link) (lengthlog.Slice, *remote.Header) {
+	header := node.info.Header.Translate(func(link remote.Link) (lengthlog.Slice, *remote.Header) {
 		if link.Commit.IsZero() {
 			return c.parts[sourceSlice{node.source, link.Slice}], nil
 		}
 		found := c.plan.getClosureSlice(link.Commit)
 		return found.slice, found.header
 	})
-	header := node.copied.header
+	node.copied = &closureSlice{header: header}
 	for _, slice := range node.info.ListSlices() {
 		header.Dependencies = append(header.Dependencies, c.splitParts[sourceSlice{node.source, slice}]...)
 	}

@@ -13,7 +13,7 @@ import (
 // restoreEarlierHeads restores the heads that no server's refs show any more. While a server is intact it
 // has every saved head (I8), so maintenance looks for them only if both have lost data.
 func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
-	if !s.isCommand && s.hadIntactServer {
+	if !s.mode.isCommand() && s.hadIntactServer {
 		return nil
 	}
 	candidates, err := s.listEarlierHeads(ctx, r)
@@ -31,8 +31,8 @@ func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
 }
 
 func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []candidate, err error) {
-	if s.isLossAccepted {
-		for _, head := range s.undecidedHeads {
+	if s.isLossAccepted() {
+		for _, head := range s.acceptance.undecidedHeads {
 			candidates = append(candidates, newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit}))
 		}
 		return candidates, nil
@@ -44,14 +44,14 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 	}
 	known, err := s.listKnownHeads(ctx, r)
 	if err == nil && !r.wasStale {
-		known, err = s.rewriteGivenUpHeads(ctx, r, known)
+		known, err = s.rewriteDiscardedHeads(ctx, r, known)
 	}
 	return append(candidates, known...), err
 }
 
 // listKnownHeads returns the heads that this clone has seen on the remote, and that r may lack.
 func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, error) {
-	heads := slices.Clone(s.options.Tracked)
+	heads := slices.Clone(s.tracked)
 	for _, other := range s.replicas {
 		state := other.server.State
 		for _, name := range slices.Sorted(maps.Keys(state.Refs)) {
@@ -63,7 +63,7 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	var candidates []candidate
 	for _, head := range sliceutil.RemoveDuplicates(heads) {
 		// A tag reaches the second server only from the first, so that the two cannot differ.
-		isTagOfSecond := isTag(head.Name) && r.server.GetFormat().Index == 1
+		isTagOfSecond := lengthlog.IsTag(head.Name) && r.server.GetFormat().Index == 1
 		if isTagOfSecond || r.tables.Refs[head.Name].Head == head.Commit {
 			continue
 		}
@@ -111,65 +111,3 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	}
 	return candidates, nil
 }
-
-// lenientReplay replays a length record from which entries are missing. An update expects only a token that its author
-// has read from the ref, except in an offer, its cancellation or a label. So the first entry that expects a token was
-// accepted, even if the entry that set the token is missing.
-type lenientReplay struct {
-	packs lengthlog.Tables
-	refs  map[string]lengthlog.Ref
-	// seen has the nonces of entries, replaced the tokens that an update has expected, and offered the
-	// heads of mergeable entries.
-	seen     recentSet[lengthlog.ID]
-	replaced recentSet[refToken]
-	offered  recentSet[remote.Head]
-}
-
-type refToken struct {
-	name  string
-	token lengthlog.ID
-}
-
-func newLenientReplay(packs lengthlog.Tables) *lenientReplay {
-	return &lenientReplay{packs: packs, refs: map[string]lengthlog.Ref{}}
-}
-
-func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
-	l.seen.add(record.Nonce)
-	isAccepted := l.packs.HasCommitted(record) || (record.Void && record.Epoch > record.After.Position.Epoch)
-	for _, update := range record.Updates {
-		head := remote.Head{Name: update.Name, Commit: update.Head}
-		if record.Mergeable {
-			l.offered.add(head)
-		}
-		if update.Expected.IsZero() {
-			isAccepted = isAccepted && l.refs[update.Name].Token.IsZero()
-		} else if l.replaced.contains(refToken{update.Name, update.Expected}) {
-			isAccepted = false
-		} else if l.offered.contains(head) {
-			isAccepted = isAccepted && (l.seen.contains(update.Expected) || l.refs[update.Name].Token == update.Expected)
-		}
-	}
-	for _, update := range record.Updates {
-		if isAccepted {
-			l.replaced.add(refToken{update.Name, update.Expected})
-			l.refs[update.Name] = record.GetRef(update)
-		}
-	}
-	return nil
-}
-
-// recentSetSize is the number of most recent members that a recentSet is sure to have.
-const recentSetSize = 100_000
-
-// recentSet is a set that drops its oldest members. The zero value is empty.
-type recentSet[T comparable] struct{ current, previous map[T]bool }
-
-func (s *recentSet[T]) add(member T) {
-	if s.current == nil || len(s.current) == recentSetSize {
-		s.current, s.previous = map[T]bool{}, s.current
-	}
-	s.current[member] = true
-}
-
-func (s *recentSet[T]) contains(member T) bool { return s.current[member] || s.previous[member] }

@@ -30,7 +30,7 @@ func runShortestSteps(r *Remote, index int) {
 	passCount := 0
 	for range maxStepCount {
 		session := MustReturn(OpenSession(operator, "origin"))
-		hasMore, err := repair.RunStep(ctx, session, repair.Options{Duration: time.Nanosecond})
+		hasMore, err := repair.RunStep(ctx, session, nil, time.Nanosecond)
 		progress, progressErr := repair.ReadProgress(ctx, session.ListServers()[index], nil)
 		session.Close()
 		if err := errors.Join(err, progressErr); err != nil {

@@ -49,7 +49,7 @@ func (h history) includes(ctx context.Context, name string, head, commit object.
 	if commit.IsZero() || head == commit {
 		return true, nil
 	}
-	if head.IsZero() || isTag(name) {
+	if head.IsZero() || lengthlog.IsTag(name) {
 		return false, nil
 	}
 	return h.graph.IsAncestor(ctx, commit, head)

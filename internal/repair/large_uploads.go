@@ -47,7 +47,7 @@ func (r *replica) isLargeUpload(check *closure.Check) bool {
 	return check.GetTableBytes() > int64(largeUploadPartCount*r.server.GetSizes().Part)
 }
 
-// checkLargeUpload runs check, and reports whether every object has passed. It returns errOutOfTime between two
+// checkLargeUpload runs check, and reports whether every object has passed. It returns errStepTimeout between two
 // segments. parts are those whose entries r must have.
 func (r *replica) checkLargeUpload(ctx context.Context, source *replica, check *closure.Check, parts []lengthlog.Slice,
 ) (hasPassed bool, err error) {
@@ -83,7 +83,7 @@ func (r *replica) checkLargeUpload(ctx context.Context, source *replica, check *
 }
 
 // recordCopy records that copied, which r has just committed, has passed check.
-func (r *replica) recordCopy(ctx context.Context, check *closure.Check, copied closureSlice) error {
+func (r *replica) recordCopy(ctx context.Context, check *closure.Check, copied *closureSlice) error {
 	r.addCompleteLinks(copied.slice, check.Commits)
 	if !r.isLargeUpload(check) {
 		return nil
@@ -97,9 +97,9 @@ func (r *replica) recordCopy(ctx context.Context, check *closure.Check, copied c
 func (c *segmentedCheck) checkSegment(ctx context.Context, partGroups [][]lengthlog.Slice) (hasPassed bool, err error) {
 	switch cursor := &c.cursor; {
 	case cursor.NamedGroupCount < uint(len(partGroups)):
-		isUnnamed, err := c.target.findUnnamedParts(ctx, partGroups[cursor.NamedGroupCount])
+		lacksEntry, err := c.target.findPartsWithoutEntry(ctx, partGroups[cursor.NamedGroupCount])
 		cursor.NamedGroupCount++
-		return !slices.Contains(slices.Collect(maps.Values(isUnnamed)), true), err
+		return !slices.Contains(slices.Collect(maps.Values(lacksEntry)), true), err
 	case cursor.CommitCount < uint(len(c.Commits)):
 		err = c.walkNextSegment(ctx)
 	default:

@@ -18,17 +18,17 @@ func (r *replica) findLostSlices(ctx context.Context, named, parts []lengthlog.S
 	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(named, parts)); err != nil {
 		return nil, err
 	}
-	isUnnamed, err := r.findUnnamedParts(ctx, parts)
+	lacksEntry, err := r.findPartsWithoutEntry(ctx, parts)
 	return func(slice lengthlog.Slice) bool {
-		return r.isUnreadable(slice) || isUnnamed[slice] || r.scrub.isUntrusted(slice)
+		return r.isUnreadable(slice) || lacksEntry[slice] || r.scrub.isUntrusted(slice)
 	}, err
 }
 
-// findUnnamedParts returns those of parts whose commit entries are missing from a corrupt length record. A rollback may
+// findPartsWithoutEntry returns those of parts whose commit entries are missing from a corrupt length record. A rollback may
 // remove such a part, and a rebuilt object index would lack it.
-func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
+func (r *replica) findPartsWithoutEntry(ctx context.Context, parts []lengthlog.Slice) (map[lengthlog.Slice]bool, error) {
 	parts = slices.DeleteFunc(slices.Clone(parts), func(part lengthlog.Slice) bool {
-		return r.namedParts.contains(part) || r.isUnreadable(part)
+		return r.partsWithEntry.contains(part) || r.isUnreadable(part)
 	})
 	if len(parts) == 0 {
 		return nil, nil
@@ -44,10 +44,10 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 	if err != nil {
 		return nil, err
 	}
-	isUnnamed := map[lengthlog.Slice]bool{}
+	lacksEntry := map[lengthlog.Slice]bool{}
 	var keylessParts []lengthlog.Slice
 	for index, part := range parts {
-		isUnnamed[part] = !slices.Contains(found[keys[index]], part)
+		lacksEntry[part] = !slices.Contains(found[keys[index]], part)
 		if keys[index].IsZero() && r.tables.Packs[part.Pack].Covers(part.GetLengths()) {
 			keylessParts = append(keylessParts, part)
 		}
@@ -56,9 +56,9 @@ func (r *replica) findUnnamedParts(ctx context.Context, parts []lengthlog.Slice)
 	// usable.
 	replacements, err := r.findReplacements(ctx, keylessParts)
 	for part := range replacements {
-		isUnnamed[part] = false
+		lacksEntry[part] = false
 	}
-	return isUnnamed, err
+	return lacksEntry, err
 }
 
 func (r *replica) isUncopyable(slice lengthlog.Slice) bool { return r.uncopyable[slice] }

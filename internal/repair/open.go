@@ -78,7 +78,7 @@ func (s *step) checkState(ctx context.Context, server *remote.Server, selection 
 		return err
 	}
 	// For maintenance, the sweep of abandoned pushes checks the sizes.
-	if !s.isCommand || server.IsStale() {
+	if !s.mode.isCommand() || server.IsStale() {
 		return nil
 	}
 	return server.CheckPackSizes(ctx)
@@ -105,14 +105,14 @@ func isIntact(loaded mirror.LoadedServer) bool { return loaded.Err == nil && !lo
 // mayUse reports whether the step can work with loaded, if necessary after starting an epoch. An empty
 // directory may be an unmounted volume, so only the repair command fills it.
 func (s *step) mayUse(loaded mirror.LoadedServer) bool {
-	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.isCommand || !remote.IsEmptyDirectory(loaded.Err)))
+	return loaded.Err == nil || (remote.IsLoss(loaded.Err) && (s.mode.isCommand() || !remote.IsEmptyDirectory(loaded.Err)))
 }
 
 // mayRestore reports whether the step may repair lost, one of servers. In a pair that needs the other server, which
 // shows what is missing. For a single server only the clones know that, so only the repair command restores it.
 func (s *step) mayRestore(servers []mirror.LoadedServer, lost mirror.LoadedServer) bool {
 	if len(servers) == 1 {
-		return s.isCommand && getKnownFormat(lost.Server).Count != 2
+		return s.mode.isCommand() && getKnownFormat(lost.Server).Count != 2
 	}
 	return s.mayUse(servers[0]) && s.mayUse(servers[1])
 }
@@ -134,7 +134,7 @@ func (s *step) checkSources(ctx context.Context, servers []mirror.LoadedServer) 
 		s.session.FlagLosses(ctx)
 		return failure.Errorf(failure.ErrCorrupt, "%w, which failed during the repair; if its disk cannot be brought back, "+
 			"run `bkv repair` again to restore what remains: %s", errNoIntactPeer, cause.Error())
-	case s.isCommand && !s.mayRestore(servers, servers[0]):
+	case s.mode.isCommand() && !s.mayRestore(servers, servers[0]):
 		s.session.FlagLosses(ctx)
 		return failure.Errorf(failure.ErrCorrupt, "%w, which must be reachable, and named by `bkv remote set-url`: %s",
 			errNoIntactPeer, cause.Error())

@@ -5,13 +5,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
-// rebuildBatchSize is the number of commits that are looked up, and of objects that are downloaded, at once.
+// rebuildBatchSize is the number of commits that are looked up at once.
 const rebuildBatchSize = 1024
 
 // rebuildCommit writes a closure slice of head and of those of its ancestors that target lacks. It takes each
@@ -25,7 +26,7 @@ func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.H
 	}
 	// Nothing is uploaded unless every object is available.
 	for _, commit := range commits {
-		if err := s.downloadObjects(ctx, commit); err != nil {
+		if err := fetch.DownloadCommit(ctx, s.local.Reader, commit); err != nil {
 			return err
 		}
 	}
@@ -39,9 +40,9 @@ func (s *step) rebuildCommit(ctx context.Context, target *replica, head object.H
 // also returns their other parents, each with its closure slice.
 func (s *step) listLackedCommits(ctx context.Context, target *replica, head object.Hash, untrusted []object.Hash,
 ) (commits []object.Hash, dependencies []lengthlog.Ref, err error) {
-	closureSlices := map[object.Hash]closureSlice{}
+	closureSlices := map[object.Hash]*closureSlice{}
 	for _, hash := range untrusted {
-		closureSlices[hash] = closureSlice{}
+		closureSlices[hash] = nil
 	}
 	generations := map[object.Hash]int64{head: 0}
 	for queue := []object.Hash{head}; len(queue) > 0; queue = queue[1:] {
@@ -51,7 +52,7 @@ func (s *step) listLackedCommits(ctx context.Context, target *replica, head obje
 				return nil, nil, err
 			}
 		}
-		if found := closureSlices[hash]; found.header != nil {
+		if found := closureSlices[hash]; found != nil {
 			dependencies = append(dependencies, lengthlog.Ref{Head: hash, Slice: found.slice})
 			continue
 		}
@@ -72,10 +73,10 @@ func (s *step) listLackedCommits(ctx context.Context, target *replica, head obje
 	return commits, dependencies, nil
 }
 
-// lookUpAncestors adds to closureSlices the target's closure slice, or the zero value, for one batch of commits: the
+// lookUpAncestors adds to closureSlices the target's closure slice, or nil, for one batch of commits: the
 // start of queue, and then those of its ancestors that the clone has.
 func (s *step) lookUpAncestors(
-	ctx context.Context, target *replica, queue []object.Hash, closureSlices map[object.Hash]closureSlice,
+	ctx context.Context, target *replica, queue []object.Hash, closureSlices map[object.Hash]*closureSlice,
 ) error {
 	var batch []object.Hash
 	var keys []lengthlog.ID
@@ -84,7 +85,7 @@ func (s *step) lookUpAncestors(
 		if _, isKnown := closureSlices[hash]; isKnown {
 			continue
 		}
-		closureSlices[hash] = closureSlice{}
+		closureSlices[hash] = nil
 		batch = append(batch, hash)
 		keys = append(keys, remote.GetCommitID(hash))
 		if commit, err := object.ReadCommit(ctx, s.local.Store, hash); err == nil {
@@ -96,21 +97,4 @@ func (s *step) lookUpAncestors(
 		closureSlices[hash] = found[keys[index]]
 	}
 	return err
-}
-
-// downloadObjects makes the clone hold the objects that commit adds to its parents.
-func (s *step) downloadObjects(ctx context.Context, commit object.Hash) error {
-	var batch []object.Hash
-	err := remote.WalkCommit(ctx, s.local.Reader, commit, func(hash object.Hash, _ object.Kind) error {
-		batch = append(batch, hash)
-		if len(batch) < rebuildBatchSize {
-			return nil
-		}
-		defer func() { batch = batch[:0] }()
-		return s.local.Reader.Prefetch(ctx, batch)
-	})
-	if err != nil {
-		return err
-	}
-	return s.local.Reader.Prefetch(ctx, batch)
 }

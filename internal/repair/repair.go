@@ -1,9 +1,17 @@
 // Package repair keeps two verified copies of everything that is saved (I8, I9).
 //
-// Its unit of work is the step, which any client can run at any time. A step scrubs each server, copies
-// to each what only the other has, and returns a stale server to service once both are complete. Its
-// progress is stored on the servers, and its memory does not grow with their age. Maintenance runs
-// steps of limited duration. The repair command runs a step without that limit.
+// Its unit of work is the step, which any client can run at any time; step.run lists its phases. A step stores its
+// progress on the servers, and its memory does not grow with their age. Maintenance runs steps of limited duration,
+// and the repair command runs one without a limit.
+//
+// One function restores each kind of data:
+//
+//   - restoreObjects, the corrupt objects of a slice whose header and extent still exist;
+//   - copyClosures, a commit with everything that it needs;
+//   - restoreHeads, a head that its ref must include.
+//
+// Every ref moves through a refPlan, which accepts only a closureSlice (I5b). Only returnToService clears a stale
+// flag (I9b).
 package repair
 
 import (
@@ -22,19 +30,30 @@ import (
 // maxAttemptCount bounds the restarts of Run after a further loss, or after another client's epoch.
 const maxAttemptCount = 10
 
-// Options configures RunStep and Run.
+// Mode selects the phases of a step.
+type Mode int
+
+// The modes. A caller of Run selects one of the exported ones.
+const (
+	// Full hashes every object, and replays each length record from offset 0.
+	Full Mode = 1 << iota
+	// Quick hashes the objects of a server only if it is known to have lost data.
+	Quick
+	// Start only admits an empty server, and leaves the copying to maintenance.
+	Start
+	// maintenanceMode is the mode of RunStep, and upgradeMode that of Upgrade.
+	maintenanceMode
+	upgradeMode
+)
+
+// isCommand reports whether an administrator has requested the repair.
+func (m Mode) isCommand() bool { return m&(Full|Quick|Start) != 0 }
+
+// Options configures Run.
 type Options struct {
-	// Duration is about how long RunStep may copy or scrub for a server that lacks data. Zero means no limit.
-	Duration time.Duration
+	Mode Mode
 	// Tracked are the heads that the clone has seen on the remote.
 	Tracked []remote.Head
-
-	// The other fields apply to Run only.
-
-	// IsQuick hashes the objects of a server only if it is known to have lost data.
-	IsQuick bool
-	// OnlyStarts admits an empty server, and leaves the copying to maintenance.
-	OnlyStarts bool
 	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
 	AcceptsLoss bool
 }
@@ -72,13 +91,15 @@ func (r *Result) getReport(url string) *ServerRepair {
 	return r.Servers[index]
 }
 
-// RunStep runs one step as maintenance, and reports whether it stopped with a server still lacking data
-// that a further step can supply. It admits no empty directory, and restores no server without a mirror.
-func RunStep(ctx context.Context, session *mirror.Session, options Options) (hasMore bool, err error) {
+// RunStep runs one step as maintenance, for about duration unless that is 0. tracked is Options.Tracked. hasMore is set
+// if the step has timed out with work left. It admits no empty directory, and restores no server without a mirror.
+func RunStep(
+	ctx context.Context, session *mirror.Session, tracked []remote.Head, duration time.Duration,
+) (hasMore bool, err error) {
 	defer beginRepair(session)()
-	s := newStep(session, Options{Duration: options.Duration, Tracked: options.Tracked})
+	s := newStep(session, maintenanceMode, tracked, duration)
 	err = s.runWithRestarts(ctx)
-	if errors.Is(err, errOutOfTime) {
+	if errors.Is(err, errStepTimeout) {
 		return true, nil
 	}
 	return false, err
@@ -88,11 +109,9 @@ func RunStep(ctx context.Context, session *mirror.Session, options Options) (has
 // epoch on every server, and rolls back abandoned pushes. The error matches failure.ErrCorrupt if problems
 // remain, and failure.ErrPartial if one server of a pair was unreachable.
 func Run(ctx context.Context, session *mirror.Session, options Options) (Result, error) {
-	options.Duration = 0
 	session.RequireReplayForTruncation()
 	defer beginRepair(session)()
-	s := newStep(session, options)
-	s.isCommand = true
+	s := newStep(session, options.Mode, options.Tracked, 0)
 	err := s.runWithRestarts(ctx)
 	if err == nil && options.AcceptsLoss && len(s.result.Problems) > 0 {
 		err = s.acceptLoss(ctx)
@@ -133,7 +152,7 @@ func (s *step) runWithRestarts(ctx context.Context) error {
 
 func (s *step) getOutcome() error {
 	for _, r := range s.replicas {
-		if r.server.IsStale() && !s.options.OnlyStarts {
+		if r.server.IsStale() && s.mode != Start {
 			return failure.Errorf(failure.ErrCorrupt, "%s stays out of service, as some commits could not be restored; run "+
 				"`bkv repair` in a clone that has them, or accept their loss with `bkv repair --accept-loss`", r.server.URL)
 		}

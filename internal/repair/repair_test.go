@@ -154,7 +154,7 @@ func TestRepairCatchesUpBothWaysAndLeavesASplit(t *testing.T) {
 	servers.ExpectIntact(lab)
 }
 
-func TestSingleServerStaysOutOfServiceUntilItsHeadsAreRestoredOrGivenUp(t *testing.T) {
+func TestSingleServerStaysOutOfServiceUntilItsHeadsAreRestoredOrDiscarded(t *testing.T) {
 	servers := StartWithSmallPacks(t, 1)
 	ctx, lab := t.Context(), servers.PushHistory("old")
 	backup := servers.BackUp(0)

@@ -1,11 +1,8 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
@@ -49,9 +46,9 @@ type replica struct {
 	needsEpoch bool
 	// isReadable caches the results of hashSlicesOfCorruptPacks, and of the last call of scrubSlices.
 	isReadable map[lengthlog.Slice]bool
-	// completeLinks have passed the closure check, and namedParts are parts whose entries the scrub has read.
-	completeLinks recentSet[linkID]
-	namedParts    recentSet[lengthlog.Slice]
+	// completeLinks have passed the closure check, and partsWithEntry are parts whose entries the scrub has read.
+	completeLinks  recentSet[linkID]
+	partsWithEntry recentSet[lengthlog.Slice]
 	// isSearchingFor has the commits of the calls of findClosureSlices that finishCheck has in progress.
 	isSearchingFor map[lengthlog.ID]bool
 	// acceptedLossCount is the number of losses in the server's acceptedLossesName file.
@@ -150,41 +147,6 @@ func (r *replica) reportEpochToPeer(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", r.peer.server.URL, err)
 	}
 	return r.peer.updateTables(ctx)
-}
-
-func (r *replica) clearStaleFlag(ctx context.Context) error {
-	// A delayed truncate may have removed bytes since they were hashed.
-	if err := r.server.CheckPackSizes(ctx); err != nil {
-		return err
-	}
-	if err := r.server.ClearStaleFlag(ctx, r.summary.Position.Epoch); err != nil {
-		return err
-	}
-	if err := r.updateTables(ctx); err != nil {
-		return err
-	}
-	if err := r.reportEpochToPeer(ctx); err != nil {
-		return err
-	}
-	return r.server.AdvanceCheckpoint(ctx, 1)
-}
-
-// moveRefs applies the updates whose refs still have their expected tokens, and reports whether all had.
-func (r *replica) moveRefs(ctx context.Context, updates map[string]lengthlog.Update, author string) (bool, error) {
-	if len(updates) == 0 {
-		return true, nil
-	}
-	var peerPosition lengthlog.Position
-	if r.peer != nil {
-		peerPosition = r.peer.summary.Position
-	}
-	sorted := slices.SortedFunc(maps.Values(updates), func(a, b lengthlog.Update) int { return cmp.Compare(a.Name, b.Name) })
-	movedCount, err := r.server.MoveRefs(ctx, sorted, author, peerPosition)
-	r.report.MovedRefCount += movedCount
-	if err != nil {
-		return false, err
-	}
-	return movedCount == len(updates), r.finishWrite(ctx)
 }
 
 func (r *replica) rollBackAbandoned(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -62,7 +63,7 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(refs)), isEqual)
 	}
 	names := listNames()
-	if len(names) == 0 || s.isCommand || s.isUpgradeRequested || target.wasStale {
+	if len(names) == 0 || s.mode != maintenanceMode || target.wasStale {
 		return names, nil
 	}
 	// Most differences are pushes in progress, so wait for those and compare again.
@@ -122,7 +123,7 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 // the stored cursors, so that later steps continue this copy.
 func (s *step) replicateFromStart(ctx context.Context, target *replica, end *replicationCursor, heads []candidate,
 ) error {
-	if source := target.peer; len(source.scrub.Missing) > 0 && !s.isLossAccepted {
+	if source := target.peer; len(source.scrub.Missing) > 0 && !s.isLossAccepted() {
 		// The commits probably descend from one of which no copy is left, so another pass would fail too.
 		for _, head := range heads {
 			target.lostHeads[head.getHead()] = fmt.Errorf("%s lacks a part of its history", source.server.URL)
@@ -177,7 +178,7 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 ) error {
 	source := target.peer
 	var roots []reference
-	updates := map[string]lengthlog.Update{}
+	plan, heads := newRefPlan(target, lengthlog.CopyAuthor), map[string]object.Hash{}
 	isCorrupt := false
 	for index := range records {
 		record := &records[index]
@@ -190,7 +191,7 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 		})
 		// The source's refs only move forward, so from the target's head on, each move is a fast-forward.
 		isFastForward := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
-			head := cmp.Or(updates[update.Name].Head, target.tables.Refs[update.Name].Head)
+			head := cmp.Or(heads[update.Name], plan.getHead(update.Name))
 			return head != update.Head && (!isSelected[update.Name] || head != cursor.Refs[update.Name].Head)
 		})
 		for _, update := range record.Updates {
@@ -201,10 +202,9 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 				continue
 			}
 			if record.Author == lossAuthor || record.Author == replacementAuthor {
-				delete(updates, update.Name)
+				delete(heads, update.Name)
 			} else if isFastForward {
-				token := target.tables.Refs[update.Name].Token
-				updates[update.Name] = lengthlog.Update{Name: update.Name, Expected: token, Head: update.Head}
+				heads[update.Name] = update.Head
 			}
 			cursor.Refs[update.Name] = cursorRef{update.Head, record.Nonce}
 		}
@@ -215,14 +215,11 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 	if err != nil || isCorrupt { // the replay of a corrupt record may accept other entries than its server did
 		return err
 	}
-	for name, update := range updates {
-		slice, isHeld := result.closureSlices[remote.GetCommitID(update.Head)]
-		update.Slice = slice
-		updates[name] = update
-		if !isHeld || !isSelected[name] || update.Head == target.tables.Refs[name].Head {
-			delete(updates, name)
+	for name, commit := range heads {
+		if held := result.closureSlices[remote.GetCommitID(commit)]; held != nil && isSelected[name] && commit != plan.getHead(name) {
+			plan.moveRef(remote.Head{Name: name, Commit: commit}, held)
 		}
 	}
-	_, err = target.moveRefs(ctx, updates, lengthlog.CopyAuthor)
+	_, err = plan.commitUpdates(ctx)
 	return err
 }

@@ -39,30 +39,30 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 		if err != nil || len(records) == 0 {
 			return 0, false, err
 		}
-		quotes := listRisingQuotes(records, minEpoch, offset)
-		keptCount := sort.Search(len(quotes), func(index int) bool {
-			isKept, readErr := r.server.HasPosition(ctx, quotes[index])
+		positions := listIncreasingPeerPositions(records, minEpoch, offset)
+		keptCount := sort.Search(len(positions), func(index int) bool {
+			isKept, readErr := r.server.HasPosition(ctx, positions[index])
 			err = cmp.Or(err, readErr)
 			return !isKept
 		})
 		if keptCount > 0 {
-			offset = quotes[keptCount-1].Offset
+			offset = positions[keptCount-1].Offset
 		}
-		if err != nil || keptCount < len(quotes) {
+		if err != nil || keptCount < len(positions) {
 			return offset, true, err
 		}
 		from = records[len(records)-1].After
 	}
 }
 
-// listRisingQuotes returns the peer positions in records whose offsets are strictly increasing and above offset. It
+// listIncreasingPeerPositions returns the peer positions in records whose offsets are strictly increasing and above offset. It
 // skips those of epochs before minEpoch.
-func listRisingQuotes(records []lengthlog.Record, minEpoch, offset int64) (quotes []lengthlog.Position) {
+func listIncreasingPeerPositions(records []lengthlog.Record, minEpoch, offset int64) (positions []lengthlog.Position) {
 	for _, record := range records {
 		if record.Peer.Epoch >= minEpoch && record.Peer.Offset > offset {
-			quotes = append(quotes, record.Peer)
+			positions = append(positions, record.Peer)
 			offset = record.Peer.Offset
 		}
 	}
-	return quotes
+	return positions
 }

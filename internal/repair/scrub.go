@@ -14,30 +14,39 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// scrubServer scrubs all of r's slices, if r needs that. A stale server needs one complete pass in its current epoch. A
-// repair command without IsQuick starts a new pass.
+// scrubServer completes a pass over r's slices. A stale server needs one pass in its current epoch. Any other server
+// gets a new pass only in mode Full.
 func (s *step) scrubServer(ctx context.Context, r *replica) error {
-	if err := s.retryMissing(ctx, r); err != nil {
-		return err
-	}
 	switch {
 	case r.server.IsStale():
 		if err := r.prepareStalePass(ctx); err != nil {
 			return err
 		}
-	case !s.isCommand || s.options.IsQuick:
+	case s.mode != Full:
 		return nil
 	case r.peer != nil && r.peer.server.IsStale():
-		return nil // the second copy is more urgent
+		return nil // ensureWholePass follows the repair of the other server, which is more urgent
 	case !s.isHashed[r.server.URL]:
 		r.scrub.startPass(r.summary.Position.Epoch)
 	}
 	return s.continuePass(ctx, r, false)
 }
 
+// ensureWholePass scrubs r, if it is in service and this step has not yet hashed it from offset 0.
+func (s *step) ensureWholePass(ctx context.Context, r *replica) error {
+	if r.server.IsStale() || s.isHashed[r.server.URL] {
+		return nil
+	}
+	r.scrub.startPass(r.summary.Position.Epoch)
+	if err := s.continuePass(ctx, r, false); err != nil {
+		return err
+	}
+	return s.returnToService(ctx, r)
+}
+
 // scrubRoutinely advances the continuous background scrub of a server that is in service, within routineScrubRate.
 func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
-	if s.isCommand || s.isUpgradeRequested || r.wasStale || !r.scrub.isRoutineStepDue() {
+	if r.wasStale || !r.scrub.isRoutineStepDue() {
 		return nil
 	}
 	if r.scrub.IsComplete {
@@ -109,8 +118,8 @@ func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) err
 			break
 		}
 		err = s.budget.checkTime()
-		hasDoneShare := time.Since(start) > routineScrubDuration && cursor.StepBytes >= routineScrubRate
-		if isRoutine && (err != nil || hasDoneShare) {
+		isRoutineStepDone := time.Since(start) > routineScrubDuration && cursor.StepBytes >= routineScrubRate
+		if isRoutine && (err != nil || isRoutineStepDone) {
 			return nil
 		} else if err != nil {
 			return err
@@ -151,12 +160,19 @@ func comparePacks(a, b lengthlog.Slice) int { return a.Pack.Compare(b.Pack) }
 // starts one only if the other server is intact.
 func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 	r.scrub.IsRecordCorrupt = true
-	if !s.isCommand && !r.server.IsStale() && !r.hasIntactPeer() {
+	if !s.mode.isCommand() && !r.server.IsStale() && !r.hasIntactPeer() {
 		r.server.Warnf("the length record is corrupt before its checkpoint; run `bkv repair`")
 		return nil
 	}
 	if !r.server.IsStale() && r.peer != nil && r.peer.server.IsStale() {
 		r.needsEpoch = true
+		return nil
+	}
+	return s.restartRecord(ctx, r)
+}
+
+func (s *step) startPostponedEpoch(ctx context.Context, r *replica) error {
+	if !r.needsEpoch || r.server.IsStale() || r.peer.server.IsStale() {
 		return nil
 	}
 	return s.restartRecord(ctx, r)

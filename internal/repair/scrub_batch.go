@@ -70,13 +70,13 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.
 		byteCount += info.GetSize()
 		r.isReadable[info.Slice] = info.Header != nil
 		if info.Header != nil && len(info.Header.Dependencies) == 0 {
-			r.namedParts.add(info.Slice)
+			r.partsWithEntry.add(info.Slice)
 		}
 	}
 	s.budget.recordBatch(byteCount, start)
 	r.scrub.StepBytes += byteCount
 	r.report.CheckedBytes += byteCount
-	if err := s.replaceSlices(ctx, r, slices.DeleteFunc(batch.Corrupt, r.isUnreadable)); err != nil {
+	if err := s.restoreObjects(ctx, r, slices.DeleteFunc(batch.Corrupt, r.isUnreadable)); err != nil {
 		return nil, err
 	}
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -12,79 +13,91 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// step is one call of RunStep or Run.
+// step is one call of RunStep, Run or Upgrade.
 type step struct {
 	session *mirror.Session
-	options Options
-	// isCommand is set by Run.
-	isCommand bool
-	// isUpgradeRequested is set by Upgrade.
-	isUpgradeRequested bool
-	// isLossAccepted is set by acceptLoss.
-	isLossAccepted bool
-	// undecidedHeads are the earlier heads that could not be compared with their refs until then.
-	undecidedHeads []remote.Head
-	// dropsLostObjects has, by URL, the servers whose slices are then copied without their lost objects.
-	dropsLostObjects map[string]bool
-	// acceptedLosses is nil until readAcceptedLosses has run.
-	acceptedLosses map[lengthlog.ID]bool
-	budget         budget
-	metadata       *metadataReader
-	// local is the clone, with a reader that downloads from either server.
-	local   remote.Local
-	servers []mirror.LoadedServer
-	// replicas are those of servers that can be used or repaired, stale ones first.
-	replicas []*replica
-	result   Result
-
+	mode    Mode
+	// tracked is Options.Tracked.
+	tracked []remote.Head
+	budget  budget
+	result  Result
+	// acceptance is nil until acceptLoss runs.
+	acceptance *lossAcceptance
 	// hadIntactServer is set once some server has been found in service.
 	hadIntactServer bool
 	// hasNewEpoch and isHashed record, by URL, what a restart need not repeat.
 	hasNewEpoch, isHashed map[string]bool
+
+	// openReplicas sets the other fields, at each restart.
+
+	servers []mirror.LoadedServer
+	// replicas are those of servers that can be used or repaired, stale ones first.
+	replicas []*replica
+	// local is the clone, with a reader that downloads from either server.
+	local    remote.Local
+	metadata *metadataReader
+	// acceptedLosses is nil until readAcceptedLosses has run.
+	acceptedLosses map[lengthlog.ID]bool
 }
 
-func newStep(session *mirror.Session, options Options) *step {
-	s := &step{session: session, options: options, hasNewEpoch: map[string]bool{}, isHashed: map[string]bool{}}
-	s.budget = newBudget(options.Duration, session.ListServers()[0].GetSizes().Part)
+func newStep(session *mirror.Session, mode Mode, tracked []remote.Head, duration time.Duration) *step {
+	s := &step{session: session, mode: mode, tracked: tracked, hasNewEpoch: map[string]bool{}, isHashed: map[string]bool{}}
+	s.budget = newBudget(duration, session.ListServers()[0].GetSizes().Part)
 	return s
 }
 
+// run is the whole repair. It runs each phase of the step's mode on every server before it begins the next phase.
 func (s *step) run(ctx context.Context) error {
 	s.result.Splits, s.result.Problems = nil, nil
 	// Read both servers, and start an epoch on any that has lost data.
-	if err := s.openReplicas(ctx); err != nil || s.options.OnlyStarts {
+	if err := s.openReplicas(ctx); err != nil {
 		return err
 	}
-	if err := s.requireAllInService(); err != nil && s.isUpgradeRequested {
+	if err := s.requireAllInService(); err != nil && s.mode == upgradeMode {
 		return fmt.Errorf("an upgrade needs every server in service: %w", err)
 	}
-	phases := []func(context.Context, *replica) error{
+	const allButStart = ^Start
+	phases := []struct {
+		run   func(context.Context, *replica) error
+		modes Mode
+	}{
 		// Create the directories that a restore has left out.
-		restoreDirectories,
+		{restoreDirectories, allButStart},
 		// Compare the checkpoint with a replay of the whole record.
-		s.checkRecord,
+		{checkRecord, Full},
 		// Replace both format files before either fence, so that no earlier release continues on one server.
-		s.beginUpgrade,
-		// Void the requests that may be in transit from before an upgrade, or a restore that nobody has noticed.
-		s.fenceServer,
-		// Store the slice index, by which the later phases find what a server holds.
-		s.extendIndex,
-		// Hash the server's slices, and write again what is corrupt or missing.
-		s.scrubServer,
+		{s.beginUpgrade, allButStart},
+		// Void the requests that may be in transit from before an upgrade, or before an unnoticed restore.
+		{s.fenceServer, allButStart},
+		// Extend the slice index, in which the later phases look up what a server holds.
+		{s.extendIndex, allButStart},
+		// Retry the commits of which an earlier scrub has found no copy, since this clone may have them.
+		{s.retryMissing, allButStart},
+		// Hash the server's slices, and restore the corrupt objects and the missing commits.
+		{s.scrubServer, allButStart},
 		// Copy the other server's heads with their closures.
-		s.replicateHeads,
+		{s.replicateHeads, allButStart},
 		// Restore the heads that only this clone, or a corrupt record, still shows.
-		s.restoreEarlierHeads,
+		{s.restoreEarlierHeads, allButStart},
 		// Clear the stale flag if nothing is missing any more.
-		s.returnToService,
+		{s.returnToService, allButStart},
 		// Look for bit rot. This comes after the copies, so that its failure cannot prevent them.
-		s.scrubRoutinely,
-		// Complete a repair command that has continued another client's pass.
-		s.finishCommand,
+		{s.scrubRoutinely, maintenanceMode},
+		// Hash a server whose scrub was postponed, or was begun by another client.
+		{s.ensureWholePass, Full},
+		// Start the epoch that a corrupt record needs, if that was postponed while the other server was stale.
+		{s.startPostponedEpoch, Full | Quick},
+		// Roll back abandoned pushes, and extend the object index.
+		{s.cleanUpServer, Full | Quick},
+		// Report what could not be restored.
+		{s.collectProblems, Full | Quick},
 	}
-	for _, runPhase := range phases {
+	for _, phase := range phases {
+		if phase.modes&s.mode == 0 {
+			continue
+		}
 		for _, r := range s.replicas {
-			if err := runPhase(ctx, r); err != nil {
+			if err := phase.run(ctx, r); err != nil {
 				return fmt.Errorf("repair %s: %w", r.server.URL, err)
 			}
 		}
@@ -96,10 +109,7 @@ func restoreDirectories(ctx context.Context, r *replica) error {
 	return ignoreFullDisk(r.server.RestoreDirectories(ctx))
 }
 
-func (s *step) checkRecord(ctx context.Context, r *replica) (err error) {
-	if !s.isCommand || s.options.IsQuick {
-		return nil
-	}
+func checkRecord(ctx context.Context, r *replica) (err error) {
 	if r.failsReplay, err = r.server.CheckWholeRecord(ctx); err != nil {
 		return err
 	}
@@ -107,7 +117,7 @@ func (s *step) checkRecord(ctx context.Context, r *replica) (err error) {
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
-	needsFence := r.isUpgrading || (s.isCommand && !s.hasNewEpoch[r.server.URL])
+	needsFence := r.isUpgrading || (s.mode.isCommand() && !s.hasNewEpoch[r.server.URL])
 	if !needsFence || !r.mayFence() {
 		return r.server.CompleteFence(ctx)
 	}
@@ -137,60 +147,18 @@ func ignoreFullDisk(err error) error {
 	return err
 }
 
-// returnToService clears the stale flag of r if r lacks no head and no commit, or if their loss is accepted.
-func (s *step) returnToService(ctx context.Context, r *replica) error {
-	problems, err := r.listProblems(ctx)
-	if err != nil {
-		return err
-	}
-	if s.isLossAccepted && len(problems) > 0 {
-		if err := s.dropProblems(ctx, r, problems); err != nil {
-			return err
-		}
-		problems = nil
-	}
-	if err := r.storeLostHeadCount(ctx); err != nil {
-		return err
-	}
-	if r.server.IsStale() && len(problems) == 0 {
-		if err := r.clearStaleFlag(ctx); err != nil {
-			return err
-		}
-		// The pushes that ended meanwhile reached only the other server.
-		if err := s.replicateHeads(ctx, r); err != nil {
-			return err
-		}
-	}
-	r.report.IsInService = !r.server.IsStale()
-	return nil
-}
-
-// finishCommand ends a repair command. It scrubs r if the command has not run a whole pass itself, and rolls back
-// abandoned pushes. The uncommitted bytes of a stale server stay, since they may be the only copy of a saved push.
-func (s *step) finishCommand(ctx context.Context, r *replica) error {
-	if !s.isCommand {
+// cleanUpServer skips a stale server, whose uncommitted bytes may be the only copy of a saved push.
+func (s *step) cleanUpServer(ctx context.Context, r *replica) error {
+	if r.server.IsStale() {
 		return nil
 	}
-	if !r.server.IsStale() {
-		if !s.options.IsQuick && !s.isHashed[r.server.URL] {
-			r.scrub.startPass(r.summary.Position.Epoch)
-			if err := s.continuePass(ctx, r, false); err != nil {
-				return err
-			}
-			if err := s.returnToService(ctx, r); err != nil {
-				return err
-			}
-		}
-		if r.needsEpoch && !r.peer.server.IsStale() {
-			return s.restartRecord(ctx, r)
-		}
-		if err := r.rollBackAbandoned(ctx); err != nil {
-			return err
-		}
-		if err := download.MaintainIndex(ctx, r.server, !s.options.IsQuick); err != nil {
-			return err
-		}
+	if err := r.rollBackAbandoned(ctx); err != nil {
+		return err
 	}
+	return download.MaintainIndex(ctx, r.server, s.mode == Full)
+}
+
+func (s *step) collectProblems(ctx context.Context, r *replica) error {
 	problems, err := r.listProblems(ctx)
 	for _, problem := range problems {
 		s.result.Problems = append(s.result.Problems, mirror.Problem{URL: r.server.URL, Problem: problem})

@@ -18,9 +18,8 @@ const upgradeCopyDuration = 5 * time.Second
 // by a comparison of the heads.
 func Upgrade(ctx context.Context, session *mirror.Session) error {
 	defer beginRepair(session)()
-	s := newStep(session, Options{Duration: upgradeCopyDuration})
-	s.isUpgradeRequested = true
-	if err := s.runWithRestarts(ctx); !errors.Is(err, errOutOfTime) {
+	s := newStep(session, upgradeMode, nil, upgradeCopyDuration)
+	if err := s.runWithRestarts(ctx); !errors.Is(err, errStepTimeout) {
 		return err
 	}
 	return nil
@@ -44,7 +43,7 @@ func (s *step) requireAllInService() error {
 // needsUpgrade reports whether the step upgrades r. Any step finishes an upgrade that has begun on either server.
 func (s *step) needsUpgrade(r *replica) bool {
 	hasBegun := slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.server.HasBegunUpgrade() })
-	return (s.isUpgradeRequested || hasBegun) && !r.server.IsUpgraded() && s.requireAllInService() == nil
+	return (s.mode == upgradeMode || hasBegun) && !r.server.IsUpgraded() && s.requireAllInService() == nil
 }
 
 func (s *step) beginUpgrade(ctx context.Context, r *replica) error {

@@ -114,7 +114,7 @@ func (a *contentAudit) hasPassed(link remote.Link) bool { return a.isHeld[link.C
 // addSlice is safe for concurrent use.
 func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 	a.objectCount.Add(int64(len(checked.Records) - len(checked.ListCorrupt())))
-	if problems := checked.ListProblems(); len(problems) > 0 {
+	if problems := listContentProblems(checked); len(problems) > 0 {
 		a.mutex.Lock()
 		if a.corruptCount >= maxProblemCount {
 			problems = slices.Clone(problems[:1])
@@ -130,10 +130,10 @@ func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 func (a *contentAudit) listSliceProblems(selected ...lengthlog.Slice) (problems []remote.Problem) {
 	for _, slice := range selected {
 		if !a.isNamed[remote.GetSliceID(slice)] {
-			problems = append(problems, download.NewEntryProblem(slice))
+			problems = append(problems, newEntryProblem(slice))
 		}
 		if a.lostHeaders[slice] {
-			problems = append(problems, download.NewHeaderProblem(slice))
+			problems = append(problems, newHeaderProblem(slice))
 		}
 		if !a.isReplaced[slice] {
 			problems = append(problems, a.corrupt[slice]...)
@@ -224,17 +224,4 @@ func (a *contentAudit) reportUnheldAncestors(ctx context.Context) error {
 	}
 	a.commitCount, a.problems = int64(len(isVisited)), removeRepeatedObjects(problems)
 	return context.Cause(ctx)
-}
-
-// removeRepeatedObjects removes the problems without a path whose object another problem reports.
-func removeRepeatedObjects(problems []remote.Problem) []remote.Problem {
-	isReported := map[object.Hash]bool{}
-	for _, problem := range problems {
-		isReported[problem.Object] = isReported[problem.Object] || problem.Path != ""
-	}
-	return slices.DeleteFunc(problems, func(problem remote.Problem) bool {
-		isRepeated := problem.Path == "" && isReported[problem.Object]
-		isReported[problem.Object] = true
-		return isRepeated
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -37,33 +36,6 @@ func (c *CheckedSlice) ListCorrupt() (hashes []object.Hash) {
 
 // IsIntact reports whether the table and every record are intact.
 func (c *CheckedSlice) IsIntact() bool { return c.HasTable && len(c.ListCorrupt()) == 0 }
-
-// ListProblems describes what is not intact.
-func (c *CheckedSlice) ListProblems() (problems []remote.Problem) {
-	if !c.HasTable {
-		path := remote.GetIndexPath(c.Pack)
-		message := fmt.Sprintf("the object table at offset %d of %s is corrupt", c.GetTableOffset(), path)
-		return []remote.Problem{{Path: path, Message: message}}
-	}
-	path := remote.GetDataPath(c.Pack)
-	for _, hash := range c.ListCorrupt() {
-		message := fmt.Sprintf("object %s in the slice at offset %d of %s is corrupt", hash, c.DataOffset, path)
-		problems = append(problems, remote.Problem{Path: path, Object: hash, Message: message})
-	}
-	return problems
-}
-
-// NewHeaderProblem describes the corrupt header of slice.
-func NewHeaderProblem(slice lengthlog.Slice) remote.Problem {
-	path := remote.GetIndexPath(slice.Pack)
-	return remote.Problem{Path: path, Message: fmt.Sprintf("the slice header at offset %d of %s is corrupt", slice.IndexOffset, path)}
-}
-
-// NewEntryProblem describes a slice that is needed, and that no entry commits.
-func NewEntryProblem(slice lengthlog.Slice) remote.Problem {
-	message := fmt.Sprintf("no entry commits the slice at offset %d of %s", slice.DataOffset, remote.GetDataPath(slice.Pack))
-	return remote.Problem{Path: remote.LengthsPath, Message: message}
-}
 
 // CheckSlices hashes every record of selected, and calls visit concurrently with the index and the
 // content of each slice. It holds all of their tables in memory. It is safe for concurrent use.

@@ -12,9 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// restoreCommits gives r a complete closure slice of each commit in optional and required, as far as it can. It adds
-// the others among required to the missing commits. The result leaves out the references that need no other closure
-// slice.
+// restoreCommits calls copyClosures for the broken links among optional and required, and returns its result. It adds
+// each commit in required that cannot be restored to the scrub's missing commits.
 func (s *step) restoreCommits(ctx context.Context, r *replica, optional, required []reference) (copyResult, error) {
 	broken, err := r.selectBrokenLinks(ctx, slices.Concat(optional, required))
 	if err != nil || len(broken) == 0 {
@@ -34,7 +33,7 @@ func (s *step) restoreCommits(ctx context.Context, r *replica, optional, require
 			continue
 		}
 		if substitute, isHeld := result.closureSlices[needed.Commit]; isHeld {
-			r.scrub.SubstitutePacks[substitute.Pack] = true
+			r.scrub.SubstitutePacks[substitute.slice.Pack] = true
 		} else {
 			r.scrub.addMissing(needed, result.causes[needed.Commit])
 		}
@@ -42,9 +41,9 @@ func (s *step) restoreCommits(ctx context.Context, r *replica, optional, require
 	return result, nil
 }
 
-// selectBrokenLinks removes from references, whose slices the scrub has passed, each whose slice is a complete
-// closure slice of its commit. The scrub has checked every indexed closure slice, and has recorded the packs of those
-// that failed.
+// selectBrokenLinks returns the references whose slices are not closure slices of their commits. The scrub must have
+// passed those slices. It has then added the pack of each incomplete upload to CorruptPacks, so in any other pack a
+// slice is a closure slice if the slice index lists it as one.
 func (r *replica) selectBrokenLinks(ctx context.Context, references []reference) ([]reference, error) {
 	references = slices.DeleteFunc(references, func(next reference) bool {
 		return r.completeLinks.contains(getLinkID(next.Slice, next.Commit))
@@ -72,24 +71,23 @@ func (r *replica) selectBrokenLinks(ctx context.Context, references []reference)
 	}), err
 }
 
-// restoreRefSlices moves each ref whose slice is no complete closure slice of its head to one that is.
+// restoreRefSlices gives each ref whose own slice is broken a closure slice of the same head.
 func (s *step) restoreRefSlices(ctx context.Context, r *replica) error {
-	refs := maps.Clone(r.tables.Refs)
+	plan := newRefPlan(r, lengthlog.CopyAuthor)
 	var heads []reference
-	for _, name := range slices.Sorted(maps.Keys(refs)) {
-		heads = append(heads, newReference(r, refs[name].Slice, refs[name].Head))
+	for _, name := range slices.Sorted(maps.Keys(plan.refs)) {
+		heads = append(heads, newReference(r, plan.refs[name].Slice, plan.refs[name].Head))
 	}
 	result, err := s.restoreCommits(ctx, r, nil, heads)
 	if err != nil {
 		return err
 	}
-	updates := map[string]lengthlog.Update{}
-	for name, ref := range refs {
-		if slice, isHeld := result.closureSlices[remote.GetCommitID(ref.Head)]; isHeld && slice != ref.Slice {
-			updates[name] = lengthlog.Update{Name: name, Expected: ref.Token, Head: ref.Head, Slice: slice}
+	for name, ref := range plan.refs {
+		if held := result.closureSlices[remote.GetCommitID(ref.Head)]; held != nil && held.slice != ref.Slice {
+			plan.moveRef(remote.Head{Name: name, Commit: ref.Head}, held)
 		}
 	}
-	_, err = r.moveRefs(ctx, updates, lengthlog.CopyAuthor)
+	_, err = plan.commitUpdates(ctx)
 	return err
 }
 

@@ -10,10 +10,10 @@ import (
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
-// replaceSlices gives each of corrupt, whose headers are intact, a replacement and its pointer. It records
-// the slices that get none as unreadable. That includes those beyond the end of a short file: there may
-// be very many, and whole slices of the other server are quicker to copy than single objects.
-func (s *step) replaceSlices(ctx context.Context, r *replica, corrupt []lengthlog.Slice) error {
+// restoreObjects gives each slice in corrupt, whose headers are intact, a replacement and a pointer file. It records
+// the slices that get none as unreadable, so that restoreCommits copies their commits. That includes the slices beyond
+// the end of a short file: they may be very many, and copying whole slices is faster than downloading by hash.
+func (s *step) restoreObjects(ctx context.Context, r *replica, corrupt []lengthlog.Slice) error {
 	replacements, err := r.findReplacements(ctx, corrupt)
 	if err != nil {
 		return err
@@ -84,4 +84,35 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	}
 	r.report.ReplacedCount += len(copies)
 	return r.finishWrite(ctx)
+}
+
+// completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
+// the clone in place of the corrupt ones. It returns nil if some object has no intact copy, unless that
+// loss has been accepted.
+func (s *step) completeRecords(ctx context.Context, r *replica, checked *download.CheckedSlice,
+) ([]download.ObjectRecord, error) {
+	if !checked.IsListed {
+		return nil, nil
+	}
+	if err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt()); err != nil && !remote.IsUnavailable(err) {
+		return nil, err
+	}
+	for index, next := range checked.Records {
+		if next.Record != nil {
+			continue
+		}
+		record, err := s.local.Store.AppendRecord(nil, next.Hash)
+		if err == nil {
+			checked.Records[index].Record = record
+		} else if !remote.IsUnavailable(err) {
+			return nil, err
+		}
+	}
+	switch {
+	case len(checked.ListCorrupt()) == 0:
+		return checked.Records, nil
+	case s.mayDropLostObjects(r):
+		return dropLostObjects(ctx, r, checked)
+	}
+	return nil, nil
 }

@@ -1,14 +1,11 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
@@ -50,13 +47,13 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 		if err != nil {
 			return err
 		}
-		plan := refPlan{target: target, updates: map[string]lengthlog.Update{}, author: lengthlog.CopyAuthor}
+		plan := newRefPlan(target, lengthlog.CopyAuthor)
 		for _, next := range lacked {
-			if err := s.planUpdate(ctx, history, &plan, next, copied); err != nil {
+			if err := s.planUpdate(ctx, history, plan, next, copied); err != nil {
 				return err
 			}
 		}
-		if hasMovedAll, err := target.moveRefs(ctx, plan.updates, plan.author); err != nil || hasMovedAll {
+		if hasMovedAll, err := plan.commitUpdates(ctx); err != nil || hasMovedAll {
 			return err
 		}
 	}
@@ -70,30 +67,6 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 // diverged one.
 const replacementAuthor = lengthlog.CopyAuthor + " (diverged)"
 
-// refPlan collects the updates of one call of moveRefs.
-type refPlan struct {
-	target  *replica
-	updates map[string]lengthlog.Update
-	author  string
-}
-
-func (p *refPlan) getHead(name string) object.Hash {
-	return cmp.Or(p.updates[name].Head, p.target.tables.Refs[name].Head)
-}
-
-func (p *refPlan) moveRef(head remote.Head, closureSlice lengthlog.Slice) {
-	token := p.target.tables.Refs[head.Name].Token
-	p.updates[head.Name] = lengthlog.Update{Name: head.Name, Expected: token, Head: head.Commit, Slice: closureSlice}
-}
-
-// addRecoveredBranch adds a branch that keeps head, unless the target has that branch.
-func (p *refPlan) addRecoveredBranch(head remote.Head, closureSlice lengthlog.Slice) {
-	if name := remote.GetRecoveredName(head); p.getHead(name).IsZero() {
-		p.moveRef(remote.Head{Name: name, Commit: head.Commit}, closureSlice)
-		p.target.server.Warnf("%s has diverged, and its head %s is kept as %s; merge that", head.Name, head.Commit, name)
-	}
-}
-
 // planUpdate adds to plan what makes its target include next.
 func (s *step) planUpdate(
 	ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult,
@@ -103,21 +76,21 @@ func (s *step) planUpdate(
 	if err != nil || order == isIncluded {
 		return err
 	}
-	closureSlice, isHeld := copied.closureSlices[next.Commit]
-	if !isHeld {
+	held := copied.closureSlices[next.Commit]
+	if held == nil {
 		target.addLostHead(next, copied.causes[next.Commit])
 		return nil
 	}
-	if order == isUnknown && !s.isLossAccepted {
+	if order == isUnknown && !s.isLossAccepted() {
 		target.addLostHead(next, errUndecidedHead)
 		return nil
 	}
 	delete(target.lostHeads, head)
 	if order == isDescendant {
-		plan.moveRef(head, closureSlice)
+		plan.moveRef(head, held)
 		return nil
 	}
-	return s.planDivergedHead(ctx, plan, next, closureSlice)
+	return s.planDivergedHead(ctx, plan, next, held)
 }
 
 // errUndecidedHead means that the server holds a head, but its ref cannot move because the ancestry of the two heads is
@@ -135,13 +108,11 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 // If next is the other server's head, either head may have been saved, so both get a ref on both servers (I8), and a
 // sync of the branch merges them. The exception is a stale target with an intact peer: the target's head was never
 // saved, so next replaces it.
-func (s *step) planDivergedHead(
-	ctx context.Context, plan *refPlan, next candidate, closureSlice lengthlog.Slice,
-) error {
+func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, held *closureSlice) error {
 	target, head := plan.target, next.getHead()
 	if target.peer == nil || target.peer.tables.Refs[head.Name].Head != head.Commit {
 		s.result.Superseded = append(s.result.Superseded, head)
-		plan.addRecoveredBranch(head, closureSlice)
+		plan.addRecoveredBranch(head, held)
 		return nil
 	}
 	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
@@ -151,19 +122,17 @@ func (s *step) planDivergedHead(
 	}
 	ownClosureSlice, isOwnHeld := closureSlices[remote.GetCommitID(own.Commit)]
 	if isOwnHeld {
-		plan.addRecoveredBranch(own, ownClosureSlice.slice)
+		plan.addRecoveredBranch(own, ownClosureSlice)
 	}
 	switch {
 	case !target.server.IsStale() || !target.hasIntactPeer():
 		s.result.Splits = sliceutil.RemoveDuplicates(append(s.result.Splits, head.Name))
-		plan.addRecoveredBranch(head, closureSlice)
-	case isOwnHeld || isTag(head.Name):
-		plan.moveRef(head, closureSlice)
+		plan.addRecoveredBranch(head, held)
+	case isOwnHeld || lengthlog.IsTag(head.Name):
+		plan.moveRef(head, held)
 		plan.author = replacementAuthor
 	default:
 		target.addLostHead(next, errUndecidedHead) // the clone that pushed own can still restore its objects
 	}
 	return nil
 }
-
-func isTag(name string) bool { return strings.HasPrefix(name, lengthlog.TagPrefix) }

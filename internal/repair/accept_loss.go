@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,76 +19,20 @@ import (
 // lossAuthor is the author of an entry that accepts the loss of a head, and moves its ref back.
 const lossAuthor = lengthlog.CopyAuthor + " --accept-loss"
 
-// listProblems returns the heads and commits that r lacks, and that the step could not restore.
-func (r *replica) listProblems(ctx context.Context) (problems []remote.Problem, err error) {
-	isReported := map[lengthlog.ID]bool{}
-	for _, head := range r.listLostHeads() {
-		isReported[remote.GetCommitID(head.Commit)] = true
-		message := fmt.Sprintf("%s cannot be restored to commit %s: %v", head.Name, head.Commit, r.lostHeads[head])
-		problems = append(problems, remote.Problem{Object: head.Commit, Message: message})
-	}
-	if len(r.scrub.Missing) == 0 {
-		return problems, nil
-	}
-	// If the other server holds every head, their closures have been copied from it. No ref then reaches the missing
-	// commits.
-	if isCovered, err := r.isCoveredByPeer(ctx); err != nil || isCovered {
-		return problems, err
-	}
-	for _, missing := range r.scrub.Missing {
-		if !isReported[missing.Link.Commit] {
-			message := fmt.Sprintf("commit %s cannot be restored: %s", missing.Link.Commit, missing.Cause)
-			problems = append(problems, remote.Problem{Object: missing.Hash, Message: message})
-		}
-	}
-	return problems, nil
+// lossAcceptance is what acceptLoss has decided for the repeated step.
+type lossAcceptance struct {
+	// undecidedHeads are earlier heads that an unreadable ancestor has kept from being compared with their refs. They
+	// now count as diverged.
+	undecidedHeads []remote.Head
+	// isIncompleteSource has, by URL, the servers whose slices may be copied without their lost objects.
+	isIncompleteSource map[string]bool
 }
 
-func (r *replica) listLostHeads() []remote.Head {
-	return slices.SortedFunc(maps.Keys(r.lostHeads), func(a, b remote.Head) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Commit.Compare(b.Commit))
-	})
-}
+func (s *step) isLossAccepted() bool { return s.acceptance != nil }
 
-// storeLostHeadCount updates LostHeadCount on a stale server, so that its status shows why it stays stale.
-func (r *replica) storeLostHeadCount(ctx context.Context) error {
-	commits := map[lengthlog.ID]bool{}
-	for head, cause := range r.lostHeads {
-		if !errors.Is(cause, errUndecidedHead) || len(r.scrub.Missing) == 0 {
-			commits[remote.GetCommitID(head.Commit)] = true
-		}
-	}
-	for _, missing := range r.scrub.Missing {
-		delete(commits, missing.Link.Commit)
-	}
-	if !r.server.IsStale() || len(commits) == r.scrub.LostHeadCount {
-		return nil
-	}
-	r.scrub.LostHeadCount = len(commits)
-	return r.writeScrubCursor(ctx)
-}
-
-// hasCompletePeer reports whether the other server is intact, and has no missing commits.
-func (r *replica) hasCompletePeer() bool { return r.hasIntactPeer() && len(r.peer.scrub.Missing) == 0 }
-
-// isCoveredByPeer reports whether the other server is intact, and holds all of r's heads and none of its
-// missing commits.
-func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
-	if !r.hasCompletePeer() {
-		return false, nil
-	}
-	var heads, missing []lengthlog.ID
-	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
-		if head := r.tables.Refs[name].Head; head != r.peer.tables.Refs[name].Head {
-			heads = append(heads, remote.GetCommitID(head))
-		}
-	}
-	for _, next := range r.scrub.Missing {
-		missing = append(missing, next.Link.Commit)
-	}
-	closureSlices, err := r.peer.findClosureSlices(ctx, slices.Concat(heads, missing))
-	isHeld := func(commit lengthlog.ID) bool { return closureSlices[commit].header != nil }
-	return len(slices.DeleteFunc(heads, isHeld)) == 0 && !slices.ContainsFunc(missing, isHeld), err
+// mayDropLostObjects reports whether the slices of source may be copied without the objects of which no copy is left.
+func (s *step) mayDropLostObjects(source *replica) bool {
+	return s.isLossAccepted() && s.acceptance.isIncompleteSource[source.server.URL]
 }
 
 // acceptLoss runs after a step that has left problems. It moves each ref whose head is lost back to an earlier head. It
@@ -97,14 +40,14 @@ func (r *replica) isCoveredByPeer(ctx context.Context) (bool, error) {
 // other server is complete, the lost commit was never saved (I8). Its descendants are then discarded too, so that the
 // other server keeps the whole closure of each head (I5).
 func (s *step) acceptLoss(ctx context.Context) error {
-	s.dropsLostObjects = map[string]bool{}
+	s.acceptance = &lossAcceptance{isIncompleteSource: map[string]bool{}}
 	for _, r := range s.replicas {
-		s.dropsLostObjects[r.server.URL] = !r.hasCompletePeer()
+		s.acceptance.isIncompleteSource[r.server.URL] = !r.hasCompletePeer()
 		for _, head := range r.listLostHeads() {
 			switch {
 			case r.peer != nil && r.peer.tables.Refs[head.Name].Head == head.Commit:
 			case errors.Is(r.lostHeads[head], errUndecidedHead):
-				s.undecidedHeads = append(s.undecidedHeads, head)
+				s.acceptance.undecidedHeads = append(s.acceptance.undecidedHeads, head)
 			default:
 				r.server.Warnf("loss accepted: commit %s of %s", head.Commit, head.Name)
 				s.result.Superseded = append(s.result.Superseded, head)
@@ -114,7 +57,6 @@ func (s *step) acceptLoss(ctx context.Context) error {
 			return fmt.Errorf("repair %s: %w", r.server.URL, err)
 		}
 	}
-	s.isLossAccepted = true
 	return s.runWithRestarts(ctx)
 }
 
@@ -165,29 +107,29 @@ func (r *replica) mayHaveLostHead(head remote.Head) bool {
 
 // moveRefsBack moves each ref whose head r has lost to its newest readable head.
 func (s *step) moveRefsBack(ctx context.Context, r *replica) error {
-	updates := map[string]lengthlog.Update{}
-	for _, name := range slices.Sorted(maps.Keys(r.tables.Refs)) {
-		ref := r.tables.Refs[name]
-		if !r.mayHaveLostHead(remote.Head{Name: name, Commit: ref.Head}) {
+	plan := newRefPlan(r, lossAuthor)
+	for _, name := range slices.Sorted(maps.Keys(plan.refs)) {
+		head := remote.Head{Name: name, Commit: plan.getHead(name)}
+		if !r.mayHaveLostHead(head) {
 			continue
 		}
-		earlier, err := s.findReadableHead(ctx, r, name)
+		earlier, held, err := s.findReadableHead(ctx, r, name)
 		if err != nil {
 			return err
 		}
-		if earlier.Head != ref.Head {
-			r.server.Warnf("%s moves from the lost commit %s to %s", name, ref.Head, earlier.Head)
-			s.result.Superseded = append(s.result.Superseded, remote.Head{Name: name, Commit: ref.Head})
-			updates[name] = lengthlog.Update{Name: name, Expected: ref.Token, Head: earlier.Head, Slice: earlier.Slice}
+		if earlier != head.Commit {
+			r.server.Warnf("%s moves from the lost commit %s to %s", name, head.Commit, earlier)
+			s.result.Superseded = append(s.result.Superseded, head)
+			plan.moveRef(remote.Head{Name: name, Commit: earlier}, held)
 		}
 	}
-	_, err := r.moveRefs(ctx, updates, lossAuthor)
+	_, err := plan.commitUpdates(ctx)
 	return err
 }
 
 // findReadableHead returns the newest of the last maxBatchCount heads of the ref name that r still holds.
 // A ref cannot be deleted, so if there is none, it writes and returns a commit without keys.
-func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (lengthlog.Ref, error) {
+func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (object.Hash, *closureSlice, error) {
 	var heads []reference
 	tables := lengthlog.NewTables()
 	err := r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, func(record *lengthlog.Record) error {
@@ -197,20 +139,20 @@ func (s *step) findReadableHead(ctx context.Context, r *replica, name string) (l
 		return nil
 	})
 	if err != nil {
-		return lengthlog.Ref{}, err
+		return object.Hash{}, nil, err
 	}
 	if r.hasCompletePeer() {
 		if heads, err = s.selectCopyableHeads(ctx, r.peer, heads); err != nil {
-			return lengthlog.Ref{}, err
+			return object.Hash{}, nil, err
 		}
 	}
 	closureSlices, err := r.findClosureSlices(ctx, listCommitIDs(heads))
 	if err != nil {
-		return lengthlog.Ref{}, err
+		return object.Hash{}, nil, err
 	}
 	for _, head := range slices.Backward(heads) {
-		if found := closureSlices[head.Commit]; found.header != nil {
-			return lengthlog.Ref{Head: head.hash, Slice: found.slice}, nil
+		if found := closureSlices[head.Commit]; found != nil {
+			return head.hash, found, nil
 		}
 	}
 	return writeEmptyCommit(ctx, r)
@@ -223,10 +165,11 @@ func (s *step) selectCopyableHeads(ctx context.Context, target *replica, heads [
 		return nil, err
 	}
 	closureSlices, err := target.findClosureSlices(ctx, listCommitIDs(heads))
-	return slices.DeleteFunc(heads, func(head reference) bool { return closureSlices[head.Commit].header == nil }), err
+	return slices.DeleteFunc(heads, func(head reference) bool { return closureSlices[head.Commit] == nil }), err
 }
 
-func writeEmptyCommit(ctx context.Context, r *replica) (lengthlog.Ref, error) {
+// writeEmptyCommit writes a commit without keys or parents. It is its own closure, so it needs no closure check.
+func writeEmptyCommit(ctx context.Context, r *replica) (object.Hash, *closureSlice, error) {
 	body := (&object.Commit{Tree: tree.EmptyRoot, Generation: 1, Author: lossAuthor, Message: "Replace a lost history"}).Encode()
 	hash := object.ComputeHash(object.KindCommit, body)
 	written, err := upload.WriteCopies(ctx, r.server, []upload.SliceCopy{{
@@ -234,7 +177,7 @@ func writeEmptyCommit(ctx context.Context, r *replica) (lengthlog.Ref, error) {
 		Commit:  remote.GetCommitID(hash),
 	}})
 	if err != nil {
-		return lengthlog.Ref{}, err
+		return object.Hash{}, nil, err
 	}
-	return lengthlog.Ref{Head: hash, Slice: written[0]}, r.finishWrite(ctx)
+	return hash, &closureSlice{written[0], &remote.Header{}}, r.finishWrite(ctx)
 }

@@ -10,7 +10,7 @@ import (
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestGivenUpHeadIsRestoredOnlyWithItsClosure(t *testing.T) {
+func TestDiscardedHeadIsRestoredOnlyWithItsClosure(t *testing.T) {
 	for _, hasLostValue := range []bool{false, true} {
 		t.Run(fmt.Sprint("clone has the lost value ", hasLostValue), func(t *testing.T) {
 			servers := StartWithSmallPacks(t, 2)

@@ -12,7 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// closureSlice is a slice that holds a commit and, with its dependencies, that commit's closure.
+// closureSlice is a slice that holds a commit and, with its dependencies, that commit's closure. Only a slice
+// that has passed the closure check gets one: from findClosureSlices, or from the sliceCopier that wrote it (I5b).
 type closureSlice struct {
 	slice  lengthlog.Slice
 	header *remote.Header
@@ -52,16 +53,16 @@ func getLinkID(slice lengthlog.Slice, commit lengthlog.ID) linkID {
 // findClosureSlices returns, for each of commits that has one, the newest closure slice that passes the closure check.
 func (r *replica) findClosureSlices(
 	ctx context.Context, commits []lengthlog.ID,
-) (map[lengthlog.ID]closureSlice, error) {
+) (map[lengthlog.ID]*closureSlice, error) {
 	found, err := r.findSlices(ctx, commits)
 	if err != nil {
 		return nil, err
 	}
-	closureSlices := map[lengthlog.ID]closureSlice{}
+	closureSlices := map[lengthlog.ID]*closureSlice{}
 	for rank := 0; ; rank++ {
 		var links []remote.Link
 		for _, commit := range commits {
-			if rank < len(found[commit]) && closureSlices[commit].header == nil {
+			if rank < len(found[commit]) && closureSlices[commit] == nil {
 				links = append(links, remote.Link{Slice: found[commit][rank], Commit: commit})
 			}
 		}
@@ -76,7 +77,7 @@ func (r *replica) findClosureSlices(
 
 // addCompleteClosureSlices adds to closureSlices each of links whose upload contains its commit, and is complete.
 func (r *replica) addCompleteClosureSlices(
-	ctx context.Context, links []remote.Link, closureSlices map[lengthlog.ID]closureSlice,
+	ctx context.Context, links []remote.Link, closureSlices map[lengthlog.ID]*closureSlice,
 ) error {
 	var known []lengthlog.Slice
 	var knownCommits []lengthlog.ID
@@ -95,7 +96,7 @@ func (r *replica) addCompleteClosureSlices(
 	}
 	for index, header := range headers {
 		if header != nil {
-			closureSlices[knownCommits[index]] = closureSlice{known[index], header}
+			closureSlices[knownCommits[index]] = &closureSlice{known[index], header}
 		}
 	}
 	checks, err := closure.NewChecks(ctx, r.server, unknown)
@@ -105,7 +106,7 @@ func (r *replica) addCompleteClosureSlices(
 	complete, err := r.selectCompleteUploads(ctx, checks)
 	for _, link := range unknown {
 		if info := complete[link.Slice]; info != nil && info.Contains(link.Commit) {
-			closureSlices[link.Commit] = closureSlice{link.Slice, info.Header}
+			closureSlices[link.Commit] = &closureSlice{link.Slice, info.Header}
 		}
 	}
 	return err

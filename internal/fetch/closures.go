@@ -1,0 +1,117 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// closureBatchSize is the number of objects whose presence is checked at once.
+const closureBatchSize = 4096
+
+// maxParallelBatchCount bounds the batches of one commit that are checked at once.
+const maxParallelBatchCount = 8
+
+// graphBatchSize is the number of commits that are added to the graph at once.
+const graphBatchSize = 1 << 17
+
+// completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
+// and only then makes the commits durable and adds them to the graph (I6a).
+func completeClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) error {
+	commits, err := listUnindexed(ctx, session, heads, downloader)
+	if err != nil {
+		return err
+	}
+	if !session.Local.IsLazy {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for _, commit := range commits {
+			if ctx.Err() == nil {
+				group.Go(func() error { return DownloadCommit(ctx, downloader, commit.hash) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(context.Cause(ctx), session.Local.Store.Flush()); err != nil {
+		return err
+	}
+	// Oldest first, so that each call adds about one batch, and needs memory for no more.
+	slices.SortFunc(commits, func(a, b datedCommit) int { return cmp.Compare(a.time, b.time) })
+	for len(commits) > graphBatchSize {
+		var batch []object.Hash
+		for _, commit := range commits[:graphBatchSize] {
+			if commit.time != 0 { // a merge has no time
+				batch = append(batch, commit.hash)
+			}
+		}
+		if err := session.Local.Graph.Add(ctx, batch...); err != nil {
+			return err
+		}
+		commits = commits[graphBatchSize:]
+	}
+	return session.Local.Graph.Add(ctx, heads...)
+}
+
+type datedCommit struct {
+	hash object.Hash
+	time int64
+}
+
+// listUnindexed returns the ancestors of heads that the graph lacks, and downloads those that are absent.
+func listUnindexed(
+	ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader,
+) (commits []datedCommit, err error) {
+	seen := map[object.Hash]struct{}{}
+	for stack := slices.Clone(heads); len(stack) > 0; {
+		hash := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if _, isSeen := seen[hash]; isSeen || session.Local.Graph.Contains(hash) {
+			continue
+		}
+		commit, err := object.ReadCommit(ctx, downloader, hash)
+		if err != nil {
+			return nil, err
+		}
+		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)
+	}
+	return commits, nil
+}
+
+// DownloadCommit prefetches the objects that commit adds to its parents.
+func DownloadCommit(ctx context.Context, reader object.Reader, commit object.Hash) error {
+	return DownloadWalked(ctx, reader, func(ctx context.Context, visit ObjectVisitor) error {
+		return remote.WalkCommit(ctx, reader, commit, visit)
+	})
+}
+
+// An ObjectVisitor receives the objects of a walk.
+type ObjectVisitor = func(object.Hash, object.Kind) error
+
+// DownloadWalked prefetches the objects that walk visits, in concurrent batches.
+func DownloadWalked(ctx context.Context, reader object.Reader, walk func(context.Context, ObjectVisitor) error) error {
+	var batch []object.Hash
+	fullBatches, batchContext := errgroup.WithContext(ctx)
+	fullBatches.SetLimit(maxParallelBatchCount)
+	err := walk(batchContext, func(hash object.Hash, _ object.Kind) error {
+		batch = append(batch, hash)
+		if len(batch) == closureBatchSize {
+			full := batch
+			batch = nil
+			fullBatches.Go(func() error { return reader.Prefetch(batchContext, full) })
+		}
+		return nil
+	})
+	if err == nil {
+		err = reader.Prefetch(batchContext, batch)
+	}
+	return cmp.Or(fullBatches.Wait(), err)
+}
