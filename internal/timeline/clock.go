@@ -14,8 +14,6 @@ const (
 	maxAppendDelay = 600
 	// NeighborCount is the number of samples on each side of a move that a Record should include.
 	NeighborCount = 16
-	// minOverrulingCount is the number of clocks that, if they agree with each other, overrule the server's.
-	minOverrulingCount = 5
 	// maxCountedClockCount bounds the contradicting clocks that are counted for one sample.
 	maxCountedClockCount = 32
 )
@@ -69,7 +67,7 @@ func (r ClockSample) IsDisputed() bool { return r.Source != Unknown && !r.isAgre
 
 // boundTimes returns the interval in which each of samples, which are in record order, was really taken.
 func boundTimes(samples []ClockSample) []Interval {
-	isTrusted, isOverruled := selectTrusted(samples)
+	isTrusted := selectTrusted(samples)
 
 	// Clients' clocks alone never settle a dispute, as any number of them may be wrong.
 	agreedBounds := boundByNeighbors(len(samples), func(index int) (Interval, bool) {
@@ -80,7 +78,7 @@ func boundTimes(samples []ClockSample) []Interval {
 		switch {
 		case isTrusted[index]:
 			intervals[index] = NewInstant(sample.ClientTime)
-		case sample.IsDisputed() && !isOverruled[index]:
+		case sample.IsDisputed():
 			intervals[index] = settleDispute(sample, agreedBounds[index])
 		default:
 			intervals[index] = unbounded
@@ -96,16 +94,14 @@ func boundTimes(samples []ClockSample) []Interval {
 	return intervals
 }
 
-// selectTrusted reports for each of samples whether its ClientTime is taken as true, and whether other
-// clients overrule its ServerTime.
-func selectTrusted(samples []ClockSample) (isTrusted, isOverruled []bool) {
-	isTrusted, isOverruled = make([]bool, len(samples)), make([]bool, len(samples))
+// selectTrusted reports for each of samples whether its ClientTime is taken as true.
+func selectTrusted(samples []ClockSample) []bool {
+	isTrusted := make([]bool, len(samples))
 	var confirmed, unconfirmed []int
 	for index, sample := range samples {
-		isOverruled[index] = sample.IsDisputed() && isServerOverruled(samples, index)
 		if sample.isAgreed() && sample.Source == Observed {
 			confirmed = append(confirmed, index)
-		} else if !sample.IsDisputed() || isOverruled[index] {
+		} else if !sample.IsDisputed() {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}
@@ -121,23 +117,7 @@ func selectTrusted(samples []ClockSample) (isTrusted, isOverruled []bool) {
 	for _, index := range removeContradicted(samples, unconfirmed, MaxSkew) {
 		isTrusted[index] = true
 	}
-	return isTrusted, isOverruled
-}
-
-// isServerOverruled reports whether, around the disputed sample at index, no client agrees with the server
-// and minOverrulingCount clients agree with that sample.
-func isServerOverruled(samples []ClockSample, index int) bool {
-	var clocks []string
-	for _, neighbor := range samples[max(index-NeighborCount, 0):min(index+NeighborCount+1, len(samples))] {
-		if neighbor.isAgreed() {
-			return false
-		}
-		hasSameOffset := isWithin(neighbor.getOffset()-samples[index].getOffset(), MaxSkew)
-		if neighbor.Source != Unknown && hasSameOffset && !slices.Contains(clocks, neighbor.Clock) {
-			clocks = append(clocks, neighbor.Clock)
-		}
-	}
-	return len(clocks) >= minOverrulingCount
+	return isTrusted
 }
 
 // settleDispute returns the interval that spans those of sample's two times that bounds admits.

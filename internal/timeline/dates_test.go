@@ -188,10 +188,6 @@ func TestWrongServerClocksLeaveDatesUsable(t *testing.T) {
 	for name, breakClocks := range map[string]func(first, second *Server){
 		"one ahead":  func(first, _ *Server) { first.ClockOffset.Store(int64(day)) },
 		"one behind": func(_, second *Server) { second.ClockOffset.Store(int64(-day)) },
-		"both wrong": func(first, second *Server) {
-			first.ClockOffset.Store(int64(day))
-			second.ClockOffset.Store(int64(-day))
-		},
 		"both stopped": func(first, second *Server) {
 			first.IsClockStopped.Store(true)
 			second.IsClockStopped.Store(true)
@@ -203,6 +199,26 @@ func TestWrongServerClocksLeaveDatesUsable(t *testing.T) {
 				d.pushVersion(d.openSkewedClone(0))
 			}
 			d.openSkewedClone(0).expectAnswers(t, d.samples...)
+		})
+	}
+}
+
+// A record cannot show whether all clients or all servers have the wrong time.
+func TestNoMajorityOfClientsOverrulesTheServers(t *testing.T) {
+	for name, offsets := range map[string]struct{ client, firstServer, secondServer time.Duration }{
+		"wrong clients": {client: day},
+		"wrong servers": {firstServer: day, secondServer: -day},
+	} {
+		runDatedRemote(t, name, 2, func(t *testing.T, d *datedRemote) {
+			d.Servers[0].ClockOffset.Store(int64(offsets.firstServer))
+			d.Servers[1].ClockOffset.Store(int64(offsets.secondServer))
+			for range 6 {
+				d.pushVersion(d.openSkewedClone(offsets.client))
+			}
+			reader := d.openSkewedClone(0)
+			for _, sample := range d.samples[1:6] {
+				reader.expectAmbiguity(t, sample.formatAbsolute(), "clocks", formatShort(sample))
+			}
 		})
 	}
 }
