@@ -31,9 +31,9 @@ func (s *Server) getEpochNonce(epoch int64) lengthlog.ID {
 }
 
 // StartEpoch begins the repair of a server that has lost data (I9). It flags the server, seals its packs,
-// and writes whatever the layout of format lacks. knownEpoch is the latest epoch that the other server
-// shows this one to have had. It needs BeginRepair, and a Load that has returned a *LossError.
-func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64) error {
+// and writes whatever the layout of format lacks. The new epoch exceeds knownEpoch, and any that peer, the other
+// server or nil, has recorded. It needs BeginRepair, and a Load that has returned a *LossError.
+func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64, peer *Server) error {
 	// Read the format again: two URLs may name one directory, which is detectable only once that has a format file.
 	current, err := s.ReadFormat(ctx)
 	if IsLoss(err) {
@@ -52,9 +52,16 @@ func (s *Server) StartEpoch(ctx context.Context, format Format, knownEpoch int64
 	if err != nil {
 		return err
 	}
+	recordedEpoch, err := readRecordedEpoch(ctx, peer)
+	if err != nil {
+		return err
+	}
+	epoch := min(max(highestEpoch, recordedEpoch, knownEpoch, 1)+1, s.GetSummary().GetEpochLimit())
+	if err := reserveEpoch(ctx, peer, epoch); err != nil {
+		return err
+	}
 	// The new epoch sets the stale flag, so a higher version needs no fence of its own.
 	format = format.WithVersion(max(format.Version, current.Version, s.findRecordedVersion()))
-	epoch := min(max(highestEpoch, knownEpoch, 1)+1, s.GetSummary().GetEpochLimit())
 	if err := s.Create(ctx, format, epoch); err != nil {
 		return err
 	}
@@ -117,9 +124,13 @@ func (s *Server) appendEpoch(ctx context.Context, epoch int64, nonce lengthlog.I
 
 // Fence starts an epoch on a server that stays in service. Entries from before it, which may still be
 // in transit, then have no effect. Clients start new packs, and link only to the slices of current refs.
-func (s *Server) Fence(ctx context.Context) error {
+// peer is the other server, or nil.
+func (s *Server) Fence(ctx context.Context, peer *Server) error {
 	epoch := s.GetDurableSummary().Position.Epoch + 1
 	if err := s.ProbeStorage(ctx); err != nil {
+		return err
+	}
+	if err := reserveEpoch(ctx, peer, epoch); err != nil {
 		return err
 	}
 	nonce := lengthlog.GetFenceNonce(epoch)

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
@@ -50,4 +51,33 @@ func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 		return nil
 	}
 	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch})
+}
+
+// reservedEpochName is the cursor file with the other server's latest epoch. It is written before that epoch starts, so
+// that the number is not chosen again if that server's disk is lost before an entry here records it.
+const reservedEpochName = "reserved-epoch"
+
+// reserveEpoch stores on peer, also if its disk is full, that the other server is about to start epoch. It does nothing
+// if peer is nil or has no format file.
+func reserveEpoch(ctx context.Context, peer *Server, epoch int64) error {
+	if peer == nil || peer.GetFormat().IsZero() {
+		return nil
+	}
+	if err := peer.useReserve(ctx, func() error { return peer.WriteCursor(ctx, reservedEpochName, epoch) }); err != nil {
+		return fmt.Errorf("%s: %w", peer.URL, err)
+	}
+	return nil
+}
+
+// readRecordedEpoch returns the latest epoch that peer has stored for the other server, or 0 if peer is nil.
+func readRecordedEpoch(ctx context.Context, peer *Server) (int64, error) {
+	if peer == nil {
+		return 0, nil
+	}
+	var reservedEpoch int32 // a larger number is invalid
+	if _, err := peer.ReadCursor(ctx, reservedEpochName, &reservedEpoch); err != nil {
+		return 0, fmt.Errorf("%s: %w", peer.URL, err)
+	}
+	summary := peer.GetSummary()
+	return max(int64(reservedEpoch), summary.PeerStaleEpoch, summary.Peer.Epoch), nil
 }

@@ -43,7 +43,7 @@ func TestEntryIsRepeatedIfAFenceHasVoidedIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := createLocalServer(t, 2)
-			MustSucceed(t, loadNewSession(t, server).Fence(ctx))
+			MustSucceed(t, loadNewSession(t, server).Fence(ctx, nil))
 			MustSucceed(t, test.appendEntry(server))
 
 			reader := server.ForkSession(&ServerState{})
@@ -58,7 +58,7 @@ func TestStaleFlagIsNotRepeatedAfterACompletedRepair(t *testing.T) {
 	ctx, server := t.Context(), createLocalServer(t, 2)
 	repairer := loadNewSession(t, server)
 	defer repairer.BeginRepair()()
-	MustSucceed(t, repairer.StartEpoch(ctx, repairer.GetFormat(), 1))
+	MustSucceed(t, repairer.StartEpoch(ctx, repairer.GetFormat(), 1, nil))
 	MustSucceed(t, repairer.ClearStaleFlag(ctx, 2))
 
 	MustSucceed(t, server.SetStaleFlag(ctx))

@@ -148,8 +148,9 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	var loss *remote.LossError
 	errors.As(lost.Err, &loss)
 	format := getKnownFormat(server)
-	knownEpoch := loss.Epoch
-	if peer != server {
+	if peer == server {
+		peer = nil
+	} else {
 		peerFormat := getKnownFormat(peer)
 		expected := peerFormat.GetPeerFormat()
 		if !peerFormat.IsZero() {
@@ -160,11 +161,6 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 			}
 			format = format.WithVersion(max(format.Version, peerFormat.Version))
 		}
-		reservedEpoch, err := readReservedEpoch(ctx, peer)
-		if err != nil {
-			return fmt.Errorf("%s: %w", peer.URL, err)
-		}
-		knownEpoch = max(knownEpoch, reservedEpoch, peer.GetSummary().PeerStaleEpoch, peer.GetSummary().Peer.Epoch)
 	}
 	if format.IsZero() {
 		return failure.Errorf(failure.ErrCorrupt,
@@ -173,7 +169,7 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	report := s.result.getReport(server.URL)
 	report.Loss, report.IsInService = cmp.Or(report.Loss, loss.Cause.Error()), false
 	s.isHashed[server.URL] = false
-	return server.StartEpoch(ctx, format, knownEpoch)
+	return server.StartEpoch(ctx, format, loss.Epoch, peer)
 }
 
 // getKnownFormat returns the format that server has, or had when this client last saw it.

@@ -12,18 +12,6 @@ import (
 // maxTailIntervalCount is the number of checkpoint intervals that a step appends between two checkpoints.
 const maxTailIntervalCount = 4
 
-// reservedEpochName is the cursor file with the epoch of the other server's latest fence. It is written
-// before that fence, so that a repair after the loss of that server's disk chooses a later epoch than any
-// that a client has seen.
-const reservedEpochName = "reserved-epoch"
-
-// readReservedEpoch returns the epoch that server has reserved for the other one, or 0 if it has no valid one.
-func readReservedEpoch(ctx context.Context, server *remote.Server) (int64, error) {
-	var epoch int32 // a larger number is not valid, so that every later epoch can be encoded
-	_, err := server.ReadCursor(ctx, reservedEpochName, &epoch)
-	return int64(epoch), err
-}
-
 // replica is one server during a step.
 type replica struct {
 	step   *step
@@ -124,13 +112,11 @@ func (r *replica) mayFence() bool {
 
 // fence starts an epoch on a server that stays in service, and records it on the other server.
 func (r *replica) fence(ctx context.Context) error {
+	var peer *remote.Server
 	if r.peer != nil {
-		err := r.peer.server.WriteCursor(ctx, reservedEpochName, r.server.GetDurableSummary().Position.Epoch+1)
-		if err := ignoreFullDisk(err); err != nil {
-			return err
-		}
+		peer = r.peer.server
 	}
-	if err := r.server.Fence(ctx); err != nil {
+	if err := r.server.Fence(ctx, peer); err != nil {
 		return err
 	}
 	if err := r.updateTables(ctx); err != nil || r.peer == nil {
