@@ -141,11 +141,7 @@ func (w *world) loseServerPower(s *server) {
 	if w.isRecovering {
 		return
 	}
-	hadNewEpoch := w.hasFirstRelease && hasNewEpoch(s)
 	s.losePower(w.random, w.drawDuration(time.Millisecond, 5*time.Second))
-	if hadNewEpoch && !hasNewEpoch(s) {
-		w.lastFencedProcess = w.processCount
-	}
 	w.checkSavedHeads()
 }
 

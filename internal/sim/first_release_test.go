@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -44,5 +46,42 @@ func mustAddFirstRelease(t *testing.T, sources overlay) {
 	err := sources.replaceText(mustGetAbsolutePath(t, "../remote/upload/chain.go"), anchor, "if u.server.IsFirstRelease() { header.Depth = 0 };"+anchor)
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// hasUnfinishedEpoch reports whether a server has the mark of a fence, which the first release takes for the stale flag.
+func (w *world) hasUnfinishedEpoch() bool {
+	return slices.ContainsFunc(w.servers, func(s *server) bool {
+		if s.auditor != nil {
+			return s.auditor.visible.replay.GetSummary().HasFormat1FenceMark()
+		}
+		return newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().HasFormat1FenceMark()
+	})
+}
+
+// recordFences sets process.overlapsFence. It follows the start of each process, and each change of a length record.
+func (w *world) recordFences() {
+	for _, p := range w.processes {
+		p.overlapsFence = p.overlapsFence || (p.isFirstRelease && w.hasUnfinishedEpoch())
+	}
+}
+
+// hasFailedOnFence reports whether p is of the first release, and has refused a server because of a fence.
+func (p *process) hasFailedOnFence() bool {
+	if !p.isFirstRelease || p.err == nil || !strings.Contains(p.err.Error(), "is being repaired") {
+		return false
+	}
+	// A zeroed reply can hide the entry that has cleared the mark.
+	return p.overlapsFence || (p.zeroedPaths[lengthsPath] && slices.ContainsFunc(p.world.servers, hasNewEpoch))
+}
+
+// finishEpochs requires that a push of a current client clears the mark of any fence whose author has not done so.
+func (w *world) finishEpochs() {
+	w.runUntilIdle()
+	if w.hasUnfinishedEpoch() {
+		w.countEvent("recovery: epoch finished for the first release")
+		w.pushOwnBranch(w.addClient())
+		w.runUntilIdle()
+		w.require(!w.hasUnfinishedEpoch(), "liveness: a push has not cleared the mark of a fence")
 	}
 }

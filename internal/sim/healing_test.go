@@ -226,20 +226,3 @@ func (w *world) checkRepairedServer(s *server) {
 	w.runCommand(reader, "clone one server, read, verify", readValues(1), verifyClone, verifyRemote)
 	w.clients = w.clients[:len(w.clients)-1] // with one URL, it cannot sync
 }
-
-// hasUnfinishedEpoch reports whether the first release would take some server for stale.
-func (w *world) hasUnfinishedEpoch() bool {
-	return slices.ContainsFunc(w.servers, func(s *server) bool {
-		return !newLogState().applyPrefix(s.disk.getData(lengthsPath)).replay.GetSummary().Mark.IsZero()
-	})
-}
-
-// finishEpochs lets a current client push if a killed repair has left a server unusable for the first release.
-func (w *world) finishEpochs() {
-	w.runUntilIdle()
-	if w.hasUnfinishedEpoch() {
-		w.countEvent("recovery: epoch finished for the first release")
-		w.pushOwnBranch(w.addClient())
-		w.runUntilIdle()
-	}
-}

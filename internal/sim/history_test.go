@@ -215,6 +215,7 @@ func (w *world) checkRead(p *process, read readResult) {
 	if p.client.forbidsPartial && read.partialURL == "" {
 		w.require(!slices.Contains(p.hasReadRecord[:len(w.servers)], false),
 			"promise 1: the read of %s succeeded without the length record of every server", p.name)
+		w.checkHeadsArePushedBack(p, read)
 	} else if w.hasLostData() && !w.hasUsedIntactServer(p, read.partialURL) {
 		return
 	}

@@ -44,6 +44,8 @@ func listMutations() []mutation {
 			"internal/remote/upload/plan.go", "isConfirmed := make(", "return true, nil"},
 		{"I6: move a local ref without checking its trees", "^I6: ",
 			"internal/fetch/closures.go", "group.Go(func() error { return DownloadCommit(", "continue"},
+		{"I6: do not push a lost head back", "^I6: .* has not pushed it back",
+			"internal/tracking/recovery.go", "return fetched.IsCompared &&", "return false"},
 		{"I7: trust a damaged checkpoint bucket", "^(I7|promise [12]): ",
 			"internal/lengthlog/checkpoint.go", "if ComputeDigest(data) != c.Buckets[index].Digest",
 			"c.Buckets[index].Digest = ComputeDigest(data)"},

@@ -101,6 +101,8 @@ type process struct {
 	hasReadRecord [2]bool
 	// overlapsFetch is set if a concurrent fetch was running in the clone when the process started.
 	overlapsFetch bool
+	// overlapsFence is set, for a process of the first release, if a server has had an unfinished epoch while it ran.
+	overlapsFence bool
 	// hasRequestedTail is set from a request for the tail of server0 until the next read of its format.
 	hasRequestedTail bool
 	// savedCount is the length of history.saved when the process started.
@@ -137,6 +139,7 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 	p.options = p.newOptions()
 	w.tracef("START %s %s (lazy: %t, first release: %t)", p.name, command, c.isLazy, c.isFirstRelease)
 	w.processes = append(w.processes, p)
+	w.recordFences()
 	// The start is an event, so that the caller can still set up faults.
 	started := make(chan struct{})
 	w.scheduleEvent(0, func() { close(started) })
@@ -288,10 +291,7 @@ func (w *world) hasExpectedResult(p *process) bool {
 	err := p.err
 	matches := func(class error) bool { return errors.Is(err, class) }
 	if matches(bkv.ErrCorrupt) {
-		// The first release does not use a server while a repair starts an epoch on it.
-		mayHaveMetFence := p.isFirstRelease && (p.number <= w.lastFencedProcess || slices.ContainsFunc(w.servers, hasNewEpoch))
-		isFenced := mayHaveMetFence && strings.Contains(err.Error(), "is being repaired")
-		return w.hasLostData() || p.client.hasCorruptObjects || isFenced
+		return w.hasLostData() || p.client.hasCorruptObjects || p.hasFailedOnFence()
 	}
 	if w.hasLostData() && err != nil && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote

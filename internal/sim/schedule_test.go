@@ -303,6 +303,10 @@ func (w *world) checkRecovery() {
 		p := w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
 		if w.hasLostData() { // see recordLateDetection
 			w.checkHealing()
+			p = w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
+		}
+		if p.hasFailedOnFence() {
+			w.finishEpochs()
 			p = w.startCommand(c, "sync all branches", verifyClone, syncAllBranches)
 		}
 		w.requireSuccess(p)

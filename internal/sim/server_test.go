@@ -45,6 +45,8 @@ type server struct {
 	// restoredRecordLength is the length of the record just after that change.
 	lastProcessBeforeLoss int
 	restoredRecordLength  int64
+	// lastProcessBeforePowerLoss is the number of the last process that started before the last power loss.
+	lastProcessBeforePowerLoss int
 	// lostDisks are the contents of disk before each loss.
 	lostDisks []lostDisk
 	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
@@ -168,6 +170,7 @@ func (s *server) appendPiece(r *request, byteCount int) (err error) {
 	if r.path == lengthsPath {
 		s.auditor.checkNewRecords()
 		s.recordEntries(r, len(r.file.data)-byteCount)
+		s.world.recordFences()
 	}
 	return err
 }
@@ -250,12 +253,14 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 	s.world.tracef("FAULT server%d loses power for %s", s.index, downtime)
 	s.world.countEvent("fault: server power loss")
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
+	s.lastProcessBeforePowerLoss = s.world.processCount
 	s.loseUnsyncedFiles(random)
 	s.revertLockChanges(random)
 	if s.disk.loseUnsynced(random) {
 		s.world.countEvent("fault: unsynced bytes lost")
 	}
 	s.auditor.restartAudit()
+	s.world.recordFences()
 }
 
 // replaceDisk restarts the server, after downtime, with other contents.
@@ -265,5 +270,6 @@ func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.hasUntrackedLoss, s.lockChanges = true, nil
 	s.lastProcessBeforeLoss, s.restoredRecordLength = s.world.processCount, int64(len(replacement.getData(lengthsPath)))
 	s.recordObjects()
+	s.world.recordFences()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }

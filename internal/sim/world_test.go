@@ -63,8 +63,6 @@ type world struct {
 	hasOnlyFullClones bool
 	// tagRate is the probability that a command pushes a tag whose name other clients use too.
 	tagRate float64
-	// lastFencedProcess is the number of the last process that started before a power loss removed a fence.
-	lastFencedProcess int
 	// isRecovering is set once no further fault may start.
 	isRecovering bool
 
