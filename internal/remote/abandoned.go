@@ -112,8 +112,8 @@ func (s *Server) listExpiredLocks(packInfo *PackFileInfo, now time.Time) (names 
 // HasUndecidedPushes reports whether the last RollBackAbandoned has left work for RollBackUndecided.
 func (s *Server) HasUndecidedPushes() bool { return len(s.undecided.PackInfos) > 0 }
 
-// RollBackUndecided completes the last RollBackAbandoned on a server whose file times do not advance, so
-// that no lock ever looks old. It waits for the lock timeout, and rolls back the pushes whose packs and
+// RollBackUndecided completes the last RollBackAbandoned on a server whose modification times do not advance, so
+// that no lock ever expires by its age. It waits for the lock timeout, and rolls back the pushes whose packs and
 // locks have not changed. If the file times do advance, it waits for at most MaxFileTimeResolution.
 func (s *Server) RollBackUndecided(ctx context.Context) error {
 	earlier := s.undecided

@@ -187,7 +187,7 @@ func (s *Server) SetStaleFlag(ctx context.Context) error {
 			return nil
 		})
 		if errors.Is(err, ErrAnchorMismatch) {
-			return true, nil // the disk has been replaced again, and the next Load judges the new one
+			return true, nil // the disk has been replaced again, and the next Load checks the new one
 		}
 		return isFlagged, err
 	})
@@ -201,7 +201,7 @@ func isFlagForLoss(record *lengthlog.Record, lossEpoch int64) bool {
 	return isFlagEntry || (record.After.IsStale() && epoch > lossEpoch)
 }
 
-// FlagLoss calls SetStaleFlag if err is a loss that no Load would show, and returns err.
+// FlagLoss calls SetStaleFlag if err is a *LossError that other clients may not detect, and returns err.
 func (s *Server) FlagLoss(ctx context.Context, err error) error {
 	var loss *LossError
 	if errors.As(err, &loss) && !loss.IsVisibleToAll {

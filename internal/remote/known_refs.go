@@ -8,7 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-// HasEntry reports whether the loaded record has, in its current epoch, the entry behind known.
+// HasEntry reports whether the loaded record has, in its current epoch, the entry that set known.
 func (s *Server) HasEntry(ctx context.Context, known KnownRef) (bool, error) {
 	switch {
 	case known.Epoch != s.GetSummary().Position.Epoch:
@@ -43,8 +43,7 @@ func (s *Server) CheckKnownRef(ctx context.Context, name string) error {
 		return err
 	}
 	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: []lengthlog.ID{known.Slice.Pack}})
-	position := s.GetSummary().Position
-	if err != nil || position.Epoch != known.Epoch || state.Packs[known.Slice.Pack].IsSealed(position) {
+	if err != nil || state.position.Epoch != known.Epoch || state.IsPackSealed(known.Slice.Pack) {
 		return err
 	}
 	loss := NewLossError("%q no longer has commit %s of %q", GetIndexPath(known.Slice.Pack), known.Head, name)
@@ -52,7 +51,7 @@ func (s *Server) CheckKnownRef(ctx context.Context, name string) error {
 	return loss
 }
 
-// IsEntryLost reports whether the entry behind ref, which an earlier read showed, is now absent.
+// IsEntryLost reports whether the entry that set ref, which an earlier read showed, is now absent.
 func (s *Server) IsEntryLost(ref lengthlog.Ref) bool {
 	count := s.view.replay.CountRecordsBefore(ref.End)
 	return ref.End > s.view.replay.Base.Position.Offset && (count == 0 || s.view.replay.Records[count-1].Nonce != ref.Token)
@@ -70,7 +69,7 @@ type Head struct {
 	Commit object.Hash
 }
 
-// IsReportedDurable reports whether this client or another one has seen the entry behind ref durable. peer
+// IsReportedDurable reports whether this client or another one has verified that ref's entry is durable. peer
 // is the peer position in the other server's record, or zero.
 func (s *Server) IsReportedDurable(ref lengthlog.Ref, peer lengthlog.Position) bool {
 	covers := func(position lengthlog.Position) bool {

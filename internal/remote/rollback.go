@@ -28,7 +28,8 @@ type sealedPack struct {
 
 func (p *sealedPack) needsTruncation() bool { return len(p.truncations) > 0 }
 
-// RollBack seals packs, truncates them to their final committed lengths (I2), and deletes their locks.
+// RollBack seals packs, truncates them to their final committed lengths (I2) if a replay confirms those, and deletes
+// their locks.
 func (s *Server) RollBack(ctx context.Context, packs []AbandonedPack) error {
 	for batch := range slices.Chunk(packs, maxSealCount) {
 		sealed, err := s.sealPacks(ctx, batch)
@@ -66,12 +67,9 @@ func (s *Server) sealPacks(ctx context.Context, packs []AbandonedPack) (sealed [
 	}
 	s.DeleteOwnPacks(ids...)
 	var state ResolvedState
-	isSealed := func(id lengthlog.ID) bool {
-		return state.Packs[id].IsSealed(s.view.getDurableSummary().Position)
-	}
 	areAllSealed := func() (_ bool, err error) {
 		state, err = s.ResolveDurablePrefix(ctx, lengthlog.Selection{Packs: ids})
-		unsealed = slices.DeleteFunc(slices.Clone(ids), isSealed)
+		unsealed = slices.DeleteFunc(slices.Clone(ids), state.IsPackSealed)
 		return len(unsealed) == 0, err
 	}
 	isDone, err := areAllSealed()

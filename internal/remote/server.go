@@ -130,7 +130,7 @@ type Server struct {
 	clockOffset atomic.Pointer[time.Duration]
 	// isDiskFull is set once a write of this session has failed for lack of space.
 	isDiskFull atomic.Bool
-	// undecided is what RollBackAbandoned leaves for RollBackUndecided.
+	// undecided lists the unfinished pushes whose age the server's modification times do not show. See RollBackUndecided.
 	undecided PackListing
 
 	randomMutex sync.Mutex

@@ -98,7 +98,7 @@ type KnownRef struct {
 	IsMissing bool `json:",omitzero"`
 }
 
-// IsDurable reports whether the entry behind r is known to be durable.
+// IsDurable reports whether the entry that set r is known to be durable.
 func (r KnownRef) IsDurable() bool { return r.Epoch != 0 && r.End == 0 }
 
 // OwnPack is a pack that this client appends to, with its committed lengths.
@@ -201,7 +201,7 @@ func (s *Server) DeleteOwnPacks(ids ...lengthlog.ID) {
 func (s *Server) DeleteSealedPacks(state ResolvedState, packs []lengthlog.ID) bool {
 	count := len(s.State.Packs)
 	s.State.Packs = slices.DeleteFunc(s.State.Packs, func(pack OwnPack) bool {
-		return slices.Contains(packs, pack.ID) && state.Packs[pack.ID].IsSealed(s.GetSummary().Position)
+		return slices.Contains(packs, pack.ID) && state.IsPackSealed(pack.ID)
 	})
 	return len(s.State.Packs) < count
 }

@@ -181,34 +181,40 @@ func (s *Server) readAnchor(ctx context.Context, position lengthlog.Position) (b
 // in its tables, with wrong values.
 type ResolvedState struct {
 	lengthlog.Tables
+	// position is the end of the records that were applied.
+	position lengthlog.Position
 	// outcomes holds the outcome of each commit record that affects the selection, by index.
 	outcomes map[int]lengthlog.Outcome
 }
+
+// IsPackSealed reports whether the records that were applied make the lengths of a selected pack final.
+func (s ResolvedState) IsPackSealed(id lengthlog.ID) bool { return s.Packs[id].IsSealed(s.position) }
 
 // GetOutcome returns the outcome of the element of Server.GetRecords at index, if that affects the selection.
 func (s ResolvedState) GetOutcome(index int) lengthlog.Outcome { return s.outcomes[index] }
 
 // Resolve returns the state after all records read so far, provisional ones included.
 func (s *Server) Resolve(ctx context.Context, selection lengthlog.Selection) (ResolvedState, error) {
-	return s.resolve(ctx, selection, false)
+	return s.resolve(ctx, selection, s.GetRecords)
 }
 
 // ResolveDurablePrefix returns the state after the durable prefix (I4).
 func (s *Server) ResolveDurablePrefix(ctx context.Context, selection lengthlog.Selection) (ResolvedState, error) {
-	return s.resolve(ctx, selection, true)
+	return s.resolve(ctx, selection, func() []lengthlog.Record { return s.GetRecords()[:s.view.durableCount] })
 }
 
-// resolve is Resolve. With isDurable it returns the state after the durable prefix.
-func (s *Server) resolve(ctx context.Context, selection lengthlog.Selection, isDurable bool) (ResolvedState, error) {
+// resolve returns the state after the result of getRecords, a prefix of GetRecords. It calls getRecords again after
+// it has replaced an unusable checkpoint.
+func (s *Server) resolve(
+	ctx context.Context, selection lengthlog.Selection, getRecords func() []lengthlog.Record,
+) (ResolvedState, error) {
 	for {
-		records := s.view.replay.Records
-		if isDurable {
-			records = records[:s.view.durableCount]
-		}
+		records := getRecords()
 		expanded, indexes := selection.Expand(records)
 		err := s.loadBuckets(ctx, &s.view.base, expanded)
 		if err == nil {
 			state := ResolvedState{Tables: s.view.base.cloneTables(), outcomes: map[int]lengthlog.Outcome{}}
+			state.position = s.view.replay.GetSummaryAfter(len(records)).Position
 			for _, index := range indexes {
 				state.outcomes[index] = state.Apply(&records[index])
 			}
