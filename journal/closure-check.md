@@ -56,10 +56,19 @@ other disk then left the branch without a saved commit, so the intact server's h
 
 ## Forged checkpoints
 
-A rollback truncates to lengths that come from the checkpoint. Only a replay from offset 0 refutes a forged one: a forger can
-also write locks, and entries that end a backward scan early. `maintain` and `repair` make that replay before a truncate.
-Pushes and background steps do not. It would cost the whole record for each abandoned push, and a forger with a lab's key can
-send the same truncate directly.
+A rollback took its lengths from the checkpoint. Only a replay from offset 0 refutes every forgery: a forger can also write locks,
+and entries that end a backward scan early. `maintain` and `repair` make that replay before a truncate. For pushes and steps:
+
+| option | result |
+|---|---|
+| trust the checkpoint | 9 of the 16 cases of the directed test failed |
+| seal only | not built: no abandoned byte would be removed without an administrator |
+| scan backwards to the pack's last commit | not built: unbounded, and a new pack has none |
+| replay from an offset in the lock's name, for at most 4 MiB | chosen. It costs one more read in a rollback that truncates |
+
+The offset takes 40 bits of the name's random field, so the earlier releases still parse it. A forged lock together with a forged
+checkpoint still deceives a push, but that forger has a lab's key, and can send the same truncate directly. The lock of a copied
+clone can have the same effect, if its rollback copy omits the other copy's pushes.
 
 ## The slice index after read errors, and the cost of part keys
 

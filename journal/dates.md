@@ -38,4 +38,5 @@ It runs pushes, outages, backups, restores and repairs on three machines with ra
 - A record whose restore had reset the file times gave a certain and wrong answer, and overrode the other record, which showed the
   disagreement. A record now prevails only with a time that was compared with its server's.
 - `repair` replaces `format`, whose time then hid every older pack's. The creation time now comes from `claims`.
-- Three agreeing clocks overruled the server, and `bkv repair` counted as a third machine. It now takes five.
+- Three agreeing clocks overruled the server, and `bkv repair` counted as a third machine. Five failed in the same way, so
+  that rule was [deleted](deletions.md).

@@ -60,3 +60,13 @@ saw half of a push for about a second. A fetch of one branch had the same fault 
 
 A clone that never had one of a push's heads, or lacks its objects, still restores only the others. The length record
 that grouped them is lost, and withholding a head could lose its last copy.
+
+## Half of a push came back
+
+A fetch also pushed back the heads in the stored server state. A push adds and replaces those one at a time, so they can be any
+subset of one entry's refs (seed 130867387 at b8304f2). Deleting all refs with the same token would have fixed that seed, but not a
+first push, which records only the refs whose commits are local. So branches now come back only from tracking refs, which move in
+one transaction. A tag has none, and was forgotten by a push that planned on it, or by a fetch that was killed between its two
+writes. It now stays in the state, marked as missing, until a fetch has queued it.
+
+A clone that fetched only one branch of a push still restores only that one: discarding it could lose a saved commit.
