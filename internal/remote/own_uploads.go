@@ -62,6 +62,9 @@ type OwnUpload struct {
 	Slices []OwnSlice
 	// Dependencies are the lengths that the other links of that slice need.
 	Dependencies PackLengths `json:",omitempty"`
+	// LossEpoch, if not 0, is the epoch in which a push has reported the loss of this upload. In a later epoch, the repair
+	// has hashed the server, and its result overrules the samples.
+	LossEpoch int64 `json:",omitzero"`
 }
 
 // GetLastSlice returns the slice that has the closure of u.Head, and identifies u.
@@ -100,6 +103,15 @@ func (m *ServerState) AddUpload(upload OwnUpload) {
 	isSame := func(other OwnUpload) bool { return other.GetLastSlice() == upload.GetLastSlice() }
 	if !slices.ContainsFunc(m.UnsavedUploads, isSame) {
 		m.UnsavedUploads = append(m.UnsavedUploads[max(len(m.UnsavedUploads)-maxUnreferencedCount, 0):], upload)
+	}
+}
+
+// RecordLostUpload sets the LossEpoch of upload in ServerState.UnsavedUploads to the current epoch.
+func (s *Server) RecordLostUpload(upload OwnUpload) {
+	for index, stored := range s.State.UnsavedUploads {
+		if stored.GetLastSlice() == upload.GetLastSlice() {
+			s.State.UnsavedUploads[index].LossEpoch = s.GetSummary().Position.Epoch
+		}
 	}
 }
 

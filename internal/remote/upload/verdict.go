@@ -97,7 +97,8 @@ func selectCommitted(
 	for _, upload := range expected.Uploads {
 		last := upload.GetLastSlice()
 		isCommitted := state.Packs[last.Pack].Covers(last.GetLengths())
-		if isCommitted && reads.mismatched.checkSamples(upload.ListSamples(expected.isForReuse)) != nil {
+		isRepaired := upload.LossEpoch != 0 && upload.LossEpoch < expected.Epoch
+		if isCommitted && !isRepaired && reads.mismatched.checkSamples(upload.ListSamples(expected.isForReuse)) != nil {
 			corruptUploads = append(corruptUploads, upload)
 		}
 	}
@@ -134,6 +135,7 @@ func requireCopies(
 		}
 		for _, slice := range upload.Slices {
 			if err := mismatched.checkSamples(slice.ListSamples(false)); err != nil && len(copies[remote.GetSliceID(slice.Slice)]) == 0 {
+				server.RecordLostUpload(upload)
 				return err
 			}
 		}

@@ -1,0 +1,31 @@
+package upload_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/push"
+	"github.com/cuvela/bkv/internal/remote"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// A sample can differ although every object is intact. The repair then writes no copy, and the clone must not take the
+// server out of service again.
+func TestRepairOverrulesTheSamplesOfAnInterruptedPush(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	lab := interruptAfterRefUpdate(t, servers)
+	session := MustReturn(OpenSession(lab, "origin"))
+	stored := session.Members[0].State.UnsavedUploads[0].Slices
+	stored[len(stored)-1].DataEnd[0] ^= 1
+	defer session.Close()
+
+	request := push.Request{Heads: []remote.Head{{Name: "heads/main", Commit: MustReturn(lab.Resolve(t.Context(), "main"))}}}
+	if _, err := push.Run(t.Context(), session, request); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Fatalf("push before the repair = %v, expected ErrCorrupt", err)
+	}
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	if _, err := push.Run(t.Context(), session, request); err != nil {
+		t.Errorf("push after the repair = %v, expected no error", err)
+	}
+}
