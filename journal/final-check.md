@@ -15,7 +15,7 @@ Histories miss rare races: 20 of a million schedules still fail on b8304f2 ([sim
 
 ### Gaps found by reading b8304f2
 
-None is reproduced or fixed. Each needs a short pack on the server.
+All five have since been reproduced and fixed ([push-verdict.md](push-verdict.md)).
 
 - A possible false exit 0: `dropRolledBackPacks` can refresh the view before `ConfirmShortMarkers` reads its baseline epoch, which hides
   a completed repair. The epoch should be read before `CheckPackSizes`.

@@ -190,6 +190,8 @@ pack. Such a part is no longer sampled, and is left to the scrub.
 
 ### Not fixed
 
+[push-verdict.md](push-verdict.md) has since fixed or explained the rows about the check of a push.
+
 No saved commit was lost in these runs, except through the restore in 110936084. A run ends at its first violation, so
 none shows whether the pair would then have healed.
 
