@@ -55,6 +55,10 @@ A text without repeated lines was merged like a table if one side moved lines, s
 deleted, and such a move conflicts. Of 1,000 generated lists, a quarter of them sorted, 139 more conflict. Of 71,000 generated tables and
 texts, none merges to other bytes than on b7c6484.
 
+That went too far. Merges themselves order the lines of an append-only log differently on different machines, and the simulation then
+stopped at a conflict that nobody had caused, in about 1 schedule of 3,000. The merge is back for texts in which no side changed or
+deleted a line, which are 11 of those 139 lists.
+
 ## Rules that a merged branch changes
 
 The commit graph cannot tell an analyst's new rule from a lab's. Requiring the current branch's rules in every merge of several heads

@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"slices"
+	"strconv"
 )
 
 // unionMerger merges texts by line, and keeps the lines of both sides where they insert at one position.
@@ -32,9 +33,11 @@ func mergeUnion(texts versions[string]) (string, error) {
 		return "", err
 	}
 	if m.isList && (m.hasContendedMove(leftIndex) || m.hasContendedMove(rightIndex)) {
-		return "", errors.New("one side moved lines, so the position of the other side's edit is unknown")
-	}
-	if err := m.writeHunks(); err != nil {
+		if !m.hasOnlyAdditions() {
+			return "", errors.New("one side moved lines, so the position of the other side's edit is unknown")
+		}
+		m.writeReorderedList()
+	} else if err := m.writeHunks(); err != nil {
 		return "", err
 	}
 	return m.writer.finishText(), m.checkSections()
@@ -112,6 +115,41 @@ func (m *unionMerger) hasContendedMove(side int) bool {
 		}
 	}
 	return false
+}
+
+// hasOnlyAdditions reports whether both sides kept every line, and added none in common that may be a field of
+// different records. An append-only log qualifies, whose lines earlier merges may have ordered differently.
+func (m *unionMerger) hasOnlyAdditions() bool {
+	hasCommonAddition, labels := false, map[string]bool{}
+	for text, count := range m.counts {
+		commonCount := min(count[leftIndex], count[rightIndex])
+		if commonCount < count[baseIndex] {
+			return false
+		}
+		hasCommonAddition = hasCommonAddition || commonCount > count[baseIndex]
+		labels[getLineLabel(text)] = true
+	}
+	return !hasCommonAddition || len(labels) == 1
+}
+
+// writeReorderedList merges distinct lines like the rows of a table, with their text as the key.
+func (m *unionMerger) writeReorderedList() {
+	sequences := mapVersions(m.lines, func(list *lineList) *sequence[int] {
+		indexes, emptyCount := &sequence[int]{}, 0
+		for index, name := range list.texts {
+			if name == "" {
+				emptyCount++
+				name = "\n" + strconv.Itoa(emptyCount)
+			}
+			indexes.addElement(name, &index)
+		}
+		return indexes
+	})
+	for _, name := range mergeOrder(sequences) {
+		indexes := findVersions(sequences, name)
+		source := findKeepingSide(indexes)
+		m.writeLines(source, *indexes[source], *indexes[source]+1)
+	}
 }
 
 // writeHunks applies the hunks of both sides to the base.
