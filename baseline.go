@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -141,29 +139,4 @@ func (r *Repository) openBaseline(ctx context.Context, directory, prefix string,
 func (r *Repository) getRecorded(ctx context.Context, root Hash, key string) (value.Ref, error) {
 	ref, _, err := tree.Get(ctx, r.store, root, []byte(key))
 	return ref, explainCorruptBaseline(err)
-}
-
-// outdatedVersionLister returns the versions of key in all recorded directories, unless one of them is current.
-// A file without a record may then descend from one of those, since its directory may have been copied or renamed.
-type outdatedVersionLister func(key []byte, current value.Ref) ([]value.Ref, error)
-
-func (r *Repository) newOutdatedVersionLister(ctx context.Context) outdatedVersionLister {
-	getFileTrees := sync.OnceValues(func() ([]Hash, error) {
-		index, err := r.readBaselineIndex()
-		if err != nil {
-			return nil, err
-		}
-		return index.ListFileTrees(ctx)
-	})
-	return func(key []byte, current value.Ref) ([]value.Ref, error) {
-		roots, err := getFileTrees()
-		if err != nil {
-			return nil, explainCorruptBaseline(err)
-		}
-		versions, err := tree.GetInTrees(ctx, r.store, roots, key)
-		if err != nil || slices.Contains(versions, current) {
-			return nil, explainCorruptBaseline(err)
-		}
-		return slices.DeleteFunc(versions, value.Ref.IsZero), nil
-	}
 }

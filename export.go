@@ -165,7 +165,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, directory string, destina
 		directory:         directory,
 		strippedPrefix:    e.strippedPrefix,
 		hasWriter:         destination.NewWriterTest(),
-		listOutdated:      repository.newOutdatedVersionLister(ctx),
+		origins:           repository.newOriginFinder(ctx, opened.mapping),
 		isForced:          e.options.Force,
 		corrections:       staging.NewSorter(getStoreDirectory(repository.directory)),
 	}

@@ -28,7 +28,7 @@ type exportRecorder struct {
 	strippedPrefix string
 	isForced       bool
 	hasWriter      func(relativePath string) bool
-	listOutdated   outdatedVersionLister
+	origins        originFinder
 
 	mutex sync.Mutex
 	// corrections are the edits that turn Record.Exporting into what the export has done.
@@ -53,6 +53,7 @@ func (x *exportRecorder) recordStart(ctx context.Context, entries iter.Seq2[tree
 	if filetree.IsForeignToRoot(getStoreDirectory(repository.directory)) {
 		return errForeignRepository
 	}
+	x.record.IsExported = true
 	if x.record.Exporting, err = tree.Apply(ctx, repository.store, tree.EmptyRoot, entries); err != nil {
 		return err
 	}
@@ -123,7 +124,8 @@ func (x *exportRecorder) isEdited(ctx context.Context, entry tree.Entry) (bool, 
 		}
 		if base == entry.Value {
 			// A file of unknown origin is replaced, unless it may be an edited copy from another directory.
-			versions, err := x.listOutdated(entry.Key, entry.Value)
+			outdated, err := x.origins.findOutdated(ctx, []tree.Change{{Key: entry.Key, Old: entry.Value}})
+			versions := outdated[string(entry.Key)]
 			return len(versions) > 0 && !slices.ContainsFunc(versions, hasContent), cmp.Or(err, ctx.Err())
 		}
 	}

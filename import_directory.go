@@ -98,7 +98,7 @@ func (d *directoryImporter) addFile(file filetree.File) error {
 func (d *directoryImporter) reconcileFiles(ctx context.Context,
 	files iter.Seq2[tree.Entry, error]) iter.Seq2[tree.Entry, error] {
 	const filesPerLookup = 1024
-	merger := d.repository.newFileMerger(ctx, d.batch.after, d.record, d.options.Force)
+	merger := d.repository.newFileMerger(ctx, d.batch.after, d.directoryBaseline, d.options.Force)
 	groups := pipeline.Group(files, filesPerLookup, pipeline.CountOne)
 	return func(yield func(tree.Entry, error) bool) {
 		for outcome, err := range pipeline.Flatten(pipeline.Map(ctx, groups, merger.mergeFiles)) {

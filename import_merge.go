@@ -18,13 +18,13 @@ import (
 // fileMerger decides what an import stages for each file. That is a three-way merge of the file and its key,
 // whose base is the version that was last exported or imported. It is safe for concurrent use.
 type fileMerger struct {
-	repository   *Repository
-	head         headState
-	record       baseline.Record
-	isForced     bool
-	getRules     func() (rules.Set, error)
-	getFork      func() (*branchFork, error)
-	listOutdated outdatedVersionLister
+	repository *Repository
+	head       headState
+	record     baseline.Record
+	isForced   bool
+	getRules   func() (rules.Set, error)
+	getFork    func() (*branchFork, error)
+	origins    originFinder
 	// contentMutex limits the values in memory to those of one key.
 	contentMutex sync.Mutex
 }
@@ -48,8 +48,9 @@ type branchFork struct {
 	recordedTree, baseTree Hash
 }
 
-func (r *Repository) newFileMerger(ctx context.Context, head headState, record baseline.Record, isForced bool) *fileMerger {
-	m := &fileMerger{repository: r, head: head, record: record, isForced: isForced}
+func (r *Repository) newFileMerger(ctx context.Context, head headState, directory *directoryBaseline,
+	isForced bool) *fileMerger {
+	m := &fileMerger{repository: r, head: head, record: directory.record, isForced: isForced}
 	m.getRules = sync.OnceValues(func() (rules.Set, error) {
 		ref, err := m.getValue(ctx, head.stagedTree, []byte(RulesKey))
 		if err != nil {
@@ -58,7 +59,7 @@ func (r *Repository) newFileMerger(ctx context.Context, head headState, record b
 		return merge.ReadRules(ctx, r.objects, ref)
 	})
 	m.getFork = sync.OnceValues(func() (*branchFork, error) { return m.findFork(ctx) })
-	m.listOutdated = r.newOutdatedVersionLister(ctx)
+	m.origins = r.newOriginFinder(ctx, directory.mapping)
 	return m
 }
 
@@ -78,12 +79,22 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 	if err := cmp.Or(stagedErr, explainCorruptBaseline(recordErr)); err != nil {
 		return nil, err
 	}
+	var unrecorded []tree.Change
+	for index, file := range files {
+		if current := stagedValues[keys[index]]; !m.isForced && file.Value != current && recordedValues[keys[index]].IsZero() {
+			unrecorded = append(unrecorded, tree.Change{Key: file.Key, Old: current, New: file.Value})
+		}
+	}
+	outdated, err := m.origins.findOutdated(ctx, unrecorded)
+	if err != nil {
+		return nil, err
+	}
 	for index, file := range files {
 		current, recorded := stagedValues[keys[index]], recordedValues[keys[index]]
 		if file.Value == current && file.Value == recorded {
 			continue
 		}
-		outcome, err := m.mergeFile(ctx, file, current, recorded)
+		outcome, err := m.mergeFile(ctx, file, current, recorded, len(outdated[keys[index]]) > 0)
 		if errors.Is(err, ErrUnreachable) {
 			outcome = newConflictOutcome("an earlier version must be downloaded: " + err.Error())
 		} else if err != nil {
@@ -96,11 +107,12 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 }
 
 // mergeFile merges file with the current value of its key. recorded is its entry in Record.Files, or zero.
-func (m *fileMerger) mergeFile(ctx context.Context, file tree.Entry, current, recorded value.Ref) (fileOutcome, error) {
-	if m.isForced || current == file.Value || current == recorded {
+func (m *fileMerger) mergeFile(ctx context.Context, file tree.Entry, current, recorded value.Ref,
+	mayBeOutdated bool) (fileOutcome, error) {
+	if m.isForced || current == file.Value || current == recorded && !mayBeOutdated {
 		return fileOutcome{staged: file.Value}, nil
 	}
-	base, err := m.findBase(ctx, file.Key, current, recorded)
+	base, err := m.findBase(ctx, file.Key, current, recorded, mayBeOutdated)
 	switch {
 	case errors.Is(err, errUnknownBase):
 		return newConflictOutcome(err.Error()), nil
@@ -119,18 +131,19 @@ func (m *fileMerger) mergeFile(ctx context.Context, file tree.Entry, current, re
 }
 
 // findBase returns the newest version of key that both the file's author and the current branch have seen.
-func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded value.Ref) (base value.Ref, err error) {
+func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded value.Ref,
+	mayBeOutdated bool) (base value.Ref, err error) {
 	if current.IsZero() {
 		// A deletion that is only staged is the user's own, as in `bkv rm --prefix P` before an import.
 		if committed, err := m.getValue(ctx, m.head.tree, key); err != nil || !committed.IsZero() {
 			return current, err
 		}
 	}
+	if mayBeOutdated {
+		return base, fmt.Errorf("%w, because the directory may be an outdated copy of another", errUnknownBase)
+	}
 	if recorded.IsZero() {
 		base, err = m.getValue(ctx, m.record.Initial, key)
-		if err == nil && base == current && !current.IsZero() {
-			err = m.checkOtherDirectories(key, current)
-		}
 	} else if recorded != baseline.Absent {
 		base = recorded
 	}
@@ -150,14 +163,6 @@ func (m *fileMerger) findBase(ctx context.Context, key []byte, current, recorded
 		return common, nil
 	}
 	return base, fmt.Errorf("%w, because the directory was last used on another branch", errUnknownBase)
-}
-
-// checkOtherDirectories returns errUnknownBase if a file without a record may descend from an outdated version of key.
-func (m *fileMerger) checkOtherDirectories(key []byte, current value.Ref) error {
-	if versions, err := m.listOutdated(key, current); len(versions) == 0 {
-		return err
-	}
-	return fmt.Errorf("%w, because the file may be a copy from an outdated directory", errUnknownBase)
 }
 
 // findFork returns nil if the current branch contains Record.Commit, or if their merge base is ambiguous.

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -67,8 +66,8 @@ func (x *Index) ReadRecord(ctx context.Context, mapping Mapping, root object.Has
 	return record, err
 }
 
-// ListFileTrees returns the distinct Record.Files of all records.
-func (x *Index) ListFileTrees(ctx context.Context) (roots []object.Hash, _ error) {
+// ListOtherRecords returns every record except that of mapping.
+func (x *Index) ListOtherRecords(ctx context.Context, mapping Mapping) (records []Record, _ error) {
 	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
 		if err != nil {
 			return nil, err
@@ -77,10 +76,11 @@ func (x *Index) ListFileTrees(ctx context.Context) (roots []object.Hash, _ error
 		if _, err := x.readEntry(ctx, string(entry.Key), &record); err != nil {
 			return nil, err
 		}
-		roots = append(roots, record.Files)
+		if string(entry.Key) != recordPrefix+mapping.id {
+			records = append(records, record)
+		}
 	}
-	slices.SortFunc(roots, object.Hash.Compare)
-	return slices.Compact(roots), nil
+	return records, nil
 }
 
 // UpdateRecord applies the changes from before to after to the record of mapping.
@@ -166,7 +166,7 @@ func (x *Index) DropCorrupt(ctx context.Context, mapping Mapping) error {
 	}
 	record, err := x.ReadRecord(ctx, mapping, tree.EmptyRoot)
 	_, uncommittedErr := x.readEntry(ctx, uncommittedPrefix+mapping.id, new(object.Hash))
-	if x.isCorrupt(ctx, errors.Join(err, uncommittedErr), record.Files, record.Observed, record.Exporting) {
+	if x.isCorrupt(ctx, errors.Join(err, uncommittedErr), record.Files, record.Changed, record.Observed, record.Exporting) {
 		return cmp.Or(x.writeEntry(ctx, recordPrefix+mapping.id, nil), x.writeEntry(ctx, uncommittedPrefix+mapping.id, nil))
 	}
 	return nil

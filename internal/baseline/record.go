@@ -31,11 +31,18 @@ type Record struct {
 	Exporting object.Hash
 	// Commit, unless it is zero, was exported last or contains the last import.
 	Commit object.Hash
+	// Changed holds the keys whose entry in Files was added or replaced after the first export or import. A copy of
+	// the directory may lack those changes.
+	Changed object.Hash
+	// IsExported is set once an export has written to the directory.
+	IsExported bool
 }
 
 // NewRecord returns the record of a directory that is first used while the repository's tree is root.
 func NewRecord(root object.Hash) Record {
-	return Record{Files: tree.EmptyRoot, Initial: root, Observed: tree.EmptyRoot, Exporting: tree.EmptyRoot}
+	return Record{
+		Files: tree.EmptyRoot, Initial: root, Observed: tree.EmptyRoot, Exporting: tree.EmptyRoot, Changed: tree.EmptyRoot,
+	}
 }
 
 // applyChanges adds the changes from before to after to r, which another process may have changed too.
@@ -49,6 +56,12 @@ func (r *Record) applyChanges(ctx context.Context, objects object.ReadWriter, be
 	applyField(&r.Commit, before.Commit, after.Commit)
 	if after.Exporting != tree.EmptyRoot || r.Exporting == before.Exporting {
 		r.Exporting = after.Exporting
+	}
+	r.IsExported = r.IsExported || after.IsExported
+	if r.Files != tree.EmptyRoot {
+		if r.Changed, err = Overlay(ctx, objects, before.Files, r.Changed, after.Files); err != nil {
+			return err
+		}
 	}
 	r.Files, err = Overlay(ctx, objects, before.Files, r.Files, after.Files)
 	return err
