@@ -29,7 +29,7 @@ is gone. If only the merge of several heads looks like a rename, and no single h
 
 On b7c6484, six new renumberings misplaced an edit: three short shifts or swaps beside an unrelated edit, repeated rows, a change of
 case, and a column that was renamed and moved. Eight tables that were cut in their last cell merged cleanly. All now conflict. So does
-a complete new last row without a line break, which has the same bytes as a cut one.
+a complete new last row without a line break, which has the same bytes as a cut one, unless its last cell has its column's full format.
 
 The figures count 5,000 merges of 3 to 32 rows with three numeric columns, for 5, 20 and 200 distinct values. The renumberings are
 deletions, insertions, swaps and sorts, with up to two other edits. The independent edits change a third of the cells.
@@ -44,6 +44,31 @@ deletions, insertions, swaps and sorts, with up to two other edits. The independ
 
 The fourth option refused 236 of 1,110 larger tables in which every cell was rewritten, and the chosen one none. No option had fewer
 false conflicts than b7c6484. Each one that remains has values that moved between rows, so accepting it would accept a renumbering.
+
+### Comparing rows instead of searching for patterns
+
+Those rules looked for patterns of exactly equal values, and one edit broke a pattern. One test replaces them: does a row that both sides
+changed resemble another changed row in more cells than it resembles itself? The shared cells must be unlikely by chance, or lie in a column
+that mostly kept its values. A unique name that moved counts by itself.
+
+These figures come from the generator of `table_renumbering_test.go`, again 5,000 merges for 5, 20 and 200 values. Its other side edits one
+row, so they are not comparable with those above. False conflicts are counted for four kinds of independent edits.
+
+| suspicion | misplaced edits | three cells edited | a third of the cells | one column rewritten | two of three rewritten |
+|---|---|---|---|---|---|
+| the patterns above | 127, 42, 0 | 21, 1, 1 | 33, 13, 2 | 14, 10, 0 | 32, 41, 2 |
+| a lead of two cells, or of one in a permuted column | 12, 0, 0 | 41, 3, 0 | 614, 76, 2 | 233, 16, 0 | 1,928, 53, 0 |
+| **any lead that is unlikely by chance, or in a permuted column** | 4, 0, 0 | 45, 3, 0 | 699, 117, 3 | 233, 16, 0 | 1,926, 338, 2 |
+
+Of 100 tables of 1,000 rows with every value rewritten, the three refused 0, 0, 0, then 60, 90, 4, then 11, 0, 3.
+
+Two kinds remain, because a merge sees only the files:
+
+- The row that moved to a key equals the row that had it (20 more merges with 5 values, under every rule). That key's line has not changed, and
+  the edit lands on a row with the same cells.
+- The moved row was also edited, so that cell edits are a short explanation too. Deleting the first of `4,4,0`, `4,4,0`, `4,4,3` and editing
+  the next gives `4,4,4`, `4,4,3`. So does editing the first two rows and deleting the third. All four misplaced edits followed two such edits.
+  Every edit of a cell could be a row that was replaced by a similar one, so refusing all of these means giving up merging by cell.
 
 ## Union
 

@@ -226,7 +226,8 @@ func TestRandomTablesMatchModel(t *testing.T) {
 			isClean = !base.hasContendedMove(left, right, rows[1], rows[2]) && !base.hasContendedMove(right, left, rows[1], rows[2])
 		}
 		if (err == nil) != isClean {
-			t.Fatalf("seed %d: error %v, expected a clean merge: %v", seed, err, isClean)
+			t.Fatalf("seed %d: %q, %q and %q: error %v, expected a clean merge: %v",
+				seed, base, left, right, err, isClean)
 		} else if err != nil {
 			continue
 		}

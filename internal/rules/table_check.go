@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -66,11 +67,25 @@ func (p *tablePair) checkLastRow() error {
 	after := p.side.getValue(cells, p.side.columns.elements[lastColumn])
 	// A missing line break is no evidence by itself if the base lacks it too.
 	hasOpenCell := before != after && (p.base.style.hasFinalNewline || lacksRows || strings.HasPrefix(before.text, after.text))
+	hasOpenCell = hasOpenCell && last.terminator == "" && !p.base.hasCompleteFormat(lastColumn, after.text)
 	isPrefix := baseRow != nil && strings.HasPrefix(baseRow.text, last.text)
 	if last.terminator == "" && (isShort || isPrefix || hasOpenCell) || isShort && lacksRows && baseRow != nil {
 		return newTruncationError(last)
 	}
 	return nil
+}
+
+var digitPattern = regexp.MustCompile(`\d`)
+
+// hasCompleteFormat reports whether text differs only in its digits from a value of a column, and could not be
+// the start of a longer one. An integer always could.
+func (t *table) hasCompleteFormat(columnName, text string) bool {
+	format := digitPattern.ReplaceAllString(text, "0")
+	formats := mapSlice(t.rows.names, func(name string) string {
+		return digitPattern.ReplaceAllString(t.getValue(t.splitCells(t.rows.elements[name]), t.columns.elements[columnName]).text, "0")
+	})
+	isLonger := func(other string) bool { return other != format && strings.HasPrefix(other, format) }
+	return strings.Trim(format, "+- 0") != "" && slices.Contains(formats, format) && !slices.ContainsFunc(formats, isLonger)
 }
 
 func newTruncationError(last *record) error {

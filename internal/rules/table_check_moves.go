@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -14,6 +15,8 @@ const (
 	minMoveCount = 3
 	// maxFewRowCount divides few rows, among which an equal pair is no coincidence, from many.
 	maxFewRowCount = 8
+	// maxCandidateCount limits the rows with which one row is compared.
+	maxCandidateCount = 64
 )
 
 // move holds the indexes of a value in two lists.
@@ -48,12 +51,16 @@ func findMoves[T comparable](sources, targets []T) (moves []move, sharedCount in
 	}), sharedCount
 }
 
-// projection holds the hashes of some columns for each row that a side changed. The hash of an absent row or of
-// empty cells is 0.
-type projection struct {
-	columns       []int
-	before, after []uint64
-	isCombination bool
+// changedColumn describes one column of the rows that a side changed. In each array, the base precedes the side.
+type changedColumn struct {
+	// hashes has an element for each row. That of an absent row or an empty cell is 0.
+	hashes [2][]uint64
+	// rowsByHash lists the rows that have each value.
+	rowsByHash [2]map[uint64][]int
+	// isPermuted is set if the changed cells keep more of their values, in any order, than new values would by chance.
+	isPermuted bool
+	// identifiesRows is set if a unique value that moved is no coincidence, whatever the other cells hold.
+	identifiesRows bool
 }
 
 // moveFinder looks for the values of one row in another.
@@ -65,9 +72,9 @@ type moveFinder struct {
 	isKept []bool
 	// replacedCount is the smaller of the numbers of deleted and added rows.
 	replacedCount int
-	baseSample    [][]string
-	// moveCounts holds the number of distinctive cells that moved between two rows, in either direction.
-	moveCounts map[move]int
+	// growth is the side's number of rows minus the base's.
+	growth  int
+	columns []changedColumn
 }
 
 // checkMovedValues refuses a side that has the values of a row under another key, if the other side changed
@@ -84,13 +91,24 @@ func (p *tablePair) checkMovedValues(other *tablePair) error {
 		return nil
 	}
 	addedNames := listUnshared(&p.side.rows, &p.base.rows)
-	finder := moveFinder{pair: p, other: other, names: slices.Concat(names, addedNames), moveCounts: map[move]int{}}
+	finder := moveFinder{pair: p, other: other, names: slices.Concat(names, addedNames)}
 	finder.replacedCount = min(len(addedNames), len(listUnshared(&p.base.rows, &p.side.rows)))
 	finder.isKept = mapSlice(finder.names, func(name string) bool {
 		return p.base.rows.hasElement(name) && p.side.rows.hasElement(name)
 	})
-	for _, projected := range finder.listProjections() {
-		if found, isFound := finder.findContendedMove(projected); isFound {
+	finder.growth = len(p.side.rows.names) - len(p.base.rows.names)
+	finder.readColumns()
+	isInBothSides := p.newCommonRowTest(other)
+	for row := range names {
+		isDisputed := func(found move) bool {
+			return !isInBothSides(finder.names[found.target]) && finder.isContended(row, finder.isRename(found))
+		}
+		if !finder.isContended(row, false) {
+			continue
+		}
+		moves := finder.listMoves(row)
+		if index := slices.IndexFunc(moves, isDisputed); index >= 0 {
+			found := moves[index]
 			return newRowRenameError(finder.names[found.source], finder.names[found.target])
 		}
 	}
@@ -102,9 +120,7 @@ func newRowRenameError(baseName, sideName string) error {
 		"and the other changed or deleted one of them", formatRowKey(baseName), formatRowKey(sideName))
 }
 
-// listProjections returns one for each column, one for all columns, and one for those that mostly keep their
-// values in some row. The last finds rows that only several columns identify, even if another was recalculated.
-func (f *moveFinder) listProjections() []projection {
+func (f *moveFinder) readColumns() {
 	base, side := f.pair.newRowReaders(func(value string) string { return strings.ToLower(getFingerprint(value)) })
 	replacements := listReplacements(&base.table.columns, &side.table.columns)
 	if unshared := findGap(&base.table.columns, &side.table.columns); len(replacements) == 0 && unshared.isReplacement() {
@@ -116,154 +132,120 @@ func (f *moveFinder) listProjections() []projection {
 			side.indexes = append(side.indexes, side.table.columns.elements[names.getReplacement(index)].index)
 		}
 	}
-	f.baseSample = mapSlice(sampleNames(base.table.rows.names), base.readValues)
+	sample := mapSlice(sampleNames(base.table.rows.names), base.readValues)
 	before, after := base.hashColumns(f.names), side.hashColumns(f.names)
-	var all, permuted []projection
-	for column := range base.indexes {
-		projected := projection{columns: []int{column}, before: before[column], after: after[column]}
-		all = append(all, projected)
-		lost, gained, changeCount := f.listChanges(projected)
-		if _, sharedCount := findMoves(lost, gained); 2*sharedCount >= changeCount {
-			permuted = append(permuted, projected)
+	combined := [2][]uint64{make([]uint64, len(f.names)), make([]uint64, len(f.names))}
+	for index := range base.indexes {
+		values := mapSlice(sample, func(row []string) string { return row[index] })
+		f.columns = append(f.columns, f.describeColumn([2][]uint64{before[index], after[index]}, values))
+		for row := 0; row < len(f.names) && f.columns[index].isPermuted; row++ {
+			const multiplier = 1099511628211 // the prime of 64-bit FNV
+			combined[0][row] = combined[0][row]*multiplier + before[index][row]
+			combined[1][row] = combined[1][row]*multiplier + after[index][row]
 		}
 	}
-	return append(all, f.combineProjections(all), f.combineProjections(permuted))
-}
-
-func (f *moveFinder) combineProjections(parts []projection) projection {
-	const multiplier = 1099511628211 // the prime of 64-bit FNV
-	combined := projection{before: make([]uint64, len(f.names)), after: make([]uint64, len(f.names)), isCombination: true}
-	for _, part := range parts {
-		combined.columns = append(combined.columns, part.columns...)
-		for row := range f.names {
-			combined.before[row] = combined.before[row]*multiplier + part.before[row]
-			combined.after[row] = combined.after[row]*multiplier + part.after[row]
-		}
+	// The permuted columns may identify rows only together, as a serial number and an axis do.
+	if described := f.describeColumn(combined, nil); described.identifiesRows {
+		f.columns = append(f.columns, described)
 	}
-	return combined
 }
 
-// listChanges returns the hash that each row lost and gained, and the number of edited or replaced rows.
-func (f *moveFinder) listChanges(projected projection) (lost, gained []uint64, changeCount int) {
-	lost, gained = slices.Clone(projected.before), slices.Clone(projected.after)
+func (f *moveFinder) describeColumn(hashes [2][]uint64, baseSample []string) changedColumn {
+	described := changedColumn{hashes: hashes, rowsByHash: [2]map[uint64][]int{{}, {}}}
+	var changed [2][]uint64
+	changeCount, shiftCount := f.replacedCount, 0
 	for row := range f.names {
-		if lost[row] == gained[row] {
-			lost[row], gained[row] = 0, 0
-		} else if f.isKept[row] {
-			changeCount++
+		for version, rowsByHash := range described.rowsByHash {
+			rowsByHash[hashes[version][row]] = append(rowsByHash[hashes[version][row]], row)
 		}
-	}
-	return lost, gained, changeCount + f.replacedCount
-}
-
-// classifyColumns reports whether most of the base's values in columns occur once, and whether they are also
-// names, which unlike measurements are not equal by chance.
-func (f *moveFinder) classifyColumns(columns []int) (areDistinct, areNames bool) {
-	counts, valueCount, nameCount := map[uint64]int{}, 0, 0
-	for _, row := range f.baseSample {
-		values := mapSlice(columns, func(column int) string { return row[column] })
-		if countNames(values) == 0 {
+		before, after := hashes[0][row], hashes[1][row]
+		if before == after {
 			continue
 		}
-		counts[hashCells(values...)]++
-		valueCount++
-		if len(values) == 1 && !isMeasurement(values[0]) {
-			nameCount++
-		}
-	}
-	uniqueCount := 0
-	for _, count := range counts {
-		if count == 1 {
-			uniqueCount++
-		}
-	}
-	areDistinct = 2*uniqueCount > valueCount
-	return areDistinct, areDistinct && 2*nameCount > valueCount
-}
-
-// findContendedMove returns a move that is no coincidence, and that meets a change of the other side.
-func (f *moveFinder) findContendedMove(projected projection) (_ move, isFound bool) {
-	lost, gained, changeCount := f.listChanges(projected)
-	moves, _ := findMoves(lost, gained)
-	areDistinct, areNames := f.classifyColumns(projected.columns)
-	isWholeRow := len(projected.columns) == len(f.baseSample[0])
-	isSystematic := (areDistinct || len(moves) >= minMoveCount) && explainsChanges(moves, changeCount)
-	isInBothSides := f.pair.newCommonRowTest(f.other)
-	isAgreed := func(found move) bool { return isInBothSides(f.names[found.target]) }
-	moves = slices.DeleteFunc(moves, isAgreed)
-	var suspects []move
-	for _, found := range moves {
-		// With numbers or times as keys, equal rows are more likely an expired sample and a new one.
-		isCopy := isWholeRow && f.isRename(found) && f.replacedCount <= maxFewRowCount &&
-			!areInSeries(f.names[found.source], f.names[found.target])
-		rows := move{min(found.source, found.target), max(found.source, found.target)}
-		if areDistinct && !projected.isCombination && changeCount <= 2*maxFewRowCount {
-			f.moveCounts[rows]++
-		}
-		if isSystematic || areNames || isCopy || f.moveCounts[rows] > 1 && !f.isRename(found) {
-			suspects = append(suspects, found)
-		}
-	}
-	if isWholeRow {
-		suspects = append(suspects, slices.DeleteFunc(findShift(projected, changeCount), func(found move) bool {
-			return lost[found.source] == 0 || gained[found.target] == 0 || f.isRename(found) || isAgreed(found)
-		})...)
-	}
-	for _, found := range suspects {
-		if f.isContended(found.source, f.isRename(found)) || f.isContended(found.target, f.isRename(found)) {
-			return found, true
-		}
-	}
-	if isSystematic && len(moves) >= minMoveCount {
-		// Rows with repeated or edited values have moved with the others.
-		for row := range f.names {
-			if lost[row] != gained[row] && f.isContended(row, !f.isKept[row]) {
-				return moves[0], true
+		changed[0], changed[1] = append(changed[0], before), append(changed[1], after)
+		if f.isKept[row] {
+			changeCount++
+			if source := row - f.growth; source >= 0 && source < len(f.names) && hashes[0][source] == after {
+				shiftCount++
 			}
 		}
 	}
-	return move{}, false
+	moves, sharedCount := findMoves(changed[0], changed[1])
+	// Two random samples of n cells with k distinct values differ in about sqrt(n*k)/2 cells. Allow half as many.
+	newCount, distinctCount := changeCount-sharedCount, len(described.rowsByHash[0])
+	tolerance := minMoveCount + int(math.Sqrt(float64(sharedCount)*float64(distinctCount)))/4
+	described.isPermuted = max(newCount, 1) <= sharedCount && newCount < tolerance || 2*shiftCount > changeCount
+	areDistinct, areNames := classifyValues(baseSample)
+	described.identifiesRows = areNames || areDistinct && len(moves) >= changeCount ||
+		len(moves) >= minMoveCount && 2*len(moves) > changeCount
+	return described
+}
+
+// classifyValues reports whether most of the non-empty values occur once, and whether they are also
+// names, which unlike measurements are not equal by chance.
+func classifyValues(values []string) (areDistinct, areNames bool) {
+	unique, valueCount := findMoves(values, values)
+	names := slices.DeleteFunc(values, func(value string) bool { return value == "" || isMeasurement(value) })
+	areDistinct = 2*len(unique) > valueCount
+	return areDistinct, areDistinct && 2*len(names) > valueCount
+}
+
+// listMoves returns the moves from and to row that explain its change better than edits of its cells do.
+func (f *moveFinder) listMoves(row int) (moves []move) {
+	for version := range 2 {
+		var groups [][]int
+		for _, column := range f.columns {
+			if hash := column.hashes[version][row]; hash != 0 && hash != column.hashes[1-version][row] {
+				groups = append(groups, column.rowsByHash[1-version][hash])
+			}
+		}
+		slices.SortStableFunc(groups, func(a, b []int) int { return len(a) - len(b) }) // rare values first
+		var candidates []int
+		for _, group := range groups {
+			candidates = append(candidates, group[:min(len(group), maxCandidateCount-len(candidates))]...)
+		}
+		for _, candidate := range candidates {
+			if f.isMove(version, row, candidate) {
+				moves = append(moves, [2]move{{row, candidate}, {candidate, row}}[version])
+			}
+		}
+	}
+	return moves
+}
+
+// isMove reports whether row, as version has it, resembles candidate in the other version more than itself.
+// The cells that they share must be unlikely to coincide in any row, or include one of a permuted column.
+func (f *moveFinder) isMove(version, row, candidate int) bool {
+	var isPermuted, hasMovedCell, isCandidateEdited bool
+	lead, isCopy, expectedMatches := 0, true, float64(len(f.names))
+	for _, column := range f.columns {
+		hash, others := column.hashes[version][row], column.hashes[1-version]
+		isCopy = isCopy && hash == others[candidate]
+		isCandidateEdited = isCandidateEdited || column.hashes[version][candidate] != others[candidate]
+		switch {
+		case hash == 0 || others[row] == others[candidate]:
+		case hash == others[row]:
+			lead--
+		case hash == others[candidate]:
+			hasMovedCell = hasMovedCell || hash != column.hashes[version][candidate]
+			if column.identifiesRows && len(column.rowsByHash[0][hash]) == 1 && len(column.rowsByHash[1][hash]) == 1 {
+				return true
+			}
+			lead++
+			isPermuted = isPermuted || column.isPermuted
+			expectedMatches *= float64(len(column.rowsByHash[1-version][hash])) / float64(len(f.names))
+		}
+	}
+	if f.isRename(move{row, candidate}) {
+		// With numbers or times as keys, equal rows are more likely an expired sample and a new one.
+		return isCopy && f.replacedCount <= maxFewRowCount && !areInSeries(f.names[row], f.names[candidate])
+	}
+	return lead > 0 && (hasMovedCell || isCopy && isCandidateEdited) && (isPermuted || expectedMatches <= 0.5)
 }
 
 // isRename reports whether found leads from a deleted row to an added one.
 func (f *moveFinder) isRename(found move) bool {
 	return !f.isKept[found.source] && !f.isKept[found.target]
-}
-
-// findShift aligns the last rows of the base and the side, as a renumbering after an insertion or deletion requires.
-// It returns the pairs of equal rows if they are most of changeCount, and otherwise those at the end of the table.
-// Unlike findMoves, it includes repeated values.
-func findShift(projected projection, changeCount int) (moves []move) {
-	findLast := func(hashes []uint64) int {
-		index := len(hashes) - 1
-		for index >= 0 && hashes[index] == 0 {
-			index--
-		}
-		return index
-	}
-	source, target, suffixLength := findLast(projected.before), findLast(projected.after), 0
-	for offset := 0; source != target && offset <= min(source, target); offset++ {
-		if projected.before[source-offset] == projected.after[target-offset] {
-			moves = append(moves, move{source - offset, target - offset})
-		}
-		if len(moves) == offset+1 {
-			suffixLength++
-		}
-	}
-	if 2*len(moves) > changeCount {
-		return moves
-	}
-	return moves[:suffixLength]
-}
-
-// explainsChanges reports whether moves account for all of changeCount changed rows, or for most of them. If
-// the latter are few, they must include two neighbors that moved together.
-func explainsChanges(moves []move, changeCount int) bool {
-	hasShift := false
-	for index := range len(moves) - 1 {
-		hasShift = hasShift || moves[index+1] == move{moves[index].source + 1, moves[index].target + 1}
-	}
-	return len(moves) >= changeCount || 2*len(moves) > changeCount && (hasShift || len(moves) >= maxFewRowCount)
 }
 
 // isContended reports whether the other side deleted or edited a row of the base. An edit of a renamed row does

@@ -218,6 +218,8 @@ func TestMergeRowsWhoseKeysChangeMeaning(t *testing.T) {
 			"conflict: renamed or renumbered rows"},
 		{"one key in two sections", sections, "id,v\n1,1\n2,0\n\nid,v\n1,3\n", sections + "2,0\n",
 			"conflict: different repetitions of the header"},
+		{"one key in one section", sections, sections + "2,0\n3,0\n", sections + "2,0\n",
+			"conflict: different repetitions of the header"},
 		{"two keys in one section", sections, sections + "3,0\n", sections + "2,0\n", sections + "2,0\n3,0\n"},
 	})
 }
