@@ -48,12 +48,11 @@ func (s *step) copyClosures(ctx context.Context, target *replica, roots []refere
 			}
 			return found != nil
 		})
-		// Once an unavailable commit is rebuilt, the slices after it can be copied. The roots themselves
-		// are rebuilt only if that does not complete them.
+		// Rebuild the commits that no slice can supply. The next plan can then copy the slices that depend on them.
 		isSettled := func(next reference) bool { return next.hash.IsZero() || isRebuilt[next.Commit] }
-		pending := slices.DeleteFunc(plan.unavailable, isSettled)
-		if len(pending) == 0 && len(result.causes) == 0 {
-			pending = slices.DeleteFunc(slices.Clone(roots), isSettled)
+		pending := slices.DeleteFunc(slices.Clone(plan.unavailable), isSettled)
+		if len(pending) == 0 {
+			pending = slices.DeleteFunc(plan.listSeparableCommits(), isSettled)
 		}
 		if len(pending) == 0 {
 			for _, root := range roots {

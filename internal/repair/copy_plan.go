@@ -237,3 +237,28 @@ func (p *copyPlan) getClosureSlice(commit lengthlog.ID) *closureSlice {
 	}
 	return p.held[commit]
 }
+
+// listSeparableCommits follows the copy. It returns the needed commits whose uploads were not copied, although the plan
+// lacks none of their ancestors. Such an upload also holds other commits, which depend on an unavailable one.
+func (p *copyPlan) listSeparableCommits() (separable []reference) {
+	isLacked := map[lengthlog.ID]bool{}
+	for _, next := range p.unavailable {
+		isLacked[next.Commit] = true
+	}
+	var uncopied []lengthlog.ID
+	for commit, node := range p.nodes {
+		if node.copied == nil {
+			isLacked[commit] = true
+			uncopied = append(uncopied, commit)
+		}
+	}
+	slices.SortFunc(uncopied, lengthlog.ID.Compare)
+	isLackedHash := func(hash object.Hash) bool { return isLacked[remote.GetCommitID(hash)] }
+	for _, commit := range uncopied {
+		if node := p.nodes[commit]; !slices.ContainsFunc(node.info.ListOuterAncestors(commit), isLackedHash) {
+			hash := node.info.FindCommits([]lengthlog.ID{commit})[0]
+			separable = append(separable, newReference(node.source, node.info.Slice, hash))
+		}
+	}
+	return separable
+}

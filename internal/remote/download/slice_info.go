@@ -41,9 +41,33 @@ func (i *SliceInfo) Contains(commit lengthlog.ID) bool {
 	return found
 }
 
-// ListOuterParents returns those parents of the slice's commits that are not among them.
-func (i *SliceInfo) ListOuterParents() (parents []object.Hash) {
-	for _, commit := range i.commits {
+// listAncestors returns those of heads and of their ancestors that the slice contains.
+func (i *SliceInfo) listAncestors(heads []lengthlog.ID) (ancestors []sliceCommit) {
+	isVisited := map[int]bool{}
+	for pending := slices.Clone(heads); len(pending) > 0; pending = pending[1:] {
+		index, found := i.findCommit(pending[0])
+		if !found || isVisited[index] {
+			continue
+		}
+		isVisited[index] = true
+		ancestors = append(ancestors, i.commits[index])
+		for _, parent := range i.commits[index].parents {
+			pending = append(pending, remote.GetCommitID(parent))
+		}
+	}
+	return ancestors
+}
+
+// ListOuterParents returns those parents of the slice's commits that the slice does not contain.
+func (i *SliceInfo) ListOuterParents() []object.Hash { return i.listOuterParents(i.commits) }
+
+// ListOuterAncestors returns the results of ListOuterParents that are ancestors of commit.
+func (i *SliceInfo) ListOuterAncestors(commit lengthlog.ID) []object.Hash {
+	return i.listOuterParents(i.listAncestors([]lengthlog.ID{commit}))
+}
+
+func (i *SliceInfo) listOuterParents(commits []sliceCommit) (parents []object.Hash) {
+	for _, commit := range commits {
 		parents = append(parents, commit.parents...)
 	}
 	return slices.DeleteFunc(parents, func(parent object.Hash) bool { return i.Contains(remote.GetCommitID(parent)) })
@@ -84,24 +108,19 @@ func (i *SliceInfo) ListHeldCommits(updates []lengthlog.Update) (held []object.H
 	if !i.isClosureSlice(updates) {
 		return nil
 	}
-	var pending []object.Hash
+	var heads []lengthlog.ID
 	for _, commit := range i.commits {
 		if !commit.isInPart {
-			pending = append(pending, commit.hash)
+			heads = append(heads, remote.GetCommitID(commit.hash))
 		}
 	}
 	for _, update := range updates {
 		if update.Slice == i.Slice {
-			pending = append(pending, update.Head)
+			heads = append(heads, remote.GetCommitID(update.Head))
 		}
 	}
-	isHeld := make([]bool, len(i.commits))
-	for ; len(pending) > 0; pending = pending[1:] {
-		if index, found := i.findCommit(remote.GetCommitID(pending[0])); found && !isHeld[index] {
-			isHeld[index] = true
-			held = append(held, i.commits[index].hash)
-			pending = append(pending, i.commits[index].parents...)
-		}
+	for _, commit := range i.listAncestors(heads) {
+		held = append(held, commit.hash)
 	}
 	return held
 }
@@ -183,18 +202,13 @@ func (i *SliceInfo) removeLinkedCommits() {
 	if i.Header == nil {
 		return
 	}
-	var pending []lengthlog.ID
+	var linked []lengthlog.ID
 	for _, link := range i.Header.ListCommitLinks() {
-		pending = append(pending, link.Commit)
+		linked = append(linked, link.Commit)
 	}
 	isLinked := map[object.Hash]bool{}
-	for ; len(pending) > 0; pending = pending[1:] {
-		if index, found := i.findCommit(pending[0]); found && !isLinked[i.commits[index].hash] {
-			isLinked[i.commits[index].hash] = true
-			for _, parent := range i.commits[index].parents {
-				pending = append(pending, remote.GetCommitID(parent))
-			}
-		}
+	for _, commit := range i.listAncestors(linked) {
+		isLinked[commit.hash] = true
 	}
 	i.commits = slices.DeleteFunc(i.commits, func(commit sliceCommit) bool { return isLinked[commit.hash] })
 }
