@@ -18,7 +18,7 @@ took 3.8 ms of CPU and `bkv get` 7.6 to 9.8 ms. The gain is in median CPU time, 
 | copy the binary after linking. The cause is presumably the page cache, which holds the linker's memory-mapped output in small pages and a copy in large ones | 17% (0.8 ms on an idle machine) | yes, in `make build`; a binary from an archive is a copy already |
 | construct only the commands that the arguments name | 3% | yes |
 | read the build information only for `--version` | 0 to 3% | yes |
-| `updatemaxprocs=0` | 2 to 3% | yes |
+| `updatemaxprocs=0` | 2 to 3% | at first; see [deletions.md](deletions.md#the-start-of-a-process) |
 | `containermaxprocs=0` | 1% | no: it would ignore a container's CPU limit |
 | `GOMAXPROCS=2` | 13% | no: only the environment can set it before the runtime starts |
 | prefault 768 KiB of heap with one `madvise` | 4% slower | no |

@@ -1,6 +1,3 @@
-// Tracking changes to the CPU limit costs 3% of a short command (journal/process-start.md).
-//go:debug updatemaxprocs=0
-
 // Command bkv is the command line of a versioned key-value store. docs/commands.md is its manual.
 package main
 

@@ -28,7 +28,7 @@ type Cache interface {
 }
 
 // Downloader is an object.Reader that downloads into a cache what the cache lacks, from either
-// server (I6). It is safe for concurrent use, also concurrently with the session's operations.
+// server (I6a). It is safe for concurrent use, also concurrently with the session's operations.
 type Downloader struct {
 	session *mirror.Session
 	cache   Cache

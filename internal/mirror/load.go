@@ -105,7 +105,7 @@ func (s *Session) CompareServers(ctx context.Context, runOn stepRunner) error {
 	return context.Cause(ctx)
 }
 
-// FlagLosses appends a stale flag to every reachable record for each server found to have lost data (I9).
+// FlagLosses appends a stale flag to every reachable record for each server found to have lost data (I9a).
 func (s *Session) FlagLosses(ctx context.Context) {
 	for _, m := range s.Members {
 		var loss *remote.LossError

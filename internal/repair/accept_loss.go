@@ -38,7 +38,7 @@ func (s *step) mayDropLostObjects(source *replica) bool {
 // acceptLoss runs after a step that has left problems. It moves each ref whose head is lost back to an earlier head. It
 // then repeats the step, which copies slices without their lost objects, so that later commits get two copies. If the
 // other server is complete, the lost commit was never saved (I8). Its descendants are then discarded too, so that the
-// other server keeps the whole closure of each head (I5).
+// other server keeps the whole closure of each head (I5b).
 func (s *step) acceptLoss(ctx context.Context) error {
 	s.acceptance = &lossAcceptance{isIncompleteSource: map[string]bool{}}
 	for _, r := range s.replicas {

@@ -13,7 +13,7 @@ import (
 
 // rewriteDiscardedHeads returns those of candidates that r, which is in service, can restore with their closures.
 // An accepted loss moves a ref back, and may leave closure slices of its later commits that lack the lost objects. A
-// ref must not move to such a closure slice (I5), so these commits are written again.
+// ref must not move to such a closure slice (I5b), so these commits are written again.
 func (s *step) rewriteDiscardedHeads(ctx context.Context, r *replica, candidates []candidate,
 ) (restorable []candidate, err error) {
 	history := s.newHistory()

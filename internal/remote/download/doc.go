@@ -1,4 +1,4 @@
-// Package download reads objects from one server, and extends the two derived indexes that locate them (I7).
+// Package download reads objects from one server, and extends the two derived indexes that locate them (I7b).
 //
 //   - FetchSlices and FetchCommits follow slice headers back from a head, and read the slices in bulk.
 //   - A Finder reads objects by hash, through the object index.

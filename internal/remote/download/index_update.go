@@ -79,7 +79,7 @@ type indexInterval struct {
 }
 
 // addIntervals adds consecutive intervals to index. An interval with an unreadable slice becomes a gap of the
-// index, which readers search by its tables, and which a later step fills (I7).
+// index, which readers search by its tables, and which a later step fills (I7b).
 func addIntervals(
 	ctx context.Context, server *remote.Server, index *objectindex.Index, intervals []indexInterval,
 ) error {

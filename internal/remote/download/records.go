@@ -21,7 +21,7 @@ type ObjectRecord struct {
 type recordFunc func(hash object.Hash, record []byte) error
 
 // recordList is a sequence of records that was decoded without its object table. Each record is identified by the hash
-// of its content (I6), so an altered one that still decodes is an object that nothing refers to.
+// of its content (I6a), so an altered one that still decodes is an object that nothing refers to.
 type recordList struct {
 	data []byte
 	// entries locate the decodable records in data, in file order.

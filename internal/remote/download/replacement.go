@@ -11,7 +11,7 @@ import (
 
 // A replacement is a slice with intact copies of all objects of a corrupt slice, its original. Links still name the
 // original, so no slice that depends on it is rewritten. A Finder locates the replacement's objects through the object
-// index. A bulk read locates the replacement through a pointer file, which is derived data (I7).
+// index. A bulk read locates the replacement through a pointer file, which is derived data (I7b).
 
 const maxPointerSize = 128
 

@@ -35,7 +35,7 @@ const (
 //   - A replacement has the remote.GetSliceID of its original.
 //
 // It is an objectindex.Index whose locations are entries of the length record. Every result is read from
-// such an entry, so a wrong index can only make a slice seem absent (I7).
+// such an entry, so a wrong index can only make a slice seem absent (I7b).
 type SliceIndex struct {
 	server *remote.Server
 	index  *objectindex.Index
