@@ -21,3 +21,70 @@ Each was disabled, and the tests of its package were run, unless the row says ot
 A separate type for durable state was considered, and not built. A push passes either kind to the same comparison, and the one
 irreversible action already takes a `sealedPack`, which only a durable seal produces. Instead a `ResolvedState` now carries its own
 position, so a caller cannot combine durable tables with a provisional position.
+
+## Restoring objects and heads
+
+Each mechanism was disabled, and the tests were run.
+
+| mechanism | lines | without it | decision |
+|---|---|---|---|
+| A push writes back the objects that a read found corrupt | 104 | Such an object waits for the scrub, up to 17 days at 1.5 TB, and its readers warn meanwhile. Neither the scrub nor `verify` had recognized the written slice. | deleted |
+| Replacements, in favour of substitutes | about 95 | See the next table. | stay |
+| Copying the slices that were committed after a restore | about 115 | A late delete removes a saved push from a repaired server: `TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore`. | stays |
+| Copying a slice without the objects whose loss was accepted | about 30 | `repair --accept-loss` exits 8, and no later commit gets a second copy: `TestCommitsAfterAnAcceptedLostValueGetTwoCopies`. | stays |
+| `repair` restores a clone's heads on a server in service itself, instead of running a fetch | about 120 | See below. | stays |
+
+A substitute stands for a whole upload, so the slices of its suspect packs are hashed again whenever something relies on it. One
+bit was flipped in a push of 150,000 values of 1,000 bytes, in 599 slices. These are the bytes of a full `repair` of the pair, one run each:
+
+| | with replacements | with substitutes only |
+|---|---|---|
+| read without corruption | 371 MB | 371 MB |
+| read and written by the repair of that bit | 371 MB, 35 KB | 697 MB, 217 KB |
+| read by the next repair | 371 MB | 527 MB |
+
+Both servers had equal parts here. Where they differ, the substitute is a copy of the whole upload.
+
+Leaving lost heads to a fetch first looked safe: the tests of repair, tracking and the commands passed, and so did 1,500 schedules. But a
+fetch stops pushing a head back once a lazy clone lacks some of its objects, while `repair` must try again after another clone has
+restored the parent. A new test showed the second `repair` exit 0 without the saved commit:
+`TestRepeatedRepairInALazyCloneRestoresItsCommitAfterTheParent`. A stale server accepts no push, so `restoreHeads` was needed in any
+case. Within the repair, the four places that built ref updates now share `refPlan`.
+
+## One verified read
+
+Seven loops read a range again after a failed check, two or three times, and they disagreed:
+
+- The commits of a slice were not read again, so one corrupt reply kept them out of the slice index for good.
+- Only the scrub rejected a table whose entries did not add up to the length of its extent.
+- The slice index recognized a read error by a counter that all concurrent reads shared.
+
+`remote.VerifiedRead` replaces them. It saved no lines, since the shared code is as long as the loops were. The length record, and
+the samples that a push pipelines behind its entry, keep their own second read.
+
+## Scheduling maintenance
+
+These were not disabled again, as each has a measured gain.
+
+| mechanism | gain | decision |
+|---|---|---|
+| Sizing index work by the link | Ten slow clients upload 0.07 instead of 70 MB, together with the lease ([maintenance-scheduling.md](maintenance-scheduling.md)). | stays |
+| Counting missed steps | If every detached step is killed, an empty fetch reads 17 instead of 89 KB, together with the clone's own count (the same entry). | stays |
+| Running only some steps during a burst | With 3,000 pushers, a p99 of 24.5 instead of 26.0 s in one run ([push-storm.md](push-storm.md)). | stays |
+
+## The start of a process
+
+Each variant ran `bkv get` 400 times, in random order with the others, on a heavily loaded machine. The figures are the changes of
+the median CPU time, which was 5.6 to 7.3 ms, in three such runs.
+
+| variant | change | decision |
+|---|---|---|
+| a second copy of the same binary, as a control | +1.8, +1.7, -1.3% | |
+| without the Makefile's copy of the binary | +29, +29, +28% | stays |
+| with the whole command tree | +7, +20, +17% | the partial tree stays |
+| without `updatemaxprocs=0` | -0.2, +3.8, +2.7% | deleted: within the noise |
+
+## Benchmarks and unused code
+
+`bkv-bench local` and `codec` stay. They measure the published times and memory of whole processes, and the bytes beside git's, which
+`testing.B` cannot. `deadcode` found no unreachable function outside the public API and the test fixtures.
