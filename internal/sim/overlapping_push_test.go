@@ -39,21 +39,21 @@ func (s *server) hasCompletedPush(p *process, head savedHead) bool {
 		return s.holdsHead(head)
 	case s.hasUntrackedLoss:
 		return true
-	case s.holdsHead(head) && s.hasUploads(s.disk, p, head):
+	case s.holdsHead(head) && s.hasUploads(p, head, s.disk):
 		return true
-	case p.status == bkv.PushPartial && s.hasRecovered(head) && s.hasUploads(s.disk, p, head):
+	case p.status == bkv.PushPartial && s.hasRecovered(head) && s.hasUploads(p, head, s.disk):
 		return true // before p exited, a repair has given the branch the intact server's head
 	}
-	// A push reads its uploads back after its entry has landed, and a second restore may come between the two.
-	hasLaterUploads := s.hasUploads(s.disk, p, head)
+	// A push reads its uploads back after its entry has landed, and a second restore may come before any of those reads.
+	laterDisks := []disk{s.disk}
 	for _, lost := range slices.Backward(s.lostDisks) {
 		if p.number > lost.lastProcess {
 			break
 		}
-		hasLaterUploads = hasLaterUploads || s.hasUploads(lost.disk, p, head)
+		laterDisks = append(laterDisks, lost.disk)
 		// Unsynced entries count, since a backup makes them durable.
 		refs := newLogState().applyPrefix(lost.disk.getData(lengthsPath)).tables.Refs
-		if hasLaterUploads && s.world.history.includesHead(refs[head.name].Head, head) {
+		if s.world.history.includesHead(refs[head.name].Head, head) && s.hasUploads(p, head, laterDisks...) {
 			return true
 		}
 	}
@@ -67,24 +67,44 @@ func recordUpload(r *request) {
 	}
 }
 
-// hasUploads reports whether contents, a disk of s, has each record in the closure of head that p has sent to s.
-func (s *server) hasUploads(contents disk, p *process, head savedHead) bool {
-	packPaths := contents.listNonemptyFiles("packs/")
+// recordUnsavedPush updates client.unsavedPushes at the exit of p. Any other command may have saved their uploads.
+func (p *process) recordUnsavedPush() {
+	if !p.isFirstRelease && (p.status == bkv.PushUnknown || p.status == bkv.PushRefused) {
+		p.client.unsavedPushes = append(p.client.unsavedPushes, p)
+	} else {
+		p.client.unsavedPushes = nil
+	}
+}
+
+// mustCheckUpload reports whether upload is of p, or of an earlier unsaved push that the clone's state still lists.
+// That state is not synced.
+func (p *process) mustCheckUpload(upload *request) bool {
+	hasState := !p.isFirstRelease && !p.client.hasCorruptFile && upload.process.number > p.client.lastProcessBeforePowerLoss
+	return upload.process == p || (hasState && slices.Contains(p.client.unsavedPushes, upload.process))
+}
+
+// hasUploads reports whether each record of the uploads that p must check is on one of disks, if head needs it.
+func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
+	var packFiles [][]byte
+	for _, contents := range disks {
+		for _, name := range contents.listNonemptyFiles("packs/") {
+			packFiles = append(packFiles, contents.getData(name))
+		}
+	}
 	for _, upload := range s.uploads {
-		if upload.process != p {
+		if !p.mustCheckUpload(upload) {
 			continue
 		}
 		for _, record := range splitRecords(upload.data) {
 			kind, body, err := pack.DecodeRecord(record)
 			isNeeded := err == nil && s.world.history.containsCommit(head.commit, object.ComputeHash(kind, body))
-			hasRecord := func(name string) bool {
+			hasRecord := func(data []byte) bool {
 				// After an upgrade, a push discards its upload, and sends the objects in their other encoding.
-				data := contents.getData(name)
 				return bytes.Contains(data, record) || (s.world.hasBegunUpgrade &&
 					(bytes.Contains(data, pack.AppendRecord(nil, kind, body)) || bytes.Contains(data, pack.AppendPlainRecord(nil, kind, body))))
 			}
-			isMissing := isNeeded && !slices.ContainsFunc(packPaths, hasRecord)
-			if isMissing && (s.hasCommittedUpload(upload) || !s.hasLostOtherCopy(p, record)) {
+			isMissing := isNeeded && !slices.ContainsFunc(packFiles, hasRecord)
+			if isMissing && ((upload.process == p && s.hasCommittedUpload(upload)) || !s.hasLostOtherCopy(p, record)) {
 				return false
 			}
 		}
@@ -110,8 +130,8 @@ func (s *server) hasCommittedUpload(upload *request) bool {
 	return false
 }
 
-// hasLostOtherCopy reports whether a loss has removed a committed copy of record that another process than p
-// uploaded. p may then have discarded its own upload and relied on that slice, whose content a push does not read.
+// hasLostOtherCopy reports whether a loss has removed a committed copy of record in an upload that p need not
+// check. p may then have discarded its own upload and relied on that slice, whose content a push does not read.
 func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
 	currentPacks := newLogState().applyPrefix(s.disk.getData(lengthsPath)).tables.Packs
 	for _, lost := range s.lostDisks {
@@ -120,7 +140,7 @@ func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
 			id, _ := parsePackPath(upload.path)
 			offset := bytes.Index(lost.disk.getData(upload.path), upload.data)
 			isCommitted := offset >= 0 && int64(offset+len(upload.data)) <= max(packs[id].Data, currentPacks[id].Data)
-			if upload.process != p && isCommitted && bytes.Contains(upload.data, record) {
+			if !p.mustCheckUpload(upload) && isCommitted && bytes.Contains(upload.data, record) {
 				return true
 			}
 		}

@@ -47,6 +47,10 @@ type client struct {
 	fetched []savedHead
 	// concurrentFetches are the fetches that were started beside another command.
 	concurrentFetches []*process
+	// unsavedPushes are the client's last processes, as far as each was a push that was refused or interrupted.
+	unsavedPushes []*process
+	// lastProcessBeforePowerLoss is the number of the last process that started before the last power loss.
+	lastProcessBeforePowerLoss int
 	// hasFailed is set if the last command of the workload did.
 	hasFailed bool
 	// partitions holds, by server index, the fault of the link to that server.
@@ -261,6 +265,7 @@ func (w *world) loseClientPower(c *client) {
 			p.terminate()
 		}
 	}
+	c.lastProcessBeforePowerLoss = w.processCount
 	c.disk = c.disk.Crash(rand.New(rand.NewPCG(w.random.Uint64(), 0)))
 }
 
@@ -278,6 +283,7 @@ func (w *world) finishProcess(p *process) {
 	for _, check := range p.checks {
 		check()
 	}
+	p.recordUnsavedPush()
 	if !w.hasExpectedResult(p) {
 		w.failf("unexpected error: %s: %v", p.name, p.err)
 	}
@@ -293,7 +299,8 @@ func (w *world) hasExpectedResult(p *process) bool {
 	if matches(bkv.ErrCorrupt) {
 		return w.hasLostData() || p.client.hasCorruptObjects || p.hasFailedOnFence()
 	}
-	if w.hasLostData() && err != nil && strings.Contains(err.Error(), "probe the storage") {
+	overlapsLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return p.number <= s.lastProcessBeforeLoss })
+	if overlapsLoss && err != nil && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote
 	}
 	if matches(bkv.ErrConflict) {

@@ -68,7 +68,7 @@ func TestCheckOfASavedPushRequiresTheUploadThatItCommitted(t *testing.T) {
 		w.runFor(5 * time.Second)
 		p := w.startCommand(copied, "push", pushBranch)
 		w.requireStatus(p, bkv.PushSaved)
-		w.require(!s.hasUploads(backup, p, w.getLastCommit()), "hasUploads accepts a disk without the upload of %s", p.name)
+		w.require(!s.hasUploads(p, w.getLastCommit(), backup), "hasUploads accepts a disk without the upload of %s", p.name)
 	})
 }
 
