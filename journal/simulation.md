@@ -156,13 +156,46 @@ the reported head:
 The exemption also covered an upload that the push itself had committed. It no longer does.
 
 A mutation in which a fetch pushes no lost head back was not caught in 500 seeds, because the recovery's syncs and
-repairs restore those heads too. It was dropped; directed tests cover that path.
+repairs restore those heads too. It was dropped at first. Now each read that has compared the servers is checked when it returns,
+before anything else can restore the head, and seed 4 catches the mutation.
 
 **Cost.** A schedule takes 1.8 times the CPU of e58a721's: 217 ms against 121 ms for 400 seeds, side by side on a busy
 machine, or 60 core-hours for a million. That includes the product's own new checks, which were not timed apart. The
 profile is flat, and half of the requests are maintenance in tiny batches, which is what finds the faults of healing.
 Killing the background steps of the final syncs gained 2%, within the noise. Larger parts gained 8% more, but give
 fewer pushes of several parts. Neither was kept.
+
+## A cheaper schedule
+
+The aim was 57 ms, so that one machine with 32 cores runs a million schedules in half an hour, with the same workload, faults and checks.
+**That was missed: the cost fell by about 30%.** On the product code of b7c6484, 750 seeds kept their trace hashes, results and
+coverage, and so did the 20 failing seeds of b8304f2.
+
+The machine was overloaded, so plain repetitions differed by 30%. Sharing one CPU between the builds evicted their caches, and hid every
+gain. The figures are CPU time, from builds that took turns after each seed. They still vary by about 3%.
+
+| Change | Before and after, in ms | Kept |
+|---|---|---|
+| Goroutines start with 64 KiB of stack. The mean that the runtime chose still let many grow | 199, 180 | yes |
+| No scavenger, so the next run does not fault its memory in again | 180, 171 | yes |
+| No locks for channels and timers, no wakeups, no latency samples | 159, 150 (user time) | yes |
+| A span is zeroed as a whole | 151, 144; and 144, 134 | yes |
+| The scheduler advances the clock without a timer | 158, 162 | for the next row |
+| With that, `synctest.Wait` returns at once if nothing can run | 162, 144 | yes |
+| A buffered trace hash, fewer closures and path operations, together | 126, 122 (user time) | yes |
+| All of these, in 750 seeds. The second figure is from the fourth row's gain of 4 to 7% on a measured 143 | 193, about 136 | |
+| Up to 250 seeds in a worker process, not 50 | not timed apart | yes |
+| Huge pages for the heap | 144, 144: the kernel spends what the program saves | no |
+| `sync.Mutex` and `sync/atomic` without barriers | 143, 144 | no |
+| Goroutine and timer states without barriers | 169, 173 | no |
+| Profile-guided optimization | 162, 164 | no |
+| `GOEXPERIMENT=jsonv2` | 162, 159 | no |
+| `GOEXPERIMENT=sizespecializedmalloc,nogreenteagc` | 144, 145 | no |
+
+Wrong guesses: the checks take only about 5%, so memoizing their replays was not tried. Neither was reusing the coders, which take 2%.
+A schedule allocates 34 MB, and no site more than 5% of that. The product's own code is now about 70% of the profile: 15% for the contexts,
+timers and goroutines of its requests, 10% for JSON, and nothing else above 2% in one function. `GOAMD64` was not tried, because fused
+multiplications could change the drawn durations. Scaling to 32 workers was not measured.
 
 ## The last long runs
 
@@ -188,7 +221,12 @@ The new reads of a resumed push change every later draw, so a pass of those 15 s
 prototype of the fix that starts at the failing command, and 14 passed. In 110065725 the corrupt part was not the last of its
 pack. Such a part is no longer sampled, and is left to the scrub.
 
-### Not fixed
+### Open at the end of those runs
+
+Later changes address these ([push-verdict.md](push-verdict.md)), except for three seeds whose expectation was wrong. In 110936084, no number
+of reads can exclude a restore between two of them, so each record may now be on any disk from that of the entry onwards. In 110977452 and
+130032047, no client can close the gap between a fence and its completion. Release 0.1 may now refuse a server only if the fence's mark
+existed while it ran, where any earlier fence used to excuse it. A current client's push must then clear the mark, and the repeated sync must succeed.
 
 [push-verdict.md](push-verdict.md) has since fixed or explained the rows about the check of a push.
 
