@@ -134,6 +134,8 @@ func mergeWithFinalLineBreaks(rule *Rule, texts versions[[]byte]) ([]byte, error
 // TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests,
 // except that each of the 386 unions which now conflict counts as empty. The digest therefore pins those too.
 func TestReleasedMergesKeepTheirBytes(t *testing.T) {
+	const maxTruncationCount = 142
+	truncationCount := 0
 	for _, test := range []struct {
 		settings string
 		generate func(goldenGenerator, int) string
@@ -158,6 +160,7 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 			}
 			merged, err := set[0].Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
 			if err != nil && strings.Contains(err.Error(), "truncated") {
+				truncationCount++
 				merged, err = mergeWithFinalLineBreaks(&set[0], texts)
 			}
 			if err != nil && set[0].Strategy != Union {
@@ -168,5 +171,8 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 		if actual := fmt.Sprintf("%.8x", digest.Sum(nil)); actual != test.expected {
 			t.Errorf("%q: digest = %s, expected %s", test.settings, actual, test.expected)
 		}
+	}
+	if truncationCount > maxTruncationCount {
+		t.Errorf("%d tables needed a final line break, expected at most %d", truncationCount, maxTruncationCount)
 	}
 }

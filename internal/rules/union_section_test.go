@@ -99,7 +99,7 @@ func TestUnionKeepsEachSettingInItsSection(t *testing.T) {
 				t.Errorf("seed %d: %q merged to %q, where %q is in another section", seed, texts, merged, line)
 			}
 		}
-		if cleanCount < seedCount*7/10 {
+		if cleanCount < seedCount*72/100 {
 			t.Errorf("%q: only %d of %d merges were clean", formats, cleanCount, seedCount)
 		}
 	}
