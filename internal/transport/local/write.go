@@ -116,7 +116,8 @@ func (t *Transport) createRoot(ctx context.Context) error {
 		return err
 	}
 	defer t.onReceive(0)
-	if err := os.Mkdir(t.directory, 0o777); err != nil {
+	// A remote holds every value, so it is as private as a new repository.
+	if err := os.Mkdir(t.directory, 0o700); err != nil {
 		return classifyError("mkdir", ".", err)
 	}
 	parent, err := os.OpenRoot(filepath.Dir(t.directory))
