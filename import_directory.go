@@ -127,6 +127,10 @@ func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
 		d.addWarning(fmt.Sprintf("merged the file of key %q with a newer value; `bkv export` updates the file",
 			outcome.file.Key))
 	}
+	if outcome.staged.IsZero() && !outcome.isRecorded && !d.options.Force {
+		d.addWarning(fmt.Sprintf("deleted key %q, whose file this clone has never seen in the directory; "+
+			"`bkv restore` undoes that", outcome.file.Key))
+	}
 	return d.versionEdits.Add(tree.Entry{Key: outcome.file.Key, Value: cmp.Or(outcome.file.Value, baseline.Absent)})
 }
 

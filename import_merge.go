@@ -40,6 +40,8 @@ type fileOutcome struct {
 	staged     value.Ref
 	skipCause  SkipCause
 	skipReason string
+	// isRecorded is set if Record.Files has an entry for the file.
+	isRecorded bool
 }
 
 // branchFork describes a directory whose Record.Commit the current branch does not contain.
@@ -100,7 +102,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 		} else if err != nil {
 			return nil, err
 		}
-		outcome.file = file
+		outcome.file, outcome.isRecorded = file, !recorded.IsZero()
 		outcomes = append(outcomes, outcome)
 	}
 	return outcomes, nil
