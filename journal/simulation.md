@@ -231,7 +231,8 @@ existed while it ran, where any earlier fence used to excuse it. A current clien
 [push-verdict.md](push-verdict.md) has since fixed or explained the rows about the check of a push.
 
 No saved commit was lost in these runs, except through the restore in 110936084. A run ends at its first violation, so
-none shows whether the pair would then have healed.
+none shows whether the pair would then have healed. Seeds 130867387 ([tracking-refs.md](tracking-refs.md)), 120158286
+([epochs.md](epochs.md)) and 120682211 have since been fixed.
 
 | Commit | Seeds | Symptom | Cause |
 |---|---|---|---|
