@@ -43,6 +43,8 @@ takes three round trips. A push of 24 MB that is killed at 60% and resumed moves
 | Reuse early replies if the requests are equal | 1 of 4,000 seeds flagged an intact server. A size request does not name the length, and the head had moved within its pack. |
 | Count every linked slice of the same push as a part | 2 of 4,000 seeds. The first branch of a push had a copy, but not as a part of the second. |
 | Trust the samples after a repair | By reading: bytes can differ while every object is intact, so the clone would flag the server for ever. `LossEpoch` ends that. |
+| Set `LossEpoch` when the push detects the loss | If the stale flag could not be written, a fence passed for a repair, and the next push exited 0 (`FenceDoesNotOverruleALossWithoutAStaleFlag`). It is now set once the flag has been read back. |
+| Count any other upload of the head as a copy | A resumed upload links to the same corrupt part (`UploadThatResumedACorruptPartIsNoCopy`). The check now reads the header of the copy. |
 | Walk the headers to learn whether a head depends on an upload | Not built. The walk has no bound if the answer is no. |
 | Never reuse a small refused upload | Not built. The check runs beside the upload, so it adds no round trip to save. |
 

@@ -189,6 +189,9 @@ func (s *Server) SetStaleFlag(ctx context.Context) error {
 		if errors.Is(err, ErrAnchorMismatch) {
 			return true, nil // the disk has been replaced again, and the next Load checks the new one
 		}
+		if isFlagged {
+			s.State.recordStaleFlag(lossEpoch)
+		}
 		return isFlagged, err
 	})
 }

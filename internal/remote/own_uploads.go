@@ -62,8 +62,8 @@ type OwnUpload struct {
 	Slices []OwnSlice
 	// Dependencies are the lengths that the other links of that slice need.
 	Dependencies PackLengths `json:",omitempty"`
-	// LossEpoch, if not 0, is the epoch in which a push has reported the loss of this upload. In a later epoch, the repair
-	// has hashed the server, and its result overrules the samples.
+	// LossEpoch, if not 0, is an epoch in which this client has set the stale flag after the upload. If the server is in
+	// service in a later epoch, a repair has hashed it, and that result overrules the samples.
 	LossEpoch int64 `json:",omitzero"`
 }
 
@@ -102,16 +102,15 @@ func (l PackLengths) AddUpload(upload OwnUpload) {
 func (m *ServerState) AddUpload(upload OwnUpload) {
 	isSame := func(other OwnUpload) bool { return other.GetLastSlice() == upload.GetLastSlice() }
 	if !slices.ContainsFunc(m.UnsavedUploads, isSame) {
-		m.UnsavedUploads = append(m.UnsavedUploads[max(len(m.UnsavedUploads)-maxUnreferencedCount, 0):], upload)
+		m.DeleteUploads(m.UnsavedUploads[:max(len(m.UnsavedUploads)-maxUnreferencedCount, 0)])
+		m.UnsavedUploads = append(m.UnsavedUploads, upload)
 	}
 }
 
-// RecordLostUpload sets the LossEpoch of upload in ServerState.UnsavedUploads to the current epoch.
-func (s *Server) RecordLostUpload(upload OwnUpload) {
-	for index, stored := range s.State.UnsavedUploads {
-		if stored.GetLastSlice() == upload.GetLastSlice() {
-			s.State.UnsavedUploads[index].LossEpoch = s.GetSummary().Position.Epoch
-		}
+// recordStaleFlag sets the LossEpoch of each of m.UnsavedUploads, once the server has the stale flag for lossEpoch.
+func (m *ServerState) recordStaleFlag(lossEpoch int64) {
+	for index := range m.UnsavedUploads {
+		m.UnsavedUploads[index].LossEpoch = lossEpoch
 	}
 }
 

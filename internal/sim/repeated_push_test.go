@@ -44,8 +44,10 @@ func TestOnlyTheFirstSyncAfterAnInterruptedPushReadsItsUpload(t *testing.T) {
 		w.runCommand(lab, "fetch", fetchEverything)
 		for syncIndex := range 2 {
 			p := w.startCommand(lab, "sync", syncBranch)
-			read := w.tryHoldRequest(p, matchRequest(operationRead, ".data"))
-			w.require((read != nil) == (syncIndex == 0), "sync %d reads the upload: %t", syncIndex, read != nil)
+			read := w.tryHoldRequest(p, func(r *request) bool {
+				return matchRequest(operationRead, ".data")(r) || (syncIndex > 0 && matchRequest(operationList, "packs")(r))
+			})
+			w.require((read != nil) == (syncIndex == 0), "sync %d reads the upload or lists the packs: %t", syncIndex, read != nil)
 			if read != nil {
 				w.deliverRequest(read, delivery{})
 			}

@@ -85,6 +85,12 @@ func TestPushSendsACorruptRefusedUploadAgain(t *testing.T) {
 func interruptAfterRefUpdate(t *testing.T, servers *Remote) *bkv.Repository {
 	lab := servers.CloneFrom()
 	CommitRandomValues(t, lab, "import", 400, 3000)
+	interruptPush(t, servers, lab)
+	return lab
+}
+
+// interruptPush cancels a push of lab once that has moved the ref.
+func interruptPush(t *testing.T, servers *Remote, lab *bkv.Repository) {
 	head := MustReturn(lab.Resolve(t.Context(), "main"))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -96,9 +102,8 @@ func interruptAfterRefUpdate(t *testing.T, servers *Remote) *bkv.Repository {
 		}}
 	})
 	if _, err := lab.Push(ctx, bkv.PushOptions{}); err == nil {
-		t.Fatal("the first push was not interrupted")
+		t.Fatal("the push was not interrupted")
 	}
-	return lab
 }
 
 func TestRepeatedPushDetectsAPartThatALateAppendHasReplaced(t *testing.T) {

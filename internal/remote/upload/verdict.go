@@ -51,8 +51,12 @@ func ConfirmPacks(ctx context.Context, server *remote.Server, expected PackConte
 		return VerdictUnknown, err
 	}
 	reliesOnMarker, err := server.CompareSizes(ctx, committed, reads.sizes)
-	if err = cmp.Or(err, reads.mismatched.checkSamples(expected.samples)); err == nil {
-		err = requireCopies(ctx, server, corruptUploads, reads.mismatched, expected.isForReuse)
+	switch err = cmp.Or(err, reads.mismatched.checkSamples(expected.samples)); {
+	case err != nil || len(corruptUploads) == 0:
+	case expected.isForReuse:
+		err = reads.mismatched.checkSamples(corruptUploads[0].ListSamples(true))
+	default:
+		err = requireCopies(ctx, server, corruptUploads, reads.mismatched)
 	}
 	if remote.IsLoss(err) {
 		return VerdictLost, err
@@ -107,37 +111,42 @@ func selectCommitted(
 
 // requireCopies returns a *remote.LossError unless readers find the objects of each of corruptUploads elsewhere: in a
 // replacement of each corrupt slice, or in another upload of its head.
-func requireCopies(
-	ctx context.Context, server *remote.Server, corruptUploads []remote.OwnUpload, mismatched mismatchSet, isForReuse bool,
-) error {
-	if len(corruptUploads) == 0 {
-		return nil
-	}
-	if isForReuse {
-		return mismatched.checkSamples(corruptUploads[0].ListSamples(true))
-	}
+func requireCopies(ctx context.Context, server *remote.Server, corruptUploads []remote.OwnUpload, mismatched mismatchSet) error {
 	var keys []lengthlog.ID
 	isCorrupt := map[lengthlog.Slice]bool{}
 	for _, upload := range corruptUploads {
-		isCorrupt[upload.GetLastSlice()] = true
 		keys = append(keys, remote.GetCommitID(upload.Head))
 		for _, slice := range upload.Slices {
-			keys = append(keys, remote.GetSliceID(slice.Slice))
+			if mismatched.checkSamples(slice.ListSamples(false)) != nil {
+				keys, isCorrupt[slice.Slice] = append(keys, remote.GetSliceID(slice.Slice)), true
+			}
 		}
 	}
 	copies, err := download.FindCommittedSlices(ctx, server, keys)
 	if err != nil {
 		return err
 	}
+	isLost := func(link remote.Link) bool {
+		return isCorrupt[link.Slice] && len(copies[remote.GetSliceID(link.Slice)]) == 0
+	}
 	for _, upload := range corruptUploads {
-		if slices.ContainsFunc(copies[remote.GetCommitID(upload.Head)], func(other lengthlog.Slice) bool { return !isCorrupt[other] }) {
+		lostIndex := slices.IndexFunc(upload.Slices, func(slice remote.OwnSlice) bool { return isLost(slice.Link) })
+		if lostIndex < 0 {
 			continue
 		}
-		for _, slice := range upload.Slices {
-			if err := mismatched.checkSamples(slice.ListSamples(false)); err != nil && len(copies[remote.GetSliceID(slice.Slice)]) == 0 {
-				server.RecordLostUpload(upload)
-				return err
-			}
+		others := slices.DeleteFunc(slices.Clone(copies[remote.GetCommitID(upload.Head)]), func(other lengthlog.Slice) bool {
+			return isLost(remote.Link{Slice: other})
+		})
+		headers, err := server.ReadHeaders(ctx, others)
+		if err != nil {
+			return err
+		}
+		// A resumed upload links to the parts of the interrupted one.
+		isCopy := func(header *remote.Header) bool {
+			return header != nil && !slices.ContainsFunc(header.Dependencies, isLost)
+		}
+		if !slices.ContainsFunc(headers, isCopy) {
+			return mismatched.checkSamples(upload.Slices[lostIndex].ListSamples(false))
 		}
 	}
 	return nil
