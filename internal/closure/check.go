@@ -41,7 +41,7 @@ type Check struct {
 	Heads []object.Hash
 	// Objects are those that the upload's tables list.
 	Objects ObjectList
-	// MaxGapCount, if not 0, bounds Gaps, beyond one for each commit.
+	// MaxGapCount, if not 0, is the length of Gaps from which only one gap is added for each commit.
 	MaxGapCount int
 
 	// Commits are the commits that the check has found in the upload, and Gaps what some of them lack.

@@ -123,8 +123,8 @@ func ListCorruptSlices(ctx context.Context, server *remote.Server, selected []le
 	return corrupt, err
 }
 
-// GetWindowSize returns the number of bytes of a record that name at least batchSize bytes of slices, as
-// far as memory allows. The smallest slices are about 16 times as long as their entries.
+// GetWindowSize returns how many bytes of the length record to read for at least batchSize bytes of slices, up to
+// MaxWindowSize. The smallest slices are about 16 times as long as their entries.
 func GetWindowSize(batchSize int64) int64 {
 	return min(max(batchSize/16, minWindowSize), MaxWindowSize)
 }

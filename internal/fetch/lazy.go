@@ -51,7 +51,8 @@ func isReportedDurable(session *mirror.Session, m *mirror.Member, ref lengthlog.
 func storeCommits(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, refs map[string]lengthlog.Ref, downloader *Downloader,
 ) error {
-	// The history of the previous head is complete in continued, and deferred in resumed.
+	// continued are the refs whose previous head has its whole history in the graph, resumed those whose previous head
+	// has a deferred history, and unfamiliar those that are new to this clone.
 	var continued, resumed, unfamiliar []lengthlog.Ref
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
 		ref := refs[name]

@@ -20,9 +20,10 @@ func getLossID(gap closure.Gap) lengthlog.ID {
 	return lengthlog.ComputeDigest(slices.Concat(gap.Commit[:], gap.Hash[:]))
 }
 
-// areLossesAccepted reports whether all gaps of an upload of source are accepted losses: the loss of each object is
-// accepted, and one of each commit's missing objects still has no copy. If so, it stores the accepted losses on every
-// server.
+// areLossesAccepted reports whether the closure check may ignore gaps, which are those of one upload of source. That
+// requires that the loss of each object is accepted, and that each commit still has an object without any copy. A commit
+// whose objects have all been found again must be restored instead. If it returns true, it has stored the accepted
+// losses on every server.
 func (s *step) areLossesAccepted(ctx context.Context, source *replica, gaps []closure.Gap) (bool, error) {
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return false, err

@@ -36,7 +36,7 @@ func newBudget(duration time.Duration, partSize int) budget {
 	return b
 }
 
-// checkTime returns errStepTimeout after the deadline. Callers first make some progress, and store it.
+// checkTime returns errStepTimeout after the deadline. A caller stores its progress before the call.
 func (b *budget) checkTime() error {
 	if !b.deadline.IsZero() && time.Now().After(b.deadline) {
 		return errStepTimeout
@@ -44,9 +44,8 @@ func (b *budget) checkTime() error {
 	return nil
 }
 
-// extendByOverrun moves an expired deadline into the future by the time that has passed since it expired. Only the
-// first call has an effect. Every step repeats the work before that call, and would otherwise have no time left to make
-// progress.
+// extendByOverrun extends an expired deadline, once per step: if it expired d ago, it is set to d from now. Each step
+// repeats the work that precedes the first call, so without the extension no step might get beyond it.
 func (b *budget) extendByOverrun() {
 	if !b.isExtended && b.checkTime() != nil {
 		b.deadline = time.Now().Add(time.Since(b.deadline))

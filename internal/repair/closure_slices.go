@@ -149,7 +149,7 @@ func (r *replica) selectCompleteUploads(ctx context.Context, checks []*closure.C
 	return complete, nil
 }
 
-// runSmallChecks runs those of checks that need no segments.
+// runSmallChecks runs the checks of the uploads that are not large. finishCheck runs the others.
 func (r *replica) runSmallChecks(ctx context.Context, checks []*closure.Check) error {
 	return closure.RunChecks(ctx, r.step.metadata, slices.DeleteFunc(slices.Clone(checks), r.isLargeUpload))
 }

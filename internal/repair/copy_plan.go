@@ -15,7 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// maxPlanSize bounds the slices of one plan. Copies in the order of the record stay far below it.
+// maxPlanSize bounds the slices of one plan. A plan for the entries after a valid replication cursor stays far below it.
 const maxPlanSize = 50_000
 
 var errPlanTooLarge = errors.New("too many slices are missing before the position of the copy")

@@ -11,9 +11,11 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// rewriteDiscardedHeads returns those of candidates that r, which is in service, can restore with their closures.
-// An accepted loss moves a ref back, and may leave closure slices of its later commits that lack the lost objects. A
-// ref must not move to such a closure slice (I5b), so these commits are written again.
+// rewriteDiscardedHeads returns those of candidates whose closures r, which is in service, can restore.
+//
+// An accepted loss moves a ref back, and discards the commits from the lost one on. The uploads of the later ones still
+// pass the closure check, which examines one upload at a time. A ref must not return to them (I5b), so each discarded
+// commit of a candidate is rebuilt, which fails unless all of its objects are available.
 func (s *step) rewriteDiscardedHeads(ctx context.Context, r *replica, candidates []candidate,
 ) (restorable []candidate, err error) {
 	history := s.newHistory()

@@ -78,8 +78,8 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	} else if r.wasStale {
 		return candidates, nil
 	}
-	// The history since an old head may be very long. An intact server that holds the head's commit has
-	// not lost it, so that history is read only if the clone has it.
+	// Comparing an old head with its ref may download a very long history. So unless the clone has that history, a
+	// candidate counts as included if the intact server has its commit.
 	closureSlices, err := intact.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
 	return slices.DeleteFunc(candidates, func(next candidate) bool {
 		current, hasRef := intact.tables.Refs[next.name]

@@ -10,12 +10,12 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// findLostSlices returns a predicate on the slices in named and parts. It reports whether a slice is unreadable, is
+// findLostSlices returns a predicate on the slices in selected and parts. It reports whether a slice is unreadable, is
 // untrusted or, only for parts, has no entry in the length record. The closure check and the reuse of parts both use
 // it: if they disagreed, a step would repeat a copy forever.
-func (r *replica) findLostSlices(ctx context.Context, named, parts []lengthlog.Slice,
+func (r *replica) findLostSlices(ctx context.Context, selected, parts []lengthlog.Slice,
 ) (isLost func(lengthlog.Slice) bool, err error) {
-	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(named, parts)); err != nil {
+	if err := r.hashSlicesOfCorruptPacks(ctx, slices.Concat(selected, parts)); err != nil {
 		return nil, err
 	}
 	lacksEntry, err := r.findPartsWithoutEntry(ctx, parts)

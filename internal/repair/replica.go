@@ -34,14 +34,16 @@ type replica struct {
 	needsEpoch bool
 	// isReadable caches the results of hashSlicesOfCorruptPacks, and of the last call of scrubSlices.
 	isReadable map[lengthlog.Slice]bool
-	// completeLinks have passed the closure check, and partsWithEntry are parts whose entries the scrub has read.
+	// completeLinks are the links that have passed the closure check. partsWithEntry are the parts whose commit
+	// entries the scrub has read.
 	completeLinks  recentSet[linkID]
 	partsWithEntry recentSet[lengthlog.Slice]
-	// isSearchingFor has the commits of the calls of findClosureSlices that finishCheck has in progress.
+	// isSearchingFor has the parents that finishCheck is looking up. It ends the recursion if uploads depend on each other.
 	isSearchingFor map[lengthlog.ID]bool
 	// acceptedLossCount is the number of losses in the server's acceptedLossesName file.
 	acceptedLossCount int
-	// uncopyable holds the slices with an object of which no intact copy was found, and the incomplete uploads.
+	// uncopyable has the slices that cannot be the source of a copy: an object has no intact copy, or the upload is
+	// incomplete.
 	uncopyable map[lengthlog.Slice]bool
 	// lostHeads are the heads that the step could not give the server.
 	lostHeads map[remote.Head]error

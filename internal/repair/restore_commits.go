@@ -111,8 +111,9 @@ func (s *step) retryMissing(ctx context.Context, r *replica) error {
 	return r.writeScrubCursor(ctx)
 }
 
-// listMissingReferences returns a reference to each of missing, and then to the parents of those that are merges in
-// this clone. A leader's clone lacks the objects of the parents, whose authors restore only what is listed as missing.
+// listMissingReferences returns a reference to each of missing, and to the parents of each merge among them that this
+// clone has. The clone of a merge's leader lacks the objects of those parents. Once they are listed as missing, their
+// authors' clones restore them.
 func (s *step) listMissingReferences(ctx context.Context, r *replica, missing []missingCommit) []reference {
 	var commits, parents []reference
 	for _, next := range missing {

@@ -58,8 +58,8 @@ func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
 	return s.continuePass(ctx, r, true)
 }
 
-// prepareStalePass begins a pass over a stale server, unless one that has begun in its epoch can continue.
-// The pass restores the content of short packs, which from then on no longer count as a loss.
+// prepareStalePass begins a pass over a stale server, unless a pass of its current epoch can continue. It accepts the
+// sizes of the short packs, since the pass restores their content before the server returns to service.
 func (r *replica) prepareStalePass(ctx context.Context) error {
 	cursor := &r.scrub
 	sizeErr := r.server.CheckPackSizes(ctx)

@@ -32,8 +32,8 @@ func (s *step) scrubRecords(ctx context.Context, r *replica, records []lengthlog
 		}
 	}
 
-	// The heads of updates are restored too, although only links and current refs need them. Each copy
-	// then builds on the one before, and no plan grows with the length of a lost history.
+	// Only links and current refs must be restored. The former heads in batch.Updates are restored too, if possible, so
+	// that a lost history is copied one batch at a time, and not by one plan of unbounded size.
 	var optional, required []reference
 	for _, update := range batch.Updates {
 		if cursor.SubstitutePacks[update.Slice.Pack] {
@@ -87,7 +87,7 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.
 		}
 		needsFence = needsFence || (r.isUnreadable(info.Slice) && r.tables.Packs[info.Pack].Epoch == r.summary.Position.Epoch)
 	}
-	// Clients store the slices of the current epoch, and would link to an unreadable one.
+	// A push may link to any slice of the current epoch that its clone has recorded. A fence invalidates those records.
 	if needsFence && r.mayFence() {
 		return batch, r.fence(ctx)
 	}

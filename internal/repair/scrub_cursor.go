@@ -37,8 +37,8 @@ type scrubCursor struct {
 	// CorruptPacks are the packs in which some pass has found an unreadable slice or an incomplete upload. A slice
 	// in such a pack is hashed before anything relies on it.
 	CorruptPacks map[lengthlog.ID]bool `json:"SuspectPacks"`
-	// SubstitutePacks are the packs of the closure slices that stand in for the slices of broken links. The pass may not
-	// have hashed those closure slices yet.
+	// SubstitutePacks are the packs of the substitutes that this pass relies on. It may not have hashed them yet, so
+	// the commits in these packs are required when it reaches them.
 	SubstitutePacks map[lengthlog.ID]bool `json:",omitempty"`
 	// The entries after RestoreOffset and before RestoreEpoch followed a restore from a backup. Untrusted
 	// has, for each pack, the first slice that such an entry names.

@@ -25,7 +25,7 @@ type audit struct {
 	problems    []remote.Problem
 }
 
-// checkServer checks a server as far as it goes, and returns the reason not to use it, if there is one.
+// checkServer checks as much of a server as can be read. It returns the loss or the failure that makes it unusable.
 func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, options Options) error {
 	a.server = loaded.Server
 	if loaded.Err != nil && !remote.IsLoss(loaded.Err) {
@@ -66,8 +66,8 @@ func (a *audit) compareState(summary lengthlog.Summary, tables lengthlog.Tables)
 	return &remote.LossError{Cause: errors.New("the length record does not give the state that its checkpoint has")}
 }
 
-// confirmFindings returns loss, or errRecordChanged if the findings may be due to provisional entries up to
-// position that the server no longer has.
+// confirmFindings returns loss. If there is a loss or a problem, it first reads the record again, and returns
+// errRecordChanged if that no longer has position: a power loss has then removed provisional entries that were checked.
 func (a *audit) confirmFindings(ctx context.Context, position lengthlog.Position, loss error) error {
 	if loss == nil && len(a.problems) == 0 {
 		return nil

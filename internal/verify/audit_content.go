@@ -29,10 +29,10 @@ const (
 type contentAudit struct {
 	*audit
 	metadata *inventory
-	// isNamed has the remote.GetSliceID of each committed slice, and isHeld the remote.GetCommitID of each commit that
-	// has passed.
-	isNamed, isHeld map[lengthlog.ID]bool
-	// unheld lead to commits that had not passed when they were read.
+	// hasEntry has the remote.GetSliceID of each committed slice, and isHeld the remote.GetCommitID of each commit that
+	// has passed the closure check.
+	hasEntry, isHeld map[lengthlog.ID]bool
+	// unheld are the links whose commits had not passed when the link was read.
 	unheld []remote.Link
 	// causes says why a commit has not passed.
 	causes map[lengthlog.ID][]remote.Problem
@@ -52,7 +52,7 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 	defer metadata.remove()
 	a.tables = lengthlog.NewTables()
 	content := &contentAudit{
-		audit: a, metadata: metadata, isNamed: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
+		audit: a, metadata: metadata, hasEntry: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
 		causes: map[lengthlog.ID][]remote.Problem{}, corrupt: map[lengthlog.Slice][]remote.Problem{},
 		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{},
 	}
@@ -88,7 +88,7 @@ func (a *contentAudit) checkRecords(ctx context.Context, records []lengthlog.Rec
 		links = append(links, remote.NewLink(update.Slice, update.Head))
 	}
 	for _, info := range batch.Infos {
-		a.isNamed[remote.GetSliceID(info.Slice)] = true
+		a.hasEntry[remote.GetSliceID(info.Slice)] = true
 		switch {
 		case info.Header == nil:
 			a.lostHeaders[info.Slice] = true
@@ -129,7 +129,7 @@ func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 // listSliceProblems returns what makes any of selected unreadable.
 func (a *contentAudit) listSliceProblems(selected ...lengthlog.Slice) (problems []remote.Problem) {
 	for _, slice := range selected {
-		if !a.isNamed[remote.GetSliceID(slice)] {
+		if !a.hasEntry[remote.GetSliceID(slice)] {
 			problems = append(problems, newEntryProblem(slice))
 		}
 		if a.lostHeaders[slice] {
