@@ -28,7 +28,7 @@ Each mechanism was disabled, and the tests were run.
 
 | mechanism | lines | without it | decision |
 |---|---|---|---|
-| A push writes back the objects that a read found corrupt | 104 | Such an object waits for the scrub, up to 17 days at 1.5 TB, and its readers warn meanwhile. Neither the scrub nor `verify` had recognized the written slice. | deleted |
+| A push writes back the objects that a read found corrupt | 104 | A clone that has read a corrupt object gets exit 0 for a push that builds on it, although one server cannot serve that push. It was deleted in 9f7b612, on the wrong guess that this only costs time, and 3,000 schedules did not show the fault. A reproduction with the real commands did. | restored |
 | Replacements, in favour of substitutes | about 95 | See the next table. | stay |
 | Copying the slices that were committed after a restore | about 115 | A late delete removes a saved push from a repaired server: `TestLateDeleteRemovesNoSliceThatWasCommittedAfterARestore`. | stays |
 | Copying a slice without the objects whose loss was accepted | about 30 | `repair --accept-loss` exits 8, and no later commit gets a second copy: `TestCommitsAfterAnAcceptedLostValueGetTwoCopies`. | stays |

@@ -171,6 +171,7 @@ func (d *Downloader) download(
 			corruption = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverCorruption)
 			if !d.isQuiet {
 				next.Warnf("%v", serverCorruption)
+				d.session.AddCorruptObjects(next.Member, missing)
 			}
 		}
 		hints = nil

@@ -82,6 +82,7 @@ func (p *pairPush) cleanUp(ctx context.Context) {
 		return err
 	})
 	p.reportSingleCopy(ctx)
+	p.runIgnoringFailures(ctx, p.rewriteCorruptObjects)
 	p.FlagLosses(ctx)
 	p.reclaimSpace(ctx)
 	for _, m := range p.ListUsable() {

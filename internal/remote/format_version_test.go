@@ -89,6 +89,20 @@ func TestPushAndRepairWriteTheRecordsOfTheRemotesFormat(t *testing.T) {
 	}
 }
 
+func TestWriteBackWritesTheRecordsOfTheRemotesFormat(t *testing.T) {
+	for version := 1; version <= bkv.LatestFormat; version++ {
+		servers := startFormatRemote(t, version)
+		servers.setUnknownTag()
+		reader, _, err := bkv.Clone(t.Context(), servers.URLs, t.TempDir(), bkv.CloneOptions{Options: servers.Options, Lazy: true})
+		MustSucceed(err)
+		table := MustReturn(reader.Get(t.Context(), "main", "table"))
+		MustSucceed(GetStore(reader).ReplaceRecord(object.ComputeHash(object.KindBlob, table), servers.columnarRecord))
+		ExpectPush(t, reader, bkv.PushUpToDate, nil)
+		MustSucceed(reader.Close())
+		servers.expectOneRecord(version)
+	}
+}
+
 func TestRecordOfAFeatureThatIsAddedDuringAReadIsNoCorruption(t *testing.T) {
 	for name, read := range map[string]func(urls []string, options bkv.Options) error{
 		"clone": func(urls []string, options bkv.Options) error {

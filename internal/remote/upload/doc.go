@@ -5,6 +5,6 @@
 // uploads a plan in the background, as one slice for each head, or in parts on several packs. Each append is verified
 // to be durable and in place before an entry names it (I3).
 //
-// Package push decides which refs the entry of a Transfer moves. WriteCopies and WriteCommits commit
+// Package push decides which refs the entry of a Transfer moves. WriteCopies, WriteCommits and WriteObjects commit
 // slices without moving a ref.
 package upload
