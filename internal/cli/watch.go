@@ -111,8 +111,8 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	}
 	report := newSyncReport(result, err)
 	logger := w.logger.With("branch", branch, "status", report.Status, "merge_status", report.MergeStatus,
-		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "retry_count", report.RetryCount,
-		"duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
+		"object_count", report.ObjectCount, "data_bytes", report.DataBytes, "index_bytes", report.IndexBytes,
+		"retry_count", report.RetryCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
 	delay := w.interval
 	hasRejection := errors.Is(err, bkv.ErrRejected)
 	w.isRejected = hasRejection && !errors.Is(err, bkv.ErrPartial)

@@ -84,9 +84,10 @@ func printReport(output io.Writer, results Results) error {
 		}
 	}
 	usage := results.Usage
-	fmt.Fprintf(output, "usage syncs=%d retries=%d data_mb=%.1f sent_mb=%.1f watcher_cpu=%.1f server_cpu=%.1f\n",
-		usage.SyncCount, usage.RetryCount, float64(usage.DataBytes)/1e6, float64(usage.SentBytes)/1e6,
-		usage.WatcherCPUSeconds, usage.ServerCPUSeconds)
+	fmt.Fprintf(output,
+		"usage syncs=%d retries=%d logins=%d data_mb=%.1f index_mb=%.1f sent_mb=%.1f watcher_cpu=%.1f server_cpu=%.1f\n",
+		usage.SyncCount, usage.RetryCount, usage.LoginCount, float64(usage.DataBytes)/1e6, float64(usage.IndexBytes)/1e6,
+		float64(usage.SentBytes)/1e6, usage.WatcherCPUSeconds, usage.ServerCPUSeconds)
 	if len(faultSeconds) > 0 {
 		fmt.Fprintf(output, "connection_faults n=%d share_of_syncs=%.3f %s\n", usage.FaultCount,
 			float64(usage.FaultCount)/float64(max(usage.TransferCount, 1)), formatPercentiles(faultSeconds))

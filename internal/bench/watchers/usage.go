@@ -11,15 +11,18 @@ import (
 // meterInterval is the time between two readings of the watchers' sockets.
 const meterInterval = time.Second
 
-// Usage holds the totals of the timed interval. SentBytes and the CPU times are 0 on systems other than Linux.
+// Usage holds the totals of the timed interval. LoginCount, SentBytes and the CPU times are 0 on systems other than Linux.
 type Usage struct {
 	SyncCount  int64 `json:"sync_count"`
 	RetryCount int64 `json:"retry_count"`
 	// TransferCount counts the syncs that moved objects, and FaultCount those that had a connection fault.
 	TransferCount int64 `json:"transfer_count"`
 	FaultCount    int64 `json:"fault_count"`
-	// DataBytes counts the objects that the syncs sent and received.
-	DataBytes int64 `json:"data_bytes"`
+	// DataBytes counts the objects that the syncs sent and received, and IndexBytes the other bytes that they received.
+	DataBytes  int64 `json:"data_bytes"`
+	IndexBytes int64 `json:"index_bytes"`
+	// LoginCount counts the new TCP connections. It may omit those that lasted less than one meterInterval.
+	LoginCount int `json:"login_count"`
 	// SentBytes counts the TCP payload that the watchers sent, including that of maintenance. It omits up to
 	// one meterInterval of each connection that was closed.
 	SentBytes         uint64  `json:"sent_bytes"`
@@ -33,6 +36,8 @@ func (u *Usage) add(other Usage) {
 	u.TransferCount += other.TransferCount
 	u.FaultCount += other.FaultCount
 	u.DataBytes += other.DataBytes
+	u.IndexBytes += other.IndexBytes
+	u.LoginCount += other.LoginCount
 	u.SentBytes += other.SentBytes
 	u.WatcherCPUSeconds += other.WatcherCPUSeconds
 	u.ServerCPUSeconds += other.ServerCPUSeconds
@@ -75,6 +80,7 @@ func (m *meter) getUsage() Usage {
 		ServerCPUSeconds:  (m.workload.getServerCPUTime() - m.initialServerCPUTime).Seconds(),
 	}
 	m.readSentBytes()
+	usage.LoginCount = len(m.sentBytes) - len(m.initialSentBytes)
 	for connection, byteCount := range m.sentBytes {
 		usage.SentBytes += byteCount - min(m.initialSentBytes[connection], byteCount)
 	}

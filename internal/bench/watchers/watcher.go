@@ -151,7 +151,7 @@ func (w *watcher) addResults(results *Results) {
 	for _, sync := range w.log.listSyncs() {
 		if sync.Time.After(results.Start) {
 			timed = append(timed, sync)
-			results.Usage.add(Usage{SyncCount: 1, RetryCount: sync.RetryCount, DataBytes: sync.DataBytes})
+			results.Usage.add(Usage{SyncCount: 1, RetryCount: sync.RetryCount, DataBytes: sync.DataBytes, IndexBytes: sync.IndexBytes})
 			if sync.DataBytes > 0 {
 				results.Usage.TransferCount++
 			}
