@@ -165,7 +165,7 @@ func (p *Pool) ensureConnections(
 		err = lasting[loginIndex].waitUntilReady(ctx)
 	case len(lasting) >= p.limits.keptCount:
 		return true, nil
-	case !followsLease && p.hasLeasedConnection(lasting):
+	case !followsLease && p.hasLeasedConnection(lasting), len(lasting) > 0 && p.isCongested():
 		return true, nil // The standby's login would compete with the pushes for the server's CPU.
 	default:
 		var route *sshconn.Route

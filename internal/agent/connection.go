@@ -100,6 +100,7 @@ func (p *Pool) removeConnection(c *connection) {
 	if c.lease != nil {
 		c.lease.replyWriter.CloseWithError(context.Cause(c.lifetime))
 	}
+	p.notifyRelease()
 }
 
 func (c *connection) recordSignal(signal transport.Signal) {
@@ -122,6 +123,9 @@ func (c *connection) recordSignal(signal transport.Signal) {
 	default:
 		c.lastReceipt = time.Now()
 		delete(lostCounts, c.key.Target)
+	}
+	if signal == transport.SignalUnacknowledged && c.lastSignal != signal {
+		c.pool.recordStall()
 	}
 	c.lastSignal = signal
 	if c.lease != nil {

@@ -58,6 +58,18 @@ func (p *Pool) serveLease(ctx context.Context, socket net.Conn) error {
 		return err
 	}
 	l := newLease(ctx, startSignalRelay(ctx, socket))
+	attached := make(chan struct{})
+	go func() {
+		defer cancel()
+		if _, err := requests.source.Peek(1); err != nil {
+			return // The command has left, so a delayed login is not needed.
+		}
+		select {
+		case <-attached:
+			_, _ = io.Copy(l, requests.source) // The lease ends with or without an error.
+		case <-ctx.Done():
+		}
+	}()
 	if err := p.acquireForCommand(request.Key, l); err != nil {
 		return err
 	}
@@ -68,10 +80,7 @@ func (p *Pool) serveLease(ctx context.Context, socket net.Conn) error {
 	if err := writeMessage(socket, channel.Features); err != nil {
 		return err
 	}
-	go func() {
-		defer cancel()
-		_, _ = io.Copy(channel, requests.source) // The lease ends with or without an error.
-	}()
+	close(attached)
 	_, err = io.Copy(frameWriter{socket}, channel)
 	return err
 }

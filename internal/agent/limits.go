@@ -20,6 +20,8 @@ type limits struct {
 	keepaliveInterval time.Duration
 	// loginStallTimeout is the time without a response after which an unfinished login is not leased.
 	loginStallTimeout time.Duration
+	// Each unexplained stall within stallWindow delays the replacement of a connection by loginDelayStep.
+	stallWindow, loginDelayStep time.Duration
 	// drainTimeout is how long an idle connection may wait for a reply and still be reused.
 	drainTimeout time.Duration
 	// requestTimeout frees a dead connection whose lease never ends. Package reliable gives up much earlier.
@@ -42,6 +44,8 @@ func getDefaultLimits() limits {
 		checkInterval:     time.Second,
 		keepaliveInterval: 20 * time.Second,
 		loginStallTimeout: time.Second,
+		stallWindow:       10 * time.Second,
+		loginDelayStep:    time.Second,
 		drainTimeout:      4 * time.Second,
 		requestTimeout:    5 * time.Minute,
 		idleTimeout:       5 * time.Minute,

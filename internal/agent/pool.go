@@ -63,6 +63,8 @@ type Pool struct {
 	keptTargets map[sshconn.Target]bool
 	// lostCounts are the numbers of connections that each server has left unacknowledged since its last response.
 	lostCounts map[sshconn.Target]int
+	// stallTimes are those of the latest calls of recordStall.
+	stallTimes []time.Time
 	// The pool does not borrow while it is the agent, or before nextBorrowTime.
 	isLending      bool
 	nextBorrowTime time.Time
@@ -127,15 +129,16 @@ func (p *Pool) connect(
 	return l.waitForChannel()
 }
 
-// leaseExisting attaches l to an available connection, and reports whether there was one.
+// leaseExisting attaches l to an available connection, and reports whether there was one. After false, the caller
+// may log in.
 func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 	if err := p.closeMovedConnections(l.lifetime, key); err != nil {
 		return false, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout := time.After(releaseTimeout)
-	for hasTimedOut := false; ; {
+	timeout := time.After(releaseTimeout + p.getLoginDelay(key))
+	for hasTimedOut := false; l.lifetime.Err() == nil; {
 		if available := p.findAvailable(key); available != nil {
 			available.attachLease(l)
 			return true, nil
@@ -149,9 +152,11 @@ func (p *Pool) leaseExisting(key poolKey, l *lease) (bool, error) {
 		case <-released:
 		case <-timeout:
 			hasTimedOut = true
+		case <-l.lifetime.Done():
 		}
 		p.mutex.Lock()
 	}
+	return false, context.Cause(l.lifetime)
 }
 
 // closeMovedConnections closes the connections of key to an address that their host name no longer has.

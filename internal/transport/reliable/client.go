@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,7 +108,7 @@ func New(config Config) (_ *Client, err error) {
 	if !config.IsSerial {
 		c.readSlots = make(chan struct{}, max(1, vfs.GetDescriptorLimit()/descriptorsPerRead))
 	}
-	c.checkTimer = time.AfterFunc(maxIdleStep, func() {
+	c.checkTimer = time.AfterFunc(math.MaxInt64, func() { // It must not fire before c.current is set, even after a pause.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.checkConnections()

@@ -54,6 +54,12 @@ func (n *connection) restartWait() {
 	n.silenceStart = n.waitStart
 }
 
+// isWaitingToDial reports whether the pool is delaying the login.
+func (n *connection) isWaitingToDial() bool {
+	_, isObservable := n.transport.(transport.Observable)
+	return isObservable && n.loginStage == 0
+}
+
 func (n *connection) closeWithError(cause error) error {
 	n.cancel(cause)
 	return n.transport.Close()
@@ -128,7 +134,7 @@ func (c *Client) getTimeUntilSuspect(waiting *connection) time.Duration {
 	remaining := getRemaining(waiting.waitStart, replyTimeout)
 	switch {
 	case waiting.lastSignal == transport.SignalUnacknowledged:
-		return min(minTimeout, maxTimeout) - time.Since(waiting.silenceStart)
+		return min(minTimeout, maxTimeout, replyTimeout) - time.Since(waiting.silenceStart)
 	case waiting.loginStage == transport.SignalLoginStep:
 		return min(remaining, getRemaining(waiting.silenceStart, loginStepTimeout))
 	case waiting.loginStage != transport.SignalReady:
@@ -197,7 +203,7 @@ func (c *Client) mayHaveDeadConnection(minRaceTime time.Duration) bool {
 	case transport.SignalDialing, transport.SignalHostLost, transport.SignalAlive:
 		return false
 	}
-	isUntried := c.candidate == nil || time.Since(c.raceStart) < minRaceTime
+	isUntried := c.candidate == nil || c.candidate.isWaitingToDial() || time.Since(c.raceStart) < minRaceTime
 	return c.config.IsSerial && c.current.requestCount > 0 && c.health.state != stateRefusing && isUntried
 }
 

@@ -128,7 +128,8 @@ func (m Monitor) waitForFailure(ctx context.Context, pings *sync.WaitGroup) erro
 		timeout := m.getTimeout()
 		evidence += min(time.Since(countedUntil), timeout/(minPeerReplyCount-1)-1)
 		countedUntil = time.Now()
-		if isServerInUse && time.Since(silenceStart) < m.Server.config.RetryTimeout/2 {
+		mayHaveRoute := m.Server.getHealth().state == stateResponding || time.Since(silenceStart) < m.Server.config.RetryTimeout/2
+		if isServerInUse && mayHaveRoute {
 			evidence = 0
 		}
 		if evidence >= timeout && !m.Server.mayHaveDeadConnection(timeout/2) && m.claimFailure() {

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"slices"
+	"time"
+)
+
+// A congested path drops the packets of live connections, which then stall until TCP has retransmitted. If every lab
+// replaced them at once, the logins would overload the server as well. journal/overload.md has the measurements.
+const (
+	// One failure explains maxExplainedStallCount stalls: those of a connection and of its standby.
+	maxExplainedStallCount = 2
+	maxLoginDelayStepCount = 4
+)
+
+// recordStall notes that a connection to any server has an overdue acknowledgement. The caller holds p.mutex.
+func (p *Pool) recordStall() {
+	p.stallTimes = append(p.stallTimes, time.Now())
+	p.stallTimes = p.stallTimes[max(len(p.stallTimes)-maxExplainedStallCount-maxLoginDelayStepCount, 0):]
+}
+
+// countUnexplainedStalls returns up to maxLoginDelayStepCount. The caller holds p.mutex.
+func (p *Pool) countUnexplainedStalls() int {
+	p.stallTimes = slices.DeleteFunc(p.stallTimes, func(start time.Time) bool { return time.Since(start) >= p.limits.stallWindow })
+	return max(len(p.stallTimes)-maxExplainedStallCount, 0)
+}
+
+// getLoginDelay returns how much longer the leased connections of key have to recover before a login. The caller holds
+// p.mutex.
+func (p *Pool) getLoginDelay(key poolKey) time.Duration {
+	var silentTime time.Duration
+	for _, c := range p.listConnections(key) {
+		if c.lease != nil {
+			silentTime = max(silentTime, min(time.Since(c.lastReceipt), time.Since(c.lastLeaseChange)))
+		}
+	}
+	return max(time.Duration(p.countUnexplainedStalls())*p.limits.loginDelayStep-silentTime, 0)
+}
+
+func (p *Pool) isCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.countUnexplainedStalls() > 0
+}
