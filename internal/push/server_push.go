@@ -120,12 +120,19 @@ func (p *serverPush) begin(ctx context.Context) error {
 	return nil
 }
 
+// maxRereadLength is the tail length above which a barrier is cheaper than reading provisional entries again behind
+// the commit entry (I4).
+const maxRereadLength = 64 << 10
+
 // check reads the tail of the length record, in one round trip, and compares the server's refs with the heads.
 func (p *serverPush) check(ctx context.Context) (serverStatus, error) {
 	s := p.server
 	defer p.startClockMeasurement(ctx)()
+	if err := s.RenewPendingLoad(ctx); err != nil {
+		return serverPending, err
+	}
 	readTail := s.Refresh
-	if p.needsBarrier {
+	if p.needsBarrier || p.startOffset-s.GetBaseOffset() > maxRereadLength {
 		readTail = s.AppendBarrier
 	}
 	if err := readTail(ctx); err != nil {

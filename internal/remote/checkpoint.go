@@ -13,14 +13,18 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
 	// latestCheckpointPath holds a copy of the root of the latest checkpoint file.
 	latestCheckpointPath = BucketsDirectory + "/checkpoint"
 	checkpointPrefix     = "checkpoint-"
-	// keptCheckpointCount covers the checkpoints that sessions in progress are likely to read.
-	keptCheckpointCount = 8
+	// Sessions in progress read superseded checkpoints. The newest minKeptCount stay, and up to maxKeptCount if they
+	// were written within keptDuration of the newest.
+	minKeptCount = 8
+	maxKeptCount = 48
+	keptDuration = 10 * time.Second
 	// maxRejectedCount is the number of unusable checkpoints after which a session replays from offset 0.
 	maxRejectedCount = 4
 	// A view moves to a newer checkpoint only after minAdvanceAge, and by minAdvanceIntervalCount intervals.
@@ -91,19 +95,41 @@ func (s *Server) readCheckpoint(ctx context.Context, path string) (checkpointBas
 	return checkpointBase{}, nil
 }
 
-// listCheckpoints returns the names of the checkpoint files, newest first.
-func (s *Server) listCheckpoints(ctx context.Context) ([]string, error) {
-	entries, err := s.Client.List(ctx, BucketsDirectory)
-	var names []string
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name, checkpointPrefix) && !strings.ContainsAny(entry.Name, `/\`) {
-			names = append(names, entry.Name)
+func compareCheckpointNames(first, second string) int {
+	return cmp.Or(cmp.Compare(parseCheckpointEpoch(first), parseCheckpointEpoch(second)), cmp.Compare(first, second))
+}
+
+// listCheckpointFiles returns the checkpoint files, newest first.
+func (s *Server) listCheckpointFiles(ctx context.Context) ([]transport.FileInfo, error) {
+	files, err := s.Client.List(ctx, BucketsDirectory)
+	files = slices.DeleteFunc(files, func(file transport.FileInfo) bool {
+		return !strings.HasPrefix(file.Name, checkpointPrefix) || strings.ContainsAny(file.Name, `/\`)
+	})
+	slices.SortFunc(files, func(first, second transport.FileInfo) int { return compareCheckpointNames(second.Name, first.Name) })
+	return files, IgnoreAbsence(err)
+}
+
+// listCheckpoints returns the names of listCheckpointFiles.
+func (s *Server) listCheckpoints(ctx context.Context) (names []string, _ error) {
+	files, err := s.listCheckpointFiles(ctx)
+	for _, file := range files {
+		names = append(names, file.Name)
+	}
+	return names, err
+}
+
+// readLongTail follows a read that has ended with errLongTail. It continues that read, unless a checkpoint is beyond it.
+func (s *Server) readLongTail(ctx context.Context) error {
+	if s.view.base.Checkpoint != nil {
+		names, err := s.listCheckpoints(ctx)
+		if err != nil {
+			return err
+		}
+		if len(names) > 0 && compareCheckpointNames(names[0], getCheckpointName(s.GetSummary().Position)) < 0 {
+			return s.readRecords(ctx, &s.view.replay, keepEntries)
 		}
 	}
-	slices.SortFunc(names, func(first, second string) int {
-		return cmp.Or(cmp.Compare(parseCheckpointEpoch(second), parseCheckpointEpoch(first)), cmp.Compare(second, first))
-	})
-	return names, IgnoreAbsence(err)
+	return s.replaceCheckpoint(ctx, false)
 }
 
 // replaceCheckpoint moves the view to the newest usable checkpoint file, or to offset 0, and reads
@@ -162,7 +188,7 @@ func (s *Server) mayAdvanceCheckpoint() bool {
 func (s *Server) startCheckpointAdvance(ctx context.Context, selection lengthlog.Selection) (apply, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	durable, epoch := s.view.getDurableSummary().Position, s.getEpoch()
-	minOffset := s.GetSummary().Position.Offset + minAdvanceIntervalCount*s.environment.Sizes.CheckpointInterval
+	minOffset := durable.Offset + minAdvanceIntervalCount*s.environment.Sizes.CheckpointInterval
 	var next checkpointBase
 	var search sync.WaitGroup
 	search.Go(func() {
@@ -272,19 +298,25 @@ func (s *Server) writeCheckpoint(ctx context.Context) error {
 			return err
 		}
 	}
-	names, err := s.listCheckpoints(ctx)
+	return s.deleteSupersededCheckpoints(ctx)
+}
+
+func (s *Server) deleteSupersededCheckpoints(ctx context.Context) error {
+	files, err := s.listCheckpointFiles(ctx)
 	if err != nil {
 		return err
 	}
 	if s.IsStale() { // the checkpoints of earlier epochs may have heads that the record has lost
-		names = slices.DeleteFunc(names, s.isOfEarlierEpoch)
+		files = slices.DeleteFunc(files, func(file transport.FileInfo) bool { return s.isOfEarlierEpoch(file.Name) })
 	}
-	for _, superseded := range names[min(keptCheckpointCount, len(names)):] {
-		if err := s.Client.Delete(ctx, BucketsDirectory+"/"+superseded); err != nil {
-			return err
+	var paths []string
+	for index, file := range files {
+		isRecent := files[0].ModTime.Sub(file.ModTime).Abs() < keptDuration
+		if index >= maxKeptCount || (index >= minKeptCount && !isRecent) {
+			paths = append(paths, BucketsDirectory+"/"+file.Name)
 		}
 	}
-	return nil
+	return ForEach(ctx, paths, s.Client.Delete)
 }
 
 // AdvanceCheckpoint writes a checkpoint and moves the view to it, if the view's durable prefix has at

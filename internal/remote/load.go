@@ -105,7 +105,7 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 		s.view, err = view{format: format}, errLongTail
 	}
 	if errors.Is(err, errLongTail) {
-		err = s.replaceCheckpoint(ctx, false)
+		err = s.readLongTail(ctx)
 	}
 	if err := s.checkRecords(ctx, err); err != nil {
 		return err
@@ -168,6 +168,14 @@ func (s *Server) BeginLoad(
 	s.view.pending.hasAnchor = hasAnchor
 	s.view.pending.selection.AllPacks = s.IsSweepCheap() // for ListCheckedPacks
 	return recordSize, err
+}
+
+// RenewPendingLoad repeats a BeginLoad that is so old that the record may have grown far beyond its checkpoint.
+func (s *Server) RenewPendingLoad(ctx context.Context) error {
+	if s.view.pending == nil || !s.mayAdvanceCheckpoint() {
+		return nil
+	}
+	return s.loadRoot(ctx, s.view.pending.selection)
 }
 
 // readSizeAndAnchor returns the size of the length record, and whether it has the anchor of position.

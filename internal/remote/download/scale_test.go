@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -155,7 +156,11 @@ func TestPushesAloneRebuildTheIndexAndRemoveSupersededFiles(t *testing.T) {
 	for _, root := range servers.Roots {
 		MustSucceed(os.RemoveAll(filepath.Join(root, "buckets")))
 	}
-	PushCommits(t, source, "after", 200, 5)
+	PushCommits(t, source, "after", 180, 5)
+	for _, path := range globOnEachServer(servers, "buckets/checkpoint-*") { // recent checkpoints are kept
+		MustSucceed(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+	}
+	PushCommits(t, source, "last", 20, 5)
 	if checkpoints, runs := globOnEachServer(servers, "buckets/checkpoint-*"), globOnEachServer(servers, "buckets/objects/*-*"); len(checkpoints) > 2*8 || len(runs) > 2*12 {
 		t.Errorf("the two servers keep %d checkpoints and %d runs", len(checkpoints), len(runs))
 	}
