@@ -114,10 +114,7 @@ func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string,
 	case options.StartUpkeep != nil:
 		reportFailure(ctx, options.StartUpkeep(r.directory, remoteName, delay))
 	default:
-		r.scheduler.StartTask(delay, func(ctx context.Context) {
-			_, err := runner.RunSteps(ctx)
-			reportFailure(ctx, err)
-		})
+		r.scheduler.StartTask(delay, func(ctx context.Context) { reportFailure(ctx, runner.ServeRequest(ctx)) })
 	}
 }
 
@@ -127,7 +124,7 @@ func (r *Repository) runMaintenanceSteps(ctx context.Context, remoteName string)
 		return err
 	}
 	runner := r.newMaintenanceRunner(target.Name)
-	_, err = runner.RunSteps(ctx)
+	err = runner.ServeRequest(ctx)
 	if err != nil && ctx.Err() == nil {
 		runner.RecordFailure(err)
 	}
@@ -140,13 +137,16 @@ func (r *Repository) runMaintenanceLoop(ctx context.Context, remoteName string, 
 		return err
 	}
 	runner := r.newMaintenanceRunner(target.Name)
-	r.scheduler.RunLoop(ctx, target.Name, func() bool {
-		hasMore, err := runner.RunSteps(ctx)
-		if err != nil && ctx.Err() == nil && onFailure != nil {
-			onFailure(err)
+	withFailureReport := func(run func(context.Context) (bool, error)) func() bool {
+		return func() bool {
+			result, err := run(ctx)
+			if err != nil && ctx.Err() == nil && onFailure != nil {
+				onFailure(err)
+			}
+			return result
 		}
-		return hasMore
-	})
+	}
+	r.scheduler.RunLoop(ctx, target.Name, withFailureReport(runner.AdmitRequest), withFailureReport(runner.RunSteps))
 	return nil
 }
 

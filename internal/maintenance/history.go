@@ -1,6 +1,9 @@
 package maintenance
 
-import "encoding/json"
+import (
+	"context"
+	"encoding/json"
+)
 
 // maxUnservedCount is the number of requests for a step, without any step ending, that shows that
 // background steps are killed or never start.
@@ -43,6 +46,13 @@ func (r *Runner) RecordRequest(missedCount int64) (isOverdue bool) {
 	unservedCount := r.updateHistory(func(h *history) { h.UnservedCount++ }).UnservedCount
 	hasMissedOwnStep := unservedCount > 0 && missedCount >= minMissedCount
 	return hasMissedOwnStep || unservedCount >= maxUnservedCount || missedCount >= maxMissedCount
+}
+
+// recordServed notes that a request has ended, unless the end of ctx has cancelled it.
+func (r *Runner) recordServed(ctx context.Context) {
+	if ctx.Err() == nil {
+		r.updateHistory(func(h *history) { h.UnservedCount = 0 })
+	}
 }
 
 // RecordFailure stores the error of a background step for TakeFailure.

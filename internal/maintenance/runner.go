@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -48,13 +49,40 @@ type Runner struct {
 // getName returns the name of the Runner's lock and of its file.
 func (r *Runner) getName() string { return "maintenance-" + r.TransferLock }
 
+// ServeRequest is AdmitRequest, followed by RunSteps if the request is admitted.
+func (r *Runner) ServeRequest(ctx context.Context) error {
+	defer r.recordServed(ctx)
+	isAdmitted, err := r.AdmitRequest(ctx)
+	if isAdmitted {
+		_, err = r.RunSteps(ctx)
+	}
+	return err
+}
+
+// AdmitRequest renews overdue checkpoints, and reports whether a step should follow. A long tail makes every transfer
+// slow, and only a new checkpoint ends that. So the renewal needs no lease, runs beside a step that is waiting for an
+// idle link, and yields only after maxOverlap.
+func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) {
+	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(session *mirror.Session) error {
+		var renewsCheckpoints bool
+		if renewsCheckpoints, isAdmitted = selectWork(ctx, session); renewsCheckpoints {
+			// A step reports any lasting error.
+			_, _ = r.runYielding(ctx, maxOverlap, func(ctx context.Context) (bool, error) {
+				if err := LoadServers(ctx, session); err != nil {
+					return false, err
+				}
+				return false, MaintainServers(ctx, session, Scope{OnlyCheckpoint: true})
+			})
+		}
+		return nil
+	})
+	return isAdmitted && err == nil, err
+}
+
 // RunSteps runs a step, and further ones for up to maxSeriesDuration while work remains. It yields to
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
-	err = r.runExclusively(ctx, func(session *mirror.Session) error {
-		if isLeftToLaterPush(ctx, session) {
-			return nil
-		}
+	err = r.runExclusively(ctx, r.getName(), func(session *mirror.Session) error {
 		scope := Scope{Duration: backgroundDuration, MayWait: true}
 		hasMore, err = r.repeatStep(ctx, func(stepContext context.Context) (bool, error) {
 			return r.runStep(stepContext, ctx, session, scope)
@@ -66,7 +94,8 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 
 // RunInline runs one short step, for a caller that waits for it.
 func (r *Runner) RunInline(ctx context.Context) error {
-	return r.runExclusively(ctx, func(session *mirror.Session) error {
+	defer r.recordServed(ctx)
+	return r.runExclusively(ctx, r.getName(), func(session *mirror.Session) error {
 		_, err := r.runYielding(ctx, minOverlap, func(stepContext context.Context) (bool, error) {
 			return r.runStep(stepContext, ctx, session, Scope{Duration: inlineDuration})
 		})
@@ -77,9 +106,9 @@ func (r *Runner) RunInline(ctx context.Context) error {
 	})
 }
 
-// runExclusively calls run with a new session, unless another step is running in this repository.
-func (r *Runner) runExclusively(ctx context.Context, run func(*mirror.Session) error) error {
-	unlock, err := r.Store.TryLock(r.getName())
+// runExclusively calls run with a new session, unless the repository's lock lockName is held.
+func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(*mirror.Session) error) error {
+	unlock, err := r.Store.TryLock(lockName)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil
 	} else if err != nil {
@@ -92,11 +121,7 @@ func (r *Runner) runExclusively(ctx context.Context, run func(*mirror.Session) e
 	}
 	defer session.Close()
 	err = run(session)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	r.updateHistory(func(h *history) { h.UnservedCount = 0 })
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // A stepFunc runs one step, and reports whether another should follow at once.

@@ -83,7 +83,7 @@ func TestLoopRunsPeriodicallyOnRequestAndWhileWorkRemains(t *testing.T) {
 		scheduler := NewScheduler()
 		defer scheduler.Close()
 		var callCount atomic.Int64
-		go scheduler.RunLoop(t.Context(), "origin", func() bool { return callCount.Add(1) < 3 })
+		go scheduler.RunLoop(t.Context(), "origin", func() bool { return true }, func() bool { return callCount.Add(1) < 3 })
 		expectCallCount := func(delay time.Duration, expected int64) {
 			t.Helper()
 			time.Sleep(delay)

@@ -60,16 +60,28 @@ func (s *Scheduler) Close() {
 	s.tasks.Wait()
 }
 
-// RunLoop calls runSteps until ctx is done: periodically, after each NotifyLoop for remoteName, and
-// again at once while runSteps reports that work remains.
-func (s *Scheduler) RunLoop(ctx context.Context, remoteName string, runSteps func() (hasMore bool)) {
-	requests := make(chan time.Duration, 1)
+// RunLoop calls runSteps until ctx is done: periodically, after each NotifyLoop for remoteName that admitRequest
+// accepts, and again at once while runSteps reports that work remains. admitRequest runs concurrently with runSteps.
+func (s *Scheduler) RunLoop(ctx context.Context, remoteName string, admitRequest, runSteps func() bool) {
+	requests, admitted := make(chan time.Duration, 1), make(chan struct{}, 1)
 	s.loops.Store(remoteName, requests)
 	defer s.loops.CompareAndDelete(remoteName, requests)
+	var admission sync.WaitGroup
+	defer admission.Wait()
+	admission.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case delay := <-requests:
+				if reliable.Sleep(ctx, delay) == nil && admitRequest() {
+					sendUnlessFull(admitted, struct{}{})
+				}
+			case <-ctx.Done():
+			}
+		}
+	})
 	for period := firstDelay; ctx.Err() == nil; period = idlePeriod {
 		select {
-		case delay := <-requests:
-			_ = reliable.Sleep(ctx, delay)
+		case <-admitted:
 		case <-time.After(addJitter(period)):
 		case <-ctx.Done():
 		}
@@ -83,10 +95,14 @@ func (s *Scheduler) RunLoop(ctx context.Context, remoteName string, runSteps fun
 func (s *Scheduler) NotifyLoop(remoteName string, delay time.Duration) bool {
 	requests, found := s.loops.Load(remoteName)
 	if found {
-		select {
-		case requests.(chan time.Duration) <- delay:
-		default: // a request is already waiting
-		}
+		sendUnlessFull(requests.(chan time.Duration), delay)
 	}
 	return found
+}
+
+func sendUnlessFull[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
 }

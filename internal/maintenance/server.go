@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/transport"
@@ -22,7 +23,7 @@ type Scope struct {
 	// IsComplete does all the work. Otherwise the index gets about Duration of this client's link.
 	IsComplete bool
 	Duration   time.Duration
-	// OnlyCheckpoint leaves the index and the rollbacks to another client.
+	// OnlyCheckpoint renews a checkpoint that lags by minMissedCount intervals, and does nothing else.
 	OnlyCheckpoint bool
 	// MayWait permits a wait for the lock timeout, on a server whose file times do not advance.
 	MayWait bool
@@ -36,6 +37,8 @@ func maintainServer(ctx context.Context, server *remote.Server, scope Scope) err
 	budget := download.NewLinkBudget(server, scope.Duration)
 	if scope.IsComplete {
 		minGrowth, budget = 0, nil
+	} else if scope.OnlyCheckpoint {
+		minGrowth = minMissedCount * server.GetSizes().CheckpointInterval
 	}
 	isCheckpointDue := server.GetTailLength() >= minGrowth
 	if scope.OnlyCheckpoint && !isCheckpointDue {
@@ -47,7 +50,10 @@ func maintainServer(ctx context.Context, server *remote.Server, scope Scope) err
 
 	// The checkpoint comes first, as every client gains from it.
 	var err error
-	if isCheckpointDue {
+	if scope.OnlyCheckpoint {
+		err = loadStateAndCatchUp(ctx, server)
+	}
+	if isCheckpointDue && err == nil {
 		err = server.RenewCheckpoint(ctx)
 	}
 	// A full disk must not prevent the rollbacks that free space.
@@ -70,6 +76,14 @@ func maintainServer(ctx context.Context, server *remote.Server, scope Scope) err
 		return errors.Join(server.RollBackUndecided(ctx), err)
 	}
 	return err
+}
+
+// loadStateAndCatchUp reads all buckets, and then extends the durable prefix over the entries that arrived meanwhile.
+func loadStateAndCatchUp(ctx context.Context, server *remote.Server) error {
+	if _, err := server.ResolveDurablePrefix(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true}); err != nil {
+		return err
+	}
+	return server.ForceBarrier(ctx)
 }
 
 // beginWrites makes the loaded records durable (I4).

@@ -4,33 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
-
-// busyStepPeriod is the number of maintenance steps of which one runs while a burst of pushes lasts.
-const busyStepPeriod = 16
-
-const busySampleTime = 250 * time.Millisecond
-
-// isLeftToLaterPush reports whether some server's record grows so fast that this step is not needed.
-func isLeftToLaterPush(ctx context.Context, session *mirror.Session) bool {
-	var isLeft atomic.Bool
-	session.ClearErrors()
-	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
-		isBusy, err := isServerBusy(ctx, m.Server)
-		isLeft.CompareAndSwap(false, isBusy)
-		return err
-	})
-	return isLeft.Load() && session.Members[0].GenerateDuration(busyStepPeriod) != 0
-}
 
 // LoadServers reads the state of every server. It fails if none is usable, unless a repair is due.
 func LoadServers(ctx context.Context, session *mirror.Session) error {
@@ -80,18 +60,4 @@ func MaintainServers(ctx context.Context, session *mirror.Session, scope Scope) 
 // isReadOnly reports whether a server has refused the last MaintainServers for lack of write access.
 func isReadOnly(session *mirror.Session) bool {
 	return slices.ContainsFunc(session.Members, func(m *mirror.Member) bool { return errors.Is(m.GetError(), errReadOnly) })
-}
-
-// isServerBusy reports whether the length record grows by a checkpoint interval within busySampleTime. Another
-// push has then been chosen for a later step.
-func isServerBusy(ctx context.Context, server *remote.Server) (bool, error) {
-	before, err := server.Client.Stat(ctx, remote.LengthsPath)
-	if err == nil {
-		err = reliable.Sleep(ctx, busySampleTime)
-	}
-	if err != nil {
-		return false, err
-	}
-	after, err := server.Client.Stat(ctx, remote.LengthsPath)
-	return after.Size-before.Size >= server.GetSizes().CheckpointInterval, err
 }

@@ -2,41 +2,51 @@ package push
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
+// maxStepDelay is the time after its push within which a selected client has normally written a checkpoint.
+const maxStepDelay = 10 * time.Second
+
 // isMaintenanceDue reports whether this client should run a maintenance step. A step is due for the push whose commit
-// entry first crosses a multiple of the checkpoint interval, which selects a few clients without coordination. Once the
-// checkpoint lags by 1.25 intervals, it is also due for an uncontended push, since the selected client may have died,
-// and for a merge leader, since the author of an offer is never selected.
-func (p *serverPush) isMaintenanceDue() bool {
+// entry on the first server crosses a multiple of the checkpoint interval, which selects one client without
+// coordination. Once the checkpoint lags by 1.25 intervals, it is also due for a merge leader, since the author of an
+// offer is never selected, and for an uncontended push if the selected client seems to have died.
+func (p *serverPush) isMaintenanceDue(isFirstServer bool) bool {
 	s := p.server
 	interval := s.GetSizes().CheckpointInterval
 	if !p.hasCommitted {
 		return false
 	}
-	actsForOthers := p.concurrentCommitCount == 0 || p.mode == Combined
-	if s.HasUndecidedPushes() || (actsForOthers && s.GetTailLength() > interval+interval/4) {
-		return true
-	}
+	isSelected, isOtherClientSelected := false, false
 	previousEnd := s.GetBaseOffset()
 	for _, record := range s.GetRecords() {
 		if record.Kind != lengthlog.KindCommit {
 			continue
 		}
-		if remote.IsSamePush(record.Push, p.id) && record.End/interval != previousEnd/interval {
-			return true
+		if record.End/interval != previousEnd/interval {
+			isSelected = isSelected || (isFirstServer && remote.IsSamePush(record.Push, p.id))
+			isOtherClientSelected = p.isRecentEntryOfOtherClient(record.Entry)
 		}
 		previousEnd = record.End
 	}
-	return false
+	actsForOthers := p.mode == Combined || (p.concurrentCommitCount == 0 && !isOtherClientSelected)
+	return isSelected || s.HasUndecidedPushes() || (actsForOthers && s.GetTailLength() > interval+interval/4)
 }
 
-// countMissedSteps returns the checkpoint's lag in checkpoint intervals, or 0 if no step is due. A burst of pushes
-// skips steps by design, so under contention the lag counts only if the first commit entry after the checkpoint is old.
+// isRecentEntryOfOtherClient returns false if a clock is wrong, which costs a redundant step.
+func (p *serverPush) isRecentEntryOfOtherClient(entry *lengthlog.Entry) bool {
+	isOwnSlice := func(slice lengthlog.Slice) bool { return slices.Contains(p.server.State.ListPackIDs(), slice.Pack) }
+	age := p.server.GetClientTime().Sub(time.Unix(entry.Time, 0))
+	return age.Abs() < maxStepDelay && !slices.ContainsFunc(entry.Slices, isOwnSlice)
+}
+
+// countMissedSteps returns the checkpoint's lag in checkpoint intervals. A burst of pushes skips steps by design, so
+// under contention the lag counts only if the first commit entry after the checkpoint is old.
 func (p *serverPush) countMissedSteps() int64 {
 	s := p.server
 	records := s.GetRecords()
@@ -49,7 +59,7 @@ func (p *serverPush) countMissedSteps() int64 {
 	}
 	first := slices.IndexFunc(records, func(record lengthlog.Record) bool { return record.Kind == lengthlog.KindCommit })
 	isBurst := p.concurrentCommitCount > 0 && (first < 0 || !s.IsOldEntry(&records[first]))
-	if isBurst || !p.isMaintenanceDue() {
+	if isBurst {
 		return 0
 	}
 	return tailLength / s.GetSizes().CheckpointInterval
@@ -62,9 +72,12 @@ func (p *pairPush) recordMaintenanceNeed(m *mirror.Member) {
 	hasLagged := current.flags&remote.FlagCatchUp != 0 && p.IsEveryServerUsable()
 	// Release 0.1 does not use a server on which a killed repair has left an incomplete fence.
 	hasIncompleteFence := m.GetSummary().HasFormat1FenceMark() || m.IsStale()
-	p.AddMaintenanceNeed(mirror.MaintenanceNeed{
-		IsDue:       hasLagged || hasIncompleteFence || current.isMaintenanceDue(),
-		MissedCount: current.countMissedSteps(),
+	need := mirror.MaintenanceNeed{
+		IsDue:       hasLagged || hasIncompleteFence,
 		IsContended: current.concurrentCommitCount > 0 || current.status == serverRefused,
-	})
+	}
+	if current.isMaintenanceDue(m == p.ListUsable()[0]) {
+		need.IsDue, need.MissedCount = true, current.countMissedSteps()
+	}
+	p.AddMaintenanceNeed(need)
 }
