@@ -16,6 +16,8 @@ type branchGroup struct {
 	names [2]string
 	// hasTwoCommits is set if the heads differ. After a loss, a clone may be able to restore only the first.
 	hasTwoCommits bool
+	// isExposedToLoss is set if a server has lost data while no intact server had both branches.
+	isExposedToLoss bool
 	// isCreated stays unset if the author was killed before it had created both branches.
 	isCreated atomic.Bool
 }
@@ -24,6 +26,7 @@ type branchGroup struct {
 func (w *world) pushBranchGroup() step {
 	prefix := groupPrefix + w.drawName()
 	group := &branchGroup{names: [2]string{prefix + "-a", prefix + "-b"}, hasTwoCommits: w.drawBool(0.5)}
+	group.isExposedToLoss = w.hasLostData()
 	w.history.groups = append(w.history.groups, group)
 	commit := w.commitKeys(drawElement(w, 1, 9))
 	return func(p *process, r *bkv.Repository) error {
@@ -43,11 +46,21 @@ func (w *world) pushBranchGroup() step {
 	}
 }
 
+// recordExposedGroups follows a loss, and updates branchGroup.isExposedToLoss.
+func (w *world) recordExposedGroups() {
+	for _, group := range w.history.groups {
+		hasIntactCopy := func(s *server) bool {
+			isAbsent := func(name string) bool { return s.getDurableHead(lengthlog.BranchPrefix + name).IsZero() }
+			return !s.hasLostData && !slices.ContainsFunc(group.names[:], isAbsent)
+		}
+		group.isExposedToLoss = group.isExposedToLoss || !slices.ContainsFunc(w.servers, hasIntactCopy)
+	}
+}
+
 // findHalfGroup returns a branch for which hasRef is true while it is false for the other one of its group, or "".
 func (w *world) findHalfGroup(hasRef func(name string) bool) string {
-	hasHadLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return s.auditor == nil })
 	for _, group := range w.history.groups {
-		if !group.isCreated.Load() || (group.hasTwoCommits && hasHadLoss) {
+		if !group.isCreated.Load() || (group.hasTwoCommits && group.isExposedToLoss) {
 			continue
 		}
 		for index, name := range group.names {

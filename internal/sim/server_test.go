@@ -271,5 +271,6 @@ func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.lastProcessBeforeLoss, s.restoredRecordLength = s.world.processCount, int64(len(replacement.getData(lengthsPath)))
 	s.recordObjects()
 	s.world.recordFences()
+	s.world.recordExposedGroups()
 	s.bootCount, s.downUntil = s.bootCount+1, max(s.downUntil, s.world.getElapsed()+downtime)
 }
