@@ -14,9 +14,6 @@ import (
 
 var errIneffectiveEntry = errors.New("the entry was torn by other appends, or voided by a new epoch")
 
-// maxUpdateCount bounds the updates of one entry of MoveRefs.
-const maxUpdateCount = 2048
-
 // ErrPackSealed means that an entry had no effect, because of a seal or another epoch. Where no caller retries,
 // it is a transient failure.
 var ErrPackSealed = failure.Errorf(failure.ErrUnreachable, "a seal or a change of epoch has voided an entry")
@@ -217,31 +214,31 @@ func (s *Server) SendCommitEntry(ctx context.Context, entry lengthlog.Entry) err
 	return err
 }
 
-// MoveRefs appends updates, whose slices must be durably committed, in entries by author. It leaves out
-// those whose refs have changed, and returns the number of the others. peer is a durable position of the
-// other server, or zero.
+// MoveRefs appends updates, whose slices must be durably committed, in an entry by author. It leaves out those whose
+// refs have changed, and returns the number of the others. peer is a durable position of the other server, or zero.
+// The refs of one push must move together, so it splits updates only if they exceed lengthlog.MaxFrameSize.
 func (s *Server) MoveRefs(ctx context.Context, updates []lengthlog.Update, author string, peer lengthlog.Position,
 ) (movedCount int, err error) {
-	for batch := range slices.Chunk(updates, maxUpdateCount) {
-		for len(batch) > 0 {
-			entry := s.NewEntry(lengthlog.Entry{Push: s.GenerateID(), Author: author, Updates: batch, Peer: peer})
-			if entry.Epoch != s.GetCopyEpoch() {
-				return movedCount, ErrPackSealed
-			}
-			result, err := s.CommitEntry(ctx, entry)
-			if err != nil {
-				return movedCount, err
-			}
-			if result.Outcome == lengthlog.Voided {
-				return movedCount, ErrPackSealed
-			}
-			if result.Outcome == lengthlog.Accepted {
-				movedCount += len(batch)
-				break
-			}
-			batch = slices.DeleteFunc(slices.Clone(batch), func(update lengthlog.Update) bool {
+	for len(updates) > 0 {
+		entry := s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindCommit, Push: s.GenerateID(), Author: author, Updates: updates, Peer: peer})
+		if entry.Epoch != s.GetCopyEpoch() {
+			return movedCount, ErrPackSealed
+		}
+		for _, err := entry.Encode(); err != nil && len(entry.Updates) > 1; _, err = entry.Encode() {
+			entry.Updates = entry.Updates[:len(entry.Updates)/2]
+		}
+		switch result, err := s.CommitEntry(ctx, entry); {
+		case err != nil:
+			return movedCount, err
+		case result.Outcome == lengthlog.Voided:
+			return movedCount, ErrPackSealed
+		case result.Outcome == lengthlog.Accepted:
+			movedCount, updates = movedCount+len(entry.Updates), updates[len(entry.Updates):]
+		default:
+			unchanged := slices.DeleteFunc(slices.Clone(entry.Updates), func(update lengthlog.Update) bool {
 				return result.state.Refs[update.Name].Token != update.Expected
 			})
+			updates = append(unchanged, updates[len(entry.Updates):]...)
 		}
 	}
 	return movedCount, nil
