@@ -94,6 +94,10 @@ func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
 			return NewLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
 				LengthsPath, pack.final.Data, GetDataPath(pack.ID), GetLockPath(name), stored.Data)
 		}
+		if stored.RecordOffset == 0 && s.view.format.Version == 1 {
+			// Releases 0.1 and 0.2 state no offset, and their own rollbacks trust the checkpoint for the whole record.
+			stored.RecordOffset = s.GetDurableSummary().Position.Offset - s.GetSizes().RollbackReplay
+		}
 		if stored.Epoch == epoch && stored.RecordOffset > pack.stored.RecordOffset {
 			pack.stored = stored
 		}

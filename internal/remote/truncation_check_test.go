@@ -88,3 +88,42 @@ func TestRollbackTruncatesOnlyWhatAReplayConfirms(t *testing.T) {
 		}
 	}
 }
+
+// rollBackOnLongRecord rolls back 100 uncommitted bytes of testPack under the lock that takeLock names. The length
+// record exceeds Sizes.RollbackReplay. It returns the size of the data file.
+func rollBackOnLongRecord(t *testing.T, takeLock func(*Server, RollbackCopy) string) int64 {
+	server := createLocalServer(t, 1)
+	server.view.format.Version = 1
+	server.environment.Sizes.RollbackReplay = 1000
+	server.environment.OnWarning = func(message string) { t.Errorf("unexpected warning: %s", message) }
+	commitTestSlice(t, server, 0)
+	for server.GetSummary().Position.Offset < 2*server.GetSizes().RollbackReplay {
+		MustSucceed(t, server.AppendBarrier(t.Context()))
+	}
+	name := takeLock(server, RollbackCopy{Server: server.GetFormat().Server, Epoch: 1, Lengths: lengthlog.Lengths{Data: 100}})
+	appendTestData(t, server)
+	MustSucceed(t, server.RollBack(t.Context(), []AbandonedPack{{ID: testPack, LockNames: []string{name}}}))
+	info, err := os.Stat(filepath.Join(server.URL, GetDataPath(testPack)))
+	MustSucceed(t, err)
+	return info.Size()
+}
+
+func TestRollbackTruncatesUnderTheLockOfAnEarlierRelease(t *testing.T) {
+	size := rollBackOnLongRecord(t, func(server *Server, stored RollbackCopy) string {
+		return stored.formatLockName(testPack, server.GenerateID())
+	})
+	if size != testSliceLength {
+		t.Errorf("the data file has %d bytes, expected %d", size, testSliceLength)
+	}
+}
+
+// A clone that has fetched since the seal of its pack still starts its next upload in that pack.
+func TestRollbackDoesNotWarnIfTheSealPrecedesTheLock(t *testing.T) {
+	size := rollBackOnLongRecord(t, func(server *Server, stored RollbackCopy) string {
+		MustSucceed(t, server.RollBack(t.Context(), []AbandonedPack{{ID: testPack}}))
+		return server.NewLockName(testPack, stored)
+	})
+	if size < testSliceLength {
+		t.Errorf("the data file has %d bytes, expected at least %d", size, testSliceLength)
+	}
+}
