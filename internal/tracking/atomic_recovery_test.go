@@ -1,6 +1,7 @@
 package tracking_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -50,7 +51,7 @@ func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
 func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	author := servers.OpenClone(false)
-	SaveNewCommit(t, author, "old")
+	old := SaveNewCommit(t, author, "old")
 	restoreBackups := servers.TakeBackups()
 	operator, observer := servers.OpenClone(false), servers.OpenClone(false)
 	MustReturn(author.CreateBranch(ctx, "first", "HEAD"))
@@ -67,4 +68,5 @@ func TestFetchRestoresNoSubsetOfTheRefsThatOnlyAPushHasSeen(t *testing.T) {
 
 	MustReturn(observer.Fetch(ctx, bkv.FetchOptions{Remote: "other", Tags: true}))
 	expectLastUpdate(t, servers, "heads/main")
+	ExpectRevision(t, observer, fmt.Sprintf("kept/other/heads/first-%.12s", old), old)
 }

@@ -104,24 +104,36 @@ func (c *trackingChanges) addPendingHeads(
 	for _, head := range missing {
 		if keptHeads.containsHead(c.state, c.RemoteName, head.Head) {
 			c.warnOfKeptHead(head.Head)
-		} else if mayPushBack, err := c.mayPushBack(ctx, head.Head, expected); err != nil {
+			continue
+		}
+		if isLocal, err := c.Store.Has(head.Commit); err != nil {
 			return nil, err
-		} else if mayPushBack {
+		} else if !isLocal {
+			continue
+		}
+		switch mayPushBack, err := c.mayPushBack(ctx, head.Head, expected); {
+		case err != nil:
+			return nil, err
+		case mayPushBack:
 			c.addUpdate(pendingHeads.addHead(c.RemoteName, head.Head))
 			pending = append(pending, head)
+		default:
+			kept := keptHeads.addHead(c.RemoteName, head.Head)
+			c.addUpdate(kept)
+			c.Warn(fmt.Sprintf("commit %.12s of %s is missing from %s, and is not pushed back because this clone has never "+
+				"fetched it; it is kept as %s", head.Commit, head.Name, c.RemoteName, kept.Name))
 		}
 	}
 	return pending, nil
 }
 
-// mayPushBack reports whether head is local and, if it is a branch, contained in one of expected with the same name.
+// mayPushBack reports whether head is a tag, or is contained in one of expected with the same name.
 //
 // A branch head that only ServerState has does not qualify. A push adds and replaces those one at a time, so they may
 // be a subset of the refs that one entry moved. Tracking refs move in one transaction.
 func (s *Session) mayPushBack(ctx context.Context, head remote.Head, expected []remote.Head) (bool, error) {
-	isLocal, err := s.Store.Has(head.Commit)
-	if err != nil || !isLocal || strings.HasPrefix(head.Name, lengthlog.TagPrefix) {
-		return isLocal, err
+	if strings.HasPrefix(head.Name, lengthlog.TagPrefix) {
+		return true, nil
 	}
 	index, _ := slices.BinarySearchFunc(expected, remote.Head{Name: head.Name}, remote.Head.Compare)
 	for ; index < len(expected) && expected[index].Name == head.Name; index++ {

@@ -16,7 +16,7 @@ import (
 const (
 	// pendingHeads were missing on every server that the last fetch read. A fetch pushes them back.
 	pendingHeads headNamespace = "pending/"
-	// keptHeads are never pushed back: they were seen at another URL, or this clone lacks their objects.
+	// keptHeads are never pushed back: they were seen at another URL or only by a push, or this clone lacks their objects.
 	keptHeads headNamespace = "kept/"
 )
 
