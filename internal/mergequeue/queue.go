@@ -39,6 +39,8 @@ type Queue struct {
 	watches map[*mirror.Member]*offerWatch
 	// isStoredByLeader has the commits that Combine, and not a fetch, has added to the clone.
 	isStoredByLeader map[object.Hash]bool
+	// wasFetched caches isFetched until the next fetch. Each miss in the store costs a system call.
+	wasFetched map[object.Hash]bool
 	// takeover is nil unless the takeover delay has passed without progress.
 	takeover *takeover
 }
@@ -61,8 +63,8 @@ type offerWatch struct {
 // rules. The session's later offers join that queue. It performs no I/O.
 func New(session *mirror.Session, name string, mergeRules rules.Set) *Queue {
 	q := &Queue{
-		session: session, name: name, rules: mergeRules,
-		watches: map[*mirror.Member]*offerWatch{}, isStoredByLeader: map[object.Hash]bool{},
+		session: session, name: name, rules: mergeRules, watches: map[*mirror.Member]*offerWatch{},
+		isStoredByLeader: map[object.Hash]bool{}, wasFetched: map[object.Hash]bool{},
 	}
 	for _, m := range session.Members {
 		if mergeRules != nil {
@@ -131,12 +133,17 @@ func (q *Queue) listPending(servers []*mirror.Member, heads []object.Hash) []obj
 
 // isFetched reports whether the clone has committed or fetched head.
 func (q *Queue) isFetched(head object.Hash) bool {
-	local := q.session.Local
-	return local.Graph.Contains(head) || (!q.isStoredByLeader[head] && local.HasHistory(head))
+	wasFetched, isCached := q.wasFetched[head]
+	if local := q.session.Local; !isCached {
+		wasFetched = local.Graph.Contains(head) || (!q.isStoredByLeader[head] && local.HasHistory(head))
+		q.wasFetched[head] = wasFetched
+	}
+	return wasFetched
 }
 
 // HasPendingOffers follows a fetch of the branch, and reports whether other syncs are waiting.
 func (q *Queue) HasPendingOffers(ctx context.Context) bool {
+	clear(q.wasFetched)
 	q.session.RunAll(ctx, q.observeServer)
 	usable := q.session.ListUsable()
 	return len(usable) > 0 && len(q.listPending(usable, q.watches[usable[0]].order)) > 0
