@@ -48,7 +48,7 @@ func (r *Repository) Pull(ctx context.Context, options PullOptions) (result Pull
 		if result.Updated = updated; err != nil {
 			return err
 		}
-		ctx := t.repository.objects.WithSession(ctx, t.Session, t.remote.URLs)
+		ctx := t.repository.objects.WithSession(ctx, t.Session)
 		heads, mergeOptions, err := t.selectHeads(ctx, listing, branch, options.Merge)
 		if err != nil {
 			return err

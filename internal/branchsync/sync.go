@@ -79,7 +79,11 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 	defer savedCheck.Stop()
 	s.queue = mergequeue.New(s.tracker.Servers, s.Name, s.Rules)
 	for refusalCounts := map[object.Hash]int{}; ; {
-		mode, err := s.pull(ctx)
+		mode, err := push.Plain, s.fetchAfterCatchUp(ctx)
+		ctx := s.tracker.Store.WithSession(ctx, s.tracker.Servers)
+		if err == nil {
+			mode, err = s.mergeFetched(ctx)
+		}
 		if errors.Is(err, failure.ErrConflict) || errors.Is(err, failure.ErrInvalid) {
 			s.queue.Cancel(ctx, s.offered)
 		}
@@ -120,11 +124,8 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 	}
 }
 
-// pull merges the remote branch, and returns the mode of the push that follows.
-func (s *syncRun) pull(ctx context.Context) (push.Mode, error) {
-	if err := s.fetchAfterCatchUp(ctx); err != nil {
-		return push.Plain, err
-	}
+// mergeFetched merges the remote branch, and returns the mode of the push that follows.
+func (s *syncRun) mergeFetched(ctx context.Context) (push.Mode, error) {
 	if mayOffer, err := s.Merge(ctx); err != nil || !mayOffer {
 		return push.Plain, err
 	}

@@ -46,7 +46,7 @@ func (r *redundancyReader) loadServers(ctx context.Context) error {
 	if r.histories != nil {
 		return r.loadErr
 	}
-	r.loadErr = r.session.Load(ctx, lengthlog.Selection{})
+	r.loadErr = r.session.LoadUsable(ctx, lengthlog.Selection{})
 	r.histories = map[*mirror.Member]*download.PushHistory{}
 	for _, m := range r.session.ListUsable() {
 		r.histories[m] = download.NewPushHistory(m.Server)

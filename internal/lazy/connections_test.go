@@ -52,3 +52,23 @@ func TestLazyMergeDownloadsOnTheConnectionsOfItsTransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestLazySyncDuringAnOutageOpensNoOtherSession(t *testing.T) {
+	servers := StartOnHTTP(t, 2)
+	writer := servers.CloneFrom()
+	PushCommits(t, writer, "base", 1, 100)
+	lazy := servers.CloneLazily()
+	CommitKey(t, lazy, "local", "1")
+	PushCommits(t, writer, "remote", 2, 100)
+	servers.Servers[0].Close()
+	CommitRandomValues(t, writer, "unsaved", 5, 30_000)
+	ExpectPush(t, writer, bkv.PushPartial, bkv.ErrPartial)
+
+	before := GetStore(lazy).GetCounters()
+	if result, err := lazy.Sync(t.Context(), bkv.SyncOptions{}); result.Status != bkv.PushPartial {
+		t.Fatalf("status = %q (%v), expected %q", result.Status, err, bkv.PushPartial)
+	}
+	if added := GetStore(lazy).GetCounters().Subtract(before); added.RequestCount > 0 {
+		t.Errorf("another session sent %d requests, expected 0", added.RequestCount)
+	}
+}

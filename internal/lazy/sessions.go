@@ -20,16 +20,22 @@ type downloaderSet struct {
 
 type transferDownloaderKey struct{}
 
-// transferDownloader downloads from the remote at urls on the connections of a transfer.
+// transferDownloader downloads on the connections of a transfer.
 type transferDownloader struct {
 	*fetch.Downloader
-	urls []string
+	session *mirror.Session
 }
 
-// WithSession returns a context, valid until session is closed, under which s downloads from the remote at urls on the
-// connections of session. Other connections would each need a login.
-func (s *Store) WithSession(ctx context.Context, session *mirror.Session, urls []string) context.Context {
-	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, s), urls})
+// WithSession returns a context, valid until session is closed, under which s reads that remote on the connections
+// of session. Other connections would each need a login, and wait again for an unreachable server.
+func (s *Store) WithSession(ctx context.Context, session *mirror.Session) context.Context {
+	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, s), session})
+}
+
+// getTransferDownloader returns the downloader that WithSession has added to ctx for target.
+func getTransferDownloader(ctx context.Context, target Remote) (_ transferDownloader, found bool) {
+	borrowed, found := ctx.Value(transferDownloaderKey{}).(transferDownloader)
+	return borrowed, found && slices.Equal(borrowed.session.GetURLs(), target.URLs)
 }
 
 // acquireDownloaders returns the set for the current remotes, which another process may have changed. The

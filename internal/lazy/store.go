@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -111,9 +110,8 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	}
 	defer s.releaseDownloaders(set)
 	var firstErr error
-	borrowed, isBorrowed := ctx.Value(transferDownloaderKey{}).(transferDownloader)
 	for index, downloader := range set.downloaders {
-		if isBorrowed && slices.Equal(borrowed.urls, set.remotes[index].URLs) {
+		if borrowed, found := getTransferDownloader(ctx, set.remotes[index]); found {
 			downloader = borrowed.Downloader
 		}
 		if err = downloader.Prefetch(ctx, absent); err == nil {

@@ -48,10 +48,15 @@ func (s *Store) listUnsaved(ctx context.Context, commits []object.Hash) ([]objec
 	}
 	defer func() { s.addCounters(closeSessions(sessions)) }()
 	search := fetch.UnsavedSearch{
-		Sessions:     sessions,
+		Sessions:     slices.Clone(sessions),
 		Local:        remote.Local{Store: s.Store, Reader: s},
 		IsKnownSafe:  func(commit object.Hash) bool { return safe.containsCommit(ctx, commit) },
 		FetchHistory: s.EnsureHistory,
+	}
+	for index, target := range remotes {
+		if borrowed, found := getTransferDownloader(ctx, target); found {
+			search.Sessions[index] = borrowed.session.ForkReader()
+		}
 	}
 	return search.ListUnsaved(ctx, commits)
 }

@@ -44,6 +44,11 @@ func (s *Session) Create(ctx context.Context, version int) error {
 // Load begins an operation: it reads the state of every server, and fails if none can be trusted.
 func (s *Session) Load(ctx context.Context, selection lengthlog.Selection) error {
 	s.ClearErrors()
+	return s.LoadUsable(ctx, selection)
+}
+
+// LoadUsable is Load without the servers that have failed.
+func (s *Session) LoadUsable(ctx context.Context, selection lengthlog.Selection) error {
 	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
 	return s.CompareServers(ctx, s.RunOn)
 }

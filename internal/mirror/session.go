@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -105,6 +106,25 @@ func Open(config Config) (*Session, error) {
 func (s *Session) Fork() *Session {
 	return &Session{Members: s.Members, maintenanceNeed: s.maintenanceNeed}
 }
+
+// ForkReader returns a session with its own views and errors on the connections of s, for reads that must not affect the
+// operation of s. An unreachable server stays unusable. The session writes no local file, and must not be closed.
+func (s *Session) ForkReader() *Session {
+	fork := &Session{Local: s.Local, maintenanceNeed: &MaintenanceNeed{}}
+	for _, m := range s.Members {
+		state := *m.State
+		state.Buckets = maps.Clone(state.Buckets)
+		forked := &Member{Server: m.ForkSession(&state)}
+		if errors.Is(m.GetError(), failure.ErrUnreachable) {
+			forked.failure.Store(m.failure.Load())
+		}
+		fork.Members = append(fork.Members, forked)
+	}
+	return fork
+}
+
+// GetURLs returns Config.URLs, which is read-only.
+func (s *Session) GetURLs() []string { return s.config.URLs }
 
 // Close closes the connections.
 func (s *Session) Close() {
