@@ -10,6 +10,9 @@ import (
 // maxSpan is the largest number of pushes whose commits one header holds.
 const maxSpan = 64
 
+// maxBytesPerMergedPush has room for about five commits.
+const maxBytesPerMergedPush = 1 << 10
+
 // getSpan returns the number of pushes whose commits the header at depth holds if they fit: the
 // largest power of 4 that divides depth.
 func getSpan(depth int64) (span int64) {
@@ -44,17 +47,33 @@ func (h *Header) EmbedCommits(ctx context.Context, store Store, own []object.Has
 		}
 		hash = commit.Parents[0]
 	}
-	if h.Span > 0 {
+	if h.Span == 0 {
+		h.Commits = readRecordsWithin(store, own, getEmbeddingLimit(1))
+	}
+}
+
+// EmbedMergedCommits gives h a Span of 1, with the commits that head adds to parent, the commit of the previous slice
+// of the chain. A lazy fetch then reads one header instead of one for each of pushCount merged pushes. h stays as it is
+// if the commits exceed maxBytesPerMergedPush on average, or cannot be read.
+func (h *Header) EmbedMergedCommits(ctx context.Context, local Local, head, parent object.Hash, pushCount int) {
+	commits, _, err := local.Graph.ListNew(ctx, []object.Hash{head}, []object.Hash{parent})
+	if err != nil {
 		return
 	}
-	records = nil
-	for _, hash := range own {
+	if records := readRecordsWithin(local.Store, commits, pushCount*maxBytesPerMergedPush); records != nil {
+		h.Span, h.Commits = 1, records
+	}
+}
+
+// readRecordsWithin returns the records of hashes, or nil if they exceed maxSize bytes or cannot be read.
+func readRecordsWithin(store Store, hashes []object.Hash, maxSize int) (records []byte) {
+	for _, hash := range hashes {
 		var err error
-		if records, err = store.AppendRecord(records, hash); err != nil || len(records) > getEmbeddingLimit(1) {
-			return
+		if records, err = store.AppendRecord(records, hash); err != nil || len(records) > maxSize {
+			return nil
 		}
 	}
-	h.Commits = records
+	return records
 }
 
 // ListHistoryLinks returns the links that lead to the ancestors of the commits in h's slice and in

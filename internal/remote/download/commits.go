@@ -70,7 +70,7 @@ func walkCommits(
 				rootRanges = append(rootRanges, extents...)
 			}
 		}
-		if hasKnown && header.Span > 0 {
+		if hasKnown && header.Span > 1 { // those commits form a line
 			return nil, err
 		}
 		return header.ListHistoryLinks(len(known) == 0), err

@@ -18,6 +18,8 @@ const (
 	maxResumedCount = 4 << 20
 	// relayBatchSize is the number of objects that a lazy clone downloads at once to send them on.
 	relayBatchSize = 256
+	// manyOffersCount is the number of merged offers from which a header holds their commits.
+	manyOffersCount = 4
 )
 
 // shortHash is enough of a hash to identify an object among those of one push.
@@ -86,12 +88,9 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 	defer chainLookup.Wait()
 	lookupContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, dependency := range step.dependencies {
-		source := dependency.closureSlice
-		if source.name == step.Name && source.Head == dependency.commit {
-			chainLookup.Go(func() { s.extendChain(lookupContext, &header, source) })
-			break
-		}
+	parent := step.findChainParent()
+	if parent != nil {
+		chainLookup.Go(func() { s.extendChain(lookupContext, &header, parent) })
 	}
 
 	usedParts := map[int32]bool{}
@@ -101,6 +100,9 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 	slice, encodedHeader, err := s.upload.writeChain(ctx, source, func() remote.Header {
 		chainLookup.Wait()
 		header.EmbedCommits(ctx, s.upload.local.Store, step.commits)
+		if step.mergesManyOffers() && len(header.Skips) > 0 {
+			header.EmbedMergedCommits(ctx, s.upload.local, step.Commit, parent.Head, len(step.dependencies))
+		}
 		for _, dependency := range step.dependencies {
 			header.Dependencies = append(header.Dependencies, remote.NewLink(dependency.closureSlice.Slice, dependency.commit))
 		}
@@ -133,6 +135,27 @@ func (s *sender) recordUpload(step *planStep) error {
 	upload.Slices = append(upload.Slices, s.upload.ownSlices[step.result.Slice])
 	s.uploads = append(s.uploads, upload)
 	return nil
+}
+
+// mergesManyOffers reports whether the step depends on at least manyOffersCount slices that no ref names.
+func (s *planStep) mergesManyOffers() bool {
+	isNamed := func(dependency planDependency) bool { return dependency.closureSlice.name != "" }
+	return len(slices.DeleteFunc(slices.Clone(s.dependencies), isNamed)) >= manyOffersCount
+}
+
+// findChainParent returns the slice of the ref's previous head, or nil. A merge of offers that descend from that head
+// does not depend on it directly, and continues the chain of an offer.
+func (s *planStep) findChainParent() (parent *closureSlice) {
+	for _, dependency := range s.dependencies {
+		switch source := dependency.closureSlice; {
+		case source.Head != dependency.commit:
+		case source.name == s.Name:
+			return source
+		case parent == nil && source.name == "" && s.mergesManyOffers():
+			parent = source
+		}
+	}
+	return parent
 }
 
 // extendChain gives header its skip links. They are hints, so a failure leaves it without them.
