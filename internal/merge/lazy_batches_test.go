@@ -12,7 +12,13 @@ import (
 // The labs of each day start from one commit and are merged in two batches, so the second batch meets a branch
 // whose changes are scattered between its own.
 func TestLazyMergeOfALaterBatchTakesFewRoundTrips(t *testing.T) {
-	const labCount, batchSize, dayCount, maxRoundTripCount = 150, 75, 4, 10
+	for _, batchSize := range []int{75, 115, 130} {
+		checkBatchesTakeFewRoundTrips(t, batchSize)
+	}
+}
+
+func checkBatchesTakeFewRoundTrips(t *testing.T, batchSize int) {
+	const labCount, dayCount, maxRoundTripCount = 150, 4, 10
 	for _, dailyKeyCount := range []int{3, 50} {
 		f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
 		main := f.addCommit(contents{"README": "shared branch"})

@@ -118,8 +118,12 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 	if len(steps) < 3 || !m.options.IsLazy {
 		return nil
 	}
+	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
+	countParents := func(s step) int { return len(m.commits[s.head].Parents) }
+	destination := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(countParents(a), countParents(b)) }).head
+	sides := append([]step{{steps[0].head, steps[1].bases}}, steps[1:]...)
 	var pairs []tree.RootPair
-	for _, step := range steps[1:] {
+	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
 		if len(step.bases) == 0 {
 			pairs = append(pairs, tree.RootPair{Base: tree.EmptyRoot, Side: m.getTree(step.head)})
 		}
@@ -127,5 +131,5 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 			pairs = append(pairs, tree.RootPair{Base: m.getTree(base), Side: m.getTree(step.head)})
 		}
 	}
-	return tree.PrefetchMerges(ctx, m.objects, m.getTree(steps[0].head), pairs)
+	return tree.PrefetchMerges(ctx, m.objects, m.getTree(destination), pairs)
 }
