@@ -133,9 +133,15 @@ func (c *leader) pushUntilMerged(ctx context.Context) error {
 				}
 			}
 		}
-		err = c.mergeOffers(ctx, heads, offers)
-		if err == nil && lossCount == 0 {
+		mergeContext, stopPolling := c.queue.cancelOnceMerged(ctx, usable[0], c.commit)
+		err = c.mergeOffers(mergeContext, heads, offers)
+		stopPolling()
+		if err == nil && lossCount < maxLossCount {
 			err = c.mergeLateOffers(ctx, usable)
+		}
+		if (err == nil || errors.Is(err, context.Canceled)) && !slices.Equal(c.listRefs(usable), refs) {
+			mayWait, lossCount = true, lossCount+1 // a push would be refused
+			continue
 		}
 		if err == nil {
 			err = c.storeHistory(ctx, c.merged)

@@ -149,8 +149,19 @@ func (q *Queue) HasPendingOffers(ctx context.Context) bool {
 	return len(usable) > 0 && len(q.listPending(usable, q.watches[usable[0]].order)) > 0
 }
 
-// scanHead records which commits the head of m has merged.
+// pollHead reads the new records of m, and calls scanHead if one concerns the branch.
+func (q *Queue) pollHead(ctx context.Context, m *mirror.Member) error {
+	if mayHaveChanged, err := pollOffers(ctx, m.Server, q.name); err != nil || !mayHaveChanged {
+		return err
+	}
+	return q.scanHead(ctx, m)
+}
+
+// scanHead calls observeServer, and records which commits the head of m has merged.
 func (q *Queue) scanHead(ctx context.Context, m *mirror.Member) error {
+	if err := q.observeServer(ctx, m); err != nil {
+		return err
+	}
 	watch := q.watches[m]
 	if watch.ref.Head.IsZero() || watch.ref.Head == watch.scannedHead {
 		return nil
@@ -231,15 +242,10 @@ func (q *Queue) WaitForMerge(ctx context.Context, commit object.Hash) (bool, err
 	}
 	for isFirst := true; ; isFirst = false {
 		s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
-			if !isFirst {
-				if mayHaveChanged, err := pollOffers(ctx, m.Server, q.name); err != nil || !mayHaveChanged {
-					return err
-				}
+			if isFirst {
+				return q.scanHead(ctx, m)
 			}
-			if err := q.observeServer(ctx, m); err != nil {
-				return err
-			}
-			return q.scanHead(ctx, m)
+			return q.pollHead(ctx, m)
 		})
 		usable := s.ListUsable()
 		if len(usable) == 0 {

@@ -7,12 +7,16 @@ import (
 
 	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // After maxTakeoverDuration a further sync takes over, as it may have a faster link.
 const maxTakeoverDuration = 30 * time.Second
+
+const leaderPollInterval = 250 * time.Millisecond
 
 // takeover is one attempt to replace a late leader. That leader may only have a large merge, which further leaders
 // would slow down. So a takeover needs the queue's lease, unless a holder has released it without progress. That
@@ -43,6 +47,27 @@ func (q *Queue) tryTakeover(ctx context.Context, m *mirror.Member) bool {
 		})
 	}
 	return isAcquired
+}
+
+// cancelOnceMerged returns a context that ends once another leader has merged commit on m. Until stop has returned, the
+// caller must use neither q nor the view of m.
+func (q *Queue) cancelOnceMerged(ctx context.Context, m *mirror.Member, commit object.Hash) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var polling remote.Task
+	if merged := q.watches[m].merged; !merged[commit] {
+		polling.Start(ctx, func(ctx context.Context) error {
+			for reliable.Sleep(ctx, leaderPollInterval) == nil && q.pollHead(ctx, m) == nil {
+				if merged[commit] {
+					cancel()
+				}
+			}
+			return nil // the next refresh finds out for itself whether m has failed
+		})
+	}
+	return ctx, func() {
+		cancel()
+		polling.Stop()
+	}
 }
 
 // EndTakeover releases what WaitForMerge has acquired for Combine.

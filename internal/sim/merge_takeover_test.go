@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -61,5 +62,27 @@ func TestSlowMergeHasFewLeaders(t *testing.T) {
 		w.intercept = nil
 		t.Logf("%d syncs were leaders", len(leaders))
 		w.require(len(leaders) <= maxLeaderCount, "%d syncs were leaders, expected at most %d", len(leaders), maxLeaderCount)
+	})
+}
+
+// The winner's slice is too large to be read whole, so the leader's slow reads of it are part of its merge.
+func TestLeaderStopsOnceAnotherHasMergedItsCommit(t *testing.T) {
+	runSyncWorld(t, 0, func(w *world, winner *client) {
+		followers, value := w.addClones(2), make([]byte, 100<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		leader := w.startSyncs(w.addClones(1))[0]
+		w.loseRace(leader, winner, commitValue("large", string(value)))
+		winnersData := getDataPath(w.servers[0].getDurableRefs()[sharedRef].Slice.Pack)
+		isDataRead := func(r *request) bool { return r.process == leader && matchRequest(operationRead, winnersData)(r) }
+		delayRead := func(r *request) bool {
+			if isDataRead(r) {
+				w.deliverRequest(r, delivery{delay: 8 * time.Second})
+			}
+			return isDataRead(r)
+		}
+		w.deliverRequest(w.holdRequest(leader, matchRequest(operationRead, "manifest")), delivery{})
+		w.intercept = delayRead
+		w.requireSavedWithin(4*time.Second, append(w.startSyncs(followers), leader))
+		w.intercept = nil
 	})
 }
