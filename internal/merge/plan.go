@@ -119,8 +119,10 @@ func (m *merger) prefetchSteps(ctx context.Context, steps []step) error {
 		return nil
 	}
 	// The prediction is most exact for the destination, so that is the head which has probably changed the most keys.
-	countParents := func(s step) int { return len(m.commits[s.head].Parents) }
-	destination := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(countParents(a), countParents(b)) }).head
+	destination := slices.MaxFunc(steps, func(a, b step) int {
+		left, right := m.commits[a.head], m.commits[b.head]
+		return cmp.Or(cmp.Compare(len(left.Parents), len(right.Parents)), cmp.Compare(left.Generation, right.Generation))
+	}).head
 	sides := append([]step{{steps[0].head, steps[1].bases}}, steps[1:]...)
 	var pairs []tree.RootPair
 	for _, step := range slices.DeleteFunc(sides, func(side step) bool { return side.head == destination }) {
