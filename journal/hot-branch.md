@@ -115,14 +115,61 @@ no name, but a repair of a corrupt record could take such an entry for a saved h
 Queues compete, and so does a sync that reaches only one server. In the simulation, such a sync ended only when two others
 stopped syncing. Every push that cannot merge a starving leader's offer now yields to it, and it takes 2.3 to 4.1 s.
 
+## After an outage
+
+After one round of 300 syncs without a server, completing them took over 3 minutes. A trace of 60 showed that every lazy
+clone downloaded all the unsaved commits (5.5 s) and uploaded them to the lagging server (5.7 s). For 300 standard pushes,
+that is 78 GB each way. It does not happen if maintenance has replicated the branch before the syncs start.
+
+| option | result |
+|---|---|
+| Every sync copies | 60 syncs: 13.7 and 15.0 s |
+| Each author offers its own commit to the lagging server | Not built: after two rounds, each author's closure holds nearly everything. |
+| The syncs wait for the repair step | Not built: it copies all branches, and does not merge diverged heads. |
+| **One sync holds a lease and copies** | 60 syncs: 9.8 s. 300 syncs: 35 s, or 48 s with maintenance disabled. |
+
+Those ran at load averages of 85 to 260. The holder downloads 260 MB and then uploads it, so the two do not overlap. It also
+sends again what an unfinished repair step has copied.
+
+## Starvation with rules, resolutions and conflicts
+
+| fault | fix | before | after |
+|---|---|---|---|
+| A slow merge of 300 edits of one table outlasted the takeover delays, and more leaders made it slower. | A takeover needs a lease. | 121 and 146 leaders on a loaded machine | 3 and 7, with smaller values and stored rules |
+| A sync with resolutions made no offer. | It offers its merge. | simulated: ended when its rivals stopped, after 20 s | 2 s |
+| Each cancelled offer restarted all takeover delays. | Only a merge does. | 128 simulated conflicts: 10.3 s | 5.7 s |
+
+The first leader needs no lease. Expiry takes 5 s, since SFTP has file times in seconds, and a dead leader should cost less.
+
+## Removing quadratic work
+
+| change | its own effect |
+|---|---|
+| Look up each offer in the store once for each fetch, not at each poll | The lookups were 35% of the followers' CPU samples. |
+| The merge's header holds the offers' commits | Second round of 300: 42,000 to 51,000 requests, from 139,000 to 144,000. Index reads grow by 15 to 22%. |
+| All lazy reads of a sync use its connections | No second wait for a dead server, which was 1 s. |
+| A leader stops once another has merged its commit | A simulated slow leader: under 4 s, from 8.3 s. |
+| The prefetch treats the largest head as the destination | 16 generated merges: 8 sequential misses, from 61. |
+
+300 standard lazy syncs and both servers on one idle 32-core machine; p99 in seconds of each round, one run each. Heads were checked after
+each round, but a time limit ended the runs before the final comparison of values.
+
+| case | b7c6484 | with these changes |
+|---|---|---|
+| warm, first round | 5.7 | 3.7 |
+| warm, first server dead, second round | 5.7; slowest 6.9 | 5.0; slowest 5.0 |
+| completing those syncs, after the benchmark's check had given maintenance time to copy | 5.9 | 8.9 |
+| warm, `--table-rules explicit` | 4.7, 6.2 | 4.9, 6.0: a **miss** |
+| cold | 4.6, 9.4, 9.1 | 5.1, 8.1, 8.2: a **miss** |
+
+A later cold round uses 110 to 130 CPU seconds, which is 3.4 to 4 s on that machine. Its median is 2 s below its p99, probably because
+the last offers need a second leader. A merge of 300 table edits takes about 1.2 CPU seconds.
+
 ## Limits
 
-- A sync with resolutions or `--ff-only` cannot be merged by others. It retries, and can starve. Syncs whose rules all
-  differ take turns.
+- Syncs whose rules all differ take turns.
 - A leader that has read an offer can merge it after its retraction, under the same rules and without a conflict.
 - A leader holds up to 192 MiB of objects, and merges up to 512 offers at once. Beyond the memory limit it
   halves the batch, or pulls and pushes by itself.
-- A lazy pull reads one header for each merged offer, so a round of n syncs costs n² reads.
-- A full clone's next pull downloads all the merged values. So does a lazy clone's if only one server has them: after an
-  outage, 100 simultaneous syncs took 10 to 14 s.
+- A full clone's next pull downloads all the merged values. So does a lazy clone's during an outage, if only one server has them.
 - Other commands of a lazy clone sometimes download tens of commits one by one (up to 138 batches in the traced run).
