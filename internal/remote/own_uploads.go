@@ -136,8 +136,14 @@ func (m *ServerState) ListUploadsOf(ctx context.Context, local Local, commits []
 	for _, upload := range m.UnsavedUploads {
 		switch {
 		case slices.Contains(commits, upload.Head):
-		case local.HasHistory(upload.Head):
+		case local.Graph.Contains(upload.Head):
 			candidates = append(candidates, upload.Head)
+		case local.HasHistory(upload.Head): // ListNew would download its whole deferred history
+			bases, err := local.Graph.FindMergeBasesOfSets(ctx, []object.Hash{upload.Head}, commits)
+			if err != nil {
+				return nil, err
+			}
+			isUnrelated[upload.Head] = !slices.Contains(bases, upload.Head)
 		default:
 			isUnrelated[upload.Head] = true
 		}
