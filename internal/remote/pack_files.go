@@ -25,15 +25,22 @@ type PackFileInfo struct {
 }
 
 func (a *PackFileInfo) addFile(info transport.FileInfo) {
-	if info.IsDir {
-		a.Locks = append(a.Locks, info)
-	} else if strings.HasSuffix(info.Name, ".data") {
+	if strings.HasSuffix(info.Name, ".data") {
 		a.Sizes.Data = info.Size
 	} else {
 		a.Sizes.Index = info.Size
 	}
-	if info.ModTime.After(a.LastProgress) {
-		a.LastProgress = info.ModTime
+	a.recordProgress(info.ModTime)
+}
+
+func (a *PackFileInfo) addLock(info transport.FileInfo) {
+	a.Locks = append(a.Locks, info)
+	a.recordProgress(info.ModTime)
+}
+
+func (a *PackFileInfo) recordProgress(modTime time.Time) {
+	if modTime.After(a.LastProgress) {
+		a.LastProgress = modTime
 	}
 }
 
@@ -63,22 +70,22 @@ func (s *Server) ListPackFiles(ctx context.Context, includesPacks bool, pipeline
 		files = replies[2].Entries
 	}
 	packInfos := map[lengthlog.ID]*PackFileInfo{}
-	add := func(id lengthlog.ID, info transport.FileInfo) {
+	getPackInfo := func(id lengthlog.ID) *PackFileInfo {
 		if packInfos[id] == nil {
 			packInfos[id] = &PackFileInfo{Pack: id}
 		}
-		packInfos[id].addFile(info)
+		return packInfos[id]
 	}
 	for _, info := range locks {
-		if id, _, isLock := parseLockName(info.Name, s.view.format.Server); isLock && info.IsDir {
-			add(id, info)
+		if id, _, isLock := parseLockName(info.Name, s.view.format.Server); isLock {
+			getPackInfo(id).addLock(info)
 		}
 	}
 	for _, info := range files {
 		var id lengthlog.ID
 		if stem, extension, _ := strings.Cut(info.Name, "."); id.UnmarshalText([]byte(stem)) == nil &&
 			!info.IsDir && (extension == "data" || extension == "index") {
-			add(id, info)
+			getPackInfo(id).addFile(info)
 		}
 	}
 	sorted := slices.SortedFunc(maps.Values(packInfos), func(a, b *PackFileInfo) int { return a.Pack.Compare(b.Pack) })

@@ -43,6 +43,8 @@ type request struct {
 	skipsEntrySync bool
 	// mustExist keeps an append from creating its file.
 	mustExist bool
+	// isOnFile makes an operationMkdir create an empty file, unless that exists.
+	isOnFile bool
 	// isPing marks a request that needs no disk, and whose reply is no progress.
 	isPing bool
 	// next, if not nil, is the request behind this one in a pipeline.

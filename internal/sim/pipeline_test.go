@@ -18,8 +18,12 @@ var _ transport.Pipeliner = serialConnection{}
 func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
 	var first *request
 	for _, next := range slices.Backward(requests) {
+		operation, isOnFile := fileOperations[next.Operation]
+		if !isOnFile {
+			operation = string(next.Operation)
+		}
 		first = c.prepareRequest(ctx, &request{
-			operation: string(next.Operation), path: next.Path, offset: next.Offset, length: next.Length,
+			operation: operation, isOnFile: isOnFile, path: next.Path, offset: next.Offset, length: next.Length,
 			data: bytes.Clone(next.Data), mustExist: next.MustExist, skipsEntrySync: next.HasDurableEntry, next: first,
 		})
 	}
@@ -40,6 +44,11 @@ func (c serialConnection) RunPipeline(ctx context.Context, requests []transport.
 		replies = append(replies, reply)
 	}
 	return replies, nil
+}
+
+// fileOperations maps the operations on an empty file to those on a directory, whose faults and checks they share.
+var fileOperations = map[transport.Operation]string{
+	transport.OperationCreateFile: operationMkdir, transport.OperationDeleteFile: operationDelete,
 }
 
 // continuePipeline lets the request behind r, if there is one, follow r in its session.

@@ -105,11 +105,13 @@ func (s *server) applyRequest(r *request) (result reply) {
 		s.auditor.checkReplace(r)
 		result.err = s.disk.setEntry(r.path, &file{data: bytes.Clone(r.data), durableLength: len(r.data)}, s.getTime())
 	case r.operation == operationMkdir && f != nil:
-		result.err = fs.ErrExist
+		if !r.isOnFile {
+			result.err = fs.ErrExist
+		}
 	case r.operation == operationMkdir && s.getFreeBytes() == 0:
 		result.err = transport.ErrNoSpace
 	case r.operation == operationMkdir:
-		result.err = s.disk.setEntry(r.path, &file{isDirectory: true}, s.getTime())
+		result.err = s.disk.setEntry(r.path, &file{isDirectory: !r.isOnFile}, s.getTime())
 	case f == nil:
 		result.err = fs.ErrNotExist
 	case r.operation == operationStat:

@@ -9,7 +9,7 @@ import (
 type Operation string
 
 // The operations that a pipeline can contain. Each is that of the Transport method of the same name, except that
-// OperationMkdir and OperationDeleteDirectory need not be durable.
+// no write but OperationAppend needs to be durable. OperationCreateFile is an append of no bytes.
 const (
 	OperationStat            Operation = "stat"
 	OperationList            Operation = "list"
@@ -17,6 +17,8 @@ const (
 	OperationAppend          Operation = "append"
 	OperationMkdir           Operation = "mkdir"
 	OperationDeleteDirectory Operation = "delete"
+	OperationCreateFile      Operation = "create"
+	OperationDeleteFile      Operation = "unlink"
 )
 
 // IsWrite reports whether o modifies the server.
@@ -108,7 +110,9 @@ func SendRequest(ctx context.Context, server Transport, request Request) (reply 
 		reply.Duration = time.Since(start)
 	case OperationMkdir:
 		err = server.Mkdir(ctx, request.Path)
-	case OperationDeleteDirectory:
+	case OperationCreateFile:
+		err = server.Append(ctx, request.Path, nil)
+	case OperationDeleteDirectory, OperationDeleteFile:
 		err = server.Delete(ctx, request.Path)
 	}
 	return reply, err

@@ -16,6 +16,9 @@ import (
 // does not rest on it (I1), so it is taken and released concurrently with the push's other requests.
 type packLock struct {
 	name string
+	// isFile is set if the lock is an empty file instead of a directory, which is all that format 1 permits. A server
+	// allocates and frees a block for each directory, for one lock at a time (journal/small-push.md).
+	isFile bool
 	// release starts the deletion of the lock, and done is closed when that has ended.
 	release func()
 	cancel  context.CancelFunc
@@ -26,13 +29,12 @@ type packLock struct {
 	isCreated, isDeleted atomic.Bool
 }
 
-// startLock creates a lock. Like the pack's first append, that may have to wait until identified is closed.
-func startLock(
-	ctx context.Context, server *remote.Server, pack lengthlog.ID, stored remote.RollbackCopy, identified <-chan struct{},
-) *packLock {
-	released := make(chan struct{})
+// startLock creates a lock. Like the pack's first append, that may have to wait until u.identified is closed.
+func (u *upload) startLock(ctx context.Context, pack lengthlog.ID, stored remote.RollbackCopy) *packLock {
+	server, identified, released := u.server, u.identified, make(chan struct{})
 	lock := &packLock{name: server.NewLockName(pack, stored), release: sync.OnceFunc(func() { close(released) }), done: make(chan struct{})}
 	lock.awaitsIdentity = stored.Data == 0 || !server.Client.CanPipeline()
+	lock.isFile = u.isFormat2 && server.Client.CanPipeline() // other transports would sync a file
 	ctx, lock.cancel = context.WithCancel(ctx)
 
 	// Errors are dropped: whatever is left behind is found by the next writer.
@@ -41,7 +43,7 @@ func startLock(
 		if lock.awaitsIdentity && waitUntilClosed(ctx, identified) != nil {
 			return
 		}
-		err := server.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationMkdir, Path: remote.GetLockPath(lock.name)})
+		err := server.Client.RunWrite(ctx, lock.getCreateRequest())
 		lock.isCreated.Store(err == nil || errors.Is(err, fs.ErrExist))
 		if waitUntilClosed(ctx, released) != nil || lock.isDeleted.Load() {
 			return
@@ -53,7 +55,17 @@ func startLock(
 	return lock
 }
 
+func (l *packLock) getCreateRequest() transport.Request {
+	if l.isFile {
+		return transport.Request{Operation: transport.OperationCreateFile, Path: remote.GetLockPath(l.name)}
+	}
+	return transport.Request{Operation: transport.OperationMkdir, Path: remote.GetLockPath(l.name)}
+}
+
 func (l *packLock) getDeleteRequest() transport.Request {
+	if l.isFile {
+		return transport.Request{Operation: transport.OperationDeleteFile, Path: remote.GetLockPath(l.name)}
+	}
 	return transport.Request{Operation: transport.OperationDeleteDirectory, Path: remote.GetLockPath(l.name)}
 }
 

@@ -184,7 +184,7 @@ func (u *upload) getWriter(l *slot, isReplaced bool) *packWriter {
 	if l.writer == nil {
 		stored := u.rollback
 		stored.Lengths = l.pack.Lengths
-		lock := startLock(u.lockContext, u.server, l.pack.ID, stored, u.identified)
+		lock := u.startLock(u.lockContext, l.pack.ID, stored)
 		l.writer = &packWriter{
 			server: u.server, sizer: &u.sizer, id: l.pack.ID, lock: lock, epoch: u.epoch, identified: u.identified,
 			committed: l.pack.Lengths, verified: l.pack.Lengths, lastProgress: time.Now(),

@@ -180,6 +180,17 @@ func (p *pipeline) addOperation(s *session, serverPath string, next transport.Re
 			data, _, err := decodeRead(replies, next.Offset, next.Length, s.packetDataSize)
 			return transport.Reply{Data: data}, err
 		}
+	case transport.OperationCreateFile:
+		p.requests.addOpen(1, serverPath, appendFlags)
+		p.requests.addClose(1)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			return transport.Reply{}, cmp.Or(replies[0].getError(typeHandle), replies[1].getError(typeStatus))
+		}
+	case transport.OperationDeleteFile:
+		p.requests.addPathRequest(typeRemove, serverPath)
+		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			return transport.Reply{}, replies[0].getError(typeStatus)
+		}
 	case transport.OperationMkdir, transport.OperationDeleteDirectory:
 		packetType := byte(typeMkdir)
 		if next.Operation == transport.OperationDeleteDirectory {
