@@ -50,7 +50,9 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"empty":                  nil,
 		"unknown layout":         buildFrame(layoutNone, 2, "", []int{1, 1, 0, 0, 2, 0}, one),
-		"unknown method":         buildByteArray(2, []int{methodGrouped + 1, 0}),
+		"unknown method":         buildByteArray(2, []int{methodPacked + 1, 0}),
+		"packed beyond end":      buildByteArray(2, []int{methodPacked, 0, 8}),
+		"packed too wide":        buildByteArray(2, []int{methodPacked, 0, maxWidth + 1}, make([]int, 2*(maxWidth+1))),
 		"size above limit":       buildByteArray(MaxSize+1, zero),
 		"literals above limit":   buildFrame(layoutArray, MaxSize, string(make([]byte, 8*MaxSize)), []int{1, 1, 0, 0}),
 		"depth above limit":      buildByteArray(2, nestSequences(maxDepth+1), one),

@@ -10,7 +10,7 @@ type plan struct {
 	method     int
 	parameters []uint64
 	children   []*plan
-	// values holds the input of methodRice, or the multipliers of methodQuantized.
+	// values holds the input of methodRice or methodPacked, or the multipliers of methodQuantized.
 	values []int64
 	// bitCount is the estimated size, children included.
 	bitCount int
@@ -41,8 +41,11 @@ func (e *encoder) writePlan(p *plan) {
 	for _, parameter := range p.parameters {
 		e.writer.writeUnsigned(parameter)
 	}
-	if p.method == methodRice {
+	switch p.method {
+	case methodRice:
 		e.writer.writeRice(p.values, decodeZigzag(p.parameters[0]), int(p.parameters[1]))
+	case methodPacked:
+		e.writer.writePacked(p.values, decodeZigzag(p.parameters[0]), uint(p.parameters[1]))
 	}
 	for _, child := range p.children {
 		e.writePlan(child)
@@ -108,6 +111,7 @@ func (e *encoder) planDistribution(values []int64, measured distribution, depth 
 		return e.planSparse(values, measured.center, depth)
 	}
 	best := planRice(values, measured)
+	best = chooseSmaller(best, planPacked(values, best.bitCount))
 	return chooseSmaller(best, e.planMatches(values, best.bitCount, depth))
 }
 

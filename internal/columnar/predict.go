@@ -101,7 +101,8 @@ func (e *encoder) planSignal(values []int64, references []reference) *plan {
 	for _, t := range model.terms {
 		parameters = append(parameters, uint64(t.distance), uint64(t.lag), encodeZigzag(t.weight))
 	}
-	return newPlan(methodPredicted, parameters, e.planDistribution(residuals, measured, 0))
+	predicted := newPlan(methodPredicted, parameters, e.planDistribution(residuals, measured, 0))
+	return chooseSmaller(predicted, planPacked(values, predicted.bitCount))
 }
 
 func (a *arena) computeResiduals(differences []int64, model predictor) []int64 {

@@ -25,6 +25,8 @@ const (
 	maxPairWidth = 56/2 - escapeQuotient
 	// maxCodeSize is the greatest size of one code, in bytes.
 	maxCodeSize = 11
+	// A writer reserves space for reservedCodeCount codes at a time, as most are far shorter than maxCodeSize.
+	reservedCodeCount = 64 * batchLength
 	// paddingSize lets the last batch of a buffer be accessed in 64-bit words.
 	paddingSize = batchLength*maxCodeSize + 16
 )
@@ -72,8 +74,7 @@ func (w *bitWriter) writeBits(value uint64, count uint) {
 
 func (w *bitWriter) writeRice(values []int64, center int64, initialWidth int) {
 	sum := getInitialSum(initialWidth)
-	// Reserving for all values at once would allocate many times the size of their codes.
-	for part := range slices.Chunk(values, 64*batchLength) {
+	for part := range slices.Chunk(values, reservedCodeCount) {
 		w.reserveCodes(len(part))
 		for len(part) > 0 {
 			part, sum = w.writeNarrowBatches(part, center, sum)

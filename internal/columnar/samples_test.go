@@ -59,6 +59,9 @@ var sampleKinds = []sampleKind{
 	{"json-lines", 0.16, func(r sampleRow) string {
 		return fmt.Sprintf(`{"time":%q,"id":%d,"v":[%.2f,%d]}`+"\n", r.timestamp, r.index%5, r.wave, r.count)
 	}},
+	{"uniform", 0.835, func(r sampleRow) string {
+		return fmt.Sprintf("%d,%d\n", r.random.IntN(1<<30), r.random.Int64N(1<<50)-1<<49)
+	}},
 	{"json-list", 0.12, func(r sampleRow) string { return fmt.Sprint(math.Round(r.wave*1000)/1000, ", ") }},
 	{"named-rows", 0.29, func(r sampleRow) string {
 		sensor := r.index % 3

@@ -11,6 +11,7 @@ const (
 	methodScaled
 	methodQuantized
 	methodGrouped
+	methodPacked
 )
 
 // maxDepth limits the nesting of sequences. The outermost one has depth 0.
@@ -37,7 +38,7 @@ func (d *decoder) readNewSequence(count, depth int) []int64 {
 // readSequence fills values. If the method is methodQuantized, it returns the multipliers.
 func (d *decoder) readSequence(values []int64, depth int) (multipliers []int64) {
 	d.remainingWork -= len(values) + sequenceWork
-	method := d.readBounded(methodConstant, methodGrouped)
+	method := d.readBounded(methodConstant, methodPacked)
 	if !d.require(depth <= maxDepth && d.remainingWork >= 0) {
 		return nil
 	}
@@ -51,6 +52,9 @@ func (d *decoder) readSequence(values []int64, depth int) (multipliers []int64) 
 	case methodRice:
 		center := d.readInteger()
 		d.require(d.bits.readRice(values, center, d.readBounded(0, maxWidth)))
+	case methodPacked:
+		minimum := d.readInteger()
+		d.require(d.bits.readPacked(values, minimum, uint(d.readBounded(0, maxWidth))))
 	case methodSparse:
 		d.readSparse(values, depth)
 	case methodMatches:
