@@ -42,23 +42,14 @@ type encoder struct {
 	parser       textParser
 	columnTokens []token
 	writer       bitWriter
-	compressor   *zstd.Encoder
-	compressed   bytes.Buffer
 }
 
-var encoderPool = sync.Pool{New: func() any {
-	// NewWriter fails only for invalid options.
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxSize), zstd.WithLowerEncoderMem(true),
-		zstd.WithAllLitEntropyCompression(true))
-	return &encoder{compressor: compressor}
-}}
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
-// No pooled value may hold a channel: one that a testing/synctest bubble has created cannot be used outside it. So
-// compressor uses the stream API, which has none, and decompressor is created at startup, with the default
-// concurrency of 4 to keep that cheap. NewReader fails only for invalid options.
+// decompressor is created at startup, since a channel that a testing/synctest bubble has created cannot be used outside
+// it. The default concurrency of 4 keeps that cheap. NewReader fails only for invalid options.
 var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxSize))
 
 // Encode returns a frame that is shorter than sizeLimit and that it has decoded to value, or nil if
@@ -111,12 +102,8 @@ func (e *encoder) encodeFrame(value []byte, sizeLimit int) []byte {
 
 // finishFrame joins the literals and the bit stream of a value of size bytes.
 func (e *encoder) finishFrame(layout, size int) []byte {
-	e.compressed.Reset()
-	e.compressor.ResetContentSize(&e.compressed, int64(len(e.literals)))
-	_, _ = e.compressor.Write(e.literals) // a bytes.Buffer cannot fail
-	_ = e.compressor.Close()
 	frame := codec.AppendInt([]byte{byte(layout)}, size)
-	frame = codec.AppendBytes(frame, e.compressed.Bytes())
+	frame = codec.AppendBytes(frame, codec.Compress(e.literals))
 	return append(frame, e.writer.getBytes()...)
 }
 

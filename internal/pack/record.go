@@ -35,14 +35,6 @@ const (
 	minColumnarSize   = 1024
 )
 
-var getEncoder = sync.OnceValue(func() *zstd.Encoder {
-	// NewWriter fails only for invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(256<<10), zstd.WithLowerEncoderMem(true),
-		zstd.WithAllLitEntropyCompression(true)) // numeric text has few matches, and only entropy coding shrinks it
-	return encoder
-})
-
 var getDecoder = sync.OnceValue(func() *zstd.Decoder {
 	// NewReader fails only for invalid options.
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(object.MaxSize))
@@ -70,7 +62,7 @@ func AppendPlainRecord(buffer []byte, kind object.Kind, body []byte) []byte {
 // encodePlainPayload compresses only blobs: the other kinds consist mostly of hashes.
 func encodePlainPayload(kind object.Kind, body []byte) (tag byte, payload []byte) {
 	if kind == object.KindBlob && len(body) >= minCompressedSize {
-		if frame := getEncoder().EncodeAll(body, nil); len(frame) < len(body) {
+		if frame := codec.Compress(body); len(frame) < len(body) {
 			return byte(kind) | zstdFlag, frame
 		}
 	}
