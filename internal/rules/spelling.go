@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,13 +78,13 @@ func normalizeNumber(text string, decimalSeparator byte) (normalized string, isN
 	return string(strconv.AppendInt(spelling, exponent, 10)), true
 }
 
-// thousandsPattern matches a number whose comma may separate either thousands or decimals.
-var thousandsPattern = regexp.MustCompile(`^\s*[-+]?[1-9]\d{0,2},\d{3}\s*$`)
+// getThousandsPattern returns the pattern of a number whose comma may separate either thousands or decimals.
+var getThousandsPattern = compileOnFirstUse(`^\s*[-+]?[1-9]\d{0,2},\d{3}\s*$`)
 
 // normalizeCell returns the normalized number in a cell, with a decimal point or comma, or else value.
 func normalizeCell(value string) string {
 	separator := byte('.')
-	if strings.Contains(value, ",") && !thousandsPattern.MatchString(value) {
+	if strings.Contains(value, ",") && !getThousandsPattern().MatchString(value) {
 		separator = ','
 	}
 	normalized, _ := normalizeNumber(value, separator)
@@ -118,9 +117,9 @@ func isMeasurement(value string) bool {
 func isTime(value string) bool { return isMeasurement(value) && strings.Contains(value, ":") }
 
 var (
-	// The groups of datePattern are three parts of a date (1, 3, 5), their separators (2, 4), the hour, minute and
+	// The groups of the pattern are three parts of a date (1, 3, 5), their separators (2, 4), the hour, minute and
 	// second (6 to 8), and AM, PM or a UTC zone (9).
-	datePattern = regexp.MustCompile(`^(\d{1,4})([-/. ])(\d\d?|[A-Za-z]{3})([-/. ])(\d{1,4})` +
+	getDatePattern = compileOnFirstUse(`^(\d{1,4})([-/. ])(\d\d?|[A-Za-z]{3})([-/. ])(\d{1,4})` +
 		`(?:[ T]+(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))? ?([AP]M|Z|[-+]00:?00)?)?$`)
 	monthNames = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec")
 )
@@ -134,12 +133,12 @@ type date struct {
 }
 
 func parseDate(value string) (parsed date, isDate bool) {
-	// Most cells are not dates, and datePattern is slow.
+	// Most cells are not dates, and the pattern is slow.
 	digits, rest := cutDigits(strings.TrimSpace(value))
 	if digits == "" || rest == "" || strings.IndexByte(rest[1:], rest[0]) < 0 {
 		return date{}, false
 	}
-	match := datePattern.FindStringSubmatch(strings.TrimSpace(value))
+	match := getDatePattern().FindStringSubmatch(strings.TrimSpace(value))
 	if match == nil || match[2] != match[4] {
 		return date{}, false
 	}
@@ -191,7 +190,7 @@ func hasOtherDateFormat(first, second string) bool {
 	return isDate && firstDate.format != secondDate.format
 }
 
-var digitsPattern = regexp.MustCompile(`[1-9]\d*`)
+var getDigitsPattern = compileOnFirstUse(`[1-9]\d*`)
 
 // isRespelled reports whether two different values spell the same number or date.
 func isRespelled(first, second string) bool {
@@ -202,7 +201,7 @@ func isRespelled(first, second string) bool {
 		return true
 	}
 	// Within one format, an exchanged day and month are another date.
-	return slices.Equal(digitsPattern.FindAllString(first, 2), digitsPattern.FindAllString(second, 2))
+	return slices.Equal(getDigitsPattern().FindAllString(first, 2), getDigitsPattern().FindAllString(second, 2))
 }
 
 // hasExchangedDayAndMonth reports whether two dates of one format differ only in the order of day and month.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -75,14 +74,14 @@ func (p *tablePair) checkLastRow() error {
 	return nil
 }
 
-var digitPattern = regexp.MustCompile(`\d`)
+var getDigitPattern = compileOnFirstUse(`\d`)
 
 // hasCompleteFormat reports whether text differs only in its digits from a value of a column, and could not be
 // the start of a longer one. An integer always could.
 func (t *table) hasCompleteFormat(columnName, text string) bool {
-	format := digitPattern.ReplaceAllString(text, "0")
+	format := getDigitPattern().ReplaceAllString(text, "0")
 	formats := mapSlice(t.rows.names, func(name string) string {
-		return digitPattern.ReplaceAllString(t.getValue(t.splitCells(t.rows.elements[name]), t.columns.elements[columnName]).text, "0")
+		return getDigitPattern().ReplaceAllString(t.getValue(t.splitCells(t.rows.elements[name]), t.columns.elements[columnName]).text, "0")
 	})
 	isLonger := func(other string) bool { return other != format && strings.HasPrefix(other, format) }
 	return strings.Trim(format, "+- 0") != "" && slices.Contains(formats, format) && !slices.ContainsFunc(formats, isLonger)

@@ -3,20 +3,19 @@ package rules
 import (
 	"fmt"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 )
 
-// headingPattern matches a heading of INI, TOML or Markdown. A single "#" more often starts a comment.
-var headingPattern = regexp.MustCompile(`^(##+ |\[+\pL[^\]]*\]+$)`)
+// getHeadingPattern returns the pattern of a heading of INI, TOML or Markdown. A single "#" more often starts a comment.
+var getHeadingPattern = compileOnFirstUse(`^(##+ |\[+\pL[^\]]*\]+$)`)
 
 // sectionLine is a line with the heading above it and, if it is indented, the "name:" line that it is nested in.
 type sectionLine struct{ heading, parent, text string }
 
 // checkSections refuses a result that has a line in a section or record in which neither side has it.
 func (m *unionMerger) checkSections() error {
-	isHeading := headingPattern.MatchString
+	isHeading := getHeadingPattern().MatchString
 	if !slices.ContainsFunc(m.writtenTexts, isHeading) {
 		prefix := m.findRecordPrefix()
 		isHeading = func(text string) bool { return prefix != "" && strings.HasPrefix(text, prefix) }
