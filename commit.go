@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/staging"
 )
 
 // MaxMessageSize is the longest commit message in bytes.
@@ -52,7 +53,7 @@ func (r *Repository) Commit(ctx context.Context, message string) (commit Hash, e
 	return commit, nil
 }
 
-// writeCommit stores a commit object whose parent is parent, or that has none if parent is zero.
+// writeCommit stores a commit object whose parent is parent, or that has none if parent is zero, and its deltas.
 func (r *Repository) writeCommit(ctx context.Context, root, parent Hash, message string) (Hash, error) {
 	if len(message) > MaxMessageSize || !utf8.ValidString(message) {
 		return Hash{}, failure.Errorf(ErrInvalid, "commit message %.40q is not UTF-8 of at most %d bytes", message, MaxMessageSize)
@@ -64,6 +65,9 @@ func (r *Repository) writeCommit(ctx context.Context, root, parent Hash, message
 			return Hash{}, err
 		}
 		commit.Parents, commit.Generation = []Hash{parent}, previous.Generation+1
+		if err := staging.WriteDeltas(ctx, r.store, previous.Tree, root); err != nil {
+			return Hash{}, err
+		}
 	}
 	return r.objects.Write(object.KindCommit, commit.Encode())
 }

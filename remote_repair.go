@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/store"
 )
@@ -139,10 +140,16 @@ type replacingCache struct {
 	replacedCount atomic.Int64
 }
 
-func (c *replacingCache) Has(Hash) (bool, error) { return false, nil }
+// Has reports whether the store has an intact copy of the object.
+func (c *replacingCache) Has(hash Hash) (bool, error) {
+	_, _, err := c.Read(context.Background(), hash)
+	return err == nil, nil
+}
 
 func (c *replacingCache) WriteRecord(hash Hash, record []byte) error {
-	c.replacedCount.Add(1)
+	if !pack.IsDelta(record) {
+		c.replacedCount.Add(1)
+	}
 	return c.ReplaceRecord(hash, record)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 const (
@@ -60,6 +61,8 @@ type Gap struct {
 	Commit, Hash object.Hash
 	// cause is set if the object could not be read, and nil if the upload does not list it.
 	cause error
+	// replaced are the blobs of the parents of Commit that a delta of Hash may have as its base.
+	replaced value.BlobSet
 }
 
 // GetProblem describes g for a report.
@@ -208,10 +211,10 @@ func prefetchRoots(ctx context.Context, reader object.Reader, commits []object.H
 // WalkSegment returns the results of tree.WalkAddedSegment. It is safe for concurrent use.
 func (c *Check) WalkSegment(ctx context.Context, source object.Reader, commit object.Hash, segment tree.Segment,
 ) (lastKey []byte, err error) {
-	requireObject := func(hash object.Hash, _ object.Kind) error {
+	requireObject := func(hash object.Hash, _ object.Kind, replaced value.BlobSet) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.pending = append(c.pending, Gap{Commit: commit, Hash: hash})
+		c.pending = append(c.pending, Gap{Commit: commit, Hash: hash, replaced: replaced})
 		if len(c.pending) < maxPendingCount {
 			return nil
 		}
@@ -276,7 +279,7 @@ func NewChecks(ctx context.Context, server *remote.Server, links []remote.Link) 
 
 // NewCheck returns a check of the upload of info. tables has the objects of the slices that are in memory.
 func NewCheck(server *remote.Server, info *download.SliceInfo, heads []object.Hash,
-	tables map[lengthlog.Slice][]object.Hash,
+	tables map[lengthlog.Slice][]Entry,
 ) *Check {
 	check := &Check{Info: info, Heads: heads, Objects: ObjectList{Server: server}}
 	for _, slice := range info.ListSlices() {
@@ -288,8 +291,11 @@ func NewCheck(server *remote.Server, info *download.SliceInfo, heads []object.Ha
 // GetCursorName returns a name that identifies the commits and the objects of c.
 func (c *Check) GetCursorName() string {
 	digest := sha256.New()
-	for _, hash := range slices.Concat(c.Commits, c.Objects.Hashes) {
+	for _, hash := range c.Commits {
 		digest.Write(hash[:])
+	}
+	for _, entry := range c.Objects.Entries {
+		digest.Write(entry.Hash[:])
 	}
 	for _, slice := range c.Objects.Unread {
 		digest.Write(slice.Append(nil))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -41,16 +42,18 @@ type HashedBatch struct {
 	Updates []lengthlog.Update
 	Infos   []*download.SliceInfo
 	// tables has the objects that each slice lists, intact or not.
-	tables map[lengthlog.Slice][]object.Hash
+	tables map[lengthlog.Slice][]Entry
 	// Corrupt are the slices with a corrupt table or record, in order.
 	Corrupt []lengthlog.Slice
+	// deltas are those of each slice that pass their checksums.
+	deltas map[lengthlog.Slice][]pack.Delta
 }
 
 // HashBatch hashes the slices that records commit, according to state, and calls visit concurrently for each.
 func HashBatch(ctx context.Context, server *remote.Server, state lengthlog.Tables, records []lengthlog.Record,
 	visit func(*download.CheckedSlice) error,
 ) (batch *HashedBatch, err error) {
-	batch = &HashedBatch{server: server, tables: map[lengthlog.Slice][]object.Hash{}}
+	batch = &HashedBatch{server: server, tables: map[lengthlog.Slice][]Entry{}, deltas: map[lengthlog.Slice][]pack.Delta{}}
 	var committed []lengthlog.Slice
 	for index := range records {
 		if state.HasCommitted(&records[index]) {
@@ -65,13 +68,43 @@ func HashBatch(ctx context.Context, server *remote.Server, state lengthlog.Table
 	}
 	var mutex sync.Mutex
 	batch.Corrupt, err = ListCorruptSlices(ctx, server, committed, func(checked *download.CheckedSlice) error {
-		hashes := ListHashes(checked.Records)
+		entries, deltas := ListEntries(checked.Records), listDeltas(checked.Records)
 		mutex.Lock()
-		batch.tables[checked.Slice] = hashes
+		batch.tables[checked.Slice], batch.deltas[checked.Slice] = entries, deltas
 		mutex.Unlock()
 		return visit(checked)
 	})
 	return batch, err
+}
+
+func listDeltas(records []download.ObjectRecord) (deltas []pack.Delta) {
+	for _, next := range records {
+		if delta, err := pack.DecodeDelta(next.Record); err == nil {
+			deltas = append(deltas, delta)
+		}
+	}
+	return deltas
+}
+
+// FindWrongDeltas decodes the deltas of the batch, of which HashBatch verifies only the checksums. It returns the
+// targets of the wrong ones, and adds their slices to Corrupt.
+func (b *HashedBatch) FindWrongDeltas(ctx context.Context, checker *fetch.DeltaChecker) (map[lengthlog.Slice][]object.Hash, error) {
+	var deltas []pack.Delta
+	var owners []lengthlog.Slice
+	for _, info := range b.Infos {
+		deltas = append(deltas, b.deltas[info.Slice]...)
+		owners = append(owners, slices.Repeat([]lengthlog.Slice{info.Slice}, len(b.deltas[info.Slice]))...)
+	}
+	results, err := checker.FindWrongDeltas(ctx, deltas)
+	targets := map[lengthlog.Slice][]object.Hash{}
+	for index, isWrong := range results {
+		if isWrong {
+			targets[owners[index]] = append(targets[owners[index]], deltas[index].Target)
+			b.Corrupt = append(b.Corrupt, owners[index])
+		}
+	}
+	b.Corrupt = sliceutil.RemoveDuplicates(b.Corrupt)
+	return targets, err
 }
 
 // NewChecks returns a check of each upload that ends in the batch.

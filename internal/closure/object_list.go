@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -13,19 +14,22 @@ import (
 // backwardCost is the number of later groups that a lookup reads for each earlier one.
 const backwardCost = 4
 
-// ObjectList is the set of the objects in Hashes and in the tables of Unread, which are slices of Server.
+// Entry is an object that a table lists, and the base of its delta or zero.
+type Entry struct{ Hash, Base object.Hash }
+
+// ObjectList is the set of the objects in Entries and in the tables of Unread, which are slices of Server.
 type ObjectList struct {
-	Hashes []object.Hash
-	Server *remote.Server
-	Unread []lengthlog.Slice
+	Entries []Entry
+	Server  *remote.Server
+	Unread  []lengthlog.Slice
 	// GroupIndex is the group of Unread in which the last lookup found the most objects.
 	GroupIndex int
 }
 
 // addSlice adds the objects of slice, whose table is read unless tables has it.
-func (l *ObjectList) addSlice(slice lengthlog.Slice, tables map[lengthlog.Slice][]object.Hash) {
-	if hashes, isRead := tables[slice]; isRead {
-		l.Hashes = append(l.Hashes, hashes...)
+func (l *ObjectList) addSlice(slice lengthlog.Slice, tables map[lengthlog.Slice][]Entry) {
+	if entries, isRead := tables[slice]; isRead {
+		l.Entries = append(l.Entries, entries...)
 	} else {
 		l.Unread = append(l.Unread, slice)
 	}
@@ -36,12 +40,9 @@ func (l *ObjectList) addSlice(slice lengthlog.Slice, tables map[lengthlog.Slice]
 // An upload stores its objects in the order of a walk, except for those that it has stored shortly before. So the
 // search moves outwards from l.GroupIndex.
 func (l *ObjectList) selectUnlisted(ctx context.Context, needed []Gap) ([]Gap, error) {
-	isUnlisted := make(map[object.Hash]bool, len(needed))
-	for _, next := range needed {
-		isUnlisted[next.Hash] = true
-	}
-	for _, hash := range l.Hashes {
-		delete(isUnlisted, hash)
+	unlisted := newGapSet(needed)
+	for _, entry := range l.Entries {
+		unlisted.removeSatisfied(entry)
 	}
 	groups, startIndex := SplitByTableSize(l.Unread, int64(l.Server.GetSizes().Part)), l.GroupIndex
 	indexes := make([]int, len(groups))
@@ -50,29 +51,28 @@ func (l *ObjectList) selectUnlisted(ctx context.Context, needed []Gap) ([]Gap, e
 	}
 	getDistance := func(index int) int { return max(index-startIndex, backwardCost*(startIndex-index)) }
 	slices.SortStableFunc(indexes, func(a, b int) int { return getDistance(a) - getDistance(b) })
-	for maxFoundCount := 0; len(indexes) > 0 && len(isUnlisted) > 0; indexes = indexes[1:] {
-		entries, err := download.ReadTables(ctx, l.Server, groups[indexes[0]])
+	for maxFoundCount := 0; len(indexes) > 0 && unlisted.count > 0; indexes = indexes[1:] {
+		countBefore := unlisted.count
+		err := download.VisitTableEntries(ctx, l.Server, groups[indexes[0]], func(entry pack.Entry) {
+			unlisted.removeSatisfied(Entry{entry.Hash, entry.Base})
+		})
 		if err != nil {
 			return nil, err
 		}
-		countBefore := len(isUnlisted)
-		for _, entry := range entries {
-			delete(isUnlisted, entry.Hash)
-		}
-		if foundCount := countBefore - len(isUnlisted); foundCount > maxFoundCount {
+		if foundCount := countBefore - unlisted.count; foundCount > maxFoundCount {
 			maxFoundCount, l.GroupIndex = foundCount, indexes[0]
 		}
 	}
-	return slices.DeleteFunc(needed, func(next Gap) bool { return !isUnlisted[next.Hash] }), nil
+	return unlisted.listRemaining(), nil
 }
 
-// ListHashes returns the hash of each of records.
-func ListHashes(records []download.ObjectRecord) []object.Hash {
-	hashes := make([]object.Hash, len(records))
+// ListEntries returns the Entry of each of records.
+func ListEntries(records []download.ObjectRecord) []Entry {
+	entries := make([]Entry, len(records))
 	for index, next := range records {
-		hashes[index] = next.Hash
+		entries[index] = Entry{next.Hash, next.Base}
 	}
-	return hashes
+	return entries
 }
 
 func sumTableLengths(selected []lengthlog.Slice) (byteCount int64) {

@@ -32,7 +32,7 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 	if !session.Local.IsLazy {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(runtime.GOMAXPROCS(0))
-		for _, commit := range commits {
+		for _, commit := range slices.Backward(commits) { // mostly oldest first, so that the base of a delta is stored
 			if ctx.Err() == nil {
 				group.Go(func() error { return DownloadCommit(ctx, downloader, commit.hash) })
 			}

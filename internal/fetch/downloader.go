@@ -20,11 +20,13 @@ import (
 // minSplitCount is the number of objects from which a download uses both servers.
 const minSplitCount = 256
 
-// Cache holds downloaded objects.
+// Cache holds downloaded objects. Its Read never downloads.
 type Cache interface {
 	object.Reader
 	Has(hash object.Hash) (bool, error)
+	// WriteRecord and ReadDelta are those of remote.Store.
 	WriteRecord(hash object.Hash, record []byte) error
+	ReadDelta(hash object.Hash) []byte
 }
 
 // Downloader is an object.Reader that downloads into a cache what the cache lacks, from either
@@ -83,12 +85,8 @@ func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, [
 	return d.cache.Read(ctx, hash)
 }
 
-// Prefetch implements object.Reader. It fails unless every object is in the cache afterwards.
-func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
-	missing, err := ListAbsent(d.cache, hashes)
-	if err != nil || len(missing) == 0 {
-		return err
-	}
+// downloadRecords passes a record of each of missing to the cache. It may be a delta.
+func (d *Downloader) downloadRecords(ctx context.Context, missing []object.Hash) error {
 	order := d.sortSources(nil)
 	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
 		return d.download(ctx, order, missing, nil)

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -22,6 +23,7 @@ type Overlay struct {
 	object.Memory
 	base      remote.Store
 	hashes    sync.Map
+	deltas    sync.Map // object.Hash to []byte
 	byteCount atomic.Int64
 }
 
@@ -39,7 +41,26 @@ func (o *Overlay) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, err
 }
 
-func (o *Overlay) WriteRecord(_ object.Hash, record []byte) error { return pack.CopyRecord(o, record) }
+func (o *Overlay) WriteRecord(hash object.Hash, record []byte) error {
+	if !pack.IsDelta(record) {
+		return pack.CopyRecord(o, record)
+	}
+	if o.byteCount.Add(int64(len(record))) > maxOverlaySize {
+		return errOverlayFull
+	}
+	o.deltas.Store(hash, bytes.Clone(record))
+	return nil
+}
+
+func (o *Overlay) ReadDelta(hash object.Hash) []byte {
+	if record, found := o.deltas.Load(hash); found {
+		return record.([]byte)
+	}
+	if o.base == nil {
+		return nil
+	}
+	return o.base.ReadDelta(hash)
+}
 
 func (o *Overlay) Has(hash object.Hash) (bool, error) {
 	if _, found := o.hashes.Load(hash); found || o.base == nil {

@@ -29,7 +29,7 @@ type transferDownloader struct {
 // WithSession returns a context, valid until session is closed, under which s reads that remote on the connections
 // of session. Other connections would each need a login, and wait again for an unreachable server.
 func (s *Store) WithSession(ctx context.Context, session *mirror.Session) context.Context {
-	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, s), session})
+	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, downloadCache{s}), session})
 }
 
 // getTransferDownloader returns the downloader that WithSession has added to ctx for target.
@@ -54,7 +54,7 @@ func (s *Store) acquireDownloaders() (*downloaderSet, error) {
 			return nil, err
 		}
 		for _, session := range set.sessions {
-			set.downloaders = append(set.downloaders, fetch.NewDownloader(session, s))
+			set.downloaders = append(set.downloaders, fetch.NewDownloader(session, downloadCache{s}))
 		}
 		s.downloaderSets = append(s.downloaderSets, set)
 	}

@@ -138,3 +138,11 @@ func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
 	}
 	return nil
 }
+
+// downloadCache is the fetch.Cache of a Store.
+type downloadCache struct{ *Store }
+
+// Read implements object.Reader, without a download.
+func (c downloadCache) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	return c.Store.Store.Read(ctx, hash)
+}

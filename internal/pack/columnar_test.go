@@ -49,7 +49,7 @@ func TestRecordIsNeverLongerThanThePlainOneAndConvertsToIt(t *testing.T) {
 }
 
 func TestOnlyKnownTagsAreAccepted(t *testing.T) {
-	known := []int{1, 2, 3, 4, 0x41, 0x81, 0x82, 0x83, 0x84}
+	known := []int{1, 2, 3, 4, 0x41, 0x81, 0x82, 0x83, 0x84, 0xc1}
 	for tag := range 256 {
 		if _, _, err := SplitRecord([]byte{byte(tag), 0}); (err == nil) != slices.Contains(known, tag) {
 			t.Errorf("SplitRecord of tag %#x returned %v", tag, err)

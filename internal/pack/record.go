@@ -17,13 +17,14 @@ import (
 //
 //	tag      1 byte: the object's kind, plus the flag of the payload's encoding
 //	length   varint: the payload's length
-//	payload  the body, its zstd frame, or the columnar frame of a blob
+//	payload  the body, its zstd frame, the columnar frame of a blob, or a Delta
 //
-// A plain record is one that is not columnar. Format 1 has no others.
+// A standalone record is one that is not a delta. A plain record is not columnar either. Format 1 has no others.
 const (
 	zstdFlag     = 0x80
 	columnarFlag = 0x40
 	columnarTag  = byte(object.KindBlob) | columnarFlag
+	deltaTag     = columnarTag | zstdFlag
 )
 
 // MaxRecordSize is the length of the longest valid record.
@@ -90,9 +91,9 @@ func hasUniformBytes(body []byte) bool {
 // IsColumnar reports whether record, which is not empty, has the columnar encoding.
 func IsColumnar(record []byte) bool { return record[0] == columnarTag }
 
-// ConvertToPlain returns a plain record of the object in record, which is record itself unless that is columnar.
+// ConvertToPlain returns a plain record of the object in a standalone record, which may be record itself.
 func ConvertToPlain(record []byte) ([]byte, error) {
-	if !IsColumnar(record) {
+	if !IsColumnar(record) && !IsDelta(record) {
 		return record, nil
 	}
 	kind, body, err := DecodeRecord(record)
@@ -125,7 +126,7 @@ func SplitRecord(data []byte) (record, rest []byte, err error) {
 func readPayload(decoder *codec.Decoder) (tag byte, payload []byte) {
 	tag = decoder.ReadUint8()
 	payload = decoder.ReadRaw(decoder.ReadBounded(object.MaxSize))
-	if tag != columnarTag && !object.Kind(tag&^zstdFlag).IsValid() {
+	if tag != columnarTag && tag != deltaTag && !object.Kind(tag&^zstdFlag).IsValid() {
 		decoder.Fail()
 	}
 	return tag, payload
@@ -136,7 +137,7 @@ func GetRecordKind(record []byte) object.Kind {
 	return object.Kind(record[0] &^ (zstdFlag | columnarFlag))
 }
 
-// DecodeRecord returns the object in record. The body may alias record.
+// DecodeRecord returns the object in a standalone record. The body may alias record.
 func DecodeRecord(record []byte) (object.Kind, []byte, error) {
 	decoder := codec.NewDecoder(record)
 	tag, body := readPayload(decoder)
@@ -144,6 +145,8 @@ func DecodeRecord(record []byte) (object.Kind, []byte, error) {
 	switch {
 	case err != nil:
 		return 0, nil, err
+	case tag == deltaTag:
+		return 0, nil, failure.Errorf(failure.ErrCorrupt, "found a delta record, expected a standalone one")
 	case tag == columnarTag:
 		body, err = columnar.Decode(body)
 	case tag&zstdFlag != 0:
@@ -162,6 +165,19 @@ func VerifyRecord(record []byte, expected object.Hash) (object.Kind, []byte, err
 		return 0, nil, failure.Errorf(failure.ErrCorrupt, "object %s does not match its hash", expected)
 	}
 	return kind, body, nil
+}
+
+// IdentifyRecord returns the hash of the object in record, or zero if record cannot be decoded. For a delta, it returns the
+// unverified Target, and the Base.
+func IdentifyRecord(record []byte) (hash, base object.Hash) {
+	if IsDelta(record) {
+		delta, _ := DecodeDelta(record)
+		return delta.Target, delta.Base
+	}
+	if kind, body, err := DecodeRecord(record); err == nil {
+		hash = object.ComputeHash(kind, body)
+	}
+	return hash, base
 }
 
 // CopyRecord writes the object in record to writer.

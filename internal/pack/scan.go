@@ -1,10 +1,6 @@
 package pack
 
-import (
-	"iter"
-
-	"github.com/cuvela/bkv/internal/object"
-)
+import "iter"
 
 // ScanRecords yields the records at the start of data, up to one that cannot be delimited. A record
 // that cannot be decoded has a zero hash.
@@ -16,9 +12,7 @@ func ScanRecords(data []byte) iter.Seq[Entry] {
 				return
 			}
 			entry := Entry{Offset: int64(offset), Length: len(record)}
-			if kind, body, err := DecodeRecord(record); err == nil {
-				entry.Hash = object.ComputeHash(kind, body)
-			}
+			entry.Hash, entry.Base = IdentifyRecord(record)
 			if offset += len(record); !yield(entry) {
 				return
 			}

@@ -12,7 +12,7 @@ import (
 )
 
 // An object table is a bucket run. Each entry is a hash and a record range: a big-endian uint64 that
-// holds the record's offset above its length.
+// holds the record's offset above its length. A delta has a second entry: its base, with the same offset and length 0.
 const (
 	lengthBits     = 24
 	tableEntrySize = object.HashSize + RangeSize
@@ -45,7 +45,9 @@ func getTableLayout() bucket.Layout {
 
 // Entry is the range of an object's record, relative to the data extent of its slice.
 type Entry struct {
-	Hash   object.Hash
+	Hash object.Hash
+	// Base, if not zero, is the base of a delta record. A repair may put a standalone record in its place.
+	Base   object.Hash
 	Offset int64
 	Length int
 }
@@ -77,6 +79,9 @@ func EncodeTable(entries []Entry) []byte {
 		}
 		encoded = append(encoded, entry.Hash[:]...)
 		encoded = AppendRange(encoded, entry.Offset, entry.Length)
+		if !entry.Base.IsZero() {
+			encoded = AppendRange(append(encoded, entry.Base[:]...), entry.Offset, 0)
+		}
 	}
 	// Encode fails only for unsorted entries.
 	table, _ := bucket.Encode(getTableLayout(), bucket.Sort(getTableLayout(), encoded))
@@ -93,11 +98,13 @@ func DecodeTable(data []byte) ([]Entry, error) {
 }
 
 // SearchTable returns the entries for hashes in an object table of size bytes, in the order of
-// hashes, by at most two rounds of range reads.
+// hashes, by at most two rounds of range reads. A hash may be abbreviated. The entries may lack their Base.
 func SearchTable(ctx context.Context, size int64, read bucket.ReadFunc, hashes []object.Hash) ([]Entry, error) {
 	keys := make([][]byte, len(hashes))
 	for i := range hashes {
-		keys[i] = hashes[i][:]
+		if keys[i] = hashes[i][:]; hashes[i].IsAbbreviated() {
+			keys[i] = keys[i][:object.AbbreviationSize]
+		}
 	}
 	matches, err := bucket.Search(ctx, getTableLayout(), size, read, keys)
 	if err != nil {
@@ -107,12 +114,20 @@ func SearchTable(ctx context.Context, size int64, read bucket.ReadFunc, hashes [
 }
 
 func appendEntries(entries []Entry, encoded []byte) ([]Entry, error) {
+	basesByOffset := map[int64]object.Hash{}
 	for data := range slices.Chunk(encoded, tableEntrySize) {
 		entry := Entry{Hash: object.Hash(data)}
 		if entry.Offset, entry.Length = DecodeRange(data[object.HashSize:]); !IsValidRange(entry.Offset, entry.Length) {
 			return nil, failure.Errorf(failure.ErrCorrupt, "object table gives object %s a length of %d bytes", entry.Hash, entry.Length)
 		}
-		entries = append(entries, entry)
+		if entry.Length == 0 {
+			basesByOffset[entry.Offset] = entry.Hash
+		} else {
+			entries = append(entries, entry)
+		}
+	}
+	for index := 0; len(basesByOffset) > 0 && index < len(entries); index++ {
+		entries[index].Base = basesByOffset[entries[index].Offset]
 	}
 	return entries, nil
 }

@@ -14,7 +14,7 @@ import (
 func generateTableEntries(entryCount int) []Entry {
 	entries := make([]Entry, entryCount)
 	for i := range entries {
-		entries[i] = Entry{object.ComputeHash(object.KindBlob, fmt.Append(nil, i)), MaxOffset - int64(i), MaxRecordSize - i}
+		entries[i] = Entry{Hash: object.ComputeHash(object.KindBlob, fmt.Append(nil, i)), Offset: MaxOffset - int64(i), Length: MaxRecordSize - i}
 	}
 	return entries
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // Store is the local object store. Its Read never downloads.
@@ -14,7 +15,9 @@ type Store interface {
 	object.Reader
 	Has(hash object.Hash) (bool, error)
 	AppendRecord(buffer []byte, hash object.Hash) ([]byte, error)
+	// WriteRecord keeps a delta record only for ReadDelta, which returns nil if there is none. The delta is unverified.
 	WriteRecord(hash object.Hash, record []byte) error
+	ReadDelta(hash object.Hash) []byte
 	Flush() error
 }
 
@@ -52,13 +55,13 @@ type CommitCache struct {
 func WalkCommit(
 	ctx context.Context, reader object.Reader, hash object.Hash, visit func(object.Hash, object.Kind) error,
 ) error {
-	_, err := WalkCommitSegment(ctx, reader, hash, tree.Segment{}, visit)
+	_, err := WalkCommitSegment(ctx, reader, hash, tree.Segment{}, value.IgnoreReplaced(visit))
 	return err
 }
 
 // WalkCommitSegment is one segment of WalkCommit, with the results of tree.WalkAddedSegment.
 func WalkCommitSegment(ctx context.Context, reader object.Reader, hash object.Hash, segment tree.Segment,
-	visit func(object.Hash, object.Kind) error,
+	visit value.Visitor,
 ) (lastKey []byte, err error) {
 	commit, err := object.ReadCommit(ctx, reader, hash)
 	if err != nil {

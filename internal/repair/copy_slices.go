@@ -178,7 +178,7 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 			}
 		}
 		err := download.CheckSlices(ctx, source.server, selected, func(index int, checked *download.CheckedSlice) (err error) {
-			if items[index].records, err = c.step.completeRecords(ctx, source, checked); err != nil {
+			if items[index].records, err = c.step.completeRecords(ctx, source, c.plan.target, checked); err != nil {
 				return err
 			}
 			return closure.StoreMetadata(items[index].records, c.step.metadata.addRecord)
@@ -240,7 +240,7 @@ func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]d
 	for _, slice := range node.info.ListSlices() {
 		original := sourceSlice{node.source, slice}
 		if records, isUnwritten := unwritten[original]; isUnwritten {
-			objects.Hashes = append(objects.Hashes, closure.ListHashes(records)...)
+			objects.Entries = append(objects.Entries, closure.ListEntries(records)...)
 			continue
 		}
 		for _, link := range c.splitParts[original] {

@@ -83,6 +83,11 @@ func (r *replica) hashSlicesOfCorruptPacks(ctx context.Context, selected []lengt
 	if err != nil {
 		return err
 	}
+	for _, slice := range selected {
+		if len(r.wrongDeltas[slice]) > 0 {
+			corrupt = append(corrupt, slice)
+		}
+	}
 	replacements, err := r.findReplacements(ctx, corrupt)
 	if err != nil {
 		return err

@@ -46,6 +46,9 @@ func (s *step) openReplicas(ctx context.Context) error {
 
 	s.local = s.session.Local
 	s.local.Reader = fetch.NewQuietDownloader(s.session, s.local.Store)
+	if s.mode == Full {
+		s.deltaChecker = fetch.NewDeltaChecker(s.session, s.local.Store)
+	}
 	s.servers, s.replicas = servers, nil
 	for _, loaded := range servers {
 		if loaded.Err != nil || (loaded.Server.IsStale() && !s.mayRestore(servers, loaded)) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -45,6 +46,8 @@ type replica struct {
 	// uncopyable has the slices that cannot be the source of a copy: an object has no intact copy, or the upload is
 	// incomplete.
 	uncopyable map[lengthlog.Slice]bool
+	// wrongDeltas has the targets of the deltas that pass their checksums, and have been found not to decode.
+	wrongDeltas map[lengthlog.Slice][]object.Hash
 	// lostHeads are the heads that the step could not give the server.
 	lostHeads map[remote.Head]error
 }
@@ -53,7 +56,8 @@ func (s *step) openReplica(ctx context.Context, server *remote.Server) (r *repli
 	r = &replica{
 		step: s, server: server, report: s.result.getReport(server.URL), summary: server.GetSummary(), wasStale: server.IsStale(),
 		isReadable: map[lengthlog.Slice]bool{}, uncopyable: map[lengthlog.Slice]bool{},
-		lostHeads: map[remote.Head]error{}, isSearchingFor: map[lengthlog.ID]bool{},
+		wrongDeltas: map[lengthlog.Slice][]object.Hash{},
+		lostHeads:   map[remote.Head]error{}, isSearchingFor: map[lengthlog.ID]bool{},
 	}
 	server.PinCopyEpoch()
 	// The index and the cursor are read first, so that the durable prefix includes their positions.

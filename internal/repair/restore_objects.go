@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/remote/upload"
@@ -53,7 +54,7 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	contents := make([][]download.ObjectRecord, len(originals))
 	err := download.CheckSlices(ctx, r.server, originals, func(index int, checked *download.CheckedSlice) (err error) {
 		if !checked.IsShort {
-			contents[index], err = s.completeRecords(ctx, r, checked)
+			contents[index], err = s.completeRecords(ctx, r, r, checked)
 		}
 		if len(contents[index]) < len(checked.Records) {
 			contents[index] = nil // a replacement stands for every object of its original
@@ -87,25 +88,33 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 }
 
 // completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
-// the clone in place of the corrupt ones. It returns nil if some object has no intact copy, unless that
-// loss has been accepted.
-func (s *step) completeRecords(ctx context.Context, r *replica, checked *download.CheckedSlice,
+// the clone in place of the corrupt ones, and of the deltas if target has format 1. It returns nil if some object has no
+// intact copy, unless that loss has been accepted, or if the records no longer fit in one slice.
+func (s *step) completeRecords(ctx context.Context, r, target *replica, checked *download.CheckedSlice,
 ) ([]download.ObjectRecord, error) {
 	if !checked.IsListed {
 		return nil, nil
 	}
+	permitsDeltas := target.server.GetFormat().PermitsFormat2(target.server.GetCopyEpoch())
+	for index, next := range checked.Records {
+		if pack.IsDelta(next.Record) && (!permitsDeltas || slices.Contains(r.wrongDeltas[checked.Slice], next.Hash)) {
+			checked.Records[index].Record = nil
+		}
+	}
 	if err := s.local.Reader.Prefetch(ctx, checked.ListCorrupt()); err != nil && !remote.IsUnavailable(err) {
 		return nil, err
 	}
-	for index, next := range checked.Records {
-		if next.Record != nil {
-			continue
+	dataLength := 0
+	for index := range checked.Records {
+		next := &checked.Records[index]
+		if next.Record == nil {
+			var err error
+			if next.Record, err = s.local.Store.AppendRecord(nil, next.Hash); err != nil && !remote.IsUnavailable(err) {
+				return nil, err
+			}
 		}
-		record, err := s.local.Store.AppendRecord(nil, next.Hash)
-		if err == nil {
-			checked.Records[index].Record = record
-		} else if !remote.IsUnavailable(err) {
-			return nil, err
+		if dataLength += len(next.Record); dataLength > lengthlog.MaxDataLength {
+			return nil, nil
 		}
 	}
 	switch {

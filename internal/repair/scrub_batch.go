@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,6 +64,13 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.
 	})
 	if err != nil {
 		return nil, err
+	}
+	if s.deltaChecker != nil {
+		wrongDeltas, err := batch.FindWrongDeltas(ctx, s.deltaChecker)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(r.wrongDeltas, wrongDeltas)
 	}
 	clear(r.isReadable)
 	var byteCount int64

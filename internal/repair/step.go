@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -36,6 +37,8 @@ type step struct {
 	// local is the clone, with a reader that downloads from either server.
 	local    remote.Local
 	metadata *metadataReader
+	// deltaChecker is nil unless the mode is Full.
+	deltaChecker *fetch.DeltaChecker
 	// acceptedLosses is nil until readAcceptedLosses has run.
 	acceptedLosses map[lengthlog.ID]bool
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 const (
@@ -65,6 +66,8 @@ type auditor struct {
 	visible, durable *logState
 	// closures has, for each committed slice, its objects and those of its transitive dependencies.
 	closures map[lengthlog.Slice]*objectSet
+	// baselessDeltas are the deltas of a slice and its dependencies that are not in its closure, as that lacks their bases.
+	baselessDeltas map[lengthlog.Slice][]pack.Entry
 	// accepted has the heads that each author has given a ref.
 	accepted map[string][]savedHead
 	// isTracing is unset while restartAudit checks the entries that the trace already has.
@@ -82,7 +85,7 @@ func (a *auditor) restartAudit() {
 	if a != nil {
 		*a = auditor{
 			server: a.server, visible: newLogState(), durable: newLogState(),
-			closures: map[lengthlog.Slice]*objectSet{}, accepted: map[string][]savedHead{},
+			closures: map[lengthlog.Slice]*objectSet{}, baselessDeltas: map[lengthlog.Slice][]pack.Entry{}, accepted: map[string][]savedHead{},
 		}
 		a.checkNewRecords()
 		a.isTracing = true
@@ -183,17 +186,25 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 		a.failf("I3: the committed slice at %d of pack %s is not where its entry says", slice.IndexOffset, slice.Pack)
 	}
 	closure = new(objectSet)
+	var deltas []pack.Entry
 	for _, entry := range entries {
-		kind, body, err := pack.VerifyRecord(data[slice.DataOffset+entry.Offset:][:entry.Length], entry.Hash)
-		if err != nil {
-			a.failf("I3: the committed slice at %d of pack %s: %v", slice.IndexOffset, slice.Pack, err)
+		record := data[slice.DataOffset+entry.Offset:][:entry.Length]
+		kind, body, err := w.history.decodeRecord(record)
+		if err != nil || object.ComputeHash(kind, body) != entry.Hash || (pack.IsDelta(record) && pack.GetDeltaBase(record) != entry.Base) {
+			a.failf("I3: the committed slice at %d of pack %s does not match its table: %v", slice.IndexOffset, slice.Pack, err)
 		}
 		_, _ = w.history.objects.Write(kind, body) // a write to memory cannot fail
-		closure.SetBit(closure, w.history.getIndex(entry.Hash), 1)
+		if pack.IsDelta(record) {
+			deltas = append(deltas, entry)
+		} else {
+			closure.SetBit(closure, w.history.getIndex(entry.Hash), 1)
+		}
 	}
 	for _, dependency := range decodeDependencies(header) {
 		closure.Or(closure, a.getSliceClosure(dependency))
+		deltas = append(deltas, a.baselessDeltas[dependency]...)
 	}
+	a.baselessDeltas[slice] = w.history.addDecodableDeltas(closure, sliceutil.RemoveDuplicates(deltas))
 	a.closures[slice] = closure
 	return closure
 }

@@ -13,9 +13,10 @@ import (
 // readingsHeader begins each result of formatReadings.
 const readingsHeader = "time,level\n"
 
-// drawFormats chooses the remote's format, whether commands upgrade it, and the share of numeric values.
+// drawFormats chooses the remote's format, whether commands upgrade it, and the shares of numeric and revised values.
 func (w *world) drawFormats() {
 	w.numericRate = drawElement(w, 0, 0.1, 0.3)
+	w.revisionRate = drawElement(w, 0, 0.5, 1)
 	if w.hasFirstRelease {
 		w.initialFormat = 1
 	} else if w.drawBool(0.55) {
@@ -51,7 +52,7 @@ func splitTableDigest(header []byte) (digest, fields []byte) {
 	return nil, header
 }
 
-// inspectSlice reports whether slice has a header of format 2. It requires that only such a slice has columnar
+// inspectSlice reports whether slice has a header of format 2. It requires that only such a slice has columnar or delta
 // records, and that its header has the digest of its table. The slice must be intact.
 func (w *world) inspectSlice(contents disk, slice lengthlog.Slice) (isFormat2 bool) {
 	index := contents.getData(getIndexPath(slice.Pack))
@@ -64,6 +65,12 @@ func (w *world) inspectSlice(contents disk, slice lengthlog.Slice) (isFormat2 bo
 		if pack.IsColumnar(record) {
 			w.require(digest != nil, "format: a slice of format 1 in pack %s has a columnar record", slice.Pack)
 			w.countEvent("format: columnar record committed")
+		} else if delta, err := pack.DecodeDelta(record); err == nil {
+			w.require(digest != nil, "format: a slice of format 1 in pack %s has a delta record", slice.Pack)
+			w.countEvent("format: delta record committed")
+			if len(delta.EarlierBases) > 0 {
+				w.countEvent("format: delta record of a delta committed")
+			}
 		} else if _, body, _ := pack.DecodeRecord(record); bytes.HasPrefix(body, []byte(readingsHeader)) {
 			w.countEvent("format: plain record of a numeric value committed")
 		}
@@ -135,7 +142,7 @@ func isIntactSlice(contents disk, slice lengthlog.Slice) bool {
 	extent, verifiedLength := data[slice.DataOffset:][:slice.DataLength], 0
 	for _, entry := range entries {
 		end := min(entry.Offset+int64(entry.Length), slice.DataLength)
-		if _, _, err := pack.VerifyRecord(extent[min(entry.Offset, end):end], entry.Hash); err == nil {
+		if hash, _ := pack.IdentifyRecord(extent[min(entry.Offset, end):end]); hash == entry.Hash {
 			verifiedLength += entry.Length
 		}
 	}

@@ -30,9 +30,11 @@ type savedHead struct {
 // history is what has happened in a run, as the checks need it.
 type history struct {
 	// objects are all those that any server has ever committed.
-	objects  object.Memory
-	indexes  map[object.Hash]int
-	closures map[object.Hash]*objectSet
+	objects object.Memory
+	// revisions are the results of drawRevision, on top of objects.
+	revisions object.Memory
+	indexes   map[object.Hash]int
+	closures  map[object.Hash]*objectSet
 	// merges maps the parents of each merge commit to its hash.
 	merges map[string]object.Hash
 
@@ -49,10 +51,12 @@ type history struct {
 }
 
 func newHistory() *history {
-	return &history{
+	h := &history{
 		indexes: map[object.Hash]int{}, closures: map[object.Hash]*objectSet{},
 		merges: map[string]object.Hash{}, authors: map[object.Hash]*client{}, values: newValueModel(),
 	}
+	h.revisions.Base = &h.objects
+	return h
 }
 
 // addCommit records that author has committed the head of branch.
@@ -89,7 +93,9 @@ func (h *history) getIndex(hash object.Hash) int {
 // addRecords adds the objects of an append to a data file, for a server without an auditor.
 func (h *history) addRecords(appended []byte) {
 	for _, record := range splitRecords(appended) {
-		_ = pack.CopyRecord(&h.objects, record) // an undecodable record is no object
+		if kind, body, err := h.decodeRecord(record); err == nil { // an undecodable record is no object
+			_, _ = h.objects.Write(kind, body)
+		}
 	}
 }
 

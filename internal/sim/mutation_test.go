@@ -42,6 +42,8 @@ func listMutations() []mutation {
 			"internal/remote/view.go", "s.State.Durable = lengthlog.SelectLater(", "s.view.durableCount = len(records)"},
 		{"I5: leave objects out without a confirmation", "^I5: ",
 			"internal/remote/upload/plan.go", "isConfirmed := make(", "return true, nil"},
+		{"I5: send a delta without its base", "^I5: ",
+			"internal/remote/upload/send_deltas.go", "if base = pack.GetDeltaBase(record);", "return record, pack.GetDeltaBase(record)"},
 		{"I6: move a local ref without checking its trees", "^I6: ",
 			"internal/fetch/closures.go", "group.Go(func() error { return DownloadCommit(", "continue"},
 		{"I6: do not push a lost head back", "^I6: .* has not pushed it back",

@@ -96,7 +96,7 @@ func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 			continue
 		}
 		for _, record := range splitRecords(upload.data) {
-			kind, body, err := pack.DecodeRecord(record)
+			kind, body, err := s.world.history.decodeRecord(record)
 			isNeeded := err == nil && s.world.history.containsCommit(head.commit, object.ComputeHash(kind, body))
 			hasRecord := func(data []byte) bool {
 				// After an upgrade, a push discards its upload, and sends the objects in their other encoding.

@@ -213,7 +213,7 @@ func (l *workload) startRandomCommand(c *client) *process {
 		}
 		return l.startCommand(c, name+" on "+branch, append([]step{switchTo(branch)}, steps...)...)
 	}
-	commit := l.drawCommit()
+	commit := l.drawCommit(c)
 	switch choice := l.random.IntN(24); {
 	case !l.isUpgraded && l.drawBool(l.upgradeRate):
 		return l.startUpgrade(c)
@@ -257,12 +257,15 @@ func (l *workload) startRandomCommand(c *client) *process {
 	}
 }
 
-func (l *workload) drawCommit() step {
+func (l *workload) drawCommit(c *client) step {
 	changes := l.drawNewKeys(drawElement(l.world, 1, 1, 1, 2, 3, 6, 20))
 	for _, key := range l.contestedKeys {
 		if l.drawBool(0.6) {
 			l.addContestedEdit(changes, key)
 		}
+	}
+	if l.drawBool(l.revisionRate) {
+		return l.commitWithRevision(changes, contestedPrefix+c.name)
 	}
 	return l.commitEdits(changes)
 }

@@ -57,6 +57,8 @@ type world struct {
 	hasBegunUpgrade, isUpgraded bool
 	// numericRate is the probability that a new value is one that the columnar codec encodes.
 	numericRate float64
+	// revisionRate is the probability that a commit revises a value, which gives it a delta.
+	revisionRate float64
 	// hasFirstRelease is set if some clients act like the first release.
 	hasFirstRelease bool
 	// hasOnlyFullClones is set if every server may lose data, so that the clones must have all objects.

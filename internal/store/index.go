@@ -253,11 +253,11 @@ func (s *Store) FindByPrefix(hexPrefix string, limit int) ([]object.Hash, error)
 		if err != nil {
 			return nil, err
 		}
-		for index := range min(limit, len(entries)/entrySize) {
+		for index := range min(2*limit, len(entries)/entrySize) { // a blob may also have a delta key
 			matches = append(matches, object.Hash(entries[index*entrySize:]))
 		}
 	}
 	slices.SortFunc(matches, object.Hash.Compare)
-	matches = slices.Compact(matches)
+	matches = slices.DeleteFunc(slices.Compact(matches), isDeltaKey)
 	return matches[:min(limit, len(matches))], nil
 }

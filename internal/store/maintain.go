@@ -103,11 +103,13 @@ func identifyRecord(data []byte) (hash object.Hash, length int) {
 	if err != nil || len(rest) < RecordChecksumSize {
 		return hash, 0
 	}
-	kind, body, err := pack.DecodeRecord(record)
-	if err != nil {
+	if hash, _ = pack.IdentifyRecord(record); hash.IsZero() {
 		return hash, 0
 	}
-	if hash = object.ComputeHash(kind, body); computeRecordChecksum(hash, record) != binary.LittleEndian.Uint32(rest) {
+	if pack.IsDelta(record) {
+		hash = getDeltaKey(hash)
+	}
+	if computeRecordChecksum(hash, record) != binary.LittleEndian.Uint32(rest) {
 		return hash, 0
 	}
 	return hash, len(record)

@@ -44,9 +44,9 @@ func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
 }
 
 // WriteRecord stores a record that the caller has verified against hash, unless the store has
-// a valid one. It does not retain record.
+// a valid one. A delta record is only kept for ReadDelta. It does not retain record.
 func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
-	if s.hasValidRecord(hash) {
+	if isDelta := pack.IsDelta(record); (isDelta && s.hasEqualDelta(hash, record)) || (!isDelta && s.hasValidRecord(hash)) {
 		return nil
 	}
 	return s.ReplaceRecord(hash, record)
@@ -78,6 +78,9 @@ func (s *Store) ReplaceRecord(hash object.Hash, record []byte) error {
 	}
 	if s.isClosed.Load() {
 		return errClosed
+	}
+	if pack.IsDelta(record) {
+		hash = getDeltaKey(hash)
 	}
 	var checksum [RecordChecksumSize]byte
 	binary.LittleEndian.PutUint32(checksum[:], computeRecordChecksum(hash, record))

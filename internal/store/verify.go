@@ -78,7 +78,7 @@ func (s *Store) Verify(ctx context.Context) (report Report, err error) {
 		workers.Go(func() error { verifyEntries(entries); return nil })
 		batch, recordBytes = nil, 0
 	}
-	err = mergeNewestEntries(ctx, sources, func(entry []byte) error {
+	err = visitObjectEntries(ctx, sources, func(entry []byte) error {
 		report.ObjectCount++
 		batch = append(batch, entry...)
 		recordBytes += int64(decodeLocation(entry).length)
@@ -135,5 +135,15 @@ func (s *Store) WalkHashes(ctx context.Context, visit func(object.Hash) error) e
 	if len(damagedRuns) > 0 {
 		return failure.Errorf(failure.ErrCorrupt, "list objects: %w", damagedRuns[0].openError)
 	}
-	return mergeNewestEntries(ctx, sources, func(entry []byte) error { return visit(object.Hash(entry)) })
+	return visitObjectEntries(ctx, sources, func(entry []byte) error { return visit(object.Hash(entry)) })
+}
+
+// visitObjectEntries is mergeNewestEntries without the entries of delta records.
+func visitObjectEntries(ctx context.Context, sources []bucket.Source, visit func(entry []byte) error) error {
+	return mergeNewestEntries(ctx, sources, func(entry []byte) error {
+		if isDeltaKey(object.Hash(entry)) {
+			return nil
+		}
+		return visit(entry)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 func TestSegmentsVisitTheObjectsOfTheWholeWalk(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSegmentsVisitTheObjectsOfTheWholeWalk(t *testing.T) {
 		}
 		for segment := (Segment{ObjectCount: 1 + random.IntN(40)}); ; {
 			var err error
-			segment.After, err = WalkAddedSegment(t.Context(), objects, root, bases, segment, addObject)
+			segment.After, err = WalkAddedSegment(t.Context(), objects, root, bases, segment, value.IgnoreReplaced(addObject))
 			mustSucceed(t, err)
 			if segment.After == nil {
 				break

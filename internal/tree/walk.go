@@ -21,7 +21,7 @@ import (
 // is visited, and no blob is read. The cost follows the difference between root and bases.
 func WalkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
 	visit func(object.Hash, object.Kind) error) error {
-	_, err := WalkAddedSegment(ctx, reader, root, bases, Segment{}, visit)
+	_, err := WalkAddedSegment(ctx, reader, root, bases, Segment{}, value.IgnoreReplaced(visit))
 	return err
 }
 
@@ -38,7 +38,7 @@ var errSegmentEnded = errors.New("the segment has ended")
 // WalkAddedSegment is one segment of WalkAdded. It returns the After of the next, or nil at the end of the walk.
 // Together the segments visit all that WalkAdded must, and maybe other chunks of bases than it does.
 func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
-	visit func(object.Hash, object.Kind) error) (lastKey []byte, err error) {
+	visit value.Visitor) (lastKey []byte, err error) {
 	if root == EmptyRoot || slices.Contains(bases, root) {
 		return nil, nil
 	}
@@ -47,9 +47,9 @@ func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Has
 		return nil, err
 	}
 	visitCount := 0
-	countVisit := func(hash object.Hash, kind object.Kind) error {
+	countVisit := func(hash object.Hash, kind object.Kind, replaced value.BlobSet) error {
 		visitCount++
-		return visit(hash, kind)
+		return visit(hash, kind, replaced)
 	}
 	cache := nodeCache{reader: reader}
 	values := value.NewWalker(reader, countVisit)
@@ -63,9 +63,9 @@ func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Has
 			for _, replaced := range result.replacedValues {
 				values.AddBase(replaced)
 			}
-			err := countVisit(result.addedNode.hash, object.KindNode)
+			err := countVisit(result.addedNode.hash, object.KindNode, nil)
 			for index := 0; err == nil && index < len(result.addedValues); index++ {
-				err = values.AddValue(ctx, result.addedValues[index])
+				err = values.AddValue(ctx, result.addedValues[index], result.replacedBlobs[index])
 			}
 			if err == nil && result.addedNode.level == 0 && segment.ObjectCount > 0 && visitCount >= segment.ObjectCount {
 				lastKey, err = bytes.Clone(result.addedNode.last), errSegmentEnded
@@ -99,6 +99,8 @@ type walkTask struct {
 	// the large base values of the keys of addedValues.
 	addedNode                   *item
 	addedValues, replacedValues []value.Ref
+	// replacedBlobs has the other base values, by the index in addedValues.
+	replacedBlobs map[int]value.BlobSet
 }
 
 func (t *walkTask) isComplete() bool { return t.subtree == nil }
@@ -165,18 +167,31 @@ func (t *walkTask) expandTask(ctx context.Context, cache *nodeCache) ([]*walkTas
 	if level > 0 {
 		return appendWalkTasks([]*walkTask{result}, children, bases), nil
 	}
+	result.replacedBlobs = map[int]value.BlobSet{}
 	if len(bases) == 0 {
 		result.addedValues = make([]value.Ref, 0, len(children))
 	}
 	for index, overlapping := range assignBases(children, bases) {
-		result.addedValues = append(result.addedValues, children[index].getValue())
-		for _, base := range overlapping {
-			if children[index].size > value.MaxBlobSize {
-				result.replacedValues = append(result.replacedValues, base.getValue())
-			}
-		}
+		result.addValue(children[index].getValue(), overlapping)
 	}
 	return []*walkTask{result}, nil
+}
+
+// addValue records added, which replaces the values of bases.
+func (t *walkTask) addValue(added value.Ref, bases []*item) {
+	var blobs value.BlobSet
+	for _, base := range bases {
+		if base.size <= value.MaxBlobSize {
+			blobs = append(blobs, base.hash)
+		} else if added.Size > value.MaxBlobSize {
+			t.replacedValues = append(t.replacedValues, base.getValue())
+		}
+	}
+	if len(blobs) > 0 {
+		slices.SortFunc(blobs, object.Hash.Compare)
+		t.replacedBlobs[len(t.addedValues)] = blobs
+	}
+	t.addedValues = append(t.addedValues, added)
 }
 
 // appendWalkTasks appends a task for each of the sorted subtrees that equals none of bases.

@@ -121,7 +121,7 @@ func (hashingWriter) Write(kind object.Kind, body []byte) (object.Hash, error) {
 func mustWalk(t *testing.T, reader object.Reader, added, base Ref) map[object.Hash]object.Kind {
 	t.Helper()
 	visited := map[object.Hash]object.Kind{}
-	walker := NewWalker(reader, func(hash object.Hash, kind object.Kind) error {
+	walker := NewWalker(reader, func(hash object.Hash, kind object.Kind, _ BlobSet) error {
 		if visited[hash] != 0 {
 			t.Errorf("object %s was visited twice", hash)
 		}
@@ -129,7 +129,7 @@ func mustWalk(t *testing.T, reader object.Reader, added, base Ref) map[object.Ha
 		return nil
 	})
 	walker.AddBase(base)
-	mustSucceed(t, walker.AddValue(t.Context(), added))
+	mustSucceed(t, walker.AddValue(t.Context(), added, nil))
 	mustSucceed(t, walker.Flush(t.Context()))
 	return visited
 }

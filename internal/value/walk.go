@@ -2,6 +2,7 @@ package value
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
 )
@@ -9,22 +10,41 @@ import (
 // maxKnownCount bounds each of a Walker's two sets of known objects, to about 30 MiB.
 const maxKnownCount = 400_000
 
+// A Visitor receives an added object. For a blob, replaced has blobs of the base values. Only those may be the base of its delta.
+type Visitor func(hash object.Hash, kind object.Kind, replaced BlobSet) error
+
+// IgnoreReplaced returns the Visitor that calls visit.
+func IgnoreReplaced(visit func(object.Hash, object.Kind) error) Visitor {
+	return func(hash object.Hash, kind object.Kind, _ BlobSet) error { return visit(hash, kind) }
+}
+
+// BlobSet is a sorted, immutable list of hashes.
+type BlobSet []object.Hash
+
+// PermitsBase reports whether base is in s, or is zero as that of a standalone record is.
+func (s BlobSet) PermitsBase(base object.Hash) bool {
+	_, found := slices.BinarySearchFunc(s, base, object.Hash.Compare)
+	return found || base.IsZero()
+}
+
 // Walker enumerates the objects of added values, without reading a blob. It skips an object that it
 // has already visited or found in a base value, as far as its bounded memory allows. It is not safe
 // for concurrent use.
 type Walker struct {
 	reader object.Reader
-	visit  func(object.Hash, object.Kind) error
+	visit  Visitor
 	// Lists have their own set, so that blobs do not evict them: a list can occur in a value
 	// an exponential number of times.
 	knownBlobs map[object.Hash]struct{}
 	knownLists map[listRef]struct{}
 	// added and bases queue large values, so that their lists are prefetched together.
 	added, bases []listRef
+	// replaced are the values of one blob that those in added replace.
+	replaced []object.Hash
 }
 
 // NewWalker returns a Walker that calls visit sequentially, in a deterministic order.
-func NewWalker(reader object.Reader, visit func(object.Hash, object.Kind) error) *Walker {
+func NewWalker(reader object.Reader, visit Visitor) *Walker {
 	return &Walker{reader: reader, visit: visit, knownBlobs: map[object.Hash]struct{}{}, knownLists: map[listRef]struct{}{}}
 }
 
@@ -36,11 +56,13 @@ func (w *Walker) AddBase(ref Ref) {
 	}
 }
 
-// AddValue visits the objects of ref, at the latest during the next Flush.
-func (w *Walker) AddValue(ctx context.Context, ref Ref) error {
+// AddValue visits the objects of ref, at the latest during the next Flush. replaced has the values of one
+// blob that ref replaces.
+func (w *Walker) AddValue(ctx context.Context, ref Ref, replaced BlobSet) error {
 	if ref.GetKind() == object.KindBlob {
-		return w.visitBlob(ref.Hash)
+		return w.visitBlob(ref.Hash, replaced)
 	}
+	w.replaced = append(w.replaced, replaced...)
 	w.added = append(w.added, listRef{ref, anyLevel})
 	if len(w.added) < listBatchSize {
 		return nil
@@ -50,8 +72,8 @@ func (w *Walker) AddValue(ctx context.Context, ref Ref) error {
 
 // Flush visits the objects of the queued values.
 func (w *Walker) Flush(ctx context.Context) error {
-	added, bases := w.added, w.bases
-	w.added, w.bases = nil, nil
+	added, bases, replaced := w.added, w.bases, w.replaced
+	w.added, w.bases, w.replaced = nil, nil, nil
 	if len(added) == 0 {
 		return nil
 	}
@@ -64,18 +86,22 @@ func (w *Walker) Flush(ctx context.Context) error {
 			return err
 		}
 		for _, known := range list.getChunks() {
-			w.knownBlobs[known.Hash] = struct{}{}
+			if _, isKnown := w.knownBlobs[known.Hash]; !isKnown {
+				w.knownBlobs[known.Hash] = struct{}{}
+				replaced = append(replaced, known.Hash)
+			}
 		}
 		if len(w.knownBlobs) > maxKnownCount*3/4 {
 			break
 		}
 	}
+	slices.SortFunc(replaced, object.Hash.Compare)
 	for list, err := range walkLists(ctx, w.reader, added, shouldRead) {
 		if err == nil {
-			err = w.visit(list.ref.Hash, object.KindChunkList)
+			err = w.visit(list.ref.Hash, object.KindChunkList, nil)
 		}
 		for chunks := list.getChunks(); err == nil && len(chunks) > 0; chunks = chunks[1:] {
-			err = w.visitBlob(chunks[0].Hash)
+			err = w.visitBlob(chunks[0].Hash, replaced)
 		}
 		if err != nil {
 			return err
@@ -84,11 +110,11 @@ func (w *Walker) Flush(ctx context.Context) error {
 	return nil
 }
 
-func (w *Walker) visitBlob(hash object.Hash) error {
+func (w *Walker) visitBlob(hash object.Hash, replaced BlobSet) error {
 	if !insertKnown(w.knownBlobs, hash) {
 		return nil
 	}
-	return w.visit(hash, object.KindBlob)
+	return w.visit(hash, object.KindBlob, replaced)
 }
 
 // insertKnown adds key to known, which it first empties if full, and reports whether key was absent.

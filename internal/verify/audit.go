@@ -15,7 +15,8 @@ import (
 
 // audit is the verification of one server.
 type audit struct {
-	server *remote.Server
+	session *mirror.Session
+	server  *remote.Server
 	// replayed is the state after the records read so far, and tables the refs and packs at that position.
 	replayed lengthlog.Summary
 	tables   lengthlog.Tables

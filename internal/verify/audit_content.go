@@ -8,8 +8,10 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/closure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -28,7 +30,8 @@ const (
 // upload. It then reports each ancestor of a head that no readable and complete upload has.
 type contentAudit struct {
 	*audit
-	metadata *inventory
+	metadata     *inventory
+	deltaChecker *fetch.DeltaChecker
 	// hasEntry has the remote.GetSliceID of each committed slice, and isHeld the remote.GetCommitID of each commit that
 	// has passed the closure check.
 	hasEntry, isHeld map[lengthlog.ID]bool
@@ -55,6 +58,7 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 		audit: a, metadata: metadata, hasEntry: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
 		causes: map[lengthlog.ID][]remote.Problem{}, corrupt: map[lengthlog.Slice][]remote.Problem{},
 		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{},
+		deltaChecker: fetch.NewDeltaChecker(a.session, metadata),
 	}
 	for {
 		records, err := closure.ReadBatch(ctx, a.server, a.replayed, endOffset, auditBatchSize)
@@ -82,6 +86,16 @@ func (a *contentAudit) checkRecords(ctx context.Context, records []lengthlog.Rec
 	batch, err := closure.HashBatch(ctx, a.server, a.tables, records, a.addSlice)
 	if err != nil {
 		return err
+	}
+	wrongDeltas, err := batch.FindWrongDeltas(ctx, a.deltaChecker)
+	if err != nil {
+		return err
+	}
+	for slice, targets := range wrongDeltas {
+		for _, hash := range targets {
+			message := fmt.Sprintf("the delta of object %s does not match its hash", hash)
+			a.corrupt[slice] = append(a.corrupt[slice], remote.Problem{Object: hash, Path: remote.GetDataPath(slice.Pack), Message: message})
+		}
 	}
 	var links []remote.Link
 	for _, update := range batch.Updates {
@@ -122,6 +136,14 @@ func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 		a.corrupt[checked.Slice] = problems
 		a.corruptCount += len(problems)
 		a.mutex.Unlock()
+	}
+	for _, next := range checked.Records {
+		if !pack.IsDelta(next.Record) {
+			continue
+		}
+		if err := a.metadata.addRecord(next.Hash, next.Record); err != nil {
+			return err
+		}
 	}
 	return closure.StoreMetadata(checked.Records, a.metadata.addRecord)
 }

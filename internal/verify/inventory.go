@@ -15,7 +15,8 @@ import (
 const inventoryFlushCount = 1 << 17
 
 // inventory is a temporary store of a server's intact commits, tree nodes and chunk lists. The closure check
-// needs no more, as it never reads a blob. It is safe for concurrent use.
+// needs no more, as it never reads a blob. It also keeps deltas, so that their check downloads only the first base of a chain.
+// It is safe for concurrent use.
 type inventory struct {
 	*store.Store
 	// directory is empty if the store is in memory.

@@ -62,6 +62,7 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 	audits := make([]audit, len(servers))
 	var group sync.WaitGroup
 	for index := range servers {
+		audits[index].session = session
 		group.Go(func() { servers[index].Err = audits[index].checkServer(ctx, servers[index], options) })
 	}
 	group.Wait()

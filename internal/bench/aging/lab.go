@@ -43,6 +43,8 @@ func (o *recentObjects) AppendRecord(buffer []byte, hash object.Hash) ([]byte, e
 	return pack.AppendRecord(buffer, kind, body), err
 }
 
+func (o *recentObjects) ReadDelta(object.Hash) []byte { return nil }
+
 func (o *recentObjects) WriteRecord(_ object.Hash, record []byte) error {
 	return pack.CopyRecord(o, record)
 }

@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -54,9 +55,12 @@ func NewFinder(server *remote.Server) *Finder {
 	return &Finder{server: server, catalog: newSharedValue[catalog](), tables: map[lengthlog.Slice][]pack.Entry{}}
 }
 
-// Download passes the record of each of hashes, which are distinct, to store, concurrently. It returns
+// ErrRejectedCopy is the error with which the store function of Download asks for another copy of the object.
+var ErrRejectedCopy = errors.New("another copy of the object is needed")
+
+// Download passes a record of each of hashes, which are distinct, to store, concurrently. It may be a delta. It returns
 // the hashes of which the server has no intact copy. If it has a corrupt one, corruption names the file
-// and the object. hints are slices to search first.
+// and the object. hints are slices to search first. An abbreviated hash is optional, and is never reported as missing.
 func (f *Finder) Download(
 	ctx context.Context, hashes []object.Hash, hints []lengthlog.Slice, store func(object.Hash, []byte) error,
 ) (missing []object.Hash, corruption, err error) {
@@ -85,6 +89,7 @@ func (f *Finder) Download(
 		if current, err = f.getCatalog(ctx, current); err == nil {
 			err = d.searchCatalog(ctx, current, pass > 0)
 		}
+		d.missing = slices.DeleteFunc(d.missing, object.Hash.IsAbbreviated)
 	}
 	if len(d.missing) == 0 {
 		return nil, nil, err
@@ -114,13 +119,14 @@ func (d *search) updateMissing() {
 	d.missing = slices.DeleteFunc(d.missing, func(hash object.Hash) bool { return !d.pending[hash] })
 }
 
-// storeRecord stores the verified record of hash, if that is pending.
+// storeRecord stores an intact record of hash, if that or its abbreviation is pending.
 func (d *search) storeRecord(hash object.Hash, record []byte) error {
 	d.mutex.Lock()
-	isPending := d.pending[hash]
+	isRequired, isOptional := d.pending[hash], d.pending[hash.Abbreviate()]
 	delete(d.pending, hash)
+	delete(d.pending, hash.Abbreviate())
 	d.mutex.Unlock()
-	if !isPending {
+	if !isRequired && !isOptional {
 		return nil
 	}
 	d.finder.server.ReportProgress(0, int64(len(record)))
@@ -129,7 +135,10 @@ func (d *search) storeRecord(hash object.Hash, record []byte) error {
 	if err != nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.pending[hash] = true
+		d.pending[hash] = isRequired
+	}
+	if errors.Is(err, ErrRejectedCopy) {
+		return nil
 	}
 	return err
 }
@@ -234,23 +243,30 @@ func (d *search) readLocations(
 	if isSingle || isSample {
 		readAhead = readAheadSize
 	}
-	read := remote.VerifiedRead[[]byte]{IsBulk: true}
-	read.Decode = func(r remote.FileRange, data []byte) ([]byte, bool) {
-		_, _, err := pack.VerifyRecord(data[:min(r.Length-readAhead, int64(len(data)))], hashes[r.Index])
-		return data, err == nil
+	type identifiedReply struct {
+		hash object.Hash
+		data []byte
 	}
-	read.Visit = func(r remote.FileRange, data []byte, integrity remote.Integrity) error {
-		hash, recordLength := hashes[r.Index], r.Length-readAhead
+	read := remote.VerifiedRead[identifiedReply]{IsBulk: true}
+	read.Decode = func(r remote.FileRange, data []byte) (identifiedReply, bool) {
+		hash, _ := pack.IdentifyRecord(data[:min(r.Length-readAhead, int64(len(data)))])
+		return identifiedReply{hash, data}, !hash.IsZero() && hash.Matches(hashes[r.Index])
+	}
+	read.Visit = func(r remote.FileRange, reply identifiedReply, integrity remote.Integrity) error {
+		hash, data, recordLength := hashes[r.Index], reply.data, r.Length-readAhead
 		if len(data) == 0 {
 			return nil // a slice that an entry names may have been rolled back
 		}
 		if integrity != remote.Intact {
+			if hash.IsAbbreviated() {
+				return nil
+			}
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.corruption = failure.Errorf(failure.ErrCorrupt, "object %s at offset %d of %s is corrupt", hash, r.Offset, r.Path)
 			return nil
 		}
-		if err := d.storeRecord(hash, data[:recordLength]); err != nil {
+		if err := d.storeRecord(reply.hash, data[:recordLength]); err != nil {
 			return err
 		}
 		return d.storeFollowing(data[recordLength:], isSingle)

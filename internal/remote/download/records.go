@@ -11,13 +11,15 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// ObjectRecord is the verified record of an object.
+// ObjectRecord is an intact record of an object: a standalone one that matches Hash, or a delta that passes its checksum.
 type ObjectRecord struct {
-	Hash   object.Hash
+	Hash object.Hash
+	// Base is pack.Entry.Base.
+	Base   object.Hash
 	Record []byte
 }
 
-// A recordFunc receives a record that decodes to an object with the given hash.
+// A recordFunc receives an intact record of the object with the given hash.
 type recordFunc func(hash object.Hash, record []byte) error
 
 // recordList is a sequence of records that was decoded without its object table. Each record is identified by the hash

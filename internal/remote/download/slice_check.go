@@ -75,15 +75,15 @@ func checkExtent(slice lengthlog.Slice, table remote.Table, data []byte) *Checke
 	checked := &CheckedSlice{Slice: slice, HasTable: table.Entries != nil, IsShort: size < slice.DataLength}
 	for _, entry := range table.Entries {
 		record := data[min(entry.Offset, size):min(entry.Offset+int64(entry.Length), size)]
-		if _, _, err := pack.VerifyRecord(record, entry.Hash); err != nil {
+		if hash, base := pack.IdentifyRecord(record); hash.IsZero() || hash != entry.Hash || (pack.IsDelta(record) && base != entry.Base) {
 			record = nil
 		}
-		checked.Records = append(checked.Records, ObjectRecord{entry.Hash, record})
+		checked.Records = append(checked.Records, ObjectRecord{entry.Hash, entry.Base, record})
 	}
 	if !checked.HasTable {
 		records := decodeRecords(data)
 		for _, entry := range records.entries {
-			checked.Records = append(checked.Records, ObjectRecord{entry.Hash, records.getRecord(entry)})
+			checked.Records = append(checked.Records, ObjectRecord{entry.Hash, entry.Base, records.getRecord(entry)})
 		}
 	}
 	checked.IsListed = checked.HasTable || checked.matchesCorruptTable(table.StoredTable)
@@ -97,7 +97,7 @@ func (c *CheckedSlice) matchesCorruptTable(stored remote.StoredTable) bool {
 	entries := make([]pack.Entry, len(c.Records))
 	var offset int64
 	for index, next := range c.Records {
-		entries[index] = pack.Entry{Hash: next.Hash, Offset: offset, Length: len(next.Record)}
+		entries[index] = pack.Entry{Hash: next.Hash, Base: next.Base, Offset: offset, Length: len(next.Record)}
 		offset += int64(len(next.Record))
 	}
 	table := pack.EncodeTable(entries)

@@ -32,6 +32,18 @@ func ReadTables(ctx context.Context, server *remote.Server, committed []lengthlo
 	return entries, err
 }
 
+// VisitTableEntries calls visit sequentially for the entries of the object tables of committed.
+func VisitTableEntries(ctx context.Context, server *remote.Server, committed []lengthlog.Slice, visit func(pack.Entry)) error {
+	var mutex sync.Mutex
+	return visitEntries(ctx, server, committed, remote.MaxIndexGap, func(_ int, entries []pack.Entry, _ bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range entries {
+			visit(entry)
+		}
+	})
+}
+
 // readAvailableTables is ReadTables, and also returns the slices of which read errors have hidden entries.
 func readAvailableTables(ctx context.Context, server *remote.Server, committed []lengthlog.Slice,
 ) (result []objectindex.Entry, unreadable map[lengthlog.Slice]bool, err error) {
@@ -150,7 +162,8 @@ func (f *Finder) searchTables(
 	locations := make([][]objectindex.Location, len(hashes))
 	for tableIndex, entries := range tables {
 		for index, hash := range hashes {
-			if position, found := slices.BinarySearchFunc(entries, hash, compareEntry); found {
+			position, _ := slices.BinarySearchFunc(entries, hash, compareEntry)
+			for ; position < len(entries) && entries[position].Hash.Matches(hash); position++ {
 				locations[index] = append(locations[index], getLocation(candidates[tableIndex], entries[position]))
 			}
 		}

@@ -273,7 +273,8 @@ func (c *sliceContent) add(hash object.Hash, kind object.Kind, appendRecord func
 	if *buffer, err = appendRecord(*buffer); err != nil {
 		return err
 	}
-	c.entries = append(c.entries, pack.Entry{Hash: hash, Offset: int64(start - base), Length: len(*buffer) - start})
+	record := (*buffer)[start:]
+	c.entries = append(c.entries, pack.Entry{Hash: hash, Base: pack.GetDeltaBase(record), Offset: int64(start - base), Length: len(record)})
 	return nil
 }
 

@@ -37,6 +37,7 @@ func (b *copyBatch) convertRecords() (err error) {
 		records := slices.Clone(b.copies[copyIndex].Records)
 		dataLength := 0
 		for index, original := range records {
+			records[index].Base = object.Hash{}
 			if records[index].Record, err = pack.ConvertToPlain(original.Record); err != nil {
 				return err
 			}
@@ -152,7 +153,7 @@ func (b *copyBatch) appendExtent(data []byte, index int) []byte {
 	appendRecords := func(isCommit bool) {
 		for _, next := range b.copies[index].Records {
 			if isCommitRecord(next) == isCommit {
-				entries = append(entries, pack.Entry{Hash: next.Hash, Offset: int64(len(data) - start), Length: len(next.Record)})
+				entries = append(entries, pack.Entry{Hash: next.Hash, Base: next.Base, Offset: int64(len(data) - start), Length: len(next.Record)})
 				data = append(data, next.Record...)
 			}
 		}

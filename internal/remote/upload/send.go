@@ -9,6 +9,8 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 const (
@@ -31,6 +33,8 @@ type sender struct {
 	// parts are those of an interrupted push, and resumed maps their objects to their indexes.
 	parts   []remote.OwnSlice
 	resumed map[shortHash]int32
+	// resumedBases has the base of each object in resumed that is a delta.
+	resumedBases map[shortHash]object.Hash
 	// uploads has an element for each step that has been written.
 	uploads []remote.OwnUpload
 }
@@ -60,7 +64,7 @@ func (s *sender) readParts(ctx context.Context) (err error) {
 	if s.parts, err = selectIntactParts(ctx, s.upload.server, s.parts); err != nil {
 		return err
 	}
-	s.resumed = map[shortHash]int32{}
+	s.resumed, s.resumedBases = map[shortHash]int32{}, map[shortHash]object.Hash{}
 	var mutex sync.Mutex
 	ranges := make([]remote.FileRange, len(s.parts))
 	for index, part := range s.parts {
@@ -75,8 +79,10 @@ func (s *sender) readParts(ctx context.Context) (err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, entry := range entries[:min(len(entries), maxResumedCount-len(s.resumed))] {
-			key := shortHash(entry.Hash[:])
-			s.resumed[key] = max(s.resumed[key], int32(table.Index))
+			if key := shortHash(entry.Hash[:]); s.resumed[key] <= int32(table.Index) {
+				s.resumed[key] = int32(table.Index)
+				setBase(s.resumedBases, key, entry.Base)
+			}
 		}
 		return nil
 	})
@@ -176,23 +182,24 @@ func (s *sender) addObjects(
 	local := s.upload.local
 	var (
 		hashes []object.Hash
-		kinds  []object.Kind
+		batch  []unsentObject
 	)
 	flush := func() error {
 		if err := local.Reader.Prefetch(ctx, hashes); err != nil {
 			return err
 		}
-		for index, hash := range hashes {
-			appendRecord := func(buffer []byte) ([]byte, error) { return local.Store.AppendRecord(buffer, hash) }
-			if err := chain.add(hash, kinds[index], appendRecord); err != nil {
+		dropUnprovenDeltas(ctx, local.Store, batch)
+		for _, next := range batch {
+			appendRecord := func(buffer []byte) ([]byte, error) { return next.appendRecord(buffer, local.Store) }
+			if err := chain.add(next.hash, next.kind, appendRecord); err != nil {
 				return err
 			}
 		}
-		hashes, kinds = hashes[:0], kinds[:0]
+		hashes, batch = hashes[:0], batch[:0]
 		return context.Cause(ctx)
 	}
-	err := s.walkUnsent(ctx, commits, usedParts, func(hash object.Hash, kind object.Kind) error {
-		if hashes, kinds = append(hashes, hash), append(kinds, kind); len(hashes) < relayBatchSize {
+	err := s.walkUnsent(ctx, commits, usedParts, func(next unsentObject) error {
+		if hashes, batch = append(hashes, next.hash), append(batch, next); len(hashes) < relayBatchSize {
 			return nil
 		}
 		return flush()
@@ -203,36 +210,40 @@ func (s *sender) addObjects(
 	return flush()
 }
 
-// walkUnsent visits the objects of addObjects, except those in resumed parts, which it records in usedParts.
+// walkUnsent visits the objects of addObjects, except those in resumed parts, which it records in usedParts. It
+// visits an object again if the upload has it as a delta whose base another commit does not inherit.
 func (s *sender) walkUnsent(
-	ctx context.Context, commits []object.Hash, usedParts map[int32]bool, visitUnsent func(object.Hash, object.Kind) error,
+	ctx context.Context, commits []object.Hash, usedParts map[int32]bool, visitUnsent func(unsentObject) error,
 ) error {
-	sent := map[shortHash]struct{}{}
-	visit := func(hash object.Hash, kind object.Kind) error {
+	sent, sentBases := map[shortHash]struct{}{}, map[shortHash]object.Hash{}
+	visit := func(hash object.Hash, kind object.Kind, replaced value.BlobSet) error {
 		key := shortHash(hash[:])
-		if _, found := sent[key]; found {
+		if _, found := sent[key]; found && replaced.PermitsBase(sentBases[key]) {
 			return nil
 		}
-		if index, found := s.resumed[key]; found {
+		if index, found := s.resumed[key]; found && replaced.PermitsBase(s.resumedBases[key]) {
 			usedParts[index] = true
 			return nil
 		}
 		if len(sent) == maxSentCount {
 			clear(sent)
+			clear(sentBases)
 		}
 		sent[key] = struct{}{}
-		return visitUnsent(hash, kind)
+		deltaRecord, base := s.selectDelta(hash, replaced)
+		setBase(sentBases, key, base)
+		return visitUnsent(unsentObject{hash, kind, deltaRecord})
 	}
 	if err := prefetchRelayed(ctx, s.upload.local, commits); err != nil {
 		return err
 	}
 	for _, commit := range commits {
-		if err := remote.WalkCommit(ctx, s.upload.local.Reader, commit, visit); err != nil {
+		if _, err := remote.WalkCommitSegment(ctx, s.upload.local.Reader, commit, tree.Segment{}, visit); err != nil {
 			return err
 		}
 	}
 	for _, commit := range commits {
-		if err := visit(commit, object.KindCommit); err != nil {
+		if err := visit(commit, object.KindCommit, nil); err != nil {
 			return err
 		}
 	}

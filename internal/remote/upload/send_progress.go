@@ -39,8 +39,10 @@ func (s *sender) startCount(ctx context.Context, steps []*planStep) (stop func()
 	count.Go(func() {
 		for _, step := range steps {
 			// The upload makes the same walk, and reports any error.
-			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, func(hash object.Hash, _ object.Kind) error {
-				if size, err := store.GetRecordSize(hash); err == nil { // a lazy clone may lack the object
+			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, func(next unsentObject) error {
+				if next.deltaRecord != nil {
+					report(int64(len(next.deltaRecord)))
+				} else if size, err := store.GetRecordSize(next.hash); err == nil { // a lazy clone may lack the object
 					report(int64(size))
 				}
 				return ctx.Err()

@@ -1,0 +1,61 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// checkBatchCount is the number of deltas whose bases, with their chains, fit in an Overlay.
+const checkBatchCount = 96
+
+// DeltaChecker decodes a server's deltas, since a delta can pass its checksum and still not give its target.
+type DeltaChecker struct {
+	downloader Downloader
+	local      remote.Store
+}
+
+// NewDeltaChecker returns a DeltaChecker that takes bases from local, to which it never writes, or from either server.
+func NewDeltaChecker(session *mirror.Session, local remote.Store) *DeltaChecker {
+	checker := &DeltaChecker{*NewQuietDownloader(session, nil), local}
+	for _, next := range checker.downloader.sources {
+		next.finder = download.NewUncountedFinder(next.Server)
+	}
+	return checker
+}
+
+// FindWrongDeltas reports, for each of deltas, whether it fails to decode to its target. One whose base has no
+// intact copy is not known to be wrong.
+func (c *DeltaChecker) FindWrongDeltas(ctx context.Context, deltas []pack.Delta) (isWrong []bool, err error) {
+	for batch := range slices.Chunk(deltas, checkBatchCount) {
+		downloader := c.downloader
+		downloader.cache = NewOverlay(c.local)
+		var bases []object.Hash
+		for _, delta := range batch {
+			bases = append(bases, delta.Base)
+		}
+		if err := downloader.Prefetch(ctx, bases); err != nil && !remote.IsUnavailable(err) {
+			return nil, err
+		}
+		checkDelta := func(ctx context.Context, delta pack.Delta) (isWrong bool, _ error) {
+			if base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob); err == nil {
+				_, err = pack.ApplyDeltas(base, delta)
+				isWrong = err != nil
+			}
+			return isWrong, nil
+		}
+		for result, err := range pipeline.Map(ctx, pipeline.IterateSlice(batch), checkDelta) {
+			if err != nil {
+				return nil, err
+			}
+			isWrong = append(isWrong, result)
+		}
+	}
+	return isWrong, nil
+}

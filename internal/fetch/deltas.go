@@ -1,0 +1,92 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/sliceutil"
+)
+
+// maxDownloadCount bounds the downloads of one Prefetch before it searches all copies. The first gets the objects, and the
+// second the chains of those that are deltas. More are needed only if the hints of a delta are incomplete.
+const maxDownloadCount = 4
+
+// Prefetch implements object.Reader. It fails unless every object is in the cache afterwards, as a standalone record.
+func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
+	var downloadErr error
+	for downloadCount := 0; ; downloadCount++ {
+		missing, err := ListAbsent(d.cache, hashes)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		unexpanded, needed, err := d.expandDeltas(ctx, missing)
+		if err != nil {
+			return err
+		}
+		if len(needed) > 0 && downloadErr == nil && downloadCount < maxDownloadCount {
+			hashes, downloadErr = missing, d.downloadRecords(ctx, needed)
+			continue
+		}
+		searchErr := d.searchAllCopies(ctx, unexpanded)
+		if missing, err = ListAbsent(d.cache, missing); err != nil || len(missing) == 0 {
+			return err
+		}
+		return cmp.Or(searchErr, downloadErr, newUndecodableError(missing[0]))
+	}
+}
+
+// expandDeltas stores those of missing that the cached deltas decode to. It returns the others that have a cached delta,
+// and the hashes whose records are to be downloaded next.
+func (d *Downloader) expandDeltas(ctx context.Context, missing []object.Hash) (unexpanded, needed []object.Hash, err error) {
+	var targets []object.Hash
+	for _, hash := range missing {
+		if d.cache.ReadDelta(hash) == nil {
+			needed = append(needed, hash)
+		} else {
+			targets = append(targets, hash)
+		}
+	}
+	if len(targets) == 0 {
+		return nil, needed, nil
+	}
+	for bases, err := range pipeline.Map(ctx, pipeline.IterateSlice(targets), d.expandChain) {
+		if err != nil {
+			return nil, nil, err
+		}
+		needed = append(needed, bases...)
+	}
+	unexpanded, err = ListAbsent(d.cache, targets)
+	return unexpanded, sliceutil.RemoveDuplicates(needed), err
+}
+
+// expandChain follows the cached deltas from target to a cached blob, and stores target. If the chain ends before that, it
+// returns the rest of it. If the chain is wrong, cyclic or too long, it does neither.
+func (d *Downloader) expandChain(ctx context.Context, target object.Hash) (needed []object.Hash, err error) {
+	var chain []pack.Delta
+	for next := target; len(chain) < maxDownloadCount*pack.MaxDeltaDepth; {
+		delta, err := pack.DecodeDelta(d.cache.ReadDelta(next))
+		if err != nil {
+			return needed, nil //nolint:nilerr // The cache has no delta for next.
+		}
+		chain, next = append(chain, delta), delta.Base
+		if base, err := object.ReadBody(ctx, d.cache, next, object.KindBlob); err == nil {
+			_, err := d.storeTarget(base, chain...)
+			return nil, err
+		}
+		needed = slices.Concat([]object.Hash{next}, delta.EarlierBases)
+	}
+	return nil, nil
+}
+
+// storeTarget stores the result of pack.ApplyDeltas, unless that fails.
+func (d *Downloader) storeTarget(base []byte, chain ...pack.Delta) (isStored bool, err error) {
+	body, err := pack.ApplyDeltas(base, chain...)
+	if err != nil {
+		return false, nil //nolint:nilerr // Another copy of the object may be right.
+	}
+	return true, d.cache.WriteRecord(chain[0].Target, pack.AppendRecord(nil, object.KindBlob, body))
+}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// A store holds each of its objects as a standalone record. It may also hold one delta record for a blob, under a key that
+// is derived from the blob's hash. That is a cache for transfers: it is not verified, and no object depends on it.
+
+// A delta key has deltaKeyMarker at deltaKeyOffset. The first bytes of a key select its bucket, and the last seed its checksum.
+const (
+	deltaKeyMarker = "delta record"
+	deltaKeyOffset = 16
+)
+
+func getDeltaKey(hash object.Hash) object.Hash {
+	copy(hash[deltaKeyOffset:], deltaKeyMarker)
+	return hash
+}
+
+func isDeltaKey(key object.Hash) bool { return key == getDeltaKey(key) }
+
+// ReadDelta returns the last delta record that was written for hash, or nil if there is none or it is corrupt.
+func (s *Store) ReadDelta(hash object.Hash) []byte {
+	key := getDeltaKey(hash)
+	stored, isPending := s.pending.findEntry(key)
+	if found := isPending; !found {
+		if stored, found, _ = s.findCommitted(key); !found {
+			return nil
+		}
+	}
+	record, _ := s.appendRecordAt(nil, key, stored, isPending)
+	return record
+}
+
+func (s *Store) hasEqualDelta(hash object.Hash, record []byte) bool {
+	return bytes.Equal(s.ReadDelta(hash), record)
+}
