@@ -206,16 +206,16 @@ func storeHeads(
 	if corruption != nil && !errors.Is(corruption, failure.ErrCorrupt) {
 		return corruption
 	}
-	if corruption != nil {
-		m.Warnf("%v; run `bkv repair`", corruption)
-		// A corrupt header hides whole slices, which the other server supplies faster in bulk.
-		if peer := session.GetPeer(m); peer != nil && peer.GetError() == nil && errors.Is(corruption, remote.ErrCorruptHeader) {
-			_ = session.RunMonitored(ctx, peer, func(ctx context.Context, _ *mirror.Member) error {
-				return download.FetchSlices(ctx, peer.Server, session.Local, GetLinks(listNewRefs(session, refs[peer])))
-			})
-		}
+	// A corrupt header hides whole slices, which the other server supplies faster in bulk.
+	if peer := session.GetPeer(m); peer != nil && peer.GetError() == nil && errors.Is(corruption, remote.ErrCorruptHeader) {
+		_ = session.RunMonitored(ctx, peer, func(ctx context.Context, _ *mirror.Member) error {
+			return download.FetchSlices(ctx, peer.Server, session.Local, GetLinks(listNewRefs(session, refs[peer])))
+		})
 	}
 	err := completeClosures(ctx, session, GetHeads(newRefs), downloader)
+	if corruption != nil && (err != nil || !download.IsUnneededCorruption(corruption, session.Local)) {
+		m.Warnf("%v; run `bkv repair`", corruption)
+	}
 	if corruption != nil && errors.Is(err, object.ErrMissing) {
 		return fmt.Errorf("%w: %w", corruption, err)
 	}

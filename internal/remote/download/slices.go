@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,24 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
+
+// corruptUploadsError reports corrupt slices that have neither a replacement nor a substitute. It matches
+// failure.ErrCorrupt.
+type corruptUploadsError struct {
+	error
+	// commits has, for each of those slices, the commit of the link by which its upload was reached.
+	commits []lengthlog.ID
+}
+
+func (e *corruptUploadsError) Unwrap() error { return e.error }
+
+// IsUnneededCorruption reports whether err, a result of FetchSlices, concerns only commits outside the history of local.
+// An upload can link to a commit that no ref needs, and which a repair therefore does not restore.
+func IsUnneededCorruption(err error, local remote.Local) bool {
+	var corruption *corruptUploadsError
+	isNeeded := func(commit lengthlog.ID) bool { return local.Graph.ContainsPrefix(commit[:]) }
+	return errors.As(err, &corruption) && !slices.ContainsFunc(corruption.commits, isNeeded)
+}
 
 // FetchSlices follows the links from roots until it reaches commits that local has, and stores the objects of the
 // slices on the way. It does not check that they form a closure. If a corrupt slice has neither a replacement nor a
@@ -31,6 +50,7 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 			needed = append(needed, slice)
 		}
 	}
+	var unrestored []lengthlog.Slice
 	hasCommit := newCommitFilter(local, nil)
 	walk := sliceWalk{
 		isNeeded: func(link remote.Link) bool {
@@ -43,7 +63,10 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 			addSlice(slice)
 			return append(header.Dependencies, header.Skips...), nil
 		},
-		onCorruption: addSlice, // the extent may be intact although the header is not
+		onCorruption: func(slice lengthlog.Slice) {
+			unrestored = append(unrestored, slice)
+			addSlice(slice) // the extent may be intact although the header is not
+		},
 	}
 	progress := fetchProgress{server: server, local: local, startTime: time.Now(), lastSave: time.Now()}
 	var corruption error
@@ -62,10 +85,18 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 		}
 		if len(remaining) > 0 {
 			corruption = cmp.Or(corruption, extentErr)
+			unrestored = append(unrestored, remaining...)
 		}
 		roots = substitutes
 	}
-	return cmp.Or(walk.corruption, corruption)
+	if len(unrestored) == 0 {
+		return nil
+	}
+	result := &corruptUploadsError{error: cmp.Or(walk.corruption, corruption)}
+	for _, slice := range unrestored {
+		result.commits = append(result.commits, walk.links[remote.GetSliceID(slice)].Commit)
+	}
+	return result
 }
 
 // storeSlices stores the objects of needed, and returns the slices that it could not store whole.
