@@ -31,6 +31,9 @@ type PackListing struct {
 // have no lock. It takes the server's time from the length record, to which the caller has just appended.
 func (s *Server) RollBackAbandoned(ctx context.Context, sweep bool) error {
 	listing, err := s.ListCheckedPacks(ctx, sweep || s.IsSweepCheap(), nil)
+	if err == nil && listing.includesPacks {
+		err = s.checkListedLocks(ctx, listing)
+	}
 	if err != nil {
 		return err
 	}

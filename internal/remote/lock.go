@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -70,6 +71,42 @@ func parseLockName(name string, server lengthlog.ID) (pack lengthlog.ID, stored 
 		stored.RecordOffset = int64(bits >> recordOffsetShift)
 	}
 	return pack, stored, true
+}
+
+// checkRollbackCopy returns a *LossError if the named lock is of epoch, and its rollback copy exceeds committed.
+func (s *Server) checkRollbackCopy(lockName string, epoch int64, committed lengthlog.Lengths) error {
+	pack, stored, _ := parseLockName(lockName, s.view.format.Server)
+	if stored.Epoch != epoch || committed.Covers(stored.Lengths) {
+		return nil
+	}
+	return NewLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
+		LengthsPath, committed.Data, GetDataPath(pack), GetLockPath(lockName), stored.Data)
+}
+
+// maxLockRefreshCount allows for a view that is older than a lock, and for one corrupt reply.
+const maxLockRefreshCount = 2
+
+// checkListedLocks calls checkRollbackCopy for each lock in listing, so that a loss is found before its lock expires. It
+// refreshes the view before it reports a loss.
+func (s *Server) checkListedLocks(ctx context.Context, listing PackListing) error {
+	for refreshCount := 0; ; refreshCount++ {
+		state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+		if err != nil {
+			return err
+		}
+		var loss error
+		for _, packInfo := range listing.PackInfos {
+			for _, lock := range packInfo.Locks {
+				loss = cmp.Or(loss, s.checkRollbackCopy(lock.Name, state.position.Epoch, state.Packs[packInfo.Pack].Lengths))
+			}
+		}
+		if loss == nil || refreshCount == maxLockRefreshCount {
+			return loss
+		}
+		if err := s.Refresh(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 // GetLockPath returns the path of the named lock.

@@ -20,6 +20,9 @@ type Sample struct {
 	Path           string
 	Offset, Length int64
 	Digest         lengthlog.ID
+	// MarkerOf, unless it is zero, is the earlier append whose marker the range is. No reader needs a marker, so a
+	// corrupt one counts only if the rest of that append differs too.
+	MarkerOf AppendSample
 }
 
 // OwnSlice is a slice that this client has written, with digests of its content. Those are zero in the state of an
@@ -49,9 +52,9 @@ func (o OwnSlice) ListSamples(includesTable bool) []Sample {
 		indexLength, indexDigest = index.Length, o.Index
 	}
 	return []Sample{
-		{data.Path, data.Offset, dataLength, o.DataStart},
-		{data.Path, data.GetEnd() - dataLength, dataLength, o.DataEnd},
-		{index.Path, index.GetEnd() - indexLength, indexLength, indexDigest},
+		{Path: data.Path, Offset: data.Offset, Length: dataLength, Digest: o.DataStart},
+		{Path: data.Path, Offset: data.GetEnd() - dataLength, Length: dataLength, Digest: o.DataEnd},
+		{Path: index.Path, Offset: index.GetEnd() - indexLength, Length: indexLength, Digest: indexDigest},
 	}
 }
 

@@ -83,14 +83,14 @@ func newShortPackError(packs []shortPack) error {
 	return NewLossError("%s", description)
 }
 
-// CheckPackSizes returns a *LossError if any pack is short and has not been accepted. It writes nothing.
-// The state must have been loaded, and is refreshed before a loss is reported.
+// CheckPackSizes returns a *LossError if any pack is short and has not been accepted, or if a lock shows that the length
+// record has lost entries. It writes nothing. The state must have been loaded, and is refreshed before a loss is reported.
 func (s *Server) CheckPackSizes(ctx context.Context) error {
-	packs, err := s.listShortPacks(ctx)
+	listing, err := s.ListCheckedPacks(ctx, true, nil)
 	if err != nil {
 		return err
 	}
-	return newShortPackError(packs)
+	return s.checkListedLocks(ctx, listing)
 }
 
 // CountMissingBytes is CheckPackSizes for a listing of all packs, and also returns the bytes that the short ones lack.
@@ -108,7 +108,11 @@ func (s *Server) CountMissingBytes(ctx context.Context, packInfos []*PackFileInf
 // AcceptShortPacks writes a marker for each pack that CheckPackSizes reports. The caller must have
 // restored their content elsewhere, or must keep the server flagged as stale until it has.
 func (s *Server) AcceptShortPacks(ctx context.Context) error {
-	packs, err := s.listShortPacks(ctx)
+	packInfos, _, err := s.ListPackFiles(ctx, true)
+	if err != nil {
+		return err
+	}
+	packs, err := s.findShortPacks(ctx, packInfos)
 	if err != nil {
 		return err
 	}
@@ -124,14 +128,6 @@ func (s *Server) AcceptRemoval(ctx context.Context, unneeded []lengthlog.Slice) 
 		sizes := lengthlog.Lengths{Data: slice.DataOffset - MarkerSize, Index: slice.IndexOffset - MarkerSize}
 		return s.makeDirectory(ctx, shortPack{id: slice.Pack, sizes: sizes}.getMarkerPath())
 	})
-}
-
-func (s *Server) listShortPacks(ctx context.Context) ([]shortPack, error) {
-	packInfos, _, err := s.ListPackFiles(ctx, true)
-	if err != nil {
-		return nil, err
-	}
-	return s.findShortPacks(ctx, packInfos)
 }
 
 // findShortPacks returns the short packs that have not been accepted. packInfos is a listing of all packs. It may be

@@ -90,9 +90,8 @@ func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
 	epoch := s.view.getDurableSummary().Position.Epoch
 	for _, name := range pack.LockNames {
 		_, stored, _ := parseLockName(name, s.view.format.Server)
-		if stored.Epoch == epoch && !pack.final.Covers(stored.Lengths) {
-			return NewLossError("%q commits %d bytes of %s, and the rollback copy in %s says at least %d",
-				LengthsPath, pack.final.Data, GetDataPath(pack.ID), GetLockPath(name), stored.Data)
+		if err := s.checkRollbackCopy(name, epoch, pack.final); err != nil {
+			return err
 		}
 		if stored.RecordOffset == 0 && s.view.format.Version == 1 {
 			// Releases 0.1 and 0.2 state no offset, and their own rollbacks trust the checkpoint for the whole record.

@@ -190,6 +190,8 @@ func (s *Server) RecordSaved() {
 type AppendSample struct {
 	Start, End     int64
 	Marker, Suffix lengthlog.ID
+	// Checksum is the CRC-32 of the bytes after the marker. It is 0 in the state of an earlier release.
+	Checksum uint32 `json:",omitzero"`
 }
 
 // DeleteOwnPacks deletes ids from ServerState.Packs, so that this client no longer appends to them.

@@ -13,7 +13,8 @@ import (
 )
 
 // closureSlice is a slice that holds a commit and, with its dependencies, that commit's closure. Only a slice
-// that has passed the closure check gets one: from findClosureSlices, or from the sliceCopier that wrote it (I5b).
+// that has passed the closure check gets one: from findClosureSlices, or from the sliceCopier that wrote it (I5b). The exception
+// is the commit of writeEmptyCommit, which is its own closure.
 type closureSlice struct {
 	slice  lengthlog.Slice
 	header *remote.Header

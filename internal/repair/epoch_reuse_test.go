@@ -33,3 +33,21 @@ func TestEpochIsNotReusedIfTheOtherServerRefusedItsEntry(t *testing.T) {
 		t.Errorf("the second repair started epoch %d, expected more than %d", second.Position.Epoch, first.Position.Epoch)
 	}
 }
+
+func TestMaintenanceRecordsTheEpochOfAnInterruptedFence(t *testing.T) {
+	servers := StartLocal(t, 2)
+	SaveNewCommit(t, servers.OpenClone(false), "lab")
+	operator := servers.WithAppendHook(1, func(_ string, data []byte) error {
+		if entries := lengthlog.DecodeEntries(data); len(entries) > 0 && entries[0].Peer.Epoch > 1 {
+			return transport.ErrRejected
+		}
+		return nil
+	}).OpenClone(false)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, transport.ErrRejected)
+	_, fenced := servers.ReplayRecord(0)
+
+	servers.RunMaintenanceStep()
+	if _, other := servers.ReplayRecord(1); fenced.Position.Epoch != 2 || other.Peer.Epoch != 2 {
+		t.Errorf("the fence started epoch %d, and the other server has recorded %d, expected 2", fenced.Position.Epoch, other.Peer.Epoch)
+	}
+}

@@ -31,8 +31,6 @@ type replica struct {
 	isUpgrading bool
 	// failsReplay is set if a replay of the whole record has shown a loss that the checkpoint hides.
 	failsReplay bool
-	// needsEpoch is set if the record is corrupt before its checkpoint, and the other server was stale.
-	needsEpoch bool
 	// isReadable caches the results of hashSlicesOfCorruptPacks, and of the last call of scrubSlices.
 	isReadable map[lengthlog.Slice]bool
 	// completeLinks are the links that have passed the closure check. partsWithEntry are the parts whose commit
@@ -125,8 +123,17 @@ func (r *replica) fence(ctx context.Context) error {
 	if err := r.server.Fence(ctx, peer); err != nil {
 		return err
 	}
-	if err := r.updateTables(ctx); err != nil || r.peer == nil {
+	if err := r.updateTables(ctx); err != nil {
 		return err
+	}
+	return r.recordFenceOnPeer(ctx)
+}
+
+// recordFenceOnPeer stores the epoch of r, if r is in service, in the other server's length record. Until then only a
+// cursor file, which may be deleted, keeps a repair of r from using that epoch again.
+func (r *replica) recordFenceOnPeer(ctx context.Context) error {
+	if r.peer == nil || r.server.IsStale() || r.summary.Position.Epoch <= max(r.peer.summary.Peer.Epoch, 1) {
+		return nil
 	}
 	return r.peer.server.AppendPeerPosition(ctx, r.summary.Position)
 }

@@ -157,22 +157,13 @@ func comparePacks(a, b lengthlog.Slice) int { return a.Pack.Compare(b.Pack) }
 
 // handleCorruptRecord handles a length record that has lost entries which its checkpoint still includes. Clients get
 // correct results as long as a checkpoint exists. The fix is a new epoch, which makes the server stale, so maintenance
-// starts one only if the other server is intact.
+// starts one only if the other server is intact, and the repair command unless that is stale.
 func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 	r.scrub.IsRecordCorrupt = true
-	if !s.mode.isCommand() && !r.server.IsStale() && !r.hasIntactPeer() {
+	isPeerStale := r.peer != nil && r.peer.server.IsStale()
+	mayLeaveService := !isPeerStale && (s.mode.isCommand() || r.hasIntactPeer())
+	if !r.server.IsStale() && !mayLeaveService {
 		r.server.Warnf("the length record is corrupt before its checkpoint; run `bkv repair`")
-		return nil
-	}
-	if !r.server.IsStale() && r.peer != nil && r.peer.server.IsStale() {
-		r.needsEpoch = true
-		return nil
-	}
-	return s.restartRecord(ctx, r)
-}
-
-func (s *step) startPostponedEpoch(ctx context.Context, r *replica) error {
-	if !r.needsEpoch || r.server.IsStale() || r.peer.server.IsStale() {
 		return nil
 	}
 	return s.restartRecord(ctx, r)

@@ -84,22 +84,31 @@ func (s *step) scrubSlices(ctx context.Context, r *replica, records []lengthlog.
 	s.budget.recordBatch(byteCount, start)
 	r.scrub.StepBytes += byteCount
 	r.report.CheckedBytes += byteCount
+	needsFence := slices.ContainsFunc(batch.Corrupt, r.isOfCurrentEpoch)
 	if err := s.restoreObjects(ctx, r, slices.DeleteFunc(batch.Corrupt, r.isUnreadable)); err != nil {
 		return nil, err
 	}
 
-	needsFence := false
 	for _, info := range batch.Infos {
 		if r.isUnreadable(info.Slice) || r.scrub.isUntrusted(info.Slice) {
 			r.recordCorruption(info.Slice)
 		}
-		needsFence = needsFence || (r.isUnreadable(info.Slice) && r.tables.Packs[info.Pack].Epoch == r.summary.Position.Epoch)
+		needsFence = needsFence || (r.isUnreadable(info.Slice) && r.isOfCurrentEpoch(info.Slice))
 	}
-	// A push may link to any slice of the current epoch that its clone has recorded. A fence invalidates those records.
-	if needsFence && r.mayFence() {
-		return batch, r.fence(ctx)
+	if !needsFence {
+		return batch, nil
 	}
-	return batch, nil
+	// A push may link to any slice of the current epoch that its clone has recorded, and a push to its pack would
+	// report the corrupt bytes as a new loss. After a fence, clients use neither.
+	r.scrub.CorruptEpoch = r.summary.Position.Epoch
+	if !r.mayFence() {
+		return batch, nil // a later step does so, in fenceServer
+	}
+	return batch, r.fence(ctx)
+}
+
+func (r *replica) isOfCurrentEpoch(slice lengthlog.Slice) bool {
+	return r.tables.Packs[slice.Pack].Epoch == r.summary.Position.Epoch
 }
 
 // recordCorruption makes this step and later ones hash the pack of slice before they rely on it.

@@ -37,6 +37,8 @@ type scrubCursor struct {
 	// CorruptPacks are the packs in which some pass has found an unreadable slice or an incomplete upload. A slice
 	// in such a pack is hashed before anything relies on it.
 	CorruptPacks map[lengthlog.ID]bool `json:"SuspectPacks"`
+	// CorruptEpoch is the latest epoch in which one of its own packs has been found corrupt. A fence must end it.
+	CorruptEpoch int64 `json:",omitzero"`
 	// SubstitutePacks are the packs of the substitutes that this pass relies on. It may not have hashed them yet, so
 	// the commits in these packs are required when it reaches them.
 	SubstitutePacks map[lengthlog.ID]bool `json:",omitempty"`

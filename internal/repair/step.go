@@ -88,8 +88,6 @@ func (s *step) run(ctx context.Context) error {
 		{s.scrubRoutinely, maintenanceMode},
 		// Hash a server whose scrub was postponed, or was begun by another client.
 		{s.ensureWholePass, Full},
-		// Start the epoch that a corrupt record needs, if that was postponed while the other server was stale.
-		{s.startPostponedEpoch, Full | Quick},
 		// Roll back abandoned pushes, and extend the object index.
 		{s.cleanUpServer, Full | Quick},
 		// Report what could not be restored.
@@ -120,9 +118,14 @@ func checkRecord(ctx context.Context, r *replica) (err error) {
 }
 
 func (s *step) fenceServer(ctx context.Context, r *replica) error {
-	needsFence := r.isUpgrading || (s.mode.isCommand() && !s.hasNewEpoch[r.server.URL])
+	hasCorruptPack := r.scrub.CorruptEpoch == r.summary.Position.Epoch
+	needsFence := r.isUpgrading || hasCorruptPack || (s.mode.isCommand() && !s.hasNewEpoch[r.server.URL])
 	if !needsFence || !r.mayFence() {
-		return r.server.CompleteFence(ctx)
+		// The author of the last fence may have been killed.
+		if err := r.server.CompleteFence(ctx); err != nil {
+			return err
+		}
+		return ignoreFullDisk(r.recordFenceOnPeer(ctx))
 	}
 	if err := r.fence(ctx); err != nil {
 		return err

@@ -107,7 +107,7 @@ func TestSlowPushDoesNotMoveToTheCheckpointOfARestoredRecord(t *testing.T) {
 		w.deliverRequest(upload, delivery{})
 		w.runFor(time.Second)
 		for name, f := range s.disk {
-			if strings.HasPrefix(name, "packs/") || strings.HasPrefix(name, "locks/") {
+			if strings.HasPrefix(name, "packs/") {
 				backup[name] = f
 			}
 		}

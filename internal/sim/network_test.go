@@ -111,7 +111,6 @@ func (w *world) acceptRequest(r *request) {
 	p.requestCount++
 	r.number = p.requestCount
 	recordUpload(r)
-	w.recordLateDetection(r)
 	w.countEarlyCommit(r)
 	w.tracef("%s offset=%d length=%d data=%d", r, r.offset, r.length, len(r.data))
 	fields := binary.AppendVarint(binary.AppendVarint(append(append(w.hashInput.AvailableBuffer(), r.operation...), r.path...), r.offset), r.length)

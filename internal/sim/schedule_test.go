@@ -304,10 +304,6 @@ func (w *world) checkRecovery() {
 	}
 	for _, c := range w.listClones() {
 		p := w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
-		if w.hasLostData() { // see recordLateDetection
-			w.checkHealing()
-			p = w.waitForExit(w.startCommand(c, "sync all branches", verifyClone, syncAllBranches))
-		}
 		if p.hasFailedOnFence() {
 			w.finishEpochs()
 			p = w.startCommand(c, "sync all branches", verifyClone, syncAllBranches)
@@ -334,12 +330,6 @@ func (w *world) checkRecovery() {
 	}
 	w.runCommand(reader, "clone, read, push", readValues(stride), switchTo(reader.branch), w.commitKeys(1), pushBranch)
 	w.runUntilIdle()
-	if w.hasLostData() { // see recordLateDetection
-		w.checkHealing()
-		w.runFor(3 * maxClockOffset)
-		w.requireSuccess(w.startPush(reader, 1))
-		w.runUntilIdle()
-	}
 	for pushCount := 0; pushCount < maxSweepPushCount && slices.ContainsFunc(w.servers, awaitsSweep); pushCount++ {
 		w.countEvent("command: push while a sweep is awaited")
 		w.requireSuccess(w.startPush(reader, 1))

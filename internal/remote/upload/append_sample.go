@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"context"
+	"hash/crc32"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -28,7 +30,7 @@ func (l *sampleList) addSample(start int64, buffer []byte) {
 	defer l.mutex.Unlock()
 	l.samples = append(l.samples, remote.AppendSample{
 		Start: start, End: start + int64(len(buffer)),
-		Marker: lengthlog.ID(buffer), Suffix: getSuffix(buffer),
+		Marker: lengthlog.ID(buffer), Suffix: getSuffix(buffer), Checksum: crc32.ChecksumIEEE(buffer[remote.MarkerSize:]),
 	})
 }
 
@@ -58,10 +60,24 @@ func (l *sampleList) listExpected(length int64) (expected []remote.Sample) {
 	for index, sample := range l.samples {
 		if (index > 0 || l.hasUnverifiedBytes) && sample.End > 0 && sample.End <= length {
 			addRange(sample.Start, sample.Marker)
+			if index == 0 {
+				expected[0].MarkerOf = sample
+			}
 			addRange(sample.End-remote.MarkerSize, sample.Suffix)
 		}
 	}
 	return expected
+}
+
+// hasIntactContent reports whether sample is the marker of an append whose other bytes are unchanged.
+func hasIntactContent(ctx context.Context, server *remote.Server, sample remote.Sample) (bool, error) {
+	earlier := sample.MarkerOf
+	if earlier.Checksum == 0 {
+		return false, nil
+	}
+	offset := earlier.Start + remote.MarkerSize
+	content, err := server.Client.Read(ctx, sample.Path, offset, earlier.End-offset)
+	return crc32.ChecksumIEEE(content) == earlier.Checksum, remote.IgnoreAbsence(err)
 }
 
 // recordCommit follows a commit of length bytes, and returns the last sample within them.

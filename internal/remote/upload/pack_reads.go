@@ -107,7 +107,14 @@ func findMismatches(
 			}
 			pipelined = nil
 			for index, sample := range batch {
-				if lengthlog.ComputeDigest(replies[index].Data) != sample.Digest {
+				if lengthlog.ComputeDigest(replies[index].Data) == sample.Digest {
+					continue
+				}
+				isIntact, err := hasIntactContent(ctx, server, sample)
+				if err != nil {
+					return nil, err
+				}
+				if !isIntact {
 					remaining = append(remaining, sample)
 				}
 			}
