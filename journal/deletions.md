@@ -51,6 +51,31 @@ restored the parent. A new test showed the second `repair` exit 0 without the sa
 `TestRepeatedRepairInALazyCloneRestoresItsCommitAfterTheParent`. A stale server accepts no push, so `restoreHeads` was needed in any
 case. Within the repair, the four places that built ref updates now share `refPlan`.
 
+## A search by coverage
+
+The aim was 2,000 lines fewer in the protocol packages. **It was missed:** they had 20,600 lines in 0.2, and have 27,000.
+Statement coverage was measured for 2,000 schedules, and for the directed tests and those packages' own tests.
+
+| package | blocks | reached by the schedules | also counting the tests |
+|---|---|---|---|
+| `repair` | 1,374 | 1,193 | 1,287 |
+| `remote` | 1,427 | 1,295 | 1,365 |
+| `remote/download` | 895 | 786 | 835 |
+| `remote/upload` | 849 | 802 | 826 |
+| `push` | 517 | 501 | 509 |
+| `mirror` | 291 | 243 | 276 |
+
+So 95% of these blocks run, including every way to restore an object or a head in the table above. Most of the others return
+an error. These mechanisms never ran. They were judged by reading, since disabling code that never runs shows nothing.
+
+| mechanism | decision |
+|---|---|
+| A phase that started a postponed epoch once the other server was back in service | Deleted. No phase between the postponement and this one returns a server to service. The case now gets a warning. |
+| Replicating from offset 0 if a plan exceeds 50,000 slices | Stays: it bounds the memory after a wrong cursor. |
+| Looking up the parents to which an upload has no link | Stays: repairs by 0.1 stored such uploads. |
+| Scanning the record for a gap in the slice index | Stays: I7b needs it. |
+| The limits of the metadata cache, of the list of missing commits, and of a graph batch | Stay: they bound memory at sizes that these tests do not reach. |
+
 ## One verified read
 
 Seven loops read a range again after a failed check, two or three times, and they disagreed:
