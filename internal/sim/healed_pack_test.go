@@ -8,6 +8,17 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
+// addOutdatedCopy copies c, and lets c push again. It returns the copy, and the copy's last slice on s, whose disk the
+// caller may then change.
+func (w *world) addOutdatedCopy(c *client, s *server) (*client, lengthlog.Slice) {
+	w.runUntilIdle()
+	copied, slice := w.copyClient(c), s.getDurableRefs()[sharedRef].Slice
+	w.pushOwnBranch(c)
+	w.runUntilIdle()
+	s.replaceDisk(s.disk.copyFiles(), 0)
+	return copied, slice
+}
+
 // A push that finds other bytes after its clone's last append reads both ends of that append back.
 func TestPushToAHealedPackIsSaved(t *testing.T) {
 	for name, getOffset := range map[string]func(lengthlog.Slice) int64{
@@ -17,11 +28,7 @@ func TestPushToAHealedPackIsSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runDirected(t, 2, func(w *world, lab *client) {
 				s := w.servers[1]
-				w.runUntilIdle()
-				copied, slice := w.copyClient(lab), s.getDurableRefs()[sharedRef].Slice
-				w.pushOwnBranch(lab)
-				w.runUntilIdle()
-				s.replaceDisk(s.disk.copyFiles(), 0)
+				copied, slice := w.addOutdatedCopy(lab, s)
 				s.disk[getDataPath(slice.Pack)].data[getOffset(slice)] ^= 1
 				w.require(w.runHealing([]*client{w.addClone(true)}), "the pair has not healed")
 				s.hasLostData = false
@@ -35,11 +42,7 @@ func TestPushToAHealedPackIsSaved(t *testing.T) {
 func TestPushDetectsAnotherAppendWithTheSuffixOfItsLastAppend(t *testing.T) {
 	runDirected(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
-		w.runUntilIdle()
-		copied, slice := w.copyClient(lab), s.getDurableRefs()[sharedRef].Slice
-		w.pushOwnBranch(lab)
-		w.runUntilIdle()
-		s.replaceDisk(s.disk.copyFiles(), 0)
+		copied, slice := w.addOutdatedCopy(lab, s)
 		data := s.disk[getDataPath(slice.Pack)].data
 		data[slice.DataOffset-1] ^= 1
 		data[slice.DataOffset+slice.DataLength/2] ^= 1
