@@ -65,7 +65,7 @@ func (r *Repository) writeCommit(ctx context.Context, root, parent Hash, message
 			return Hash{}, err
 		}
 		commit.Parents, commit.Generation = []Hash{parent}, previous.Generation+1
-		if err := staging.WriteDeltas(ctx, r.store, previous.Tree, root); err != nil {
+		if err := staging.WriteCommitDeltas(ctx, r.store, previous.Tree, root); err != nil {
 			return Hash{}, err
 		}
 	}

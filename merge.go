@@ -7,6 +7,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/staging"
 )
 
 // MergeStatus is the outcome of a merge: the string "merged", "fast-forward", "up-to-date" or "conflict".
@@ -154,6 +156,9 @@ func (r *Repository) computeMerge(ctx context.Context, ours Hash, heads []Ref, o
 	result, err := merge.Merge(ctx, r.objects, r.graph, ours, others, converted)
 	if err == nil && options.FastForwardOnly && (result.Status == MergeMerged || result.Status == MergeConflict) {
 		return merge.Result{}, failure.Errorf(ErrInvalid, "cannot fast-forward, because the histories have diverged; merge without --ff-only")
+	}
+	if err == nil && result.Status == MergeMerged && !converted.DryRun {
+		err = staging.WriteDeltas(ctx, r.store, pipeline.IterateSlice(result.MergedValues))
 	}
 	return result, err
 }

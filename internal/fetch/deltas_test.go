@@ -165,6 +165,23 @@ func TestUploadIsCompleteIfTwoCommitsAddOneBlobOverDifferentBases(t *testing.T) 
 	expectReadable(t, servers, 3)
 }
 
+func TestValueMergedByARuleIsSentAsADelta(t *testing.T) {
+	t.Parallel()
+	servers := StartWithFormat(t, 1, 2)
+	author, lines := servers.CloneFrom(), fmt.Sprintf("%x\n", getRevision(0))
+	CommitKey(t, author, bkv.RulesKey, `rule = [{pattern = "log", merge = "union"}]`)
+	CommitKey(t, author, "log", lines)
+	CommitKey(t, author, "log", lines+"a\n")
+	MustSucceed(SwitchTo(t.Context(), author, "sibling", "main~1"))
+	CommitKey(t, author, "log", lines+"b\n")
+	MustSucceed(SwitchTo(t.Context(), author, "main"))
+	MustReturn(author.Merge(t.Context(), []string{"sibling"}, bkv.MergeOptions{}))
+	ExpectPush(t, author, bkv.PushSaved, nil)
+	servers.ExpectDeltaCount(3)
+	expectVerifyError(t, author, nil)
+	servers.ExpectOnEachServer(author, "main")
+}
+
 func TestAbsentBaseIsNotDownloadedByACommit(t *testing.T) {
 	servers, _ := startWithChain(t, 2)
 	pushRevisions(t, servers.CloneLazily(), 3)

@@ -66,6 +66,8 @@ type Result struct {
 	ConflictCount int64
 	// UnusedResolutions lists the keys of Options.Resolutions that were not contended, in order.
 	UnusedResolutions []string
+	// MergedValues lists up to maxMergedValueCount values that no head has, each with one head's value as Old.
+	MergedValues []tree.Change
 	// Objects reads Tree, also after a dry run.
 	Objects object.Reader
 
@@ -73,6 +75,18 @@ type Result struct {
 	conflictGraph      *conflictGraph
 	// conflictBytes is the estimated size of all conflicts, listed or not.
 	conflictBytes int64
+}
+
+const maxMergedValueCount = 1 << 16
+
+func (r *Result) addMergedValues(settled []*contendedKey) {
+	for _, entry := range settled {
+		hasResult := func(next change) bool { return next.value == entry.result }
+		isNew := entry.result != entry.initial && !slices.ContainsFunc(entry.changes, hasResult)
+		if isNew && len(r.MergedValues) < maxMergedValueCount {
+			r.MergedValues = append(r.MergedValues, tree.Change{Old: entry.changes[0].value, New: entry.result})
+		}
+	}
 }
 
 // merger holds the state of one call of Merge or ApplyChange.
@@ -199,6 +213,7 @@ func (m *merger) mergeTrees(ctx context.Context, steps []step) (Result, []byte, 
 		err := m.reportConflicts(ctx, folded, &result)
 		if err == nil && result.ConflictCount == 0 {
 			resolved.addKeys(folded.keys)
+			result.addMergedValues(folded.keys)
 			root, err = m.writeSettledKeys(ctx, folded, root)
 		}
 		return err

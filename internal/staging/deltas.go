@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"iter"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -11,14 +12,19 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// WriteDeltas stores delta records for the values that the tree root changes in parentRoot, so that a push need not encode
-// them. Deltas are optional, so it skips whatever local lacks or cannot read. It returns only a write error, or that of ctx.
-func WriteDeltas(ctx context.Context, local *store.Store, parentRoot, root object.Hash) error {
+// WriteCommitDeltas is WriteDeltas for the changes from the tree parentRoot to root.
+func WriteCommitDeltas(ctx context.Context, local *store.Store, parentRoot, root object.Hash) error {
 	if parentRoot == tree.EmptyRoot {
 		return nil
 	}
+	return WriteDeltas(ctx, local, tree.Diff(ctx, local, parentRoot, root, nil))
+}
+
+// WriteDeltas stores delta records for the new values of changes against the old ones, so that a push need not encode
+// them. Deltas are optional, so it skips whatever local lacks or cannot read. It returns only a write error, or that of ctx.
+func WriteDeltas(ctx context.Context, local *store.Store, changes iter.Seq2[tree.Change, error]) error {
 	pairs := func(yield func([]value.BlobPair, error) bool) {
-		for change, err := range tree.Diff(ctx, local, parentRoot, root, nil) {
+		for change, err := range changes {
 			if err != nil || min(change.Old.Size, change.New.Size) < pack.MinDeltaTargetSize {
 				continue
 			}
