@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"archive/zip"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
@@ -26,7 +27,7 @@ func getFixtureValues() map[string]string {
 	return values
 }
 
-// TestWriteFixture writes a clone and a pair with a merge, a tag, a staged change, a checkpoint and an
+// TestWriteFixture writes a clone and a pair with a merge, a tag, deltas, a staged change, a checkpoint and an
 // object index, and pushes after those. Each released format version gets one, which never changes.
 func TestWriteFixture(t *testing.T) {
 	if *newFixturePath == "" {
@@ -50,6 +51,14 @@ func TestWriteFixture(t *testing.T) {
 		pushPrefix(fmt.Sprintf("day/0%d", group))
 	}
 	mustReturn(r.CreateTag(ctx, "days", "main"))
+	var growingLog []byte
+	for line := range 60 { // its second and third versions are a chain of deltas
+		if growingLog = fmt.Appendf(growingLog, "%x\n", sha256.Sum256(growingLog)); line%20 == 19 {
+			mustSucceed(r.PutBytes(ctx, "growing.log", growingLog))
+			pushPrefix("growing.log")
+		}
+	}
+	mustSucceed(r.Delete(ctx, "growing.log"))
 	pushPrefix("series")
 	mustReturn(r.Maintain(ctx, ""))
 	mustReturn(r.SwitchToNewBranch(ctx, "lab/b", "HEAD"))

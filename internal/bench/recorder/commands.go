@@ -55,15 +55,20 @@ func (c *client) runCommandOnBranch(ctx context.Context, operation *history.Oper
 	return err
 }
 
-// commitKeys commits a new, unique value for each of keys.
+// commitKeys commits a new, unique value for each of keys. Three in four have rows that depend only on their key,
+// so that many are sent as deltas.
 func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 	var records []bench.Record
 	for _, key := range keys {
-		size := bench.GenerateSize(c.random, meanValueSize)
-		if c.random.IntN(100) == 0 {
+		random := c.random
+		if c.random.IntN(4) > 0 {
+			random = bench.NewRandom(c.Seed, key)
+		}
+		size := bench.GenerateSize(random, meanValueSize)
+		if random.IntN(100) == 0 {
 			size *= 100
 		}
-		records = append(records, bench.Record{Key: key, Value: c.generateName() + "\n" + string(bench.GenerateCSV(c.random, size))})
+		records = append(records, bench.Record{Key: key, Value: c.generateName() + "\n" + string(bench.GenerateCSV(random, size))})
 	}
 	// A deletion always accompanies a new value, so that no commit is empty.
 	if len(records) > 2 && records[0].Key != records[len(records)-1].Key {

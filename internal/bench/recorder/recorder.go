@@ -72,6 +72,9 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 	if len(r.URLs) > 0 || ctx.Err() != nil {
 		return err
 	}
+	for server := range r.urls {
+		environment.Printf("server %d holds %d deltas\n", server, r.countDeltas(server))
+	}
 	operations, readErr := history.ReadFiles(r.OutputPath)
 	if readErr != nil {
 		return errors.Join(err, readErr)

@@ -1,0 +1,40 @@
+package recorder
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// countDeltas returns the number of deltas in the intact object tables of one of the run's own servers.
+func (r *recorder) countDeltas(server int) (deltaCount int) {
+	files := map[string][]byte{}
+	readFile := func(path string) []byte {
+		if files[path] == nil {
+			files[path], _ = os.ReadFile(filepath.Join(r.getServerRoot(server), path)) // A fault may have removed it.
+		}
+		return files[path]
+	}
+	var replay lengthlog.Replay
+	replay.Feed(readFile(remote.LengthsPath))
+	named := map[lengthlog.Slice]bool{}
+	for _, record := range replay.Records {
+		for _, slice := range record.Slices {
+			named[slice] = true
+		}
+	}
+	for slice := range named {
+		index, end := readFile(remote.GetIndexPath(slice.Pack)), slice.GetLengths().Index
+		if int64(len(index)) < end {
+			continue
+		}
+		for _, entry := range remote.ExtractTable(slice, index[slice.IndexOffset:end]).DecodeEntries() {
+			if !entry.Base.IsZero() {
+				deltaCount++
+			}
+		}
+	}
+	return deltaCount
+}
