@@ -2,6 +2,7 @@ package branchsync
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // After an outage, a push sends the lagging server all the commits that it lacks, and a lazy clone first downloads them.
@@ -28,13 +30,18 @@ const (
 var errCatchingUp = failure.Errorf(failure.ErrUnreachable, "another client is still copying the commits that this server lacks")
 
 // fetchAfterCatchUp calls Fetch. If a server lags on the branch, it acquires the catch-up lease or waits for its holder,
-// and calls Fetch again. After maxCatchUpWait it makes the lagging server unusable.
+// and calls Fetch again. If the lease is still held after maxCatchUpWait, it makes the lagging server unusable.
 func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 	servers := s.tracker.Servers
 	for {
 		err := s.Fetch(ctx)
 		if err != nil || s.releaseLease != nil || !s.hasOtherWriters() || !fetch.HasLag(ctx, servers, s.Name) {
 			return err
+		}
+		catchUp := lease.NewForRef(servers, servers.ListUsable()[0], "catch-up", s.Name, maxCatchUpDuration)
+		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
+			s.releaseLease = release
+			continue // the previous holder may have finished since the fetch
 		}
 		if s.holderCount == 0 {
 			s.catchUpDeadline = time.Now().Add(maxCatchUpWait)
@@ -43,15 +50,25 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 		} else if s.holderCount == maxHolderCount {
 			return nil
 		}
-		catchUp := lease.NewForRef(servers.ListUsable()[0].Server, "catch-up", s.Name, maxCatchUpDuration)
-		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
-			s.releaseLease = release
-			continue // the previous holder may have finished since the fetch
-		}
 		waitContext, cancel := context.WithDeadline(ctx, s.catchUpDeadline)
 		catchUp.WaitForRelease(waitContext)
 		cancel()
 		s.holderCount++
+	}
+}
+
+// startProbe sets s.hasServerReturned once a server that is now unreachable answers. A sync starts at most one probe.
+func (s *syncRun) startProbe(ctx context.Context) {
+	for _, m := range s.tracker.Servers.Members {
+		if err := m.GetError(); s.hasProbed || !errors.Is(err, failure.ErrUnreachable) || errors.Is(err, errCatchingUp) {
+			continue
+		}
+		s.hasProbed = true
+		s.probe.Start(ctx, func(ctx context.Context) error {
+			_, err := m.Client.Stat(ctx, remote.LengthsPath)
+			s.hasServerReturned.Store(err == nil)
+			return nil
+		})
 	}
 }
 

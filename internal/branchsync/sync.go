@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -58,6 +59,11 @@ type syncRun struct {
 	// holderCount is the number of other holders of that lease that this sync has waited for.
 	holderCount     int
 	catchUpDeadline time.Time
+
+	// probe retries a server that the pushes skip.
+	probe             remote.Task
+	hasProbed         bool
+	hasServerReturned atomic.Bool
 }
 
 // Run syncs a branch with the remote of tracker.
@@ -77,6 +83,7 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 func (s *syncRun) runRounds(ctx context.Context) error {
 	savedCheck := push.StartSavedCheck(ctx, s.tracker.Servers, s.Name)
 	defer savedCheck.Stop()
+	defer s.probe.Stop()
 	s.queue = mergequeue.New(s.tracker.Servers, s.Name, s.Rules)
 	for refusalCounts := map[object.Hash]int{}; ; {
 		mode, err := push.Plain, s.fetchAfterCatchUp(ctx)
@@ -114,6 +121,9 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 		}
 		if err == nil && s.result.Status == push.UpToDate {
 			return readErr // a server that the pull did not read may be ahead
+		}
+		if s.result.Status == push.Partial && ctx.Err() == nil && s.hasServerReturned.Swap(false) {
+			continue
 		}
 		if !wasRefused {
 			return err
@@ -159,6 +169,9 @@ func (s *syncRun) pushBeforePull(ctx context.Context) (isDone bool, err error) {
 func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode) (wasRefused bool, err error) {
 	// A server that has returned since the fetch may lag, and only the next fetch acquires the catch-up lease.
 	request := push.Request{Heads: []remote.Head{head}, Mode: mode, SkipsUnreachable: s.hasOtherWriters()}
+	if request.SkipsUnreachable {
+		s.startProbe(ctx)
+	}
 	pushed, err := s.tracker.Push(ctx, request)
 	if s.result.Status = pushed.Status; pushed.Status == push.UpToDate && len(s.offered) > 0 {
 		s.result.Status = push.Saved

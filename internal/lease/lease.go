@@ -8,11 +8,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -31,8 +31,9 @@ const (
 
 // Lease describes one lease on one server.
 type Lease struct {
-	Server *remote.Server
-	Name   string
+	Session *mirror.Session
+	Server  *mirror.Member
+	Name    string
 	// Timeout is the time after its last renewal at which a claim expires.
 	Timeout time.Duration
 	// MaxRenewalDuration lets the claim of a slow or stalled holder expire.
@@ -40,9 +41,9 @@ type Lease struct {
 }
 
 // NewForRef returns the lease on one kind of work for the ref name. Its Timeout is short, since syncs wait for it.
-func NewForRef(server *remote.Server, kind, name string, maxRenewalDuration time.Duration) Lease {
+func NewForRef(session *mirror.Session, server *mirror.Member, kind, name string, maxRenewalDuration time.Duration) Lease {
 	return Lease{
-		Server: server, Name: kind + "-" + lengthlog.ComputeDigest([]byte(name)).String(),
+		Session: session, Server: server, Name: kind + "-" + lengthlog.ComputeDigest([]byte(name)).String(),
 		Timeout: refLeaseTimeout, MaxRenewalDuration: maxRenewalDuration,
 	}
 }
@@ -67,10 +68,16 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 		renewal.Wait()
 		_ = server.Client.Delete(requestContext, path) // otherwise the claim expires
 	}
-	if err := server.Client.Replace(ctx, path, nil); err != nil {
+	var isHeld bool
+	err := l.Session.RunMonitored(ctx, server, func(ctx context.Context, _ *mirror.Member) error {
+		err := server.Client.Replace(ctx, path, nil)
+		isHeld = err == nil && l.hasEarlierClaim(ctx, name)
+		return err
+	})
+	if err != nil {
 		return release, true
 	}
-	if l.hasEarlierClaim(ctx, name) {
+	if isHeld {
 		release()
 		return func() {}, false
 	}
@@ -82,25 +89,35 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 	return release, true
 }
 
-// WaitForRelease returns true once no claim has been renewed for l.Timeout. It returns false once the lease has no
-// claim, a request has failed, or ctx has ended.
+// WaitForRelease returns true once it has deleted the claims, because none has been renewed for l.Timeout. Acquire alone
+// cannot tell that if the server's clock has stopped. It returns false once the lease has no claim, a request has failed,
+// or ctx has ended.
 func (l Lease) WaitForRelease(ctx context.Context) (hasExpired bool) {
 	var latestRenewal time.Time
-	for start, changeTime := time.Now(), time.Now(); time.Since(changeTime) <= l.Timeout; {
+	for start, changeTime := time.Now(), time.Now(); !hasExpired; {
 		if reliable.Sleep(ctx, minPollInterval+time.Since(start)/pollIntervalDivisor) != nil {
 			return false
 		}
-		entries, err := l.Server.Client.List(ctx, remote.BucketsDirectory)
-		claims := slices.DeleteFunc(entries, func(entry transport.FileInfo) bool {
-			return !strings.HasPrefix(entry.Name, l.Name+"-")
-		})
-		if err != nil || len(claims) == 0 {
-			return false
-		}
-		for _, claim := range claims {
-			if claim.ModTime.After(latestRenewal) {
-				latestRenewal, changeTime = claim.ModTime, time.Now()
+		var claimPaths []string
+		err := l.Session.RunMonitored(ctx, l.Server, func(ctx context.Context, server *mirror.Member) error {
+			pollTime := time.Now()
+			entries, err := server.Client.List(ctx, remote.BucketsDirectory)
+			for _, entry := range entries {
+				if _, isClaim := l.parseClaimTime(entry.Name); !isClaim {
+					continue
+				}
+				claimPaths = append(claimPaths, remote.BucketsDirectory+"/"+entry.Name)
+				if entry.ModTime.After(latestRenewal) {
+					latestRenewal, changeTime = entry.ModTime, time.Now()
+				}
 			}
+			if hasExpired = pollTime.Sub(changeTime) > l.Timeout; err != nil || !hasExpired {
+				return err
+			}
+			return remote.ForEach(ctx, claimPaths, server.Client.Delete)
+		})
+		if err != nil || len(claimPaths) == 0 {
+			return false
 		}
 	}
 	return true

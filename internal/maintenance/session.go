@@ -30,7 +30,9 @@ func acquireLease(
 	for index := range 2 {
 		for _, m := range session.Members {
 			if m.HasAnswered() && !m.GetFormat().IsZero() && m.GetFormat().Index == index {
-				stepLease := lease.Lease{Server: m.Server, Name: "lease", Timeout: m.GetLockTimeout(), MaxRenewalDuration: maxRenewalDuration}
+				stepLease := lease.Lease{
+					Session: session, Server: m, Name: "lease", Timeout: m.GetLockTimeout(), MaxRenewalDuration: maxRenewalDuration,
+				}
 				return stepLease.Acquire(ctx, releaseTimeout)
 			}
 		}

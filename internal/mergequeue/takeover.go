@@ -36,7 +36,7 @@ func (q *Queue) tryTakeover(ctx context.Context, m *mirror.Member) bool {
 	q.EndTakeover()
 	t := &takeover{}
 	q.takeover = t
-	queueLease := lease.NewForRef(m.Server, "takeover", push.GetOfferName(m.Server, q.name), maxTakeoverDuration)
+	queueLease := lease.NewForRef(q.session, m, "takeover", push.GetOfferName(m.Server, q.name), maxTakeoverDuration)
 	var isAcquired bool
 	if t.releaseLease, isAcquired = queueLease.Acquire(ctx, mirror.OptionalWriteTimeout); !isAcquired {
 		t.holderWait.Start(ctx, func(ctx context.Context) error {
