@@ -8,7 +8,6 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
 )
 
 // A push that overlaps a restore may rightly report a save that the restore has removed. It may not combine an
@@ -83,13 +82,16 @@ func (p *process) mustCheckUpload(upload *request) bool {
 	return upload.process == p || (hasState && slices.Contains(p.client.unsavedPushes, upload.process))
 }
 
-// hasUploads reports whether each record of the uploads that p must check is on one of disks, if head needs it.
+// hasUploads reports whether each object of the uploads that p must check is on one of disks, if head needs it.
 func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 	var packFiles [][]byte
 	for _, contents := range disks {
 		for _, name := range contents.listNonemptyFiles("packs/") {
 			packFiles = append(packFiles, contents.getData(name))
 		}
+	}
+	isStored := func(record []byte) bool {
+		return slices.ContainsFunc(packFiles, func(data []byte) bool { return bytes.Contains(data, record) })
 	}
 	for _, upload := range s.uploads {
 		if !p.mustCheckUpload(upload) {
@@ -98,18 +100,31 @@ func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 		for _, record := range splitRecords(upload.data) {
 			kind, body, err := s.world.history.decodeRecord(record)
 			isNeeded := err == nil && s.world.history.containsCommit(head.commit, object.ComputeHash(kind, body))
-			hasRecord := func(data []byte) bool {
-				// After an upgrade, a push discards its upload, and sends the objects in their other encoding.
-				return bytes.Contains(data, record) || (s.world.hasBegunUpgrade &&
-					(bytes.Contains(data, pack.AppendRecord(nil, kind, body)) || bytes.Contains(data, pack.AppendPlainRecord(nil, kind, body))))
+			if !isNeeded || isStored(record) {
+				continue
 			}
-			isMissing := isNeeded && !slices.ContainsFunc(packFiles, hasRecord)
-			if isMissing && ((upload.process == p && s.hasCommittedUpload(upload)) || !s.hasLostOtherCopy(p, record)) {
+			// A push may discard an upload, and then send its objects as deltas, or in the encoding of another format.
+			encodings := s.listEncodings(kind, body)
+			isLostElsewhere := func(encoding []byte) bool { return s.hasLostOtherCopy(p, encoding) }
+			if !slices.ContainsFunc(encodings, isStored) &&
+				((upload.process == p && s.hasCommittedUpload(upload)) || !slices.ContainsFunc(encodings, isLostElsewhere)) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// listEncodings returns each record of the given object that has been sent to s.
+func (s *server) listEncodings(kind object.Kind, body []byte) (records [][]byte) {
+	for _, upload := range s.uploads {
+		for _, record := range splitRecords(upload.data) {
+			if otherKind, otherBody, err := s.world.history.decodeRecord(record); err == nil && otherKind == kind && bytes.Equal(otherBody, body) {
+				records = append(records, record)
+			}
+		}
+	}
+	return records
 }
 
 // hasCommittedUpload reports whether, on any disk of s, an entry of the process that sent upload has committed it. That
