@@ -42,6 +42,8 @@ type Check struct {
 	Heads []object.Hash
 	// Objects are those that the upload's tables list.
 	Objects ObjectList
+	// ReusePaths lead to the objects that the upload omits.
+	ReusePaths remote.ReusePaths
 	// MaxGapCount, if not 0, is the length of Gaps from which only one gap is added for each commit.
 	MaxGapCount int
 
@@ -211,17 +213,24 @@ func prefetchRoots(ctx context.Context, reader object.Reader, commits []object.H
 // WalkSegment returns the results of tree.WalkAddedSegment. It is safe for concurrent use.
 func (c *Check) WalkSegment(ctx context.Context, source object.Reader, commit object.Hash, segment tree.Segment,
 ) (lastKey []byte, err error) {
-	requireObject := func(hash object.Hash, _ object.Kind, replaced value.BlobSet) error {
+	requireObject := func(needed Gap) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.pending = append(c.pending, Gap{Commit: commit, Hash: hash, replaced: replaced})
+		c.pending = append(c.pending, needed)
 		if len(c.pending) < maxPendingCount {
 			return nil
 		}
 		return c.LookUpPending(ctx)
 	}
 	reader := &missRecorder{Reader: source}
-	if lastKey, err = remote.WalkCommitSegment(ctx, reader, commit, segment, requireObject); !remote.IsUnavailable(err) {
+	filter := &reuseFilter{reader: reader, path: c.ReusePaths[remote.GetCommitID(commit)], requireObject: requireObject}
+	lastKey, err = remote.WalkCommitSegment(ctx, reader, commit, segment, func(hash object.Hash, _ object.Kind, replaced value.BlobSet) error {
+		return filter.addObject(ctx, Gap{Commit: commit, Hash: hash, replaced: replaced})
+	})
+	if err == nil {
+		err = filter.flushPending(ctx)
+	}
+	if !remote.IsUnavailable(err) {
 		return lastKey, err
 	}
 	c.mutex.Lock()
@@ -281,7 +290,7 @@ func NewChecks(ctx context.Context, server *remote.Server, links []remote.Link) 
 func NewCheck(server *remote.Server, info *download.SliceInfo, heads []object.Hash,
 	tables map[lengthlog.Slice][]Entry,
 ) *Check {
-	check := &Check{Info: info, Heads: heads, Objects: ObjectList{Server: server}}
+	check := &Check{Info: info, Heads: heads, Objects: ObjectList{Server: server}, ReusePaths: info.Header.ReusePaths}
 	for _, slice := range info.ListSlices() {
 		check.Objects.addSlice(slice, tables)
 	}

@@ -40,6 +40,9 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 		if err := group.Wait(); err != nil {
 			return err
 		}
+		if err := storeHeadsLast(session.Local, heads); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(context.Cause(ctx), session.Local.Store.Flush()); err != nil {
 		return err
@@ -59,6 +62,20 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 		commits = commits[graphBatchSize:]
 	}
 	return session.Local.Graph.Add(ctx, heads...)
+}
+
+// storeHeadsLast stores each new one of heads again, after its closure. By that order a push recognizes the values
+// that a child of the head has copied.
+func storeHeadsLast(local remote.Local, heads []object.Hash) error {
+	store, isOrdered := local.Store.(interface{ MoveRecordToEnd(object.Hash) error })
+	for _, head := range heads {
+		if isOrdered && !local.Graph.Contains(head) {
+			if err := store.MoveRecordToEnd(head); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 type datedCommit struct {

@@ -1,16 +1,15 @@
 package remote
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/reuse"
 )
 
 // ErrCorruptHeader marks a slice header that is missing or does not match its digest.
@@ -52,11 +51,12 @@ type Header struct {
 	// 0 it holds every commit since that of the skip link to Depth - Span.
 	Commits []byte
 	Span    int64
+	// ReusePaths has a path for each commit of which the upload omits objects. Format 1 does not store them.
+	ReusePaths ReusePaths
 }
 
-// format2Prefix starts a header with a table digest. No header of format 1 starts with it, as it is not the
-// shortest form of an int.
-const format2Prefix = "\x80\x00"
+// ReusePaths maps the GetCommitID of a commit to the path that leads to the objects which its upload omits.
+type ReusePaths map[lengthlog.ID]reuse.Path
 
 // BindTable makes the digest of h depend on table, so that a link does not match another slice that is appended to
 // the same range after a restore. Format 1 has room for that only in the Depth of a part.
@@ -67,57 +67,6 @@ func (h *Header) BindTable(table []byte, isFormat2, isPart bool) {
 	} else if isPart {
 		h.Depth = int64(binary.BigEndian.Uint64(digest[:]) >> 8)
 	}
-}
-
-// Encode returns the stored form of h.
-func (h *Header) Encode() (buffer []byte) {
-	if !h.TableDigest.IsZero() {
-		buffer = append([]byte(format2Prefix), h.TableDigest[:]...)
-	}
-	buffer = codec.AppendInt(codec.AppendInt(buffer, h.CommitLength), h.Depth)
-	for _, links := range [][]Link{h.Dependencies, h.Skips} {
-		buffer = codec.AppendInt(buffer, len(links))
-		for _, link := range links {
-			buffer = append(link.Append(buffer), link.Commit[:]...)
-			buffer = codec.AppendInt(codec.AppendBool(buffer, link.HasCommits), link.Depth)
-		}
-	}
-	if len(h.Commits) > 0 {
-		buffer = append(codec.AppendInt(buffer, h.Span), h.Commits...)
-	}
-	return buffer
-}
-
-// DecodeHeader verifies and parses the header of slice.
-func DecodeHeader(slice lengthlog.Slice, data []byte) (*Header, error) {
-	header := &Header{}
-	fields, isFormat2 := bytes.CutPrefix(data, []byte(format2Prefix))
-	decoder := codec.NewDecoder(fields)
-	if isFormat2 {
-		decoder.ReadInto(header.TableDigest[:])
-	}
-	if isFormat2 && header.TableDigest.IsZero() {
-		decoder.Fail()
-	}
-	header.CommitLength = int64(decoder.ReadBounded(int(slice.DataLength)))
-	header.Depth = decoder.ReadInt()
-	for _, links := range []*[]Link{&header.Dependencies, &header.Skips} {
-		*links = make([]Link, decoder.ReadCount(lengthlog.MinSliceSize))
-		for index := range *links {
-			link := &(*links)[index]
-			link.Slice = lengthlog.ReadSlice(decoder)
-			decoder.ReadInto(link.Commit[:])
-			link.HasCommits, link.Depth = decoder.ReadBool(), decoder.ReadInt()
-		}
-	}
-	if decoder.Len() > 0 {
-		header.Span = int64(decoder.ReadBounded(maxSpan))
-		header.Commits = decoder.ReadRaw(max(decoder.Len(), 1))
-	}
-	if decoder.Finish("slice header") != nil || lengthlog.ComputeDigest(data) != slice.HeaderDigest {
-		return nil, NewCorruptHeaderError(slice)
-	}
-	return header, nil
 }
 
 const (
@@ -194,7 +143,7 @@ const maxSkipCount = 64
 // Translate returns the header of a copy of h's slice. getTarget returns the slice that stands for one of
 // h's dependencies on the copy's server, with its header unless it is a part.
 func (h *Header) Translate(getTarget func(Link) (lengthlog.Slice, *Header)) *Header {
-	translated := &Header{}
+	translated := &Header{ReusePaths: h.ReusePaths}
 	for _, link := range h.Dependencies {
 		var header *Header
 		link.Slice, header = getTarget(link)

@@ -45,11 +45,18 @@ func TestSkipLinksKeepWalksShort(t *testing.T) {
 func FuzzDecodeHeader(f *testing.F) {
 	link := NewLink(lengthlog.Slice{DataLength: 5}, object.Hash{1})
 	f.Add((&Header{CommitLength: 3, Depth: 1, Dependencies: []Link{link}, Skips: []Link{link}}).Encode())
+	for seed := range uint64(8) {
+		f.Add(generateHeader(seed).Encode())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, err := DecodeHeader(lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data), DataLength: 100}, data)
-		if err == nil && !reflect.DeepEqual(header.Encode(), data) {
+		if err != nil {
+			return
+		}
+		if header.TableDigest.IsZero() && !reflect.DeepEqual(header.Encode(), data) {
 			t.Errorf("%x is not the encoding of %+v", data, header)
 		}
+		expectRoundTrip(t, header)
 	})
 }
 

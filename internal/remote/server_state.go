@@ -50,6 +50,8 @@ type ServerState struct {
 	Parts     []OwnSlice `json:",omitempty"`
 	// HasUnfinishedPush is set while a push may append to Packs, and stays set if that push is interrupted.
 	HasUnfinishedPush bool `json:",omitzero"`
+	// AcceptedLossEpoch is the last epoch in which a push has found that the server has accepted losses.
+	AcceptedLossEpoch int64 `json:",omitzero"`
 
 	// Fetched identifies the slices that an unfinished fetch has stored.
 	Fetched []lengthlog.ID `json:",omitempty"`

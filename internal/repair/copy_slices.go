@@ -248,7 +248,11 @@ func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]d
 		}
 		objects.Unread = append(objects.Unread, c.parts[original])
 	}
-	return &closure.Check{Info: node.info, Heads: node.info.FindCommits(node.commits), Objects: objects}
+	check := &closure.Check{Info: node.info, Heads: node.info.FindCommits(node.commits), Objects: objects}
+	if server := c.plan.target.server; server.GetFormat().PermitsFormat2(server.GetCopyEpoch()) {
+		check.ReusePaths = node.info.Header.ReusePaths
+	}
+	return check
 }
 
 func (c *sliceCopier) writeBatch(ctx context.Context, batch []copyItem) error {

@@ -205,16 +205,20 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 		deltas = append(deltas, a.baselessDeltas[dependency]...)
 	}
 	a.baselessDeltas[slice] = w.history.addDecodableDeltas(closure, sliceutil.RemoveDuplicates(deltas))
+	w.countReuse(slice, header, entries)
 	a.closures[slice] = closure
 	return closure
 }
 
 // decodeDependencies returns the dependencies in a slice header that matches its digest.
 func decodeDependencies(header []byte) []lengthlog.Slice {
-	_, fields := splitTableDigest(header)
+	tableDigest, fields := splitTableDigest(header)
 	decoder := codec.NewDecoder(fields)
 	decoder.ReadInt() // commit length
 	decoder.ReadInt() // depth
+	if tableDigest != nil {
+		return decodeRelativeLinks(decoder)
+	}
 	dependencies := make([]lengthlog.Slice, decoder.ReadCount(lengthlog.MinSliceSize))
 	for index := range dependencies {
 		dependencies[index] = lengthlog.ReadSlice(decoder)

@@ -44,6 +44,10 @@ func listMutations() []mutation {
 			"internal/remote/upload/plan.go", "isConfirmed := make(", "return true, nil"},
 		{"I5: send a delta without its base", "^I5: ",
 			"internal/remote/upload/send_deltas.go", "if base = pack.GetDeltaBase(record);", "return record, pack.GetDeltaBase(record)"},
+		{"I5: omit an object to which no reuse path leads", "^I5: ",
+			"internal/reuse/finder.go", "if s.oldBytes >= minCandidateBytes {", `isReused = map[object.Hash]bool{}
+			for hash, added := range s.candidates { isReused[hash] = added.isOld && added.isUnmatched }
+			return nil, isReused, err`},
 		{"I6: move a local ref without checking its trees", "^I6: ",
 			"internal/fetch/closures.go", "group.Go(func() error { return DownloadCommit(", "continue"},
 		{"I6: do not push a lost head back", "^I6: .* has not pushed it back",

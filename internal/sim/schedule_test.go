@@ -264,6 +264,9 @@ func (l *workload) drawCommit(c *client) step {
 			l.addContestedEdit(changes, key)
 		}
 	}
+	if l.drawBool(moveRate) {
+		l.addMove(changes)
+	}
 	if l.drawBool(l.revisionRate) {
 		return l.commitWithRevision(changes, contestedPrefix+c.name)
 	}

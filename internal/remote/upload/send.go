@@ -37,6 +37,8 @@ type sender struct {
 	resumedBases map[shortHash]object.Hash
 	// uploads has an element for each step that has been written.
 	uploads []remote.OwnUpload
+	// ancestors is nil if the uploads may not rely on the objects of their ancestors.
+	ancestors *ancestorCheck
 }
 
 // sendPlan writes a slice for each step that has commits.
@@ -48,6 +50,7 @@ func (s *sender) sendPlan(ctx context.Context, p *Plan) error {
 	if err := s.readParts(ctx); err != nil {
 		return err
 	}
+	defer s.ancestors.waitForFailure()
 	if s.upload.server.NeedsEarlyTotal() {
 		defer s.startCount(ctx, steps)()
 	}
@@ -99,12 +102,13 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 		chainLookup.Go(func() { s.extendChain(lookupContext, &header, parent) })
 	}
 
-	usedParts := map[int32]bool{}
+	usedParts, selector := map[int32]bool{}, s.newReuseSelector()
 	source := func(ctx context.Context, chain *chainWriter) error {
-		return s.addObjects(ctx, chain, step.commits, usedParts)
+		return s.addObjects(ctx, chain, step.commits, usedParts, selector)
 	}
 	slice, encodedHeader, err := s.upload.writeChain(ctx, source, func() remote.Header {
 		chainLookup.Wait()
+		header.ReusePaths = selector.paths
 		header.EmbedCommits(ctx, s.upload.local.Store, step.commits)
 		if step.mergesManyOffers() && len(header.Skips) > 0 {
 			header.EmbedMergedCommits(ctx, s.upload.local, step.Commit, parent.Head, len(step.dependencies))
@@ -119,6 +123,9 @@ func (s *sender) sendStep(ctx context.Context, step *planStep) error {
 	})
 	if err != nil {
 		return err
+	}
+	if selector.mayRelyOnAncestors && s.ancestors.waitForFailure() {
+		return s.sendStep(ctx, step)
 	}
 	step.result.Slice, step.result.Header = slice, encodedHeader
 	return s.recordUpload(step)
@@ -177,7 +184,7 @@ func (s *sender) extendChain(ctx context.Context, header *remote.Header, parent 
 
 // addObjects adds what commits add to their parents' trees, and then the commits.
 func (s *sender) addObjects(
-	ctx context.Context, chain *chainWriter, commits []object.Hash, usedParts map[int32]bool,
+	ctx context.Context, chain *chainWriter, commits []object.Hash, usedParts map[int32]bool, selector *reuseSelector,
 ) error {
 	local := s.upload.local
 	var (
@@ -198,7 +205,7 @@ func (s *sender) addObjects(
 		hashes, batch = hashes[:0], batch[:0]
 		return context.Cause(ctx)
 	}
-	err := s.walkUnsent(ctx, commits, usedParts, func(next unsentObject) error {
+	err := s.walkUnsent(ctx, commits, usedParts, selector, func(next unsentObject) error {
 		if hashes, batch = append(hashes, next.hash), append(batch, next); len(hashes) < relayBatchSize {
 			return nil
 		}
@@ -210,19 +217,32 @@ func (s *sender) addObjects(
 	return flush()
 }
 
-// walkUnsent visits the objects of addObjects, except those in resumed parts, which it records in usedParts. It
-// visits an object again if the upload has it as a delta whose base another commit does not inherit.
+// walkUnsent visits the objects of addObjects, except those that selector omits and those in resumed parts, which it
+// records in usedParts. It visits an object again if the upload has it as a delta whose base another commit does not inherit.
 func (s *sender) walkUnsent(
-	ctx context.Context, commits []object.Hash, usedParts map[int32]bool, visitUnsent func(unsentObject) error,
+	ctx context.Context, commits []object.Hash, usedParts map[int32]bool, selector *reuseSelector,
+	visitUnsent func(unsentObject) error,
 ) error {
 	sent, sentBases := map[shortHash]struct{}{}, map[shortHash]object.Hash{}
+	isSentWhole := func(hash object.Hash) bool {
+		_, found := sent[shortHash(hash[:])]
+		return found && sentBases[shortHash(hash[:])].IsZero()
+	}
+	var isReused map[object.Hash]bool
 	visit := func(hash object.Hash, kind object.Kind, replaced value.BlobSet) error {
+		if isReused[hash] {
+			return nil
+		}
+		if !selector.mayRelyOnAncestors {
+			replaced = nil
+		}
 		key := shortHash(hash[:])
 		if _, found := sent[key]; found && replaced.PermitsBase(sentBases[key]) {
 			return nil
 		}
 		if index, found := s.resumed[key]; found && replaced.PermitsBase(s.resumedBases[key]) {
 			usedParts[index] = true
+			selector.recordBase(s.resumedBases[key])
 			return nil
 		}
 		if len(sent) == maxSentCount {
@@ -232,12 +252,17 @@ func (s *sender) walkUnsent(
 		sent[key] = struct{}{}
 		deltaRecord, base := s.selectDelta(hash, replaced)
 		setBase(sentBases, key, base)
+		selector.recordBase(base)
 		return visitUnsent(unsentObject{hash, kind, deltaRecord})
 	}
 	if err := prefetchRelayed(ctx, s.upload.local, commits); err != nil {
 		return err
 	}
 	for _, commit := range commits {
+		var err error
+		if isReused, err = selector.selectReused(ctx, commit, isSentWhole); err != nil {
+			return err
+		}
 		if _, err := remote.WalkCommitSegment(ctx, s.upload.local.Reader, commit, tree.Segment{}, visit); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func setBase(bases map[shortHash]object.Hash, key shortHash, base object.Hash) {
 // selectDelta returns the clone's delta record of hash and its base, if that is in replaced. The server then has the
 // base in the closure of a parent commit (I5).
 func (s *sender) selectDelta(hash object.Hash, replaced value.BlobSet) (record []byte, base object.Hash) {
-	if !s.upload.isFormat2 || len(replaced) == 0 {
+	if len(replaced) == 0 {
 		return nil, object.Hash{}
 	}
 	record = s.upload.local.Store.ReadDelta(hash)

@@ -39,7 +39,7 @@ func (s *sender) startCount(ctx context.Context, steps []*planStep) (stop func()
 	count.Go(func() {
 		for _, step := range steps {
 			// The upload makes the same walk, and reports any error.
-			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, func(next unsentObject) error {
+			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, s.newReuseSelector(), func(next unsentObject) error {
 				if next.deltaRecord != nil {
 					report(int64(len(next.deltaRecord)))
 				} else if size, err := store.GetRecordSize(next.hash); err == nil { // a lazy clone may lack the object

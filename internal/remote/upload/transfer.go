@@ -69,7 +69,7 @@ func StartTransfer(ctx context.Context, server *remote.Server, local remote.Loca
 	ctx, t.cancel = context.WithCancel(ctx)
 	idleContext, markAwaited := context.WithCancel(ctx)
 	t.markAwaited = markAwaited
-	t.sender = &sender{upload: t.upload, parts: slices.Clone(server.State.Parts)}
+	t.sender = &sender{upload: t.upload, parts: slices.Clone(server.State.Parts), ancestors: newAncestorCheck(ctx, server, epoch)}
 	go func() {
 		defer close(t.done)
 		if t.err = t.sender.sendPlan(ctx, plan); t.err == nil {
@@ -212,6 +212,7 @@ func (t *Transfer) RecordHeads(entry lengthlog.Entry, result remote.CommitResult
 ) {
 	if t.err == nil {
 		t.server.State.Parts = nil
+		t.sender.ancestors.recordResult()
 	}
 	for _, step := range t.Plan.steps {
 		ref := result.Record.GetRef(lengthlog.Update{Head: step.Commit, Slice: step.result.Slice})

@@ -1,0 +1,79 @@
+package tree
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// ListReferences returns the nodes or the values that the node with body refers to.
+func ListReferences(body []byte) ([]object.Reference, error) {
+	buffer := acquireBuffer()
+	defer bufferPool.Put(buffer)
+	children, err := decodeNode(body, buffer)
+	if err != nil {
+		return nil, err
+	}
+	references := make([]object.Reference, len(children))
+	for index := range children {
+		references[index] = object.Reference{Hash: children[index].hash, Kind: object.KindNode}
+		if children[index].level == entryLevel {
+			references[index].Kind = children[index].getValue().GetKind()
+		}
+	}
+	return references, nil
+}
+
+// A LeafVisitor receives values of a leaf, and the nodes from the root down to that leaf. It must not retain nodes.
+type LeafVisitor func(nodes []object.Hash, values []value.Ref) error
+
+// VisitReadableLeaves visits, in key order, the values of root that base may lack under the same key. It skips the
+// subtrees of both that are missing or corrupt, so it suits the local store of a lazy clone.
+func VisitReadableLeaves(ctx context.Context, reader object.Reader, root, base object.Hash, visit LeafVisitor) error {
+	if root == EmptyRoot || root == base {
+		return nil
+	}
+	roots, err := readRoots(ctx, reader, root)
+	if err != nil {
+		return ignoreCorruption(err)
+	}
+	task := &walkTask{subtree: roots[0]}
+	if base != EmptyRoot {
+		if task.bases, err = readRoots(ctx, reader, base); ignoreCorruption(err) != nil {
+			return err
+		}
+	}
+	return task.visitLeaves(ctx, &nodeCache{reader: reader}, nil, visit)
+}
+
+// visitLeaves is VisitReadableLeaves for the subtree of t, whose ancestors are nodes.
+func (t *walkTask) visitLeaves(ctx context.Context, cache *nodeCache, nodes []object.Hash, visit LeafVisitor) error {
+	tasks, err := t.expandTask(ctx, cache)
+	if errors.Is(err, failure.ErrCorrupt) && len(t.bases) > 0 {
+		tasks, err = (&walkTask{subtree: t.subtree}).expandTask(ctx, cache)
+	}
+	if err != nil {
+		return ignoreCorruption(err)
+	}
+	for _, task := range tasks {
+		if task.isComplete() {
+			nodes = append(nodes, task.addedNode.hash)
+			if task.addedNode.level == 0 {
+				return visit(nodes, task.addedValues)
+			}
+		} else if err := task.visitLeaves(ctx, cache, nodes, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func ignoreCorruption(err error) error {
+	if errors.Is(err, failure.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
