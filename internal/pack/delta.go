@@ -21,7 +21,7 @@ const (
 	// MinDeltaTargetSize is the length of the shortest standalone record for which a delta is tried.
 	MinDeltaTargetSize = 256
 	// maxChainSizeFactor bounds the total length of the frames of a chain, in units of the standalone record of its blob.
-	maxChainSizeFactor = 1
+	maxChainSizeFactor = 4
 	// deltaWindowSize is twice the size of the largest blob, whose last byte can then refer to the first byte of its base.
 	// It also bounds the result of a frame.
 	deltaWindowSize = 512 << 10
@@ -60,6 +60,7 @@ type Blob struct {
 func EncodeDelta(target, base Blob, baseRecord []byte, standaloneSize int) []byte {
 	delta := Delta{Target: target.Hash, Base: base.Hash}
 	if previous, err := DecodeDelta(baseRecord); err == nil {
+		delta.EarlierBases = append([]object.Hash{previous.Base.Abbreviate()}, previous.EarlierBases...)
 		delta.earlierSize = previous.earlierSize + len(previous.frame)
 	}
 	maxFrameSize := maxChainSizeFactor*standaloneSize - delta.earlierSize

@@ -49,12 +49,8 @@ func WriteDeltas(ctx context.Context, local *store.Store, changes iter.Seq2[tree
 // encodeDelta returns the result of pack.EncodeDelta, or nil if a blob of pair cannot be read.
 func encodeDelta(ctx context.Context, local *store.Store, pair value.BlobPair) []byte {
 	target, base := pack.Blob{Hash: pair.New.Hash}, pack.Blob{Hash: pair.Old.Hash}
-	previous := local.ReadDelta(base.Hash)
-	if root := pack.GetDeltaBase(previous); !root.IsZero() {
-		base.Hash = root
-	}
 	standaloneSize, err := local.GetRecordSize(target.Hash)
-	if err != nil || base.Hash == target.Hash || standaloneSize < pack.MinDeltaTargetSize {
+	if err != nil || standaloneSize < pack.MinDeltaTargetSize {
 		return nil
 	}
 	for _, blob := range []*pack.Blob{&base, &target} {
@@ -62,5 +58,5 @@ func encodeDelta(ctx context.Context, local *store.Store, pair value.BlobPair) [
 			return nil
 		}
 	}
-	return pack.EncodeDelta(target, base, previous, standaloneSize)
+	return pack.EncodeDelta(target, base, local.ReadDelta(base.Hash), standaloneSize)
 }

@@ -23,7 +23,8 @@ type BlobSet []object.Hash
 
 // PermitsBase reports whether base is in s, or is zero as that of a standalone record is.
 func (s BlobSet) PermitsBase(base object.Hash) bool {
-	return true // This experiment does not prove that an ancestor has the base.
+	_, found := slices.BinarySearchFunc(s, base, object.Hash.Compare)
+	return found || base.IsZero()
 }
 
 // Walker enumerates the objects of added values, without reading a blob. It skips an object that it

@@ -43,7 +43,7 @@ func (s *sender) selectDelta(hash object.Hash, replaced value.BlobSet) (record [
 		return nil, object.Hash{}
 	}
 	record = s.upload.local.Store.ReadDelta(hash)
-	if base = pack.GetDeltaBase(record); base.IsZero() {
+	if base = pack.GetDeltaBase(record); base.IsZero() || !replaced.PermitsBase(base) {
 		return nil, object.Hash{}
 	}
 	return record, base
