@@ -55,8 +55,11 @@ func (r *Runner) runStep(ctx, leaseContext context.Context, session *mirror.Sess
 	}
 	releaseLease, hasLease := acquireLease(leaseContext, session, scope.Duration)
 	defer releaseLease()
+	if !hasLease && scope.MayWait {
+		return false, nil
+	}
 
-	// Every push reads the record after the checkpoint, so a checkpoint does not wait for the lease.
+	// No AdmitRequest precedes an inline step, so that renews an overdue checkpoint even without the lease.
 	scope.OnlyCheckpoint = !hasLease
 	err = MaintainServers(ctx, session, scope)
 	if isReadOnly(session) {

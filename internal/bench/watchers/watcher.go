@@ -140,7 +140,10 @@ func (w *watcher) stopAndResolveSamples(ctx context.Context) error {
 			sample.IsSaved, sample.Seconds = true, max(saveTime.Sub(sample.Time).Seconds(), 0)
 		}
 	}
-	return nil
+	if _, isSaved := saveTimes[w.Head]; !isSaved { // The check of the servers would report the timeout as a data loss.
+		_, err = w.Run(ctx, "sync")
+	}
+	return err
 }
 
 // addResults adds the samples of w, and its syncs since results.Start.
