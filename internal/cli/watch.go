@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 const (
@@ -131,6 +132,9 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		}
 		w.failureCount++
 		logger.Log(ctx, level, "sync failed", "error", err.Error(), "exit_code", exitCode, "failure_count", w.failureCount)
+	}
+	if limit := getOverloadPauseLimit(result, time.Since(startTime)); limit > 0 {
+		_ = reliable.Sleep(ctx, rand.N(limit))
 	}
 	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
 	return delay - delay/4 + rand.N(delay/2+1)

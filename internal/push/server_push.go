@@ -122,7 +122,7 @@ func (p *serverPush) begin(ctx context.Context) error {
 
 // maxRereadLength is the tail length above which a barrier is cheaper than reading provisional entries again behind
 // the commit entry (I4).
-const maxRereadLength = 64 << 10
+const maxRereadLength = 32 << 10
 
 // check reads the tail of the length record, in one round trip, and compares the server's refs with the heads.
 func (p *serverPush) check(ctx context.Context) (serverStatus, error) {

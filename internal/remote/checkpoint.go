@@ -30,8 +30,11 @@ const (
 	// A view moves to a newer checkpoint only after minAdvanceAge, and by minAdvanceIntervalCount intervals.
 	minAdvanceAge           = time.Second
 	minAdvanceIntervalCount = 8
-	// minPipelinedAdvanceAge applies where that costs a round trip, as it separates the read-back from the append.
-	minPipelinedAdvanceAge = 4 * time.Second
+	// With pipelining that costs a round trip, as it separates the read-back from the append. So the age must also exceed
+	// what minAdvanceRoundTripCount round trips and an upload at minAdvanceRate explain, up to maxAdvanceAge.
+	minAdvanceRoundTripCount = 10
+	minAdvanceRate           = 256 << 10 // bytes per second
+	maxAdvanceAge            = 4 * time.Second
 )
 
 var errUnusableCheckpoint = errors.New("unusable checkpoint")
@@ -177,7 +180,8 @@ func (s *Server) replaceCheckpoint(ctx context.Context, isRejected bool) error {
 func (s *Server) mayAdvanceCheckpoint() bool {
 	minAge := minAdvanceAge
 	if s.Client.CanPipeline() {
-		minAge = minPipelinedAdvanceAge
+		uploadTime := time.Duration(s.dataBytes.Load()/minAdvanceRate) * time.Second
+		minAge = min(max(minAge, minAdvanceRoundTripCount*s.Client.GetTiming().GetRoundTripTime())+uploadTime, maxAdvanceAge)
 	}
 	return !s.view.loadedAt.IsZero() && time.Since(s.view.loadedAt) >= minAge
 }

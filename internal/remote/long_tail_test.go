@@ -47,7 +47,7 @@ func TestOldPendingLoadMovesToTheLatestCheckpoint(t *testing.T) {
 	MustSucceed(t, err)
 	growRecord(t, server, 200<<10)
 	MustSucceed(t, loadNewSession(t, server).writeCheckpoint(ctx))
-	server.view.loadedAt = time.Now().Add(-minPipelinedAdvanceAge)
+	server.view.loadedAt = time.Now().Add(-maxAdvanceAge)
 	MustSucceed(t, server.RenewPendingLoad(ctx))
 	expectReadSize(t, server, 4096, func() error { return server.Refresh(ctx) })
 }
