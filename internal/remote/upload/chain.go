@@ -127,9 +127,7 @@ func (u *upload) writeChain(
 	for {
 		header.Dependencies = append(header.Dependencies, parts...)
 		last := chain.content
-		u.sizer.isUnsplit.Store(len(parts) == 0)
 		slice, encoded, err := u.writeLastSlice(ctx, last, header)
-		u.sizer.isUnsplit.Store(false)
 		if !errors.Is(err, errTooLarge) {
 			return slice, encoded, err
 		}

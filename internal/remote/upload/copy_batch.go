@@ -172,11 +172,12 @@ func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []
 	s := b.upload.server
 	writer.hasUnverified = true
 	last := indexes[len(indexes)-1]
-	result, err := writer.appendData(ctx, data, func(int) bool {
+	isTooLarge := func(int) bool {
 		sizer := &b.upload.sizer
 		earlierSize := int(b.written[last].DataOffset) - remote.MarkerSize
 		return sizer.isTooLarge(earlierSize) || sizer.isTooLarge(b.copies[last].getSplittableSize())
-	})
+	}
+	result, err := writer.appendData(ctx, data, appendPolicy{isTooLarge: isTooLarge})
 	if err != nil {
 		return err
 	}
@@ -201,7 +202,7 @@ func (b *copyBatch) writeIndexes(ctx context.Context) error {
 		var isDisplaced atomic.Bool
 		err := remote.ForEach(ctx, b.upload.writers, func(ctx context.Context, writer *packWriter) error {
 			buffer := buffers[writer.id]
-			result, err := writer.appendIndex(ctx, buffer, nil)
+			result, err := writer.appendIndex(ctx, buffer, appendPolicy{})
 			if err != nil {
 				return err
 			}

@@ -33,6 +33,13 @@ var (
 // A splitTest reports whether to split an append that has been interrupted failureCount times.
 type splitTest func(failureCount int) bool
 
+// appendPolicy adapts an append to the link. With the zero value it is sent at once, and repeated whole.
+type appendPolicy struct {
+	// window applies to the first attempt. A repetition is already late.
+	window     transport.Window
+	isTooLarge splitTest
+}
+
 // appendResult describes a verified append.
 type appendResult struct {
 	// offset is that of the content after the marker.
@@ -65,7 +72,7 @@ type packWriter struct {
 // writeSlice appends and verifies a slice. data and index begin with remote.MarkerSize spare bytes, and the
 // first headerLength bytes after those in index are the header.
 func (w *packWriter) writeSlice(
-	ctx context.Context, data, index []byte, headerLength int, isTooLarge splitTest,
+	ctx context.Context, data, index []byte, headerLength int, dataPolicy appendPolicy,
 ) (lengthlog.Slice, error) {
 	slice := lengthlog.Slice{
 		Pack:         w.id,
@@ -75,26 +82,26 @@ func (w *packWriter) writeSlice(
 		DataLength:   int64(len(data) - remote.MarkerSize),
 	}
 	// The failure of a small index append says nothing about the slice's size.
-	var isIndexTooLarge splitTest
+	var indexPolicy appendPolicy
 	if len(index) > len(data)/2 {
-		isIndexTooLarge = isTooLarge
+		indexPolicy.isTooLarge = dataPolicy.isTooLarge
 	}
 	w.hasUnverified = true
 	var indexResult, dataResult appendResult
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		indexResult, err = w.appendIndex(ctx, index, isIndexTooLarge)
+		indexResult, err = w.appendIndex(ctx, index, indexPolicy)
 		return err
 	})
 	group.Go(func() (err error) {
-		dataResult, err = w.appendData(ctx, data, isTooLarge)
+		dataResult, err = w.appendData(ctx, data, dataPolicy)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return slice, setLossEpoch(err, w.epoch)
 	}
 	// Pipelined appends share a connection, whose reset between the two replies depends on their size too.
-	if isIndexTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 && !w.server.Client.CanPipeline() {
+	if indexPolicy.isTooLarge == nil && indexResult.retryCount > 0 && dataResult.retryCount == 0 && !w.server.Client.CanPipeline() {
 		w.sizer.recordSizeIndependentFailure()
 	}
 	slice.IndexOffset, slice.DataOffset = indexResult.offset, dataResult.offset
@@ -112,21 +119,21 @@ func setLossEpoch(err error, epoch int64) error {
 	return err
 }
 
-func (w *packWriter) appendData(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
-	return w.appendVerified(ctx, w.dataSamples, w.committed.Data, w.verified.Data, buffer, isTooLarge)
+func (w *packWriter) appendData(ctx context.Context, buffer []byte, policy appendPolicy) (appendResult, error) {
+	return w.appendVerified(ctx, w.dataSamples, w.committed.Data, w.verified.Data, buffer, policy)
 }
 
-func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, isTooLarge splitTest) (appendResult, error) {
-	return w.appendVerified(ctx, w.indexSamples, w.committed.Index, w.verified.Index, buffer, isTooLarge)
+func (w *packWriter) appendIndex(ctx context.Context, buffer []byte, policy appendPolicy) (appendResult, error) {
+	return w.appendVerified(ctx, w.indexSamples, w.committed.Index, w.verified.Index, buffer, policy)
 }
 
 // appendVerified appends buffer until its content after the marker is verified to be durable and
 // contiguous (I3). durable is an offset known to be durable.
-// It returns errTooLarge if isTooLarge, which may be nil, returns true after an interruption.
+// It returns errTooLarge if policy.isTooLarge returns true after an interruption.
 //
 // The remains of earlier attempts stay in the file, where nothing refers to them.
 func (w *packWriter) appendVerified(
-	ctx context.Context, file *sampleList, committed, durable int64, buffer []byte, isTooLarge splitTest,
+	ctx context.Context, file *sampleList, committed, durable int64, buffer []byte, policy appendPolicy,
 ) (appendResult, error) {
 	s, path := w.server, file.path
 	length, displacementCount := int64(len(buffer)), 0
@@ -137,7 +144,10 @@ func (w *packWriter) appendVerified(
 		copy(buffer, marker[:])
 		request := transport.Request{
 			Operation: transport.OperationAppend, Path: path, Data: buffer, IsBulk: true, HasDurableEntry: durable > 0,
-			BytesPerSecond: s.GetUploadRate(), WindowSize: w.sizer.getWindowSize(length, attemptCount),
+			BytesPerSecond: s.GetUploadRate(),
+		}
+		if attemptCount == 0 {
+			request.Window = policy.window
 		}
 		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)
@@ -178,9 +188,9 @@ func (w *packWriter) appendVerified(
 			return appendResult{}, fmt.Errorf("upload to %s: %w", path, err)
 		}
 		isShort := length <= max(int64(w.sizer.maxSize), request.BytesPerSecond*int64(maxRepeatTime/time.Second))
-		if isInterrupted && isTooLarge != nil && (!w.sizer.takeFirstInterruption() || !isShort) {
+		if isInterrupted && policy.isTooLarge != nil && (!w.sizer.takeFirstInterruption() || !isShort) {
 			w.sizer.recordInterruption(w.estimateArrivedBytes(ctx, path, expected.Load(), length))
-			if isTooLarge(attemptCount + 1) {
+			if policy.isTooLarge(attemptCount + 1) {
 				return appendResult{}, errTooLarge
 			}
 		}

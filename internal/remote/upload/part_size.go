@@ -31,8 +31,6 @@ const (
 type partSizer struct {
 	maxSize        int
 	wasInterrupted atomic.Bool
-	// isUnsplit is set while an upload without parts writes its only slice.
-	isUnsplit atomic.Bool
 
 	mutex sync.Mutex
 	// timedSize follows the duration of the last part. Before that it follows ServerState.UploadRate, and may be 0.

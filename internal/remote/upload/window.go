@@ -1,16 +1,24 @@
 package upload
 
-// ordinaryWindowSize is the transport.Request.WindowSize of an ordinary push.
+import (
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// ordinaryWindowSize is the transport.Window.Size of an ordinary push.
 //
 // A kept connection may still have large TCP windows, and hundreds of those at once overflow the queue in front of
 // a server. journal/storm-tail.md has the measurements.
 const ordinaryWindowSize = 128 << 10
 
-// getWindowSize returns the transport.Request.WindowSize for an append of length bytes after attemptCount failed
-// attempts. A large upload has no window, as it needs the whole link. Nor has a repetition, which is already late.
-func (p *partSizer) getWindowSize(length int64, attemptCount int) int64 {
-	if !p.isUnsplit.Load() || length >= minMeasuredAppendSize || attemptCount > 0 {
-		return 0
+// getWindow returns the window for the data append of c. A large upload has none, as it needs the whole link.
+func (c *sliceContent) getWindow(roundTripTime time.Duration) transport.Window {
+	hasParts := slices.ContainsFunc(c.dependencies, func(link remote.Link) bool { return link.Commit.IsZero() })
+	if c.isPart || hasParts || c.getSize() >= minMeasuredAppendSize {
+		return transport.Window{}
 	}
-	return ordinaryWindowSize
+	return transport.Window{Size: ordinaryWindowSize, MaxIdleLatency: roundTripTime + roundTripTime/2}
 }

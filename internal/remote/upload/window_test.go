@@ -1,22 +1,30 @@
 package upload
 
-import "testing"
+import (
+	"testing"
+	"time"
 
-func TestOnlyTheFirstAttemptOfAnOrdinaryPushHasAWindow(t *testing.T) {
-	for _, test := range []struct {
-		isUnsplit        bool
-		attemptCount     int
-		length, expected int64
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestOnlyAnOrdinaryPushHasAWindow(t *testing.T) {
+	data := make([]byte, 700_000)
+	for name, test := range map[string]struct {
+		content  sliceContent
+		expected transport.Window
 	}{
-		{isUnsplit: true, length: 700_000, expected: ordinaryWindowSize},
-		{isUnsplit: true, length: 700_000, attemptCount: 1},
-		{isUnsplit: true, length: 3_000_000},
-		{length: 700_000},
+		"ordinary": {
+			content:  sliceContent{data: data, dependencies: []remote.Link{{Commit: lengthlog.ID{1}}}},
+			expected: transport.Window{Size: ordinaryWindowSize, MaxIdleLatency: 60 * time.Millisecond},
+		},
+		"large":       {content: sliceContent{data: make([]byte, 3_000_000)}},
+		"part":        {content: sliceContent{data: data, isPart: true}},
+		"after parts": {content: sliceContent{data: data, dependencies: []remote.Link{{}}}},
 	} {
-		var sizer partSizer
-		sizer.isUnsplit.Store(test.isUnsplit)
-		if size := sizer.getWindowSize(test.length, test.attemptCount); size != test.expected {
-			t.Errorf("getWindowSize = %d for %+v", size, test)
+		if window := test.content.getWindow(40 * time.Millisecond); window != test.expected {
+			t.Errorf("%s: window = %+v; expected %+v", name, window, test.expected)
 		}
 	}
 }

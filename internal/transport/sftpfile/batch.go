@@ -14,7 +14,7 @@ var predictedHandles = [3]string{"", "\x00\x00\x00\x00", "\x00\x00\x00\x01"}
 
 // batch is a sequence of requests that the server executes in order, even after one has failed.
 //
-// A batch closes every handle that it opens, the first one last, and batches are never interleaved.
+// A batch closes every handle that it opens, the first one last, and is interrupted only while none is open.
 // So OpenSSH has no open handle between batches and allocates predictedHandles, and a whole batch
 // can be sent at once. If an open fails, its predicted handle is not in use, and the requests that
 // name it fail without effect.
@@ -121,10 +121,14 @@ func getBatchError(requests batch, replies []reply, batchErr error) error {
 
 // runBatch returns one reply per request or, with an error, the replies that did arrive in order.
 func (s *session) runBatch(ctx context.Context, requests batch) ([]reply, error) {
+	return s.runBatchWithWindow(ctx, requests, transport.Window{})
+}
+
+func (s *session) runBatchWithWindow(ctx context.Context, requests batch, window transport.Window) ([]reply, error) {
 	if !s.hasPredictableHandles {
 		return s.runStepwise(ctx, requests)
 	}
-	replies, err := s.exchangePackets(ctx, requests, predictedHandles)
+	replies, err := s.exchangePackets(ctx, requests, predictedHandles, window)
 	if !hasPredictedHandles(requests, replies) {
 		err := errors.New("the SFTP server returned an unexpected handle")
 		s.closeWithError(err)
@@ -160,7 +164,7 @@ func (s *session) runStepwise(ctx context.Context, requests batch) ([]reply, err
 			replies = append(replies, *openFailure)
 			continue
 		}
-		stepReplies, err := s.exchangePackets(ctx, step[:stepLength], handles)
+		stepReplies, err := s.exchangePackets(ctx, step[:stepLength], handles, transport.Window{})
 		replies = append(replies, stepReplies...)
 		if err != nil {
 			s.hasLeakedHandle.Store(true)

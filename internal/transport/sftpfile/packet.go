@@ -60,8 +60,6 @@ type request struct {
 	handleSlot int
 	fields     []byte
 	data       []byte
-	// windowSize is the transport.Request.WindowSize of a write. It is not encoded.
-	windowSize int64
 }
 
 func (r request) opensHandle() bool { return r.packetType == typeOpen || r.packetType == typeOpendir }

@@ -17,6 +17,7 @@ import (
 type pipeline struct {
 	requests   batch
 	operations []pipelinedOperation
+	window     transport.Window
 }
 
 // pipelinedOperation is the part of a pipeline that ends before the request at endIndex.
@@ -56,6 +57,9 @@ func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Reques
 	return replies, cmp.Or(err, laterErr)
 }
 
+// errDeletedDuringAppend replaces fs.ErrNotExist, which would mean that the append could not begin.
+var errDeletedDuringAppend = errors.New("the file was deleted during the append")
+
 // runAppend is RunPipeline for an append and the requests that follow it.
 func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
 ) (replies []transport.Reply, err error) {
@@ -73,11 +77,11 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
 		if write.IsBulk {
 			requests.addPieces(next, s.packetDataSize)
-			for index := range requests {
-				requests[index].windowSize = write.WindowSize
-			}
 		} else {
 			requests.addWrites(1, 0, next.data, s.packetDataSize)
+		}
+		if write.Window.Size > 0 && s.hasPredictableHandles {
+			requests = requests.insertReopens(t.getServerPath(write.Path), write.Window.Size)
 		}
 		var pipelined []transport.Request
 		if next.isLast {
@@ -97,11 +101,14 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			}
 			// An empty file may have been deleted, and created again by this append.
 			hasDurableEntry = syncsEntry || (hasDurableEntry && info.Size > 0)
-			return transport.Reply{Info: initial, Duration: time.Since(start)}, cmp.Or(
-				getFirstError(requests, replies[:entrySyncIndex]), err,
+			appendErr := getFirstError(requests, replies[:entrySyncIndex])
+			if err == nil && errors.Is(appendErr, fs.ErrNotExist) {
+				appendErr = errDeletedDuringAppend
+			}
+			return transport.Reply{Info: initial, Duration: time.Since(start)}, cmp.Or(appendErr, err,
 				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
-		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}}, pipelined)
+		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}, write.Window}, pipelined)
 		return err
 	}
 	if write.IsBulk {
@@ -137,7 +144,7 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 	if len(p.requests) == 0 {
 		return nil, nil
 	}
-	replies, batchErr := s.runBatch(ctx, p.requests)
+	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.window)
 	startIndex := 0
 	for _, operation := range p.operations {
 		if len(replies) < operation.endIndex {

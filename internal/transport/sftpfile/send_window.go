@@ -2,56 +2,103 @@ package sftpfile
 
 import (
 	"context"
-	"sync"
+	"io"
+	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
-// sendWindow counts the data of a session's unanswered writes, for transport.Request.WindowSize. It is safe for
-// concurrent use.
-type sendWindow struct {
+// windowedBatch is an encoded batch that pauses while its window is full. It closes and reopens its file at
+// intervals, so that other batches can pass it there and still get their predicted handles.
+type windowedBatch struct {
+	packets []byte
+	window  transport.Window
+	writes  []windowedWrite
+	// answered receives a value for the reply to each of writes. It is closed if the caller stops waiting.
 	answered chan struct{}
-
-	mutex sync.Mutex
-	// dataSizes has an element for each unanswered write, by request ID. unansweredSize is their sum.
-	dataSizes      map[uint32]int
-	unansweredSize int64
 }
 
-func newSendWindow() *sendWindow {
-	return &sendWindow{answered: make(chan struct{}, 1), dataSizes: map[uint32]int{}}
+// windowedWrite describes the write request that begins at offset in windowedBatch.packets.
+type windowedWrite struct {
+	offset int
+	// opensFile is set if it begins with an open, before which the batch holds no handle.
+	opensFile bool
+	sendTime  time.Time
 }
 
-// isOpen reports whether a write with windowSize may be sent.
-func (w *sendWindow) isOpen(windowSize int64) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return windowSize == 0 || w.unansweredSize < windowSize
-}
-
-// waitUntilOpen also returns once ctx is done. Only one goroutine may call it.
-func (w *sendWindow) waitUntilOpen(ctx context.Context, windowSize int64) {
-	for !w.isOpen(windowSize) && ctx.Err() == nil {
-		select {
-		case <-w.answered:
-		case <-ctx.Done():
-		}
+// beginsWrite reports whether a windowedWrite begins with the request at index.
+func (b batch) beginsWrite(index int) bool {
+	hasType := func(index int, packetType byte) bool {
+		return index >= 0 && index < len(b) && b[index].packetType == packetType
 	}
+	if hasType(index, typeOpen) {
+		return hasType(index+1, typeWrite)
+	}
+	return hasType(index, typeWrite) && !hasType(index-1, typeOpen)
 }
 
-func (w *sendWindow) recordWrite(id uint32, dataSize int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.dataSizes[id] = dataSize
-	w.unansweredSize += int64(dataSize)
+// insertReopens returns b, which appends to serverPath, with a close and an open after each interval bytes of data.
+func (b batch) insertReopens(serverPath string, interval int) (result batch) {
+	dataSize := 0
+	for _, r := range b {
+		if dataSize >= interval {
+			result.addClose(1)
+			result.addOpen(1, serverPath, appendFlags&^openCreate)
+			dataSize = 0
+		}
+		result.addRequest(r)
+		dataSize += len(r.data)
+	}
+	return result
 }
 
-// recordReply ignores the replies to other requests than writes.
-func (w *sendWindow) recordReply(id uint32) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.unansweredSize -= int64(w.dataSizes[id])
-	delete(w.dataSizes, id)
-	select {
-	case w.answered <- struct{}{}:
-	default:
+// sendWindowed writes all of b to channel.
+func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
+	sentSize, oldestIndex := 0, 0 // b.writes[oldestIndex] is the oldest unanswered write
+	for index, hasQueue := 0, true; hasQueue && index < len(b.writes); {
+		next, oldest := &b.writes[index], b.writes[oldestIndex]
+		if next.offset-oldest.offset < b.window.Size {
+			next.sendTime = time.Now()
+			index++
+			continue
+		}
+		if sentSize < next.offset {
+			if _, err := channel.Write(b.packets[sentSize:next.offset]); err != nil {
+				return err
+			}
+			sentSize = next.offset
+		}
+		if err := s.waitForAnswer(channel, b.answered, next.opensFile); err != nil {
+			return err
+		}
+		hasQueue = time.Since(oldest.sendTime) >= b.window.MaxIdleLatency
+		oldestIndex++
+	}
+	_, err := channel.Write(b.packets[sentSize:])
+	return err
+}
+
+// waitForAnswer receives from answered. With admitsOthers, it meanwhile writes the batches without a window to channel.
+func (s *session) waitForAnswer(channel io.Writer, answered <-chan struct{}, admitsOthers bool) error {
+	var others <-chan []byte
+	if admitsOthers {
+		others = s.outgoing
+	}
+	for {
+		var packets []byte
+		select {
+		case packets = <-others: // Replies arrive in bursts, so a batch that is already waiting has priority.
+		default:
+			select {
+			case packets = <-others:
+			case <-answered:
+				return nil
+			case <-s.lifetime.Done():
+				return context.Cause(s.lifetime)
+			}
+		}
+		if _, err := channel.Write(packets); err != nil {
+			return err
+		}
 	}
 }

@@ -2,35 +2,138 @@ package sftpfile
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cuvela/bkv/internal/sshtest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-func TestWindowPausesABatchUntilItsWritesAreAnswered(t *testing.T) {
+const windowedWriteCount = 6
+
+var (
+	writeData = bytes.Repeat([]byte("x"), 1000)
+	// testWindow holds two writes.
+	testWindow = transport.Window{Size: 2000, MaxIdleLatency: time.Second}
+)
+
+// windowFixture is a session without a server, which has started to send a windowed batch.
+type windowFixture struct {
+	*session
+	t         *testing.T
+	cancel    context.CancelFunc
+	sentCount atomic.Int64
+}
+
+func (f *windowFixture) Write(packets []byte) (int, error) {
+	f.sentCount.Add(int64(bytes.Count(packets, writeData)))
+	return len(packets), nil
+}
+
+func (f *windowFixture) startWrites(ctx context.Context, writeCount int, window transport.Window) {
+	var requests batch
+	requests.addWrites(1, 0, bytes.Repeat(writeData, writeCount), len(writeData))
+	requests = requests.insertReopens("file", testWindow.Size)
+	go func() { _, _ = f.exchangePackets(ctx, requests, predictedHandles, window) }()
+}
+
+func (f *windowFixture) requireSentCount(expected int64) {
+	f.t.Helper()
+	if synctest.Wait(); f.sentCount.Load() != expected {
+		f.t.Fatalf("%d writes were sent; expected %d", f.sentCount.Load(), expected)
+	}
+}
+
+func runWindowTest(t *testing.T, run func(f *windowFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		const writeCount, windowWriteCount = 6, 2
-		data := []byte("file data")
-		s := newSession(transport.Options{})
-		defer s.closeWithError(net.ErrClosed) // It must end the wait for the last write's turn.
-		var requests batch
-		for range writeCount {
-			requests.addRequest(request{packetType: typeWrite, data: data, windowSize: int64(windowWriteCount * len(data))})
-		}
-		var sent bytes.Buffer
-		firstID := s.nextID
-		go s.sendBatches(&sent)
-		go func() { _, _ = s.exchangePackets(t.Context(), requests, predictedHandles) }()
-		for replyCount := range writeCount - windowWriteCount {
-			if replyCount > 0 {
-				s.window.recordReply(firstID + uint32(replyCount-1))
-			}
-			synctest.Wait()
-			if sentCount := bytes.Count(sent.Bytes(), data); sentCount != replyCount+windowWriteCount {
-				t.Fatalf("%d writes sent after %d replies, expected %d", sentCount, replyCount, replyCount+windowWriteCount)
-			}
-		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		f := &windowFixture{session: newSession(transport.Options{}), t: t, cancel: cancel}
+		defer f.closeWithError(net.ErrClosed)
+		f.nextID = 0
+		go f.sendBatches(f)
+		f.startWrites(ctx, windowedWriteCount, testWindow)
+		f.requireSentCount(2)
+		run(f)
 	})
+}
+
+func TestWindowHoldsUntilAReplyShowsNoQueue(t *testing.T) {
+	runWindowTest(t, func(f *windowFixture) {
+		time.Sleep(testWindow.MaxIdleLatency)
+		f.deliverReply(0, reply{})
+		f.requireSentCount(3)
+		f.deliverReply(1, reply{})
+		f.requireSentCount(4)
+		time.Sleep(testWindow.MaxIdleLatency - 1)
+		f.deliverReply(4, reply{}) // The third write follows a close and an open.
+		f.requireSentCount(windowedWriteCount)
+	})
+}
+
+func TestOnlyBatchesWithoutAWindowOvertakeAWindowedBatch(t *testing.T) {
+	runWindowTest(t, func(f *windowFixture) {
+		f.startWrites(f.t.Context(), 1, testWindow)
+		f.requireSentCount(2)
+		f.startWrites(f.t.Context(), 1, transport.Window{})
+		f.requireSentCount(3)
+
+		time.Sleep(testWindow.MaxIdleLatency)
+		f.deliverReply(0, reply{})
+		f.requireSentCount(4)
+		f.startWrites(f.t.Context(), 1, transport.Window{})
+		f.requireSentCount(4) // The file is open.
+	})
+}
+
+// The rest of the batch closes its handle.
+func TestCancelledWindowedBatchIsSentCompletely(t *testing.T) {
+	runWindowTest(t, func(f *windowFixture) {
+		f.cancel()
+		f.requireSentCount(windowedWriteCount)
+	})
+}
+
+func TestConcurrentWindowedAppendsReachTheirOwnFiles(t *testing.T) {
+	directory := t.TempDir()
+	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, directory, nil)
+	var writers sync.WaitGroup
+	for index := range 6 {
+		writers.Go(func() {
+			source := rand.NewChaCha8([32]byte{byte(index)})
+			random, name := rand.New(source), fmt.Sprint(index)
+			var expected []byte
+			for range 20 {
+				request := transport.Request{
+					Operation: transport.OperationAppend, Path: name, Data: make([]byte, 1+random.IntN(60_000)), IsBulk: true,
+					Window: transport.Window{Size: 5000 * random.IntN(3)}, MustExist: random.IntN(4) == 0,
+				}
+				_, _ = source.Read(request.Data) // It never fails.
+				var expectedErr error
+				if request.MustExist {
+					request.Path, expectedErr = "missing", fs.ErrNotExist
+				} else {
+					expected = append(expected, request.Data...)
+				}
+				if _, err := client.RunPipeline(t.Context(), []transport.Request{request}); !errors.Is(err, expectedErr) {
+					t.Errorf("append to %s returned %v; expected %v", request.Path, err, expectedErr)
+				}
+			}
+			if content, err := os.ReadFile(filepath.Join(directory, name)); err != nil || !bytes.Equal(content, expected) {
+				t.Errorf("file %s has %d bytes, which differ from the expected %d; error = %v", name, len(content), len(expected), err)
+			}
+		})
+	}
+	writers.Wait()
 }

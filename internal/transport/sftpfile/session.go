@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // session is one SSH connection with one SFTP channel. It is safe for concurrent use.
@@ -29,24 +31,11 @@ type session struct {
 	hasPredictableHandles bool
 	packetDataSize        int
 
-	outgoing chan encodedBatch
-	window   *sendWindow
+	outgoing chan []byte
+	windowed chan windowedBatch
 	mutex    sync.Mutex
 	nextID   uint32
 	pending  map[uint32]pendingRequest
-}
-
-// encodedBatch is a batch as it is sent.
-type encodedBatch struct {
-	packets []byte
-	writes  []encodedWrite
-}
-
-// encodedWrite describes the write request that begins at offset in encodedBatch.packets.
-type encodedWrite struct {
-	id               uint32
-	offset, dataSize int
-	windowSize       int64
 }
 
 // call collects the replies to one exchangePackets.
@@ -60,6 +49,8 @@ type pendingRequest struct {
 	call       *call
 	replyIndex int
 	isSync     bool
+	// answered is the windowedBatch.answered of a write, or nil.
+	answered chan<- struct{}
 }
 
 // checkHealth closes an idle session that has leaked a handle, and reports whether it is open.
@@ -70,36 +61,46 @@ func (s *session) checkHealth() bool {
 	return s.lifetime.Err() == nil
 }
 
-// exchangePackets sends requests as one uninterrupted sequence, and waits for their replies. With an
-// error, it returns the replies before the first missing one.
-func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string) ([]reply, error) {
+// exchangePackets sends requests, and waits for their replies. Without a window, they are one uninterrupted
+// sequence. With an error, it returns the replies before the first missing one.
+func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string, window transport.Window) ([]reply, error) {
 	c := &call{replies: make([]reply, len(requests)), remainingCount: len(requests), done: make(chan struct{})}
+	encoded := windowedBatch{window: window, answered: make(chan struct{}, len(requests))}
 	s.mutex.Lock()
 	firstID := s.nextID
 	s.nextID += uint32(len(requests))
 	encodedSize := 0
 	for requestIndex, r := range requests {
-		s.pending[firstID+uint32(requestIndex)] = pendingRequest{c, requestIndex, r.extension == fsyncExtension}
+		pending := pendingRequest{call: c, replyIndex: requestIndex, isSync: r.extension == fsyncExtension}
+		if r.packetType == typeWrite {
+			pending.answered = encoded.answered
+		}
+		s.pending[firstID+uint32(requestIndex)] = pending
 		encodedSize += 48 + len(r.fields) + len(r.data)
 	}
 	s.mutex.Unlock()
 	// The copy lets the caller return while the batch is being sent.
-	encoded := encodedBatch{packets: make([]byte, 0, encodedSize)}
+	encoded.packets = make([]byte, 0, encodedSize)
 	for requestIndex, r := range requests {
-		id := firstID + uint32(requestIndex)
-		if r.packetType == typeWrite {
-			write := encodedWrite{id: id, offset: len(encoded.packets), dataSize: len(r.data), windowSize: r.windowSize}
-			encoded.writes = append(encoded.writes, write)
+		if requests.beginsWrite(requestIndex) {
+			encoded.writes = append(encoded.writes, windowedWrite{offset: len(encoded.packets), opensFile: r.opensHandle()})
 		}
-		encoded.packets = appendRequest(encoded.packets, r, id, handles[r.handleSlot])
+		encoded.packets = appendRequest(encoded.packets, r, firstID+uint32(requestIndex), handles[r.handleSlot])
 	}
 
+	outgoing, windowed := s.outgoing, s.windowed
+	if window.Size > 0 {
+		outgoing = nil
+	} else {
+		windowed = nil
+	}
 	var err error
-	start := time.Now()
-	for outgoing := s.outgoing; err == nil; {
+	for start := time.Now(); err == nil; {
 		select {
-		case outgoing <- encoded:
+		case outgoing <- encoded.packets:
 			outgoing = nil
+		case windowed <- encoded:
+			windowed = nil
 		case <-c.done:
 			s.pacer.recordExchange(time.Since(start))
 			return c.replies, nil
@@ -118,37 +119,23 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 			receivedCount = min(receivedCount, requestIndex)
 		}
 	}
+	close(encoded.answered)
 	return c.replies[:receivedCount], err
 }
 
 func (s *session) sendBatches(channel io.Writer) {
-	for {
+	var err error
+	for err == nil {
 		select {
-		case encoded := <-s.outgoing:
-			if err := s.sendBatch(channel, encoded); err != nil {
-				s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
-			}
+		case packets := <-s.outgoing:
+			_, err = channel.Write(packets)
+		case next := <-s.windowed:
+			err = s.sendWindowed(channel, next)
 		case <-s.lifetime.Done():
 			return
 		}
 	}
-}
-
-// sendBatch writes encoded to channel, in as few calls as the window permits.
-func (s *session) sendBatch(channel io.Writer, encoded encodedBatch) error {
-	sentSize := 0
-	for _, write := range encoded.writes {
-		if !s.window.isOpen(write.windowSize) {
-			if _, err := channel.Write(encoded.packets[sentSize:write.offset]); err != nil {
-				return err
-			}
-			sentSize = write.offset
-			s.window.waitUntilOpen(s.lifetime, write.windowSize)
-		}
-		s.window.recordWrite(write.id, write.dataSize)
-	}
-	_, err := channel.Write(encoded.packets[sentSize:])
-	return err
+	s.closeWithError(fmt.Errorf("the SSH connection was lost: %w", err))
 }
 
 func (s *session) receiveReplies(channel io.Reader) {
@@ -156,7 +143,6 @@ func (s *session) receiveReplies(channel io.Reader) {
 		packet, id, err := readCountedPacket(channel, s.onReceive)
 		if err == nil {
 			s.onReceive(0)
-			s.window.recordReply(id)
 			s.deliverReply(id, packet)
 			continue
 		}
@@ -178,6 +164,9 @@ func (s *session) deliverReply(id uint32, packet reply) {
 		return
 	}
 	delete(s.pending, id)
+	if waiter.answered != nil {
+		waiter.answered <- struct{}{}
+	}
 	waiter.call.replies[waiter.replyIndex] = packet
 	waiter.call.remainingCount--
 	if waiter.call.remainingCount == 0 {
