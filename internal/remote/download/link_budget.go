@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -52,8 +53,6 @@ func (b *linkBudget) measureLimit(ctx context.Context) int64 {
 		return unmeasuredBudget
 	}
 	// On any link, TCP's slow start takes about four round trips for a reply of this size.
-	elapsed := time.Since(start)
-	transferTime := max(elapsed-4*b.server.Client.GetTiming().MinLatency, elapsed/4, time.Microsecond)
-	bytesPerSecond := float64(len(data)) / transferTime.Seconds()
+	bytesPerSecond := transport.EstimateRate(int64(len(data)), time.Since(start), 4*b.server.Client.GetTiming().MinLatency)
 	return int64(min(max(bytesPerSecond*b.duration.Seconds()/2, unmeasuredBudget), maxBudget))
 }

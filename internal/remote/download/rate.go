@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -113,5 +114,5 @@ func startMeter(server *remote.Server) downloadMeter {
 func (m downloadMeter) getBytes() int64 { return m.client.GetCounters().ReceivedBytes - m.startBytes }
 
 func (m downloadMeter) getRate() float64 {
-	return float64(m.getBytes()) / max(time.Since(m.startTime), time.Microsecond).Seconds()
+	return transport.EstimateRate(m.getBytes(), time.Since(m.startTime), 0)
 }

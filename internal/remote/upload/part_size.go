@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -73,7 +74,7 @@ func (p *partSizer) isTooLarge(size int) bool { return p.exceedsInterruptionLimi
 // recordDuration records that a part of size bytes took elapsed, and that the next should take target.
 // latency is the time that an empty part would take.
 func (p *partSizer) recordDuration(size int, elapsed, target, latency time.Duration) {
-	scaledSize := float64(size) * getTransferTime(target, latency).Seconds() / getTransferTime(elapsed, latency).Seconds()
+	scaledSize := transport.EstimateRate(int64(size), elapsed, latency) * transport.GetTransferTime(target, latency).Seconds()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.timedSize = int(max(min(scaledSize, float64(p.maxSize)), minTimedPartSize))
@@ -111,14 +112,8 @@ func (p *partSizer) recordSizeIndependentFailure() {
 // recordUploadRate measures the link by an append of byteCount bytes that took elapsed. It is safe for concurrent use.
 func recordUploadRate(server *remote.Server, byteCount int64, elapsed time.Duration) {
 	if byteCount >= initialPartSize {
-		transferTime := getTransferTime(elapsed, server.Client.GetTiming().GetRoundTripTime())
-		server.SetUploadRate(int64(float64(byteCount) / transferTime.Seconds()))
+		server.SetUploadRate(int64(transport.EstimateRate(byteCount, elapsed, server.Client.GetTiming().GetRoundTripTime())))
 	}
-}
-
-// getTransferTime returns elapsed without latency. That varies, so it never counts for all of a short transfer.
-func getTransferTime(elapsed, latency time.Duration) time.Duration {
-	return max(elapsed-latency, elapsed/4, time.Microsecond)
 }
 
 // getPartLatency returns the time that the append and the proof of an empty part would take.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 const (
@@ -100,7 +102,7 @@ func (p *uploadPacer) finishSegment(byteCount int, start time.Time) {
 	p.activeCount--
 	if byteCount >= minSegmentSize {
 		p.lastEnd = time.Now()
-		p.bytesPerSecond = float64(byteCount) / max(time.Since(start), time.Millisecond).Seconds()
+		p.bytesPerSecond = transport.EstimateRate(int64(byteCount), time.Since(start), 0)
 	}
 }
 
