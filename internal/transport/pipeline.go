@@ -44,15 +44,8 @@ type Request struct {
 	IsBulk bool
 	// BytesPerSecond is the expected upload rate of a bulk append, or 0 if that is unknown.
 	BytesPerSecond int64
-	Window         Window
-}
-
-// Window limits the unanswered bytes of an append, while the path has a queue. The zero value sets no limit.
-type Window struct {
-	// Size is the number of unanswered bytes at which the append pauses.
-	Size int
-	// MaxIdleLatency is the time within which a reply shows that there is no queue, and ends the limit.
-	MaxIdleLatency time.Duration
+	// WindowSize, if not 0, is the number of unanswered bytes at which a bulk append pauses while the path has a queue.
+	WindowSize int
 }
 
 // NewStatRequest returns the Request for Transport.Stat.

@@ -35,8 +35,8 @@ type splitTest func(failureCount int) bool
 
 // appendPolicy adapts an append to the link. With the zero value it is sent at once, and repeated whole.
 type appendPolicy struct {
-	// window applies to the first attempt. A repetition is already late.
-	window     transport.Window
+	// windowSize applies to the first attempt. A repetition is already late.
+	windowSize int
 	isTooLarge splitTest
 }
 
@@ -147,7 +147,7 @@ func (w *packWriter) appendVerified(
 			BytesPerSecond: s.GetUploadRate(),
 		}
 		if attemptCount == 0 {
-			request.Window = policy.window
+			request.WindowSize = policy.windowSize
 		}
 		replies, err := w.sendToIdentifiedServer(ctx, request, &expected, attemptCount)
 		isInterrupted := reliable.IsInterruption(err)

@@ -208,7 +208,7 @@ func (u *upload) writeSlice(
 		isCheap := !content.isPart && len(data) <= u.sizer.maxSize && time.Since(start) < maxRepeatTime
 		return (!isCheap || failureCount > maxRepeatCount) && u.sizer.isTooLarge(content.getSplittableSize())
 	}
-	policy := appendPolicy{window: content.getWindow(u.server.Client.GetTiming().GetRoundTripTime()), isTooLarge: isTooLarge}
+	policy := appendPolicy{windowSize: content.getWindowSize(), isTooLarge: isTooLarge}
 	slice, err := u.getWriter(l, false).writeSlice(ctx, data, index, len(header), policy)
 	if errors.Is(err, errSharedPack) {
 		slice, err = u.getWriter(l, true).writeSlice(ctx, data, index, len(header), policy)

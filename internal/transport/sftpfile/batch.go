@@ -121,14 +121,14 @@ func getBatchError(requests batch, replies []reply, batchErr error) error {
 
 // runBatch returns one reply per request or, with an error, the replies that did arrive in order.
 func (s *session) runBatch(ctx context.Context, requests batch) ([]reply, error) {
-	return s.runBatchWithWindow(ctx, requests, transport.Window{})
+	return s.runBatchWithWindow(ctx, requests, 0)
 }
 
-func (s *session) runBatchWithWindow(ctx context.Context, requests batch, window transport.Window) ([]reply, error) {
+func (s *session) runBatchWithWindow(ctx context.Context, requests batch, windowSize int) ([]reply, error) {
 	if !s.hasPredictableHandles {
 		return s.runStepwise(ctx, requests)
 	}
-	replies, err := s.exchangePackets(ctx, requests, predictedHandles, window)
+	replies, err := s.exchangePackets(ctx, requests, predictedHandles, windowSize)
 	if !hasPredictedHandles(requests, replies) {
 		err := errors.New("the SFTP server returned an unexpected handle")
 		s.closeWithError(err)
@@ -164,7 +164,7 @@ func (s *session) runStepwise(ctx context.Context, requests batch) ([]reply, err
 			replies = append(replies, *openFailure)
 			continue
 		}
-		stepReplies, err := s.exchangePackets(ctx, step[:stepLength], handles, transport.Window{})
+		stepReplies, err := s.exchangePackets(ctx, step[:stepLength], handles, 0)
 		replies = append(replies, stepReplies...)
 		if err != nil {
 			s.hasLeakedHandle.Store(true)

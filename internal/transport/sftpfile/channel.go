@@ -26,6 +26,8 @@ const (
 	maxPacketDataSize = 261120
 
 	protocolVersion = 3
+	// subsystemRoundTripCount is the duration of startSubsystem.
+	subsystemRoundTripCount = 3
 )
 
 // Features are what the handshake has found out about a server.
@@ -33,6 +35,8 @@ type Features struct {
 	Extensions            map[string]bool
 	HasPredictableHandles bool
 	PacketDataSize        int
+	// RoundTripTime is that of the login, when the path probably had no queue.
+	RoundTripTime time.Duration
 }
 
 // Channel is the byte stream of an initialized SFTP subsystem, with no pending request and no open handle.
@@ -69,8 +73,14 @@ func OpenChannel(ctx context.Context, route *sshconn.Route, onSignal func(transp
 	})
 	defer timeout.Stop()
 	defer hasEnded.Store(true)
+	var dialStart, dialEnd time.Time
 	sendSignal := func(signal transport.Signal) {
-		if signal == transport.SignalLoginStep {
+		switch signal {
+		case transport.SignalDialing:
+			dialStart = time.Now()
+		case transport.SignalConnected:
+			dialEnd = time.Now()
+		case transport.SignalLoginStep:
 			timeout.Reset(handshakeTimeout)
 		}
 		onSignal(signal)
@@ -78,7 +88,10 @@ func OpenChannel(ctx context.Context, route *sshconn.Route, onSignal func(transp
 	connection, err := route.Dial(ctx, sendSignal)
 	var channel Channel
 	if err == nil {
+		subsystemStart := time.Now()
 		channel, err = startSubsystem(connection, sendSignal, closeWithError)
+		// A lost SYN prolongs the first, and a busy sshd the second.
+		channel.RoundTripTime = min(dialEnd.Sub(dialStart), time.Since(subsystemStart)/subsystemRoundTripCount)
 		connection.SetWaiting(false)
 	}
 	if err != nil {

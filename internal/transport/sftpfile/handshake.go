@@ -36,6 +36,7 @@ func (t *Transport) startSession() *session {
 		s.extensions = channel.Extensions
 		s.hasPredictableHandles = channel.HasPredictableHandles
 		s.packetDataSize = channel.PacketDataSize
+		s.maxIdleLatency = channel.RoundTripTime * 3 / 2
 		t.onSignal(transport.SignalReady)
 		close(s.ready)
 		go s.sendBatches(channel)

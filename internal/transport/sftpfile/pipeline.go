@@ -17,7 +17,7 @@ import (
 type pipeline struct {
 	requests   batch
 	operations []pipelinedOperation
-	window     transport.Window
+	windowSize int
 }
 
 // pipelinedOperation is the part of a pipeline that ends before the request at endIndex.
@@ -80,8 +80,8 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 		} else {
 			requests.addWrites(1, 0, next.data, s.packetDataSize)
 		}
-		if write.Window.Size > 0 && s.hasPredictableHandles {
-			requests = requests.insertReopens(t.getServerPath(write.Path), write.Window.Size)
+		if write.WindowSize > 0 && s.hasPredictableHandles {
+			requests = requests.insertReopens(t.getServerPath(write.Path), write.WindowSize)
 		}
 		var pipelined []transport.Request
 		if next.isLast {
@@ -108,7 +108,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			return transport.Reply{Info: initial, Duration: time.Since(start)}, cmp.Or(appendErr, err,
 				getDirectorySyncError(requests[entrySyncIndex:], replies[entrySyncIndex:]))
 		}
-		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}, write.Window}, pipelined)
+		replies, err = t.finishPipeline(ctx, s, pipeline{requests, []pipelinedOperation{{len(requests), decodeReplies}}, write.WindowSize}, pipelined)
 		return err
 	}
 	if write.IsBulk {
@@ -144,7 +144,7 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 	if len(p.requests) == 0 {
 		return nil, nil
 	}
-	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.window)
+	replies, batchErr := s.runBatchWithWindow(ctx, p.requests, p.windowSize)
 	startIndex := 0
 	for _, operation := range p.operations {
 		if len(replies) < operation.endIndex {

@@ -4,16 +4,14 @@ import (
 	"context"
 	"io"
 	"time"
-
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // windowedBatch is an encoded batch that pauses while its window is full. It closes and reopens its file at
 // intervals, so that other batches can pass it there and still get their predicted handles.
 type windowedBatch struct {
-	packets []byte
-	window  transport.Window
-	writes  []windowedWrite
+	packets    []byte
+	windowSize int
+	writes     []windowedWrite
 	// answered receives a value for the reply to each of writes. It is closed if the caller stops waiting.
 	answered chan struct{}
 }
@@ -52,12 +50,12 @@ func (b batch) insertReopens(serverPath string, interval int) (result batch) {
 	return result
 }
 
-// sendWindowed writes all of b to channel.
+// sendWindowed writes all of b to channel. The window ends once a reply shows that the path has no queue.
 func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
 	sentSize, oldestIndex := 0, 0 // b.writes[oldestIndex] is the oldest unanswered write
 	for index, hasQueue := 0, true; hasQueue && index < len(b.writes); {
 		next, oldest := &b.writes[index], b.writes[oldestIndex]
-		if next.offset-oldest.offset < b.window.Size {
+		if next.offset-oldest.offset < b.windowSize {
 			next.sendTime = time.Now()
 			index++
 			continue
@@ -71,7 +69,7 @@ func (s *session) sendWindowed(channel io.Writer, b windowedBatch) error {
 		if err := s.waitForAnswer(channel, b.answered, next.opensFile); err != nil {
 			return err
 		}
-		hasQueue = time.Since(oldest.sendTime) >= b.window.MaxIdleLatency
+		hasQueue = time.Since(oldest.sendTime) >= s.maxIdleLatency
 		oldestIndex++
 	}
 	_, err := channel.Write(b.packets[sentSize:])

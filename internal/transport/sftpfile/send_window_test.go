@@ -20,13 +20,13 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-const windowedWriteCount = 6
-
-var (
-	writeData = bytes.Repeat([]byte("x"), 1000)
-	// testWindow holds two writes.
-	testWindow = transport.Window{Size: 2000, MaxIdleLatency: time.Second}
+const (
+	windowedWriteCount = 6
+	// testWindowSize holds two writes.
+	testWindowSize = 2000
 )
+
+var writeData = bytes.Repeat([]byte("x"), 1000)
 
 // windowFixture is a session without a server, which has started to send a windowed batch.
 type windowFixture struct {
@@ -41,11 +41,11 @@ func (f *windowFixture) Write(packets []byte) (int, error) {
 	return len(packets), nil
 }
 
-func (f *windowFixture) startWrites(ctx context.Context, writeCount int, window transport.Window) {
+func (f *windowFixture) startWrites(ctx context.Context, writeCount int, windowSize int) {
 	var requests batch
 	requests.addWrites(1, 0, bytes.Repeat(writeData, writeCount), len(writeData))
-	requests = requests.insertReopens("file", testWindow.Size)
-	go func() { _, _ = f.exchangePackets(ctx, requests, predictedHandles, window) }()
+	requests = requests.insertReopens("file", testWindowSize)
+	go func() { _, _ = f.exchangePackets(ctx, requests, predictedHandles, windowSize) }()
 }
 
 func (f *windowFixture) requireSentCount(expected int64) {
@@ -61,9 +61,9 @@ func runWindowTest(t *testing.T, run func(f *windowFixture)) {
 		defer cancel()
 		f := &windowFixture{session: newSession(transport.Options{}), t: t, cancel: cancel}
 		defer f.closeWithError(net.ErrClosed)
-		f.nextID = 0
+		f.maxIdleLatency = time.Second
 		go f.sendBatches(f)
-		f.startWrites(ctx, windowedWriteCount, testWindow)
+		f.startWrites(ctx, windowedWriteCount, testWindowSize)
 		f.requireSentCount(2)
 		run(f)
 	})
@@ -71,12 +71,12 @@ func runWindowTest(t *testing.T, run func(f *windowFixture)) {
 
 func TestWindowHoldsUntilAReplyShowsNoQueue(t *testing.T) {
 	runWindowTest(t, func(f *windowFixture) {
-		time.Sleep(testWindow.MaxIdleLatency)
+		time.Sleep(f.maxIdleLatency)
 		f.deliverReply(0, reply{})
 		f.requireSentCount(3)
 		f.deliverReply(1, reply{})
 		f.requireSentCount(4)
-		time.Sleep(testWindow.MaxIdleLatency - 1)
+		time.Sleep(f.maxIdleLatency - 1)
 		f.deliverReply(4, reply{}) // The third write follows a close and an open.
 		f.requireSentCount(windowedWriteCount)
 	})
@@ -84,15 +84,15 @@ func TestWindowHoldsUntilAReplyShowsNoQueue(t *testing.T) {
 
 func TestOnlyBatchesWithoutAWindowOvertakeAWindowedBatch(t *testing.T) {
 	runWindowTest(t, func(f *windowFixture) {
-		f.startWrites(f.t.Context(), 1, testWindow)
+		f.startWrites(f.t.Context(), 1, testWindowSize)
 		f.requireSentCount(2)
-		f.startWrites(f.t.Context(), 1, transport.Window{})
+		f.startWrites(f.t.Context(), 1, 0)
 		f.requireSentCount(3)
 
-		time.Sleep(testWindow.MaxIdleLatency)
+		time.Sleep(f.maxIdleLatency)
 		f.deliverReply(0, reply{})
 		f.requireSentCount(4)
-		f.startWrites(f.t.Context(), 1, transport.Window{})
+		f.startWrites(f.t.Context(), 1, 0)
 		f.requireSentCount(4) // The file is open.
 	})
 }
@@ -117,7 +117,7 @@ func TestConcurrentWindowedAppendsReachTheirOwnFiles(t *testing.T) {
 			for range 20 {
 				request := transport.Request{
 					Operation: transport.OperationAppend, Path: name, Data: make([]byte, 1+random.IntN(60_000)), IsBulk: true,
-					Window: transport.Window{Size: 5000 * random.IntN(3)}, MustExist: random.IntN(4) == 0,
+					WindowSize: 5000 * random.IntN(3), MustExist: random.IntN(4) == 0,
 				}
 				_, _ = source.Read(request.Data) // It never fails.
 				var expectedErr error

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cuvela/bkv/internal/transport"
 )
 
 // session is one SSH connection with one SFTP channel. It is safe for concurrent use.
@@ -25,11 +23,13 @@ type session struct {
 	isSyncing   atomic.Bool
 	activeCount atomic.Int64 // operations in progress
 
-	// ready is closed when the handshake has succeeded, and the next three fields are final.
+	// ready is closed when the handshake has succeeded, and the next four fields are final.
 	ready                 chan struct{}
 	extensions            map[string]bool
 	hasPredictableHandles bool
 	packetDataSize        int
+	// maxIdleLatency is the time within which the reply to a write shows that the path has no queue.
+	maxIdleLatency time.Duration
 
 	outgoing chan []byte
 	windowed chan windowedBatch
@@ -63,9 +63,9 @@ func (s *session) checkHealth() bool {
 
 // exchangePackets sends requests, and waits for their replies. Without a window, they are one uninterrupted
 // sequence. With an error, it returns the replies before the first missing one.
-func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string, window transport.Window) ([]reply, error) {
+func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string, windowSize int) ([]reply, error) {
 	c := &call{replies: make([]reply, len(requests)), remainingCount: len(requests), done: make(chan struct{})}
-	encoded := windowedBatch{window: window, answered: make(chan struct{}, len(requests))}
+	encoded := windowedBatch{windowSize: windowSize, answered: make(chan struct{}, len(requests))}
 	s.mutex.Lock()
 	firstID := s.nextID
 	s.nextID += uint32(len(requests))
@@ -89,7 +89,7 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	}
 
 	outgoing, windowed := s.outgoing, s.windowed
-	if window.Size > 0 {
+	if windowSize > 0 {
 		outgoing = nil
 	} else {
 		windowed = nil

@@ -93,7 +93,7 @@ func (t *Transport) Ping(ctx context.Context, byteCount int) error {
 		requests.addPathRequest(typeStat, strings.Repeat("/", min(remaining, maxPathLength)))
 	}
 	return t.runOperation(ctx, "ping", ".", func(s *session) error {
-		_, err := s.exchangePackets(ctx, requests, predictedHandles, transport.Window{})
+		_, err := s.exchangePackets(ctx, requests, predictedHandles, 0)
 		return err
 	})
 }
