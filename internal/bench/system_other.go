@@ -2,10 +2,16 @@
 
 package bench
 
-import "os"
+import (
+	"os"
+	"os/exec"
+)
 
 // Sending a nil signal fails, which is the required result on systems that cannot pause a process.
 var pauseSignal, resumeSignal os.Signal
+
+// SetOwnSession does nothing on this system.
+func SetOwnSession(command *exec.Cmd) *exec.Cmd { return command }
 
 // SyncDisks does nothing on this system.
 func SyncDisks() {}

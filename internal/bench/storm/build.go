@@ -92,7 +92,7 @@ func (b *build) startAgents(ctx context.Context) {
 		return
 	}
 	for _, lab := range b.labs {
-		agent := bench.StartProcess(lab.NewCommand(ctx, "agent"))
+		agent := bench.StartProcess(bench.SetOwnSession(lab.NewCommand(ctx, "agent")))
 		b.environment.AddCleanup(agent.Stop)
 		b.agents = append(b.agents, agent)
 	}

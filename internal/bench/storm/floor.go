@@ -2,16 +2,17 @@ package storm
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
-	"path"
 	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/bench"
+	"github.com/cuvela/bkv/internal/remote/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // RunFloor is the whole of one floor process. args are floorCold or floorWarm, a local file, a path on the
 // servers, and the servers' URLs. It appends the file to every server concurrently, and retries without
-// delay. A warm process first logs in, and then waits at the gate.
+// delay. Before the gate, a warm process makes an untimed append, which grows the TCP windows as an earlier push does.
 func RunFloor(args []string) error {
 	if len(args) < 4 {
 		return fmt.Errorf("usage: %s cold|warm FILE PATH URL", FloorCommand)
@@ -39,31 +40,37 @@ func RunFloor(args []string) error {
 		return err
 	}
 	if mode == floorWarm {
-		logIn := func(ctx context.Context, server transport.Transport) error {
-			_, err := server.Stat(ctx, path.Dir(remotePath))
+		if _, err := appendPayload(servers, payloadPath, remotePath); err != nil {
 			return err
 		}
-		if err := errors.Join(sendToServers(context.Background(), servers, logIn), waitAtGate()); err != nil {
+		if err := waitAtGate(); err != nil {
 			return err
 		}
 	}
-	return appendPayload(servers, payloadPath, remotePath)
+	report, err := appendPayload(servers, payloadPath, remotePath)
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
 }
 
-// appendPayload appends a local file to each of servers, and prints the counters as "bkv --json" does.
-func appendPayload(servers []transport.Transport, payloadPath, remotePath string) error {
+// appendPayload appends a local file to each of servers, with the packets and the window of a push.
+func appendPayload(servers []transport.Transport, payloadPath, remotePath string) (bench.Report, error) {
 	payload, err := os.ReadFile(payloadPath)
 	if err != nil {
-		return err
+		return bench.Report{}, err
+	}
+	request := transport.Request{
+		Operation: transport.OperationAppend, Path: remotePath, Data: payload,
+		IsBulk: true, BytesPerSecond: bench.GetStandardLink().Bandwidth, WindowSize: upload.GetWindowSize(len(payload)),
 	}
 	var requestCount atomic.Int64
 	err = sendToServers(context.Background(), servers, func(ctx context.Context, server transport.Transport) error {
 		requestCount.Add(1)
-		return server.Append(ctx, remotePath, payload)
+		_, err := transport.SendPipeline(ctx, server, []transport.Request{request})
+		return err
 	})
-	fmt.Printf(`{"request_count":%d,"retry_count":%d,"data_bytes":%d}`+"\n",
-		requestCount.Load(), requestCount.Load()-int64(len(servers)), len(payload)*len(servers))
-	return err
+	return bench.Report{
+		RequestCount: requestCount.Load(), RetryCount: requestCount.Load() - int64(len(servers)),
+		DataBytes: int64(len(payload) * len(servers)),
+	}, err
 }
 
 // openTransports performs no I/O: each transport connects on first use.

@@ -59,7 +59,7 @@ func startAtGate(commands []*exec.Cmd) (*gate, error) {
 	for _, command := range commands {
 		command.Stdin = gateReader
 		command.ExtraFiles = []*os.File{readyWriter}
-		g.processes = append(g.processes, bench.StartProcess(command))
+		g.processes = append(g.processes, bench.StartProcess(bench.SetOwnSession(command)))
 	}
 	readyWriter.Close()
 	if _, err := io.ReadFull(readyReader, make([]byte, len(commands))); err != nil {

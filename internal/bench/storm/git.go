@@ -116,7 +116,7 @@ func (g *git) startControlMasters(ctx context.Context, index int) error {
 		destination.Path = ""
 		const script = `eval "exec $GIT_SSH_COMMAND" -M -N '"$0"'`
 		command := g.newCommand(context.WithoutCancel(ctx), index, shellPath, "-c", script, destination.String())
-		master := bench.StartProcess(command)
+		master := bench.StartProcess(bench.SetOwnSession(command))
 		g.environment.AddCleanup(master.Stop)
 		masters = append(masters, master)
 	}

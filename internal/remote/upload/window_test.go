@@ -15,7 +15,7 @@ func TestOnlyAnOrdinaryPushHasAWindow(t *testing.T) {
 	}{
 		"ordinary": {
 			content:  sliceContent{data: data, dependencies: []remote.Link{{Commit: lengthlog.ID{1}}}},
-			expected: OrdinaryWindowSize,
+			expected: ordinaryWindowSize,
 		},
 		"large":       {content: sliceContent{data: make([]byte, 3_000_000)}},
 		"part":        {content: sliceContent{data: data, isPart: true}},
