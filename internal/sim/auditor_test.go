@@ -190,6 +190,10 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 	for _, entry := range entries {
 		record := data[slice.DataOffset+entry.Offset:][:entry.Length]
 		kind, body, err := w.history.decodeRecord(record)
+		if err != nil {
+			a.server.addUploadedBases()
+			kind, body, err = w.history.decodeRecord(record)
+		}
 		if err != nil || object.ComputeHash(kind, body) != entry.Hash || (pack.IsDelta(record) && pack.GetDeltaBase(record) != entry.Base) {
 			a.failf("I3: the committed slice at %d of pack %s does not match its table: %v", slice.IndexOffset, slice.Pack, err)
 		}
