@@ -70,8 +70,9 @@ The offset takes 40 bits of the name's random field, so the earlier releases sti
 checkpoint still deceives a push, but that forger has a lab's key, and can send the same truncate directly. The lock of a copied
 clone can have the same effect, if its rollback copy omits the other copy's pushes.
 
-A lock of 0.1 or 0.2 has no offset, so at first its bytes stayed once the record exceeded 4 MiB. On format 1, such a lock now gets a replay
-of the last 4 MiB. The client that wrote it truncates with no replay at all.
+A lock of 0.1 or 0.2 has no offset, so once the record exceeds 4 MiB its bytes stay until `maintain`. A replay of only the last 4 MiB was
+tried (384e7b2) and removed. It misses a commit between the lock and that window: with a checkpoint that also omitted the commit,
+a directed test truncated 100 of 200 committed bytes.
 
 ## The slice index after read errors, and the cost of part keys
 

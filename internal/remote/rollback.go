@@ -93,10 +93,6 @@ func (s *Server) planTruncations(ctx context.Context, pack *sealedPack) error {
 		if err := s.checkRollbackCopy(name, epoch, pack.final); err != nil {
 			return err
 		}
-		if stored.RecordOffset == 0 && s.view.format.Version == 1 {
-			// Releases 0.1 and 0.2 state no offset, and their own rollbacks trust the checkpoint for the whole record.
-			stored.RecordOffset = s.GetDurableSummary().Position.Offset - s.GetSizes().RollbackReplay
-		}
 		if stored.Epoch == epoch && stored.RecordOffset > pack.stored.RecordOffset {
 			pack.stored = stored
 		}

@@ -9,8 +9,7 @@ import (
 
 // A truncate cannot be undone, and anybody with write access can compute the digests of a checkpoint. So each seal and
 // final length is confirmed by a replay that uses no checkpoint. It starts from the pack's rollback copy, at the offset
-// that the copy states, or else from offset 0. Under a lock of release 0.1 or 0.2 it may cover only the last
-// Sizes.RollbackReplay bytes. A pack that it does not confirm stays sealed and keeps its bytes.
+// that the copy states, or else from offset 0. A pack that it does not confirm stays sealed and keeps its bytes.
 
 // RequireReplayForTruncation makes the session's rollbacks replay from offset 0, whatever the length of the record.
 // They then trust no lock either, which matters for a client that has more permissions than those that write locks.

@@ -43,12 +43,15 @@ func TestRollbackTruncatesOnlyWhatAReplayConfirms(t *testing.T) {
 		"right": newPack(200, 0), "short": newPack(100, 0), "absent": {}, "sealed": newPack(200, 1),
 	}
 	for _, test := range []struct {
-		name                                         string
-		isLongRecord, hasLock, isCommand, mayConfirm bool
+		name                                                        string
+		isLongRecord, hasLock, hasLegacyLock, isCommand, mayConfirm bool
 	}{
 		{name: "short record", mayConfirm: true},
 		{name: "long record with a lock", isLongRecord: true, hasLock: true, mayConfirm: true},
 		{name: "long record without a lock", isLongRecord: true},
+		{name: "short record with a lock of 0.2", hasLegacyLock: true, mayConfirm: true},
+		{name: "long record with a lock of 0.2", isLongRecord: true, hasLegacyLock: true},
+		{name: "long record with a lock of 0.2 in a command", isLongRecord: true, hasLegacyLock: true, isCommand: true, mayConfirm: true},
 		{name: "long record in a command", isLongRecord: true, isCommand: true, mayConfirm: true},
 	} {
 		for checkpointName, forged := range checkpoints {
@@ -59,16 +62,24 @@ func TestRollbackTruncatesOnlyWhatAReplayConfirms(t *testing.T) {
 					MustSucceed(t, writer.AppendBarrier(ctx))
 				}
 				abandoned := AbandonedPack{ID: testPack}
+				stored := RollbackCopy{Server: writer.GetFormat().Server, Epoch: 1, Lengths: lengthlog.Lengths{Data: 100}}
 				if test.hasLock {
-					stored := RollbackCopy{Server: writer.GetFormat().Server, Epoch: 1, Lengths: lengthlog.Lengths{Data: 100}}
 					abandoned.LockNames = []string{writer.NewLockName(testPack, stored)}
+				} else if test.hasLegacyLock {
+					abandoned.LockNames = []string{stored.formatLockName(testPack, writer.GenerateID())}
 				}
 				commitTestSlice(t, writer, 1)
+				for test.isLongRecord && test.hasLegacyLock && writer.GetSummary().Position.Offset < 3*maxReplayLength {
+					MustSucceed(t, writer.AppendBarrier(ctx))
+				}
 				appendTestData(t, writer)
 				forgeCheckpoint(t, writer, forged)
 
 				other := loadNewSession(t, writer)
 				other.environment.Sizes.RollbackReplay = maxReplayLength
+				if test.hasLegacyLock {
+					other.view.format.Version = 1
+				}
 				if test.isCommand {
 					other.RequireReplayForTruncation()
 				}
@@ -106,15 +117,6 @@ func rollBackOnLongRecord(t *testing.T, takeLock func(*Server, RollbackCopy) str
 	info, err := os.Stat(filepath.Join(server.URL, GetDataPath(testPack)))
 	MustSucceed(t, err)
 	return info.Size()
-}
-
-func TestRollbackTruncatesUnderTheLockOfAnEarlierRelease(t *testing.T) {
-	size := rollBackOnLongRecord(t, func(server *Server, stored RollbackCopy) string {
-		return stored.formatLockName(testPack, server.GenerateID())
-	})
-	if size != testSliceLength {
-		t.Errorf("the data file has %d bytes, expected %d", size, testSliceLength)
-	}
 }
 
 // A clone that has fetched since the seal of its pack still starts its next upload in that pack.
