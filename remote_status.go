@@ -124,6 +124,8 @@ type ReflogEntry struct {
 	Time   time.Time `json:"time"`
 	// URLs are the servers on which the branch has had Commit as its head.
 	URLs []string `json:"urls"`
+	// FollowsGap is set if the servers may have lost the entries of pushes between Previous and Commit.
+	FollowsGap bool `json:"follows_gap,omitempty"`
 }
 
 // ReadReflog returns, newest first, the moves of the named remote's branches and tags. branches, if
@@ -147,7 +149,7 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 		_, name, _ := strings.Cut(move.Name, "/")
 		entries[index] = ReflogEntry{
 			Name: name, IsTag: strings.HasPrefix(move.Name, tagNamespace), Commit: move.Commit, Previous: move.Previous,
-			Author: move.Author, Time: time.Unix(move.Time, 0).UTC(), URLs: move.URLs,
+			Author: move.Author, Time: time.Unix(move.Time, 0).UTC(), URLs: move.URLs, FollowsGap: move.FollowsGap,
 		}
 	}
 	for _, pattern := range branches {

@@ -20,23 +20,36 @@ type RefMove struct {
 
 // ListRefMoves returns the moves of the selected refs, newest first. The moves of one server keep their
 // order, and the authors' clocks interleave those that only one server has. It skips a server that has
-// lost data, and succeeds if one server can be read; see CheckReadComplete.
+// lost data, and succeeds if one server can be read; see CheckReadComplete. It warns if moves may be missing.
 func ListRefMoves(ctx context.Context, session *mirror.Session, patterns Patterns) ([]RefMove, error) {
 	if err := session.Load(ctx, lengthlog.Selection{}); err != nil {
 		return nil, err
 	}
 	lists := make([][]ServerRefMove, len(session.Members))
+	isComplete := make([]bool, len(session.Members))
 	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
-		moves, err := listServerRefMoves(ctx, m.Server, patterns.NewMatcher())
-		if err == nil {
-			lists[slices.Index(session.Members, m)] = moves
+		moves, hasGap, err := listServerRefMoves(ctx, m.Server, patterns.NewMatcher())
+		if index := slices.Index(session.Members, m); err == nil {
+			lists[index], isComplete[index] = moves, !hasGap
 		}
 		return err
 	})
 	if len(session.ListUsable()) == 0 {
 		return nil, session.GetFailure(ctx)
 	}
-	// The longer record comes first: a restored server has only the repair's move in place of many.
+	moves := mergeRefMoves(session, lists)
+	followsGap := func(move RefMove) bool { return move.FollowsGap }
+	if server := session.ListUsable()[0]; !slices.Contains(isComplete, true) {
+		server.Warnf("the reflog may omit pushes: after a loss of data, no intact server has supplied the entries")
+	} else if index := slices.IndexFunc(moves, followsGap); index >= 0 {
+		server.Warnf("the reflog may omit pushes, most recently before the move of %s to %.12s", moves[index].Name, moves[index].Commit)
+	}
+	return moves, nil
+}
+
+// mergeRefMoves returns, newest first, the union of lists, which has the moves of each of session.Members.
+func mergeRefMoves(session *mirror.Session, lists [][]ServerRefMove) []RefMove {
+	// The longer record comes first, since the other may have one move in place of many.
 	first := 0
 	if last := len(lists) - 1; len(lists[last]) > len(lists[0]) {
 		first = last
@@ -68,11 +81,14 @@ func ListRefMoves(ctx context.Context, session *mirror.Session, patterns Pattern
 		merged, *next = append(merged, (*next)[0]), (*next)[1:]
 	}
 	slices.Reverse(merged)
-	return merged, nil
+	return merged
 }
 
 // isOriginal reports whether move, rather than the same move on the other server, was the push itself.
 func isOriginal(move, other ServerRefMove) bool {
+	if move.FollowsGap != other.FollowsGap {
+		return other.FollowsGap
+	}
 	isCopy, isOtherCopy := remote.IsCopyAuthor(move.Author), remote.IsCopyAuthor(other.Author)
 	if isCopy != isOtherCopy {
 		return isOtherCopy
@@ -125,24 +141,39 @@ type ServerRefMove struct {
 	// Author and Time, in Unix seconds, are as the client stated them.
 	Author string
 	Time   int64
+	// FollowsGap is set if the ref may have had other heads between Previous and this one.
+	FollowsGap bool
 }
 
-// listServerRefMoves returns, oldest first, the moves of the refs that isSelected accepts. It follows Load.
+// listServerRefMoves returns, oldest first, the moves of the refs that isSelected accepts, and whether the record has
+// lost entries that may have moved any ref. It follows Load.
 func listServerRefMoves(
 	ctx context.Context, server *remote.Server, isSelected func(name string) bool,
-) (moves []ServerRefMove, err error) {
+) (moves []ServerRefMove, hasGap bool, err error) {
 	tables := lengthlog.NewTables()
+	var summary lengthlog.Summary
+	comparedCount := 0
 	err = server.ScanRecords(ctx, lengthlog.Position{}, -1, func(record *lengthlog.Record) error {
-		count := len(moves)
+		marker := remote.GetLossMarker(summary, record)
+		summary, hasGap = record.After, hasGap || marker == remote.GapMarker || record.After.DamageOffset != 0
+		for ; marker == remote.RestoreMarker && server.GetFormat().Count == 2 && comparedCount < len(moves); comparedCount++ {
+			moves[comparedCount].FollowsGap = true
+		}
+		count, origin := len(moves), remote.GetOrigin(record)
 		for _, update := range record.Updates {
 			if previous := tables.Refs[update.Name].Head; previous != update.Head && isSelected(update.Name) {
-				moves = append(moves, ServerRefMove{remote.Head{Name: update.Name, Commit: update.Head}, previous, record.Author, record.Time})
+				head := remote.Head{Name: update.Name, Commit: update.Head}
+				moves = append(moves, ServerRefMove{head, previous, origin.Author, origin.Time, origin.FollowsGap()})
 			}
 		}
-		if tables.Apply(record) != lengthlog.Accepted {
+		outcome := tables.Apply(record)
+		if outcome != lengthlog.Accepted {
 			moves = moves[:count]
+		}
+		if outcome != lengthlog.Voided && origin.HasComparedServers() {
+			comparedCount = len(moves)
 		}
 		return nil
 	})
-	return moves, err
+	return moves, hasGap, err
 }

@@ -19,10 +19,15 @@ type timelineScan struct {
 	// head is that of the last move.
 	head object.Hash
 
-	// comparedCount is the number of moves up to the last entry that records a position of the other server.
+	// comparedCount is the number of moves up to the last entry that has compared the servers.
 	comparedCount int
 	// isStale is set while the stale flag shows a loss of data, and isInLoss from then until the next sample.
 	isStale, isInLoss bool
+	// lossEndIndex is the index of the move that ended the last loss. isGapOpen is set if the current one is a gap.
+	lossEndIndex int
+	isGapOpen    bool
+	// summary is the state after the last record.
+	summary lengthlog.Summary
 	// isRepairing has the authors that have appended a repair label, and have not moved a ref since.
 	isRepairing map[string]bool
 }
@@ -50,7 +55,7 @@ func readTimeline(
 	}
 	scan.samples.addOwn(own)
 	// Corruption before the checkpoint does not take a server out of service, but hides moves from the scan.
-	if current := state.Refs[name].Head; scan.isInLoss || current != scan.head {
+	if current := state.Refs[name].Head; scan.isGapOpen || current != scan.head {
 		scan.addMove(timeline.Move{Head: current, FollowsGap: true})
 	}
 	samples, err := addFileTimes(ctx, server, &scan.samples, scan.tables.Packs)
@@ -65,16 +70,12 @@ func newTimelineScan(name string, isPair bool) *timelineScan {
 }
 
 func (t *timelineScan) addRecord(record *lengthlog.Record) {
-	outcome := t.tables.Apply(record)
+	outcome, marker := t.tables.Apply(record), remote.GetLossMarker(t.summary, record)
+	t.summary = record.After
 	if record.Void || record.Kind == lengthlog.KindBarrier {
 		return
 	}
-	// An epoch whose flag the next entry clears shows no loss.
-	wasStale := t.isStale
-	t.isStale = record.After.IsStale() && (wasStale || record.Kind != lengthlog.KindEpoch)
-	if t.isStale && !wasStale {
-		t.beginLoss()
-	}
+	t.trackStaleFlag(record, marker)
 	if record.Kind != lengthlog.KindCommit {
 		return
 	}
@@ -82,35 +83,69 @@ func (t *timelineScan) addRecord(record *lengthlog.Record) {
 	if t.isInLoss {
 		t.endLoss()
 	}
+	switch marker {
+	case remote.RestoreMarker:
+		t.markUncomparedMoves()
+	case remote.GapMarker:
+		t.extendGapToLastMove()
+		t.addMove(timeline.Move{Head: t.head, FollowsGap: true})
+	}
 	if remote.HasRepairLabel(record) {
 		t.isRepairing[record.Author] = true
 	}
+	origin := remote.GetOrigin(record)
 	if outcome == lengthlog.Accepted && len(record.Updates) > 0 {
-		t.addUpdates(record, t.isStale || t.isCopy(record))
+		t.addUpdates(record, origin)
 		delete(t.isRepairing, record.Author)
 	}
-	if record.Peer.Offset > 0 {
+	if origin.HasComparedServers() {
 		t.comparedCount = len(t.moves)
 	}
 }
 
-func (t *timelineScan) addUpdates(record *lengthlog.Record, isCopy bool) {
+// trackStaleFlag begins a loss if record sets the stale flag. If it clears the flag, marker says whether a gap remains.
+func (t *timelineScan) trackStaleFlag(record *lengthlog.Record, marker string) {
+	// An epoch whose flag the next entry clears shows no loss.
+	wasStale := t.isStale
+	t.isStale = record.After.IsStale() && (wasStale || record.Kind != lengthlog.KindEpoch)
+	switch {
+	case t.isStale == wasStale:
+	case t.isStale:
+		t.beginLoss()
+	case marker != remote.GapMarker:
+		t.isInLoss, t.comparedCount = t.isGapOpen, len(t.moves)
+	case t.isInLoss:
+		t.isGapOpen = true
+	default:
+		// The gap may also follow any of the moves that were replayed from the other server.
+		t.markGaps(t.lossEndIndex)
+		if last := t.moves[len(t.moves)-1]; last.Original != nil {
+			t.addMove(timeline.Move{Head: t.head, FollowsGap: true})
+		}
+	}
+}
+
+func (t *timelineScan) addUpdates(record *lengthlog.Record, origin remote.Origin) {
 	for _, update := range record.Updates {
 		if update.Name == t.name && update.Head != t.head {
-			t.addMove(timeline.Move{Head: update.Head, FollowsGap: isCopy})
+			move := timeline.Move{Head: update.Head, FollowsGap: origin.FollowsGap()}
+			if origin.IsReplayed && origin.HasClockOffset {
+				original := newEntrySample(origin.Author, origin.Time, origin.Annotation)
+				move.Original = &original.ClockSample
+			} else if origin.IsReplayed || t.isLegacyCopy(record) {
+				move.FollowsGap = true // only the original record could confirm the client's clock
+			}
+			t.addMove(move)
 		} else if update.Expected.IsZero() && update.Name == remote.GetRecoveredName(remote.Head{Name: t.name, Commit: update.Head}) {
 			t.addMove(timeline.Move{Head: t.head, LostHead: update.Head})
 		}
 	}
 }
 
-// isCopy reports whether the heads of record may have reached the other server, or an earlier disk, before it.
-func (t *timelineScan) isCopy(record *lengthlog.Record) bool {
-	stamp, isAnnotated := remote.DecodeAnnotation(record.Push)
-	if remote.IsCopyAuthor(record.Author) || stamp.Flags&remote.FlagCatchUp != 0 {
-		return true
-	}
-	// The repair of the first release moves refs in entries that have no slice and no peer position.
+// isLegacyCopy reports whether record is from a repair of release 0.1, which moves refs in entries that have no slice
+// and no peer position.
+func (t *timelineScan) isLegacyCopy(record *lengthlog.Record) bool {
+	_, isAnnotated := remote.DecodeAnnotation(record.Push)
 	isBare := len(record.Slices) == 0 && record.Peer.Offset == 0
 	return isBare && (t.isRepairing[record.Author] || (!isAnnotated && t.isPair && record.Durable.Offset > 0))
 }
@@ -118,33 +153,51 @@ func (t *timelineScan) isCopy(record *lengthlog.Record) bool {
 // addMove adds move at the time of the latest sample.
 func (t *timelineScan) addMove(move timeline.Move) {
 	if move.FollowsGap && move.Head != t.head {
-		// The gap extends back to the move that set the current head.
-		for index := len(t.moves) - 1; index >= 0 && t.getHeadBefore(index) == t.head; index-- {
-			t.moves[index].FollowsGap = true
-		}
+		t.extendGapToLastMove()
 	}
 	move.SampleIndex = t.samples.keepLatest()
 	t.moves = append(t.moves, move)
 	t.head = move.Head
 }
 
-func (t *timelineScan) getHeadBefore(moveIndex int) object.Hash {
-	return timeline.Record{Moves: t.moves}.GetHead(moveIndex)
+// extendGapToLastMove extends the gap before the next move back to the move that set the current head.
+func (t *timelineScan) extendGapToLastMove() {
+	record := timeline.Record{Moves: t.moves}
+	for index := len(t.moves) - 1; index >= 0 && record.GetHead(index) == t.head; index-- {
+		t.moves[index].FollowsGap = true
+	}
 }
 
-// beginLoss starts a gap at the last entry before a stale flag.
-func (t *timelineScan) beginLoss() {
-	if t.isPair {
-		// Pushes that did not reach the other server could not notice the loss, so it may precede them.
-		for index := t.comparedCount; index < len(t.moves); index++ {
-			t.moves[index].FollowsGap = true
-		}
+// markGaps sets FollowsGap on the moves from startIndex on.
+func (t *timelineScan) markGaps(startIndex int) {
+	for index := startIndex; index < len(t.moves); index++ {
+		t.moves[index].FollowsGap = true
 	}
+}
+
+// markUncomparedMoves follows a loss. Pushes that did not reach the other server could not notice it, so it may precede
+// them.
+func (t *timelineScan) markUncomparedMoves() {
+	start, record := t.comparedCount, timeline.Record{Moves: t.moves}
+	if !t.isPair || start == len(t.moves) {
+		return
+	}
+	// The delimiters before a replayed move were appended after its push.
+	for isReplayed := t.moves[start].Original != nil; isReplayed && start > 0 && record.GetHead(start-1) == record.GetHead(start); {
+		start--
+	}
+	t.markGaps(start)
+}
+
+// beginLoss delimits a possible gap at the last entry before a stale flag.
+func (t *timelineScan) beginLoss() {
+	t.markUncomparedMoves()
 	t.addMove(timeline.Move{Head: t.head})
 	t.isInLoss = true
 }
 
 func (t *timelineScan) endLoss() {
-	t.addMove(timeline.Move{Head: t.head, FollowsGap: true})
-	t.isInLoss = false
+	t.addMove(timeline.Move{Head: t.head, FollowsGap: t.isGapOpen})
+	t.isInLoss, t.isGapOpen = false, false
+	t.lossEndIndex, t.comparedCount = len(t.moves)-1, len(t.moves)
 }

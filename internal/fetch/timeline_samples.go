@@ -53,13 +53,19 @@ func newSampleList() sampleList {
 	}
 }
 
-func (l *sampleList) addRecord(record *lengthlog.Record) {
-	sample := entrySample{end: record.After.Position.Offset}
-	sample.Clock = record.Author[strings.LastIndexByte(record.Author, '@')+1:]
-	sample.ClientTime = min(record.Time, maxSampleTime)
-	if stamp, _ := remote.DecodeAnnotation(record.Push); stamp.HasClockOffset {
-		sample.setOffset(stamp.ClockOffset, timeline.Observed)
+func newEntrySample(author string, clientTime int64, annotation remote.Annotation) (sample entrySample) {
+	sample.Clock = author[strings.LastIndexByte(author, '@')+1:]
+	sample.ClientTime = min(clientTime, maxSampleTime)
+	if annotation.HasClockOffset {
+		sample.setOffset(annotation.ClockOffset, timeline.Observed)
 	}
+	return sample
+}
+
+func (l *sampleList) addRecord(record *lengthlog.Record) {
+	annotation, _ := remote.DecodeAnnotation(record.Push)
+	sample := newEntrySample(record.Author, record.Time, annotation)
+	sample.end = record.After.Position.Offset
 	for _, slice := range record.Slices {
 		l.packsByAuthor[record.Author] = slice.Pack
 		l.lastByPack[slice.Pack] = sample

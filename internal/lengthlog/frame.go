@@ -38,6 +38,13 @@ func (e *Entry) Encode() ([]byte, error) {
 	return bytes.Repeat(frame, 2), nil
 }
 
+// HasRoomForHeader reports whether the commit entry e still fits in a frame after its nonce, epoch,
+// positions, push ID and time are set.
+func (e *Entry) HasRoomForHeader() bool {
+	const maxHeaderSize = 512
+	return len(encodeFrame(e.appendCommit(nil))) <= MaxFrameSize-maxHeaderSize
+}
+
 func encodeFrame(payload []byte) []byte {
 	checksum := ComputeDigest(payload)
 	frame := append(make([]byte, 0, len(payload)+32), frameStart)

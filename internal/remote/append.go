@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -45,34 +46,57 @@ func (s *Server) NewEntry(entry lengthlog.Entry) lengthlog.Entry {
 	return entry
 }
 
-// appendAttempts sends entry, with a new nonce each time, until one append is acknowledged. Each attempt is
-// followed by pipelined. It is safe for concurrent use.
+// encodeAttempt gives each of entries a new nonce, and returns their bytes and the last nonce. An update of a ref that
+// an earlier one of entries moves expects that entry's nonce.
+func (s *Server) encodeAttempt(entries []lengthlog.Entry) (data []byte, nonce lengthlog.ID, err error) {
+	tokens := map[string]lengthlog.ID{}
+	for _, entry := range entries {
+		nonce = s.GenerateID()
+		entry.Nonce, entry.Updates = nonce, slices.Clone(entry.Updates)
+		for index, update := range entry.Updates {
+			entry.Updates[index].Expected = cmp.Or(tokens[update.Name], update.Expected)
+		}
+		for _, update := range entry.Updates {
+			tokens[update.Name] = nonce
+		}
+		encoded, err := entry.Encode()
+		if err != nil {
+			return nil, nonce, err
+		}
+		data = append(data, encoded...)
+	}
+	return data, nonce, nil
+}
+
+// appendAttempts sends entries in one append, with new nonces each time, until an append is acknowledged. Each attempt
+// is followed by pipelined. It returns the attempts of the last entry, and is safe for concurrent use.
 func (s *Server) appendAttempts(
-	ctx context.Context, entry lengthlog.Entry, pipelined ...transport.Request,
+	ctx context.Context, entries []lengthlog.Entry, pipelined ...transport.Request,
 ) (attempts, error) {
 	var mutex sync.Mutex
 	var nonces []lengthlog.ID
-	request := reliable.Request{IsWrite: true, Size: 256 * (len(entry.Updates) + len(entry.Slices))}
+	request := reliable.Request{IsWrite: true}
+	for _, entry := range entries {
+		request.Size += 256 * (len(entry.Updates) + len(entry.Slices))
+	}
 	sent, err := reliable.Run(ctx, s.Client, request, func(ctx context.Context) (attempts, error) {
-		attempt := entry
-		attempt.Nonce = s.GenerateID()
-		encoded, err := attempt.Encode()
+		encoded, nonce, err := s.encodeAttempt(entries)
 		if err != nil {
 			return attempts{}, err
 		}
 		mutex.Lock()
-		nonces = append(nonces, attempt.Nonce)
+		nonces = append(nonces, nonce)
 		mutex.Unlock()
 		// A server enters service by an entry of another kind, whose append makes the directory entry durable.
 		write := transport.Request{
 			Operation: transport.OperationAppend, Path: LengthsPath, Data: encoded,
-			HasDurableEntry: entry.Kind == lengthlog.KindCommit,
+			HasDurableEntry: entries[0].Kind == lengthlog.KindCommit,
 		}
 		replies, err := s.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
 		if err != nil {
 			return attempts{}, err
 		}
-		return attempts{acknowledged: attempt.Nonce, replies: replies[1:]}, nil
+		return attempts{acknowledged: nonce, replies: replies[1:]}, nil
 	})
 	sent.nonces = nonces
 	if errors.Is(err, transport.ErrSyncFailed) {
@@ -145,7 +169,7 @@ func (s *Server) appendAndReadBack(ctx context.Context, entry lengthlog.Entry, f
 		requests = append(requests, next.Requests...)
 	}
 	waitForPrefetch := s.startPrefetch(ctx)
-	sent, err := s.appendAttempts(ctx, entry, requests...)
+	sent, err := s.appendAttempts(ctx, []lengthlog.Entry{entry}, requests...)
 	waitForPrefetch()
 	if err != nil {
 		return sent, err
@@ -177,7 +201,6 @@ type CommitResult struct {
 // CommitEntry appends a commit entry. If the view has moved to a checkpoint that already includes the entry, the
 // outcome may be Voided or refused although the entry was accepted. Sending the entry again is always harmless.
 func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followUps ...FollowUp) (CommitResult, error) {
-	s.measureClockForCopy(ctx, entry)
 	entry = s.stampEntry(entry)
 	var selection lengthlog.Selection
 	for _, update := range entry.Updates {
@@ -210,36 +233,38 @@ func (s *Server) CommitEntry(ctx context.Context, entry lengthlog.Entry, followU
 
 // SendCommitEntry appends a commit entry whose outcome does not matter, without a read-back.
 func (s *Server) SendCommitEntry(ctx context.Context, entry lengthlog.Entry) error {
-	_, err := s.appendAttempts(ctx, s.stampEntry(entry))
+	_, err := s.appendAttempts(ctx, []lengthlog.Entry{s.stampEntry(entry)})
 	return err
 }
 
-// MoveRefs appends updates, whose slices must be durably committed, in an entry by author. It leaves out those whose
-// refs have changed, and returns the number of the others. peer is a durable position of the other server, or zero.
-// The refs of one push must move together, so it splits updates only if they exceed lengthlog.MaxFrameSize.
-func (s *Server) MoveRefs(ctx context.Context, updates []lengthlog.Update, author string, peer lengthlog.Position,
-) (movedCount int, err error) {
-	for len(updates) > 0 {
-		entry := s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindCommit, Push: s.GenerateID(), Author: author, Updates: updates, Peer: peer})
-		if entry.Epoch != s.GetCopyEpoch() {
-			return movedCount, ErrPackSealed
-		}
-		for _, err := entry.Encode(); err != nil && len(entry.Updates) > 1; _, err = entry.Encode() {
-			entry.Updates = entry.Updates[:len(entry.Updates)/2]
-		}
-		switch result, err := s.CommitEntry(ctx, entry); {
-		case err != nil:
-			return movedCount, err
-		case result.Outcome == lengthlog.Voided:
-			return movedCount, ErrPackSealed
-		case result.Outcome == lengthlog.Accepted:
-			movedCount, updates = movedCount+len(entry.Updates), updates[len(entry.Updates):]
-		default:
-			unchanged := slices.DeleteFunc(slices.Clone(entry.Updates), func(update lengthlog.Update) bool {
-				return result.state.Refs[update.Name].Token != update.Expected
-			})
-			updates = append(unchanged, updates[len(entry.Updates):]...)
-		}
+// MoveRefs appends entries, which have only an Author and Updates, and reads back a durable prefix that follows them.
+// The slices of the updates must be durably committed. peer is a durable position of the other server, or zero. Any
+// entry may be refused or torn, so the caller compares the refs afterwards.
+func (s *Server) MoveRefs(ctx context.Context, entries []lengthlog.Entry, peer lengthlog.Position) error {
+	epoch := s.GetCopyEpoch()
+	if s.getEpoch() != epoch {
+		return ErrPackSealed
 	}
-	return movedCount, nil
+	if err := s.confirmFence(ctx, epoch); err != nil {
+		return err
+	}
+	if !s.HasObservedClock() { // the time of a copy ends a gap in the record
+		_, _ = s.MeasureClock(ctx) // after a failure the entries state only the client's time
+	}
+	stamped := make([]lengthlog.Entry, len(entries))
+	for index, entry := range entries {
+		entry = s.NewEntry(entry)
+		entry.Epoch, entry.Push, entry.Peer = epoch, s.GenerateID(), peer
+		stamped[index] = s.stampEntry(entry)
+	}
+	if _, err := s.appendAttempts(ctx, stamped); err != nil {
+		return err
+	}
+	if err := s.AppendBarrier(ctx); err != nil {
+		return err
+	}
+	if s.GetDurableSummary().Position.Epoch != epoch {
+		return ErrPackSealed
+	}
+	return nil
 }

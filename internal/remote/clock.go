@@ -3,8 +3,6 @@ package remote
 import (
 	"context"
 	"time"
-
-	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
 // clockPath is an empty file, which a client replaces to read the server's clock from its modification time.
@@ -32,12 +30,4 @@ func (s *Server) MeasureClock(ctx context.Context) (time.Time, error) {
 	}
 	s.ObserveClock(info.ModTime)
 	return info.ModTime, nil
-}
-
-// measureClockForCopy reads the server's clock if entry copies heads, and no upload has observed it. The time
-// of such an entry ends a gap in the record.
-func (s *Server) measureClockForCopy(ctx context.Context, entry lengthlog.Entry) {
-	if IsCopyAuthor(entry.Author) && len(entry.Updates) > 0 && !s.HasObservedClock() {
-		_, _ = s.MeasureClock(ctx) // the entry then states only the client's time
-	}
 }

@@ -179,13 +179,13 @@ func (s *Server) CompleteFence(ctx context.Context) error {
 	if err := s.ProbeStorage(ctx); err != nil {
 		return err
 	}
-	return s.clearMark(ctx, summary.Mark)
+	return s.clearMark(ctx, summary.Mark, lengthlog.Position{})
 }
 
 // clearMark appends an entry that clears mark, until Summary.Mark is zero or that of a later entry.
-func (s *Server) clearMark(ctx context.Context, mark lengthlog.ID) error {
+func (s *Server) clearMark(ctx context.Context, mark lengthlog.ID, peer lengthlog.Position) error {
 	isCleared := func() (bool, error) { return s.GetDurableSummary().Mark != mark, nil }
-	return s.appendUntil(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark}, isCleared)
+	return s.appendUntil(ctx, lengthlog.Entry{Kind: lengthlog.KindRestored, Mark: mark, Peer: peer}, isCleared)
 }
 
 // writeFenceCheckpoint gives a fence's epoch a checkpoint, unless the disk is full.
@@ -217,8 +217,10 @@ func (s *Server) hasFenceOverLoss() bool {
 }
 
 // ClearStaleFlag ends the repair that StartEpoch began with epoch. It has no effect after a further loss.
-func (s *Server) ClearStaleFlag(ctx context.Context, epoch int64) error {
-	if err := s.clearMark(ctx, s.getEpochNonce(epoch)); err != nil {
+// intactPeer is a durable position of the other server if that has lost nothing and its entries have been replayed.
+// Otherwise it is zero, which tells readers that the record has a gap.
+func (s *Server) ClearStaleFlag(ctx context.Context, epoch int64, intactPeer lengthlog.Position) error {
+	if err := s.clearMark(ctx, s.getEpochNonce(epoch), intactPeer); err != nil {
 		return err
 	}
 	if s.IsStale() {

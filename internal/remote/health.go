@@ -178,7 +178,7 @@ func (s *Server) SetStaleFlag(ctx context.Context) error {
 	// Refresh fails on a server that has lost data, so the read-back does not use the view.
 	lossEpoch, epoch := summary.Position.Epoch, summary.Position.Epoch
 	return s.repeatUntilApplied(ctx, func() (isFlagged bool, err error) {
-		if _, err := s.appendAttempts(ctx, lengthlog.Entry{Kind: lengthlog.KindStale, Epoch: epoch}); err != nil {
+		if _, err := s.appendAttempts(ctx, []lengthlog.Entry{{Kind: lengthlog.KindStale, Epoch: epoch}}); err != nil {
 			return false, err
 		}
 		err = s.ScanRecords(ctx, s.GetDurableSummary().Position, -1, func(record *lengthlog.Record) error {

@@ -59,7 +59,7 @@ func TestStaleFlagIsNotRepeatedAfterACompletedRepair(t *testing.T) {
 	repairer := loadNewSession(t, server)
 	defer repairer.BeginRepair()()
 	MustSucceed(t, repairer.StartEpoch(ctx, repairer.GetFormat(), 1, nil))
-	MustSucceed(t, repairer.ClearStaleFlag(ctx, 2))
+	MustSucceed(t, repairer.ClearStaleFlag(ctx, 2, lengthlog.Position{}))
 
 	MustSucceed(t, server.SetStaleFlag(ctx))
 	MustSucceed(t, server.ForkSession(&ServerState{}).Load(ctx, lengthlog.Selection{}))

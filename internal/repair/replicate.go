@@ -11,7 +11,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -39,7 +38,7 @@ func (s *step) replicateHeads(ctx context.Context, target *replica) error {
 	for _, name := range names {
 		heads = append(heads, newCandidate(source, name, source.tables.Refs[name]))
 	}
-	if len(heads) > 0 {
+	if len(heads) > 0 || target.server.IsStale() { // a stale target may lack loss markers
 		cursor, err := chooseCursor(ctx, target, heads, end)
 		if err != nil {
 			return err
@@ -67,7 +66,7 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 		return names, nil
 	}
 	// Most differences are pushes in progress, so wait for those and compare again.
-	before := target.tables.Refs
+	before, sourceBefore := target.tables.Refs, target.peer.tables.Refs
 	for _, r := range s.replicas {
 		if err := waitForPushes(ctx, r.server); err != nil {
 			return nil, err
@@ -78,15 +77,21 @@ func (s *step) listDifferingRefs(ctx context.Context, target *replica) ([]string
 			return nil, err
 		}
 	}
-	// The refs of one push share a token, and are selected together.
-	differing, isSelected := listNames(), map[lengthlog.ID]bool{}
-	for _, name := range differing {
-		_, differedBefore := slices.BinarySearch(names, name)
-		if differedBefore && target.tables.Refs[name].Token == before[name].Token {
-			isSelected[target.peer.tables.Refs[name].Token] = true
-		}
+	isLagging := func(name string) bool {
+		ref := target.tables.Refs[name]
+		return ref.Token == before[name].Token && ref.Head != target.peer.tables.Refs[name].Head
 	}
-	return slices.DeleteFunc(differing, func(name string) bool { return !isSelected[target.peer.tables.Refs[name].Token] }), nil
+	if !slices.ContainsFunc(names, isLagging) {
+		return nil, nil
+	}
+	// Any two of names may belong to one push, so all are selected. A newer push is left to its author, unless it may
+	// have moved one of them.
+	hasNewerPush := func(name string) bool { return target.peer.tables.Refs[name].Token != sourceBefore[name].Token }
+	selectsAll := slices.ContainsFunc(names, hasNewerPush)
+	return slices.DeleteFunc(listNames(), func(name string) bool {
+		_, differedBefore := slices.BinarySearch(names, name)
+		return !selectsAll && !differedBefore
+	}), nil
 }
 
 // waitForPushes waits, for at most maxPushWait, until the present locks of server are gone.
@@ -113,7 +118,8 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 	commits := sliceutil.RemoveDuplicates(listCommitIDs(listCandidateReferences(heads)))
 	closureSlices, err := target.findSlices(ctx, commits)
 	isLacked := func(commit lengthlog.ID) bool { return len(closureSlices[commit]) == 0 }
-	if !slices.ContainsFunc(commits, isLacked) && !target.wasStale {
+	isRecordLong := end.Source.Position.Offset >= getCursorInterval(target.server)
+	if isRecordLong && !slices.ContainsFunc(commits, isLacked) && !target.wasStale {
 		return end, err
 	}
 	return newReplicationCursor(lengthlog.Summary{}, nil), err
@@ -142,6 +148,7 @@ func (s *step) replicateFromStart(ctx context.Context, target *replica, end *rep
 	return s.replicateFrom(ctx, target, newReplicationCursor(lengthlog.Summary{}, nil), end, heads)
 }
 
+// replicateFrom replays the other record from cursor to end, and then gives target those of heads that it still lacks.
 func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *replicationCursor, heads []candidate,
 ) error {
 	isSelected := make(map[string]bool, len(heads))
@@ -168,58 +175,4 @@ func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *
 		}
 	}
 	return s.restoreHeads(ctx, target, heads)
-}
-
-// replicateRecords copies to target the commits to which records move the selected refs, and advances cursor past
-// records. It also applies each entry whose refs all have their previous heads on target. The other entries are left to
-// restoreHeads, so that the refs of one push move together (promise 2).
-func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *replicationCursor,
-	records []lengthlog.Record, isSelected map[string]bool,
-) error {
-	source := target.peer
-	var roots []reference
-	plan, heads := newRefPlan(target, lengthlog.CopyAuthor), map[string]object.Hash{}
-	isCorrupt := false
-	for index := range records {
-		record := &records[index]
-		isCorrupt = isCorrupt || record.After.DamageOffset != 0
-		if !source.tables.HasCommitted(record) {
-			continue
-		}
-		isAccepted := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
-			return cursor.Refs[update.Name].Token != update.Expected
-		})
-		// The source's refs only move forward, so from the target's head on, each move is a fast-forward.
-		isFastForward := !slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool {
-			head := cmp.Or(heads[update.Name], plan.getHead(update.Name))
-			return head != update.Head && (!isSelected[update.Name] || head != cursor.Refs[update.Name].Head)
-		})
-		for _, update := range record.Updates {
-			if remote.IsLabel(update) || (isSelected[update.Name] && (isAccepted || isCorrupt)) {
-				roots = append(roots, getReference(source, update))
-			}
-			if !isAccepted {
-				continue
-			}
-			if record.Author == lossAuthor || record.Author == replacementAuthor {
-				delete(heads, update.Name)
-			} else if isFastForward {
-				heads[update.Name] = update.Head
-			}
-			cursor.Refs[update.Name] = cursorRef{update.Head, record.Nonce}
-		}
-	}
-	cursor.Source = records[len(records)-1].After
-
-	result, err := s.copyClosures(ctx, target, roots)
-	if err != nil || isCorrupt { // the replay of a corrupt record may accept other entries than its server did
-		return err
-	}
-	for name, commit := range heads {
-		if held := result.closureSlices[remote.GetCommitID(commit)]; held != nil && isSelected[name] && commit != plan.getHead(name) {
-			plan.moveRef(remote.Head{Name: name, Commit: commit}, held)
-		}
-	}
-	_, err = plan.commitUpdates(ctx)
-	return err
 }

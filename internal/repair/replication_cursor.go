@@ -47,6 +47,23 @@ func newReplicationCursor(source lengthlog.Summary, refs map[string]lengthlog.Re
 	return cursor
 }
 
+// applyUpdates applies the updates of record, which has committed its slices, to Refs. It returns their moves, or nil if
+// they are refused.
+func (c *replicationCursor) applyUpdates(record *lengthlog.Record) (moves []sourceMove) {
+	if slices.ContainsFunc(record.Updates, func(update lengthlog.Update) bool { return c.Refs[update.Name].Token != update.Expected }) {
+		return nil
+	}
+	for _, update := range record.Updates {
+		moves = append(moves, sourceMove{remote.Head{Name: update.Name, Commit: update.Head}, c.Refs[update.Name].Head})
+		c.Refs[update.Name] = cursorRef{update.Head, record.Nonce}
+	}
+	return moves
+}
+
+func getCursorInterval(server *remote.Server) int64 {
+	return cursorIntervalCount * server.GetSizes().CheckpointInterval
+}
+
 func getCursorName(offset int64) string {
 	return fmt.Sprintf("%s%015d", replicationCursorPrefix, offset)
 }
@@ -103,8 +120,7 @@ func writeReplicationCursor(ctx context.Context, target *replica, cursor *replic
 	}
 	offset := cursor.Source.Position.Offset
 	offsets = slices.DeleteFunc(offsets, func(other int64) bool { return other > offset })
-	interval := cursorIntervalCount * target.server.GetSizes().CheckpointInterval
-	if isOptional && offset-append(offsets, 0)[0] < interval {
+	if isOptional && offset-append(offsets, 0)[0] < getCursorInterval(target.server) {
 		return nil
 	}
 	cursor.Target = target.summary.Position

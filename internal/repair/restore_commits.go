@@ -82,7 +82,8 @@ func (s *step) restoreRefSlices(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
-	for name, ref := range plan.refs {
+	for _, name := range slices.Sorted(maps.Keys(plan.refs)) {
+		ref := plan.refs[name]
 		if held := result.closureSlices[remote.GetCommitID(ref.Head)]; held != nil && held.slice != ref.Slice {
 			plan.moveRef(remote.Head{Name: name, Commit: ref.Head}, held)
 		}

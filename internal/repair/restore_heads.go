@@ -48,10 +48,14 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 			return err
 		}
 		plan := newRefPlan(target, lengthlog.CopyAuthor)
+		plan.beginEntry(lengthlog.CopyAuthor) // any two of the heads may belong to one push
 		for _, next := range lacked {
 			if err := s.planUpdate(ctx, history, plan, next, copied); err != nil {
 				return err
 			}
+		}
+		if len(plan.updates) == 0 {
+			return nil
 		}
 		if hasMovedAll, err := plan.commitUpdates(ctx); err != nil || hasMovedAll {
 			return err
@@ -130,7 +134,7 @@ func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candida
 		plan.addRecoveredBranch(head, held)
 	case isOwnHeld || lengthlog.IsTag(head.Name):
 		plan.moveRef(head, held)
-		plan.author = replacementAuthor
+		plan.getLastEntry().Author = replacementAuthor
 	default:
 		target.addLostHead(next, errUndecidedHead) // the clone that pushed own can still restore its objects
 	}

@@ -46,7 +46,11 @@ func (r *replica) clearStaleFlag(ctx context.Context) error {
 	if err := r.server.CheckPackSizes(ctx); err != nil {
 		return err
 	}
-	if err := r.server.ClearStaleFlag(ctx, r.summary.Position.Epoch); err != nil {
+	var replayed lengthlog.Position
+	if r.hasIntactPeer() {
+		replayed = r.peer.summary.Position
+	}
+	if err := r.server.ClearStaleFlag(ctx, r.summary.Position.Epoch, replayed); err != nil {
 		return err
 	}
 	if err := r.updateTables(ctx); err != nil {

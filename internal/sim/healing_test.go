@@ -41,6 +41,7 @@ func (w *world) checkHealing() {
 		w.healServers(healers)
 	}
 	w.checkRedundancy()
+	w.checkReplayedMoves()
 	for _, s := range w.servers {
 		s.hasLostData = false
 	}

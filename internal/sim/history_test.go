@@ -48,11 +48,13 @@ type history struct {
 	authors   map[object.Hash]*client
 	values    *valueModel
 	groups    []*branchGroup
+	// originalMoves are the accepted moves, on any server, that are not replayed from another.
+	originalMoves map[datedMove]bool
 }
 
 func newHistory() *history {
 	h := &history{
-		indexes: map[object.Hash]int{}, closures: map[object.Hash]*objectSet{},
+		indexes: map[object.Hash]int{}, closures: map[object.Hash]*objectSet{}, originalMoves: map[datedMove]bool{},
 		merges: map[string]object.Hash{}, authors: map[object.Hash]*client{}, values: newValueModel(),
 	}
 	h.revisions.Base = &h.objects

@@ -62,8 +62,9 @@ func listMutations() []mutation {
 		{"I9: return to service without a closure check", "^I9: .* verify fails|has not healed: .* missing object",
 			"internal/closure/check.go", "capacity := semaphore.NewWeighted(", "return nil"},
 		{"I9: keep a stale server's diverged head", "^I9: .* is in service",
-			"internal/repair/restore_heads.go", "plan.author = replacementAuthor",
-			"delete(plan.updates, head.Name); plan.addRecoveredBranch(head, held)"},
+			"internal/repair/restore_heads.go", "plan.getLastEntry().Author = replacementAuthor",
+			"entry := plan.getLastEntry(); entry.Updates = entry.Updates[:len(entry.Updates)-1]; " +
+				"delete(plan.updates, head.Name); plan.addRecoveredBranch(head, held)"},
 		{"promise 3: push a diverged head", "^promise 3: ",
 			"internal/remote/download/history.go", "return HeadsDiverge, nil", "return CommitIsNewer, nil"},
 	}

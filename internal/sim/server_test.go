@@ -268,6 +268,7 @@ func (s *server) losePower(random *rand.Rand, downtime time.Duration) {
 // replaceDisk restarts the server, after downtime, with other contents.
 func (s *server) replaceDisk(replacement disk, downtime time.Duration) {
 	s.world.tracef("FAULT server%d is back in %s with another disk", s.index, downtime)
+	s.world.checkReplayedMoves()
 	s.disk, s.hasLostData, s.auditor = replacement, true, nil
 	s.hasUntrackedLoss, s.lockChanges = true, nil
 	s.lastProcessBeforeLoss, s.restoredRecordLength = s.world.processCount, int64(len(replacement.getData(lengthsPath)))

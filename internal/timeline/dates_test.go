@@ -257,6 +257,9 @@ func TestDateInsideTheGapsOfBothServersIsAmbiguous(t *testing.T) {
 			MustReturn(lab.Repair(ctx, bkv.RepairOptions{}))
 			lab.expectAnswers(t, d.samples...)
 
+			if !isLegacy { // the repair has replayed the pushes with their dates, so both servers must lose them at once
+				restoreFirst()
+			}
 			restoreSecond()
 			MustReturn(lab.Repair(ctx, bkv.RepairOptions{}))
 			lab.expectAmbiguity(t, lost.formatAbsolute(), "gap", formatShort(backedUp), formatShort(newest))

@@ -19,6 +19,8 @@ type Move struct {
 	Head object.Hash
 	// SampleIndex is the index in Record.Samples of the move's time.
 	SampleIndex int
+	// Original, if not nil, has the times of the push that the move repeats from the other server.
+	Original *ClockSample
 	// FollowsGap is set if the record may lack moves between the previous move and this one.
 	FollowsGap bool
 	// LostHead, if not zero, is an earlier head of the branch that Head does not descend from.
@@ -165,16 +167,41 @@ func (r Record) GetHead(moveCount int) object.Hash {
 	return r.Moves[moveCount-1].Head
 }
 
+// boundMoveTimes returns the interval in which each of r.Moves really happened.
+func (r Record) boundMoveTimes() []Interval {
+	// The original pushes are in order among themselves, but not with r.Samples.
+	var originals []ClockSample
+	for _, move := range r.Moves {
+		if move.Original != nil {
+			originals = append(originals, *move.Original)
+		}
+	}
+	sampleTimes, originalTimes := boundTimes(r.Samples), boundTimes(append(originals, r.getOwnSample()))
+	times := make([]Interval, len(r.Moves))
+	originalIndex, nextOriginal := len(originals), NewInstant(unbounded.Latest)
+	for index, move := range slices.Backward(r.Moves) {
+		times[index] = sampleTimes[move.SampleIndex]
+		if move.Original != nil {
+			originalIndex--
+			times[index], nextOriginal = originalTimes[originalIndex], originalTimes[originalIndex]
+		} else if move.FollowsGap || move.Head == r.GetHead(index) {
+			// The time of this entry is only an upper bound, and so is that of the next push.
+			times[index] = Interval{min(times[index].Earliest, nextOriginal.Earliest), min(times[index].Latest, nextOriginal.Latest)}
+		}
+	}
+	return times
+}
+
 func (r Record) findCandidates(date Interval, isAncestor IsAncestorFunc) (candidates Candidates) {
-	times := boundTimes(r.Samples)
+	times := r.boundMoveTimes()
 	// Between minCount and maxCount moves precede the date.
 	minCount, maxCount := len(r.Moves), 0
 	var lostHeadIndexes []int
 	for index, move := range r.Moves {
-		if times[move.SampleIndex].Latest > date.Earliest {
+		if times[index].Latest > date.Earliest {
 			minCount = min(minCount, index)
 		}
-		if times[move.SampleIndex].Earliest <= date.Latest {
+		if times[index].Earliest <= date.Latest {
 			maxCount = index + 1
 		}
 		if !move.LostHead.IsZero() {
@@ -203,9 +230,8 @@ func (r Record) findHeadAfterGap(moveCount int) object.Hash {
 	for _, move := range r.Moves[moveCount:] {
 		if !move.FollowsGap {
 			break
-		} else if move.Head != head {
-			return move.Head
 		}
+		head = move.Head
 	}
 	return head
 }

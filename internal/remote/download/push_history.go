@@ -218,7 +218,7 @@ func (h *PushHistory) addRecord(record *lengthlog.Record) {
 	for _, slice := range record.Slices {
 		h.slicesByPack[slice.Pack] = append(h.slicesByPack[slice.Pack], scannedSlice{slice, push})
 	}
-	if !isKnown && len(record.Updates) > 0 && !push.isSingleCopy() {
+	if !isKnown && len(record.Updates) > 0 && !push.isSingleCopy() && !remote.IsCopyAuthor(record.Author) {
 		h.mirroredCount++
 	}
 }

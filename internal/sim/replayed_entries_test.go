@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// datedMove is one line of the reflog.
+type datedMove struct {
+	author, name   string
+	time           int64
+	previous, head object.Hash
+}
+
+// checkReplayedMoves checks that each replayed move which reports no gap has the author, time and heads of a real push.
+// It must run before each loss of data, since it also collects the real pushes.
+func (w *world) checkReplayedMoves() {
+	var replayed []datedMove
+	for _, s := range w.servers {
+		state := newLogState()
+		for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
+			origin := remote.GetOrigin(&record)
+			var moves []datedMove
+			for _, update := range record.Updates {
+				moves = append(moves, datedMove{origin.Author, update.Name, origin.Time, state.tables.Refs[update.Name].Head, update.Head})
+			}
+			if state.tables.Apply(&record) != lengthlog.Accepted || origin.FollowsGap() {
+				continue
+			}
+			if origin.IsReplayed {
+				replayed = append(replayed, moves...)
+				continue
+			}
+			for _, move := range moves {
+				w.history.originalMoves[move] = true
+			}
+		}
+	}
+	for _, move := range replayed {
+		if !w.history.originalMoves[move] {
+			w.failf("a replayed entry says that %s moved %s from %.8s to %.8s at %d, which no push did",
+				move.author, move.name, move.previous, move.head, move.time)
+		}
+	}
+}
