@@ -35,6 +35,8 @@ type client struct {
 	receivesSignals bool
 	// durations holds the duration of the latest undisturbed command of each kind.
 	durations map[history.Kind]time.Duration
+	// movedKeys are the keys that drawMove has added and not deleted.
+	movedKeys []string
 }
 
 func (r *recorder) newClient(directory, name string) *client {

@@ -74,6 +74,9 @@ func (c *client) commitKeys(ctx context.Context, keys ...string) error {
 	if len(records) > 2 && records[0].Key != records[len(records)-1].Key {
 		records[0] = bench.Record{Key: records[0].Key, Delete: true}
 	}
+	if c.branch == c.getOwnBranch() {
+		records = append(records, c.drawMove()...)
+	}
 	edits := map[string]string{}
 	for _, record := range records {
 		if addDigests(edits, record); record.Delete {

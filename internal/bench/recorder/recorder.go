@@ -73,7 +73,8 @@ func Run(ctx context.Context, environment *bench.Environment, options Options) e
 		return err
 	}
 	for server := range r.urls {
-		environment.Printf("server %d holds %d deltas\n", server, r.countDeltas(server))
+		deltaCount, pathCount := r.countDeltasAndPaths(server)
+		environment.Printf("server %d holds %d deltas, and %d commits that reuse stored values\n", server, deltaCount, pathCount)
 	}
 	operations, readErr := history.ReadFiles(r.OutputPath)
 	if readErr != nil {

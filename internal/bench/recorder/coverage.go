@@ -8,8 +8,8 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// countDeltas returns the number of deltas in the intact object tables of one of the run's own servers.
-func (r *recorder) countDeltas(server int) (deltaCount int) {
+// countDeltasAndPaths returns the numbers of deltas and of reuse paths in the intact slices of one of the run's own servers.
+func (r *recorder) countDeltasAndPaths(server int) (deltaCount, pathCount int) {
 	files := map[string][]byte{}
 	readFile := func(path string) []byte {
 		if files[path] == nil {
@@ -30,11 +30,14 @@ func (r *recorder) countDeltas(server int) (deltaCount int) {
 		if int64(len(index)) < end {
 			continue
 		}
+		if header, err := remote.DecodeHeader(slice, index[slice.IndexOffset:slice.GetTableOffset()]); err == nil {
+			pathCount += len(header.ReusePaths)
+		}
 		for _, entry := range remote.ExtractTable(slice, index[slice.IndexOffset:end]).DecodeEntries() {
 			if !entry.Base.IsZero() {
 				deltaCount++
 			}
 		}
 	}
-	return deltaCount
+	return deltaCount, pathCount
 }
