@@ -21,7 +21,8 @@ The chosen check is local, and the closure follows by induction. It replaced the
 part's original records, the heuristic for foreign tables, and the selection of suspect links. `verify` no longer indexes
 blobs. Parents' nodes come from a 32 MiB cache, from the clone, or by hash from either server.
 
-It makes one property of writers binding: an upload repeats an object even if another slice has it. Servers that c79c3ca
+It makes one property of writers binding: an upload repeats an object even if another slice has it, unless it
+holds a [reuse path](stored-values.md). Servers that c79c3ca
 had filled pass, although its merged slices can omit links.
 
 ## Cost
