@@ -31,7 +31,7 @@ func NewDeltaChecker(session *mirror.Session, local remote.Store) *DeltaChecker 
 }
 
 // FindWrongDeltas reports, for each of deltas, whether it fails to decode to its target. One whose base has no
-// intact copy is not known to be wrong.
+// intact copy counts only if c.local has the target, from which a repair can then replace it.
 func (c *DeltaChecker) FindWrongDeltas(ctx context.Context, deltas []pack.Delta) (isWrong []bool, err error) {
 	for batch := range slices.Chunk(deltas, checkBatchCount) {
 		downloader := c.downloader
@@ -44,11 +44,12 @@ func (c *DeltaChecker) FindWrongDeltas(ctx context.Context, deltas []pack.Delta)
 			return nil, err
 		}
 		checkDelta := func(ctx context.Context, delta pack.Delta) (isWrong bool, _ error) {
-			if base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob); err == nil {
-				_, err = pack.ApplyDeltas(base, delta)
-				isWrong = err != nil
+			base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob)
+			if err != nil {
+				return c.local.Has(delta.Target)
 			}
-			return isWrong, nil
+			_, err = pack.ApplyDeltas(base, delta)
+			return err != nil, nil
 		}
 		for result, err := range pipeline.Map(ctx, pipeline.IterateSlice(batch), checkDelta) {
 			if err != nil {

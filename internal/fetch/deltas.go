@@ -88,5 +88,9 @@ func (d *Downloader) storeTarget(base []byte, chain ...pack.Delta) (isStored boo
 	if err != nil {
 		return false, nil //nolint:nilerr // Another copy of the object may be right.
 	}
+	if overlay, holdsBodies := d.cache.(*Overlay); holdsBodies {
+		_, err = overlay.Write(object.KindBlob, body)
+		return true, err
+	}
 	return true, d.cache.WriteRecord(chain[0].Target, pack.AppendRecord(nil, object.KindBlob, body))
 }

@@ -44,6 +44,10 @@ func startWithChain(t *testing.T, serverCount int) (servers *Remote, author *bkv
 	return servers, author
 }
 
+func listLocalPacks(clone *bkv.Repository) []string {
+	return MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(clone), "packs", "*")))
+}
+
 func flipBit(record []byte) { record[len(record)/2] ^= 1 }
 
 // forgeDelta changes the frame of a delta record, and corrects its checksum.
@@ -105,7 +109,7 @@ func TestLazyGetOfAChainTakesThreeMoreRoundTrips(t *testing.T) {
 	CommitKeys(t, authors[0], "other", 0, 20_000)
 	countRoundTrips := func(author *bkv.Repository, revision int) int {
 		SaveNewCommit(t, author, fmt.Sprint("later", revision))
-		MustReturn(author.Maintain(t.Context(), ""))
+		MustReturn(author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		count, byteCount := servers.MeasureOnSlowLink(t, servers.OpenClone(true), func(t *testing.T, reader *bkv.Repository) {
 			ExpectValue(t, reader, "main", "table", getRevision(revision))
 		})
@@ -193,7 +197,7 @@ func TestCorruptLocalBaseIsNeverUsed(t *testing.T) {
 	for _, isCorruptBeforeCommit := range []bool{false, true} {
 		t.Run(fmt.Sprint("before commit=", isCorruptBeforeCommit), func(t *testing.T) {
 			servers, author := startWithChain(t, 2)
-			packs := MustReturn(filepath.Glob(filepath.Join(GetStoreDirectory(author), "packs", "*")))
+			packs := listLocalPacks(author)
 			if isCorruptBeforeCommit {
 				CorruptValue(t, packs, getRevision(2))
 			}
@@ -257,6 +261,18 @@ func TestOnlyCopyInAChainIsHealedFromAClone(t *testing.T) {
 			expectReadable(t, servers, 2)
 		})
 	}
+}
+
+func TestLazyCloneRestoresAValueWhoseBaseIsLost(t *testing.T) {
+	servers, _ := startWithChain(t, 1)
+	holder := servers.CloneLazily()
+	ExpectValue(t, holder, "main", "table", getRevision(2))
+	servers.FindCopies(0, getRevision(1))[0].EditBytes(flipBit)
+	hash := object.ComputeHash(object.KindBlob, []byte(getRevision(1)))
+	MustSucceed(GetStore(holder).Flush())
+	CorruptValue(t, listLocalPacks(holder), string(GetStore(holder).ReadDelta(hash)))
+	ExpectRepair(t, holder, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	ExpectValue(t, servers.CloneLazily(), "main", "table", getRevision(2))
 }
 
 // Two unrelated histories make each of two blobs a delta against the other.
