@@ -6,9 +6,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
@@ -22,9 +19,6 @@ const (
 	MinDeltaTargetSize = 256
 	// maxChainSizeFactor bounds the total length of the frames of a chain, in units of the standalone record of its blob.
 	maxChainSizeFactor = 4
-	// deltaWindowSize is twice the size of the largest blob, whose last byte can then refer to the first byte of its base.
-	// It also bounds the result of a frame.
-	deltaWindowSize = 512 << 10
 )
 
 // Delta is a decoded delta record: the blob Target, compressed with the blob Base as its dictionary. Only ApplyDeltas can
@@ -38,15 +32,6 @@ type Delta struct {
 	earlierSize int
 	frame       []byte
 }
-
-// deltaEncoders holds *zstd.Encoder. They are used through the stream API, which creates no channel, since a channel
-// cannot leave a testing/synctest bubble.
-var deltaEncoders = sync.Pool{New: func() any {
-	// NewWriter fails only for invalid options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(deltaWindowSize), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
-	return encoder
-}}
 
 // Blob is a blob's hash and body.
 type Blob struct {
@@ -67,31 +52,17 @@ func EncodeDelta(target, base Blob, baseRecord []byte, standaloneSize int) []byt
 	if len(delta.EarlierBases) >= MaxDeltaDepth || maxFrameSize <= 0 || slices.Contains(delta.EarlierBases, target.Hash.Abbreviate()) {
 		return nil
 	}
-	if delta.frame = compressWithDictionary(target.Body, base.Body); len(delta.frame) > maxFrameSize {
+	if delta.frame = encodeDeltaFrame(target.Body, base.Body); len(delta.frame) > maxFrameSize {
 		return nil
 	}
 	record := delta.encodeRecord()
 	if len(record)+tableEntrySize >= standaloneSize {
 		return nil
 	}
-	if decoded, err := delta.decompressFrame(base.Body); err != nil || !bytes.Equal(decoded, target.Body) {
+	if decoded, err := decodeDeltaFrame(delta.frame, base.Body); err != nil || !bytes.Equal(decoded, target.Body) {
 		return nil
 	}
 	return record
-}
-
-// compressWithDictionary returns a zstd frame of body, or nil if the encoder fails.
-func compressWithDictionary(body, dictionary []byte) []byte {
-	encoder := deltaEncoders.Get().(*zstd.Encoder)
-	defer deltaEncoders.Put(encoder)
-	var frame bytes.Buffer
-	if encoder.ResetWithOptions(&frame, zstd.WithEncoderDictRaw(0, dictionary)) != nil {
-		return nil
-	}
-	if _, err := encoder.Write(body); err != nil || encoder.Close() != nil {
-		return nil
-	}
-	return frame.Bytes()
 }
 
 func (d Delta) encodeRecord() []byte {
@@ -147,22 +118,12 @@ func GetDeltaBase(record []byte) object.Hash {
 	return delta.Base
 }
 
-func (d Delta) decompressFrame(base []byte) ([]byte, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(deltaWindowSize),
-		zstd.WithDecoderDictRaw(0, base))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	return decoder.DecodeAll(d.frame, make([]byte, 0, len(base)+len(base)/8))
-}
-
 // ApplyDeltas returns the body of the Target of the first delta of chain, verified against that hash. Each further delta
 // gives the base of the one before it, and base is the body of the Base of the last.
 func ApplyDeltas(base []byte, chain ...Delta) (body []byte, err error) {
 	body = base
 	for index := len(chain) - 1; index >= 0 && err == nil; index-- {
-		body, err = chain[index].decompressFrame(body)
+		body, err = decodeDeltaFrame(chain[index].frame, body)
 	}
 	if err != nil || object.ComputeHash(object.KindBlob, body) != chain[0].Target {
 		return nil, failure.Errorf(failure.ErrCorrupt, "the delta of object %s does not match its hash", chain[0].Target)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -64,6 +65,29 @@ func TestGoldenDeltasDecode(t *testing.T) {
 	}
 	if _, err := ConvertToPlain(records[0]); err == nil {
 		t.Error("ConvertToPlain accepted a delta")
+	}
+}
+
+const goldenSuffixFrame = "00d00f00cb0b1d28b52ffd0000a1000000313730303030303030302c300a002c000a000a46a8b33e54550008e1150110917621a53778fcd3f3db13339b7d03"
+
+func formatRows(rowCount int) (rows []byte) {
+	for row := range rowCount {
+		rows = fmt.Appendf(rows, "%d,%d\n", 1_700_000_000+row*1001, row*7)
+	}
+	return rows
+}
+
+func TestAppendedRowsGetASuffixFrame(t *testing.T) {
+	base := generateNoise(1, 2000)
+	expected := slices.Concat(base, formatRows(100))
+	golden, _ := hex.DecodeString(goldenSuffixFrame)
+	for _, frame := range [][]byte{encodeDeltaFrame(expected, base), golden} {
+		if body, err := decodeDeltaFrame(frame, base); err != nil || !bytes.Equal(body, expected) || frame[0] != suffixFrameMarker {
+			t.Errorf("frame %x is no suffix frame of the rows, error %v", frame, err)
+		}
+		if _, err := decodeDeltaFrame(frame, base[1:]); err == nil {
+			t.Error("a prefix that is longer than the base was accepted")
+		}
 	}
 }
 
@@ -146,6 +170,8 @@ func FuzzDecodeDelta(f *testing.F) {
 	for _, record := range records {
 		f.Add(record[2 : len(record)-4])
 	}
+	suffixFrame, _ := hex.DecodeString(goldenSuffixFrame)
+	f.Add(slices.Concat(versions[1].Hash[:], versions[0].Hash[:], []byte{0, 0, suffixFrameMarker, 100}, suffixFrame[3:]))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		delta, err := DecodeDelta(sealDeltaPayload(bytes.Clone(payload)))
 		var body []byte
