@@ -17,8 +17,9 @@ const (
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.
 	tuningDelay = 10 * time.Millisecond
-	// shortTransferTime is how long a push or sync counts as short.
-	shortTransferTime = 3 * time.Second
+	// A push or sync counts as short until it has run for shortTransferTime, and has used shortTransferCPUTime.
+	shortTransferTime    = 3 * time.Second
+	shortTransferCPUTime = 400 * time.Millisecond
 	// shortTransferGCPercent puts the first collection at a heap of 24 MiB.
 	shortTransferGCPercent = 600
 )
@@ -34,7 +35,8 @@ func tuneRuntime(commandName string) {
 		}
 	}
 	delay, threadCount := tuningDelay, runtime.GOMAXPROCS(0)
-	if commandName == "push" || commandName == "sync" {
+	isTransfer := commandName == "push" || commandName == "sync"
+	if isTransfer {
 		delay = shortTransferTime
 		setGCPercent(shortTransferGCPercent)
 		if os.Getenv("GOMAXPROCS") == "" {
@@ -45,6 +47,9 @@ func tuneRuntime(commandName string) {
 		threadCount = 1 // A reply passes through several goroutines, and waking a thread for each costs more than their work.
 	}
 	time.AfterFunc(delay, func() {
+		for isTransfer && !hasUsedCPUTime(shortTransferCPUTime) {
+			time.Sleep(shortTransferCPUTime / 2)
+		}
 		runtime.GOMAXPROCS(threadCount)
 		if commandName != "maintain" { // its large buffers would overshoot the limit on a busy machine
 			setGCPercent(bulkGCPercent)
