@@ -20,23 +20,19 @@ type offerEntry struct {
 	isCancelled bool
 }
 
-// listOffers returns, oldest first, the offers and cancellations for the ref name since the checkpoint.
-func listOffers(ctx context.Context, server *remote.Server, name string) (offers []offerEntry, err error) {
-	name = push.GetOfferName(server, name)
-	state, err := server.Resolve(ctx, lengthlog.Selection{Refs: []string{name}})
-	if err != nil {
-		return nil, err
-	}
+// listOffers returns, oldest first, the offers and cancellations under offerName since the checkpoint. state must
+// select that name.
+func listOffers(server *remote.Server, state remote.ResolvedState, offerName string) (offers []offerEntry) {
 	records := server.GetRecords()
 	for index := range records {
 		record := &records[index]
-		if len(record.Updates) == 1 && record.Updates[0].Name == name &&
+		if len(record.Updates) == 1 && record.Updates[0].Name == offerName &&
 			state.GetOutcome(index) == lengthlog.Refused && record.Epoch == server.GetSummary().Position.Epoch {
 			known := remote.KnownRef{Ref: record.GetRef(record.Updates[0]), Epoch: record.Epoch}
 			offers = append(offers, offerEntry{KnownRef: known, time: record.Time, isCancelled: !record.Mergeable})
 		}
 	}
-	return offers, nil
+	return offers
 }
 
 // isCheckpointed reports whether offer precedes the loaded checkpoint, so that other clients miss it.

@@ -78,16 +78,12 @@ func New(session *mirror.Session, name string, mergeRules rules.Set) *Queue {
 
 // observeServer updates the watch of m from the records that the session has read.
 func (q *Queue) observeServer(ctx context.Context, m *mirror.Member) error {
-	watch := q.watches[m]
-	state, err := m.Resolve(ctx, lengthlog.Selection{Refs: []string{q.name}})
+	watch, offerName := q.watches[m], push.GetOfferName(m.Server, q.name)
+	state, err := m.Resolve(ctx, lengthlog.Selection{Refs: slices.Compact([]string{q.name, offerName})})
 	if err != nil {
 		return err
 	}
-	offers, err := listOffers(ctx, m.Server, q.name)
-	if err != nil {
-		return err
-	}
-	for _, offer := range offers {
+	for _, offer := range listOffers(m.Server, state, offerName) {
 		previous, isListed := watch.offers[offer.Head]
 		if previous.Token == offer.Token {
 			offer.isCancelled = previous.isCancelled
