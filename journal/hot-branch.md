@@ -162,12 +162,40 @@ each round, but a time limit ended the runs before the final comparison of value
 | warm, `--table-rules explicit` | 4.7, 6.2 | 4.9, 6.0: a **miss** |
 | cold | 4.6, 9.4, 9.1 | 5.1, 8.1, 8.2: a **miss** |
 
-A later cold round uses 110 to 130 CPU seconds, which is 3.4 to 4 s on that machine. Its median is 2 s below its p99, probably because
-the last offers need a second leader. A merge of 300 table edits takes about 1.2 CPU seconds.
+A merge of 300 table edits takes about 1.2 CPU seconds. A later warm run with 15 killed writers and 14 connection faults compared all
+30,000 values on each server, and had no false `partial`.
+
+## Why later rounds cost more
+
+A later cold round used 110 to 130 CPU seconds. In a trace, the clients spent half of theirs waiting for the leader. A sync ran on one thread
+for 3 s, and then started one for each core. So a round that passed 3 s slowed itself further. The trace also had 5 leaders in succession.
+
+These runs had 300 cold lazy syncs with values of 3 KB, at load averages near 200, so only their CPU times are comparable.
+
+| change | its own effect | kept |
+|---|---|---|
+| Stay on one thread until the process has also used 0.4 CPU seconds | Second round, profiled: 69 client CPU seconds, from 107. | yes |
+| Resolve the branch and its offers in one pass | Not measured alone. The two passes were 7% of the samples at most. | yes: less code |
+| Search no table of a push that follows the fetched head | With the two rows above, alternating: 72 and 78 CPU seconds, from 108 and 103. Index reads did not fall. | no |
+| Read many unindexed tables only after the index has missed | Within the noise. | no |
+| The first leader of 64 or more offers holds the lease, and extends its merge for the whole burst | 200 simulated syncs: 2 leaders instead of 4, but 7.8 s instead of 7.4. The last few offers still need their own. | no |
+| A sync at a distant rank polls only the first server | Within the noise, and it reads the two servers' headers in sequence. | no |
+
+Whether that meets 5 s on an idle machine has not been measured. The last offers still need a second leader.
+
+## Faults of the leases
+
+| fault, in the simulation | fix |
+|---|---|
+| A server's clock stops after it has written older files. A dead claim then never expired, and a sync waited for ever. | A waiter deletes the claims that it has seen expire. |
+| A request for a lease waited for a hung server until the retry timeout: 38 s for the sync. | The failure detector monitors it: 11 s. |
+| A waiter that was paused past its deadline ended as `partial`, although the holder was dead. | It tries to acquire the lease before it gives up. |
+| A sync skipped the server that its fetch had missed, although that server was back. | It probes that server in the background, and runs one more round if it answers. |
 
 ## Limits
 
 - Syncs whose rules all differ take turns.
+- A holder of the catch-up lease on a slow link is replaced only after 10 minutes. Meanwhile each other sync waits a minute, and ends as `partial`.
 - A leader that has read an offer can merge it after its retraction, under the same rules and without a conflict.
 - A leader holds up to 192 MiB of objects, and merges up to 512 offers at once. Beyond the memory limit it
   halves the batch, or pulls and pushes by itself.
