@@ -27,6 +27,11 @@ type directoryImporter struct {
 func (i *importer) readDirectory(ctx context.Context, directory string) (err error) {
 	d := &directoryImporter{importer: i, repository: i.batch.repository}
 	d.versionEdits, d.observations = i.batch.newSorter(), i.batch.newSorter()
+	if i.options.DeleteMissing { // such an import reads the same nodes anyway
+		if err := i.target.AddMovableValues(ctx, i.options.Prefix); err != nil {
+			return err
+		}
+	}
 	d.source, err = filetree.NewSource(directory, i.target, filetree.ReadOptions{
 		Prefix:        i.options.Prefix,
 		Exclude:       i.options.Exclude,

@@ -42,6 +42,6 @@ runs on a loaded machine. Pushes of a million values took 13.5 and 14.4 s withou
 ## Not done
 
 - Merge commits are not searched, and at most 524,288 objects of one commit are.
-- A lazy clone searches only the commits and nodes that it has. If it imports a renamed file whose value it has never held, it stores that value
-  locally once, although it does not send it.
+- A lazy clone searches only the commits and nodes that it has. It recognizes a renamed file at `import` only with `--delete`, and
+  only under the imported prefix. Otherwise it stores the value locally once, although it does not send it.
 - A repair that rebuilds an upload, or copies it to a server of format 1, writes every object.

@@ -19,6 +19,29 @@ type Target struct {
 	IsLazy bool
 	// StoreDirectory holds Objects, and has room for a temporary copy of a value.
 	StoreDirectory string
+
+	// movableValues are values under Root that need not be stored under any key, and movableSizes their sizes.
+	movableValues map[value.Ref]bool
+	movableSizes  map[int64]bool
+}
+
+// maxMovableCount bounds the keys that AddMovableValues reads.
+const maxMovableCount = 1 << 18
+
+// AddMovableValues keeps a lazy clone from storing the values of the first keys with prefix, if their files were renamed.
+func (t *Target) AddMovableValues(ctx context.Context, prefix string) error {
+	if !t.IsLazy {
+		return nil
+	}
+	t.movableValues, t.movableSizes = map[value.Ref]bool{}, map[int64]bool{}
+	keyCount := 0
+	for entry, err := range tree.Scan(ctx, t.Objects, t.Root, []byte(prefix)) {
+		if keyCount++; err != nil || keyCount > maxMovableCount {
+			return err
+		}
+		t.movableValues[entry.Value], t.movableSizes[entry.Value.Size] = true, true
+	}
+	return nil
 }
 
 // GetKnownValues returns the values of keys that an import must not store again. It returns none for
@@ -30,13 +53,13 @@ func (t Target) GetKnownValues(ctx context.Context, keys []string) (map[string]v
 	return tree.GetMany(ctx, t.Objects, t.Root, keys)
 }
 
-// StoreUnlessKnown stores content as a value, unless it equals knownValue, which may be zero. If content
-// does not have size bytes, the result's Size differs from size.
+// StoreUnlessKnown stores content as a value, unless it equals knownValue, which may be zero, or a movable value.
+// If content does not have size bytes, the result's Size differs from size.
 func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, content io.ReaderAt,
 	size int64) (value.Ref, error) {
 	openContent := func() io.Reader { return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1)) }
-	if !knownValue.IsZero() && knownValue.Size == size {
-		if ref, err := value.Write(Hasher{}, openContent()); err != nil || ref == knownValue {
+	if t.movableSizes[size] || (!knownValue.IsZero() && knownValue.Size == size) {
+		if ref, err := value.Write(Hasher{}, openContent()); err != nil || ref == knownValue || t.movableValues[ref] {
 			return ref, err
 		}
 	}
