@@ -36,21 +36,26 @@ func ReadCorpus(directory, setPattern string) (corpus Corpus, err error) {
 	return corpus, nil
 }
 
-// GenerateValue returns a random range of a random set, of at most size bytes. A range of text starts at a line, if
-// one starts soon, and any other at a multiple of 8 bytes. An empty corpus returns the result of GenerateCSV.
+// GenerateValue returns a random, aligned range of a random set, of at most size bytes. An empty corpus returns the
+// result of GenerateCSV.
 func (c Corpus) GenerateValue(random *rand.Rand, size int) []byte {
-	const alignment, maxLineLength = 8, 4096
 	if len(c) == 0 {
 		return GenerateCSV(random, size)
 	}
 	set := c[random.IntN(len(c))]
 	size = min(size, len(set))
-	start := random.IntN(len(set)-size+1) / alignment * alignment
-	preceding := set[max(start-maxLineLength, 0):start]
+	return set[alignOffset(set, random.IntN(len(set)-size+1)):][:size]
+}
+
+// alignOffset rounds offset down to the start of a line if data is text there, and otherwise to a multiple of 8.
+func alignOffset(data []byte, offset int) int {
+	const alignment, maxLineLength = 8, 4096
+	offset -= offset % alignment
+	preceding := data[max(offset-maxLineLength, 0):offset]
 	if index := bytes.LastIndexByte(preceding, '\n'); index >= 0 && utf8.Valid(preceding) {
-		start -= len(preceding) - index - 1
+		offset -= len(preceding) - index - 1
 	}
-	return set[start:][:size]
+	return offset
 }
 
 // VisitFiles calls visit with the content of each regular file below directory, in lexical order.

@@ -1,59 +1,13 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
-	"iter"
 	"strconv"
 
-	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/sshtest"
 )
-
-// Batch describes the data of one push. Equal batches generate equal records for one lab.
-type Batch struct {
-	Seed                               uint64
-	Name                               string
-	CommitCount, ValueCount, ValueSize int
-	Corpus                             Corpus
-}
-
-// GenerateRecords returns the values and commits of one lab.
-func (b Batch) GenerateRecords(labName string) iter.Seq[Record] {
-	return func(yield func(Record) bool) {
-		random := NewRandom(b.Seed, labName+" "+b.Name)
-		for commitIndex := range b.CommitCount {
-			for range b.ValueCount {
-				value := b.Corpus.GenerateValue(random, GenerateSize(random, b.ValueSize))
-				if !yield(Record{Key: GenerateKey(random, labName+"/"), Value: string(value)}) {
-					return
-				}
-			}
-			if !yield(Record{Commit: fmt.Sprintf("%s %s commit=%d", labName, b.Name, commitIndex)}) {
-				return
-			}
-		}
-	}
-}
-
-// WriteStoredValues writes the stored form of one lab's values, and returns its size. That omits tree
-// nodes and commits, so it is slightly smaller than what a push must send.
-func (b Batch) WriteStoredValues(output io.Writer, labName string) (byteCount int64, err error) {
-	buffered := bufio.NewWriter(output)
-	var stored []byte
-	for record := range b.GenerateRecords(labName) {
-		if record.Commit == "" {
-			stored = pack.AppendRecord(stored[:0], object.KindBlob, []byte(record.Value))
-			byteCount += int64(len(stored))
-			_, _ = buffered.Write(stored) // Flush returns the first error.
-		}
-	}
-	return byteCount, buffered.Flush()
-}
 
 // Lab is one pusher's repository, with a record of everything that it has committed.
 type Lab struct {

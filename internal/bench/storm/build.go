@@ -99,7 +99,7 @@ func (b *build) startAgents(ctx context.Context) {
 }
 
 func (b *build) runRound(ctx context.Context, round int) error {
-	if !b.hasFaults() {
+	if !b.hasFaults() || round == setupRound {
 		_, err := b.runPushPhase(ctx, phase{round: round, name: b.phase})
 		return err
 	}

@@ -85,6 +85,10 @@ func (g *git) setVariables() error {
 	}
 	// Without GIT_SSH_VARIANT, git may run ssh a second time to identify it.
 	g.variables = []string{"GIT_SSH_VARIANT=ssh", "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull}
+	if len(g.Mix) > 0 {
+		// The default threshold lets git send deltas.
+		g.variables = append(g.variables, "GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=core.bigFileThreshold", "GIT_CONFIG_VALUE_0=512m")
+	}
 	for _, setting := range credentials.GetEnvironment() {
 		if strings.HasPrefix(setting, "GIT_SSH_COMMAND=") {
 			g.variables = append(g.variables, setting+gitSSHOptions)
@@ -166,7 +170,7 @@ func (g *git) commitBatch(ctx context.Context, index, round int) error {
 
 func (g *git) writeFastImport(output io.Writer, labName string, round int) error {
 	stream := bufio.NewWriter(output)
-	if round > 1 {
+	if round > g.getFirstRound() {
 		fmt.Fprintf(stream, "reset refs/heads/%s\nfrom refs/heads/%[1]s^0\n", labName)
 	}
 	isCommitOpen := false

@@ -35,6 +35,7 @@ type Options struct {
 	PusherCount, RoundCount            int
 	CommitCount, ValueCount, ValueSize int
 	CorpusDirectory, SetPattern        string
+	Mix                                bench.Mix
 	Small, Warm                        bool
 	SharedBranch, TableRules           string
 	Lazy                               bool
@@ -81,6 +82,8 @@ func (o *Options) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.CorpusDirectory, "corpus", "",
 		"take each value from the files of a random subdirectory of this directory, instead of generating random digits")
 	flags.StringVar(&o.SetPattern, "sets", "*", "with --corpus, glob pattern of the subdirectories to use")
+	flags.IntSliceVar((*[]int)(&o.Mix), "mix", nil,
+		"percentages of new, edited and appended values, such as 60,20,20 (default: all are new)")
 	flags.BoolVar(&o.Small, "small", false, "push 3 values of 2 KB")
 	flags.BoolVar(&o.Warm, "warm", false, `log in before the timed phases; a build needs "bkv agent" for that`)
 	flags.StringVar(&o.SharedBranch, "shared-branch", "",

@@ -132,6 +132,9 @@ func formatSummary(samples []Sample) (string, error) {
 	percentiles := map[string][]float64{}
 	var slowest float64
 	for _, group := range groupByPhase(samples) {
+		if group[0].Round == setupRound {
+			continue
+		}
 		seconds := summarizePhase(group).seconds
 		percentiles[group[0].Phase] = append(percentiles[group[0].Phase], bench.GetPercentile(seconds, 99))
 		if group[0].Phase == phasePush {

@@ -46,7 +46,7 @@ type storm struct {
 // Run runs a storm. It returns an error if a push fails or if saved data is missing.
 func Run(ctx context.Context, environment *bench.Environment, options Options) error {
 	options.applyDefaults()
-	if err := cmp.Or(options.validateRanges(), options.validateCombinations()); err != nil {
+	if err := cmp.Or(options.validateRanges(), options.Mix.Validate(), options.validateCombinations()); err != nil {
 		return err
 	}
 	options.Seed = cmp.Or(options.Seed, uint64(rand.Uint32()))
@@ -116,7 +116,7 @@ func (s *storm) runPrograms(ctx context.Context) error {
 			return err
 		}
 	}
-	for round := 1; round <= s.RoundCount; round++ {
+	for round := s.getFirstRound(); round <= s.RoundCount; round++ {
 		for _, program := range programs {
 			if err := program.runRound(ctx, round); err != nil {
 				return fmt.Errorf("round %d: %w", round, err)
@@ -139,14 +139,6 @@ func (s *storm) runPrograms(ctx context.Context) error {
 
 // getLabName returns the name of a pusher, which is its key prefix and, by default, its branch.
 func (s *storm) getLabName(index int) string { return s.Prefix + strconv.Itoa(index) }
-
-// getBatch returns the data that every program pushes in round. A push with faults has further data.
-func (s *storm) getBatch(round int, hasFaults bool) bench.Batch {
-	return bench.Batch{
-		Seed: s.Seed, Name: fmt.Sprintf("round=%d faults=%t", round, hasFaults),
-		CommitCount: s.CommitCount, ValueCount: s.ValueCount, ValueSize: s.ValueSize, Corpus: s.corpus,
-	}
-}
 
 // runForEachPusher does untimed work for each pusher concurrently, and returns the first error.
 func (s *storm) runForEachPusher(ctx context.Context, run func(ctx context.Context, index int) error) error {
