@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
@@ -18,7 +19,7 @@ const (
 	// commitPollInterval bounds the delay for a commit that causes no notification, such as another
 	// host's on a network file system.
 	commitPollInterval = time.Second
-	// firstRetryDelay doubles with each consecutive failure, up to the interval.
+	// firstRetryDelay doubles with each failure of an outage, up to the interval.
 	firstRetryDelay = time.Second
 )
 
@@ -41,6 +42,7 @@ type watcher struct {
 	options      bkv.SyncOptions
 	interval     time.Duration
 	logger       *slog.Logger
+	retryDelays  backoff.ExponentialBackOff
 	failureCount int  // consecutive
 	hasSynced    bool // at least once
 	// isRejected is set while no server accepts the credentials. A new commit does not start a sync then.
@@ -68,6 +70,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 		return newUsageError("--interval is %s; expected a positive duration", flags.interval)
 	}
 	w := &watcher{interval: flags.interval, logger: a.newLogger(flags.isVerbose)}
+	w.retryDelays = backoff.ExponentialBackOff{InitialInterval: firstRetryDelay, Multiplier: 2, MaxInterval: w.interval}
 	var err error
 	w.repository, err = a.openRepository(func(options *bkv.Options) {
 		options.Remote.OnWarning = func(message string) { w.logger.Warn("warning", "detail", message) }
@@ -124,11 +127,12 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		}
 		logger.Log(ctx, level, "synced", "commit", result.Merge.Commit)
 		w.failureCount, w.hasSynced = 0, true
+		w.retryDelays.Reset()
 	} else {
 		// An outage ends by itself. Any other failure needs a person, so it is retried less often.
 		level, exitCode := slog.LevelError, getExitCode(err)
 		if (exitCode == exitPartial || exitCode == exitUnreachable) && !hasRejection {
-			level, delay = slog.LevelWarn, min(firstRetryDelay<<min(w.failureCount, 20), w.interval)
+			level, delay = slog.LevelWarn, min(w.retryDelays.NextBackOff(), w.interval)
 		}
 		w.failureCount++
 		logger.Log(ctx, level, "sync failed", "error", err.Error(), "exit_code", exitCode, "failure_count", w.failureCount)
