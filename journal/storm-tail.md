@@ -86,7 +86,7 @@ This is unsolved. The floor takes 10.3 s. Pushes took 55, 62 and 74 s, and 98 to
   probably delays the checkpoints that would shorten the tail.
 - One attempt failed: waiting 8 s before a second replacement, and running maintenance on the standby, gave 74 s and 258 partial pushes.
 
-Not tried: writing a checkpoint from the push's own connection, and waiting for one instead of reading a long tail.
+[overload.md](overload.md) continues this.
 
 ## Packet faults
 

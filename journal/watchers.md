@@ -47,3 +47,4 @@ which in a busy watcher is nearly always. 5 watchers, 45 commits a second, 40 s,
 On a busy remote one maintenance step in 16 runs. With about four steps a second instead, the tail that a sync read from each
 server fell from 99 to 32 KB, and its p99 from 278 to 87 KB (50 watchers, 150 commits a second, one run each). The load differed too much to compare
 times. The eight kept checkpoints then last two seconds, so a push in a large storm could lose its checkpoint between two round trips.
+[overload.md](overload.md) later adopted that rate, and keeps checkpoints by age.
