@@ -162,9 +162,41 @@ the changes above, and 11,410 and 138 ms once the encoder verified in its own bu
 I expected the new parser and printer to halve their costs. They saved about a third and a tenth: bounds checks and spills around each call take as many instructions
 as the digits do. The profile is still flat, so twice this speed would take assembly, or fewer transforms and larger frames.
 
+On an otherwise idle virtual machine, whose host was overloaded, one run gave 55 MB/s to encode the eight sets and 190 to decode them.
+With the zstd record, encoding reached 39.
+
+## Fixed-width columns
+
+The standard push holds random numbers of nine digits, whose entropy is 0.3397 of their text. A Rice code wastes half a bit on each.
+
+| | standard push | the eight sets |
+|---|---|---|
+| Rice codes only | 0.3506 | 0.1081 |
+| a fixed width wherever it beats a Rice code | 0.3470 | 0.1080 |
+| also wherever it beats a predictor | **0.3440** | 0.1078 |
+
+These are records over raw bytes. The standard push is now 1.3% above its entropy, of which rounding up to 30 bits explains 0.3%.
+Real sensor data gains little: at most 1.4%, for the ECG set.
+
+## One pool of zstd encoders
+
+Half of the CPU time of a standard import went to page faults in zstd's hash tables. A shared `zstd.Encoder` uses the tables of all
+cores in turn, and each columnar encoder had one more. Both now take an encoder from one pool. These are the medians of three runs
+of 15 imports of 2 MB of JSON Lines, on 32 loaded cores:
+
+| | page faults | CPU, ms | elapsed, ms |
+|---|---|---|---|
+| before | 10,800 | 191, 159, 168 | 142, 140, 144 |
+| before, without the codec | 8,200 | 115, 117, 127 | 97, 107, 102 |
+| **one pool** | 6,200 | 112, 111, 109 | **92, 102, 107** |
+| one pool, without the codec | 4,000 | 56, 60, 57 | 55, 52, 54 |
+
+So an import is as fast as it was before the codec, but the codec still costs time: 47 ms against 29 on the idle machine, where e58a721 took 72.
+Tasks of 128 KiB instead of 512 use more cores, and so more encoders. They were slower: 77 ms there, and 91 against 70 under load.
+
 ## Checks
 
-A second decoder, written in Python from the specification by the same author, decodes all 16 golden frames, which use every method. It
+A second decoder, written in Python from the specification by the same author, decoded the first 16 golden frames, which use every method but the packed one. It
 is not kept. The encoder's unverified frames decoded exactly for 240 MB of other files: both corpora, and Go's sources and programs.
 
 A later review against the specification found no difference. The tuned decoder agreed with the first on 1.9 million fuzzed frames, and the tests pass
