@@ -53,3 +53,33 @@ func TestUploadThatResumedACorruptPartIsNoCopy(t *testing.T) {
 		t.Errorf("push status = %q with error %v, expected ErrCorrupt", result.Status, err)
 	}
 }
+
+// Another clone has uploaded the commit of an interrupted push too, with a link to that push's slice for the parent.
+func TestUploadThatLinksToALostSliceIsACopyOnlyIfItsParentHasOne(t *testing.T) {
+	for name, expectedErr := range map[string]error{"parent in an intact slice": nil, "parent in the lost slice": bkv.ErrCorrupt} {
+		t.Run(name, func(t *testing.T) {
+			servers := StartWithSmallPacks(t, 1)
+			lab := servers.CloneFrom()
+			parent := CommitKey(t, lab, "parent", "value")
+			if expectedErr == nil {
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+			}
+			head := CommitKey(t, lab, "child", "value")
+			interruptPush(t, servers, lab)
+			lost := getLastSlice(servers)
+
+			servers.AppendUpdate(0, "heads/side", parent, lost)
+			other := servers.OpenClone(false, "side")
+			MustSucceed(SwitchTo(t.Context(), other, "side"))
+			if copied := CommitKey(t, other, "child", "value"); copied != head {
+				t.Fatalf("the other clone has made commit %s, expected %s", copied, head)
+			}
+			ExpectPush(t, other, bkv.PushSaved, nil)
+			replaceByLateAppend(servers, lost)
+
+			if result, err := lab.Push(t.Context(), bkv.PushOptions{}); !errors.Is(err, expectedErr) {
+				t.Errorf("push status = %q with error %v, expected %v", result.Status, err, expectedErr)
+			}
+		})
+	}
+}

@@ -113,41 +113,76 @@ func selectCommitted(
 // replacement of each corrupt slice, or in another upload of its head.
 func requireCopies(ctx context.Context, server *remote.Server, corruptUploads []remote.OwnUpload, mismatched mismatchSet) error {
 	var keys []lengthlog.ID
-	isCorrupt := map[lengthlog.Slice]bool{}
+	search := copySearch{server: server, losses: map[lengthlog.Slice]error{}, results: map[lengthlog.ID]bool{}}
 	for _, upload := range corruptUploads {
 		keys = append(keys, remote.GetCommitID(upload.Head))
 		for _, slice := range upload.Slices {
-			if mismatched.checkSamples(slice.ListSamples(false)) != nil {
-				keys, isCorrupt[slice.Slice] = append(keys, remote.GetSliceID(slice.Slice)), true
+			if loss := mismatched.checkSamples(slice.ListSamples(false)); loss != nil {
+				keys, search.losses[slice.Slice] = append(keys, remote.GetSliceID(slice.Slice)), loss
 			}
 		}
 	}
-	copies, err := download.FindCommittedSlices(ctx, server, keys)
-	if err != nil {
+	var err error
+	if search.slicesByKey, err = download.FindCommittedSlices(ctx, server, keys); err != nil {
 		return err
 	}
-	isLost := func(link remote.Link) bool {
-		return isCorrupt[link.Slice] && len(copies[remote.GetSliceID(link.Slice)]) == 0
-	}
+	maps.DeleteFunc(search.losses, func(slice lengthlog.Slice, _ error) bool {
+		return len(search.slicesByKey[remote.GetSliceID(slice)]) > 0
+	})
 	for _, upload := range corruptUploads {
-		lostIndex := slices.IndexFunc(upload.Slices, func(slice remote.OwnSlice) bool { return isLost(slice.Link) })
-		if lostIndex < 0 {
+		var loss error
+		for _, slice := range upload.Slices {
+			loss = cmp.Or(loss, search.losses[slice.Slice])
+		}
+		if loss == nil {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(copies[remote.GetCommitID(upload.Head)]), func(other lengthlog.Slice) bool {
-			return isLost(remote.Link{Slice: other})
-		})
-		headers, err := server.ReadHeaders(ctx, others)
-		if err != nil {
-			return err
-		}
-		// A resumed upload links to the parts of the interrupted one.
-		isCopy := func(header *remote.Header) bool {
-			return header != nil && !slices.ContainsFunc(header.Dependencies, isLost)
-		}
-		if !slices.ContainsFunc(headers, isCopy) {
-			return mismatched.checkSamples(upload.Slices[lostIndex].ListSamples(false))
+		if found, err := search.hasCopy(ctx, remote.GetCommitID(upload.Head)); !found {
+			return cmp.Or(err, loss)
 		}
 	}
 	return nil
+}
+
+// copySearch looks for uploads that need no lost slice.
+type copySearch struct {
+	server *remote.Server
+	// losses has the error of each corrupt slice that has no replacement.
+	losses map[lengthlog.Slice]error
+	// slicesByKey has the entries of the slice index that were read in advance.
+	slicesByKey map[lengthlog.ID][]lengthlog.Slice
+	// results has the result of hasCopy for each commit. It is false during the call, which ends a cycle of links.
+	results map[lengthlog.ID]bool
+}
+
+// hasCopy reports whether some upload holds commit, and needs no lost slice. A link to a lost slice is harmless if the
+// commit that it names has a copy too. A link to a part, as in a resumed upload, names none.
+func (c copySearch) hasCopy(ctx context.Context, commit lengthlog.ID) (found bool, err error) {
+	if result, isVisited := c.results[commit]; isVisited || commit.IsZero() {
+		return result, nil
+	}
+	c.results[commit] = false
+	slicesByKey := c.slicesByKey
+	if len(slicesByKey[commit]) == 0 {
+		if slicesByKey, err = download.FindCommittedSlices(ctx, c.server, []lengthlog.ID{commit}); err != nil {
+			return false, err
+		}
+	}
+	isLost := func(slice lengthlog.Slice) bool { return c.losses[slice] != nil }
+	headers, err := c.server.ReadHeaders(ctx, slices.DeleteFunc(slices.Clone(slicesByKey[commit]), isLost))
+	if err != nil {
+		return false, err
+	}
+	isBroken := func(link remote.Link) bool {
+		if !isLost(link.Slice) {
+			return false
+		}
+		hasCopy, searchErr := c.hasCopy(ctx, link.Commit)
+		err = cmp.Or(err, searchErr)
+		return !hasCopy
+	}
+	c.results[commit] = slices.ContainsFunc(headers, func(header *remote.Header) bool {
+		return header != nil && !slices.ContainsFunc(header.Dependencies, isBroken)
+	})
+	return c.results[commit], err
 }
