@@ -163,8 +163,17 @@ func listFiles(ctx context.Context, server *remote.Server, directory string) (ma
 	return files, err
 }
 
-// ignoreStoppedClock removes the server times that were observed on files whose time is always stoppedTime.
+// ignoreStoppedClock removes the server times that were observed on files whose time is always stoppedTime. It keeps
+// them if the clients' times do not advance either, as on a server that a repair has filled within a second.
 func (l *sampleList) ignoreStoppedClock(stoppedTime int64) {
+	entries := l.kept[1 : len(l.kept)-1]
+	hasOtherTime := func(entry entrySample) bool {
+		difference := entry.ClientTime - entries[0].ClientTime
+		return max(difference, -difference) > timeline.MaxSkew
+	}
+	if !slices.ContainsFunc(entries, hasOtherTime) {
+		return
+	}
 	for index := range l.kept {
 		if age := l.kept[index].ServerTime - stoppedTime; age >= 0 && age <= maxObservationAge {
 			l.kept[index].Source = timeline.Unknown

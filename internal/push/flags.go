@@ -34,14 +34,15 @@ func (p *pairPush) lacksPeerHead(ctx context.Context, m *mirror.Member, headInde
 	if peer == nil {
 		return false
 	}
-	head, peerRef := p.attempts[m].previousRefs[headIndex].Head, p.attempts[peer].previousRefs[headIndex]
-	if peerRef.Epoch == 0 || peerRef.Head == head {
+	// A ref with Epoch 0 is absent, or only suggested by a tracking ref.
+	ref, peerRef := p.attempts[m].previousRefs[headIndex], p.attempts[peer].previousRefs[headIndex]
+	if peerRef.Epoch == 0 || (ref.Epoch != 0 && peerRef.Head == ref.Head) {
 		return false
 	}
-	if !p.Local.HasHistory(head) {
+	if ref.Epoch == 0 || !p.Local.HasHistory(ref.Head) {
 		return true
 	}
-	isAncestor, err := p.Local.Graph.IsAncestor(ctx, peerRef.Head, head)
+	isAncestor, err := p.Local.Graph.IsAncestor(ctx, peerRef.Head, ref.Head)
 	return err != nil || !isAncestor
 }
 

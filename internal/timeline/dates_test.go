@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -43,7 +42,7 @@ type skewedClone struct {
 func runDatedRemote(t *testing.T, name string, serverCount int, run func(*testing.T, *datedRemote)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		synctest.Test(t, func(t *testing.T) {
+		RunInBubble(t, func(t *testing.T) {
 			d := &datedRemote{Remote: NewLocal(t, serverCount)}
 			d.addSample(bkv.Hash{})
 			run(t, d)
@@ -258,6 +257,9 @@ func TestDateInsideTheGapsOfBothServersIsAmbiguous(t *testing.T) {
 			lab.expectAnswers(t, d.samples...)
 
 			if !isLegacy { // the repair has replayed the pushes with their dates, so both servers must lose them at once
+				restoreSecond()
+				MustReturn(lab.Repair(ctx, bkv.RepairOptions{}))
+				lab.expectAnswers(t, d.samples...)
 				restoreFirst()
 			}
 			restoreSecond()
