@@ -64,6 +64,8 @@ type Sizes struct {
 	EagerHistory int64
 	// RollbackReplay is the longest part of the length record that a push or a step reads to confirm a truncation.
 	RollbackReplay int64
+	// CopyPlan bounds the slices that a repair plans at once. It must exceed those of one window of the length record.
+	CopyPlan int
 	// Reserve is the length of the reserve file.
 	Reserve int
 }
@@ -88,6 +90,7 @@ func (e Environment) applyDefaults() Environment {
 	e.Sizes.CheckpointInterval = cmp.Or(e.Sizes.CheckpointInterval, DefaultCheckpointInterval)
 	e.Sizes.EagerHistory = cmp.Or(e.Sizes.EagerHistory, 96<<10)
 	e.Sizes.RollbackReplay = cmp.Or(e.Sizes.RollbackReplay, 4<<20)
+	e.Sizes.CopyPlan = cmp.Or(e.Sizes.CopyPlan, 50_000)
 	e.Sizes.Reserve = cmp.Or(e.Sizes.Reserve, ReserveSize)
 	return e
 }

@@ -100,3 +100,27 @@ func TestConcurrentMoveOfOneRefDoesNotSplitACopiedPush(t *testing.T) {
 	delayedPush.Do(func() { t.Error("the repair has not appended the push") })
 	expectAtomicMove(servers, newer[0].Head, names)
 }
+
+// The stale server has a push that the other could receive only out of service.
+func TestLargePushOfAStaleServerLeavesTheOtherInService(t *testing.T) {
+	servers := StartLocal(t, 2)
+	lab := servers.OpenClone(false)
+	ref, names := saveMainRefs(servers, lab, "first")[0], make([]string, 16000)
+	for index := range names {
+		names[index] = fmt.Sprintf("heads/%0200d", index)
+	}
+	appendPush(servers, 0, ref, names...)
+	servers.HalveDataFiles(0)
+
+	healer := servers.WithAppendHook(1, func(_ string, data []byte) error {
+		if entries := lengthlog.DecodeEntries(data); len(entries) > 0 && entries[0].Kind == lengthlog.KindStale {
+			if _, first := servers.ReplayRecord(0); first.IsStale() {
+				t.Error("the repair has flagged the only server in service")
+			}
+		}
+		return nil
+	}).OpenClone(true, "main")
+	ExpectRepair(t, healer, bkv.RepairOptions{Quick: true}, nil)
+	ExpectRepair(t, healer, bkv.RepairOptions{Quick: true}, nil)
+	expectAtomicMove(servers, ref.Head, names)
+}

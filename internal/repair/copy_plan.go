@@ -15,9 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
-// maxPlanSize bounds the slices of one plan. A plan for the entries after a valid replication cursor stays far below it.
-const maxPlanSize = 50_000
-
+// errPlanTooLarge means that a plan exceeds Sizes.CopyPlan. One for the entries after a valid replication cursor does not.
 var errPlanTooLarge = errors.New("too many slices are missing before the position of the copy")
 
 // reference is a commit of which the target needs the closure.
@@ -194,7 +192,7 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 			p.nodes[commit].commits = append(p.nodes[commit].commits, commit)
 		}
 	}
-	if len(p.bySlice) > maxPlanSize {
+	if len(p.bySlice) > p.target.server.GetSizes().CopyPlan {
 		return nil, errPlanTooLarge
 	}
 	return added, nil

@@ -70,8 +70,8 @@ func (p *refPlan) addRecoveredBranch(head remote.Head, held *closureSlice) {
 	}
 }
 
-// commitUpdates appends the entries, and reports whether every ref then has its planned head.
-func (p *refPlan) commitUpdates(ctx context.Context) (hasMovedAll bool, err error) {
+// commitUpdates appends the entries, and reports whether the caller is done. It is not if another client has interfered.
+func (p *refPlan) commitUpdates(ctx context.Context) (isDone bool, err error) {
 	if len(p.entries) == 0 {
 		return true, nil
 	}
@@ -80,6 +80,10 @@ func (p *refPlan) commitUpdates(ctx context.Context) (hasMovedAll bool, err erro
 	for _, entry := range p.entries {
 		parts := splitEntry(entry)
 		if len(parts) > 1 && !target.server.IsStale() {
+			if !target.mayLeaveService() {
+				target.server.Warnf("%d refs must move together, which exceeds one entry; a later `bkv repair` moves them", len(entry.Updates))
+				return true, nil
+			}
 			// Between the parts a reader would see half a push, so the step restarts with the server out of service.
 			return false, target.server.FlagLoss(ctx,
 				remote.NewLossError("%d refs must move together, which exceeds one entry", len(entry.Updates)))

@@ -112,7 +112,7 @@ func replayEntries(ctx context.Context, target *replica, entries []sourceEntry, 
 				plan.moveRef(move.Head, getClosureSlice(move))
 			}
 		}
-		if hasMovedAll, err := plan.commitUpdates(ctx); err != nil || hasMovedAll {
+		if isDone, err := plan.commitUpdates(ctx); err != nil || isDone {
 			return err
 		}
 	}

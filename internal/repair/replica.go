@@ -108,6 +108,13 @@ func (r *replica) finishWrite(ctx context.Context) error {
 // hasIntactPeer reports whether the other server has lost nothing, and so has every saved head (I8).
 func (r *replica) hasIntactPeer() bool { return r.peer != nil && !r.peer.wasStale }
 
+// mayLeaveService reports whether the step may set the stale flag of r although clients can use r. Maintenance may if the
+// other server is intact, and the repair command unless that is stale.
+func (r *replica) mayLeaveService() bool {
+	isPeerStale := r.peer != nil && r.peer.server.IsStale()
+	return !isPeerStale && (r.step.mode.isCommand() || r.hasIntactPeer())
+}
+
 // mayFence reports whether r is in service, and any other server can record its next epoch. That epoch could
 // otherwise be chosen again after a loss.
 func (r *replica) mayFence() bool {

@@ -44,10 +44,15 @@ func (s *step) replicateHeads(ctx context.Context, target *replica) error {
 			return err
 		}
 		err = s.replicateFrom(ctx, target, cursor, end, heads)
-		if errors.Is(err, errPlanTooLarge) {
+		// If the commits descend from one of which no copy is left, another pass would fail too.
+		if errors.Is(err, errPlanTooLarge) && (len(source.scrub.Missing) == 0 || s.isLossAccepted()) {
 			err = s.replicateFromStart(ctx, target, end, heads)
 		}
-		if err != nil {
+		if errors.Is(err, errPlanTooLarge) && !s.isLossAccepted() {
+			for _, head := range heads {
+				target.lostHeads[head.getHead()] = fmt.Errorf("%s lacks a part of its history", source.server.URL)
+			}
+		} else if err != nil {
 			return err
 		}
 	}
@@ -129,13 +134,6 @@ func chooseCursor(ctx context.Context, target *replica, heads []candidate, end *
 // the stored cursors, so that later steps continue this copy.
 func (s *step) replicateFromStart(ctx context.Context, target *replica, end *replicationCursor, heads []candidate,
 ) error {
-	if source := target.peer; len(source.scrub.Missing) > 0 && !s.isLossAccepted() {
-		// The commits probably descend from one of which no copy is left, so another pass would fail too.
-		for _, head := range heads {
-			target.lostHeads[head.getHead()] = fmt.Errorf("%s lacks a part of its history", source.server.URL)
-		}
-		return nil
-	}
 	offsets, err := listCursorOffsets(ctx, target.server)
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 		if len(plan.updates) == 0 {
 			return nil
 		}
-		if hasMovedAll, err := plan.commitUpdates(ctx); err != nil || hasMovedAll {
+		if isDone, err := plan.commitUpdates(ctx); err != nil || isDone {
 			return err
 		}
 	}

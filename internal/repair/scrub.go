@@ -156,13 +156,10 @@ func (s *step) completePass(ctx context.Context, r *replica) error {
 func comparePacks(a, b lengthlog.Slice) int { return a.Pack.Compare(b.Pack) }
 
 // handleCorruptRecord handles a length record that has lost entries which its checkpoint still includes. Clients get
-// correct results as long as a checkpoint exists. The fix is a new epoch, which makes the server stale, so maintenance
-// starts one only if the other server is intact, and the repair command unless that is stale.
+// correct results as long as a checkpoint exists. The fix is a new epoch, which makes the server stale.
 func (s *step) handleCorruptRecord(ctx context.Context, r *replica) error {
 	r.scrub.IsRecordCorrupt = true
-	isPeerStale := r.peer != nil && r.peer.server.IsStale()
-	mayLeaveService := !isPeerStale && (s.mode.isCommand() || r.hasIntactPeer())
-	if !r.server.IsStale() && !mayLeaveService {
+	if !r.server.IsStale() && !r.mayLeaveService() {
 		r.server.Warnf("the length record is corrupt before its checkpoint; run `bkv repair`")
 		return nil
 	}
