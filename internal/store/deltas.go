@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
 )
 
 // A store holds each of its objects as a standalone record. It may also hold one delta record for a blob, under a key that
@@ -22,7 +23,7 @@ func getDeltaKey(hash object.Hash) object.Hash {
 
 func isDeltaKey(key object.Hash) bool { return key == getDeltaKey(key) }
 
-// ReadDelta returns the last delta record that was written for hash, or nil if there is none or it is corrupt.
+// ReadDelta returns the delta record that WriteRecord has kept for hash, or nil if there is none or it is corrupt.
 func (s *Store) ReadDelta(hash object.Hash) []byte {
 	key := getDeltaKey(hash)
 	stored, isPending := s.pending.findEntry(key)
@@ -35,6 +36,11 @@ func (s *Store) ReadDelta(hash object.Hash) []byte {
 	return record
 }
 
-func (s *Store) hasEqualDelta(hash object.Hash, record []byte) bool {
-	return bytes.Equal(s.ReadDelta(hash), record)
+// hasEqualOrDeeperDelta reports whether the stored delta of hash equals record, or has a longer chain. A server may hold only
+// that chain, so the depth of the next version must be counted from it.
+func (s *Store) hasEqualOrDeeperDelta(hash object.Hash, record []byte) bool {
+	storedRecord := s.ReadDelta(hash)
+	stored, _ := pack.DecodeDelta(storedRecord) // An absent or corrupt delta has no bases.
+	added, _ := pack.DecodeDelta(record)
+	return bytes.Equal(storedRecord, record) || len(stored.EarlierBases) > len(added.EarlierBases)
 }

@@ -46,7 +46,7 @@ func (s *Store) Write(kind object.Kind, body []byte) (object.Hash, error) {
 // WriteRecord stores a record that the caller has verified against hash, unless the store has
 // a valid one. A delta record is only kept for ReadDelta. It does not retain record.
 func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
-	if isDelta := pack.IsDelta(record); (isDelta && s.hasEqualDelta(hash, record)) || (!isDelta && s.hasValidRecord(hash)) {
+	if isDelta := pack.IsDelta(record); (isDelta && s.hasEqualOrDeeperDelta(hash, record)) || (!isDelta && s.hasValidRecord(hash)) {
 		return nil
 	}
 	return s.ReplaceRecord(hash, record)
