@@ -21,16 +21,6 @@ const (
 	maxCursorSize    = 64 << 20
 )
 
-// AcceptedLossesName is the cursor file that lists the objects whose loss an administrator has accepted. Without it,
-// their commits would fail the closure check after each later data loss, until their loss was accepted again.
-const AcceptedLossesName = "accepted-losses"
-
-// HasAcceptedLosses reports whether the file AcceptedLossesName exists. It is safe for concurrent use.
-func (s *Server) HasAcceptedLosses(ctx context.Context) (bool, error) {
-	_, err := s.Client.Read(ctx, cursorsDirectory+"/"+AcceptedLossesName, 0, 1)
-	return err == nil, IgnoreAbsence(err)
-}
-
 func (s *Server) getCursorDigest(body []byte) lengthlog.ID {
 	return lengthlog.ComputeDigest(slices.Concat(s.view.format.Server[:], body))
 }

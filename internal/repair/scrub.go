@@ -88,7 +88,7 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 	if err := r.server.AcceptShortPacks(ctx); err != nil {
 		return err
 	}
-	return r.server.WriteCursor(ctx, scrubCursorName, cursor)
+	return r.server.WriteCursor(ctx, remote.ScrubCursorName, cursor)
 }
 
 // continuePass scrubs until the pass is complete or, with isRoutine, for about routineScrubDuration.
@@ -131,7 +131,7 @@ func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) err
 
 func (r *replica) writeScrubCursor(ctx context.Context) error {
 	r.scrub.StepTime = time.Now().UTC()
-	return ignoreFullDisk(r.server.WriteCursor(ctx, scrubCursorName, &r.scrub))
+	return ignoreFullDisk(r.server.WriteCursor(ctx, remote.ScrubCursorName, &r.scrub))
 }
 
 // completePass checks the record itself, and then the slices of the refs.

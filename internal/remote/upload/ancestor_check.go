@@ -1,15 +1,18 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// ancestorCheck finds out whether a push may rely on the objects of its ancestors. After an accepted loss the server
-// lacks some, and a commit that adds such a value again must send it. The request runs during the upload, so it adds no
-// round trip. If the check fails, the upload is repeated with every object.
+// ancestorCheck finds out whether a push may rely on the objects of its ancestors. The server lacks some after an
+// accepted loss, or while its scrub has missing commits. A commit that adds such a value again must send it. The requests run
+// during the upload. If the check fails, the upload is repeated with every object.
 type ancestorCheck struct {
 	ctx    context.Context
 	server *remote.Server
@@ -31,19 +34,24 @@ func newAncestorCheck(ctx context.Context, server *remote.Server, epoch int64) *
 
 // startRequest is called whenever an upload relies on an object of an ancestor. It is safe for concurrent use.
 func (c *ancestorCheck) startRequest() {
-	// Only a repair accepts a loss, and it starts an epoch.
+	// A repair starts an epoch, and so does a scrub that finds corruption in the first.
 	if c.epoch == 1 || c.isStarted.Swap(true) {
 		return
 	}
 	go func() {
 		defer close(c.done)
-		var err error
-		c.hasAcceptedLosses, err = c.server.HasAcceptedLosses(c.ctx)
-		c.hasFailed.Store(c.hasAcceptedLosses || err != nil)
+		var acceptedLossesRead errgroup.Group
+		acceptedLossesRead.Go(func() (err error) {
+			c.hasAcceptedLosses, err = c.server.HasAcceptedLosses(c.ctx)
+			return err
+		})
+		hasMissingCommits, err := c.server.HasMissingCommits(c.ctx)
+		err = cmp.Or(acceptedLossesRead.Wait(), err)
+		c.hasFailed.Store(c.hasAcceptedLosses || hasMissingCommits || err != nil)
 	}()
 }
 
-// waitForFailure reports whether the request has started, and has not ruled out an accepted loss. c may be nil.
+// waitForFailure reports whether the request has started, and has not ruled out a loss. c may be nil.
 func (c *ancestorCheck) waitForFailure() bool {
 	if c == nil || !c.isStarted.Load() {
 		return false
