@@ -88,6 +88,8 @@ type checker struct {
 	diskLosses  []*Operation
 	// reads lists the operations that report a server's heads.
 	reads []*Operation
+	// firstReads is the result of findFirstReads.
+	firstReads map[Head]*Operation
 	// submissions and saves list, for each branch, the heads that were sent and that were confirmed
 	// on every server.
 	submissions, saves map[string][]headEvent
@@ -111,6 +113,7 @@ func Check(operations []*Operation, options Options) Verdict {
 	for _, operation := range c.operations {
 		c.indexOperation(operation)
 	}
+	c.firstReads = c.findFirstReads()
 	c.checkSavedHeads()
 	c.checkLinearizability()
 	c.checkProvenance()

@@ -80,15 +80,7 @@ func (c *checker) checkProvenance() {
 		}
 	}
 	// A head is checked at the first read that returned it, which is the strictest.
-	firstReads := map[Head]*Operation{}
-	for _, read := range c.reads {
-		for _, head := range read.Received {
-			if first := firstReads[head]; first == nil || read.End.Before(first.End) {
-				firstReads[head] = read
-			}
-		}
-	}
-	for head, read := range firstReads {
+	for head, read := range c.firstReads {
 		if !c.graph.contains(head.Commit) {
 			c.require(PromiseReadable, c.mayLoseUnsavedHeads(), read, "%s was at %s, which no client could read", head.Branch, head.Commit)
 			continue
@@ -97,6 +89,19 @@ func (c *checker) checkProvenance() {
 		c.require(PromiseRefusal, wasSent(head) || slices.ContainsFunc(c.listRecoverySources(head, read), wasSent), read,
 			"%s is at %s, which is or contains a commit that was refused or not sent to that branch", head.Branch, head.Commit)
 	}
+}
+
+// findFirstReads maps each head that was served to the first read that returned it.
+func (c *checker) findFirstReads() map[Head]*Operation {
+	firstReads := map[Head]*Operation{}
+	for _, read := range c.reads {
+		for _, head := range read.Received {
+			if first := firstReads[head]; first == nil || read.End.Before(first.End) {
+				firstReads[head] = read
+			}
+		}
+	}
+	return firstReads
 }
 
 // wasSent reports whether head, which read received, was sent to its ref without being refused, or is a sync's

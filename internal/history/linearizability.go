@@ -20,6 +20,8 @@ type headAccess struct {
 	// isUpperBound means that the durable head was commit or an ancestor of it, so the read binds no later one.
 	isUpperBound bool
 	commit       string
+	// keptHeads are the recovered heads that a repair may have replaced by commit just before the read.
+	keptHeads []string
 }
 
 // newHeadModel returns a register that only advances. Its state is the sorted, space-separated
@@ -32,7 +34,10 @@ func (c *checker) newHeadModel() porcupine.Model {
 			if access.isWrite && c.graph.isAncestorOfAny(access.commit, required) {
 				return true, state
 			}
-			missing := slices.DeleteFunc(required, func(commit string) bool { return c.graph.isAncestor(commit, access.commit) })
+			missing := slices.DeleteFunc(required, func(commit string) bool {
+				wasReplaced := c.graph.isAncestorOfAny(commit, access.keptHeads) && c.graph.haveDiverged(commit, access.commit)
+				return wasReplaced || c.graph.isAncestor(commit, access.commit)
+			})
 			switch {
 			case access.isWrite:
 				return true, strings.Join(slices.Sorted(slices.Values(append(missing, access.commit))), " ")
@@ -96,7 +101,8 @@ func (c *checker) collectAccesses(server int, branch string) map[int][]porcupine
 	for _, read := range c.reads {
 		if read.isOnlyOn(server) && read.coversBranch(branch) {
 			isUpperBound := c.PowerLoss || c.mayKeepLostHead(read)
-			addAccess(read, headAccess{isUpperBound: isUpperBound, commit: read.getReceived(branch)[0]})
+			keptHeads := c.listHeadsKeptAfterBitRot(read, branch)
+			addAccess(read, headAccess{isUpperBound: isUpperBound, commit: read.getReceived(branch)[0], keptHeads: keptHeads})
 		}
 	}
 	return accesses

@@ -95,3 +95,26 @@ func (c *checker) wasNoticed(loss *Operation) bool {
 		return slices.ContainsFunc(operation.StaleServers, loss.isOnlyOn) && c.overlaps(operation, loss)
 	})
 }
+
+// listHeadsKeptAfterBitRot returns the recovered heads of branch that were first served after bit rot on the server of
+// read, unless another read lies between its repair and read. Bit rot can take a server out of service, and a diverged
+// head is then replaced by the intact server's. checkSavedHeads still requires every saved commit on branch.
+func (c *checker) listHeadsKeptAfterBitRot(read *Operation, branch string) (commits []string) {
+	for _, loss := range c.diskLosses {
+		if loss.Kind != KindBitRot || !read.isOnlyOn(loss.Servers[0]) || c.precedes(read, loss) {
+			continue
+		}
+		isBetween := func(other *Operation) bool {
+			return other.isOnlyOn(loss.Servers[0]) && other.coversBranch(branch) && c.precedes(loss, other) && c.precedes(other, read)
+		}
+		if slices.ContainsFunc(c.reads, isBetween) {
+			continue
+		}
+		for head, first := range c.firstReads {
+			if name, isRecovered := parseRecoveredName(head); isRecovered && name == branch && !c.precedes(first, loss) {
+				commits = append(commits, head.Commit)
+			}
+		}
+	}
+	return commits
+}
