@@ -45,7 +45,7 @@ func (s *step) acceptLoss(ctx context.Context) error {
 		s.acceptance.isIncompleteSource[r.server.URL] = !r.hasCompletePeer()
 		for _, head := range r.listLostHeads() {
 			switch {
-			case r.peer != nil && r.peer.tables.Refs[head.Name].Head == head.Commit:
+			case r.isPeerHead(head):
 			case errors.Is(r.lostHeads[head], errUndecidedHead):
 				s.acceptance.undecidedHeads = append(s.acceptance.undecidedHeads, head)
 			default:

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -123,4 +124,30 @@ func TestLargePushOfAStaleServerLeavesTheOtherInService(t *testing.T) {
 	ExpectRepair(t, healer, bkv.RepairOptions{Quick: true}, nil)
 	ExpectRepair(t, healer, bkv.RepairOptions{Quick: true}, nil)
 	expectAtomicMove(servers, ref.Head, names)
+}
+
+// One of the two commits of a partial push is corrupt on the only server that has it.
+func TestLostHeadWithholdsTheOtherHeadOfItsPush(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 2)
+	lab := servers.OpenClone(false)
+	SaveNewCommit(t, lab, "base")
+	healer := servers.OpenClone(false)
+	MustSucceed(SwitchTo(ctx, lab, "right", "main"))
+	right := CommitKey(t, lab, "right", "intact value")
+	MustSucceed(SwitchTo(ctx, lab, "main"))
+	left := CommitKey(t, lab, "left", "corrupt value")
+	servers.Servers[1].Close()
+	if _, err := lab.Push(ctx, bkv.PushOptions{Branches: []string{"main", "right"}}); !errors.Is(err, bkv.ErrPartial) {
+		t.Fatalf("push = %v, expected ErrPartial", err)
+	}
+	servers.RestartServer(1)
+	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), "corrupt value")
+
+	MustSucceed(RunMaintenanceStep(ctx, healer))
+	ExpectRepair(t, servers.OpenClone(false, "right"), bkv.RepairOptions{}, bkv.ErrCorrupt)
+	if tables, _ := servers.ReplayRecord(1); tables.Refs["heads/right"].Head == right {
+		t.Error("the second server has one of the two refs of a push")
+	}
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	servers.ExpectHeads(1, map[string]bkv.Hash{"main": left, "right": right})
 }

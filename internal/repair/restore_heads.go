@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -47,12 +48,15 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 		if err != nil {
 			return err
 		}
-		plan := newRefPlan(target, lengthlog.CopyAuthor)
+		plan, wasWithholding := newRefPlan(target, lengthlog.CopyAuthor), s.withholdsPushes(target)
 		plan.beginEntry(lengthlog.CopyAuthor) // any two of the heads may belong to one push
 		for _, next := range lacked {
-			if err := s.planUpdate(ctx, history, plan, next, copied); err != nil {
+			if err := s.planUpdate(ctx, history, plan, next, copied, wasWithholding); err != nil {
 				return err
 			}
+		}
+		if s.withholdsPushes(target) != wasWithholding {
+			continue
 		}
 		if len(plan.updates) == 0 {
 			return nil
@@ -71,9 +75,20 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 // diverged one.
 const replacementAuthor = lengthlog.CopyAuthor + " (diverged)"
 
-// planUpdate adds to plan what makes its target include next.
+// withholdsPushes reports whether target is in service, and cannot get one of the other server's heads. Any head that
+// replayEntries has left out may belong to the same push, so target must not get those either (promise 2).
+func (s *step) withholdsPushes(target *replica) bool {
+	return !target.server.IsStale() && !s.isLossAccepted() && slices.ContainsFunc(target.listLostHeads(), target.isPeerHead)
+}
+
+// isPeerHead reports whether head is a current head of the other server.
+func (r *replica) isPeerHead(head remote.Head) bool {
+	return r.peer != nil && r.peer.tables.Refs[head.Name].Head == head.Commit
+}
+
+// planUpdate adds to plan what makes its target include next. isWithholding is the result of withholdsPushes.
 func (s *step) planUpdate(
-	ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult,
+	ctx context.Context, history history, plan *refPlan, next candidate, copied copyResult, isWithholding bool,
 ) error {
 	target, head := plan.target, next.getHead()
 	order, err := history.compareHeads(ctx, head.Name, plan.getHead(head.Name), head.Commit)
@@ -91,7 +106,9 @@ func (s *step) planUpdate(
 	}
 	delete(target.lostHeads, head)
 	if order == isDescendant {
-		plan.moveRef(head, held)
+		if !isWithholding || target.isPeerHead(remote.Head{Name: head.Name, Commit: plan.refs[head.Name].Head}) {
+			plan.moveRef(head, held)
+		}
 		return nil
 	}
 	return s.planDivergedHead(ctx, plan, next, held)
@@ -114,7 +131,7 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 // saved, so next replaces it.
 func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, held *closureSlice) error {
 	target, head := plan.target, next.getHead()
-	if target.peer == nil || target.peer.tables.Refs[head.Name].Head != head.Commit {
+	if !target.isPeerHead(head) {
 		s.result.Superseded = append(s.result.Superseded, head)
 		plan.addRecoveredBranch(head, held)
 		return nil
