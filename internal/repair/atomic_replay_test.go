@@ -63,7 +63,7 @@ func expectAtomicMove(servers *Remote, head bkv.Hash, names []string) {
 
 func TestCatchingUpOnMoreThanOneFrameKeepsPushesAtomic(t *testing.T) {
 	// A copy names each slice in full, so that of the single push exceeds a frame although the push does not.
-	for pushCount, refCount := range map[int]int{3: 6000, 1: 16000} {
+	for pushCount, refCount := range map[int]int{3: 6000, 2: 1500, 1: 16000} {
 		t.Run(fmt.Sprint(pushCount, " pushes"), func(t *testing.T) {
 			servers := StartLocal(t, 2)
 			lab := servers.OpenClone(false)
@@ -75,7 +75,11 @@ func TestCatchingUpOnMoreThanOneFrameKeepsPushesAtomic(t *testing.T) {
 				}
 				appendPush(servers, 0, ref, pushes[pushIndex]...)
 			}
-			ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+			for _, server := range ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil).Servers {
+				if fitsInFrame := pushCount*refCount <= 3000; fitsInFrame && server.Loss != "" {
+					t.Errorf("%s has left service: %s", server.URL, server.Loss)
+				}
+			}
 			for _, names := range pushes {
 				expectAtomicMove(servers, ref.Head, names)
 			}

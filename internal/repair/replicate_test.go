@@ -11,7 +11,7 @@ import (
 // The first repair moves the cursor past pushes that it cannot copy, and one plan cannot hold them all.
 func TestReplicationRestartsIfManyCommitsBeforeItsCursorAreMissing(t *testing.T) {
 	const maxPlanSize = 40
-	servers := StartLocal(t, 2)
+	servers := StartOnHTTP(t, 2)
 	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) {
 		environment.Sizes.Part, environment.Sizes.CopyPlan = 4096, maxPlanSize
 	})
@@ -19,12 +19,12 @@ func TestReplicationRestartsIfManyCommitsBeforeItsCursorAreMissing(t *testing.T)
 	SaveNewCommit(t, author, "base")
 	operator := servers.OpenClone(false)
 	SaveNewCommit(t, author, "lost")
-	commits := PushCommits(t, author, "later", 2*maxPlanSize, 1)
+	PushCommits(t, author, "later", 2*maxPlanSize, 1)
 	CorruptValue(t, servers.GlobFiles(1, "packs/*.data"), ReadAllValues(t, author, "main")["lost/0"])
 	servers.ReplaceDisk(0, "")
 
 	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
-	servers.Servers[1].IsDown.Store(true)
-	ExpectRevision(t, servers.OpenClone(false), "origin/main", commits[len(commits)-1])
+	servers.ExpectIntact(author)
+	servers.ExpectOnEachServer(author, "main")
 }
