@@ -41,7 +41,8 @@ type Finder struct {
 	store Store
 	// reader also downloads what store lacks. It reads only what the upload's own walk of a commit does.
 	reader object.Reader
-	// extraReadBytes is halved by each search that leaves an old candidate unmatched, which bounds the total waste.
+	// extraReadBytes is halved by each search that leaves an old candidate unmatched, which bounds the total waste. At 0,
+	// no stored candidate counts as old: an import of many commits stores new values before the parents of their commits.
 	extraReadBytes  int64
 	remainingLength int
 }
@@ -101,7 +102,7 @@ func (s *search) addCandidates(ctx context.Context, commit, parent *object.Commi
 		}
 		added := candidate{size: absentRecordSize, isOld: true, isUnmatched: kind != object.KindNode}
 		if position, size, found := s.store.LocateRecord(hash); found {
-			added.size, added.isOld = int32(size), position < parentPosition
+			added.size, added.isOld = int32(size), position < parentPosition && s.extraReadBytes > 0
 		}
 		s.candidates[hash] = added
 		s.hasChunkLists = s.hasChunkLists || kind == object.KindChunkList
