@@ -52,15 +52,25 @@ instead of 2,385, and for 30 KB 2,767 instead of 7,104. So it was kept, although
 
 | choice | reason | cost |
 |---|---|---|
-| Clones store every object whole. | No local read follows a chain, corruption affects one object, and any object can be evicted. | A clone saves no disk space, and a download encodes each target again. That makes `pull` and `clone` take 4.5 times the CPU time. |
+| Clones store every object whole. | No local read follows a chain, corruption affects one object, and any object can be evicted. | A clone saves no disk space, and a download encodes each target again. With columnar records, that made `pull` and `clone` take 4.5 times the CPU time, so it now writes plain ones. |
 | `commit` encodes. | Only then is the parent known, so a version that was only staged is never a base. | 1.1 ms of CPU time for each edited value of 39 KB |
 | A push decodes each delta again. | The cache also holds unverified downloads. | 0.45 ms for each such value and server |
 | A delta has its target's hash and a checksum. | Scans, scrubs and copies need no base. | 36 bytes; and only `verify` and `repair` find a forged delta |
 
 [performance.md](../docs/performance.md#deltas) has the wall times.
 
+A full clone of 20,000 appends to one log, on a loaded machine:
+
+| | downloaded MiB | CPU seconds | MiB in the clone |
+|---|---|---|---|
+| no deltas, 3 runs | 726 | 31 to 33 | 730 |
+| targets as columnar records, 2 runs | 29 | 347 and 352 | 735 |
+| **targets as plain records**, 1 run | 29 | 84 | 934 |
+
 ## Wrong guesses
 
+- The newest cached delta of a blob seemed to describe its chain on the server. A copy to another key replaced it by a shallower one that was
+  never sent, and chains grew until a lazy `get` failed beyond depth 1,024. The cache now keeps the deeper one.
 - The downloader assumed that its cache never downloads, but that of a lazy clone did. Chains were read link by link, in 100 round trips,
   and a cycle recursed for ever. 2,000 simulated schedules had passed; two directed tests found it.
 - `verify` first encoded each base that it only held in memory, and took 3.9 CPU seconds instead of 1.8.

@@ -38,6 +38,9 @@ runs on a loaded machine. Pushes of a million values took 13.5 and 14.4 s withou
   Deltas use the same check. It trusts `buckets/`: if that is deleted, such a push relies on the lost object like on any unnoticed bit rot.
 - A lazy clone that exports values stores them after the parent, so their copies looked new, and the search ended with 19% of them
   unmatched. The first match of such a value now extends the search.
+- A loss that a repair has reported, and nobody has accepted yet, needs the same check. A push now also reads the scrub's missing commits.
+- An import of many commits stores new values before their parents, so each got a long search. A push of 20,000 appends took 184 CPU seconds.
+  It takes 41 now that an upload ignores that order after 24 such searches.
 
 ## Not done
 

@@ -92,5 +92,6 @@ func (d *Downloader) storeTarget(base []byte, chain ...pack.Delta) (isStored boo
 		_, err = overlay.Write(object.KindBlob, body)
 		return true, err
 	}
-	return true, d.cache.WriteRecord(chain[0].Target, pack.AppendRecord(nil, object.KindBlob, body))
+	// A columnar record would be shorter, but encoding it would take most of the CPU time of a download.
+	return true, d.cache.WriteRecord(chain[0].Target, pack.AppendPlainRecord(nil, object.KindBlob, body))
 }
