@@ -80,4 +80,4 @@ A full clone of 20,000 appends to one log, on a loaded machine:
 - A chunk has one base, although an edit that moves a boundary spreads its old bytes over two.
 - These are sent whole: a value that shrinks from chunks to one blob, one that is renamed and edited in one commit, and one that the
   leader of a merge queue has merged.
-- `repair --accept-loss` names a lost base, but not the versions that need it.
+- `repair --quick` names a lost base, but not the versions that need it.

@@ -19,11 +19,13 @@ const checkBatchCount = 96
 type DeltaChecker struct {
 	downloader Downloader
 	local      remote.Store
+	// OnLostBase is called concurrently with the target of each delta whose base has no intact copy.
+	OnLostBase func(target object.Hash)
 }
 
 // NewDeltaChecker returns a DeltaChecker that takes bases from local, to which it never writes, or from either server.
 func NewDeltaChecker(session *mirror.Session, local remote.Store) *DeltaChecker {
-	checker := &DeltaChecker{*NewQuietDownloader(session, nil), local}
+	checker := &DeltaChecker{*NewQuietDownloader(session, nil), local, func(object.Hash) {}}
 	for _, next := range checker.downloader.sources {
 		next.finder = download.NewUncountedFinder(next.Server)
 	}
@@ -46,6 +48,7 @@ func (c *DeltaChecker) FindWrongDeltas(ctx context.Context, deltas []pack.Delta)
 		checkDelta := func(ctx context.Context, delta pack.Delta) (isWrong bool, _ error) {
 			base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob)
 			if err != nil {
+				c.OnLostBase(delta.Target)
 				return c.local.Has(delta.Target)
 			}
 			_, err = pack.ApplyDeltas(base, delta)

@@ -48,6 +48,7 @@ func (s *step) openReplicas(ctx context.Context) error {
 	s.local.Reader = fetch.NewQuietDownloader(s.session, s.local.Store)
 	if s.mode == Full {
 		s.deltaChecker = fetch.NewDeltaChecker(s.session, s.local.Store)
+		s.deltaChecker.OnLostBase = s.baselessTargets.addTarget
 	}
 	s.servers, s.replicas = servers, nil
 	for _, loaded := range servers {

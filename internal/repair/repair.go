@@ -113,6 +113,9 @@ func Run(ctx context.Context, session *mirror.Session, options Options) (Result,
 	defer beginRepair(session)()
 	s := newStep(session, options.Mode, options.Tracked, 0)
 	err := s.runWithRestarts(ctx)
+	if err == nil && len(s.result.Problems) > 0 {
+		err = s.reportLostTargets(ctx)
+	}
 	if err == nil && options.AcceptsLoss && len(s.result.Problems) > 0 {
 		err = s.acceptLoss(ctx)
 	}

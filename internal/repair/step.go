@@ -38,7 +38,8 @@ type step struct {
 	local    remote.Local
 	metadata *metadataReader
 	// deltaChecker is nil unless the mode is Full.
-	deltaChecker *fetch.DeltaChecker
+	deltaChecker    *fetch.DeltaChecker
+	baselessTargets baselessTargets
 	// acceptedLosses is nil until readAcceptedLosses has run.
 	acceptedLosses map[lengthlog.ID]bool
 }

@@ -1,0 +1,69 @@
+package fetch_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/object"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestRepairNamesTheVersionsThatAreLostWithTheirBase(t *testing.T) {
+	servers, _ := startWithChain(t, 1)
+	servers.FindCopies(0, getRevision(0))[0].EditBytes(flipBit)
+	var mutex sync.Mutex
+	var warnings string
+	servers.Options.Remote.OnWarning = func(message string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		warnings += message + "\n"
+	}
+	MustReturn(servers.CloneLazily().Repair(t.Context(), bkv.RepairOptions{AcceptLoss: true}))
+	for revision := range 3 {
+		if hash := object.ComputeHash(object.KindBlob, []byte(getRevision(revision))); !strings.Contains(warnings, "object "+hash.String()) {
+			t.Errorf("the warnings do not name revision %d:\n%s", revision, warnings)
+		}
+	}
+}
+
+// The parts of an interrupted push hold deltas. The next push has their targets, in a commit with or without their bases.
+func TestResumedPushUsesADeltaOnlyWithItsBase(t *testing.T) {
+	skipFormat1(t)
+	for _, keepsBases := range []bool{true, false} {
+		t.Run(fmt.Sprint("keepsBases=", keepsBases), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				link := NewFastLink()
+				link.BytesPerSecond = 20_000
+				lab := servers.UseSmallPacks().CloneThrough(link)
+				start := SaveNewCommit(t, lab, "start")
+				commitValues := func(size int) {
+					for index := range 200 {
+						MustSucceed(lab.PutBytes(t.Context(), GetTestKey("data", index), fmt.Append(nil, index, GetRevision(size, 0))))
+					}
+					MustReturn(lab.Commit(t.Context(), "Edit"))
+				}
+				commitValues(2000)
+				commitValues(20_000)
+				lab = servers.KillAndReopen(lab, link, 2_000_000, func(ctx context.Context) { _, _ = lab.Push(ctx, bkv.PushOptions{}) })
+				if copies := servers.FindCopies(0, fmt.Sprint(0, GetRevision(20_000, 0))); len(copies) != 1 || copies[0].Base.IsZero() {
+					t.Fatalf("the interrupted push has committed the records %v, expected one delta", copies)
+				}
+				expectedCount := 1
+				if !keepsBases {
+					expectedCount = 2
+					MustSucceed(SwitchTo(t.Context(), lab, "squashed", start.String()))
+					commitValues(20_000)
+				}
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+				if count := len(servers.FindCopies(0, fmt.Sprint(0, GetRevision(20_000, 0)))); count != expectedCount {
+					t.Errorf("the server has %d records of a value, expected %d", count, expectedCount)
+				}
+				expectVerifyError(t, lab, nil)
+			})
+		})
+	}
+}
