@@ -146,6 +146,7 @@ var requiredCoverage = []string{
 	"fault: " + lossOldPacks, "command: push of equal size", "recovery: server destroyed after healing", "recovery: repair verified",
 	"protocol: keepalive answered", "fault: push after an unnoticed restore", "recovery: push while a disk hangs",
 	"reuse: renamed value omitted", "reuse: copied value omitted", "reuse: reverted value omitted",
+	"format: delta record committed", "format: delta record of a delta committed",
 	"format: columnar record committed", "format: plain record of a numeric value committed", "format: upgrade verified",
 	"merge: conflict", "merge: by the rule for " + logKey, "recovery: healed by a new clone",
 }
