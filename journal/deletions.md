@@ -113,3 +113,11 @@ the median CPU time, which was 5.6 to 7.3 ms, in three such runs.
 
 `bkv-bench local` and `codec` stay. They measure the published times and memory of whole processes, and the bytes beside git's, which
 `testing.B` cannot. `deadcode` found no unreachable function outside the public API and the test fixtures.
+
+## Rate estimates and the early progress total
+
+The four rate estimates now use `transport.EstimateRate`. They keep their own samples, which measure different things: a part with its
+proof, one segment of a shared connection, a download in progress, and a probe.
+
+`send_progress.go` stays. Without it, the total is only what the upload has collected so far. A push of 47.7 MiB showed "72% of 9.0 MiB"
+when it had sent 13%, and 90 to 93% throughout its second half.

@@ -76,6 +76,52 @@ Open, and not profiled:
 - 300 lazy clones of one branch needed over 3 minutes, the benchmark's check included, to complete their syncs after an outage.
 - A run of 3,000 watchers failed because they were not ready in time: one machine was 84 s late after a lead of 110 s.
 
+## One machine with a packet link
+
+Later work had one 32-core machine, with the [packet link](../docs/benchmarks.md#the-packet-link). At 2.5 Gbit/s, 197 MB take 0.63 s.
+With the start and three round trips, the limit is 0.80 s without faults; the floor took 0.88 s. A black hole at the end of the storm adds
+0.18 s until the standby has answered, and the resend 0.22 to 0.26 s, which gives 1.2 s for the slowest push.
+
+Three faults of the benchmark hid that at first:
+
+| fault | effect | fix |
+|---|---|---|
+| One forwarding thread woke for each packet. | 7 to 20% of packets over 5 ms late | batches of 0.5 ms on three threads: 3 to 9% |
+| A fault was skipped if its push had ended. | 4 to 14 of 15 injected | another lab gets it |
+| All labs shared one session, against one for each login of sshd. | the p99 of the upload's start was 0.6 to 1.2 s | a session for each: 0.2 to 0.3 s |
+
+**The window ends on an idle path,** once a write is answered within 1.5 round trips of the login. A lone warm push took 0.20, 0.22 and
+0.28 s, against 0.28, 0.36 and 0.49 s with the fixed window and 0.17 to 0.18 s with none (the last three rounds of each). The storm's p99
+is unchanged: 1.30, 1.23, 1.48 against 1.23, 1.15, 1.53, and 1.34, 1.41, 1.63 with no window. That run still compared with the stored
+latency, which was wrong: a storm raises it to about 100 ms. With an MTU of 60,000 and a queue of 0.3 s, as on the separate machines, the
+slowest of 40 pushes took 1.0 to 1.6 s with either window and 1.2 to 4.3 s with none.
+
+**Other requests pass a paused upload,** which closes and reopens its file for that. The second server's tail is then read before the peak,
+and a push reads 108 to 115 KiB of index instead of 121 to 124 without a window. Giving the upload a third handle failed: OpenSSH reuses
+handles in the reverse order of their release, so later batches mispredicted theirs.
+
+These gained nothing beyond the noise, and were not kept. Figures are the slowest of 60 pushes at 500 Mbit/s, with six faults, in five rounds.
+
+| variant | seconds |
+|---|---|
+| **128 KiB, which is three packets** | 1.12 to 1.45 |
+| two packets | 0.95 to 1.28 |
+| the same, and 300 KiB for a resend | 1.01 to 1.19 |
+| 90 KiB in packets of 31 KiB | 0.93 to 1.41 |
+| 60 KiB in packets of 31 KiB | 1.12 to 1.56 |
+| alternating the agent's two connections (40 pushes, four rounds, a busier machine) | 0.91 to 1.52 against 1.19 to 1.46 |
+
+**A resend takes five to seven round trips,** not four. A capture showed the cause: the server's receive window on the unused standby grew
+from 60 KB through 84, 120, 200 and 330 KB. Behind a full queue, a resend took up to 1.1 s.
+
+**Continuing an interrupted append** would send less, but was not built. The acknowledged writes have had no fsync, and up to a window of
+further bytes has arrived unacknowledged, so I3 proves nothing about either. Reading the prefix back starts as slowly as sending it. An fsync
+for each window would triple a push's fsyncs, and leave the last window to be read. The remaining proof is that the standby has outlived
+the writes, so that no power loss lies between; that would make I3 rest on the agent.
+
+**A hung disk.** With the first server's `format` replaced by a FIFO, the second had all 300 commits after 4 s, and the pushes exited 5 after
+8 to 9 s.
+
 ## 3,000 pushers
 
 This is unsolved. The floor takes 10.3 s. Pushes took 55, 62 and 74 s, and 98 to 202 of 3,000 exited 5 after up to 30 s without a reply.
