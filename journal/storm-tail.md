@@ -90,6 +90,9 @@ Three faults of the benchmark hid that at first:
 | A fault was skipped if its push had ended. | 4 to 14 of 15 injected | another lab gets it |
 | All labs shared one session, against one for each login of sshd. | the p99 of the upload's start was 0.6 to 1.2 s | a session for each: 0.2 to 0.3 s |
 
+On an idle machine, three alternating runs of two rounds gave a p99 of 1.02 to 1.26 s with faults, and 1.14 to 1.55 s for the slowest push.
+e58a721's slowest took 9.6 to 10.8 s, but its p99 is the fourth slowest: 9.4 and 9.5 s in two rounds, and 4.1 to 5.6 s in four.
+
 **The window ends on an idle path,** once a write is answered within 1.5 round trips of the login. A lone warm push took 0.20, 0.22 and
 0.28 s, against 0.28, 0.36 and 0.49 s with the fixed window and 0.17 to 0.18 s with none (the last three rounds of each). The storm's p99
 is unchanged: 1.30, 1.23, 1.48 against 1.23, 1.15, 1.53, and 1.34, 1.41, 1.63 with no window. That run still compared with the stored

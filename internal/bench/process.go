@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -99,7 +100,7 @@ func StartProcess(command *exec.Cmd) *Process {
 	if command.Stderr == nil {
 		command.Stderr = &p.stderr
 	}
-	command.WaitDelay = 5 * time.Second
+	command.WaitDelay = cmp.Or(command.WaitDelay, time.Minute)
 	p.result = Result{Args: command.Args, ExitCode: ExitKilled, Start: time.Now()}
 	if err := command.Start(); err != nil {
 		p.result.End, p.result.Stderr = time.Now(), []byte(err.Error())
@@ -108,11 +109,14 @@ func StartProcess(command *exec.Cmd) *Process {
 	}
 	go func() {
 		defer close(p.done)
-		_ = command.Wait() // ProcessState holds the outcome.
+		err := command.Wait()
 		p.result.End = time.Now()
 		p.result.Stdout, p.result.Stderr = p.stdout.Bytes(), p.stderr.Bytes()
 		if state := command.ProcessState; state != nil {
 			p.result.ExitCode, p.result.CPUTime = state.ExitCode(), state.UserTime()+state.SystemTime()
+		}
+		if errors.Is(err, exec.ErrWaitDelay) { // The output may be truncated.
+			p.result.ExitCode, p.result.Stderr = ExitKilled, []byte(err.Error())
 		}
 	}()
 	return p
