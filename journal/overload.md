@@ -62,6 +62,9 @@ the following. The later build also has unrelated changes.
 the run with 400 watchers. Not tried: a pause after syncs of under 1 s, and spreading the watchers' first steps, whose 1,200 logins fall into these runs.
 At 800 commits a second, the committing processes alone saturate that machine.
 
+At 2.5 Gbit/s, the same three runs had a p99 of 0.87, 0.39 and 0.41 s before, and of 0.32, 0.31 and 0.34 s after. A sync read 175 to 197 KB before,
+and 109 to 121 KB after.
+
 ## Checkpoints on slow links
 
 A checkpoint takes seconds at 1 Mbit/s. Meanwhile each uncontended push took the selected client for dead, and wrote another, even without the lease.
