@@ -1,30 +1,33 @@
 package remote
 
-import (
-	"context"
-	"encoding/json"
+import "context"
 
-	"github.com/cuvela/bkv/internal/lengthlog"
-)
+// A LossMarker is a directory whose existence says that some commit on the server lacks an object. A push must then
+// rely on no object of an ancestor. The markers are not derived data, so they are outside BucketsDirectory (I7).
+type LossMarker string
 
 const (
-	// AcceptedLossesName is the cursor file that lists the objects whose loss an administrator has accepted. Without it,
-	// their commits would fail the closure check after each later data loss, until their loss was accepted again.
-	AcceptedLossesName = "accepted-losses"
-	// ScrubCursorName is the cursor file of the scrub. Its field Missing lists the commits that could not be restored.
-	ScrubCursorName = "scrub"
+	// AcceptedLossMarker is permanent. It is created when an administrator accepts a loss.
+	AcceptedLossMarker LossMarker = PacksDirectory + "/accepted-loss"
+	// UnrepairedLossMarker exists from when a scrub cannot restore a commit until a whole pass lacks none.
+	UnrepairedLossMarker LossMarker = PacksDirectory + "/unrepaired-loss"
 )
 
-// HasAcceptedLosses reports whether the file AcceptedLossesName exists. It is safe for concurrent use.
-func (s *Server) HasAcceptedLosses(ctx context.Context) (bool, error) {
-	_, err := s.Client.Read(ctx, cursorsDirectory+"/"+AcceptedLossesName, 0, 1)
+// HasLossMarker reports whether marker exists. It is safe for concurrent use.
+func (s *Server) HasLossMarker(ctx context.Context, marker LossMarker) (bool, error) {
+	_, err := s.Client.Stat(ctx, string(marker))
 	return err == nil, IgnoreAbsence(err)
 }
 
-// HasMissingCommits reports whether the file ScrubCursorName lists a missing commit. It is safe for concurrent use.
-func (s *Server) HasMissingCommits(ctx context.Context) (bool, error) {
-	body, err := s.Client.Read(ctx, cursorsDirectory+"/"+ScrubCursorName, int64(len(lengthlog.ID{})), maxCursorSize)
-	var cursor struct{ Missing []struct{} }
-	isDecoded := json.Unmarshal(body, &cursor) == nil
-	return isDecoded && len(cursor.Missing) > 0, IgnoreAbsence(err)
+// CreateLossMarker creates marker, unless it exists.
+func (s *Server) CreateLossMarker(ctx context.Context, marker LossMarker) error {
+	return s.makeDirectory(ctx, string(marker))
+}
+
+// DeleteLossMarker deletes marker, if it exists.
+func (s *Server) DeleteLossMarker(ctx context.Context, marker LossMarker) error {
+	if exists, err := s.HasLossMarker(ctx, marker); !exists {
+		return err
+	}
+	return s.Client.Delete(ctx, string(marker))
 }

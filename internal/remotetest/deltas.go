@@ -32,9 +32,13 @@ func (s StoredRecord) EditBytes(edit func(record []byte)) {
 	})
 }
 
-// ListRecords returns the records of the slices of ListSlices.
+// ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths.
 func (r *Remote) ListRecords(index int) (records []StoredRecord) {
+	tables, _ := r.ReplayRecord(index)
 	for _, slice := range r.ListSlices(index) {
+		if !tables.Packs[slice.Pack].Covers(slice.GetLengths()) {
+			continue
+		}
 		data := MustReturn(os.ReadFile(filepath.Join(r.Roots[index], remote.GetIndexPath(slice.Pack))))
 		for _, entry := range MustReturn(pack.DecodeTable(data[slice.GetTableOffset():][:slice.TableLength])) {
 			entry.Offset += slice.DataOffset

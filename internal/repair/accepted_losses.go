@@ -11,7 +11,11 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// getLossID returns the key of gap in the file remote.AcceptedLossesName.
+// acceptedLossesName is the cursor file that lists the objects whose loss an administrator has accepted. Without it,
+// their commits would fail the closure check after each later data loss, until their loss was accepted again.
+const acceptedLossesName = "accepted-losses"
+
+// getLossID returns the key of gap in the file acceptedLossesName.
 func getLossID(gap closure.Gap) lengthlog.ID {
 	return lengthlog.ComputeDigest(slices.Concat(gap.Commit[:], gap.Hash[:]))
 }
@@ -49,7 +53,7 @@ func (s *step) readAcceptedLosses(ctx context.Context) error {
 	accepted := map[lengthlog.ID]bool{}
 	for _, r := range s.replicas {
 		var stored map[lengthlog.ID]bool
-		if _, err := r.server.ReadCursor(ctx, remote.AcceptedLossesName, &stored); err != nil {
+		if _, err := r.server.ReadCursor(ctx, acceptedLossesName, &stored); err != nil {
 			return err
 		}
 		r.acceptedLossCount = len(stored)
@@ -64,7 +68,10 @@ func (s *step) writeAcceptedLosses(ctx context.Context) error {
 		if r.acceptedLossCount == len(s.acceptedLosses) {
 			continue
 		}
-		if err := ignoreFullDisk(r.server.WriteCursor(ctx, remote.AcceptedLossesName, s.acceptedLosses)); err != nil {
+		if err := r.server.CreateLossMarker(ctx, remote.AcceptedLossMarker); err != nil {
+			return err
+		}
+		if err := ignoreFullDisk(r.server.WriteCursor(ctx, acceptedLossesName, s.acceptedLosses)); err != nil {
 			return err
 		}
 		r.acceptedLossCount = len(s.acceptedLosses)

@@ -88,7 +88,7 @@ func (r *replica) prepareStalePass(ctx context.Context) error {
 	if err := r.server.AcceptShortPacks(ctx); err != nil {
 		return err
 	}
-	return r.server.WriteCursor(ctx, remote.ScrubCursorName, cursor)
+	return r.server.WriteCursor(ctx, scrubCursorName, cursor)
 }
 
 // continuePass scrubs until the pass is complete or, with isRoutine, for about routineScrubDuration.
@@ -130,8 +130,22 @@ func (s *step) continuePass(ctx context.Context, r *replica, isRoutine bool) err
 }
 
 func (r *replica) writeScrubCursor(ctx context.Context) error {
+	if err := ignoreFullDisk(r.updateLossMarker(ctx)); err != nil {
+		return err
+	}
 	r.scrub.StepTime = time.Now().UTC()
-	return ignoreFullDisk(r.server.WriteCursor(ctx, remote.ScrubCursorName, &r.scrub))
+	return ignoreFullDisk(r.server.WriteCursor(ctx, scrubCursorName, &r.scrub))
+}
+
+// updateLossMarker tells pushes whether the scrub has missing commits.
+func (r *replica) updateLossMarker(ctx context.Context) error {
+	switch {
+	case len(r.scrub.Missing) > 0 || r.scrub.HasMoreMissing:
+		return r.server.CreateLossMarker(ctx, remote.UnrepairedLossMarker)
+	case r.scrub.IsComplete:
+		return r.server.DeleteLossMarker(ctx, remote.UnrepairedLossMarker)
+	}
+	return nil
 }
 
 // completePass checks the record itself, and then the slices of the refs.

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	scrubCursorName = "scrub"
 	// routineScrubRate is the mean number of bytes per second that all clients together hash on a server
 	// that is in service. A pass over 1.5 TB then takes 17 days.
 	routineScrubRate = 1 << 20
@@ -46,7 +47,7 @@ type scrubCursor struct {
 	RestoreOffset, RestoreEpoch int64
 	Untrusted                   map[lengthlog.ID]lengthlog.Slice
 	// Missing are commits that a ref or a slice needs, and of which no copy has been found. HasMoreMissing
-	// is set if there are more than maxMissingCount. remote.Server.HasMissingCommits also decodes Missing.
+	// is set if there are more than maxMissingCount.
 	Missing        []missingCommit
 	HasMoreMissing bool
 	// LostHeadCount is the number of commits, other than Missing, that the last step could not restore as
@@ -69,7 +70,7 @@ type missingCommit struct {
 
 // readScrubCursor returns the server's cursor. If that is not valid, the result is at the start of a pass.
 func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCursor, err error) {
-	isValid, err := server.ReadCursor(ctx, remote.ScrubCursorName, &cursor)
+	isValid, err := server.ReadCursor(ctx, scrubCursorName, &cursor)
 	if !isValid {
 		cursor = scrubCursor{}
 	}

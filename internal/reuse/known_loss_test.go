@@ -1,11 +1,23 @@
 package reuse_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
+
+// deleteDerivedFiles empties buckets/ on each server, which must not change any result (I7).
+func deleteDerivedFiles(t *testing.T, servers *Remote) {
+	for serverIndex := range servers.URLs {
+		for _, path := range servers.GlobFiles(serverIndex, "buckets/*") {
+			if err := os.RemoveAll(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
 
 func TestPushSendsAValueThatARepairCouldNotRestore(t *testing.T) {
 	const size = 20_000
@@ -20,6 +32,7 @@ func TestPushSendsAValueThatARepairCouldNotRestore(t *testing.T) {
 				servers.FindCopies(serverIndex, GetRevision(size, 0))[0].EditBytes(func(record []byte) { record[size/2] ^= 1 })
 			}
 			ExpectRepair(t, administrator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			deleteDerivedFiles(t, servers)
 
 			CommitKey(t, lab, key, GetRevision(size, revision))
 			ExpectPush(t, lab, bkv.PushSaved, nil)

@@ -186,6 +186,7 @@ func TestPushSendsAValueWhoseLossWasAccepted(t *testing.T) {
 				}
 			}
 			_, _ = administrator.Repair(t.Context(), bkv.RepairOptions{AcceptLoss: true}) // It reports the lost values.
+			deleteDerivedFiles(t, servers)
 
 			// The first push finds out about the loss, and the second knows of it.
 			var sizes []int64

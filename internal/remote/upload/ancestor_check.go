@@ -42,10 +42,10 @@ func (c *ancestorCheck) startRequest() {
 		defer close(c.done)
 		var acceptedLossesRead errgroup.Group
 		acceptedLossesRead.Go(func() (err error) {
-			c.hasAcceptedLosses, err = c.server.HasAcceptedLosses(c.ctx)
+			c.hasAcceptedLosses, err = c.server.HasLossMarker(c.ctx, remote.AcceptedLossMarker)
 			return err
 		})
-		hasMissingCommits, err := c.server.HasMissingCommits(c.ctx)
+		hasMissingCommits, err := c.server.HasLossMarker(c.ctx, remote.UnrepairedLossMarker)
 		err = cmp.Or(acceptedLossesRead.Wait(), err)
 		c.hasFailed.Store(c.hasAcceptedLosses || hasMissingCommits || err != nil)
 	}()
