@@ -11,6 +11,14 @@ type datedMove struct {
 	author, name   string
 	time           int64
 	previous, head object.Hash
+	// isUndecided is set for an entry after bit rot. Clients decide its outcome and previous head from a checkpoint, and
+	// a replay from offset 0 may differ.
+	isUndecided bool
+}
+
+func (m datedMove) toUndecided() datedMove {
+	m.previous, m.isUndecided = object.Hash{}, true
+	return m
 }
 
 // checkReplayedMoves checks that each replayed move which reports no gap has the author, time and heads of a real push.
@@ -18,12 +26,17 @@ type datedMove struct {
 func (w *world) checkReplayedMoves() {
 	var replayed []datedMove
 	for _, s := range w.servers {
-		state := newLogState()
+		state, isCorrupt := newLogState(), false
 		for _, record := range state.extendTo(s.disk.getData(lengthsPath)) {
 			origin := remote.GetOrigin(&record)
 			var moves []datedMove
 			for _, update := range record.Updates {
-				moves = append(moves, datedMove{origin.Author, update.Name, origin.Time, state.tables.Refs[update.Name].Head, update.Head})
+				moves = append(moves, datedMove{origin.Author, update.Name, origin.Time, state.tables.Refs[update.Name].Head, update.Head, false})
+			}
+			if isCorrupt = isCorrupt || record.After.DamageOffset != 0; isCorrupt && !origin.IsReplayed {
+				for _, move := range moves {
+					w.history.originalMoves[move.toUndecided()] = true
+				}
 			}
 			if state.tables.Apply(&record) != lengthlog.Accepted || origin.FollowsGap() {
 				continue
@@ -38,7 +51,7 @@ func (w *world) checkReplayedMoves() {
 		}
 	}
 	for _, move := range replayed {
-		if !w.history.originalMoves[move] {
+		if !w.history.originalMoves[move] && !w.history.originalMoves[move.toUndecided()] {
 			w.failf("a replayed entry says that %s moved %s from %.8s to %.8s at %d, which no push did",
 				move.author, move.name, move.previous, move.head, move.time)
 		}
