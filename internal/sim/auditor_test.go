@@ -191,7 +191,7 @@ func (a *auditor) getSliceClosure(slice lengthlog.Slice) *objectSet {
 		record := data[slice.DataOffset+entry.Offset:][:entry.Length]
 		kind, body, err := w.history.decodeRecord(record)
 		if err != nil {
-			a.server.addUploadedBases()
+			w.addUploadedBases()
 			kind, body, err = w.history.decodeRecord(record)
 		}
 		if err != nil || object.ComputeHash(kind, body) != entry.Hash || (pack.IsDelta(record) && pack.GetDeltaBase(record) != entry.Base) {

@@ -91,19 +91,16 @@ func (h *history) addDecodableDeltas(closure *objectSet, deltas []pack.Entry) []
 	return deltas
 }
 
-// addUploadedBases adds the objects that s has received to history.revisions. The base of a delta may be another value
+// addUploadedBases adds the uploaded objects to history.revisions. The base of a delta may be another value
 // than a revision, and in a slice that has not been audited yet.
-func (s *server) addUploadedBases() {
-	var pending [][]byte
-	for _, upload := range s.uploads {
-		pending = append(pending, splitRecords(upload.data)...)
-	}
+func (w *world) addUploadedBases() {
+	pending := w.listUploadedRecords()
 	for previousCount := -1; len(pending) != previousCount; {
 		previousCount = len(pending)
 		pending = slices.DeleteFunc(pending, func(record []byte) bool {
-			kind, body, err := s.world.history.decodeRecord(record)
+			kind, body, err := w.history.decodeRecord(record)
 			if err == nil {
-				_, err = s.world.history.revisions.Write(kind, body)
+				_, err = w.history.revisions.Write(kind, body)
 			}
 			return err == nil
 		})

@@ -104,7 +104,7 @@ func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 				continue
 			}
 			// A push may discard an upload, and then send its objects as deltas, or in the encoding of another format.
-			encodings := s.listEncodings(kind, body)
+			encodings := s.world.listEncodings(kind, body)
 			isLostElsewhere := func(encoding []byte) bool { return s.hasLostOtherCopy(p, encoding) }
 			if !slices.ContainsFunc(encodings, isStored) &&
 				((upload.process == p && s.hasCommittedUpload(upload)) || !slices.ContainsFunc(encodings, isLostElsewhere)) {
@@ -115,16 +115,24 @@ func (s *server) hasUploads(p *process, head savedHead, disks ...disk) bool {
 	return true
 }
 
-// listEncodings returns each record of the given object that has been sent to s.
-func (s *server) listEncodings(kind object.Kind, body []byte) (records [][]byte) {
-	for _, upload := range s.uploads {
-		for _, record := range splitRecords(upload.data) {
-			if otherKind, otherBody, err := s.world.history.decodeRecord(record); err == nil && otherKind == kind && bytes.Equal(otherBody, body) {
-				records = append(records, record)
-			}
+// listUploadedRecords returns the records that have been sent to any server. A repair copies several slices with one
+// append, in which splitRecords cannot find the later markers. Their records are found in the original uploads instead.
+func (w *world) listUploadedRecords() (records [][]byte) {
+	for _, s := range w.servers {
+		for _, upload := range s.uploads {
+			records = append(records, splitRecords(upload.data)...)
 		}
 	}
 	return records
+}
+
+// listEncodings returns each uploaded record of the given object.
+func (w *world) listEncodings(kind object.Kind, body []byte) [][]byte {
+	w.addUploadedBases()
+	return slices.DeleteFunc(w.listUploadedRecords(), func(record []byte) bool {
+		otherKind, otherBody, err := w.history.decodeRecord(record)
+		return err != nil || otherKind != kind || !bytes.Equal(otherBody, body)
+	})
 }
 
 // hasCommittedUpload reports whether, on any disk of s, an entry of the process that sent upload has committed it. That
