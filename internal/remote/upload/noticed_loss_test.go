@@ -3,6 +3,7 @@ package upload_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -59,6 +60,8 @@ func TestUploadThatLinksToALostSliceIsACopyOnlyIfItsParentHasOne(t *testing.T) {
 	for name, expectedErr := range map[string]error{"parent in an intact slice": nil, "parent in the lost slice": bkv.ErrCorrupt} {
 		t.Run(name, func(t *testing.T) {
 			servers := StartWithSmallPacks(t, 1)
+			commitTime := time.Now()
+			servers.Options.GetTime = func() time.Time { return commitTime } // both clones must make the same commit
 			lab := servers.CloneFrom()
 			parent := CommitKey(t, lab, "parent", "value")
 			if expectedErr == nil {
