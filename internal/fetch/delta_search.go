@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -80,17 +79,16 @@ func (s *copySearch) findTargets(ctx context.Context, targets []object.Hash) err
 // downloadCopies stores a standalone record of each of hashes that has one, and returns the deltas that it finds on the way.
 func (s *copySearch) downloadCopies(ctx context.Context, hashes []object.Hash) (deltas []pack.Delta) {
 	var mutex sync.Mutex
-	var records [][]byte
+	records := map[string]bool{}
 	store := func(hash object.Hash, record []byte) error {
 		if !pack.IsDelta(record) {
 			return s.cache.WriteRecord(hash, record)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		isEqual := func(other []byte) bool { return bytes.Equal(other, record) }
-		if s.byteCount < maxSearchSize && !slices.ContainsFunc(records, isEqual) {
+		if s.byteCount < maxSearchSize && !records[string(record)] {
 			s.byteCount += len(record)
-			records = append(records, bytes.Clone(record))
+			records[string(record)] = true
 		}
 		return download.ErrRejectedCopy
 	}
@@ -104,9 +102,8 @@ func (s *copySearch) downloadCopies(ctx context.Context, hashes []object.Hash) (
 		}
 		return err != nil
 	})
-	slices.SortFunc(records, bytes.Compare)
-	for _, record := range records {
-		delta, _ := pack.DecodeDelta(record) // The Finder has checked it.
+	for _, record := range slices.Sorted(maps.Keys(records)) {
+		delta, _ := pack.DecodeDelta([]byte(record)) // The Finder has checked it.
 		deltas = append(deltas, delta)
 	}
 	return deltas
