@@ -65,6 +65,14 @@ func (s *step) dropProblems(ctx context.Context, r *replica, problems []remote.P
 	for _, problem := range problems {
 		r.server.Warnf("loss accepted: %s", problem.Message)
 	}
+	if r.scrub.hasMissingCommits() && s.mayDropLostObjects(r) {
+		// The commits' descendants remain. They have passed the closure check if this clone has their parents' trees.
+		for _, next := range s.replicas {
+			if err := next.server.CreateLossMarker(ctx, remote.AcceptedLossMarker); err != nil {
+				return err
+			}
+		}
+	}
 	s.result.Superseded = append(s.result.Superseded, r.listLostHeads()...)
 	clear(r.lostHeads)
 	r.scrub.Missing, r.scrub.HasMoreMissing = nil, false

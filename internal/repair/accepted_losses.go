@@ -78,3 +78,14 @@ func (s *step) writeAcceptedLosses(ctx context.Context) error {
 	}
 	return nil
 }
+
+// restoreLossMarker creates remote.AcceptedLossMarker on r if the other server has it.
+func restoreLossMarker(ctx context.Context, r *replica) error {
+	if r.peer == nil {
+		return nil
+	}
+	if exists, err := r.peer.server.HasLossMarker(ctx, remote.AcceptedLossMarker); !exists {
+		return err
+	}
+	return ignoreFullDisk(r.server.CreateLossMarker(ctx, remote.AcceptedLossMarker))
+}

@@ -140,7 +140,7 @@ func (r *replica) writeScrubCursor(ctx context.Context) error {
 // updateLossMarker tells pushes whether the scrub has missing commits.
 func (r *replica) updateLossMarker(ctx context.Context) error {
 	switch {
-	case len(r.scrub.Missing) > 0 || r.scrub.HasMoreMissing:
+	case r.scrub.hasMissingCommits():
 		return r.server.CreateLossMarker(ctx, remote.UnrepairedLossMarker)
 	case r.scrub.IsComplete:
 		return r.server.DeleteLossMarker(ctx, remote.UnrepairedLossMarker)

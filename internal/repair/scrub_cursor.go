@@ -109,6 +109,8 @@ func (c *scrubCursor) isRoutineStepDue() bool {
 	return elapsed >= maxScrubInterval || int64(elapsed.Seconds()) >= c.StepBytes/routineScrubRate
 }
 
+func (c *scrubCursor) hasMissingCommits() bool { return len(c.Missing) > 0 || c.HasMoreMissing }
+
 func (c *scrubCursor) addMissing(needed reference, cause error) {
 	index := slices.IndexFunc(c.Missing, func(missing missingCommit) bool { return missing.Link.Commit == needed.Commit })
 	switch {

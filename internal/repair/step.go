@@ -67,6 +67,8 @@ func (s *step) run(ctx context.Context) error {
 	}{
 		// Create the directories that a restore has left out.
 		{restoreDirectories, allButStart},
+		// Keep pushes from relying on a lost object on a server that has lost the marker of that loss.
+		{restoreLossMarker, allButStart},
 		// Compare the checkpoint with a replay of the whole record.
 		{checkRecord, Full},
 		// Replace both format files before either fence, so that no earlier release continues on one server.
