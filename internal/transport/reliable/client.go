@@ -113,7 +113,7 @@ func New(config Config) (_ *Client, err error) {
 		defer c.mutex.Unlock()
 		c.checkConnections()
 	})
-	c.checkTimer.Stop()
+	defer c.checkTimer.Stop()
 	c.current, err = c.openConnection()
 	return c, err
 }
