@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // GetRevision returns size incompressible bytes that do not depend on revision, followed by revision.
@@ -35,7 +36,7 @@ func (s StoredRecord) EditBytes(edit func(record []byte)) {
 // ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths.
 func (r *Remote) ListRecords(index int) (records []StoredRecord) {
 	tables, _ := r.ReplayRecord(index)
-	for _, slice := range r.ListSlices(index) {
+	for _, slice := range sliceutil.RemoveDuplicates(r.ListSlices(index)) { // each attempt of an entry names its slices
 		if !tables.Packs[slice.Pack].Covers(slice.GetLengths()) {
 			continue
 		}
@@ -70,7 +71,7 @@ func (r *Remote) ExpectDeltaCount(expected int) {
 			}
 		}
 		if count != expected {
-			r.T.Fatalf("server %d has %d deltas, expected %d", index, count, expected)
+			r.T.Fatalf("server %d has %d deltas, expected %d; its slices are %v", index, count, expected, r.ListSlices(index))
 		}
 	}
 }
