@@ -57,7 +57,8 @@ func (c *sliceCopier) copyNodes(ctx context.Context, nodes []*planNode) error {
 		start := time.Now()
 		var readErr error
 		var read sync.WaitGroup
-		read.Go(func() { readErr = c.readBatch(ctx, batch) })
+		permitsDeltas := c.plan.target.acceptsFormat2Copies()
+		read.Go(func() { readErr = c.readBatch(ctx, batch, permitsDeltas) })
 		writeErr := c.writeBatch(ctx, previous)
 		read.Wait()
 		if err := cmp.Or(writeErr, readErr); err != nil {
@@ -167,7 +168,7 @@ func (c *sliceCopier) findEqualParts(ctx context.Context, source *replica, parts
 }
 
 // readBatch sets the records of batch, all of them verified.
-func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
+func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem, permitsDeltas bool) error {
 	for _, source := range c.listSources() {
 		var selected []lengthlog.Slice
 		var items []*copyItem
@@ -178,7 +179,7 @@ func (c *sliceCopier) readBatch(ctx context.Context, batch []copyItem) error {
 			}
 		}
 		err := download.CheckSlices(ctx, source.server, selected, func(index int, checked *download.CheckedSlice) (err error) {
-			if items[index].records, err = c.step.completeRecords(ctx, source, c.plan.target, checked); err != nil {
+			if items[index].records, err = c.step.completeRecords(ctx, source, checked, permitsDeltas); err != nil {
 				return err
 			}
 			return closure.StoreMetadata(items[index].records, c.step.metadata.addRecord)
@@ -249,7 +250,7 @@ func (c *sliceCopier) newCopyCheck(node *planNode, unwritten map[sourceSlice][]d
 		objects.Unread = append(objects.Unread, c.parts[original])
 	}
 	check := &closure.Check{Info: node.info, Heads: node.info.FindCommits(node.commits), Objects: objects}
-	if server := c.plan.target.server; server.GetFormat().PermitsFormat2(server.GetCopyEpoch()) {
+	if c.plan.target.acceptsFormat2Copies() {
 		check.ReusePaths = node.info.Header.ReusePaths
 	}
 	return check

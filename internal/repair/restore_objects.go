@@ -54,7 +54,7 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	contents := make([][]download.ObjectRecord, len(originals))
 	err := download.CheckSlices(ctx, r.server, originals, func(index int, checked *download.CheckedSlice) (err error) {
 		if !checked.IsShort {
-			contents[index], err = s.completeRecords(ctx, r, r, checked)
+			contents[index], err = s.completeRecords(ctx, r, checked, r.acceptsFormat2Copies())
 		}
 		if len(contents[index]) < len(checked.Records) {
 			contents[index] = nil // a replacement stands for every object of its original
@@ -87,15 +87,19 @@ func (s *step) writeReplacements(ctx context.Context, r *replica, originals []le
 	return r.finishWrite(ctx)
 }
 
+// acceptsFormat2Copies reports whether a copy to r may have format 2. It must not be called during a write to r.
+func (r *replica) acceptsFormat2Copies() bool {
+	return r.server.GetFormat().PermitsFormat2(r.server.GetCopyEpoch())
+}
+
 // completeRecords returns the records of checked, a slice of r, with intact copies from a server or from
-// the clone in place of the corrupt ones, and of the deltas if target has format 1. It returns nil if some object has no
+// the clone in place of the corrupt ones, and of the deltas unless permitsDeltas. It returns nil if some object has no
 // intact copy, unless that loss has been accepted, or if the records no longer fit in one slice.
-func (s *step) completeRecords(ctx context.Context, r, target *replica, checked *download.CheckedSlice,
+func (s *step) completeRecords(ctx context.Context, r *replica, checked *download.CheckedSlice, permitsDeltas bool,
 ) ([]download.ObjectRecord, error) {
 	if !checked.IsListed {
 		return nil, nil
 	}
-	permitsDeltas := target.server.GetFormat().PermitsFormat2(target.server.GetCopyEpoch())
 	for index, next := range checked.Records {
 		if pack.IsDelta(next.Record) && (!permitsDeltas || slices.Contains(r.wrongDeltas[checked.Slice], next.Hash)) {
 			checked.Records[index].Record = nil
