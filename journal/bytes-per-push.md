@@ -1,4 +1,4 @@
-# The fixed cost of a small push
+# The bytes that every push stores
 
 ## Problem
 
