@@ -201,7 +201,7 @@ A schedule allocates 34 MB, and no site more than 5% of that. The product's own 
 timers and goroutines of its requests, 10% for JSON, and nothing else above 2% in one function. `GOAMD64` was not tried, because fused
 multiplications could change the drawn durations. Scaling to 32 workers was not measured.
 
-## The last long runs
+## Three runs of a million schedules
 
 A seed reproduces only at its commit.
 
@@ -251,3 +251,43 @@ none shows whether the pair would then have healed. Seeds 130867387 ([tracking-r
 | e83d2fc | 120682211 | A push fails with `missing object`. | `CompareHead` reads a history again once after a corrupt reply, and each attempt had one, from different files. |
 | 2772fd1 | 110977452 | A push of release 0.1 is partial. | It met an unfinished fence, probably that of a background scrub which had found bit rot in unreferenced parts. The allowance covers only the fence of a `repair`. |
 | b8304f2 | 130032047 | The same. | The fence of a `repair` landed 69 s after that process had ended, and no current client had completed it yet. |
+
+## Runs while deltas, reuse and the replay of pushes were added
+
+Each run took new seeds, and the newest commit. Together they had 344,000 schedules, of which 29 failed. One more run, at a6af97c, exited
+with an error after 12 s, and its output was overwritten. It is not counted.
+
+| Commits | Schedules for each | Failures |
+|---|---|---|
+| 2a545a4, ee8f0f5, a4f7efb, 43f89be | 15,000 | 3, 1, 2, 1 |
+| 851fbc1, e0bf83b, 8b8bc48, a6af97c | 15,000 | 0 |
+| 780a61a (the first with deltas), cb6363d | 15,000 | 6, 12 |
+| 32a0ba7 (the first with reuse) | 15,000 | 0 |
+| 988d39a, 9acb8a7, 225daaf | 15,000 | 1, 1, 1 |
+| d84349a, 1d77b45 | 24,000 | 0, 1 |
+| 2c0aef4, 75ac917 | 15,000 | 0 |
+| b7d8534 | 32,000 | 0 |
+| d3a1ad4 | 24,000 | 0 |
+
+None of the failures was a loss or a wrong answer. Ten cost availability:
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 200004700 at 2a545a4, and 4 more with its message | A needless conflict in an append-only log. | Earlier merges had reordered its lines, and the union rule took that for a move. | 1ccd0ff |
+| 200013556 at 2a545a4 | A push is partial, and flags a healed server. | A killed push's part had bit rot. Healing began no epoch, so the clone's next push compared its samples with those bytes. | f5140ed fences such a pack |
+| 200054373 at 43f89be | The same. | An emptied server got an epoch number for the second time ([epochs.md](epochs.md)). | f5140ed |
+| 200157155 at cb6363d, 200185284 at 988d39a, 200209220 at 9acb8a7 | The same. | The check of an unsaved upload rejected its copy, which linked to the lost slice only for an intact ancestor. | a7ea14f |
+
+In the other 19, the checks misjudged deltas:
+
+| Seeds | Message | Fault of the check | Fix |
+|---|---|---|---|
+| 6 at 780a61a, 10 at cb6363d | saved, but not durable | It looked for the bytes of a discarded upload, whose value the push had then sent as a delta. | 34d4231 |
+| 200159288 at cb6363d | I3 | The auditor did not know a base that was in the same push. | 3c905cb |
+| 200223104 at 225daaf, 210041398 at 1d77b45 | saved, but not durable | Healing had copied that delta from the other server, in one append of several slices. The check parsed only the first slice. | b7d8534 |
+
+Those 19 seeds, and the three for a7ea14f, pass at their own commits with only these fixes applied. The other seven were not rerun in that way.
+
+These runs missed a real fault, which directed tests now cover. A push exited 0 with an unreadable value, because its delta or reuse path
+relied on a value whose loss was already known (b03677d, 161bb57, 5f372e6). The seeds rarely come near that state: only 6 of 64,000
+schedules at 5c44c6e accepted a loss.
