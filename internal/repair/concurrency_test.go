@@ -64,8 +64,9 @@ func TestSecondLossDuringRepair(t *testing.T) {
 	}{
 		"target":                       {0, 60 << 10, nil},
 		"source before its last batch": {1, 20 << 10, bkv.ErrCorrupt},
-		// The repair reads ahead of its writes, so it completes the target and then restores the source.
-		"source after its last batch": {1, 60 << 10, nil},
+		// The repair reads ahead of its writes, so it completes the target and then restores the source. The last batch
+		// starts at about 115 KiB, and its read overlaps the writes before that.
+		"source after its last batch": {1, 160 << 10, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			servers := StartWithSmallPacks(t, 2)
