@@ -113,16 +113,16 @@ func (w *workload) runForEachWatcher(ctx context.Context, concurrency int, run f
 	})
 }
 
-// waitForStart returns the time at which the timed commits begin.
-func (w *workload) waitForStart(ctx context.Context) (time.Time, error) {
+// waitForStart waits until w.StartTime, if that is set.
+func (w *workload) waitForStart(ctx context.Context) error {
 	if w.StartTime == 0 {
-		return time.Now(), nil
+		return nil
 	}
 	start := time.Unix(w.StartTime, 0)
 	if delay := time.Since(start); delay > 0 {
-		return start, fmt.Errorf("the watchers were ready %v late; increase --start-time", delay.Round(time.Millisecond))
+		return fmt.Errorf("the watchers were ready %v late; increase --start-time", delay.Round(time.Millisecond))
 	}
-	return start, bench.Sleep(ctx, time.Until(start))
+	return bench.Sleep(ctx, time.Until(start))
 }
 
 // measureCommits runs the timed commits, waits until they are saved, and stops the watchers.
@@ -132,10 +132,11 @@ func (w *workload) measureCommits(ctx context.Context) (results Results, err err
 		return results, err
 	}
 	defer func() { err = errors.Join(err, faults.close()) }()
-	if results.Start, err = w.waitForStart(ctx); err != nil {
+	if err := w.waitForStart(ctx); err != nil {
 		return results, err
 	}
 	meter := w.startMeter()
+	results.Start = time.Now()
 	group, groupContext := errgroup.WithContext(ctx)
 	backgroundContext, stopBackground := context.WithCancel(groupContext)
 	group.Go(func() error { return faults.expireFaults(backgroundContext) })
