@@ -23,6 +23,11 @@ func openInterrupting(r *Remote, byteCount int64, interrupt func()) *bkv.Reposit
 			interrupt()
 		}
 	}
+	r.T.Cleanup(func() {
+		if isArmed.Load() {
+			r.T.Errorf("the transfers never exceeded %d bytes, so nothing was interrupted", byteCount)
+		}
+	})
 	defer isArmed.Store(true)
 	return interrupting.CloneLazily()
 }
