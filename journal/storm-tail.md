@@ -3,7 +3,7 @@
 ## Problem
 
 300 warm standard pushes had a p99 of 9.5 and 9.7 s when one in twenty lost a connection, and of 1.9 and 2.2 s otherwise.
-All figures are from two 8-core servers and 20 clients of 4 cores at 40 ms, with `--packet-faults busiest`. The clients use BBR,
+Unless stated otherwise, figures are from two 8-core servers and 20 clients of 4 cores at 40 ms, with `--packet-faults busiest`. The clients use BBR,
 and the network has an MTU of 60,000 bytes. Each figure is one round's p99 in seconds. Machines differ between the runs, so
 only alternating rounds show a small gain.
 
@@ -59,7 +59,7 @@ and those in parts, have no window. Neither rejected variant was committed: each
 Clients on cubic gave 1.48, 1.46 and 1.53 against BBR's 1.65, 1.49 and 1.74, in consecutive runs before the window. bkv leaves that choice
 to the administrator, as BBR does better on lossy links.
 
-## The final runs
+## The last runs on separate machines
 
 The window's run was the best of all. With e83d2fc and b8304f2, three other sets of machines gave medians of 1.08, 1.55 and 1.74 s
 (docs/performance.md). Six other sets were running at the same time, and for part of it 768 cores of simulation. On the two slower
@@ -92,6 +92,9 @@ Three faults of the benchmark hid that at first:
 
 On an idle machine, three alternating runs of two rounds gave a p99 of 1.02 to 1.26 s with faults, and 1.14 to 1.55 s for the slowest push.
 e58a721's slowest took 9.6 to 10.8 s, but its p99 is the fourth slowest: 9.4 and 9.5 s in two rounds, and 4.1 to 5.6 s in four.
+That was a25c2cc, and the ratio of the medians was 4.7. The [same series at 5c44c6e](../docs/performance.md#this-release-on-one-machine) gave 8.2,
+only because e58a721 then exceeded 9 s in four rounds. The twelve rounds together give 6.0. That page's cold storm and syncs also ran
+at 5c44c6e, its small pushes at d3a1ad4, and its field link at 161bb57.
 
 **The window ends on an idle path,** once a write is answered within 1.5 round trips of the login. A lone warm push took 0.20, 0.22 and
 0.28 s, against 0.28, 0.36 and 0.49 s with the fixed window and 0.17 to 0.18 s with none (the last three rounds of each). The storm's p99
@@ -141,3 +144,40 @@ This is unsolved. The floor takes 10.3 s. Pushes took 55, 62 and 74 s, and 98 to
 
 A `drop` rule in the sender's output chain is no black hole: TCP sees the error, and keeps the segment as unsent. The benchmark therefore
 redirects outgoing segments to a closed port. It finds the connection that carries a push by comparing `TCP_INFO` before and after the release.
+
+## An earlier build of 0.3 behind a proxy
+
+On the idle machine, where a proxy supplies the link and the faults, three runs gave:
+
+| case | 0.3 | 0.2 |
+|---|---|---|
+| 300 warm pushes | 1.50, 1.47, 1.36 | 2.37, 2.52, 1.82 |
+| the same with faults | 3.08, 2.97, 2.87 | 9.31, 3.74, 9.26 |
+| one warm push alone | 0.29, 0.33, 0.34 | 0.39, 0.38, 0.37 |
+
+## Release 0.1 over HTTP
+
+These are figures of release 0.1, from `bkv-bench storm --http` with the flags shown. Those on one machine do not include the
+round trip to connect. Times are the p99 from process start to exit.
+
+| case | flags | setting | result | target |
+|---|---|---|---|---|
+| 300 pushers | | idle | 0.80, 0.79, 0.78 s: 1.93, 1.93, 1.72 times the floor; worst round 0.86 s | 2x the floor |
+| | | 32 machines | 1.93, 1.75, 1.81 s: 1.55x | |
+| 600 pushers | `--pushers 600` | 32 machines | 3.95, 4.00, 4.12 s: 1.26x | |
+| 3,000 pushers | `--pushers 3000` | 32 machines | 24.5 s, no failure: 2.6x a floor of 9.5 s from an earlier run; one run each | 3x |
+| 10% of writers killed or paused | `--kill-rate 0.05 --pause-rate 0.05` | idle | 0.89, 0.77, 0.80 s: at most 0.93x the same run without | 1.25x |
+| 1% of requests stall for 5 s | `--stall-rate 0.01` | idle | 1.58, 1.56, 1.34 s: at most 1.73x | 2x |
+| one server dead, to `partial` | `--server-fault dead` | idle | 0.73, 0.79, 0.71 s | 1 s more than with both |
+| one server drops packets | `--server-fault silent` | idle | 0.83, 0.81, 0.86 s | the same |
+| | a partition | 32 machines | 1.72 s | |
+| one server killed at the peak | `--server-fault dying` | idle | 2.08, 1.97, 1.83 s: 1.0 to 1.1 s more, a **miss** | the same |
+| 600 pushers of 24 commits, remote of 1 million pushes | `--pushers 600 --commits 24 --values 5 --server-roots` | shared | 3.3 s: 1.55x, a **miss**; 6.0 to 8.4 s and 2.3 to 2.4x beside other jobs | 1.5x |
+| 300 syncs of one branch, slowest | `--shared-branch main` | idle | 6.4, 5.9, 6.4 s | 15 s |
+| 2 GB of values, killed at 60% | `bkv-bench resume` | shared | push: 1.05 and 1.07x the bytes, at 91% of the link; clone: 1.02x at 97% | 1.1x; 90% |
+
+On one machine the floor is bound by the disk. A push adds five round trips after its upload, and their
+retries, which puts its limit near 0.7 s. On 32 machines the floor grows with the bytes, at 160 to 270 MB/s
+into each server. Pushes of 24 commits send 4 to 8% more bytes than their floor, in tree nodes, and take three times its CPU.
+With 3,000 pushers, each also reads about 1 MB of the others' entries.
+The 32 machines were 2 servers of 8 cores and 30 clients of 4.
