@@ -294,12 +294,13 @@ schedules at 5c44c6e accepted a loss.
 
 ## The long run at 5c44c6e
 
-These failures are open. A schedule ends at its first violation, so they do not show whether the pair would have healed again.
+Three of the first 256,000 schedules failed, for one cause, which is open.
+A schedule ends at its first violation, so they do not show whether the pair would have healed again.
 
 | Seeds | Effect | Symptom | Cause |
 |---|---|---|---|
-| 230074494, 230171236 | Availability only: no loss, and no wrong answer. | A sync is partial, and flags a healed server that had passed `verify`. | A restore during a push removed one part, and another part of equal size then landed in its range. The push was killed. The repair's copy of the head links to that range, for the part that it now holds. But the clone's samples are of the first part, so `copySearch.hasCopy` takes the link for a lost one. |
+| 230074494, 230171236, 230189859 | Availability only: no loss, and no wrong answer. | A sync is partial, and flags a healed server that had passed `verify`. | A restore during a push removed one part, and another part of equal size then landed in its range. The push ended unsaved. The repair's copy of the head links to that range, for the part that it now holds. But the clone's samples are of the first part, so `copySearch.hasCopy` takes the link for a lost one. |
 
-Both pushes wrote parts without a table digest, as release 0.1 does, so the two parts had equal headers. The simulation models that
+All three pushes wrote parts without a table digest, as release 0.1 does, so the two parts had equal headers. The simulation models that
 release with the current client's samples, and whether a real clone can reach this state was not tested. A fix could accept a
 link to a mismatched part if a repair wrote the copy, since that copy has passed the closure check (I5b).
