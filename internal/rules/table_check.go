@@ -66,7 +66,7 @@ func (p *tablePair) checkLastRow() error {
 	after := p.side.getValue(cells, p.side.columns.elements[lastColumn])
 	// A missing line break is no evidence by itself if the base lacks it too.
 	hasOpenCell := before != after && (p.base.style.hasFinalNewline || lacksRows || strings.HasPrefix(before.text, after.text))
-	hasOpenCell = hasOpenCell && last.terminator == "" && !p.base.hasCompleteFormat(lastColumn, after.text)
+	hasOpenCell = hasOpenCell && last.terminator == "" && (lacksRows || !p.base.hasCompleteFormat(lastColumn, after.text))
 	isPrefix := baseRow != nil && strings.HasPrefix(baseRow.text, last.text)
 	if last.terminator == "" && (isShort || isPrefix || hasOpenCell) || isShort && lacksRows && baseRow != nil {
 		return newTruncationError(last)

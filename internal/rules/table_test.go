@@ -245,3 +245,10 @@ func TestMergeDistinguishesReplacedRowsFromRenamedRows(t *testing.T) {
 		}
 	}
 }
+
+func TestTableThatIsCutAfterAnEditedCellConflicts(t *testing.T) {
+	runMergeCases(t, newTableRule("id"), []mergeCase{
+		{"complete format", "id,v\n0,0.25\n1,0.25\n2,0.35\n3,0.45\n", "id,v\n0,0.25\n1,0.55", "id,v\n0,0.15\n1,0.25\n2,0.35\n3,0.45\n",
+			"conflict: truncated"},
+	})
+}
