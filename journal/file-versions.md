@@ -79,3 +79,18 @@ the median: each file is looked up in two trees, and the last byte of a recent o
 | Store the mode with the value | Not built: it changes hashes. |
 | Record in the importing clone which keys came from private files (b7c6484) | A 0600 file was exported as 0644 from another clone, and at an old revision once its key was public. |
 | **An export is as private as `.bkv`** | Both give 0600, and the record is gone. A clone that 0.2 created exports as before until it stores a private file. Other exports need `--shared` for other readers. |
+
+## Open faults of copied directories
+
+A review reproduced these with exit code 0. Each starts with the committed keys `a` and `b`, `export A` and `cp -r A B`.
+
+| commands | result |
+|---|---|
+| `cp -r A C`, edit `B/a`, `import B`, `commit`, `export A`, `import C` | `a` is reverted. `findOutdated` takes B for a generated directory, and the second export clears `hasStaleExport`. |
+| `put a v2`, `commit`, `export A`, `rm -r A`, `mv B A`, `import A` | `a` is reverted. |
+| `rm A/b`, `import A --delete`, `import B` | `b` comes back. |
+| `mv A D`, edit `D/a`, `export D` | The edit is overwritten. |
+
+Counting every changed key of an export as stale was tried for the first. It makes each generated directory conflict once its keys have been
+exported, which `TestRandomDirectoriesAreMirrored` showed, so it was not kept. The common cause is that the record is kept by path, in the
+clone. An identifier of the export inside the directory would travel with each copy; that is untried.
