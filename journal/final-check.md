@@ -165,3 +165,16 @@ gaps that reading b8304f2 found, which are [fixed](push-verdict.md).
 The checks of 0.1 and 0.2 are this file at c79c3ca and e58a721. That of 0.2 found that a checker must not believe the product's own
 warnings: doctored histories passed in which a server that was reported as stale was empty, or intact. Its two failing histories
 have since been [explained](history-checker.md#mixed-builds-and-recovered-heads).
+
+## Open faults from a review of 5c44c6e
+
+Both were reproduced with Go tests, which are not in the repository. No history or schedule found them.
+
+- **A false exit 0.** `hasCopy` in `upload/verdict.go` follows only direct links. An interrupted push uploads a root, a parent and a child
+  in slice L, and its clone pulls. Another clone pushes the same parent and child separately, so Y links to X, and X to L. After L is corrupted,
+  the repeated push sees that, accepts Y as its copy, and reports `up-to-date`. A new clone then fails. The search must follow dependencies
+  transitively. The [open seeds](simulation.md#the-long-run-at-5c44c6e) are in the same function, which rejects too much there.
+- **Half of a push is restored,** since db04c79. A `kept/` head survives the first fetch that finds it on a server again, because
+  `fetchAndTrack` releases only the heads that it expected. After a second loss, a fetch pushes one branch back without the other.
+
+`warnOfKeptHead` also says wrongly that such a head was seen only at an earlier URL.

@@ -294,7 +294,7 @@ schedules at 5c44c6e accepted a loss.
 
 ## The long run at 5c44c6e
 
-Three of the first 256,000 schedules failed, for one cause, which is open.
+Three of 320,000 schedules failed, for one cause, which is open. One machine did not finish a million in the time available.
 A schedule ends at its first violation, so they do not show whether the pair would have healed again.
 
 | Seeds | Effect | Symptom | Cause |
