@@ -202,6 +202,8 @@ func (k *contendedKey) setRule(rule *rules.Rule) {
 // findObstacle returns why rule, which may be nil, cannot merge the key, or "" if it can try.
 func (k *contendedKey) findObstacle(rule *rules.Rule) string {
 	switch {
+	case slices.Contains(k.listRuleInputs(), replacedChangeBase):
+		return replacedChangeReason
 	case k.hasBaseConflict():
 		return "the common ancestors conflict on this key, and the heads disagree"
 	case k.hasDeletion():

@@ -21,7 +21,11 @@ const sentinelPrefix = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff
 // conflict in a base equals no value on either side.
 func (m *merger) newSentinel() value.Ref {
 	m.foldCount++
-	return value.Ref{Hash: object.Hash(binary.BigEndian.AppendUint64([]byte(sentinelPrefix), m.foldCount))}
+	return makeSentinel(m.foldCount)
+}
+
+func makeSentinel(number uint64) value.Ref {
+	return value.Ref{Hash: object.Hash(binary.BigEndian.AppendUint64([]byte(sentinelPrefix), number))}
 }
 
 func isSentinel(ref value.Ref) bool { return string(ref.Hash[:len(sentinelPrefix)]) == sentinelPrefix }

@@ -145,23 +145,63 @@ func (f *fixture) findBases(head object.Hash, others []object.Hash) []object.Has
 // mergeByBruteForce follows the specification on whole maps. A conflict is a unique value that
 // starts with "!".
 func (f *fixture) mergeByBruteForce(heads []object.Hash, set rules.Set) contents {
-	heads = f.dropAncestors(heads)
-	pending := slices.Clone(heads)
-	slices.SortStableFunc(pending, func(a, b object.Hash) int { return len(f.findBases(b, heads)) - len(f.findBases(a, heads)) })
-	result := contents{}
-	var merged []object.Hash
-	for len(pending) > 0 {
-		index := max(0, slices.IndexFunc(pending, func(head object.Hash) bool { return len(f.findBases(head, merged)) > 0 }))
-		base, side := f.mergeByBruteForce(f.findBases(pending[index], merged), set), f.contents[pending[index]]
+	result, ordered := contents{}, f.orderHeads(heads)
+	for index, head := range ordered {
+		base, side := f.mergeByBruteForce(f.findBases(head, ordered[:index]), set), f.contents[head]
 		for _, key := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(side))) {
 			if side[key] != base[key] {
 				result[key] = f.mergeKey(set.Find(key), base[key], result[key], side[key])
 				base[key] = side[key] // visit each key once
 			}
 		}
-		merged, pending = append(merged, pending[index]), slices.Delete(pending, index, index+1)
 	}
 	maps.DeleteFunc(result, func(_, text string) bool { return text == "" })
+	return result
+}
+
+// orderHeads returns the heads that are no ancestor of another, in step order.
+func (f *fixture) orderHeads(heads []object.Hash) (ordered []object.Hash) {
+	heads = f.dropAncestors(heads)
+	pending := slices.Clone(heads)
+	slices.SortStableFunc(pending, func(a, b object.Hash) int { return len(f.findBases(b, heads)) - len(f.findBases(a, heads)) })
+	for len(pending) > 0 {
+		index := max(0, slices.IndexFunc(pending, func(head object.Hash) bool { return len(f.findBases(head, ordered)) > 0 }))
+		ordered, pending = append(ordered, pending[index]), slices.Delete(pending, index, index+1)
+	}
+	return ordered
+}
+
+// mergeHeadsByBruteForce is mergeByBruteForce, with a conflict for each key of which a step replaces an equal
+// change that its head does not share with every head that made it.
+func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) contents {
+	result, ordered := f.mergeByBruteForce(heads, set), f.orderHeads(heads)
+	keys, bases := contents{}, make([]contents, len(ordered))
+	for index, head := range ordered {
+		maps.Copy(keys, f.contents[head])
+		bases[index] = f.mergeByBruteForce(f.findBases(head, ordered[:index]), set)
+	}
+	for key := range keys {
+		current, changeCount := "", 0
+		for index, head := range ordered {
+			base, side := bases[index][key], f.contents[head][key]
+			if index > 0 && side == base {
+				continue
+			}
+			if index > 0 && side == current {
+				changeCount++
+				continue
+			}
+			if base != current {
+				break
+			}
+			if changeCount > 1 && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
+				return f.contents[earlier][key] == current && f.mergeByBruteForce(f.findBases(head, []object.Hash{earlier}), set)[key] != current
+			}) {
+				result[key] = "!replaced"
+			}
+			current, changeCount = side, 1
+		}
+	}
 	return result
 }
 
@@ -256,7 +296,7 @@ func TestMergeMatchesBruteForce(t *testing.T) {
 		}
 		f.check(f.graph.Add(t.Context(), f.pickCommits(random, random.IntN(3), window)...))
 		heads := f.pickCommits(random, 2+random.IntN(4), window)
-		expected := f.mergeByBruteForce(heads, options.Rules)
+		expected := f.mergeHeadsByBruteForce(heads, options.Rules)
 
 		if seed%7 == 0 {
 			heads = append([]object.Hash{{}}, heads...) // a branch without commits

@@ -1,0 +1,172 @@
+package merge
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
+)
+
+var historyCount = flag.Uint64("histories", 400, "number of histories in TestNestedBasesGiveTheResultOfTheFullRecursion")
+
+// mergeTakingOurs merges others into ours. It resolves each conflict with the value of ours, and counts those.
+func (f *fixture) mergeTakingOurs(options Options, ours object.Hash, others ...object.Hash) (_ object.Hash, conflictCount int) {
+	result, err := f.runMerge(options, ours, others...)
+	f.check(err)
+	if result.Status != StatusConflict {
+		return f.recordCommit(result.Commit), 0
+	}
+	options.Resolutions, options.DiscardCleanEdits = map[string]Resolution{}, true
+	for _, conflict := range result.Conflicts {
+		options.Resolutions[conflict.Key] = Resolution{Value: conflict.Ours}
+	}
+	return f.mustMerge(options, ours, others...), len(result.Conflicts)
+}
+
+// mergeByBruteForce recurses to the first commit, as releases 0.1 to 0.3 do. The histories have real merge
+// records, without which no base counts as complete.
+func TestNestedBasesGiveTheResultOfTheFullRecursion(t *testing.T) {
+	counts := map[string]int{}
+	for seed := range *historyCount {
+		random, f := rand.New(rand.NewPCG(seed, 1)), newFixture(t)
+		options := Options{Rules: rules.Set{{Pattern: "json*", Strategy: rules.JSON}}}
+		heads := slices.Repeat([]object.Hash{f.addRandomCommit(random, nil)}, 3+random.IntN(2))
+		for range 5 {
+			for index := range heads {
+				for range 1 + random.IntN(2) {
+					heads[index] = f.addRandomCommit(random, nil, heads[index])
+				}
+			}
+			previous := slices.Clone(heads)
+			for index := range heads {
+				merged := []object.Hash{previous[index]}
+				for range 1 + random.IntN(2) {
+					merged = append(merged, previous[random.IntN(len(previous))])
+				}
+				released := f.mergeByBruteForce(merged, options.Rules)
+				result, err := f.runMerge(options, merged[0], merged[1:]...)
+				f.check(err)
+				switch isReleasedConflict := slices.ContainsFunc(slices.Collect(maps.Values(released)), isConflict); {
+				case result.Status == StatusConflict && !isReleasedConflict:
+					counts["new conflict"]++
+				case result.Status == StatusConflict:
+					counts["conflict"]++
+				case isReleasedConflict:
+					counts["no longer a conflict"]++
+				case result.Tree != f.writeTree(released):
+					t.Fatalf("seed %d: merged to %v, expected %v", seed, f.readTree(result.Tree), released)
+				default:
+					counts["merged"]++
+				}
+				heads[index], _ = f.mergeTakingOurs(options, merged[0], merged[1:]...)
+			}
+		}
+	}
+	if t.Log(counts); counts["merged"] < 2000 || counts["conflict"] < 500 || counts["new conflict"] > counts["merged"]/100 {
+		t.Errorf("expected at least 2,000 merges and 500 conflicts, and at most 1%% of new conflicts: %v", counts)
+	}
+}
+
+// dailyMerges is a history in which each day every lab commits, and then merges the other labs' new heads.
+type dailyMerges struct {
+	*fixture
+	random        *rand.Rand
+	options       Options
+	labs          []object.Hash
+	day           int
+	conflictCount int
+}
+
+func newDailyMerges(t *testing.T, labCount int, initial contents, options Options) *dailyMerges {
+	f := newFixture(t)
+	labs := slices.Repeat([]object.Hash{f.addCommit(initial)}, labCount)
+	return &dailyMerges{fixture: f, random: rand.New(rand.NewPCG(1, 2)), options: options, labs: labs}
+}
+
+// runUntil adds days up to lastDay. It returns the number of objects that a merge of all labs then reads.
+func (d *dailyMerges) runUntil(lastDay int, getEdits func(lab object.Hash, labIndex int) contents) (readCount int) {
+	for d.conflictCount = 0; d.day < lastDay; d.day++ {
+		for index, lab := range d.labs {
+			d.labs[index] = d.addCommit(getEdits(lab, index), lab)
+		}
+		committed := slices.Clone(d.labs)
+		for index := range d.labs {
+			others := d.random.Perm(len(committed))
+			merged, conflictCount := d.mergeTakingOurs(d.options, committed[index], committed[others[0]], committed[others[1]], committed[others[2]])
+			d.labs[index], d.conflictCount = merged, d.conflictCount+conflictCount
+		}
+		d.check(d.graph.Add(d.Context(), d.labs...))
+	}
+	store := &readCountingStore{ReadWriter: d.objects}
+	var heads []Head
+	for _, lab := range d.labs[1:] {
+		heads = append(heads, Head{Commit: lab})
+	}
+	_, err := Merge(d.Context(), store, d.graph, d.labs[0], heads, d.options)
+	d.check(err)
+	return int(store.readCount.Load())
+}
+
+// checkConstantWork fails if a merge reads much more on lastDay than after half as many days.
+func (d *dailyMerges) checkConstantWork(lastDay int, getEdits func(lab object.Hash, labIndex int) contents) error {
+	early, late := d.runUntil(lastDay/2, getEdits), d.runUntil(lastDay, getEdits)
+	if d.Logf("%d reads on day %d, and %d on day %d", early, lastDay/2, late, lastDay); late > early*3/2 {
+		return fmt.Errorf("the work grows with the history: %d reads on day %d, and %d on day %d", early, lastDay/2, late, lastDay)
+	}
+	return nil
+}
+
+func TestWorkOfDailyMergesDoesNotGrowWithTheHistory(t *testing.T) {
+	history := newDailyMerges(t, 10, contents{"k": "0"}, Options{})
+	history.check(history.checkConstantWork(16, func(_ object.Hash, labIndex int) contents {
+		return contents{fmt.Sprint("lab/", labIndex): fmt.Sprint(history.day)}
+	}))
+	merged := history.contents[history.mustMerge(Options{}, history.labs[0], history.labs[1:]...)]
+	for labIndex := range history.labs {
+		if actual := merged[fmt.Sprint("lab/", labIndex)]; actual != "15" || history.conflictCount > 0 {
+			t.Errorf("lab %d has %q after %d conflicts, expected its last value and none", labIndex, actual, history.conflictCount)
+		}
+	}
+}
+
+func TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory(t *testing.T) {
+	history := newDailyMerges(t, 6, contents{"log": "start\n"}, Options{Rules: rules.Set{{Pattern: "log", Strategy: rules.Union}}})
+	err := history.checkConstantWork(10, func(lab object.Hash, labIndex int) contents {
+		return contents{"log": fmt.Sprintf("%slab %d, day %d\n", history.contents[lab]["log"], labIndex, history.day)}
+	})
+	knownissue.ExpectFailure(t, "GR1", "the work grows with the history", err)
+}
+
+func TestResolvedConflictOfADailyUpdatedKeyDoesNotRecur(t *testing.T) {
+	history := newDailyMerges(t, 8, contents{"k": "0"}, Options{})
+	getEdits := func(_ object.Hash, labIndex int) contents {
+		if labIndex == 0 || labIndex == 1 && history.day == 0 {
+			return contents{"k": fmt.Sprintf("lab %d, day %d", labIndex, history.day)}
+		}
+		return nil
+	}
+	history.runUntil(8, getEdits)
+	var err error
+	if history.runUntil(10, getEdits); history.conflictCount > 0 {
+		err = fmt.Errorf("the conflict of day 1 recurs %d times on days 9 and 10", history.conflictCount)
+	}
+	knownissue.ExpectFailure(t, "GR2", "the conflict of day 1 recurs", err)
+}
+
+type readCountingStore struct {
+	object.ReadWriter
+	readCount atomic.Int64
+}
+
+func (s *readCountingStore) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
+	s.readCount.Add(1)
+	return s.ReadWriter.Read(ctx, hash)
+}

@@ -1,0 +1,14 @@
+# GR1: merge time grows with the history of a key that all labs edit (open)
+
+**Found by** the author of the prototype for ST1.
+
+**How it showed.** Labs that merge each other daily, and all edit one key under a rule or add 1,000 keys a day, merge more slowly each day.
+
+**Cause.** No base contains every write of such a key, so its virtual base is folded at every level of the history. Above 16,384 differing
+keys, whole trees are folded.
+
+**Fix.** None. The memo of ST1 folds each set of bases once, but there are new sets each day. The prototype tried batches of keys, and still
+took over 50 s. A result that does not depend on the whole history needs a new merge version, which would give two releases different
+hashes. A cache of virtual bases on disk has not been tried.
+
+**Test.** `TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory` is an expected failure: 482 reads on day 5, and 1,126 on day 10.
