@@ -129,7 +129,7 @@ func TestRandomOperations(t *testing.T) {
 			carried, isBlocked := maps.Clone(getHead(otherBranch).values), false
 			for _, key := range keys {
 				if staged[key] != head.values[key] {
-					isBlocked = isBlocked || (carried[key] != head.values[key] && carried[key] != staged[key])
+					isBlocked = isBlocked || carried[key] != head.values[key]
 					copyKey(carried, staged, key)
 				}
 			}
