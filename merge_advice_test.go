@@ -58,3 +58,25 @@ func TestAdviceExcludesOnlyTheLabThatEditedTheLineOfMain(t *testing.T) {
 		}
 	}
 }
+
+func TestAdviceExcludesOnlyTheLabsThatMissedTheChangeOfMain(t *testing.T) {
+	for seconds := range int64(24) {
+		repository := initRepositoryAt(t, &seconds)
+		commitKey(t, repository, "gain", "1.00")
+		commitKey(t, repository, "gain", "2.00")
+		var expected []string
+		for index := range 1 + 70*(seconds/23) { // the last has many heads to exclude
+			expected = append(expected, fmt.Sprintf("lab/%02d", index))
+			mustReturn(repository.SwitchToNewBranch(t.Context(), expected[index], "main~1"))
+			commitKey(t, repository, "gain", fmt.Sprint("4.", index))
+		}
+		mustReturn(repository.SwitchToNewBranch(t.Context(), "lab/new", "main"))
+		commitKey(t, repository, "gain", "3.00")
+		mustReturn(repository.Switch(t.Context(), "main"))
+		commitKey(t, repository, "report", "ok")
+		result, err := repository.Merge(t.Context(), []string{"lab/*"}, MergeOptions{})
+		if !errors.Is(err, ErrConflict) || !slices.Equal(result.ConflictingBranches, expected) {
+			t.Errorf("time %d: ConflictingBranches = %q, %v", seconds, result.ConflictingBranches, err)
+		}
+	}
+}
