@@ -2,8 +2,9 @@ package remote
 
 import "context"
 
-// A LossMarker is a directory whose existence says that some commit on the server lacks an object. A push must then
-// rely on no object of an ancestor. The markers are not derived data, so they are outside BucketsDirectory (I7).
+// A LossMarker is a directory whose existence says that the server has lost data. After the first two, some commit lacks
+// an object, so a push must rely on no object of an ancestor. The markers are not derived data, so they are outside
+// BucketsDirectory (I7).
 type LossMarker string
 
 const (
@@ -11,6 +12,9 @@ const (
 	AcceptedLossMarker LossMarker = PacksDirectory + "/accepted-loss"
 	// UnrepairedLossMarker exists from when a scrub cannot restore a commit until a whole pass lacks none.
 	UnrepairedLossMarker LossMarker = PacksDirectory + "/unrepaired-loss"
+	// SyncFailureMarker exists from a failed fsync of the length record until the next repair command. The server may
+	// return bytes that its disk lacks, so nothing returns it to service meanwhile.
+	SyncFailureMarker LossMarker = PacksDirectory + "/failed-fsync"
 )
 
 // HasLossMarker reports whether marker exists. It is safe for concurrent use.

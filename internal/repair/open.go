@@ -24,6 +24,9 @@ func (s *step) openReplicas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkSyncFailures(ctx, servers); err != nil {
+		return err
+	}
 	for index, loaded := range servers {
 		if loaded.Err == nil {
 			servers[index].Err = s.checkState(ctx, loaded.Server, selection)
@@ -70,6 +73,32 @@ func (s *step) openReplicas(ctx context.Context) error {
 			if err := r.reportEpochToPeer(ctx); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// checkSyncFailures fails if one of servers has remote.SyncFailureMarker. The repair command requires a remounted disk,
+// so its first attempt instead deletes the marker, and sets the error of that server to a loss.
+func (s *step) checkSyncFailures(ctx context.Context, servers []mirror.LoadedServer) error {
+	deletesMarker := s.mode.isCommand() && !s.hasCheckedSyncFailures
+	s.hasCheckedSyncFailures = true
+	for index, loaded := range servers {
+		if loaded.Err != nil && !remote.IsLoss(loaded.Err) {
+			continue
+		}
+		err := loaded.Server.RequireNoSyncFailure(ctx)
+		if errors.Is(err, remote.ErrSyncFailureRecorded) {
+			// The client that created the marker may have been killed before it set the stale flag.
+			if flagErr := loaded.Server.SetStaleFlag(ctx); flagErr != nil {
+				err = errors.Join(err, flagErr)
+			} else if deletesMarker {
+				servers[index].Err = cmp.Or[error](loaded.Err, remote.NewLossError("an fsync of %q has failed", remote.LengthsPath))
+				err = loaded.Server.DeleteLossMarker(ctx, remote.SyncFailureMarker)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", loaded.Server.URL, err)
 		}
 	}
 	return nil

@@ -75,6 +75,7 @@ func TestRoundTripCounts(t *testing.T) {
 }
 
 // The login of the new connection is not counted.
+// An append to the length record is repeated before its barrier, which takes a second round trip.
 func TestResetDuringAnAppendCostsOneRoundTrip(t *testing.T) {
 	for serverIndex := range 2 {
 		for _, pathPart := range []string{".data", lengthsPath} {
@@ -85,8 +86,9 @@ func TestResetDuringAnAppendCostsOneRoundTrip(t *testing.T) {
 					isReset = isReset || isTarget
 					return delivery{isTorn: isTarget}
 				})
-				if !isReset || counts.roundTripCount > 4 {
-					t.Errorf("reset at %s of server%d: %+v, expected at most 4 round trips", pathPart, serverIndex, counts)
+				limit := map[string]int{".data": 4, lengthsPath: 5}[pathPart]
+				if !isReset || counts.roundTripCount > limit {
+					t.Errorf("reset at %s of server%d: %+v, expected at most %d round trips", pathPart, serverIndex, counts, limit)
 				}
 			})
 		}
