@@ -9,7 +9,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -23,6 +25,8 @@ const (
 	idleTimeout = 50 * time.Second
 	// livenessCheckAge is the idle time after which a connection is tested before reuse.
 	livenessCheckAge = time.Second
+	// maxConnectionAge bounds the use of a server that has moved behind a proxy or a port forward.
+	maxConnectionAge = 30 * time.Minute
 )
 
 // connection carries one request at a time.
@@ -31,13 +35,17 @@ type connection struct {
 	stream    net.Conn         // socket, or TLS on it
 	limiter   io.LimitedReader // bounds the response header
 	reader    *bufio.Reader
+	openTime  time.Time
 	idleSince time.Time
 	// isFromCache is set if an earlier transport opened the connection.
 	isFromCache bool
 }
 
-// isUsable reports whether an idle connection is recent, or has not been closed by the server.
+// isUsable reports whether an idle connection is not too old, and is recent or has not been closed by the server.
 func (c *connection) isUsable() bool {
+	if time.Since(c.openTime) > maxConnectionAge {
+		return false
+	}
 	idleTime := time.Since(c.idleSince)
 	if idleTime < livenessCheckAge {
 		return true
@@ -56,6 +64,8 @@ type pool struct {
 	onReceive func(byteCount int)
 
 	firstConnection sync.Once
+	// addresses are those of the host name when the first connection was taken from the cache.
+	addresses atomic.Pointer[[]net.IPAddr]
 
 	mutex       sync.Mutex
 	idle        []*connection
@@ -70,12 +80,28 @@ func (p *pool) acquireConnection(ctx context.Context) (*connection, error) {
 		if c == nil {
 			return p.openConnection(ctx)
 		}
-		if c.isUsable() {
+		if c.isUsable() && (!c.isFromCache || p.isAtCurrentAddress(ctx, c)) {
 			p.reportConnection()
 			return c, nil
 		}
 		p.releaseConnection(c, false)
 	}
+}
+
+// isAtCurrentAddress reports whether the server's host name still has the address of c.
+func (p *pool) isAtCurrentAddress(ctx context.Context, c *connection) bool {
+	addresses := p.addresses.Load()
+	if addresses == nil {
+		host, _, _ := net.SplitHostPort(p.address) // A new connection reports both errors.
+		resolved, err := tcp.LookUpHost(ctx, host)
+		if err != nil {
+			return false
+		}
+		addresses = &resolved
+		p.addresses.Store(addresses)
+	}
+	peer, isTCP := c.socket.RemoteAddr().(*net.TCPAddr)
+	return isTCP && slices.ContainsFunc(*addresses, func(address net.IPAddr) bool { return address.IP.Equal(peer.IP) })
 }
 
 // takeIdleConnection returns a connection of this pool or of its cache, or nil.
@@ -101,7 +127,7 @@ func (p *pool) openConnection(ctx context.Context) (*connection, error) {
 		return nil, err
 	}
 	p.reportConnection()
-	c := &connection{socket: socket, stream: socket}
+	c := &connection{socket: socket, stream: socket, openTime: time.Now()}
 	p.mutex.Lock()
 	isClosed := p.isClosed
 	if !isClosed {
