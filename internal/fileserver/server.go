@@ -18,6 +18,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport/local"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // Defaults for the zero fields of Config.
@@ -86,7 +87,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = os.MkdirAll(config.Root, 0o777); err == nil {
+	if err = createRoot(vfs.OS, config.Root); err == nil {
 		err = local.CheckFileSystem(config.Root)
 	}
 	if err != nil {
@@ -111,6 +112,14 @@ func Start(config Config) (*Server, error) {
 		}
 	}()
 	return server, nil
+}
+
+// createRoot durably creates the directory root and its parents, unless it exists.
+func createRoot(fileSystem vfs.FS, root string) error {
+	if _, err := os.Stat(root); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return vfs.MkdirAll(fileSystem, root, true)
 }
 
 // delayFirstRequests makes httpServer wait for latency before it passes a connection's first request to handler.

@@ -42,6 +42,8 @@ func TestWritesSyncFilesAndDirectories(t *testing.T) {
 	}
 	data := []byte("data")
 	expectSyncs(storage.Mkdir(ctx, "."), ".")
+	ExpectError(t, storage.Mkdir(ctx, "."), fs.ErrExist)
+	expectSyncs(nil, ".") // Another program may have created the root without a sync.
 	expectSyncs(storage.Mkdir(ctx, "a"), "root")
 	expectSyncs(storage.Append(ctx, "a/file", data), "root/a", "root/a/file")
 	expectSyncs(storage.Append(ctx, "a/file", data), "root/a/file")

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/transport"
@@ -117,15 +118,22 @@ func (t *Transport) createRoot(ctx context.Context) error {
 	}
 	defer t.onReceive(0)
 	// A remote holds every value, so it is as private as a new repository.
-	if err := os.Mkdir(t.directory, 0o700); err != nil {
-		return classifyError("mkdir", ".", err)
+	mkdirErr := classifyError("mkdir", ".", os.Mkdir(t.directory, 0o700))
+	if mkdirErr != nil && !errors.Is(mkdirErr, fs.ErrExist) {
+		return mkdirErr
 	}
-	parent, err := os.OpenRoot(filepath.Dir(t.directory))
-	if err == nil {
-		defer parent.Close()
-		err = t.syncer.syncDirectory(parent, "./") // A name that no path in the root has.
+	// Whoever created an existing directory may not have synced its entry. The parent may be on another
+	// file system, so a failure says nothing about the files in the root.
+	parent, err := os.Open(filepath.Dir(t.directory))
+	if err == nil && runtime.GOOS != "windows" {
+		err = t.syncer.fsync(parent)
 	}
-	return classifyError("mkdir", ".", err)
+	_ = parent.Close()
+	// A parent that is unreadable or read-only has no recent entry of this account.
+	if err = classifyError("mkdir", ".", err); err == nil || mkdirErr != nil && errors.Is(err, transport.ErrRejected) {
+		return mkdirErr
+	}
+	return err
 }
 
 // Truncate implements transport.Transport.
