@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 
-	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/store"
@@ -72,12 +71,10 @@ func (b *Batch) newSorter() *staging.Sorter {
 
 // writeState makes the new head and the baseline edits durable in one step.
 func (b *Batch) writeState(ctx context.Context) error {
-	if b.after.Commit != b.before.Commit {
-		b.editExistingBaseline(func(index *baseline.Index) error { return index.CommitImports(ctx, b.after.Commit) })
-	}
+	b.commitImports(ctx)
 	return b.repository.updateBaseline(ctx, b.baselineEdits, func(options ...store.UpdateOption) error {
 		if b.after == b.before && len(options) == 0 {
-			return nil
+			return b.repository.store.Flush() // a value that was stored again replaces its corrupt record
 		}
 		return b.repository.writeHead(b.before, b.after, options...)
 	})
@@ -154,6 +151,9 @@ func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, erro
 
 // Put stages content as the value of key. It reads content to its end. Use Update for many keys.
 func (r *Repository) Put(ctx context.Context, key string, content io.Reader) error {
+	if err := r.protectInput(content); err != nil {
+		return err
+	}
 	return r.Update(ctx, func(batch *Batch) error { return batch.Put(ctx, key, content) })
 }
 

@@ -42,15 +42,42 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	if err == nil || errors.Is(err, ErrPartial) {
 		return r, result, err
 	}
+	var unlock func()
+	if !isResumed && result.ObjectCount == 0 {
+		unlock = r.lockIfUnused()
+	}
 	err = errors.Join(err, r.Close())
-	if isResumed || result.ObjectCount > 0 {
+	if unlock == nil {
 		return nil, result, fmt.Errorf("%w; the same command continues the clone", err)
 	}
+	// The first removal keeps waiting writers out. Where an open file cannot be deleted, it leaves the lock to the second.
+	_ = vfs.RemoveAll(fileSystem, getStoreDirectory(directory))
+	unlock()
 	err = errors.Join(err, vfs.RemoveAll(fileSystem, getStoreDirectory(directory)))
 	if statErr != nil {
 		_ = fileSystem.Remove(directory) // fails only if someone has put files there meanwhile
 	}
 	return nil, result, err
+}
+
+// lockIfUnused takes the write lock, unless another command holds it or has stored a ref or a staged change. It then returns nil.
+func (r *Repository) lockIfUnused() (unlock func()) {
+	unlock, err := r.store.TryLock(writeLock)
+	if err != nil {
+		return nil
+	}
+	if isEmpty, err := r.isEmpty(); err != nil || !isEmpty {
+		unlock()
+		return nil
+	}
+	return unlock
+}
+
+// isEmpty reports whether r has neither a ref nor a staged change.
+func (r *Repository) isEmpty() (bool, error) {
+	refs, refsErr := r.store.ListRefs("")
+	head, headErr := r.readHeadRef()
+	return len(refs) == 0 && head.stagedTree.IsZero(), errors.Join(refsErr, headErr)
 }
 
 // openForClone creates a repository, or opens one that an interrupted Clone left.
@@ -63,10 +90,9 @@ func openForClone(directory string, options Options) (r *Repository, isResumed b
 		return nil, false, initErr
 	}
 	config, configErr := r.readConfig()
-	refs, refsErr := r.store.ListRefs("")
-	head, headErr := r.readHeadRef()
-	isUnused := len(config.Remotes) == 0 && len(refs) == 0 && head.stagedTree.IsZero()
-	if errors.Join(configErr, refsErr, headErr) != nil || (!config.IsCloning && !isUnused) {
+	isEmpty, stateErr := r.isEmpty()
+	isUnused := len(config.Remotes) == 0 && isEmpty
+	if errors.Join(configErr, stateErr) != nil || (!config.IsCloning && !isUnused) {
 		return nil, false, errors.Join(initErr, r.Close())
 	}
 	return r, true, nil

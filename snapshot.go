@@ -23,7 +23,6 @@ const MaxGetSize = 1 << 30
 type Snapshot struct {
 	repository *Repository
 	root       Hash
-	commit     Hash   // the commit whose tree is root, or to which the staged changes apply
 	name       string // for error messages
 }
 
@@ -49,11 +48,11 @@ func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapsh
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{repository: r, root: commit.Tree, commit: commit.Hash, name: "at " + revision}, nil
+	return &Snapshot{repository: r, root: commit.Tree, name: "at " + revision}, nil
 }
 
 func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
-	return &Snapshot{repository: r, root: head.stagedTree, commit: head.Commit, name: "on branch " + head.Branch}
+	return &Snapshot{repository: r, root: head.stagedTree, name: "on branch " + head.Branch}
 }
 
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns

@@ -64,15 +64,18 @@ func (a *app) openInput(path string) (*os.File, os.FileInfo, error) {
 
 // progressReader adds the bytes that it reads to a progress bar.
 type progressReader struct {
-	reader io.Reader
-	bar    *progressBar
+	file *os.File
+	bar  *progressBar
 }
 
 func (r progressReader) Read(destination []byte) (int, error) {
-	byteCount, err := r.reader.Read(destination)
+	byteCount, err := r.file.Read(destination)
 	r.bar.addBytes(int64(byteCount))
 	return byteCount, err
 }
+
+// Stat lets the repository see that the file is private.
+func (r progressReader) Stat() (os.FileInfo, error) { return r.file.Stat() }
 
 // trackInput shows the progress of reading file, unless the user is typing it.
 func (a *app) trackInput(label string, file *os.File, info os.FileInfo) io.Reader {
@@ -119,7 +122,7 @@ func newPutCommand(a *app) *cobra.Command {
 			a.printDiagnostic("note", "reading the value from the terminal; end it with Ctrl-D")
 		}
 		content := a.trackInput("Storing", file, info)
-		if path == "-" { // The mode of stdin may be that of a shell's temporary file.
+		if path == "-" {
 			return a.printResult(result, repository.Put(ctx, args[0], content), nil)
 		}
 		return a.printResult(result, repository.PutFile(ctx, args[0], path, content), nil)

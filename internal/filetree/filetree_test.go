@@ -39,7 +39,7 @@ func writeKeys(t *testing.T, directory string, keys []string) (skipped []string)
 			}
 		}
 	}, WriteOptions{
-		IsEdited:      func(context.Context, tree.Entry) (bool, error) { return false, nil },
+		IsForced:      true,
 		AddProgress:   func(int64) {},
 		ReportSkipped: func(key, _ string) { skipped = append(skipped, key) },
 	})

@@ -3,6 +3,7 @@ package filetree
 import (
 	"context"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,6 +26,12 @@ func hashFile(ctx context.Context, open openFunction, name string) value.Ref {
 func hashContent(ctx context.Context, content io.Reader) value.Ref {
 	ref, _ := value.Write(staging.Hasher{}, pipeline.NewContextReader(ctx, content))
 	return ref
+}
+
+// hasVersion reports whether the entry of parent that info describes is a regular file with the bytes of version.
+func hasVersion(ctx context.Context, parent *os.Root, info fs.FileInfo, version value.Ref) bool {
+	return !version.IsZero() && info.Mode().IsRegular() && info.Size() == version.Size &&
+		hashFile(ctx, parent.OpenFile, info.Name()) == version
 }
 
 // HasContent reports whether relativePath is a regular file under directory with the bytes of expected.

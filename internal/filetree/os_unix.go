@@ -24,7 +24,14 @@ func copyOwner(file *os.File, info fs.FileInfo) (hasSameGroup bool) {
 }
 
 func haveSameGroup(first, second fs.FileInfo) bool {
-	return first.Sys().(*syscall.Stat_t).Gid == second.Sys().(*syscall.Stat_t).Gid
+	firstStatus, isKnown := first.Sys().(*syscall.Stat_t) // a file of an fs.FS has no group
+	return isKnown && firstStatus.Gid == second.Sys().(*syscall.Stat_t).Gid
+}
+
+// IsUnlinked reports whether the open file that info describes has no name left.
+func IsUnlinked(info fs.FileInfo) bool {
+	status, isKnown := info.Sys().(*syscall.Stat_t)
+	return isKnown && status.Nlink == 0
 }
 
 // IsForeignToRoot reports whether this process runs as root, and another user owns path.

@@ -165,6 +165,6 @@ func (d *Destination) cleanKilledExports() {
 func (d *Destination) deleteTemporaryFiles(lockName string) error {
 	isTemporary := func(filePath string) bool { return strings.HasPrefix(path.Base(filePath), lockName+".") }
 	paths := pipeline.Filter(d.listFiles(func(string) bool { return true }), isTemporary)
-	_, err := d.deleteFiles(context.Background(), paths, d.root.RemoveAll)
+	_, err := d.deleteFiles(context.Background(), paths, d.cleanTemporary)
 	return err
 }

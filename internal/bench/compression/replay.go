@@ -78,7 +78,7 @@ func replayWithBKV(ctx context.Context, environment *bench.Environment, set *dat
 	commands := [][]string{{"remote", "add", "origin", servers[0].URL}}
 	for _, directory := range set.commitDirectories {
 		message := filepath.Base(directory)
-		commands = append(commands, []string{"import", directory}, []string{"commit", "-m", message}, []string{"push"})
+		commands = append(commands, []string{"import", directory, "--force"}, []string{"commit", "-m", message}, []string{"push"})
 	}
 	for _, args := range commands {
 		if _, err := client.Run(ctx, args...); err != nil {

@@ -1,0 +1,107 @@
+package baseline
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// A key of Record.Directories is "/" and then the part of its files' keys that follows the prefix of the Mapping, such
+// as "/day/7/". Its value is no address: the hash holds a filetree.DirectoryID.
+
+func encodeDirectoryID(id filetree.DirectoryID) (ref value.Ref) {
+	_, _ = binary.Encode(ref.Hash[:], binary.LittleEndian, id) // a hash is longer than an ID
+	return ref
+}
+
+func decodeDirectoryID(ref value.Ref) (id filetree.DirectoryID) {
+	_, _ = binary.Decode(ref.Hash[:], binary.LittleEndian, &id) // a hash is longer than an ID
+	return id
+}
+
+// getDirectoryID returns the current ID of directory, which is a key of Record.Directories.
+func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filetree.DirectoryID {
+	const anyFileName = "a"
+	return filetree.GetDirectoryID(filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName))))
+}
+
+// ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
+// one may return, as when a disk is mounted again, so the stored record changes only with a version in the new directory.
+func (r *Record) ForgetReplacedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping) error {
+	names := mapping.newNameMap(ctx, objects, r.Files)
+	var replaced []string
+	for entry, err := range tree.Scan(ctx, objects, r.Directories, nil) {
+		if err != nil {
+			return err
+		}
+		if mapping.getDirectoryID(names, string(entry.Key)).DiffersFrom(decodeDirectoryID(entry.Value)) {
+			replaced = append(replaced, string(entry.Key))
+		}
+	}
+	return cmp.Or(names.Err(), r.forgetDirectories(ctx, objects, mapping, replaced))
+}
+
+func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, directories []string) error {
+	scanDirectories := func(root object.Hash, getPrefix func(directory string) string) iter.Seq2[tree.Entry, error] {
+		var scans []iter.Seq2[tree.Entry, error]
+		for _, directory := range tree.ReducePrefixes(directories) {
+			scans = append(scans, tree.Scan(ctx, objects, root, []byte(getPrefix(directory))))
+		}
+		return pipeline.Concat(scans...)
+	}
+	files := scanDirectories(r.Files, func(directory string) string { return mapping.prefix + directory[1:] })
+	subdirectories := scanDirectories(r.Directories, func(directory string) string { return directory })
+	return cmp.Or(r.clearOrigins(ctx, objects, files), setValues(ctx, objects, &r.Files, files, Unknown),
+		setValues(ctx, objects, &r.Directories, subdirectories, value.Ref{}))
+}
+
+// recordDirectories stores the IDs of the directories above the files of versions, which are about to be recorded and
+// are in the tree root. It forgets the other versions in each of those directories that has been replaced.
+func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, root object.Hash,
+	versions iter.Seq2[tree.Entry, error]) error {
+	isAncestor := map[string]bool{}
+	for version, err := range versions {
+		if err != nil {
+			return err
+		}
+		filePath := "/" + strings.TrimPrefix(string(version.Key), mapping.prefix)
+		for end := strings.LastIndex(filePath, "/"); end >= 0 && !isAncestor[filePath[:end+1]]; {
+			isAncestor[filePath[:end+1]] = true
+			end = strings.LastIndex(filePath[:end], "/")
+		}
+	}
+	directories := slices.Sorted(maps.Keys(isAncestor))
+	recordedIDs, err := tree.GetMany(ctx, objects, r.Directories, directories)
+	if err != nil {
+		return err
+	}
+	names := mapping.newNameMap(ctx, objects, root)
+	var replaced []string
+	var edits []tree.Entry
+	for _, directory := range directories {
+		id := mapping.getDirectoryID(names, directory)
+		if id.DiffersFrom(decodeDirectoryID(recordedIDs[directory])) {
+			replaced = append(replaced, directory)
+		}
+		if id != (filetree.DirectoryID{}) {
+			edits = append(edits, tree.Entry{Key: []byte(directory), Value: encodeDirectoryID(id)})
+		}
+	}
+	if err := cmp.Or(names.Err(), r.forgetDirectories(ctx, objects, mapping, replaced)); err != nil {
+		return err
+	}
+	r.Directories, err = tree.Apply(ctx, objects, r.Directories, pipeline.IterateSlice(edits))
+	return err
+}

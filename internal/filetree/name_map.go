@@ -1,0 +1,91 @@
+package filetree
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// NameMap converts between the paths under a directory and their keys without the prefix, with the result of
+// chooseKeyNames. It lists a directory at the first lookup of a name with other forms. It is safe for concurrent use.
+type NameMap struct {
+	listNames func(pathPrefix, keyPrefix string) (directoryNames, error)
+
+	mutex       sync.Mutex
+	directories map[string]directoryNames
+	err         error
+}
+
+// directoryNames holds the names in one directory that differ from those in their keys.
+type directoryNames struct{ keyNames, fileNames map[string]string }
+
+// NewNameMap returns the NameMap of directory, whose keys start with prefix. roots is as in chooseKeyNames.
+func NewNameMap(ctx context.Context, reader object.Reader, roots []object.Hash, directory, prefix string) *NameMap {
+	listNames := func(pathPrefix, keyPrefix string) (directoryNames, error) {
+		var entries []fs.DirEntry
+		for entry, err := range listDirectory(filepath.Join(directory, pathPrefix)) {
+			if err == nil && mayHaveOtherForms(entry.Name()) { // a directory that cannot be listed has no converted name
+				entries = append(entries, entry)
+			}
+		}
+		names := directoryNames{map[string]string{}, map[string]string{}}
+		keyNames, err := chooseKeyNames(ctx, reader, roots, prefix+keyPrefix, entries, func(string) {})
+		for index, keyName := range keyNames {
+			fileName := getListedName(entries[index])
+			if entries[index].IsDir() {
+				keyName += "/"
+			}
+			if keyName != fileName {
+				names.keyNames[fileName], names.fileNames[keyName] = keyName, fileName
+			}
+		}
+		return names, err
+	}
+	return &NameMap{listNames: listNames, directories: map[string]directoryNames{}}
+}
+
+// GetPath returns the relative path of the file of relativeKey.
+func (m *NameMap) GetPath(relativeKey string) string {
+	filePath, _ := m.convertNames(relativeKey, true)
+	return filePath
+}
+
+// GetKey returns the key, without the prefix, of the file at filePath.
+func (m *NameMap) GetKey(filePath string) string {
+	_, relativeKey := m.convertNames(filePath, false)
+	return relativeKey
+}
+
+// Err returns the first error of a lookup. Such a lookup has converted no name.
+func (m *NameMap) Err() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.err
+}
+
+func (m *NameMap) convertNames(text string, isKey bool) (filePath, relativeKey string) {
+	if m == nil || !mayHaveOtherForms(text) || checkNames(text) != "" {
+		return text, text
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name := range strings.SplitAfterSeq(text, "/") {
+		names, isListed := m.directories[filePath]
+		if !isListed && mayHaveOtherForms(name) {
+			var err error
+			names, err = m.listNames(filePath, relativeKey)
+			m.directories[filePath], m.err = names, cmp.Or(m.err, err)
+		}
+		if isKey {
+			filePath, relativeKey = filePath+cmp.Or(names.fileNames[name], name), relativeKey+name
+		} else {
+			filePath, relativeKey = filePath+name, relativeKey+cmp.Or(names.keyNames[name], name)
+		}
+	}
+	return filePath, relativeKey
+}
