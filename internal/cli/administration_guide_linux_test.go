@@ -82,3 +82,26 @@ ssh-keygen -q -t ed25519 -N '' -f etc/ssh/ssh_host_ed25519_key`, deployDirectory
 	host.saveFirstValue(endpoint.GetURL("/srv/bkv/results"))
 	host.expectConfinement(endpoint)
 }
+
+func TestRepeatedDocumentedRestoreKeepsEachEarlierContent(t *testing.T) {
+	host := newGuideHost(t)
+	host.runGuideBlock("useradd")
+	url := host.startConfinedSSHD().GetURL("/srv/bkv/results")
+	host.saveFirstValue(url)
+	host.environment = append(host.environment, "DIRECTORY="+host.directory+"/srv/bkv/results", "URL="+url)
+	host.runRepairSection("Back up a server")
+	host.commitToLab(2)
+	host.runScript(`set -e
+bkv -C lab push
+bkv clone "$URL" operator
+cp "$DIRECTORY/lengths" first-lengths
+mkdir outside
+ln -s "$PWD/outside" "$DIRECTORY/.old"`)
+
+	host.runRepairSection("Restore a backup")
+	host.runRepairSection("Restore a backup")
+	output := host.runScript(`ls -A outside; for path in "$DIRECTORY"/.old.*/lengths; do cmp -s "$path" first-lengths && echo equal || echo other; done | sort`)
+	if expected := "equal\nother\n"; output != expected {
+		t.Errorf("the files outside the directory and the earlier length records are %q, expected %q", output, expected)
+	}
+}

@@ -163,6 +163,11 @@ func (s *step) completePass(ctx context.Context, r *replica) error {
 			return err
 		}
 	}
+	if s.mode == Full {
+		if err := ignoreFullDisk(r.server.RaiseShortMarkers(ctx, r.scrub.Untrusted)); err != nil {
+			return err
+		}
+	}
 	r.scrub.IsComplete, r.scrub.PassTime = true, time.Now().UTC()
 	return nil
 }
