@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/upload"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -44,7 +45,8 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 	for _, m := range p.Members {
 		current := p.attempts[m]
 		if m.GetError() != nil {
-			isUncertain = isUncertain || current.hasWritten()
+			isTorn := errors.Is(m.GetError(), remote.ErrLongEntryTorn) && errors.Is(m.GetError(), failure.ErrInvalid)
+			isUncertain = isUncertain || current.hasWritten() && !isTorn
 			continue
 		}
 		if current.verdict == upload.VerdictSaved {
