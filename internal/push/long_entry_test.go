@@ -38,9 +38,10 @@ func (s splittingTransport) Append(ctx context.Context, path string, data []byte
 func TestLongEntryThatIsAlwaysTornIsRefusedWithTheWayOut(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		const tagCount, batchCount = 600, 6
-		ctx, other, otherCount := t.Context(), r.CloneThrough(NewFastLink()), 0
+		link := &Link{BytesPerSecond: 1 << 30} // A slow append would be hedged, and so be unacknowledged.
+		ctx, other, otherCount := t.Context(), r.CloneThrough(link), 0
 		MustSucceed(SwitchTo(ctx, other, "other"))
-		lab := r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+		lab := r.WithLinks(link).WithTransport(0, func(server transport.Transport) transport.Transport {
 			return splittingTransport{server, func() {
 				otherCount++
 				SaveNewCommit(t, other, fmt.Sprint(otherCount))
