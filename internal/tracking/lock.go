@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// heartbeatInterval is how often the holder of a remote's lock shows that it is running.
+	// heartbeatInterval is how often the holder of a lock shows that it is running.
 	heartbeatInterval = 2 * time.Second
 	// minHeartbeatTimeout applies if the retry timeout is shorter.
 	minHeartbeatTimeout = 5 * heartbeatInterval
@@ -40,11 +41,15 @@ type Lock struct {
 // Acquire waits until the remote's other transfers have ended. It fails with failure.ErrUnreachable if one of them is
 // paused: its lock cannot be taken over, since it would still move refs after it resumes.
 func (l Lock) Acquire(ctx context.Context) (unlock func(), _ error) {
-	lockName := GetLockName(l.RemoteName)
+	return l.AcquireByName(ctx, GetLockName(l.RemoteName), fmt.Sprintf("a transfer with remote %q", l.RemoteName))
+}
+
+// AcquireByName is Acquire for any lock of the store. activity says in an error what its holder does.
+func (l Lock) AcquireByName(ctx context.Context, lockName, activity string) (unlock func(), _ error) {
 	heartbeatName := lockName + ".heartbeat"
 	var goroutines sync.WaitGroup
 	waitContext, endWait := context.WithCancelCause(ctx)
-	goroutines.Go(func() { endWait(l.waitForMissingHeartbeat(waitContext, heartbeatName)) })
+	goroutines.Go(func() { endWait(l.waitForMissingHeartbeat(waitContext, heartbeatName, activity)) })
 	unlockStore, err := l.Store.Lock(waitContext, lockName)
 	endWait(nil)
 	goroutines.Wait()
@@ -54,11 +59,14 @@ func (l Lock) Acquire(ctx context.Context) (unlock func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
+	writeHeartbeat := func() { // An error only makes waiting commands give up.
+		_ = l.Store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
+	}
+	writeHeartbeat() // A queue of short holders must not look like one that is paused.
 	holdContext, endHold := context.WithCancel(ctx)
 	goroutines.Go(func() {
 		for reliable.Sleep(holdContext, heartbeatInterval) == nil {
-			// An error only makes waiting commands give up.
-			_ = l.Store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
+			writeHeartbeat()
 		}
 	})
 	return func() {
@@ -69,7 +77,7 @@ func (l Lock) Acquire(ctx context.Context) (unlock func(), _ error) {
 }
 
 // waitForMissingHeartbeat returns an error once the file heartbeatName has stopped changing, or ctx is done.
-func (l Lock) waitForMissingHeartbeat(ctx context.Context, heartbeatName string) error {
+func (l Lock) waitForMissingHeartbeat(ctx context.Context, heartbeatName, activity string) error {
 	timeout := max(cmp.Or(l.RetryTimeout, remote.DefaultRetryTimeout), minHeartbeatTimeout)
 	var lastHeartbeat []byte
 	for silentTime := time.Duration(0); silentTime < timeout; {
@@ -77,11 +85,10 @@ func (l Lock) waitForMissingHeartbeat(ctx context.Context, heartbeatName string)
 			return err
 		}
 		silentTime += heartbeatInterval
-		// The file is absent until a transfer has lasted for heartbeatInterval.
 		if heartbeat, _ := l.Store.ReadFile(heartbeatName); !bytes.Equal(heartbeat, lastHeartbeat) {
 			lastHeartbeat, silentTime = heartbeat, 0
 		}
 	}
-	return failure.Errorf(failure.ErrUnreachable, "another bkv process in %s has been paused for %s during a transfer with remote %q; "+
-		"resume or end it, and try again", l.Directory, timeout, l.RemoteName)
+	return failure.Errorf(failure.ErrUnreachable, "another bkv process in %s has been paused for %s during %s; "+
+		"resume or end it, and try again", l.Directory, timeout, activity)
 }

@@ -1,7 +1,10 @@
 package tracking_test
 
 import (
+	"context"
 	"errors"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,5 +31,50 @@ func TestTransferWaitsOnlyForARunningHolderOfTheLock(t *testing.T) {
 		if _, err := lock.Acquire(t.Context()); !errors.Is(err, bkv.ErrUnreachable) {
 			t.Errorf("Acquire behind a paused transfer returned %v, expected %v", err, bkv.ErrUnreachable)
 		}
+	})
+}
+
+func TestQueueOfShortTransfersIsNotTakenForAPausedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := MustReturn(bkv.Init("/lab", WithFileSystem(bkv.Options{}, vfs.NewMemory())))
+		defer r.Close()
+		lock := tracking.Lock{Store: GetStore(r).Store, RemoteName: bkv.DefaultRemote}
+		var transfers sync.WaitGroup
+		for range 100 {
+			transfers.Go(func() {
+				unlock, err := lock.Acquire(t.Context())
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				time.Sleep(time.Second)
+				unlock()
+			})
+		}
+		transfers.Wait()
+	})
+}
+
+func TestPausedWriterEndsASyncAndSoBlocksNoOtherTransfer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		lab := r.CloneThrough(NewFastLink())
+		SaveNewCommit(t, r.CloneThrough(NewFastLink()), "remote")
+		unlock := MustReturn(GetStore(lab).Lock(t.Context(), "write")) // This holder has no heartbeat.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrUnreachable) || !strings.Contains(err.Error(), "has been paused") {
+			t.Errorf("Sync behind a paused writer returned %v, expected %v", err, bkv.ErrUnreachable)
+		}
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+		unlock()
+
+		// A writer that is slow, but runs, only delays the sync.
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			MustSucceed(lab.Update(t.Context(), func(*bkv.Batch) error { time.Sleep(5 * time.Minute); return nil }))
+		})
+		synctest.Wait()
+		MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+		writer.Wait()
 	})
 }
