@@ -27,9 +27,22 @@ func Open(location string, options transport.Options) (transport.Transport, erro
 		return convertResult(sftpfile.New(parsed, options))
 	case "file":
 		directory, err := filepath.Abs(parsed.Path)
-		return convertResult(local.New(directory, options), err)
+		return convertResult(local.NewInterruptible(local.New(directory, options)), err)
 	}
 	return nil, newLocationError("unsupported URL scheme %q; expected %s", parsed.Scheme, supportedForms)
+}
+
+// CheckToken returns the error with which Open would reject the token settings of options for location.
+func CheckToken(location string, options transport.Options) error {
+	parsed, err := ParseLocation(location)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return err
+	}
+	opened, err := httpfile.New(parsed, options)
+	if err != nil {
+		return err
+	}
+	return opened.Close()
 }
 
 // convertResult returns a nil interface with an error, instead of one that holds a nil pointer.
