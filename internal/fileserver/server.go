@@ -97,6 +97,7 @@ func Start(config Config) (*Server, error) {
 	server := &Server{Handler: handler, URL: baseURL, done: make(chan struct{}), httpServer: &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: handler.timeout,
+		ReadTimeout:       handler.timeout, // for the requests that net/http answers itself; handler extends it
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          handler.errorLog,

@@ -201,6 +201,21 @@ func TestSilentClientIsDisconnected(t *testing.T) {
 	}
 }
 
+func TestSilentClientOfARequestWithoutAHandlerIsDisconnected(t *testing.T) {
+	server := mustStart(t, Config{Timeout: 200 * time.Millisecond})
+	for _, start := range []string{"OPTIONS * HTTP/1.1", "POST /file?op=append HTTP/1.1\r\nExpect: other"} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+		MustSucceed(t, err)
+		defer connection.Close()
+		MustSucceed(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = fmt.Fprintf(connection, "%s\r\nHost: localhost\r\nContent-Length: 100\r\n\r\nab", start)
+		MustSucceed(t, err)
+		if _, err := io.ReadAll(connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the connection of %q is still open", start)
+		}
+	}
+}
+
 func TestFaultRatesAndSeed(t *testing.T) {
 	faults := Faults{AbortRate: 0.05, LostReplyRate: 0.01, StallRate: 0.2, Seed: 7}
 	var first, second Handler
