@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -72,7 +74,9 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	w := &watcher{interval: flags.interval, logger: a.newLogger(flags.isVerbose)}
 	w.retryDelays = backoff.ExponentialBackOff{InitialInterval: firstRetryDelay, Multiplier: 2, MaxInterval: w.interval}
 	var err error
+	var credentials transport.Options
 	w.repository, err = a.openRepository(func(options *bkv.Options) {
+		credentials = transport.Options{Token: options.Remote.Token, TokenServers: options.Remote.TokenServers}
 		options.Remote.OnWarning = func(message string) { w.logger.Warn("warning", "detail", message) }
 		options.Remote.StartUpkeep = nil
 	})
@@ -83,6 +87,11 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	remote, err := w.repository.GetRemote(remoteName)
 	if err != nil {
 		return err
+	}
+	for _, url := range remote.URLs {
+		if err := dial.CheckToken(url, credentials); err != nil {
+			return err
+		}
 	}
 	w.options.Remote, w.logger = remote.Name, w.logger.With("remote", remote.Name)
 	if w.options.Merge, err = mergeFlags.readOptions(); err != nil {
