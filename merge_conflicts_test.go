@@ -33,6 +33,8 @@ type labScenario struct {
 	editors map[int][]string
 	// editingSides lists the sides that edited the table, and did not delete it.
 	editingSides []string
+	// hasOurEdit holds main, and the labs that started after its edit.
+	hasOurEdit map[string]bool
 }
 
 // generateLabScenario starts some labs before main's edit, and some after it. A few delete the table.
@@ -42,11 +44,11 @@ func generateLabScenario(t *testing.T, random *rand.Rand) labScenario {
 	commitKey(t, repository, "t.csv", labTable{}.encode())
 	mainRow := random.IntN(labTableRowCount)
 	commitKey(t, repository, "t.csv", labTable{mainRow: TakeOurs}.encode())
-	scenario := labScenario{repository, nil, map[int][]string{mainRow: {TakeOurs}}, []string{TakeOurs}}
+	scenario := labScenario{repository, nil, map[int][]string{mainRow: {TakeOurs}}, []string{TakeOurs}, map[string]bool{TakeOurs: true}}
 	for index := range 2 + random.IntN(6) {
 		lab, start, table := fmt.Sprint("lab/", index), "main~1", labTable{}
 		if random.IntN(2) == 0 {
-			start, table[mainRow] = "main", TakeOurs
+			start, table[mainRow], scenario.hasOurEdit[lab] = "main", TakeOurs, true
 		}
 		scenario.labs = append(scenario.labs, lab)
 		mustReturn(repository.SwitchToNewBranch(t.Context(), lab, start))
@@ -133,15 +135,27 @@ func TestPreferredSidesAndCellsKeepEveryCleanEdit(t *testing.T) {
 		resolution := Resolution{Key: "t.csv", Prefer: sides[0], ThenPrefer: sides[1:]}
 		resolution.ConflictID = result.Conflicts[0].ID
 		expected := labTable{}
+		var undecided []CellResolution
 		for _, row := range slices.Sorted(maps.Keys(scenario.editors)) {
 			editors := scenario.editors[row]
 			isEditor := func(side string) bool { return slices.Contains(editors, side) }
 			expected[row] = sides[slices.IndexFunc(sides, isEditor)]
+			location := CellLocation{Row: []string{fmt.Sprint(row)}, Column: "editor"}
+			hasOurEdit := func(side string) bool { return scenario.hasOurEdit[side] }
 			if len(editors) > 1 && random.IntN(3) == 0 {
 				expected[row] = editors[random.IntN(len(editors))]
-				location := CellLocation{Row: []string{fmt.Sprint(row)}, Column: "editor"}
 				resolution.Cells = append(resolution.Cells, CellResolution{CellLocation: location, Take: expected[row]})
+			} else if isEditor(TakeOurs) && expected[row] != TakeOurs && slices.IndexFunc(sides, hasOurEdit) < slices.Index(sides, expected[row]) {
+				// On another current branch, the lab that has main's edit would win.
+				undecided = append(undecided, CellResolution{CellLocation: location, Take: expected[row]})
 			}
+		}
+		if len(undecided) > 0 {
+			options := MergeOptions{Resolutions: []Resolution{resolution}}
+			if _, err := scenario.repository.Merge(t.Context(), scenario.labs, options); !errors.Is(err, ErrConflict) {
+				t.Fatalf("merge that prefers %q, with the editors %v: %v, expected a conflict", sides, scenario.editors, err)
+			}
+			resolution.Cells = append(resolution.Cells, undecided...)
 		}
 		options := MergeOptions{Resolutions: []Resolution{resolution}}
 		if _, err := scenario.repository.Merge(t.Context(), scenario.labs, options); err != nil {

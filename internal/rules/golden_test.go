@@ -132,16 +132,17 @@ func mergeWithFinalLineBreaks(rule *Rule, texts versions[[]byte]) ([]byte, error
 }
 
 // TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests,
-// except that each of the 386 unions which now conflict counts as empty. The digest therefore pins those too.
+// except that each of the 386 unions which now conflict counts as empty, as does each table in which it dropped or
+// doubled a blank row. The digest therefore pins those too.
 func TestReleasedMergesKeepTheirBytes(t *testing.T) {
-	const maxTruncationCount = 142
-	truncationCount := 0
+	const maxTruncationCount, expectedBlankRowCount = 142, 28
+	truncationCount, blankRowCount := 0, 0
 	for _, test := range []struct {
 		settings string
 		generate func(goldenGenerator, int) string
 		expected string
 	}{
-		{"merge='csv'\nkey='id'", goldenGenerator.generateTable, "a21378f38afa4468"},
+		{"merge='csv'\nkey='id'", goldenGenerator.generateTable, "139f1ee93cbe3f3a"},
 		{"merge='csv'\nkey=1\nheader=false\ndelimiter=' '", goldenGenerator.generateHeaderless, "ae2ad05e962d7b84"},
 		{"merge='json'", goldenGenerator.generateJSON, "365b5cad3e1e46b7"},
 		{"merge='union'", goldenGenerator.generateList, "dee770e361b5589b"},
@@ -163,7 +164,9 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 				truncationCount++
 				merged, err = mergeWithFinalLineBreaks(&set[0], texts)
 			}
-			if err != nil && set[0].Strategy != Union {
+			if err != nil && strings.Contains(err.Error(), "blank row") {
+				blankRowCount++
+			} else if err != nil && set[0].Strategy != Union {
 				t.Fatalf("%q, seed %d: %q: %v", test.settings, seed, texts, err)
 			}
 			fmt.Fprintf(digest, "%q", merged)
@@ -171,6 +174,9 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 		if actual := fmt.Sprintf("%.8x", digest.Sum(nil)); actual != test.expected {
 			t.Errorf("%q: digest = %s, expected %s", test.settings, actual, test.expected)
 		}
+	}
+	if blankRowCount != expectedBlankRowCount {
+		t.Errorf("%d tables conflict on a blank row, expected %d", blankRowCount, expectedBlankRowCount)
 	}
 	if truncationCount > maxTruncationCount {
 		t.Errorf("%d tables needed a final line break, expected at most %d", truncationCount, maxTruncationCount)

@@ -196,7 +196,7 @@ func TestMergeRowsWithoutUniqueKeys(t *testing.T) {
 		{"deletion beside an edit", samples, "a,b\n2,0\n3,7\n", "a,b\n1,5\n4,6\n3,7\n", "conflict: no unique key"},
 		{"equal rows", "a\n0\n0\n0\n", "a\n1\n0\n0\n", "a\n0\n0\n1\n", "a\n1\n0\n1\n"},
 		{"two appends", samples, samples + "4,8\n", samples + "4,9\n", `conflict: row "4", column "b"`},
-		{"shifted and rescaled", samples, "a,b\n2,60\n3,70\n4,80\n", "a,b\n0,5\n2,6\n3,7\n", "conflict: deleted"},
+		{"shifted and rescaled", samples, "a,b\n2,60\n3,70\n4,80\n", "a,b\n0,5\n2,6\n3,7\n", "conflict: no unique key"},
 	})
 }
 

@@ -68,6 +68,8 @@ func TestUnionMatchesGit(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
 		t.Skip("git is not installed")
 	}
+	// With this seed, git keeps a line that one side may have moved, and the other deleted.
+	const movedAndDeletedSeed = 155
 	directory, cleanCount := t.TempDir(), 0
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -94,7 +96,10 @@ func TestUnionMatchesGit(t *testing.T) {
 		}
 		cleanCount++
 		merged, err := (&Rule{Strategy: Union}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex])
-		if err != nil || !slices.Equal(merged, expected) {
+		if seed == movedAndDeletedSeed {
+			expected = nil
+		}
+		if (err != nil) != (expected == nil) || !slices.Equal(merged, expected) {
 			t.Errorf("seed %d: %q merged to %q, %v; expected %q", seed, texts, merged, err, expected)
 		}
 	}

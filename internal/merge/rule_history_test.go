@@ -1,0 +1,98 @@
+package merge
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+const logRules = "[[rule]]\npattern = '*.log'\nmerge = 'union'\n"
+
+// logFormats holds the title of a log, and the format of a record with a unique number and a result that repeats.
+var logFormats = [][2]string{
+	{"", "run %02d %s\n"},
+	{"", "run: %02d\nresult: %s\n"},
+	{"# Runs\n\n", "run: %02d\nresult: %s\n\n"},
+	{"", "---\nrun: %02d\nresult: %s\n"},
+	{"", "[run%02d]\nresult = %s\noperator = lab\n"},
+	{"logbook\n", "run %02d\n%s\n"},
+	{"", "{\n  \"run\": %d,\n  \"result\": \"%s\"\n}\n"},
+	{"", "@read%02d\n%s\n+\nIIII\n"},
+	{"", "result: %[2]s\nrun: %02[1]d\n"},
+	{"", "run: %02[1]d\nresult: %[2]s\nlog: %[1]d.txt\nsigned: yes\n"},
+	{"", "## Run %02d\n\n- %s\n- checked\n\n"},
+}
+
+// mergeFromEveryHead fails unless each of heads, as the current branch, gives the same merge.
+func (f *fixture) mergeFromEveryHead(heads []object.Hash) Result {
+	f.Helper()
+	var first Result
+	for index, ours := range heads {
+		result, err := f.runMerge(Options{}, ours, slices.Concat(heads[:index], heads[index+1:])...)
+		f.check(err)
+		if index == 0 {
+			first = result
+		} else if result.Commit != first.Commit {
+			f.Fatalf("the merge on head %d is %s, and on head 0 %s", index, result.Commit, first.Commit)
+		}
+	}
+	return first
+}
+
+// hasEachRecordOnce reports whether text is a concatenation of all records, in any order.
+func hasEachRecordOnce(text string, records []string) bool {
+	for len(records) > 0 {
+		index := slices.IndexFunc(records, func(record string) bool { return strings.HasPrefix(text, record) })
+		if index < 0 {
+			return false
+		}
+		text, records = text[len(records[index]):], slices.Concat(records[:index], records[index+1:])
+	}
+	return text == ""
+}
+
+func TestLabsThatAppendAndPullEachOtherKeepEveryRecordOnce(t *testing.T) {
+	for seed := range uint64(220) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+			title, format := logFormats[int(seed)%len(logFormats)][0], logFormats[int(seed)%len(logFormats)][1]
+			numbers, resultCount := random.Perm(90), 1+random.IntN(3)
+			generateRecord := func() string {
+				numbers = numbers[1:]
+				return fmt.Sprintf(format, 10+numbers[0], []string{"PASS", "FAIL", "SKIP"}[random.IntN(resultCount)])
+			}
+			first := generateRecord()
+			root := f.addCommit(contents{RulesKey: logRules, "runs.log": title + first})
+			records, labs := map[object.Hash]string{root: first}, slices.Repeat([]object.Hash{root}, 3+random.IntN(2))
+			for range 30 {
+				order := random.Perm(len(labs))
+				lab := &labs[order[0]]
+				if random.IntN(2) == 0 {
+					record := generateRecord()
+					*lab = f.addCommit(contents{"runs.log": f.contents[*lab]["runs.log"] + record}, *lab)
+					records[*lab] = record
+					continue
+				}
+				var heads []object.Hash
+				for _, index := range order[:2+random.IntN(4)/3] {
+					heads = append(heads, labs[index])
+				}
+				result := f.mergeFromEveryHead(heads)
+				if result.Status == StatusConflict {
+					t.Fatalf("format %q: %s", format, result.Conflicts[0].Reason)
+				}
+				*lab = f.recordCommit(result.Commit)
+				expected := maps.Clone(records)
+				maps.DeleteFunc(expected, func(commit object.Hash, _ string) bool { return !f.ancestors[*lab][commit] })
+				if log := f.contents[*lab]["runs.log"]; !hasEachRecordOnce(strings.TrimPrefix(log, title), slices.Collect(maps.Values(expected))) {
+					t.Fatalf("log = %q, expected the records %q", log, slices.Sorted(maps.Values(expected)))
+				}
+			}
+		})
+	}
+}
