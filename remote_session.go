@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
@@ -122,7 +123,7 @@ func (r *Repository) openSession(target Remote, files mirror.Files, class agent.
 	})
 }
 
-// openReadOnlySession returns a session that waits for no other, and stores nothing about the servers.
+// openReadOnlySession returns a session that waits for no other, and stores only the evidence of a data loss.
 func (r *Repository) openReadOnlySession(remoteName string) (*mirror.Session, error) {
 	return r.openReadOnlySessionInClass(remoteName, agent.Foreground)
 }
@@ -138,6 +139,15 @@ func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.C
 		return nil, err
 	}
 	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
+}
+
+// listPendingHeads is tracking.ListPendingHeads for the named remote, or the default one if remoteName is empty.
+func (r *Repository) listPendingHeads(remoteName string) ([]remote.Head, error) {
+	target, err := r.GetRemote(remoteName)
+	if err != nil {
+		return nil, err
+	}
+	return tracking.ListPendingHeads(r.store, target.Name)
 }
 
 // transfer is a session that holds its remote's lock.
@@ -184,6 +194,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	defer session.Close()
 	before := r.objects.GetCounters()
 	err = run(&transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
+	fetch.RecheckFindings(ctx, session)
 	need = session.TakeMaintenanceNeed()
 	counters := r.objects.GetCounters().Subtract(before)
 	counters.Add(session.GetCounters())

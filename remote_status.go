@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/repair"
 )
 
@@ -87,21 +88,26 @@ func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) 
 		return nil, err
 	}
 	defer session.Close()
-	return readServerStatuses(ctx, session)
+	return readServerStatuses(ctx, session, nil)
 }
 
-// GetRemoteStatus describes the servers of the named remote, and changes nothing locally.
+// GetRemoteStatus describes the servers of the named remote. Each is ServerLost if none has a saved head that this clone
+// has seen. Locally it stores only the evidence of a data loss.
 func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]ServerStatus, error) {
 	session, err := r.openReadOnlySession(remoteName)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Close()
-	return readServerStatuses(ctx, session)
+	pending, err := r.listPendingHeads(remoteName)
+	if err != nil {
+		return nil, err
+	}
+	return readServerStatuses(ctx, session, pending)
 }
 
-func readServerStatuses(ctx context.Context, session *mirror.Session) (converted []ServerStatus, err error) {
-	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress)
+func readServerStatuses(ctx context.Context, session *mirror.Session, pending []remote.Head) (converted []ServerStatus, err error) {
+	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress, pending)
 	for _, status := range statuses {
 		converted = append(converted, ServerStatus{
 			URL: status.URL, Health: status.Health, Reason: status.Reason, Format: status.Format, Epoch: status.Epoch,

@@ -51,11 +51,15 @@ var errWalkStopped = errors.New("the walk was stopped")
 // VerifyRemote is the function VerifyRemote for the named remote. It also checks that the servers still
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
-	session, err := r.openBackgroundSession(remoteName)
+	pending, err := r.listPendingHeads(remoteName)
+	var session *mirror.Session
+	if err == nil {
+		session, err = r.openBackgroundSession(remoteName)
+	}
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory()}
+	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), PendingHeads: pending}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {

@@ -157,6 +157,14 @@ func containsHead(
 			return false, err
 		}
 	}
-	downloader := NewDownloader(session, NewOverlay(session.Local.Store))
+	overlay := NewOverlay(session.Local.Store)
+	if !isDeferred && session.Local.Graph != nil {
+		// This reads the commits in bulk. After a failure, the search downloads them by hash.
+		local := remote.Local{Store: overlay, Graph: session.Local.Graph.Fork(overlay), Reader: overlay, IsLazy: true}
+		_ = download.FetchCommits(ctx, m.Server, local, GetLinks([]lengthlog.Ref{current}), download.CommitOptions{
+			Known: append(download.ListReadableHeads(m.Server, session.Local), head.Commit), MaxBytes: maxOverlaySize / 4,
+		})
+	}
+	downloader := NewDownloader(session, overlay)
 	return graph.New(downloader).IsAncestor(ctx, head.Commit, current.Head)
 }

@@ -61,6 +61,9 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 	}
 	downloader := NewDownloader(session, session.Local.Store)
 	runInFetchOrder(ctx, session, getFetchOrder(session, refs), func(ctx context.Context, m *mirror.Member) error {
+		if err := settleUnsavedTags(ctx, session, m, patterns, refs); err != nil {
+			return err
+		}
 		return fetchFrom(ctx, session, m, patterns, refs, downloader)
 	})
 	if err := excludeCorruptHistories(ctx, session, refs, session.Local.Graph); err != nil {
@@ -88,7 +91,7 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 			if previous := m.State.Refs[name]; session.Local.IsLazy && previous.Epoch != 0 && previous.Head != refs[m][name].Head && !session.Local.Graph.Contains(refs[m][name].Head) {
 				m.State.AddUnreferenced(previous)
 			}
-			m.RecordRef(name, refs[m][name])
+			m.RecordFetchedRef(name, refs[m][name], isReportedDurable(session, m, refs[m][name]))
 		}
 	}
 	combined, err := combineRefs(ctx, session, refs, session.Local.Graph)

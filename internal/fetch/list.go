@@ -149,6 +149,7 @@ func ListRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (
 			return nil, session.GetFailure(ctx)
 		}
 		warnOfMissingHeads(session, missing)
+		recordMissingHeads(session, missing)
 		return omitMergedRecoveredRefs(ctx, session, patterns, refs, ordered), err
 	}
 }

@@ -62,8 +62,9 @@ type RepairProgress struct {
 // A ProgressFunc reads the RepairProgress of server. peer is the other server, or nil.
 type ProgressFunc func(ctx context.Context, server, peer *remote.Server) (RepairProgress, error)
 
-// GetStatus describes every server. A server that cannot be used is a status, not an error.
-func GetStatus(ctx context.Context, session *mirror.Session, readProgress ProgressFunc) ([]ServerStatus, error) {
+// GetStatus describes every server. A server that cannot be used is a status, not an error. pending are heads that
+// the remote has lost, and that the clone has yet to push back.
+func GetStatus(ctx context.Context, session *mirror.Session, readProgress ProgressFunc, pending []remote.Head) ([]ServerStatus, error) {
 	statuses := make([]ServerStatus, len(session.Members))
 	refs, err := loadRefs(ctx, session, Patterns{"*"})
 	var combined []Ref
@@ -93,7 +94,23 @@ func GetStatus(ctx context.Context, session *mirror.Session, readProgress Progre
 		status.setHealth(m.GetError())
 		addRepairProgress(ctx, session, m, status, readProgress)
 	}
+	addLostHeads(ctx, session, statuses, pending) // last, because an unreadable history makes its server unusable
 	return statuses, context.Cause(ctx)
+}
+
+// addLostHeads makes every server of statuses Lost if ListLostHeads finds a head, or cannot read the history of one.
+func addLostHeads(ctx context.Context, session *mirror.Session, statuses []ServerStatus, pending []remote.Head) {
+	lost, err := ListLostHeads(ctx, session, pending)
+	for index, m := range session.Members {
+		switch status := &statuses[index]; {
+		case len(lost) > 0:
+			status.Health, status.Reason = Lost, lost[0].NewLoss().Error()
+		case err != nil && remote.IsUnavailable(m.GetError()):
+			status.Health, status.Reason = Lost, errors.Unwrap(m.GetError()).Error()
+		case err != nil && m.GetError() != nil:
+			status.setHealth(m.GetError())
+		}
+	}
 }
 
 // orderReadableRefs is orderRefs, except that a ref whose history is corrupt counts as split.
@@ -150,6 +167,17 @@ func addRepairProgress(
 	var err error
 	if status.RepairProgress, err = readProgress(ctx, m.Server, peer); err != nil {
 		m.Warnf("cannot read the progress of maintenance: %v", err)
+		if status.Health != Lost { // MissingCommitCount is unknown
+			status.Health, status.Reason = Unreachable, err.Error()
+		}
+	}
+	if status.MissingCommitCount > 0 && status.Health != Lost {
+		session.AddProblems(m, nil)
+	}
+	if status.Health == Lost {
+		if err := m.RequireNoSyncFailure(ctx); errors.Is(err, remote.ErrSyncFailureRecorded) {
+			status.Reason = err.Error()
+		}
 	}
 	if status.Health != Lost && len(status.BehindRefs) == 0 {
 		status.ReplicatedPercent = 100

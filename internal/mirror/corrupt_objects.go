@@ -29,10 +29,7 @@ func (s *Session) ReadCorruptObjects(m *Member) (hashes []object.Hash) {
 
 // WriteCorruptObjects replaces the list of m, also in a session that stores nothing else.
 func (s *Session) WriteCorruptObjects(m *Member, hashes []object.Hash) {
-	files := s.config.Files
-	if readOnly, isReadOnly := files.(ReadOnlyFiles); isReadOnly {
-		files = readOnly.Files
-	}
+	files := s.getWritableFiles()
 	slices.SortFunc(hashes, object.Hash.Compare)
 	hashes = slices.Compact(hashes)
 	if encoded, err := json.Marshal(hashes[:min(len(hashes), maxCorruptCount)]); err == nil && files != nil {
@@ -40,7 +37,8 @@ func (s *Session) WriteCorruptObjects(m *Member, hashes []object.Hash) {
 	}
 }
 
-// AddCorruptObjects adds hashes to the list of m.
+// AddCorruptObjects adds hashes to the list of m, and to its Findings.
 func (s *Session) AddCorruptObjects(m *Member, hashes []object.Hash) {
+	s.addFindings(m, hashes, 0)
 	s.WriteCorruptObjects(m, append(s.ReadCorruptObjects(m), hashes...))
 }

@@ -112,6 +112,7 @@ func (s *Session) CompareServers(ctx context.Context, runOn stepRunner) error {
 
 // FlagLosses appends a stale flag to every reachable record for each server found to have lost data (I9a).
 func (s *Session) FlagLosses(ctx context.Context) {
+	s.setLossFlags()
 	for _, m := range s.Members {
 		var loss *remote.LossError
 		if !errors.As(m.GetError(), &loss) || loss.IsVisibleToAll {
@@ -124,7 +125,8 @@ func (s *Session) FlagLosses(ctx context.Context) {
 		// A client without write access cannot set the flag, and still does not trust the server.
 		flagContext, cancel := context.WithTimeout(ctx, OptionalWriteTimeout)
 		_ = m.SetStaleFlag(flagContext)
-		if peer := s.GetPeer(m); peer != nil && peer.GetError() == nil {
+		// A URL that this client has never used may be that of a copy, whose loss says nothing about the original.
+		if peer := s.GetPeer(m); peer != nil && peer.GetError() == nil && !m.isNew && !m.State.IsFormatAssumed {
 			_ = peer.SetPeerStaleFlag(flagContext, max(loss.Epoch, m.GetHighestEpoch()))
 		}
 		cancel()

@@ -16,13 +16,14 @@ type LoadedServer struct {
 }
 
 // LoadServers begins an operation that also deals with servers that have lost data. It reads every
-// server, and checks the two of a pair against each other. It writes nothing.
+// server, and checks the two of a pair against each other. It writes nothing to a server.
 func (s *Session) LoadServers(ctx context.Context, selection lengthlog.Selection) ([]LoadedServer, error) {
 	s.ClearErrors()
 	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
 	if err := cmp.Or(s.checkPeers(ctx, s.RunOn), context.Cause(ctx)); err != nil {
 		return nil, err
 	}
+	s.setLossFlags()
 	var servers []LoadedServer
 	hasRemote := false
 	for _, m := range s.Members {

@@ -52,6 +52,11 @@ type Member struct {
 	isNew bool
 	// wasCompared is set once the current operation has loaded the server and found no loss of data.
 	wasCompared bool
+	// knownLossFlag is the content of the loss flag that the session has read in Open, or has written since.
+	knownLossFlag []byte
+	// appliedUnconfirmed is the encoding that Open has applied to State, and unsavedUnconfirmed what the session has added.
+	appliedUnconfirmed []byte
+	unsavedUnconfirmed unconfirmedRefs
 	// failure, once set, excludes the server from the rest of the operation.
 	failure atomic.Pointer[error]
 }
@@ -95,6 +100,8 @@ func Open(config Config) (*Session, error) {
 			s.Close()
 			return nil, err
 		}
+		s.loadUnconfirmedRefs(m)
+		m.knownLossFlag = readLossFlag(config.Files, m.fileName)
 		s.Members = append(s.Members, m)
 	}
 	s.connectPeers()
@@ -126,9 +133,12 @@ func (s *Session) ForkReader() *Session {
 // GetURLs returns Config.URLs, which is read-only.
 func (s *Session) GetURLs() []string { return s.config.URLs }
 
-// Close closes the connections.
+// Close stores the evidence of a data loss, also in a read-only session, and closes the connections.
 func (s *Session) Close() {
 	for _, m := range s.Members {
+		if err := s.saveLossEvidence(m); err != nil {
+			m.Warnf("%v", err)
+		}
 		m.Close()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -18,7 +19,7 @@ func (p *pairPush) recordPreviousRefs(m *mirror.Member) {
 	}
 }
 
-// flagCatchUp sets remote.FlagCatchUp for m if it is behind the other server on a pushed ref.
+// flagCatchUp sets remote.FlagCatchUp for m if a pushed ref is behind the other server, or behind its tracking ref.
 func (p *pairPush) flagCatchUp(ctx context.Context, m *mirror.Member) {
 	for headIndex := range p.heads {
 		if p.lacksPeerHead(ctx, m, headIndex) {
@@ -26,6 +27,43 @@ func (p *pairPush) flagCatchUp(ctx context.Context, m *mirror.Member) {
 			return
 		}
 	}
+	if p.lacksTrackedHead(ctx, m) {
+		p.attempts[m].flags |= remote.FlagCatchUp
+	}
+}
+
+// lacksTrackedHead reports whether a ref that the push moves on m may lack a head that this clone has seen on the remote.
+// Every server may have lost that head's entry.
+func (p *pairPush) lacksTrackedHead(ctx context.Context, m *mirror.Member) bool {
+	current, trackedHeads := p.attempts[m], map[string][]object.Hash{}
+	if current.status != serverPending {
+		return false
+	}
+	for _, head := range p.tracked {
+		trackedHeads[head.Name] = append(trackedHeads[head.Name], head.Commit)
+	}
+	isFound := map[string]bool{}
+	for _, update := range current.updates {
+		isFound[update.Name] = !update.Expected.IsZero()
+	}
+	for headIndex, head := range p.heads {
+		hasRef, isMoved := isFound[head.Name]
+		for _, tracked := range trackedHeads[head.Name] {
+			if isMoved && (!hasRef || p.mayLackCommit(ctx, current.previousRefs[headIndex].Head, tracked)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayLackCommit reports whether the local history fails to show that head contains commit.
+func (p *pairPush) mayLackCommit(ctx context.Context, head, commit object.Hash) bool {
+	if head == commit || !p.Local.HasHistory(head) {
+		return head != commit
+	}
+	isAncestor, err := p.Local.Graph.IsAncestor(ctx, commit, head)
+	return err != nil || !isAncestor
 }
 
 // lacksPeerHead reports whether the ref of p.heads[headIndex] on m may lack the head that the other server last showed.
@@ -39,11 +77,7 @@ func (p *pairPush) lacksPeerHead(ctx context.Context, m *mirror.Member, headInde
 	if peerRef.Epoch == 0 || (ref.Epoch != 0 && peerRef.Head == ref.Head) {
 		return false
 	}
-	if ref.Epoch == 0 || !p.Local.HasHistory(ref.Head) {
-		return true
-	}
-	isAncestor, err := p.Local.Graph.IsAncestor(ctx, peerRef.Head, ref.Head)
-	return err != nil || !isAncestor
+	return ref.Epoch == 0 || p.mayLackCommit(ctx, ref.Head, peerRef.Head)
 }
 
 // flagSingleCopy sets remote.FlagSingleCopy for the next entries of m if it is the only usable server of a pair.

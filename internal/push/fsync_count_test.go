@@ -12,7 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/sshtest"
 )
 
-func TestPushTakesThreeFsyncsOnEachOpenSSHServer(t *testing.T) {
+func TestFsyncCountOfAPushOverOpenSSH(t *testing.T) {
 	t.Parallel()
 	const serverPath = "/usr/lib/openssh/sftp-server"
 	if _, err := os.Stat(serverPath); err != nil {
@@ -35,9 +35,11 @@ func TestPushTakesThreeFsyncsOnEachOpenSSHServer(t *testing.T) {
 		ExpectPush(t, author, bkv.PushSaved, nil)
 	}
 	log := string(MustReturn(os.ReadFile(logPath)))
-	for _, root := range roots {
-		if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != 3 {
-			t.Errorf("%s had %d fsyncs, expected 3; the log is:\n%s", root, fsyncCount, log)
+	// The first server also syncs the second one's position, and the directory entry of the length record.
+	for index, root := range roots {
+		expected := []int{5, 3}[index]
+		if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != expected {
+			t.Errorf("%s had %d fsyncs, expected %d; the log is:\n%s", root, fsyncCount, expected, log)
 		}
 	}
 }

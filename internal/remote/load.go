@@ -132,16 +132,21 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 	return nil
 }
 
+// ErrOtherServer means that the directory holds another server than the one in ServerState.
+var ErrOtherServer = errors.New("the directory holds another server")
+
 func (s *Server) checkFormat(format Format) error {
 	expected := s.State.Format
 	switch {
 	case expected.IsZero() || expected.IsSameServer(format):
 		return nil
 	case expected.Repository == format.Repository:
-		return failure.Errorf(failure.ErrInvalid, "this is server %d of the pair, expected server %d; check the remote's URLs",
+		return failure.Errorf(errors.Join(failure.ErrInvalid, ErrOtherServer),
+			"this is server %d of the pair, expected server %d; check the remote's URLs",
 			format.Index+1, expected.Index+1)
 	}
-	return failure.Errorf(failure.ErrCorrupt, "the server holds repository %s, expected %s; check the URL, or add it as another remote",
+	return failure.Errorf(errors.Join(failure.ErrCorrupt, ErrOtherServer),
+		"the server holds repository %s, expected %s; check the URL, or add it as another remote",
 		format.Repository, expected.Repository)
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -49,26 +48,18 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 	return append(candidates, known...), err
 }
 
-// listKnownHeads returns the heads that this clone has seen on the remote, and that r may lack.
+// listKnownHeads returns the heads that this clone has seen on the remote, and that r may lack. It omits a branch
+// head that only ServerState has, which may be a part of a push of several refs (promise 2).
 func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, error) {
-	heads := slices.Clone(s.tracked)
-	for _, other := range s.replicas {
-		state := other.server.State
-		for _, name := range slices.Sorted(maps.Keys(state.Refs)) {
-			if head := (remote.Head{Name: name, Commit: state.Refs[name].Head}); state.HasDurableHead(head) {
-				heads = append(heads, head)
-			}
-		}
-	}
 	var candidates []candidate
-	for _, head := range sliceutil.RemoveDuplicates(heads) {
+	for _, head := range sliceutil.RemoveDuplicates(slices.Clone(s.tracked)) {
 		// A tag reaches the second server only from the first, so that the two cannot differ.
 		isTagOfSecond := lengthlog.IsTag(head.Name) && r.server.GetFormat().Index == 1
 		if isTagOfSecond || r.tables.Refs[head.Name].Head == head.Commit {
 			continue
 		}
 		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.State.Refs[head.Name].Slice})
-		wasSaved := r.peer != nil && r.server.State.HasDurableHead(head) && r.peer.server.State.HasDurableHead(head)
+		wasSaved := r.peer != nil && r.server.State.HasSeenHead(head) && r.peer.server.State.HasSeenHead(head)
 		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved
 		candidates = append(candidates, next)
 	}

@@ -53,23 +53,25 @@ func TestRoundTripCounts(t *testing.T) {
 		w.killsBackgroundSteps = true
 		expectCounts := func(name string, p *process, roundTripCount, appendCount int) {
 			actual := w.runInLockstep(p, deliverPromptly)
-			if actual.roundTripCount != roundTripCount || actual.appendCounts != [2]int{appendCount, appendCount} {
-				t.Errorf("%s: %+v, expected %d round trips and %d appends on each server", name, actual, roundTripCount, appendCount)
+			// A push ends with an append of the second server's position to the first.
+			appendCounts := [2]int{appendCount + min(appendCount, 1), appendCount}
+			if actual.roundTripCount != roundTripCount || actual.appendCounts != appendCounts {
+				t.Errorf("%s: %+v, expected %d round trips and %v appends", name, actual, roundTripCount, appendCounts)
 			}
 		}
-		expectCounts("push", w.startPush(author, 1), 3, 3)
-		expectCounts("sync of a new commit", w.startCommand(author, "sync", w.commitKeys(1), syncBranch), 3, 3)
+		expectCounts("push", w.startPush(author, 1), 4, 3)
+		expectCounts("sync of a new commit", w.startCommand(author, "sync", w.commitKeys(1), syncBranch), 4, 3)
 		expectCounts("idle sync", w.startCommand(author, "sync", syncBranch), 2, 0)
 
 		other := w.addClone(false)
 		w.pushOwnBranch(other)
 		w.runCommand(other, "maintain", runCompleteUpkeep)
 		expectCounts("idle sync after a checkpoint", w.startCommand(author, "sync", syncBranch), 2, 0)
-		expectCounts("push after a checkpoint", w.startPush(author, 1), 3, 3)
+		expectCounts("push after a checkpoint", w.startPush(author, 1), 4, 3)
 
 		w.runCommand(author, "switch", switchTo(author.branch))
-		expectCounts("first push of a branch", w.startPush(author, 1), 4, 3)
-		expectCounts("second push of a branch", w.startPush(author, 1), 3, 3)
+		expectCounts("first push of a branch", w.startPush(author, 1), 5, 3)
+		expectCounts("second push of a branch", w.startPush(author, 1), 4, 3)
 		w.killsBackgroundSteps = false
 	})
 }
@@ -86,7 +88,7 @@ func TestResetDuringAnAppendCostsOneRoundTrip(t *testing.T) {
 					isReset = isReset || isTarget
 					return delivery{isTorn: isTarget}
 				})
-				limit := map[string]int{".data": 4, lengthsPath: 5}[pathPart]
+				limit := map[string]int{".data": 5, lengthsPath: 6}[pathPart]
 				if !isReset || counts.roundTripCount > limit {
 					t.Errorf("reset at %s of server%d: %+v, expected at most %d round trips", pathPart, serverIndex, counts, limit)
 				}

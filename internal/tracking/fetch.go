@@ -148,8 +148,8 @@ func (s *Session) mayPushBack(ctx context.Context, head remote.Head, expected []
 }
 
 func (s *Session) warnOfKeptHead(head remote.Head) {
-	s.Warn(fmt.Sprintf("commit %.12s of %s was seen only at an earlier URL of %s, and is "+
-		"not pushed back; to save it, merge the revision %s and push",
+	s.Warn(fmt.Sprintf("commit %.12s of %s is missing from %s, and is not pushed back because this clone has not fetched "+
+		"all of it from the current URLs; to save it, merge the revision %s and push",
 		head.Commit, head.Name, s.RemoteName, keptHeads.getRefName(s.RemoteName, head)))
 }
 
@@ -171,6 +171,8 @@ func (c *trackingChanges) trackFetched(
 			return err
 		}
 	}
+	c.releaseHead(remote.Head{Name: ref.Name, Commit: ref.Head})
+	c.releaseHead(remote.Head{Name: ref.Name, Commit: ref.SplitHead})
 	c.addUpdate(store.RefUpdate{Name: name, New: ref.Head})
 	c.addUpdate(store.RefUpdate{Name: name + SplitSuffix, New: ref.SplitHead})
 	return nil

@@ -2,13 +2,8 @@ package tracking
 
 import (
 	"context"
-	"time"
 
 	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
@@ -68,33 +63,8 @@ func (c *trackingChanges) replaceIfContained(ctx context.Context, pushed remote.
 	isContained, err := c.isFastForward(ctx, fetch.Ref{Head: previous}, pushed.Commit)
 	if isContained {
 		c.releaseHead(remote.Head{Name: pushed.Name, Commit: previous})
+		c.releaseHead(pushed)
 		c.addUpdate(update)
 	}
 	return err
-}
-
-// ReadSavedHead returns, without contacting the remote, the newest commit of branch that every
-// server was last seen to have, and when a push last ended as saved. Either may be zero.
-func ReadSavedHead(
-	ctx context.Context, local *lazy.Store, remoteName string, urls []string, branch string,
-) (commit object.Hash, savedAt time.Time, err error) {
-	serverStates, err := mirror.ReadStates(local, remoteName, urls)
-	if err != nil {
-		return object.Hash{}, time.Time{}, err
-	}
-	savedAt, commit = serverStates[0].SavedAt, serverStates[0].Refs[lengthlog.BranchPrefix+branch].Head
-	for _, serverState := range serverStates {
-		known := serverState.Refs[lengthlog.BranchPrefix+branch]
-		if known.Epoch == 0 || serverState.Format.Count != len(serverStates) {
-			return object.Hash{}, savedAt, nil
-		}
-		if known.Head != commit {
-			bases, err := local.Graph.FindMergeBases(lazy.WithoutDownloads(ctx), commit, known.Head)
-			if err != nil || len(bases) == 0 {
-				return object.Hash{}, savedAt, context.Cause(ctx) // a head that is absent here proves nothing
-			}
-			commit = bases[0]
-		}
-	}
-	return commit, savedAt, nil
 }

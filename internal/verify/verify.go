@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
@@ -28,6 +30,8 @@ type Options struct {
 	TemporaryDirectory string
 	// LocalHashes, if not nil, yields a clone's objects in ascending order. A single server is compared with them.
 	LocalHashes iter.Seq2[object.Hash, error]
+	// PendingHeads are heads that the remote has lost, and that the clone has yet to push back.
+	PendingHeads []remote.Head
 }
 
 // Result is the result of Run, which is also meaningful with an error.
@@ -55,6 +59,10 @@ func Run(ctx context.Context, session *mirror.Session, options Options) (result 
 var errRecordChanged = failure.Errorf(failure.ErrUnreachable, "the length record changed during the verification")
 
 func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (result Result, err error) {
+	var earlierFindings []*mirror.Findings
+	for _, m := range session.Members {
+		earlierFindings = append(earlierFindings, session.ReadFindings(m))
+	}
 	servers, err := session.LoadServers(ctx, lengthlog.Selection{AllRefs: !options.IsQuick, AllPacks: true})
 	if err != nil {
 		return result, err
@@ -82,6 +90,10 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 			unchecked = append(unchecked, loaded.Err)
 			continue
 		}
+		storeFindings(session, session.Members[index], loaded.Err, audits[index].problems)
+		if loaded.Err == nil && len(audits[index].problems) == 0 && !options.IsQuick {
+			session.DeleteFindings(session.Members[index], earlierFindings[index])
+		}
 		result.ObjectCount += audits[index].objectCount.Load()
 		result.CommitCount += audits[index].commitCount
 		for _, problem := range audits[index].problems {
@@ -90,6 +102,10 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 	}
 	if len(intact) == len(servers) {
 		result.Comparison, err = compareIntactServers(ctx, intact, options)
+		lost, headErr := fetch.ListLostHeads(ctx, session, options.PendingHeads)
+		if err = cmp.Or(err, headErr); len(lost) > 0 {
+			return addLostHeads(result, intact[0].URL, lost)
+		}
 	}
 	switch {
 	case len(result.Problems) > 0:
@@ -100,6 +116,26 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 		return result, mirror.NewLoadedPartialError(servers, intact[0], "checked")
 	}
 	return result, session.CheckReadComplete()
+}
+
+// storeFindings stores the problems of m, and loss unless that is nil or the load has shown it.
+func storeFindings(session *mirror.Session, m *mirror.Member, loss error, problems []remote.Problem) {
+	if loss != nil && m.GetError() == nil {
+		problems = append(slices.Clip(problems), remote.Problem{Message: loss.Error()})
+	}
+	if len(problems) > 0 && m.GetError() == nil {
+		session.AddProblems(m, problems)
+	}
+}
+
+// addLostHeads returns result with a problem for each of lost, and the error of the verification.
+func addLostHeads(result Result, url string, lost []fetch.MissingHead) (Result, error) {
+	for _, head := range lost {
+		problem := (&remote.LossError{Cause: head.NewLoss()}).GetProblem()
+		problem.Object = head.Commit
+		result.Problems = append(result.Problems, mirror.Problem{URL: url, Problem: problem})
+	}
+	return result, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all: %s", len(result.Problems), lost[0].NewLoss().Error())
 }
 
 // compareIntactServers is compareObjects. An object index that is incomplete is no corruption, but a quick

@@ -1,0 +1,52 @@
+package fetch
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+)
+
+// RecheckFindings follows an operation that has loaded the servers. It deletes the mirror.Findings that no longer hold,
+// and takes a server with a short pack out of service. Without findings it sends no request.
+func RecheckFindings(ctx context.Context, session *mirror.Session) {
+	for _, m := range session.ListUsable() {
+		findings := session.ReadFindings(m)
+		if findings == nil || m.GetFormat().IsZero() {
+			continue
+		}
+		session.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, m *mirror.Member) error {
+			isRepaired, err := checkRepaired(ctx, m, findings)
+			if isRepaired && err == nil {
+				session.DeleteFindings(m, findings)
+			}
+			return err
+		})
+		session.FlagLosses(ctx)
+	}
+}
+
+// checkRepaired reports whether findings have been repaired on m, or their loss has been accepted.
+func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findings) (bool, error) {
+	if err := m.Refresh(ctx); err != nil {
+		return false, err
+	}
+	if err := m.CheckPackSizes(ctx); err != nil {
+		return false, err
+	}
+	if hasLoss, err := m.HasLossMarker(ctx, remote.UnrepairedLossMarker); hasLoss || err != nil {
+		return false, err
+	}
+	isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker)
+	if isAccepted || err != nil || findings.Server != m.GetFormat().Server {
+		return true, err
+	}
+	if findings.Epoch >= m.GetSummary().Position.Epoch {
+		return false, nil
+	}
+	discard := func(object.Hash, []byte) error { return nil }
+	missing, _, err := download.NewFinder(m.Server).Download(ctx, findings.Objects, nil, discard)
+	return len(missing) == 0, err
+}

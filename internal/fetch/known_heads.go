@@ -1,0 +1,53 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// ListLostHeads follows a load of the servers. It returns the heads that neither their ref nor their recovered branch
+// contains on any server, among expected and those that the clone has seen on every server. A new epoch supersedes the
+// stored positions, so only the heads show that loss. It returns none if a server is unusable, as that may have them.
+func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remote.Head) ([]MissingHead, error) {
+	hasKnownRefs := func(m *mirror.Member) bool { return len(m.State.Refs) > 0 }
+	if !session.IsEveryServerUsable() || (len(expected) == 0 && !slices.ContainsFunc(session.Members, hasKnownRefs)) {
+		return nil, nil
+	}
+	selected := make([]map[string]lengthlog.Ref, len(session.Members))
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
+		selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, Patterns{"*"})
+		return err
+	})
+	refs := serverRefs{}
+	for index, m := range session.Members {
+		refs[m] = selected[index]
+	}
+	missing := findMissingHeads(ctx, session, Patterns{"*"}, refs, expected)
+	if !session.IsEveryServerUsable() {
+		return nil, session.GetFailure(ctx)
+	}
+	recordMissingHeads(session, missing)
+	return slices.DeleteFunc(missing, func(head MissingHead) bool {
+		isRecovered := func(m *mirror.Member) bool { return refs[m][remote.GetRecoveredName(head.Head)].Head == head.Commit }
+		return slices.ContainsFunc(session.Members, isRecovered)
+	}), nil
+}
+
+// recordMissingHeads stores that the servers lack missing, if each was read.
+func recordMissingHeads(session *mirror.Session, missing []MissingHead) {
+	for _, head := range missing {
+		if session.IsEveryServerCompared() {
+			session.RecordMissingHead(head.Head)
+		}
+	}
+}
+
+// NewLoss returns the error that reports h.
+func (h MissingHead) NewLoss() error {
+	return fmt.Errorf("%q no longer has commit %s; run `bkv sync` in this clone to push it back", h.Name, h.Commit)
+}

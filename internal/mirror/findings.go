@@ -1,0 +1,89 @@
+package mirror
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// The local file with this suffix holds the Findings of a server, or is empty.
+const findingsSuffix = "-findings"
+
+// Findings are the corruption that this clone has seen on a server, and that a load does not show. The server counts as
+// lost until they have been checked again.
+type Findings struct {
+	Server lengthlog.ID
+	// Objects were corrupt or missing.
+	Objects []object.Hash `json:",omitempty"`
+	// Epoch, if not 0, is the epoch of a problem that Objects does not describe. A repair starts a later one.
+	Epoch int64 `json:",omitzero"`
+}
+
+// readFindings returns nil if there are none. An unreadable file gives the zero Findings.
+func readFindings(files Files, stateFileName string) *Findings {
+	if files == nil {
+		return nil
+	}
+	encoded, err := files.ReadFile(stateFileName + findingsSuffix)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(encoded) == 0) {
+		return nil
+	}
+	findings := &Findings{}
+	_ = json.Unmarshal(encoded, findings)
+	return findings
+}
+
+// ReadFindings returns the Findings of m, or nil.
+func (s *Session) ReadFindings(m *Member) *Findings { return readFindings(s.config.Files, m.fileName) }
+
+// AddProblems stores problems as Findings of m. It also stores an empty list, for a loss that the server's own files
+// show. The clone's next push writes the corrupt objects again.
+func (s *Session) AddProblems(m *Member, problems []remote.Problem) {
+	var hashes []object.Hash
+	var epoch int64
+	for _, problem := range problems {
+		if problem.Object.IsZero() {
+			epoch = m.GetHighestEpoch()
+		} else {
+			hashes = append(hashes, problem.Object)
+		}
+	}
+	s.addFindings(m, hashes, epoch)
+	if len(hashes) > 0 {
+		s.WriteCorruptObjects(m, append(s.ReadCorruptObjects(m), hashes...))
+	}
+}
+
+func (s *Session) addFindings(m *Member, hashes []object.Hash, epoch int64) {
+	findings := Findings{Server: m.State.Format.Server, Objects: slices.Clone(hashes), Epoch: epoch}
+	if stored := s.ReadFindings(m); stored != nil && stored.Server == findings.Server {
+		findings.Objects, findings.Epoch = append(findings.Objects, stored.Objects...), max(epoch, stored.Epoch)
+	}
+	slices.SortFunc(findings.Objects, object.Hash.Compare)
+	if findings.Objects = slices.Compact(findings.Objects); len(findings.Objects) > maxCorruptCount {
+		findings.Objects, findings.Epoch = findings.Objects[:maxCorruptCount], m.GetHighestEpoch()
+	}
+	encoded, _ := json.Marshal(findings) // these types always encode
+	s.writeFindings(m, encoded)
+}
+
+// DeleteFindings deletes the Findings of m, unless they differ from checked, an earlier result of ReadFindings.
+func (s *Session) DeleteFindings(m *Member, checked *Findings) {
+	stored := s.ReadFindings(m)
+	if stored != nil && checked != nil && stored.Epoch == checked.Epoch && slices.Equal(stored.Objects, checked.Objects) {
+		s.writeFindings(m, nil)
+	}
+}
+
+func (s *Session) writeFindings(m *Member, encoded []byte) {
+	if files := s.getWritableFiles(); files != nil {
+		if err := files.WriteFile(m.fileName+findingsSuffix, encoded, true); err != nil {
+			m.Warnf("cannot store the corruption that was found: %v", err)
+		}
+	}
+}

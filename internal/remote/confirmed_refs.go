@@ -1,0 +1,51 @@
+package remote
+
+import (
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// IsConfirmed reports whether some client has verified that r is durable, and nothing has contradicted that since.
+func (r KnownRef) IsConfirmed() bool {
+	return (r.IsDurable() || r.IsReportedDurable) && !r.MayBeRefused && !r.IsMissing && !r.IsUnconfirmed
+}
+
+// selectConfirmedHead returns the ConfirmedHead of the ref with the given head that replaces previous.
+func (m *ServerState) selectConfirmedHead(previous KnownRef, head object.Hash) object.Hash {
+	mayBeInPrevious := func(upload OwnUpload) bool { return upload.Head != head || head == previous.Head }
+	if previous.IsConfirmed() && !slices.ContainsFunc(m.UnsavedUploads, mayBeInPrevious) {
+		return previous.Head
+	}
+	return previous.ConfirmedHead
+}
+
+// RecordFetchedRef is RecordRef, and sets KnownRef.IsReportedDurable.
+func (s *Server) RecordFetchedRef(name string, ref lengthlog.Ref, isReportedDurable bool) {
+	s.RecordRef(name, ref)
+	if known := s.State.Refs[name]; isReportedDurable && !known.IsDurable() {
+		known.IsReportedDurable = true
+		s.State.SetRef(name, known)
+	}
+}
+
+// HasSeenHead reports whether the server had head when it was last seen, possibly in a provisional entry.
+func (m *ServerState) HasSeenHead(head Head) bool {
+	known := m.Refs[head.Name]
+	return known.Head == head.Commit && known.Epoch != 0
+}
+
+// MayLackKnownHead follows a load. It reports, without a request, whether the server may lack the head of one of
+// ServerState.Refs, or one of tracked, although its record has the stored positions.
+func (s *Server) MayLackKnownHead(tracked []Head) bool {
+	epoch := s.GetSummary().Position.Epoch
+	isChecked := s.State.CheckedEpoch == epoch
+	for _, known := range s.State.Refs {
+		isCurrent := known.Epoch == epoch && !known.IsUnconfirmed
+		if (isCurrent && s.IsEntryLost(known.Ref)) || (!isCurrent && !isChecked) {
+			return true
+		}
+	}
+	return !isChecked && slices.ContainsFunc(tracked, func(head Head) bool { return s.State.Refs[head.Name].Epoch == 0 })
+}

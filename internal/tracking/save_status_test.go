@@ -1,0 +1,291 @@
+package tracking_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// monitoringThreshold is the age in the monitoring check of docs/unattended.md.
+const monitoringThreshold = 15 * time.Minute
+
+// runOnSimulatedClock runs test on a local remote whose reads need every server.
+func runOnSimulatedClock(t *testing.T, name string, serverCount int, test func(*testing.T, *Remote)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) {
+			servers := NewLocal(t, serverCount)
+			servers.Options.Remote.AllowPartial = false
+			servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+			test(t, servers)
+		})
+	})
+}
+
+// expectMonitoring checks the field saved, and the monitoring check once the commits are older than its threshold.
+func expectMonitoring(t *testing.T, lab *bkv.Repository, isSaved bool) {
+	t.Helper()
+	time.Sleep(monitoringThreshold)
+	status := MustReturn(lab.GetStatus(t.Context(), ""))
+	passesCheck := status.OldestUnsavedAt.IsZero() || time.Since(status.OldestUnsavedAt) < monitoringThreshold
+	if status.IsSaved != isSaved || passesCheck != isSaved {
+		t.Fatalf("the status is %+v, and the result of the check %v; expected %v for both", status.SaveStatus, passesCheck, isSaved)
+	}
+}
+
+func syncBranch(t *testing.T, lab *bkv.Repository) {
+	t.Helper()
+	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+		t.Fatalf("sync: %v", err)
+	}
+}
+
+func verifyRemote(t *testing.T, lab *bkv.Repository) error {
+	_, err := lab.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+	return err
+}
+
+// readingCommands write no ServerState. Their results do not matter.
+var readingCommands = map[string]func(*testing.T, *bkv.Repository){
+	"verify":        func(t *testing.T, lab *bkv.Repository) { _ = verifyRemote(t, lab) },
+	"remote status": func(t *testing.T, lab *bkv.Repository) { _, _ = lab.GetRemoteStatus(t.Context(), "") },
+	"ls-remote":     func(t *testing.T, lab *bkv.Repository) { _, _ = lab.ListRemote(t.Context(), "") },
+	"reflog":        func(t *testing.T, lab *bkv.Repository) { _, _ = lab.ReadReflog(t.Context(), "") },
+}
+
+func TestEveryCommandStoresALoss(t *testing.T) {
+	for name, runCommand := range readingCommands {
+		for _, loss := range []string{"one restore", "repaired restores", "empty disk", "new remote"} {
+			runOnSimulatedClock(t, name+"/"+loss, 2, func(t *testing.T, servers *Remote) {
+				lab := servers.CloneFrom()
+				SaveNewCommit(t, lab, "first")
+				operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+				SaveNewCommit(t, lab, "second")
+				runCommand(t, lab)
+				expectMonitoring(t, lab, true)
+				switch loss {
+				case "one restore":
+					restoreBackups(0)
+				case "repaired restores":
+					restoreBackups()
+					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+				case "empty disk":
+					servers.ReplaceDisk(1, "")
+				case "new remote":
+					servers.ReplaceDisk(0, "")
+					servers.ReplaceDisk(1, "")
+					MustSucceed(bkv.InitRemote(t.Context(), servers.URLs, servers.Options.Remote))
+				}
+				runCommand(t, lab)
+				expectMonitoring(t, lab, false)
+				if loss != "new remote" {
+					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+					syncBranch(t, lab)
+					expectMonitoring(t, lab, true)
+				}
+			})
+		}
+	}
+}
+
+func TestVerifyAndRemoteStatusReportALostHead(t *testing.T) {
+	for name, serverCount := range map[string]int{"single": 1, "pair": 2} {
+		runOnSimulatedClock(t, name, serverCount, func(t *testing.T, servers *Remote) {
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+			SaveNewCommit(t, lab, "second")
+			reader := servers.CloneFrom()
+			restoreBackups()
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			expectReports := func(expectedErr error, expectedHealth bkv.ServerHealth) {
+				t.Helper()
+				for _, clone := range []*bkv.Repository{lab, reader} {
+					health := MustReturn(clone.GetRemoteStatus(t.Context(), ""))[0].Health
+					if err := verifyRemote(t, clone); !errors.Is(err, expectedErr) || health != expectedHealth {
+						t.Fatalf("verify = %v, and the health is %s; expected %v and %s", err, health, expectedErr, expectedHealth)
+					}
+				}
+			}
+			expectReports(bkv.ErrCorrupt, bkv.ServerLost)
+			servers.SetWriteError(new(transport.ErrRejected))
+			MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{})) // the head is pending now
+			expectReports(bkv.ErrCorrupt, bkv.ServerLost)
+			servers.SetWriteError(nil)
+			syncBranch(t, lab)
+			expectReports(nil, bkv.ServerHealthy)
+		})
+	}
+}
+
+func TestRepairInALazyCloneReportsItsLostHead(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "first")
+		operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+		for _, prefix := range []string{"a", "b", "c"} {
+			CommitRandomValues(t, lab, prefix, 2, UnsavedValueSize)
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+		}
+		analyst := servers.CloneLazily()
+		restoreBackups()
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		ExpectRepair(t, analyst, bkv.RepairOptions{}, bkv.ErrCorrupt)
+		syncBranch(t, lab)
+		ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	})
+}
+
+func TestHealthyLabIsSaved(t *testing.T) {
+	for name, serverCount := range map[string]int{"single": 1, "pair": 2} {
+		runOnSimulatedClock(t, name, serverCount, func(t *testing.T, servers *Remote) {
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			for _, clone := range []*bkv.Repository{lab, servers.CloneLazily(), servers.CloneFrom()} {
+				syncBranch(t, clone)
+				expectMonitoring(t, clone, true)
+				for _, repairer := range []*bkv.Repository{clone, servers.CloneFrom()} {
+					ExpectRepair(t, repairer, bkv.RepairOptions{}, nil)
+					readingCommands["ls-remote"](t, clone)
+					syncBranch(t, clone)
+					expectMonitoring(t, clone, true)
+				}
+			}
+		})
+	}
+}
+
+func TestCorruptionThatVerifyHasFoundIsALoss(t *testing.T) {
+	const value = "the content of the corrupt value"
+	for _, damage := range []string{"corrupt object", "short pack"} {
+		runOnSimulatedClock(t, damage, 2, func(t *testing.T, servers *Remote) {
+			lab := servers.CloneFrom()
+			CommitKey(t, lab, "key", value+GetRevision(3000, 0))
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+			if damage == "short pack" {
+				servers.HalveDataFiles(1)
+			} else {
+				CorruptValue(t, servers.GlobFiles(1, "packs/*.data"), value)
+			}
+			if err := verifyRemote(t, lab); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Fatalf("verify = %v, expected %v", err, bkv.ErrCorrupt)
+			}
+			expectMonitoring(t, lab, false)
+			readingCommands["ls-remote"](t, lab)
+			_, _ = lab.Fetch(t.Context(), bkv.FetchOptions{})
+			expectMonitoring(t, lab, false)
+			ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+			syncBranch(t, lab)
+			expectMonitoring(t, lab, true)
+		})
+	}
+}
+
+func TestUnacknowledgedEntryIsNotSaved(t *testing.T) {
+	runOnSimulatedClock(t, "single", 1, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "first")
+		reader := servers.CloneFrom()
+		second := SaveNewCommit(t, lab, "second")
+		// Without the witness, nothing shows that the last entry was acknowledged.
+		MustSucceed(os.Remove(filepath.Join(servers.Roots[0], "buckets/witness")))
+		MustReturn(reader.Pull(t.Context(), bkv.PullOptions{}))
+		expectMonitoring(t, reader, false)
+		if status := MustReturn(reader.GetStatus(t.Context(), "")); status.Commit != second || status.UnsavedCommitCount != 1 {
+			t.Errorf("the status is %+v, expected only commit %s to be unsaved", status, second)
+		}
+		syncBranch(t, reader)
+		expectMonitoring(t, reader, true)
+	})
+}
+
+func TestMonitoringCheckSeesEveryUnsavedCommit(t *testing.T) {
+	runOnSimulatedClock(t, "merge", 2, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "base")
+		MustSucceed(SwitchTo(t.Context(), lab, "side"))
+		SaveNewCommit(t, lab, "side")
+		MustSucceed(SwitchTo(t.Context(), lab, "main"))
+		SaveNewCommit(t, lab, "main")
+		MustReturn(lab.Merge(t.Context(), []string{"side"}, bkv.MergeOptions{}))
+		expectMonitoring(t, lab, false)
+	})
+	runOnSimulatedClock(t, "partial push of another branch", 2, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "base")
+		CommitKey(t, lab, "key", "value")
+		MustReturn(lab.CreateBranch(t.Context(), "side", "HEAD"))
+		servers.Servers[1].IsDown.Store(true)
+		if _, err := lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"side"}}); !errors.Is(err, bkv.ErrPartial) {
+			t.Fatalf("push = %v, expected %v", err, bkv.ErrPartial)
+		}
+		expectMonitoring(t, lab, false)
+	})
+}
+
+func TestLazyCloneCountsTheUnsavedCommitsOfAFullOne(t *testing.T) {
+	runOnSimulatedClock(t, "deferred history", 2, func(t *testing.T, servers *Remote) {
+		writer := servers.CloneFrom()
+		PushLongHistory(t, writer)
+		clones := []*bkv.Repository{servers.CloneFrom(), servers.CloneLazily()}
+		SaveNewCommit(t, writer, "rival")
+		time.Sleep(time.Hour)
+		expectedTime := time.Now()
+		for _, key := range []string{"first", "second", "third"} {
+			for _, clone := range clones {
+				CommitKey(t, clone, key, "value")
+				MustReturn(clone.Fetch(t.Context(), bkv.FetchOptions{}))
+			}
+			time.Sleep(time.Hour)
+		}
+		for index, clone := range clones {
+			status := MustReturn(clone.GetStatus(t.Context(), ""))
+			if status.UnsavedCommitCount != 3 || expectedTime.Sub(status.OldestUnsavedAt).Abs() > time.Second {
+				t.Errorf("clone %d has the status %+v, expected 3 commits since %v", index, status.SaveStatus, expectedTime)
+			}
+		}
+	})
+}
+
+func TestSyncPushesBackEveryLostHead(t *testing.T) {
+	for name, serverCount := range map[string]int{"single": 1, "pair": 2} {
+		runOnSimulatedClock(t, name, serverCount, func(t *testing.T, servers *Remote) {
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+			MustSucceed(SwitchTo(t.Context(), lab, "side"))
+			side := SaveNewCommit(t, lab, "side")
+			tagged := PushTag(t, lab, "tagged", nil)
+			MustSucceed(SwitchTo(t.Context(), lab, "main"))
+			restoreBackups()
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			SaveNewCommit(t, lab, "second") // the clone's positions are now those of the new epoch
+			syncBranch(t, lab)
+			listing := MustReturn(operator.ListRemote(t.Context(), ""))
+			if !slices.Contains(listing.Branches, bkv.RemoteRef{Name: "side", Commit: side}) ||
+				!slices.Contains(listing.Tags, bkv.RemoteRef{Name: "v1", Commit: tagged}) {
+				t.Errorf("the remote has %+v, expected side at %s and v1 at %s", listing, side, tagged)
+			}
+		})
+	}
+}
+
+func TestStatusOfACopyLeavesThePairInService(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	copyPath := servers.BackUp(0)
+	SaveNewCommit(t, lab, "second")
+	statuses := MustReturn(bkv.GetRemoteStatus(t.Context(), []string{copyPath, servers.URLs[1]}, servers.Options.Remote))
+	if health := servers.GetHealth(0); statuses[0].Health != bkv.ServerLost || health != bkv.ServerHealthy {
+		t.Errorf("the copy is %s and the original %s, expected %s and %s", statuses[0].Health, health, bkv.ServerLost, bkv.ServerHealthy)
+	}
+}

@@ -1,0 +1,79 @@
+package tracking
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// ReadSavedHeads returns, without contacting the remote, the newest commit of each branch that is known to be durable on
+// every server, and when a push last ended as saved.
+func ReadSavedHeads(
+	ctx context.Context, local *lazy.Store, remoteName string, urls []string,
+) (heads map[string]object.Hash, savedAt time.Time, err error) {
+	states, err := mirror.ReadCurrentStates(local, remoteName, urls)
+	if err != nil {
+		return nil, savedAt, err
+	}
+	ctx = lazy.WithoutDownloads(ctx)
+	clone := remote.Local{Store: local.Store, Graph: local.Graph, IsLazy: local.IsLazy()}
+	heads = map[string]object.Hash{}
+	for _, name := range slices.Sorted(maps.Keys(states[0].Refs)) {
+		branch, isBranch := strings.CutPrefix(name, lengthlog.BranchPrefix)
+		if !isBranch {
+			continue
+		}
+		if head := findSavedHead(ctx, clone, states, name); !head.IsZero() {
+			heads[branch] = head
+		}
+	}
+	return heads, states[0].SavedAt, context.Cause(ctx)
+}
+
+// findSavedHead returns a best common ancestor of the confirmed heads of the ref name in states, or zero.
+func findSavedHead(ctx context.Context, clone remote.Local, states []*remote.ServerState, name string) (saved object.Hash) {
+	for index, state := range states {
+		head := findConfirmedHead(ctx, clone, state, name)
+		if head.IsZero() || state.Format.Count != len(states) {
+			return object.Hash{}
+		}
+		if index > 0 && head != saved {
+			bases, err := clone.Graph.FindMergeBases(ctx, saved, head)
+			if err != nil || len(bases) == 0 {
+				return object.Hash{} // a head that is absent here proves nothing
+			}
+			head = bases[0]
+		}
+		saved = head
+	}
+	return saved
+}
+
+// findConfirmedHead returns the newest known head of the ref name that has the evidence of a saved push, or zero: its
+// entry is durable in the latest known epoch, and it depends on no upload that a push has yet to check.
+func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.ServerState, name string) object.Hash {
+	isChecked := func(head object.Hash) bool {
+		uploads, err := state.ListUploadsOf(ctx, clone, []object.Hash{head})
+		return err == nil && len(uploads) == 0
+	}
+	known := state.Refs[name]
+	if known.IsConfirmed() && isChecked(known.Head) {
+		return known.Head
+	}
+	if known.IsUnconfirmed || known.ConfirmedHead.IsZero() || !isChecked(known.ConfirmedHead) {
+		return object.Hash{}
+	}
+	// An accepted loss moves a ref back within an epoch.
+	if isAncestor, err := clone.Graph.IsAncestor(ctx, known.ConfirmedHead, known.Head); err != nil || !isAncestor {
+		return object.Hash{}
+	}
+	return known.ConfirmedHead
+}

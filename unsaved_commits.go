@@ -1,0 +1,112 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// unknownCommitTime stands for the time of a commit that a lazy clone lacks. No commit is older.
+var unknownCommitTime = time.Unix(0, 0).UTC()
+
+// listUnsavedCommits returns the ancestors of head, inclusive, that none of saved contains. isComplete is false if a lazy
+// clone lacks some of them.
+func (r *Repository) listUnsavedCommits(ctx context.Context, head Hash, saved []Hash) (unsaved []Hash, isComplete bool, err error) {
+	// ListNew does not search the history of a member of saved that is not indexed.
+	isLazy := r.objects.IsLazy()
+	if !isLazy || !slices.ContainsFunc(saved, func(hash Hash) bool { return !r.graph.Contains(hash) }) {
+		unsaved, _, err = r.graph.ListNew(ctx, []Hash{head}, saved)
+		if !isLazy || !errors.Is(err, object.ErrMissing) {
+			return unsaved, true, err
+		}
+	}
+	return r.listLocalUnsavedCommits(ctx, head, saved)
+}
+
+// listLocalUnsavedCommits is listUnsavedCommits for a deferred history. It visits the local commits in descending order
+// of generation. An absent commit is in the history of a fetched head, so it counts as saved if anything is.
+func (r *Repository) listLocalUnsavedCommits(ctx context.Context, head Hash, saved []Hash) (unsaved []Hash, isComplete bool, err error) {
+	var queue []Commit
+	isSaved, unsavedCount := map[Hash]bool{}, 0
+	isComplete = true
+	enqueueCommits := func(hashes []Hash, areSaved bool) error {
+		for _, hash := range hashes {
+			wasSaved, isQueued := isSaved[hash]
+			if isQueued {
+				if areSaved && !wasSaved {
+					isSaved[hash], unsavedCount = true, unsavedCount-1
+				}
+				continue
+			}
+			commit, err := r.loadCommit(ctx, hash)
+			if errors.Is(err, object.ErrMissing) {
+				isComplete = len(saved) > 0
+				continue
+			} else if err != nil {
+				return err
+			}
+			index, _ := slices.BinarySearchFunc(queue, commit, func(a, b Commit) int { return cmp.Compare(a.Generation, b.Generation) })
+			if queue, isSaved[hash] = slices.Insert(queue, index, commit), areSaved; !areSaved {
+				unsavedCount++
+			}
+		}
+		return nil
+	}
+	err = errors.Join(enqueueCommits(saved, true), enqueueCommits([]Hash{head}, false))
+	for err == nil && unsavedCount > 0 {
+		commit := queue[len(queue)-1]
+		if queue = queue[:len(queue)-1]; !isSaved[commit.Hash] {
+			unsaved, unsavedCount = append(unsaved, commit.Hash), unsavedCount-1
+		}
+		err = enqueueCommits(commit.Parents, isSaved[commit.Hash])
+	}
+	return unsaved, isComplete, err
+}
+
+// findOldestTime returns the earliest time at which one of commits can have been made, or zero if there is none.
+func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest time.Time, err error) {
+	isListed := make(map[Hash]bool, len(commits))
+	for _, hash := range commits {
+		isListed[hash] = true
+	}
+	for _, hash := range commits {
+		commit, err := r.loadCommit(ctx, hash)
+		if err == nil && commit.Time.IsZero() {
+			if slices.ContainsFunc(commit.Parents, func(parent Hash) bool { return isListed[parent] }) {
+				continue
+			}
+			commit.Time, err = r.findNewestTime(ctx, commit.Parents)
+		}
+		if err != nil {
+			return oldest, err
+		}
+		if oldest.IsZero() || commit.Time.Before(oldest) {
+			oldest = commit.Time
+		}
+	}
+	return oldest, nil
+}
+
+// findNewestTime returns the latest time among parents. For a merge, which has no time, it uses that merge's parents.
+func (r *Repository) findNewestTime(ctx context.Context, parents []Hash) (time.Time, error) {
+	newest, isVisited := unknownCommitTime, map[Hash]bool{}
+	for queue := slices.Clone(parents); len(queue) > 0; queue = queue[1:] {
+		if isVisited[queue[0]] {
+			continue
+		}
+		isVisited[queue[0]] = true
+		switch commit, err := r.loadCommit(ctx, queue[0]); {
+		case err != nil && !errors.Is(err, object.ErrMissing):
+			return newest, err
+		case commit.Time.IsZero():
+			queue = append(queue, commit.Parents...)
+		case commit.Time.After(newest):
+			newest = commit.Time
+		}
+	}
+	return newest, nil
+}
