@@ -102,6 +102,10 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 		refs = append(refs, state.ListRefs(tagNamespace)...)
 	}
 	for _, ref := range refs {
+		_, name, _ := strings.Cut(ref.Name, "/")
+		if err := refname.Validate(name); err != nil { // an earlier release could create such a branch
+			return nil, err
+		}
 		heads = append(heads, remote.Head{Name: ref.Name, Commit: ref.Hash})
 	}
 	slices.SortFunc(heads, func(a, b remote.Head) int { return strings.Compare(a.Name, b.Name) })
