@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -139,7 +140,23 @@ func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule
 
 // readRoots returns the trees of two revisions, either of which may be Staged.
 func (r *Repository) readRoots(ctx context.Context, oldRevision, newRevision string) (roots [2]Hash, err error) {
-	for index, revision := range []string{oldRevision, newRevision} {
+	revisions := []string{oldRevision, newRevision}
+	var head headState
+	hasStaged := slices.Contains(revisions, Staged)
+	if hasStaged { // A pull between two reads would look like a staged change.
+		if head, err = r.readHead(ctx); err != nil {
+			return roots, err
+		}
+	}
+	for index, revision := range revisions {
+		if revision == Staged {
+			roots[index] = head.stagedTree
+			continue
+		}
+		if hasStaged && !head.Commit.IsZero() && slices.Contains([]string{"HEAD", "@", head.Branch, branchNamespace + head.Branch}, revision) {
+			roots[index] = head.tree
+			continue
+		}
 		snapshot, err := r.OpenSnapshot(ctx, revision)
 		if err != nil {
 			return roots, err

@@ -210,6 +210,12 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 				return err
 			}
 		}
+		if len(args) == 2 && len(getPrefixes()) > 1 {
+			var err error
+			if args, err = pinRevisions(ctx, repository, args...); err != nil {
+				return err
+			}
+		}
 		for _, prefix := range getPrefixes() {
 			err := a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
 			if err != nil {
@@ -229,12 +235,31 @@ func splitDiffRange(ctx context.Context, repository *bkv.Repository, argument st
 	if !usesMergeBase {
 		return []string{from, to}, nil
 	}
-	bases, err := repository.FindMergeBases(ctx, from, to)
+	pinned, err := pinRevisions(ctx, repository, from, to)
+	if err != nil {
+		return nil, err
+	}
+	bases, err := repository.FindMergeBases(ctx, pinned[0], pinned[1])
 	if err != nil {
 		return nil, err
 	}
 	if len(bases) != 1 {
 		return nil, newUsageError("%s and %s have %d merge bases; expected one, so name the two revisions to compare", from, to, len(bases))
 	}
-	return []string{bases[0].String(), to}, nil
+	return []string{bases[0].String(), pinned[1]}, nil
+}
+
+// pinRevisions returns the hash of each of revisions, for a command that uses one twice while its ref may move.
+func pinRevisions(ctx context.Context, repository *bkv.Repository, revisions ...string) (hashes []string, _ error) {
+	for _, revision := range revisions {
+		if revision != bkv.Staged {
+			commit, err := repository.Resolve(ctx, revision)
+			if err != nil {
+				return nil, err
+			}
+			revision = commit.String()
+		}
+		hashes = append(hashes, revision)
+	}
+	return hashes, nil
 }

@@ -60,13 +60,16 @@ func newMergeBaseCommand(a *app) *cobra.Command {
 	acceptGitFlag(command, "all", "a")
 	command.MarkFlagsMutuallyExclusive("all", "is-ancestor")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		bases, err := repository.FindMergeBases(ctx, args[0], args[1])
+		pinned, err := pinRevisions(ctx, repository, args...)
+		if err != nil {
+			return err
+		}
+		bases, err := repository.FindMergeBases(ctx, pinned[0], pinned[1])
 		switch {
 		case err != nil:
 			return err
 		case checksAncestor:
-			first, err := repository.Resolve(ctx, args[0])
-			if err == nil && !slices.Contains(bases, first) {
+			if !slices.ContainsFunc(bases, func(base bkv.Hash) bool { return base.String() == pinned[0] }) {
 				err = fmt.Errorf("%s is not an ancestor of %s", args[0], args[1])
 			}
 			return a.printResult(struct{}{}, err, nil)
