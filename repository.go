@@ -78,7 +78,7 @@ func Init(directory string, options Options) (*Repository, error) {
 
 // Open opens the repository in directory. It takes the same time at any size.
 func Open(directory string, options Options) (*Repository, error) {
-	directory, err := filepath.Abs(directory)
+	directory, err := vfs.MakeAbsolute(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func Open(directory string, options Options) (*Repository, error) {
 
 // FindRepository returns the nearest directory, at or above start, that holds a repository.
 func FindRepository(start string) (string, error) {
-	start, err := filepath.Abs(start)
+	start, err := vfs.MakeAbsolute(start)
 	if err != nil {
 		return "", err
 	}

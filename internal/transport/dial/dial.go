@@ -2,12 +2,11 @@
 package dial
 
 import (
-	"path/filepath"
-
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/httpfile"
 	"github.com/cuvela/bkv/internal/transport/local"
 	"github.com/cuvela/bkv/internal/transport/sftpfile"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // An Opener is Open, or a function like it whose transports reuse connections.
@@ -26,7 +25,7 @@ func Open(location string, options transport.Options) (transport.Transport, erro
 	case "sftp":
 		return convertResult(sftpfile.New(parsed, options))
 	case "file":
-		directory, err := filepath.Abs(parsed.Path)
+		directory, err := vfs.MakeAbsolute(parsed.Path)
 		return convertResult(local.NewInterruptible(local.New(directory, options)), err)
 	}
 	return nil, newLocationError("unsupported URL scheme %q; expected %s", parsed.Scheme, supportedForms)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 const supportedForms = "http://HOST:PORT/PATH, https://HOST:PORT/PATH, sftp://USER@HOST:PORT/PATH, " +
@@ -46,7 +47,7 @@ func NormalizeLocation(location string) (string, error) {
 	case err != nil:
 		return "", err
 	case IsPath(location):
-		return filepath.Abs(location)
+		return vfs.MakeAbsolute(location)
 	case strings.HasPrefix(location, parsed.Scheme+"://"):
 		return location, nil
 	}
