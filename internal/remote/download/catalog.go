@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,12 +19,16 @@ import (
 type sharedValue[T any] struct {
 	slot  chan struct{}
 	value *T
+	// lastFailure is the error of the last computation that failed while its context was live.
+	lastFailure atomic.Pointer[error]
 }
 
 func newSharedValue[T any]() *sharedValue[T] { return &sharedValue[T]{slot: make(chan struct{}, 1)} }
 
 // get returns the cached value. It calls compute first if there is none, or if the cached one is outdated.
+// The callers that wait for a computation share its failure, so that they do not each wait for a timeout in turn.
 func (v *sharedValue[T]) get(ctx context.Context, outdated *T, compute func() (T, error)) (*T, error) {
+	earlierFailure := v.lastFailure.Load()
 	select {
 	case v.slot <- struct{}{}:
 		defer func() { <-v.slot }()
@@ -31,8 +36,14 @@ func (v *sharedValue[T]) get(ctx context.Context, outdated *T, compute func() (T
 		return nil, context.Cause(ctx)
 	}
 	if v.value == nil || v.value == outdated {
+		if lastFailure := v.lastFailure.Load(); lastFailure != earlierFailure {
+			return nil, *lastFailure
+		}
 		value, err := compute()
 		if err != nil {
+			if ctx.Err() == nil {
+				v.lastFailure.Store(&err)
+			}
 			return nil, err
 		}
 		v.value = &value
