@@ -2,10 +2,14 @@ package bkv
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
@@ -124,6 +128,11 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 	if err == nil && !found {
 		commit, err = r.findRemoteBranch(name)
 	}
+	if err == nil && !found && !commit.IsZero() { // the second head of a split branch has no valid name
+		if err = refname.Validate(name); err != nil {
+			err = fmt.Errorf("%w; give the branch another name with `bkv switch -c NAME REMOTE/%s`", err, name)
+		}
+	}
 	if err == nil && commit.IsZero() && name != head.Branch {
 		err = failure.Errorf(ErrRevisionNotFound, "branch %q not found; create it with `bkv switch -c NAME [REV]`", name)
 	}
@@ -188,11 +197,8 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 		return Ref{}, failure.Errorf(ErrRevisionNotFound, "branch %q not found; `bkv branch` lists the branches", name)
 	}
 	commit, canDelete := refs[index].Hash, force
-	for _, other := range slices.Delete(refs, index, index+1) {
-		if canDelete {
-			break
-		}
-		if canDelete, err = r.graph.IsAncestor(ctx, commit, other.Hash); err != nil {
+	if !force {
+		if canDelete, err = r.isInAnyRef(ctx, commit, slices.Delete(refs, index, index+1)); err != nil {
 			return Ref{}, err
 		}
 	}
@@ -200,6 +206,28 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 		return Ref{}, failure.Errorf(ErrInvalid, "branch %s has commits that no other branch or tag contains; merge or push it first, or use `bkv branch -D`", name)
 	}
 	return Ref{Name: name, Commit: commit}, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &commit}})
+}
+
+// isInAnyRef reports whether one of refs contains commit. A lazy clone downloads its deferred history, in bulk, only if
+// the commits that it has do not show that.
+func (r *Repository) isInAnyRef(ctx context.Context, commit Hash, refs []store.Ref) (bool, error) {
+	var undecided []Hash
+	for _, ref := range refs {
+		isAncestor, err := r.graph.IsAncestor(lazy.WithoutDownloads(ctx), commit, ref.Hash)
+		if errors.Is(err, object.ErrMissing) {
+			undecided = append(undecided, ref.Hash)
+		} else if err != nil || isAncestor {
+			return isAncestor, err
+		}
+	}
+	if len(undecided) == 0 {
+		return false, nil
+	}
+	if err := r.objects.EnsureHistory(ctx, append(undecided, commit)...); err != nil {
+		return false, err
+	}
+	bases, err := r.graph.FindMergeBasesOfSets(ctx, []Hash{commit}, undecided)
+	return slices.Contains(bases, commit), err
 }
 
 // listVisibleRefs is listRefs for listings and patterns, which omit merged recovered branches.

@@ -9,9 +9,10 @@
 //
 // # Revisions
 //
-// A revision names a commit. It is "HEAD" (the current branch's newest commit), a branch, a tag,
-// "REMOTE/BRANCH", a commit hash, or a unique prefix of one with at least 4 digits, in this order of
-// precedence. The prefixes "heads/", "tags/" and "remotes/" select one kind of name. Any revision
+// A revision names a commit. It is "HEAD" (the current branch's newest commit), a branch,
+// "REMOTE/BRANCH", a tag, a commit hash, or a unique prefix of one with at least 4 digits, in this order of
+// precedence. The prefixes "heads/", "tags/" and "remotes/" select one kind of name. A branch whose name
+// also selects a remote branch or such a prefixed name, at another commit, is [ErrInvalid]. Any revision
 // can be followed by "~N" (N first parents back) or "^N" (the Nth parent).
 // "BRANCH@{DATE}" is the head that the branch had on its remote at that date; see [ParseDate].
 //

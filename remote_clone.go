@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
@@ -47,7 +48,9 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 		unlock = r.lockIfUnused()
 	}
 	err = errors.Join(err, r.Close())
-	if unlock == nil {
+	if unlock == nil && errors.Is(err, ErrInvalid) {
+		return nil, result, err
+	} else if unlock == nil {
 		return nil, result, fmt.Errorf("%w; the same command continues the clone", err)
 	}
 	// The first removal keeps waiting writers out. Where an open file cannot be deleted, it leaves the lock to the second.
@@ -105,11 +108,15 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		return result, err
 	}
 	err = r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
+		if config.IsLazy && !isLazy {
+			return nil, failure.Errorf(ErrInvalid, "%s holds an interrupted lazy clone, which cannot become a full one; "+
+				"continue it with --lazy, or choose another directory", r.directory)
+		}
 		var previousURLs []string
 		if index := config.findIndex(origin.Name); index >= 0 {
 			previousURLs = config.Remotes[index].URLs // of an interrupted clone
 		}
-		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: config.IsLazy || isLazy, IsCloning: true}
+		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: isLazy, IsCloning: true}
 		return tracking.ChangeURLs(r.store, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {

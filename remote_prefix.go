@@ -38,7 +38,8 @@ func (t *transfer) downloadPrefixes(ctx context.Context, refs []RemoteRef, optio
 	}
 	slices.SortFunc(roots, Hash.Compare)
 	for _, root := range slices.Compact(roots) {
-		for _, prefix := range tree.ReducePrefixes(options.Prefixes) {
+		// An import merges a file with its changed key under the stored rules.
+		for _, prefix := range tree.ReducePrefixes(append([]string{RulesKey}, options.Prefixes...)) {
 			if err := r.objects.DownloadPrefix(ctx, root, prefix); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +26,7 @@ const (
 	remoteNamespace = tracking.Namespace
 )
 
-// getNamespaces returns the namespaces in which a name is looked up, in order of precedence.
+// getNamespaces returns the namespaces in which a pattern is looked up.
 func getNamespaces() []string { return []string{branchNamespace, tagNamespace, remoteNamespace, ""} }
 
 const (
@@ -121,17 +122,31 @@ func (r *Repository) resolveName(ctx context.Context, name string) (Hash, error)
 			return commit, err
 		}
 	}
-	for _, namespace := range getNamespaces() {
-		if commit, found, err := r.store.GetRef(namespace + name); found || err != nil {
-			return commit, err
-		}
-	}
-	if fullName, found := strings.CutPrefix(name, "refs/"); found {
-		if commit, found, err := r.store.GetRef(fullName); found || err != nil {
-			return commit, err
-		}
+	if commit, err := r.findRef(name); err != nil || !commit.IsZero() {
+		return commit, err
 	}
 	return r.resolveHashPrefix(ctx, name)
+}
+
+// findRef returns the commit of the ref that name selects, or zero. A tag comes last, because any lab can create one,
+// and nobody can delete it. A branch hides no other ref silently.
+func (r *Repository) findRef(name string) (Hash, error) {
+	state, err := r.store.GetState()
+	if err != nil {
+		return Hash{}, err
+	}
+	branchCommit, isBranch := state.GetRef(branchNamespace + name)
+	for _, fullName := range []string{strings.TrimPrefix(name, "refs/"), remoteNamespace + name} {
+		commit, found := state.GetRef(fullName)
+		if found && isBranch && commit != branchCommit {
+			return Hash{}, failure.Errorf(ErrInvalid, "revision %q is ambiguous; select the local branch with %q, or the other ref with %q",
+				name, branchNamespace+name, "refs/"+fullName)
+		} else if found {
+			return commit, nil
+		}
+	}
+	tagCommit, _ := state.GetRef(tagNamespace + name)
+	return cmp.Or(branchCommit, tagCommit), nil
 }
 
 func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, error) {
@@ -140,16 +155,19 @@ func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, 
 		return Hash{}, newUnknownRevisionError(name)
 	}
 	commits, err := r.findCommitsByPrefix(prefix)
-	// A lazy clone may have deferred the commit.
-	isAbsent := err == nil && len(commits) == 0 && r.objects.IsLazy()
-	if hash, parseErr := object.ParseHash(prefix); isAbsent && parseErr == nil {
+	hash, parseErr := object.ParseHash(prefix)
+	if err == nil && len(commits) == 0 && parseErr == nil && r.objects.IsLazy() {
 		commits, err = r.objects.DownloadCommit(ctx, hash)
-	} else if isAbsent {
+	}
+	// Only the whole history of a lazy clone shows that a commit is absent, or that a prefix is unique.
+	if err == nil && (len(commits) == 0 || parseErr != nil) && r.objects.IsLazy() {
 		var refs []Ref
 		if refs, err = r.listRefs(""); err == nil {
 			err = r.objects.EnsureHistory(ctx, collectCommits(refs)...)
 		}
-		if err == nil {
+		if err != nil && len(commits) == 1 {
+			return Hash{}, fmt.Errorf("cannot tell whether hash prefix %q is unique, so give the full hash, such as %s: %w", name, commits[0], err)
+		} else if err == nil {
 			commits, err = r.findCommitsByPrefix(prefix)
 		}
 	}

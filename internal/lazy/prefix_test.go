@@ -2,6 +2,7 @@ package lazy_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -59,6 +60,29 @@ func TestFetchedPrefixCanChangeAtBothEndsOffline(t *testing.T) {
 				t.Fatalf("offline deletion of %q: %v", prefix, err)
 			}
 			MustReturn(offline.GetStatus(ctx, ""))
+		})
+		MustSucceed(lazy.Close())
+	}
+}
+
+func TestFetchedPrefixOfLongKeysCanBeDeletedOfflineAndHasItsRules(t *testing.T) {
+	const labCount = 12
+	servers, ctx := StartMetered(t), t.Context()
+	source := servers.OpenClone(false)
+	CommitKey(t, source, bkv.RulesKey, "# no rules\n")
+	for index := range labCount { // Nodes of such keys end at the size limit.
+		CommitKeys(t, source, fmt.Sprintf("lab/%02d/%s", index, strings.Repeat("x", 3000)), 0, 100)
+	}
+	MustReturn(source.Push(ctx, bkv.PushOptions{}))
+	for index := range labCount {
+		prefix := fmt.Sprintf("lab/%02d/", index)
+		lazy := servers.NewClone(t, true)
+		MustReturn(lazy.Fetch(ctx, bkv.FetchOptions{Prefixes: []string{prefix}}))
+		servers.RunOffline(lazy, func(offline *bkv.Repository) {
+			if _, err := offline.DeletePrefix(ctx, prefix); err != nil {
+				t.Errorf("offline deletion of %q: %v", prefix, err)
+			}
+			ExpectValue(t, offline, bkv.Staged, bkv.RulesKey, "# no rules\n")
 		})
 		MustSucceed(lazy.Close())
 	}

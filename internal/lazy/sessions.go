@@ -3,6 +3,7 @@ package lazy
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -14,6 +15,8 @@ type downloaderSet struct {
 	remotes     []Remote
 	sessions    []*mirror.Session
 	downloaders []*fetch.Downloader
+	// firstIndex is that of the remote which served the last download, and is tried first.
+	firstIndex atomic.Int64
 	// referenceCount is the number of downloads in progress.
 	referenceCount int
 }

@@ -110,11 +110,15 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	}
 	defer s.releaseDownloaders(set)
 	var firstErr error
-	for index, downloader := range set.downloaders {
+	firstIndex := int(set.firstIndex.Load())
+	for offset := range set.downloaders {
+		index := (firstIndex + offset) % len(set.downloaders)
+		downloader := set.downloaders[index]
 		if borrowed, found := getTransferDownloader(ctx, set.remotes[index]); found {
 			downloader = borrowed.Downloader
 		}
 		if err = downloader.Prefetch(ctx, absent); err == nil {
+			set.firstIndex.Store(int64(index))
 			return nil
 		}
 		// While one remote is unreachable, its absence from another proves nothing.

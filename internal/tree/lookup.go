@@ -100,26 +100,44 @@ func visitOutput(ctx context.Context, expander spanExpander, root object.Hash, s
 }
 
 // ReadNeighbors reads the nodes on the paths to the last key before prefix and to the first key after
-// the keys that start with it. Apply needs them to move a node boundary at either end of prefix.
+// the keys that start with it. Apply needs them to move a node boundary at either end of prefix. A boundary at a
+// size limit moves with the one before it, so on each level it reads on to the first node that a key's rank ends.
 func ReadNeighbors(ctx context.Context, reader object.Reader, root object.Hash, prefix string) error {
 	if root == EmptyRoot {
 		return nil
 	}
 	keys := newPrefixRange([]byte(prefix))
 	findPredecessor := func(items []item) int { return len(selectOverlapping(items, nil, keys.lower)) - 1 }
-	findSuccessor := func(items []item) int { return findFirstReaching(items, keys.upper) }
-	for _, findChild := range []func([]item) int{findPredecessor, findSuccessor} {
-		for node := (item{hash: root, level: unknownLevel}); node.level != entryLevel; {
-			children, err := readChildren(ctx, reader, &node, nil)
-			if err != nil {
-				return err
-			}
-			index := findChild(children)
-			if index < 0 || index == len(children) {
+	if _, err := readPath(ctx, reader, root, findPredecessor); err != nil {
+		return err
+	}
+	for level, key := 0, keys.upper; ; {
+		path, err := readPath(ctx, reader, root, func(items []item) int { return findFirstReaching(items, key) })
+		// path ends with an entry, which follows its node of level 0.
+		for ; err == nil && level+1 < len(path); level++ {
+			if node := path[len(path)-2-level]; computeRank(node.last) <= level {
+				key = append(bytes.Clone(node.last), 0)
 				break
 			}
-			node = children[index]
+		}
+		if err != nil || level+1 >= len(path) {
+			return err
 		}
 	}
-	return nil
+}
+
+// readPath returns the items that findChild selects below root, down to an entry, or none if it selects no child.
+func readPath(ctx context.Context, reader object.Reader, root object.Hash, findChild func([]item) int) (path []item, _ error) {
+	for node := (item{hash: root, level: unknownLevel}); node.level != entryLevel; path = append(path, node) {
+		children, err := readChildren(ctx, reader, &node, nil)
+		if err != nil {
+			return nil, err
+		}
+		index := findChild(children)
+		if index < 0 || index == len(children) {
+			return nil, nil
+		}
+		node = children[index]
+	}
+	return path, nil
 }

@@ -1,0 +1,108 @@
+package lazy_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestDeferredCommitIsNotAbsentWhileTheServersDirectoryIs(t *testing.T) {
+	servers, ctx := StartOnHTTP(t, 1), t.Context()
+	commits := PushLongHistory(t, servers.CloneFrom())
+	lazy := servers.CloneLazily()
+	MustSucceed(os.Rename(servers.Roots[0], servers.Roots[0]+".unmounted"))
+	if _, err := lazy.Resolve(ctx, commits[0].String()); err == nil || errors.Is(err, bkv.ErrNotFound) {
+		t.Errorf("Resolve of a deferred commit returned %v, expected a failed lookup", err)
+	}
+	MustSucceed(os.Rename(servers.Roots[0]+".unmounted", servers.Roots[0]))
+	if _, err := lazy.Resolve(ctx, bkv.Hash{1}.String()); !errors.Is(err, bkv.ErrRevisionNotFound) {
+		t.Errorf("Resolve of an absent commit returned %v, expected %v", err, bkv.ErrRevisionNotFound)
+	}
+}
+
+func TestPrefixOfADeferredAndADownloadedCommitIsAmbiguous(t *testing.T) {
+	servers, ctx := StartLocal(t, 1), t.Context()
+	author := servers.CloneFrom()
+	isDeferred := map[string]bool{}
+	for range 4 {
+		for _, commit := range PushLongHistory(t, author) {
+			isDeferred[commit.String()[:4]] = true
+		}
+	}
+	PushLongHistory(t, author)
+	var prefix string
+	for index := 0; !isDeferred[prefix]; index++ { // until the head has the prefix of a deferred commit
+		prefix = CommitKey(t, author, "attempt", fmt.Sprint(index)).String()[:4]
+	}
+	MustReturn(author.Push(ctx, bkv.PushOptions{}))
+	if commit, err := servers.CloneLazily().Resolve(ctx, prefix); !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("Resolve(%q) = %s, %v; expected an ambiguous prefix", prefix, commit, err)
+	}
+}
+
+func TestDeletingABranchDownloadsDeferredHistoryInBulk(t *testing.T) {
+	servers, ctx := StartOnHTTP(t, 1), t.Context()
+	commits := PushLongHistory(t, servers.CloneFrom())
+	var readCount atomic.Int64
+	lazy := servers.WithReadHook(0, func(string) error { readCount.Add(1); return nil }).CloneLazily()
+	MustReturn(lazy.CreateBranch(ctx, "old", commits[0].String()))
+	readCount.Store(0)
+	MustReturn(lazy.DeleteBranch(ctx, "old", false))
+	if count := readCount.Load(); count > int64(len(commits)/4) {
+		t.Errorf("the deletion took %d reads for %d commits", count, len(commits))
+	}
+}
+
+func TestInterruptedLazyCloneIsNotContinuedAsAFullOne(t *testing.T) {
+	servers, ctx, directory := StartOnHTTP(t, 1), t.Context(), t.TempDir()
+	SaveNewCommit(t, servers.CloneFrom(), "key")
+	// A failed clone into an existing repository is not removed, like one that is killed.
+	failing := servers.WithReadHook(0, func(string) error { return transport.ErrRejected })
+	MustSucceed(MustReturn(bkv.Init(directory, servers.Options)).Close())
+	if _, _, err := bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: failing.Options, Lazy: true}); err == nil {
+		t.Fatal("the first clone succeeded")
+	}
+	clone, _, err := bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: servers.Options})
+	if err == nil {
+		MustSucceed(clone.Close())
+	}
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "--lazy") {
+		t.Fatalf("the full clone returned %v, expected a refusal", err)
+	}
+	clone, _, err = bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: servers.Options, Lazy: true})
+	MustSucceed(err)
+	MustSucceed(clone.Close())
+}
+
+func TestDownloadsStayWithTheRemoteThatAnswers(t *testing.T) {
+	origin, backup, ctx := StartOnHTTP(t, 1), StartOnHTTP(t, 1), t.Context()
+	author := origin.CloneFrom()
+	PushCommits(t, author, "key", 1, 2000)
+	MustSucceed(author.AddRemote(ctx, "backup", backup.URLs...))
+	MustReturn(author.Push(ctx, bkv.PushOptions{Remote: "backup"}))
+	var isDown atomic.Bool
+	var failureCount atomic.Int64
+	lazy := origin.WithReadHook(0, func(string) error {
+		if !isDown.Load() {
+			return nil
+		}
+		failureCount.Add(1)
+		return transport.ErrRejected
+	}).CloneLazily()
+	MustSucceed(lazy.AddRemote(ctx, "backup", backup.URLs...))
+	isDown.Store(true)
+	for _, index := range []int{0, 1000, 1999} {
+		failureCount.Store(0)
+		ExpectValue(t, lazy, "main", GetTestKey("key", index), GetTestValue(GetTestKey("key", index)))
+		if count := failureCount.Load(); (count > 0) != (index == 0) {
+			t.Errorf("key %d: %d reads went to the failed remote, expected some only for the first key", index, count)
+		}
+	}
+}
