@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -39,14 +40,25 @@ func TestServerThatHasBecomeSlowIsUsedAgain(t *testing.T) {
 	}
 }
 
-// The fast lab cannot merge the slow lab's offer, which has other rules, so it must wait for that lab's own merge.
+// The fast lab does not merge the slow lab's offer, so it must wait for that lab's own merge.
 func TestSyncOnASlowLinkEndsWhileAFastLabKeepsSyncing(t *testing.T) {
+	t.Run("other rules", func(t *testing.T) {
+		checkSlowSyncEnds(t, MustReturn(bkv.ParseRules([]byte("[[rule]]\npattern = '*.log'\nmerge = 'union'\n"))), 0)
+	})
+	t.Run("clock behind", func(t *testing.T) { checkSlowSyncEnds(t, nil, -time.Minute) })
+}
+
+func checkSlowSyncEnds(t *testing.T, rules *bkv.Rules, clockOffset time.Duration) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		const maxFastSyncCount = 150
 		fast := r.CloneThrough(NewFastLink())
 		CommitKey(t, fast, "base", "1")
 		MustReturn(fast.Sync(t.Context(), bkv.SyncOptions{}))
-		slow := r.CloneThrough(&Link{BytesPerSecond: 1_000_000, RoundTripTime: 900 * time.Millisecond})
+		slowMachine := r.WithLinks(&Link{BytesPerSecond: 1_000_000, RoundTripTime: 900 * time.Millisecond})
+		AdjustEnvironment(&slowMachine.Options.Remote, func(environment *remote.Environment) {
+			environment.Now = func() time.Time { return time.Now().Add(clockOffset) }
+		})
+		slow := slowMachine.OpenClone(false)
 		CommitKey(t, slow, "slow", "1")
 
 		var hasSlowSyncEnded atomic.Bool
@@ -62,7 +74,6 @@ func TestSyncOnASlowLinkEndsWhileAFastLabKeepsSyncing(t *testing.T) {
 				time.Sleep(500 * time.Millisecond)
 			}
 		})
-		rules := MustReturn(bkv.ParseRules([]byte("[[rule]]\npattern = '*.log'\nmerge = 'union'\n")))
 		_, err := slow.Sync(t.Context(), bkv.SyncOptions{Merge: bkv.MergeOptions{Rules: rules}})
 		hasSlowSyncEnded.Store(true)
 		fastSyncs.Wait()
