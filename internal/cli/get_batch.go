@@ -32,7 +32,6 @@ func (a *app) runGetBatch(ctx context.Context, snapshot *bkv.Snapshot, terminato
 	if missingCount == 0 {
 		return nil
 	}
-	a.hasPrintedJSON = true // the record of each missing key has "error"
 	message := fmt.Sprintf("%d of %s not found, first %q", missingCount, formatCount(keyCount, "key"), firstMissingKey)
 	if strings.Trim(firstMissingKey, " \t\"'") != firstMissingKey || strings.Contains(firstMissingKey, "\r") {
 		message += "; spaces, quotes and a CR without LF are part of the key"

@@ -33,9 +33,3 @@ func IsUnlinked(info fs.FileInfo) bool {
 	status, isKnown := info.Sys().(*syscall.Stat_t)
 	return isKnown && status.Nlink == 0
 }
-
-// IsForeignToRoot reports whether this process runs as root, and another user owns path.
-func IsForeignToRoot(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && os.Geteuid() == 0 && info.Sys().(*syscall.Stat_t).Uid != 0
-}

@@ -15,8 +15,5 @@ func copyOwner(*os.File, fs.FileInfo) (hasSameGroup bool) { return true }
 
 func haveSameGroup(_, _ fs.FileInfo) bool { return true }
 
-// IsForeignToRoot returns false, because Windows has no root user.
-func IsForeignToRoot(string) bool { return false }
-
 // IsUnlinked returns false, because no Windows shell passes a deleted file as input.
 func IsUnlinked(fs.FileInfo) bool { return false }

@@ -66,7 +66,8 @@ func (f *files) readSnapshot(openSegment func(segmentHeader, uint32) *segment) (
 	}
 	// A store that has returned to an earlier state lacks the commit that was indexed last. A fetch skips
 	// whatever is indexed, so the index must be deleted before that commit is downloaded again.
-	newest := index.getHash(index.getCommitCount() - 1)
+	var newest object.Hash
+	index.accessSegments(func() { newest = index.getHash(index.getCommitCount() - 1) })
 	if index.dropDamaged() == index && f.isLost(newest) {
 		_ = f.fsys.Remove(f.getPath(logName)) // If this fails, the next process repeats the check.
 		return newSnapshot(nil, nil), logEnd{}

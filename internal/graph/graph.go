@@ -8,6 +8,7 @@ package graph
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,15 +21,25 @@ import (
 const maxTailLength = 128
 
 // Graph is safe for concurrent use, and several processes may share its directory. It sees the
-// commits that other processes have indexed at its first use, and at each Add and Refresh.
+// commits that other processes have indexed at its first use, and at each Add and Refresh, and when ListNew needs them.
 type Graph struct {
 	reader  object.Reader
 	files   *files        // nil if the index is in memory only
 	writer  chan struct{} // semaphore that serializes Add within the process
 	current atomic.Pointer[snapshot]
 
-	mutex  sync.Mutex // guards unmaps
-	unmaps []func()
+	// mappings holds a *mapping for each segment file that is mapped.
+	mappings sync.Map
+}
+
+// mapping is a mapped segment file.
+type mapping struct{ unmap func() }
+
+// releaseMapping unmaps m, unless that has been done.
+func (g *Graph) releaseMapping(m *mapping) {
+	if _, isMapped := g.mappings.LoadAndDelete(m); isMapped {
+		m.unmap()
+	}
 }
 
 // New returns a Graph whose index is in memory only.
@@ -40,7 +51,7 @@ func New(reader object.Reader) *Graph {
 // isLost reports whether a commit is certainly absent from the store that the index describes.
 func Open(fsys vfs.FS, directory string, reader object.Reader, isLost func(object.Hash) bool) *Graph {
 	g := New(reader)
-	g.files = &files{fsys, directory, isLost}
+	g.files = &files{vfs.ProtectOwner(fsys, directory), directory, isLost}
 	return g
 }
 
@@ -54,13 +65,10 @@ func (g *Graph) Fork(reader object.Reader) *Graph {
 
 // Close releases the mapped files. No other method may be running.
 func (g *Graph) Close() error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	g.current.Store(nil)
-	for _, unmap := range g.unmaps {
-		unmap()
+	for key := range g.mappings.Range {
+		g.releaseMapping(key.(*mapping))
 	}
-	g.unmaps = nil
 	return nil
 }
 
@@ -107,16 +115,19 @@ func (g *Graph) openSegment(header segmentHeader, start uint32) *segment {
 		unmap()
 		return nil
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.unmaps = append(g.unmaps, unmap)
-	return newSegment(header, start, data)
+	// A query may still use a segment that a compaction has replaced, so only the garbage collector knows its last use.
+	opened, mapped := newSegment(header, start, data), &mapping{unmap}
+	g.mappings.Store(mapped, nil)
+	runtime.AddCleanup(opened, g.releaseMapping, mapped)
+	return opened
 }
 
 // runQuery repeats query on smaller snapshots until it has run without meeting damage.
 func runQuery[T any](g *Graph, query func(*snapshot) (T, error)) (T, error) {
 	for index := g.getSnapshot().dropDamaged(); ; {
-		result, err := query(index)
+		var result T
+		var err error
+		index.accessSegments(func() { result, err = query(index) })
 		intact := index.dropDamaged()
 		if intact == index {
 			return result, err
@@ -181,7 +192,9 @@ func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error
 		}
 	}
 
-	nodes, isComplete := history.assignPositions(index)
+	var nodes []node
+	var isComplete bool
+	index.accessSegments(func() { nodes, isComplete = history.assignPositions(index) })
 	if !isComplete || index.dropDamaged() != index {
 		return false, nil
 	}
@@ -195,7 +208,9 @@ func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error
 		g.current.Store(newSnapshot(index.segments, slices.Concat(index.tail, nodes)))
 		return true, nil
 	}
-	compacted, data := index.compact(nodes)
+	var compacted *snapshot
+	var data []byte
+	index.accessSegments(func() { compacted, data = index.compact(nodes) })
 	if index.dropDamaged() != index {
 		return false, nil
 	}

@@ -99,6 +99,9 @@ func (g *Graph) ListNew(ctx context.Context, heads, known []object.Hash) (commit
 	for _, hash := range known {
 		isKnown[hash] = true
 	}
+	if slices.ContainsFunc(known, func(hash object.Hash) bool { return !g.Contains(hash) }) {
+		g.Refresh() // another process may have indexed it, and only then are its ancestors excluded
+	}
 	commits, err = runQuery(g, func(index *snapshot) ([]object.Hash, error) {
 		boundary = nil
 		// No indexed commit reaches an unindexed one, so everything in history is new.

@@ -1,9 +1,11 @@
 package graph
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // snapshot is an immutable state of the index: a stack of segments, then the tail, which holds the
@@ -28,6 +30,25 @@ func newSnapshot(segments []*segment, tail []node) *snapshot {
 }
 
 func (s *snapshot) getCommitCount() uint32 { return s.tailStart + uint32(len(s.tail)) }
+
+// accessSegments calls read, which uses the segments of s. If a mapped page cannot be loaded, as from a bad sector, read
+// ends early, and the segments count as damaged.
+func (s *snapshot) accessSegments(read func()) {
+	if len(s.segments) == 0 {
+		read()
+		return
+	}
+	err := vfs.AccessMapping(func() error {
+		read()
+		return nil
+	})
+	if err != nil {
+		for _, segment := range s.segments {
+			segment.isDamaged.Store(true)
+		}
+	}
+	runtime.KeepAlive(s) // an unreachable segment is unmapped
+}
 
 // dropDamaged returns s without its first corrupt segment and everything above that, or s itself if
 // no damage was detected.

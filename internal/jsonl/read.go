@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"iter"
 
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/cuvela/bkv/internal/pipeline"
@@ -33,6 +33,9 @@ const minLookupSize = 1 << 10
 
 var byteOrderMark = []byte("\ufeff")
 
+// utf16Orders holds the byte order that each encoding of byteOrderMark selects.
+var utf16Orders = map[string]binary.ByteOrder{"\xff\xfe": binary.LittleEndian, "\xfe\xff": binary.BigEndian}
+
 // Read parses input on all cores, stores the values in target, and yields the records in input
 // order. It adds prefix to each key. A bad line ends the sequence with failure.ErrInvalid.
 func Read(ctx context.Context, input io.Reader, target staging.Target, prefix string) iter.Seq2[Record, error] {
@@ -49,8 +52,9 @@ func newTextReader(input io.Reader) (*bufio.Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if string(start) == "\xff\xfe" || string(start) == "\xfe\xff" {
-		reader = bufio.NewReaderSize(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), blockSize)
+	if order := utf16Orders[string(start)]; order != nil {
+		_, _ = reader.Discard(len(start)) // the bytes are buffered
+		reader = bufio.NewReaderSize(transform.NewReader(reader, utf16Decoder{order: order}), blockSize)
 	}
 	return reader, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -111,10 +112,12 @@ func streamLine(ctx context.Context, output io.Writer, reader object.Reader, ent
 	buffered := bufio.NewWriterSize(output, staging.GroupSize)
 	_, _ = buffered.Write(append(start, `,"value_base64":"`...))
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
-	if err := value.Copy(ctx, encoder, reader, entry.Value); err != nil {
-		return fmt.Errorf("export key %q: %w", entry.Key, err)
-	}
+	copyErr := value.Copy(ctx, encoder, reader, entry.Value)
 	_ = encoder.Close()
+	if copyErr != nil { // The line stays valid JSON, and Read refuses its last member.
+		_, _ = buffered.WriteString(`","error":"the value is incomplete"}` + "\n")
+		return errors.Join(fmt.Errorf("export key %q: %w", entry.Key, copyErr), buffered.Flush())
+	}
 	_, _ = buffered.WriteString("\"}\n")
 	return buffered.Flush()
 }

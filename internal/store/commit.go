@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -75,6 +76,10 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 	}
 	if frame := s.encodeAppendableFrame(current, t); frame != nil {
 		err = s.appendEdit(current, frame, !t.skipSync)
+		// The edit cannot be withdrawn, so it is completed in new files, which a failed sync has not affected.
+		if errors.Is(err, errVisible) && s.rewriteManifest(current, t) == nil {
+			rewritten, err = true, nil
+		}
 	} else {
 		rewritten, err = true, s.rewriteManifest(current, t)
 	}
@@ -84,8 +89,10 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 
 	// The frozen entries are dropped only once the manifest serves them.
 	if len(t.entries) > 0 || rewritten {
-		if _, err := s.revalidateManifest(); err != nil {
+		if _, err := s.revalidateManifest(); errors.Is(err, ErrReplaced) {
 			return false, err
+		} else if err != nil {
+			return false, nil //nolint:nilerr // The commit is durable, and the next one only repeats its index entries.
 		}
 		s.pending.dropFrozenEntries()
 		s.writer.releaseFullPacks(t.packs)

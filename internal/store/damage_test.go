@@ -42,9 +42,15 @@ func TestLostManifestIsNotAnEmptyStore(t *testing.T) {
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	disk := newInitializedDisk(t)
 	newer := bytes.Replace(mustReadPath(t, disk, testManifestPath), []byte(formatLine), []byte(formatPrefix+"3\n"), 1)
-	requireNoError(t, vfs.ReplaceFile(disk, testManifestPath, newer, true))
-	if _, err := Open(disk, testDirectory); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "format version 3") {
-		t.Fatalf("error is %v", err)
+	// A newer release was killed after it had replaced the primary file.
+	requireNoError(t, vfs.ReplaceFile(disk, testManifestPath, append(newer, "a new snapshot"...), true))
+	for _, path := range []string{testManifestCopyPath, testManifestPath, ""} {
+		if _, err := Open(disk, testDirectory); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "format version 3") {
+			t.Fatalf("error is %v", err)
+		}
+		if path != "" {
+			requireNoError(t, vfs.ReplaceFile(disk, path, newer, true))
+		}
 	}
 }
 

@@ -67,13 +67,15 @@ func (s *Store) getFilePath(name string) string {
 }
 
 // ReadFile returns the contents of the named side file. The error matches fs.ErrNotExist if the
-// file is missing, and failure.ErrCorrupt if it is torn or corrupt.
+// file is missing, and failure.ErrCorrupt if it is torn, corrupt or unreadable.
 func (s *Store) ReadFile(name string) ([]byte, error) {
 	path := s.getFilePath(name)
 	var previous []byte
 	for isRetry := false; ; isRetry = true {
 		file, err := vfs.ReadFile(s.fsys, path)
-		if err != nil {
+		if vfs.IsMediaError(err) {
+			return nil, failure.Errorf(failure.ErrCorrupt, "%w; restore it from a backup, or delete it", err)
+		} else if err != nil {
 			return nil, err
 		}
 		// A read that overlaps a write can see invalid bytes, but not the same ones twice.
@@ -102,7 +104,7 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	defer unlock()
 	path := s.getFilePath(name)
 	if !durable {
-		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) {
+		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
 			return err
 		}
 	}

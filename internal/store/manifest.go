@@ -22,6 +22,9 @@ type manifest struct {
 	seed        uint32 // the snapshot's checksum
 	snapshotEnd int64
 	end         int64 // the end of the last valid frame
+	// lastEditOffset and lastEditHeader, which has a checksum, identify the last edit. They are zero without one.
+	lastEditOffset int64
+	lastEditHeader [frameHeaderSize]byte
 	// isFormat1 makes the next commit a rewrite. That raises the version at the moment at which a columnar
 	// record can first be found, so a release that cannot decode one refuses the store.
 	isFormat1 bool
@@ -129,21 +132,21 @@ func (s *Store) replayNewEdits() *manifest {
 	return &next
 }
 
-// readTail returns the bytes of the file at path from current.end. It returns none if the file does
-// not start with current's snapshot, or cannot be read.
+// readTail returns the bytes of the file at path from current.end. It returns none, and a zero Info, if the file does
+// not have current's snapshot and last edit, or cannot be read.
 func (s *Store) readTail(path string, current *manifest) ([]byte, vfs.Info) {
 	file, info, err := vfs.OpenCurrent(s.fsys, path)
 	if err != nil {
-		return nil, info
+		return nil, vfs.Info{}
 	}
 	defer file.Close()
 	if info.Size < current.end {
-		return nil, info
+		return nil, vfs.Info{}
 	}
 	// The file's identity is not enough: a file server reuses it while this host has the old file open.
 	header, _ := vfs.ReadRange(file, int64(len(formatLine)), frameHeaderSize)
-	if len(header) < frameHeaderSize || binary.LittleEndian.Uint32(header[4:]) != current.seed {
-		return nil, info
+	if len(header) < frameHeaderSize || binary.LittleEndian.Uint32(header[4:]) != current.seed || !current.hasLastEditIn(file) {
+		return nil, vfs.Info{}
 	}
 	tail, _ := vfs.ReadRange(file, current.end, info.Size-current.end)
 	return tail, info
@@ -160,6 +163,9 @@ func (s *Store) reloadManifest() (*manifest, error) {
 	next, err := s.loadManifest(current)
 	if err != nil {
 		return nil, err
+	}
+	if next.isMirrored && !next.canFollow(current) {
+		s.isReplaced.Store(true) // a backup was copied over the files
 	}
 	if err := s.checkNotReplaced(); err != nil {
 		next.close(current)
@@ -213,6 +219,9 @@ func (m *manifest) replayEdits(data []byte) (entries []byte, err error) {
 			return nil, err
 		} else if body[0] == frameSyncedEdit {
 			m.confirmed = false
+		}
+		if body[0] != frameConfirmation {
+			m.lastEditOffset, m.lastEditHeader = m.end, [frameHeaderSize]byte(data)
 		}
 		data = data[frameHeaderSize+len(body):]
 		m.end += int64(frameHeaderSize + len(body))

@@ -161,12 +161,17 @@ func (s *Store) selectManifestFile(primary, secondary *manifestFile) (*manifestF
 	if primary.problem == problemMissing && secondary.problem == problemMissing {
 		return nil, s.explainMissingManifest()
 	}
-	if err := primary.replayFrames(); err != nil {
-		return nil, err
-	}
+	const problemVersion = "has a wrong format version"
 	isIdentical := bytes.Equal(primary.data, secondary.data)
 	if !isIdentical && secondary.replayFrames() != nil {
-		secondary.problem = "has a wrong format version"
+		secondary.problem = problemVersion
+	}
+	if err := primary.replayFrames(); err != nil {
+		// A release that raises the version also writes a new snapshot.
+		if secondary.replayed == nil || !bytes.HasSuffix(primary.data, secondary.data[len(formatLine):]) {
+			return nil, err
+		}
+		primary.problem = problemVersion
 	}
 	newest, other := primary, secondary
 	if secondary.isAheadOf(primary) {
@@ -200,10 +205,17 @@ func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
 		defer file.Close()
 		files = append(files, file)
 	}
-	for _, file := range files {
-		if _, err := file.WriteAt(frame, current.end); err != nil {
-			return err
-		}
+	// Readers see the edit as soon as one file has it, so a full disk must fail before that. The space is reserved in the
+	// copy, because readers notice an edit by the size of the primary file.
+	primary, secondary := files[0], files[1]
+	if _, err := secondary.WriteAt(make([]byte, len(frame)), current.end); err != nil {
+		return err
+	}
+	if _, err := primary.WriteAt(frame, current.end); err != nil {
+		return err
+	}
+	if _, err := secondary.WriteAt(frame, current.end); err != nil {
+		return markVisible(err)
 	}
 	if !sync {
 		return nil
@@ -214,23 +226,56 @@ func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
 	}
 	for _, file := range files {
 		if err := file.Sync(); err != nil {
-			return err
+			return markVisible(err)
 		}
 	}
 	s.writeConfirmations(current.seed, current.end+int64(len(frame)))
 	return nil
 }
 
+// errVisible marks the failure of a commit that readers may have seen, so that it cannot be undone.
+var errVisible = errors.New("the change has taken effect, but a power loss may undo it; check the disk")
+
+func markVisible(err error) error { return fmt.Errorf("%w: %w", errVisible, err) }
+
 // writeSnapshot durably replaces both files.
 func (s *Store) writeSnapshot(next snapshot) error {
 	body := next.encode()
 	data := appendFrame([]byte(formatLine), 0, body)
-	for _, path := range s.listManifestPaths() {
-		if err := vfs.ReplaceFile(s.fsys, path, data, true); err != nil {
+	err := s.replaceManifestFiles(data)
+	if errors.Is(err, errVisible) && s.replaceManifestFiles(data) == nil {
+		err = nil
+	}
+	if err == nil {
+		s.writeConfirmations(updateChecksum(0, body), int64(len(data)))
+	}
+	return err
+}
+
+// replaceManifestFiles writes both new files before it renames one, so that a full disk changes nothing.
+func (s *Store) replaceManifestFiles(data []byte) error {
+	const temporarySuffix = ".tmp"
+	paths := s.listManifestPaths()
+	for _, path := range paths {
+		err := vfs.CreateFile(s.fsys, path+temporarySuffix, true, func(file vfs.File) error {
+			_, err := file.WriteAt(data, 0)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
-	s.writeConfirmations(updateChecksum(0, body), int64(len(data)))
+	for index, path := range paths {
+		err := s.fsys.Rename(path+temporarySuffix, path)
+		if err != nil && index == 0 {
+			return err
+		} else if err == nil {
+			err = s.fsys.SyncDirectory(filepath.Dir(path))
+		}
+		if err != nil {
+			return markVisible(err)
+		}
+	}
 	return nil
 }
 

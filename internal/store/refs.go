@@ -47,8 +47,8 @@ func WithMetadata(name string, value []byte) UpdateOption {
 }
 
 // UpdateRefs flushes the written objects and applies updates, atomically and durably. Every Old is
-// compared with the state before the call. After an I/O error, the updates may or may not have
-// been applied.
+// compared with the state before the call. After an error nothing has changed, unless the disk
+// failed twice after the updates became visible, which the error then says.
 func (s *Store) UpdateRefs(updates []RefUpdate, options ...UpdateOption) error {
 	t := transaction{refUpdates: updates}
 	for _, update := range updates {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -40,4 +41,21 @@ func (s *Store) getReplacementError() error {
 		return fmt.Errorf("%s: %w; start the command again", s.directory, ErrReplaced)
 	}
 	return nil
+}
+
+// canFollow reports whether commits can have turned previous into m, whose two files are identical.
+func (m *manifest) canFollow(previous *manifest) bool {
+	if m.seed != previous.seed {
+		return m.nextRunNumber > previous.nextRunNumber
+	}
+	return previous.hasLastEditIn(m.file)
+}
+
+// hasLastEditIn returns false if file has other bytes, or none, at the offset of the last edit of m.
+func (m *manifest) hasLastEditIn(file vfs.File) bool {
+	if m.lastEditOffset == 0 {
+		return true
+	}
+	header, err := vfs.ReadRange(file, m.lastEditOffset, frameHeaderSize)
+	return err != nil || bytes.Equal(header, m.lastEditHeader[:])
 }

@@ -133,9 +133,10 @@ func Init(fsys vfs.FS, directory string) error {
 	return s.writeSnapshot(snapshot{})
 }
 
-// Open opens the store in directory. If there is none, the error matches fs.ErrNotExist.
+// Open opens the store in directory. If there is none, the error matches fs.ErrNotExist. Root can only read
+// another user's store.
 func Open(fsys vfs.FS, directory string) (*Store, error) {
-	s := newStore(fsys, directory)
+	s := newStore(vfs.ProtectOwner(fsys, directory), directory)
 	var err error
 	if s.manifest, err = s.loadManifest(nil); err != nil {
 		return nil, err

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+// limitedDisk fails with ENOSPC each write that makes a file longer, after the first *growthCount of them.
+type limitedDisk struct {
+	vfs.FS
+	growthCount *int
+}
+
+func (d limitedDisk) OpenFile(path string, flag int) (vfs.File, error) {
+	file, err := d.FS.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return limitedFile{file, d.growthCount}, nil
+}
+
+type limitedFile struct {
+	vfs.File
+	growthCount *int
+}
+
+func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if info, err := f.Stat(); err == nil && offset+int64(len(data)) > info.Size {
+		if *f.growthCount--; *f.growthCount < 0 {
+			return 0, syscall.ENOSPC
+		}
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+// requireExactCommit checks that the store holds acknowledged, and not the next commit.
+func requireExactCommit(t *testing.T, disk *vfs.Memory, acknowledged int) {
+	t.Helper()
+	if actual := requireConsistent(t, disk, acknowledged); actual != acknowledged {
+		t.Fatalf("commit %d has failed, but the store holds it", actual)
+	}
+}
+
+func TestCommitThatFailsOnAFullDiskChangesNothing(t *testing.T) {
+	const lastCommit = 6 // with the small limits, these include appends and rewrites
+	for limit, acknowledged := 0, 0; acknowledged < lastCommit; limit++ {
+		disk := newInitializedDisk(t)
+		acknowledged = openAndRunWorkload(limitedDisk{disk, new(limit)}, 0, lastCommit)
+		requireExactCommit(t, disk, acknowledged)
+	}
+}
+
+func TestCommitThatFailsOnOneErrorChangesNothing(t *testing.T) {
+	forEachFault(t, newInitializedDisk(t), failOnce, func(process *vfs.Memory, faultIndex int) func() {
+		acknowledged := openAndRunWorkload(process, 0, 6)
+		return func() {
+			requireExactCommit(t, process, acknowledged)
+			requireSurvivesPowerLoss(t, process, acknowledged, faultIndex)
+		}
+	})
+}
+
+func TestCommitThatFailsVisiblySaysSo(t *testing.T) {
+	forEachFault(t, newInitializedDisk(t), fillDisk, func(process *vfs.Memory, _ int) func() {
+		s, err := Open(process, testDirectory)
+		requireNoError(t, err)
+		err = errors.Join(writeCommit(s, 1), s.Close())
+		return func() {
+			if isApplied := requireConsistent(t, process, 0) == 1; isApplied != (err == nil || errors.Is(err, errVisible)) {
+				t.Fatalf("the commit returned %v, and its effect is %t", err, isApplied)
+			}
+		}
+	})
+}
+
+func TestUnreadableSideFileIsCorruptAndCanBeReplaced(t *testing.T) {
+	disk := newInitializedDisk(t)
+	s := mustOpen(t, disk)
+	requireNoError(t, s.WriteFile("state", []byte("old"), true))
+	disk.SetFaultHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && strings.HasSuffix(path, "state.data") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err := s.ReadFile("state")
+	requireErrorIs(t, err, failure.ErrCorrupt)
+	requireNoError(t, s.WriteFile("state", []byte("new"), false))
+	disk.SetFaultHook(nil)
+	if data, err := s.ReadFile("state"); err != nil || string(data) != "new" {
+		t.Fatalf("ReadFile is %q, %v", data, err)
+	}
+}
+
+func TestCorruptVersionDigitLosesNothing(t *testing.T) {
+	disk := newDiskWithCommits(t, 2)
+	mustFlipBit(t, disk, testManifestPath, len(formatPrefix))
+	mustCommitObjects(t, mustOpen(t, disk), 1000, 1001)
+	requireConsistent(t, disk, 2)
+}
+
+// restoreManifestInPlace overwrites both files of the manifest with those of backup, as cp does.
+func restoreManifestInPlace(t *testing.T, disk, backup *vfs.Memory) {
+	for _, path := range []string{testManifestPath, testManifestCopyPath} {
+		file, err := disk.OpenFile(path, os.O_RDWR|os.O_TRUNC)
+		requireNoError(t, err)
+		_, err = file.WriteAt(mustReadPath(t, backup, path), 0)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+}
+
+func TestRestoreInPlaceIsAReplacement(t *testing.T) {
+	for _, valueSize := range []int{1, 40 << 10} { // an edit, and a new snapshot
+		for laterCommitCount := range 3 {
+			disk := newInitializedDisk(t)
+			backup, s := disk.Clone(), mustOpen(t, disk)
+			requireNoError(t, s.UpdateRefs(nil, WithMetadata("a", make([]byte, valueSize))))
+			_, err := s.GetState()
+			requireNoError(t, err)
+			restoreManifestInPlace(t, disk, backup)
+			for range laterCommitCount {
+				requireNoError(t, mustOpen(t, disk.NewProcess()).UpdateRefs(nil, WithMetadata("b", []byte{1})))
+			}
+			_, err = s.Lock(t.Context(), "write")
+			requireErrorIs(t, err, ErrReplaced)
+		}
+	}
+}
+
+// If both files lose their last edit, the directory has the bytes that a writer leaves when it is killed before that edit.
+// One history requires an error and the other forbids it, so no reader can be right for both.
+func TestTruncationOfBothManifestFilesIsReported(t *testing.T) {
+	initial := newDiskWithCommits(t, 1)
+	truncated, killed := initial.Clone(), initial.Clone()
+	requireNoError(t, writeCommit(mustOpen(t, truncated), 2))
+	restoreManifestInPlace(t, truncated, initial)
+	process := killed.NewProcess()
+	process.SetFaultHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationLock && strings.HasSuffix(path, manifestLock) {
+			process.Kill()
+		}
+		return nil
+	})
+	if writeCommit(mustOpen(t, process), 2) == nil {
+		t.Fatal("the killed writer has committed")
+	}
+	for _, path := range []string{testManifestPath, testManifestCopyPath, newStore(killed, testDirectory).getNumberedPath(packDirectory, 0)} {
+		if string(mustReadPath(t, truncated, path)) != string(mustReadPath(t, killed, path)) {
+			t.Fatalf("%s distinguishes the two histories", path)
+		}
+	}
+	var err error
+	if s, openErr := Open(truncated, testDirectory); openErr == nil {
+		err = fmt.Errorf("the store silently returned to commit %d", requireConsistent(t, truncated, 0))
+		requireNoError(t, s.Close())
+	}
+	knownissue.ExpectFailure(t, "KB19", "silently returned to commit 1", err)
+}
