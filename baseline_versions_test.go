@@ -323,3 +323,34 @@ func TestDailyImportsNeedNoFlag(t *testing.T) {
 		}
 	}
 }
+
+func TestFileThatExportDeletedOrFoundAbsentDeletesNoKey(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		w := newWorkingDirectory(t)
+		w.commitValue("added", "1")
+		mustReturn(w.exportFiles(ExportOptions{}))
+		ctx, cancel := context.WithCancel(t.Context())
+		options := ExportOptions{DeleteMissing: true}
+		if isInterrupted {
+			options.AddProgress = func(int64) { cancel() } // the deletions come first
+			mustSucceed(os.Remove(filepath.Join(w.path, "notes")))
+		} else {
+			mustSucceed(os.Remove(filepath.Join(w.path, "added")))
+		}
+		if _, err := mustReturn(w.repository.OpenSnapshot(ctx, "HEAD~1")).ExportDirectory(ctx, w.path, options); (err != nil) != isInterrupted {
+			t.Fatalf("ExportDirectory = %v, expected an error only if it is interrupted", err)
+		}
+		cancel()
+		w.writeFile("notes", "0")
+		w.importFiles(ImportOptions{DeleteMissing: true}, "added:stale")
+		w.expectValue("added", "1")
+	}
+}
+
+func TestImportResolvesParentOfSymbolicLink(t *testing.T) {
+	root := createDirectory(t, map[string]string{"data/lab/x": "", "data/results/a": "right", "results/a": "wrong"})
+	mustSucceed(os.Symlink(filepath.Join(root, "data/lab"), filepath.Join(root, "link")))
+	w := &workingDirectory{t, mustInit(t), root + "/link/../results"}
+	w.importFiles(ImportOptions{})
+	w.expectValue("a", "right")
+}

@@ -2,10 +2,12 @@ package filetree
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/staging"
@@ -43,4 +45,10 @@ func HasContent(ctx context.Context, directory, relativePath string, expected va
 	info, err := os.Lstat(filePath)
 	return err == nil && info.Mode().IsRegular() && info.Size() == expected.Size &&
 		hashFile(ctx, os.OpenFile, filePath) == expected
+}
+
+// IsAbsent reports whether relativePath is known to name nothing under directory.
+func IsAbsent(directory, relativePath string) bool {
+	_, err := os.Lstat(filepath.Join(directory, relativePath))
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }

@@ -1,0 +1,55 @@
+package bkv
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// convertToRelease03 stores the only record as release 0.3 does. committedFiles, unless it is zero, is Record.Files
+// before the staged imports.
+func (w *workingDirectory) convertToRelease03(commit, committedFiles Hash) {
+	ctx, objects, record := w.t.Context(), w.repository.store, w.readRecord()
+	mustSucceed(w.repository.writeBaseline(ctx, func(index *baseline.Index) (err error) {
+		id := strings.TrimPrefix(string(collectItems(tree.Scan(ctx, objects, index.Root, []byte("directory/")))[0].Key), "directory/")
+		encoded := slices.Concat(record.Files[:], record.Initial[:], tree.EmptyRoot[:], tree.EmptyRoot[:], commit[:], tree.EmptyRoot[:], []byte{1})
+		entries := []tree.Entry{{Key: []byte("directory/" + id), Value: mustReturn(value.WriteBytes(objects, encoded))}}
+		if !committedFiles.IsZero() {
+			entries = append(entries, tree.Entry{Key: []byte("uncommitted/" + id), Value: mustReturn(value.WriteBytes(objects, committedFiles[:]))})
+		}
+		index.Root, err = tree.Apply(ctx, objects, tree.EmptyRoot, pipeline.IterateSlice(entries))
+		return err
+	}))
+}
+
+func (w *workingDirectory) readRecord() baseline.Record {
+	return mustReturn(w.repository.openBaseline(w.t.Context(), w.path, "", Hash{}, false)).record
+}
+
+func TestRecordOfRelease03KeepsVersionsAndStagedImports(t *testing.T) {
+	w := newWorkingDirectory(t)
+	exportedCommit, committedFiles := mustReturn(w.repository.Resolve(t.Context(), "HEAD")), w.readRecord().Files
+	w.commitValue("cal.csv", "pulled")
+	w.writeFile("notes", "edited")
+	w.importFiles(ImportOptions{}, "cal.csv:stale")
+	w.convertToRelease03(exportedCommit, committedFiles)
+	mustSucceed(w.repository.Reset(t.Context()))
+	w.importFiles(ImportOptions{}, "cal.csv:stale")
+	w.expectValue("notes", "edited")
+}
+
+// Release 0.3 did not record whether a version from another branch was exported or imported.
+func TestRecordOfRelease03FromAnotherBranchConflicts(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.importOnTrialBranch("notes", "edited")
+	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "trial")), Hash{})
+	w.importFiles(ImportOptions{}, "notes:conflict")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.commitValue("notes", "pulled")
+	w.importFiles(ImportOptions{}, "notes:stale")
+}
