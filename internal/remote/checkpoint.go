@@ -88,7 +88,7 @@ func (s *Server) readLatestCheckpoint(ctx context.Context) (checkpointBase, erro
 
 // readCheckpoint returns the zero value for a file that is missing or corrupt (I7).
 func (s *Server) readCheckpoint(ctx context.Context, path string) (checkpointBase, error) {
-	data, err := s.Client.Read(ctx, path, 0, lengthlog.MaxRootSize)
+	data, err := s.Client.ReadReplaceable(ctx, path, 0, lengthlog.MaxRootSize)
 	if err != nil {
 		return checkpointBase{}, IgnoreAbsence(err)
 	}

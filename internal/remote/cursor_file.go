@@ -34,7 +34,7 @@ func (s *Server) ListCursors(ctx context.Context) ([]transport.FileInfo, error) 
 
 // ReadCursor decodes the named cursor file into cursor, and reports whether the file is valid.
 func (s *Server) ReadCursor(ctx context.Context, name string, cursor any) (isValid bool, err error) {
-	data, err := s.Client.Read(ctx, cursorsDirectory+"/"+name, 0, maxCursorSize)
+	data, err := s.Client.ReadReplaceable(ctx, cursorsDirectory+"/"+name, 0, maxCursorSize)
 	var digest lengthlog.ID
 	body := data[copy(digest[:], data):]
 	if err != nil || digest != s.getCursorDigest(body) {

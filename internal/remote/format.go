@@ -65,7 +65,7 @@ func (f Format) IsZero() bool { return f == Format{} }
 func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	for range 2 { // a corrupt reply is not a corrupt file
 		var data []byte
-		if data, err = s.Client.Read(ctx, FormatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
+		if data, err = s.Client.ReadReplaceable(ctx, FormatPath, 0, maxFormatSize); errors.Is(err, fs.ErrNotExist) {
 			return Format{}, s.describeMissingFormat(ctx)
 		} else if err != nil {
 			return Format{}, err

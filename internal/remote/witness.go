@@ -40,7 +40,7 @@ func (s *Server) readWitness(ctx context.Context) ([]byte, error) {
 	if s.State.Format.Count > 1 {
 		return nil, nil
 	}
-	data, err := s.Client.Read(ctx, witnessPath, 0, maxWitnessSize)
+	data, err := s.Client.ReadReplaceable(ctx, witnessPath, 0, maxWitnessSize)
 	return data, IgnoreAbsence(err)
 }
 

@@ -48,7 +48,7 @@ func (b *linkBudget) spendBytes(ctx context.Context, byteCount int64) bool {
 // measureLimit times a read of the reserve file.
 func (b *linkBudget) measureLimit(ctx context.Context) int64 {
 	start := time.Now()
-	data, err := b.server.Client.Read(ctx, remote.ReservePath, 0, remote.ReserveSize)
+	data, err := b.server.Client.ReadReplaceable(ctx, remote.ReservePath, 0, remote.ReserveSize)
 	if err != nil {
 		return unmeasuredBudget
 	}

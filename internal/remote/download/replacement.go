@@ -28,7 +28,7 @@ func WritePointer(ctx context.Context, server *remote.Server, original, replacem
 // readReplacement returns the records of the replacement of the slice that ends with extent, or nil if it has no
 // intact replacement.
 func readReplacement(ctx context.Context, server *remote.Server, extent remote.FileRange) (*recordList, error) {
-	pointer, err := server.Client.Read(ctx, getPointerPath(extent), 0, maxPointerSize)
+	pointer, err := server.Client.ReadReplaceable(ctx, getPointerPath(extent), 0, maxPointerSize)
 	decoder := codec.NewDecoder(pointer)
 	replacement := lengthlog.ReadSlice(decoder)
 	if err != nil || decoder.Finish("replacement pointer") != nil {

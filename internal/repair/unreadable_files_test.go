@@ -1,0 +1,80 @@
+package repair_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/remote"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// unreadableFileTransport cannot read the first sector of the file at path while hasBadSector is set. A replacement of the
+// file clears that.
+type unreadableFileTransport struct {
+	transport.Transport
+	path         string
+	hasBadSector *atomic.Bool
+	failureCount *atomic.Int64
+}
+
+func (b unreadableFileTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	if path == b.path && offset < 512 && b.hasBadSector.Load() {
+		b.failureCount.Add(1)
+		return nil, transport.ErrUnreadable
+	}
+	return b.Transport.Read(ctx, path, offset, length)
+}
+
+func (b unreadableFileTransport) Replace(ctx context.Context, path string, data []byte) error {
+	if path == b.path {
+		b.hasBadSector.Store(false)
+	}
+	return b.Transport.Replace(ctx, path, data)
+}
+
+// repairBadSector makes the first sector of a file of the first server unreadable, and returns the first error of a
+// repair, a verification and a push.
+func repairBadSector(t *testing.T, r *Remote, path string) error {
+	var hasBadSector atomic.Bool
+	var failureCount atomic.Int64
+	ctx, lab := t.Context(), r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+		return unreadableFileTransport{server, path, &hasBadSector, &failureCount}
+	}).OpenClone(false)
+	PushCommits(t, lab, "key", 3, 100)
+	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	hasBadSector.Store(true)
+	CommitKey(t, lab, "later", "1")
+	_, err := lab.Repair(ctx, bkv.RepairOptions{})
+	if err == nil {
+		_, err = lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{})
+	}
+	if err == nil {
+		_, err = lab.Push(ctx, bkv.PushOptions{})
+	}
+	if failureCount.Load() == 0 {
+		t.Errorf("%s was never read", path)
+	}
+	return err
+}
+
+func TestUnreadableFileCountsAsCorrupt(t *testing.T) {
+	for _, path := range []string{"buckets/checkpoint", "buckets/objects/manifest", "buckets/cursors/scrub", remote.FormatPath} {
+		t.Run(path, func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				if err := repairBadSector(t, r, path); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestUnreadableSectorOfTheLengthRecordIsHealed(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		knownissue.ExpectFailure(t, "KB22", transport.ErrUnreadable.Error(), repairBadSector(t, r, remote.LengthsPath))
+	})
+}
