@@ -33,7 +33,7 @@ func TestRepairDoesNotReuseAPartWithACorruptCommit(t *testing.T) {
 	})
 }
 
-// The bit rot is in a part that no head needs, so the server is intact.
+// The bit rot is in a part that no head needs, so the server stays in service. The push sends those objects again.
 func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) {
 	runDirectedOnEachFormat(t, 2, func(w *world, lab *client) {
 		s := w.servers[1]
@@ -46,7 +46,7 @@ func TestResumedPushDoesNotFlagAServerForACorruptUnreferencedPart(t *testing.T) 
 			clear(s.disk.getData(getDataPath(part.Pack))[part.DataOffset:][:part.DataLength])
 		}
 		s.replaceDisk(s.disk, 0)
-		w.runCommand(lab, "verify", verifyRemote)
+		w.requireCorruption(w.startCommand(lab, "verify", verifyRemote), ".data is corrupt")
 		s.hasLostData = false
 		w.requireStatus(w.startCommand(lab, "push", pushBranch), bkv.PushSaved)
 		w.runCommand(lab, "verify", verifyRemote)

@@ -27,7 +27,8 @@ const (
 )
 
 // contentAudit replays a record from offset 0, hashes every committed slice, and runs the closure check on every
-// upload. It then reports each ancestor of a head that no readable and complete upload has.
+// upload. It then reports each ancestor of a head that no readable and complete upload has, and each lost object
+// that a push could still link to.
 type contentAudit struct {
 	*audit
 	metadata     *inventory
@@ -44,6 +45,8 @@ type contentAudit struct {
 	corrupt                 map[lengthlog.Slice][]remote.Problem
 	corruptCount            int
 	lostHeaders, isReplaced map[lengthlog.Slice]bool
+	// isListed has the slices in corrupt whose objects are all known.
+	isListed map[lengthlog.Slice]bool
 }
 
 // checkContent sets problems for the slices and refs of the record up to endOffset.
@@ -57,7 +60,7 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 	content := &contentAudit{
 		audit: a, metadata: metadata, hasEntry: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
 		causes: map[lengthlog.ID][]remote.Problem{}, corrupt: map[lengthlog.Slice][]remote.Problem{},
-		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{},
+		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{}, isListed: map[lengthlog.Slice]bool{},
 		deltaChecker: fetch.NewDeltaChecker(a.session, metadata),
 	}
 	for {
@@ -79,7 +82,10 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 	if err := content.recheckUnheld(ctx); err != nil {
 		return err
 	}
-	return content.reportUnheldAncestors(ctx)
+	if err := content.reportUnheldAncestors(ctx); err != nil {
+		return err
+	}
+	return content.reportUnreachedObjects(ctx)
 }
 
 func (a *contentAudit) checkRecords(ctx context.Context, records []lengthlog.Record) error {
@@ -133,7 +139,7 @@ func (a *contentAudit) addSlice(checked *download.CheckedSlice) error {
 		if a.corruptCount >= maxProblemCount {
 			problems = slices.Clone(problems[:1])
 		}
-		a.corrupt[checked.Slice] = problems
+		a.corrupt[checked.Slice], a.isListed[checked.Slice] = problems, checked.IsListed
 		a.corruptCount += len(problems)
 		a.mutex.Unlock()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -40,6 +41,8 @@ const (
 type Finder struct {
 	server  *remote.Server
 	catalog *sharedValue[catalog]
+	// committed, if not nil, has the lengths beyond which a copy does not count.
+	committed map[lengthlog.ID]lengthlog.Pack
 
 	mutex sync.Mutex
 	// tables caches object tables, which have cachedCount entries in all.
@@ -240,7 +243,9 @@ func (d *search) readLocations(
 ) error {
 	var readAhead int64
 	isSingle := len(d.missing) == 1
-	if isSingle || isSample {
+	if d.finder.committed != nil {
+		locations = d.finder.selectCommitted(locations)
+	} else if isSingle || isSample {
 		readAhead = readAheadSize
 	}
 	type identifiedReply struct {
@@ -332,4 +337,24 @@ func scanAcrossSlices(data []byte) iter.Seq2[object.Hash, []byte] {
 // NewUncountedFinder returns a Finder whose downloads count as Counters.IndexBytes, and not as transferred objects.
 func NewUncountedFinder(server *remote.Server) *Finder {
 	return NewFinder(server.ForkSession(&remote.ServerState{}))
+}
+
+// NewCommittedFinder is NewUncountedFinder for only the copies that lie within the committed lengths in packs. A rollback
+// may remove any other.
+func NewCommittedFinder(server *remote.Server, packs map[lengthlog.ID]lengthlog.Pack) *Finder {
+	finder := NewUncountedFinder(server)
+	finder.committed = map[lengthlog.ID]lengthlog.Pack{}
+	maps.Copy(finder.committed, packs)
+	return finder
+}
+
+// selectCommitted returns a copy of locations without those that f.committed does not cover.
+func (f *Finder) selectCommitted(locations [][]objectindex.Location) [][]objectindex.Location {
+	selected := make([][]objectindex.Location, len(locations))
+	for index, candidates := range locations {
+		selected[index] = slices.DeleteFunc(slices.Clone(candidates), func(location objectindex.Location) bool {
+			return location.Offset+int64(location.Length) > f.committed[location.Pack].Data
+		})
+	}
+	return selected
 }
