@@ -26,6 +26,7 @@ func confirmHeads(
 	ctx context.Context, server *remote.Server, local remote.Local, heads []remote.Head, reads *upload.PackReads,
 ) (verdict upload.Verdict, err error) {
 	expected := getHeadContents(server, heads)
+	expected.ReadBack = newReadBack(server, local)
 	if expected.Uploads, err = server.State.ListUploadsOf(ctx, local, listCommits(heads)); err != nil {
 		return upload.VerdictUnknown, err
 	}

@@ -26,6 +26,9 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	}
 	holders := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return !p.attempts[m].hasHeads() })
 	p.RunOn(ctx, holders, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].confirm(ctx) })
+	if p.IsEveryServerUsable() && len(holders) == len(p.Members) {
+		completeUnsavedCommits(ctx, p.Session, p.heads)
+	}
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
 		current := p.attempts[m]
 		return cmp.Or(current.finish(ctx, current.peer), current.deleteSavedUploads(ctx))
@@ -76,6 +79,7 @@ func (p *pairPush) cleanUp(ctx context.Context) {
 	p.abortFailed()
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
 		err := p.attempts[m].cleanUp(ctx)
+		p.attempts[m].deleteRefusedMerge()
 		if remote.IsLoss(err) {
 			m.Warnf("%v", err)
 		}

@@ -40,6 +40,9 @@ func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool 
 		_, err := confirmHeads(ctx, m.Server, s.Local, []remote.Head{head}, c.reads[m])
 		return err
 	})
+	if s.IsEveryServerUsable() {
+		completeUnsavedCommits(ctx, s, []remote.Head{head})
+	}
 	if !s.IsEveryServerUsable() {
 		return false
 	}

@@ -3,8 +3,8 @@ package remote
 import "context"
 
 // A LossMarker is a directory whose existence says that the server has lost data. After the first two, some commit lacks
-// an object, so a push must rely on no object of an ancestor. The markers are not derived data, so they are outside
-// BucketsDirectory (I7).
+// an object, so a push of release 0.3, which reads nothing back, relies on no object of an ancestor. The markers are not
+// derived data, so they are outside BucketsDirectory (I7).
 type LossMarker string
 
 const (

@@ -63,20 +63,40 @@ func WalkCommit(
 func WalkCommitSegment(ctx context.Context, reader object.Reader, hash object.Hash, segment tree.Segment,
 	visit value.Visitor,
 ) (lastKey []byte, err error) {
-	commit, err := object.ReadCommit(ctx, reader, hash)
+	root, bases, err := readTrees(ctx, reader, hash)
 	if err != nil {
 		return nil, err
 	}
-	if err := reader.Prefetch(ctx, commit.Parents); err != nil {
-		return nil, err
+	return tree.WalkAddedSegment(ctx, reader, root, bases, segment, visit)
+}
+
+// WalkChangedValues is tree.WalkChangedValues for a commit's tree and those of its parents.
+func WalkChangedValues(ctx context.Context, reader object.Reader, hash object.Hash,
+	visit value.Visitor, visitAll func(object.Hash, object.Kind) error,
+) error {
+	root, bases, err := readTrees(ctx, reader, hash)
+	if err != nil {
+		return err
 	}
-	bases := make([]object.Hash, len(commit.Parents))
+	return tree.WalkChangedValues(ctx, reader, root, bases, visit, visitAll)
+}
+
+// readTrees returns the tree of the commit hash, and those of its parents.
+func readTrees(ctx context.Context, reader object.Reader, hash object.Hash) (root object.Hash, bases []object.Hash, err error) {
+	commit, err := object.ReadCommit(ctx, reader, hash)
+	if err != nil {
+		return root, nil, err
+	}
+	if err := reader.Prefetch(ctx, commit.Parents); err != nil {
+		return root, nil, err
+	}
+	bases = make([]object.Hash, len(commit.Parents))
 	for index, parentHash := range commit.Parents {
 		parent, err := object.ReadCommit(ctx, reader, parentHash)
 		if err != nil {
-			return nil, err
+			return root, nil, err
 		}
 		bases[index] = parent.Tree
 	}
-	return tree.WalkAddedSegment(ctx, reader, commit.Tree, bases, segment, visit)
+	return commit.Tree, bases, nil
 }

@@ -31,16 +31,27 @@ type OwnSlice struct {
 	Link
 	// DataStart, DataEnd and IndexEnd are the digests of sampleLength bytes, and Index is that of the header and the table.
 	DataStart, DataEnd, IndexEnd, Index lengthlog.ID
+	// IsVerified is set if this session has sent the slice, or has read all of it back.
+	IsVerified bool `json:"-"`
+	// Purpose is set for an element of ServerState.Parts, except in the state of an earlier release.
+	Purpose PartPurpose `json:",omitzero"`
+}
+
+// PartPurpose says for which head a part was written, and when.
+type PartPurpose struct {
+	Head
+	UnixTime int64
 }
 
 // NewOwnSlice returns the OwnSlice of link. data and index are its two appends without their markers.
 func NewOwnSlice(link Link, data, index []byte) OwnSlice {
 	return OwnSlice{
-		Link:      link,
-		DataStart: lengthlog.ComputeDigest(data[:min(len(data), sampleLength)]),
-		DataEnd:   lengthlog.ComputeDigest(data[max(len(data)-sampleLength, 0):]),
-		IndexEnd:  lengthlog.ComputeDigest(index[max(len(index)-sampleLength, 0):]),
-		Index:     lengthlog.ComputeDigest(index),
+		Link:       link,
+		DataStart:  lengthlog.ComputeDigest(data[:min(len(data), sampleLength)]),
+		DataEnd:    lengthlog.ComputeDigest(data[max(len(data)-sampleLength, 0):]),
+		IndexEnd:   lengthlog.ComputeDigest(index[max(len(index)-sampleLength, 0):]),
+		Index:      lengthlog.ComputeDigest(index),
+		IsVerified: true,
 	}
 }
 
@@ -60,7 +71,7 @@ func (o OwnSlice) ListSamples(includesTable bool) []Sample {
 
 // OwnUpload is what this client has written for Head.
 type OwnUpload struct {
-	Head object.Hash
+	CommitRange
 	// Slices are the parts, oldest first, and then the slice that links to them.
 	Slices []OwnSlice
 	// Dependencies are the lengths that the other links of that slice need.
@@ -101,7 +112,8 @@ func (l PackLengths) AddUpload(upload OwnUpload) {
 	}
 }
 
-// AddUpload adds upload to m.UnsavedUploads, unless that has it.
+// AddUpload adds upload to m.UnsavedUploads, unless that has it. It may evict the oldest, whose commits stay in
+// m.UnsavedCommits until they have been read back.
 func (m *ServerState) AddUpload(upload OwnUpload) {
 	isSame := func(other OwnUpload) bool { return other.GetLastSlice() == upload.GetLastSlice() }
 	if !slices.ContainsFunc(m.UnsavedUploads, isSame) {
@@ -131,24 +143,31 @@ func (m *ServerState) DeleteUploads(uploads []OwnUpload) {
 // ListUploadsOf returns the elements of m.UnsavedUploads whose heads are among commits or their ancestors. The server's
 // slices of commits may depend on those uploads.
 func (m *ServerState) ListUploadsOf(ctx context.Context, local Local, commits []object.Hash) ([]OwnUpload, error) {
+	return selectAncestors(ctx, local, m.UnsavedUploads, func(upload OwnUpload) object.Hash { return upload.Head }, commits)
+}
+
+// selectAncestors returns the elements whose heads are among commits or their ancestors.
+func selectAncestors[T any](
+	ctx context.Context, local Local, elements []T, getHead func(T) object.Hash, commits []object.Hash,
+) ([]T, error) {
 	if len(commits) == 0 {
 		return nil, nil
 	}
 	var candidates []object.Hash
 	isUnrelated := map[object.Hash]bool{}
-	for _, upload := range m.UnsavedUploads {
-		switch {
-		case slices.Contains(commits, upload.Head):
-		case local.Graph.Contains(upload.Head):
-			candidates = append(candidates, upload.Head)
-		case local.HasHistory(upload.Head): // ListNew would download its whole deferred history
-			bases, err := local.Graph.FindMergeBasesOfSets(ctx, []object.Hash{upload.Head}, commits)
+	for _, element := range elements {
+		switch head := getHead(element); {
+		case slices.Contains(commits, head):
+		case local.Graph.Contains(head):
+			candidates = append(candidates, head)
+		case local.HasHistory(head): // ListNew would download its whole deferred history
+			bases, err := local.Graph.FindMergeBasesOfSets(ctx, []object.Hash{head}, commits)
 			if err != nil {
 				return nil, err
 			}
-			isUnrelated[upload.Head] = !slices.Contains(bases, upload.Head)
+			isUnrelated[head] = !slices.Contains(bases, head)
 		default:
-			isUnrelated[upload.Head] = true
+			isUnrelated[head] = true
 		}
 	}
 	if len(candidates) > 0 {
@@ -160,5 +179,5 @@ func (m *ServerState) ListUploadsOf(ctx context.Context, local Local, commits []
 			isUnrelated[commit] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(m.UnsavedUploads), func(upload OwnUpload) bool { return isUnrelated[upload.Head] }), nil
+	return slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return isUnrelated[getHead(element)] }), nil
 }

@@ -28,7 +28,7 @@ func TestListUploadsOfReadsNoDeferredHistory(t *testing.T) {
 	unrelated := writeCommit(object.Commit{Generation: 101, Message: "unrelated"}, base)
 	head := writeCommit(object.Commit{Generation: 102}, uploaded)
 
-	state := ServerState{UnsavedUploads: []OwnUpload{{Head: unrelated}, {Head: uploaded}}}
+	state := ServerState{UnsavedUploads: []OwnUpload{{CommitRange: CommitRange{Head: unrelated}}, {CommitRange: CommitRange{Head: uploaded}}}}
 	local := Local{Store: presentStore{}, Graph: graph.New(objects), IsLazy: true}
 	uploads, err := state.ListUploadsOf(t.Context(), local, []object.Hash{head})
 	if err != nil || len(uploads) != 1 || uploads[0].Head != uploaded {

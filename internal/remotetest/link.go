@@ -68,8 +68,8 @@ type Link struct {
 	// ResetInterval, if not 0, is the number of bytes after each of which all requests in progress fail.
 	ResetInterval int64
 
-	// ByteCount is the number of bytes that have arrived.
-	ByteCount atomic.Int64
+	// ByteCount is the number of bytes that have arrived, and ReadByteCount that of the replies among them.
+	ByteCount, ReadByteCount atomic.Int64
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -121,6 +121,7 @@ func (l linkTransport) Read(ctx context.Context, path string, offset, length int
 	data, readErr := l.Transport.Read(ctx, path, offset, length)
 	linkErr := l.link.transferBytes(ctx, len(data), func(start, end int) error {
 		received = data[:end]
+		l.link.ReadByteCount.Add(int64(end - start))
 		l.onReceive(end - start)
 		return nil
 	})

@@ -45,7 +45,7 @@ func newLocalRemote(t *testing.T, serverCount int, sizes remote.Sizes) *Remote {
 			}, nil
 		}
 	})
-	r.initServers(GetDefaultFormat())
+	r.SetReadBackSize(1).initServers(GetDefaultFormat())
 	return r
 }
 

@@ -87,6 +87,7 @@ func StartWithFormat(t *testing.T, serverCount, version int) *Remote {
 		OnWarning:    func(message string) { t.Log("warning:", message) },
 		StartUpkeep:  skipUpkeep,
 	}
+	r.SetReadBackSize(1)
 	for index, server := range r.Servers {
 		server.fileServer = MustReturn(fileserver.Start(fileserver.Config{Root: r.Roots[index]}))
 		r.URLs[index] = server.fileServer.URL
@@ -105,8 +106,15 @@ func StartWithSmallPacks(t *testing.T, serverCount int) *Remote {
 // UseSmallPacks makes the next clones write small parts and packs, and returns r.
 func (r *Remote) UseSmallPacks() *Remote {
 	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) {
-		environment.Sizes = remote.Sizes{Part: 16 << 10, Pack: 256 << 10, Reserve: 1 << 10}
+		environment.Sizes = remote.Sizes{Part: 16 << 10, Pack: 256 << 10, ReadBack: 1, Reserve: 1 << 10}
 	})
+	return r
+}
+
+// SetReadBackSize sets remote.Sizes.ReadBack for the next clones, and returns r. A Remote starts with 1, so that small
+// values have deltas and reuse paths too. 0 selects the product's default.
+func (r *Remote) SetReadBackSize(size int) *Remote {
+	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) { environment.Sizes.ReadBack = size })
 	return r
 }
 

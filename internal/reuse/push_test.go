@@ -210,12 +210,12 @@ func TestPushSendsAValueWhoseLossWasAccepted(t *testing.T) {
 	}
 }
 
-func TestRenameTakesTheRoundTripsOfAnyPush(t *testing.T) {
-	servers := StartMetered(t)
+func TestSmallRenameTakesTheRoundTripsOfAnyPush(t *testing.T) {
+	servers := StartMetered(t).SetReadBackSize(0)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "data")
 	values := ReadAllValues(t, lab, "HEAD")
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil) // Its epoch makes a push check for accepted losses.
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	PushCommits(t, lab, "other", 2, 1)
 	restoreBackups := servers.TakeBackups()
 	countRoundTrips := func(commit func(*testing.T, *bkv.Repository)) int {

@@ -43,7 +43,7 @@ func listMutations() []mutation {
 		{"I5: leave objects out without a confirmation", "^I5: ",
 			"internal/remote/upload/plan.go", "isConfirmed := make(", "return true, nil"},
 		{"I5: send a delta without its base", "^I5: ",
-			"internal/remote/upload/send_deltas.go", "if base = pack.GetDeltaBase(record);", "return record, pack.GetDeltaBase(record)"},
+			"internal/remote/upload/send_deltas.go", "if base = pack.GetDeltaBase(record);", "return record, object.Hash{}"},
 		{"I5: omit an object to which no reuse path leads", "^I5: ",
 			"internal/reuse/finder.go", "if s.oldBytes >= minCandidateBytes {", `isReused = map[object.Hash]bool{}
 			for hash, added := range s.candidates { isReused[hash] = added.isOld && added.isUnmatched }

@@ -39,6 +39,23 @@ var errSegmentEnded = errors.New("the segment has ended")
 // Together the segments visit all that WalkAdded must, and maybe other chunks of bases than it does.
 func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
 	visit value.Visitor) (lastKey []byte, err error) {
+	return walkAdded(ctx, reader, root, bases, segment, visit, nil)
+}
+
+// WalkChangedValues is WalkAddedSegment for the whole tree. It also calls visitAll for at least those objects of the
+// added values that visit does not get because a base value has them. If both get an object, visit gets it first.
+func WalkChangedValues(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash,
+	visit value.Visitor, visitAll func(object.Hash, object.Kind) error) error {
+	wholeValues := value.NewWalker(reader, value.IgnoreReplaced(visitAll))
+	if _, err := walkAdded(ctx, reader, root, bases, Segment{}, visit, wholeValues); err != nil {
+		return err
+	}
+	return wholeValues.Flush(ctx)
+}
+
+// walkAdded is WalkAddedSegment. wholeValues, if not nil, gets each added value that may share an object with a base value.
+func walkAdded(ctx context.Context, reader object.Reader, root object.Hash, bases []object.Hash, segment Segment,
+	visit value.Visitor, wholeValues *value.Walker) (lastKey []byte, err error) {
 	if root == EmptyRoot || slices.Contains(bases, root) {
 		return nil, nil
 	}
@@ -46,7 +63,7 @@ func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Has
 	if err != nil {
 		return nil, err
 	}
-	visitCount := 0
+	visitCount, hasBaseValues := 0, false
 	countVisit := func(hash object.Hash, kind object.Kind, replaced value.BlobSet) error {
 		visitCount++
 		return visit(hash, kind, replaced)
@@ -62,10 +79,16 @@ func WalkAddedSegment(ctx context.Context, reader object.Reader, root object.Has
 		emit: func(result *walkTask) error {
 			for _, replaced := range result.replacedValues {
 				values.AddBase(replaced)
+				hasBaseValues = true
 			}
 			err := countVisit(result.addedNode.hash, object.KindNode, nil)
 			for index := 0; err == nil && index < len(result.addedValues); index++ {
-				err = values.AddValue(ctx, result.addedValues[index], result.replacedBlobs[index])
+				added := result.addedValues[index]
+				err = values.AddValue(ctx, added, result.replacedBlobs[index])
+				// A large value is queued, so a later base value can affect it.
+				if err == nil && wholeValues != nil && (hasBaseValues || added.Size > value.MaxBlobSize) {
+					err = wholeValues.AddValue(ctx, added, nil)
+				}
 			}
 			if err == nil && result.addedNode.level == 0 && segment.ObjectCount > 0 && visitCount >= segment.ObjectCount {
 				lastKey, err = bytes.Clone(result.addedNode.last), errSegmentEnded

@@ -1,16 +1,30 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-var errCorruptEarlierUpload = errors.New("an earlier upload that the plan relies on is corrupt")
+const (
+	// partCheckBatchSize is the number of parts whose tables checkParts holds in memory.
+	partCheckBatchSize = 64
+	// maxPartAge is the time after which a push forgets the parts of another, unfinished one, which enlarge ServerState.
+	maxPartAge = 30 * 24 * time.Hour
+)
+
+var (
+	errCorruptEarlierUpload = errors.New("an earlier upload that the plan relies on is corrupt")
+	errCorruptPart          = errors.New("a part of an interrupted push is corrupt")
+)
 
 // listReliedUploads returns the unsaved uploads behind those closure slices of the plan that isSelected accepts.
 func (t *Transfer) listReliedUploads(ctx context.Context, isSelected func(*closureSlice) bool) ([]remote.OwnUpload, error) {
@@ -38,7 +52,11 @@ func (t *Transfer) startReuseCheck(ctx context.Context) error {
 // finishReuseCheck returns errCorruptEarlierUpload if the server lacks part of those uploads. The next plan then sends
 // their objects again.
 func (t *Transfer) finishReuseCheck(ctx context.Context) error {
-	if verdict, err := ConfirmPacks(ctx, t.server, t.reused, &t.reusedReads); verdict != VerdictLost {
+	verdict, err := ConfirmPacks(ctx, t.server, t.reused, &t.reusedReads)
+	if verdict == VerdictSaved {
+		err = t.readReusedUploads(ctx)
+	}
+	if verdict != VerdictLost && !errors.Is(err, errCorruptEarlierUpload) {
 		return err
 	}
 	isUnusable := map[lengthlog.Slice]bool{}
@@ -52,6 +70,82 @@ func (t *Transfer) finishReuseCheck(ctx context.Context) error {
 	state := t.server.State
 	state.Unreferenced = slices.DeleteFunc(state.Unreferenced, func(ref remote.KnownRef) bool { return isUnusable[ref.Slice] })
 	return errCorruptEarlierUpload
+}
+
+// readReusedUploads reads back the commits of t.reused that this session has not verified. It returns
+// errCorruptEarlierUpload if an object is unreadable.
+func (t *Transfer) readReusedUploads(ctx context.Context) error {
+	readBack := t.sender.readBack
+	commits, err := readBack.listCommits(ctx, listRanges(t.reused.Uploads), t.server.State.IsVerified)
+	if err != nil || len(commits) == 0 {
+		return err
+	}
+	check, err := readBack.newObjectCheck(ctx)
+	if err != nil {
+		return err
+	}
+	var unreadable []object.Hash
+	err = t.runWithCommits(ctx, func(ctx context.Context) (err error) {
+		unreadable, err = check.listUnreadableIn(ctx, commits, listHints(t.reused.Uploads))
+		return err
+	})
+	if err != nil || len(unreadable) > 0 {
+		return cmp.Or(err, errCorruptEarlierUpload)
+	}
+	t.server.State.RecordVerified(commits)
+	return nil
+}
+
+// splitParts returns those of parts that were written for a ref or a commit of p, and those that a push of other heads may
+// still resume.
+func (p *Plan) splitParts(parts []remote.OwnSlice) (own, others []remote.OwnSlice) {
+	isOwn := map[remote.Head]bool{{}: true}
+	for _, part := range parts {
+		head := part.Purpose.Head
+		if _, found := isOwn[head]; !found {
+			isOwn[head] = slices.ContainsFunc(p.steps, func(step *planStep) bool {
+				return step.Name == head.Name || slices.Contains(step.commits, head.Commit)
+			})
+		}
+		if isOwn[head] {
+			own = append(own, part)
+		} else if time.Since(time.Unix(part.Purpose.UnixTime, 0)) < maxPartAge {
+			others = append(others, part)
+		}
+	}
+	return own, others
+}
+
+// checkParts reads back each of usedParts that this session has not verified, and returns errCorruptPart if one is
+// corrupt. It follows the upload of the other objects, so that a push which is killed again has made progress.
+func (s *sender) checkParts(ctx context.Context, usedParts map[int32]bool) error {
+	indexes := slices.DeleteFunc(slices.Sorted(maps.Keys(usedParts)), func(index int32) bool {
+		_, isChecked := s.isCorruptPart.Load(index)
+		return isChecked || s.parts[index].IsVerified
+	})
+	for batch := range slices.Chunk(indexes, partCheckBatchSize) {
+		selected := make([]lengthlog.Slice, len(batch))
+		for position, index := range batch {
+			selected[position] = s.parts[index].Slice
+		}
+		err := download.CheckSlices(ctx, s.upload.server, selected, func(position int, checked *download.CheckedSlice) error {
+			s.isCorruptPart.Store(batch[position], !checked.IsIntact())
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(indexes, s.isPartExcluded) {
+		return errCorruptPart
+	}
+	return nil
+}
+
+// isPartExcluded reports whether checkParts has found the part at index to be corrupt. It is safe for concurrent use.
+func (s *sender) isPartExcluded(index int32) bool {
+	isCorrupt, _ := s.isCorruptPart.Load(index)
+	return isCorrupt == true
 }
 
 // selectIntactParts returns those of parts whose samples server has. It is safe for concurrent use.

@@ -18,6 +18,11 @@ type unsentObject struct {
 	kind object.Kind
 	// deltaRecord, if not nil, is sent in place of the standalone record.
 	deltaRecord []byte
+	// required, if not zero, makes the object a dependent. If the server has an intact copy of required, only
+	// deltaRecord is sent.
+	required object.Hash
+	// isReused is set if omitting the object needs a reuse path.
+	isReused bool
 }
 
 func (o unsentObject) appendRecord(buffer []byte, local remote.Store) ([]byte, error) {

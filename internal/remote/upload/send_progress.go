@@ -37,10 +37,11 @@ func (s *sender) startCount(ctx context.Context, steps []*planStep) (stop func()
 	ctx, cancel := context.WithCancel(ctx)
 	var count sync.WaitGroup
 	count.Go(func() {
+		covered := coveredSet{}
 		for _, step := range steps {
 			// The upload makes the same walk, and reports any error.
-			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, s.newReuseSelector(), func(next unsentObject) error {
-				if next.deltaRecord != nil {
+			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, s.newReuseSelector(), covered, func(next unsentObject) error {
+				if next.deltaRecord != nil || !next.required.IsZero() {
 					report(int64(len(next.deltaRecord)))
 				} else if size, err := store.GetRecordSize(next.hash); err == nil { // a lazy clone may lack the object
 					report(int64(size))

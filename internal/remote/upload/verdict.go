@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/remote/download"
 )
 
 // PackContents is what the packs must contain for an entry or a head to count as saved.
@@ -20,6 +20,8 @@ type PackContents struct {
 	samples []remote.Sample
 	// Uploads are earlier uploads on which those slices may depend.
 	Uploads []remote.OwnUpload
+	// ReadBack is required with Uploads.
+	ReadBack ReadBack
 	// isForReuse is set before a new slice is linked to Uploads. Every table is then read, and no copy counts.
 	isForReuse bool
 }
@@ -56,7 +58,7 @@ func ConfirmPacks(ctx context.Context, server *remote.Server, expected PackConte
 	case expected.isForReuse:
 		err = reads.mismatched.checkSamples(corruptUploads[0].ListSamples(true))
 	default:
-		err = requireCopies(ctx, server, corruptUploads, reads.mismatched)
+		err = expected.ReadBack.requireReadable(ctx, corruptUploads, reads.mismatched)
 	}
 	if remote.IsLoss(err) {
 		return VerdictLost, err
@@ -109,80 +111,23 @@ func selectCommitted(
 	return lengths, corruptUploads, nil
 }
 
-// requireCopies returns a *remote.LossError unless readers find the objects of each of corruptUploads elsewhere: in a
-// replacement of each corrupt slice, or in another upload of its head.
-func requireCopies(ctx context.Context, server *remote.Server, corruptUploads []remote.OwnUpload, mismatched mismatchSet) error {
-	var keys []lengthlog.ID
-	search := copySearch{server: server, losses: map[lengthlog.Slice]error{}, results: map[lengthlog.ID]bool{}}
-	for _, upload := range corruptUploads {
-		keys = append(keys, remote.GetCommitID(upload.Head))
-		for _, slice := range upload.Slices {
-			if loss := mismatched.checkSamples(slice.ListSamples(false)); loss != nil {
-				keys, search.losses[slice.Slice] = append(keys, remote.GetSliceID(slice.Slice)), loss
-			}
-		}
+// requireReadable returns a *remote.LossError unless the server returns every object of the commits of corruptUploads.
+func (r ReadBack) requireReadable(ctx context.Context, corruptUploads []remote.OwnUpload, mismatched mismatchSet) error {
+	// The commits of an upload of an earlier release are unknown.
+	if index := slices.IndexFunc(corruptUploads, func(upload remote.OwnUpload) bool { return upload.Bases == nil }); index >= 0 {
+		return mismatched.checkSamples(corruptUploads[index].ListSamples(false))
 	}
-	var err error
-	if search.slicesByKey, err = download.FindCommittedSlices(ctx, server, keys); err != nil {
+	commits, err := r.listCommits(ctx, listRanges(corruptUploads), func(object.Hash) bool { return false })
+	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(search.losses, func(slice lengthlog.Slice, _ error) bool {
-		return len(search.slicesByKey[remote.GetSliceID(slice)]) > 0
-	})
-	for _, upload := range corruptUploads {
-		var loss error
-		for _, slice := range upload.Slices {
-			loss = cmp.Or(loss, search.losses[slice.Slice])
-		}
-		if loss == nil {
-			continue
-		}
-		if found, err := search.hasCopy(ctx, remote.GetCommitID(upload.Head)); !found {
-			return cmp.Or(err, loss)
-		}
-	}
-	return nil
-}
-
-// copySearch looks for uploads that need no lost slice.
-type copySearch struct {
-	server *remote.Server
-	// losses has the error of each corrupt slice that has no replacement.
-	losses map[lengthlog.Slice]error
-	// slicesByKey has the entries of the slice index that were read in advance.
-	slicesByKey map[lengthlog.ID][]lengthlog.Slice
-	// results has the result of hasCopy for each commit. It is false during the call, which ends a cycle of links.
-	results map[lengthlog.ID]bool
-}
-
-// hasCopy reports whether some upload holds commit, and needs no lost slice. A link to a lost slice is harmless if the
-// commit that it names has a copy too. A link to a part, as in a resumed upload, names none.
-func (c copySearch) hasCopy(ctx context.Context, commit lengthlog.ID) (found bool, err error) {
-	if result, isVisited := c.results[commit]; isVisited || commit.IsZero() {
-		return result, nil
-	}
-	c.results[commit] = false
-	slicesByKey := c.slicesByKey
-	if len(slicesByKey[commit]) == 0 {
-		if slicesByKey, err = download.FindCommittedSlices(ctx, c.server, []lengthlog.ID{commit}); err != nil {
-			return false, err
-		}
-	}
-	isLost := func(slice lengthlog.Slice) bool { return c.losses[slice] != nil }
-	headers, err := c.server.ReadHeaders(ctx, slices.DeleteFunc(slices.Clone(slicesByKey[commit]), isLost))
+	check, err := r.newObjectCheck(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
-	isBroken := func(link remote.Link) bool {
-		if !isLost(link.Slice) {
-			return false
-		}
-		hasCopy, searchErr := c.hasCopy(ctx, link.Commit)
-		err = cmp.Or(err, searchErr)
-		return !hasCopy
+	if unreadable, err := check.listUnreadableIn(ctx, commits, nil); err != nil || len(unreadable) > 0 {
+		return cmp.Or(err, mismatched.checkSamples(corruptUploads[0].ListSamples(false)))
 	}
-	c.results[commit] = slices.ContainsFunc(headers, func(header *remote.Header) bool {
-		return header != nil && !slices.ContainsFunc(header.Dependencies, isBroken)
-	})
-	return c.results[commit], err
+	r.Server.State.RecordVerified(commits)
+	return nil
 }

@@ -1,0 +1,76 @@
+package remote
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// CommitRange is the set of commits that one upload adds: Head and its ancestors, without those of Bases.
+type CommitRange struct {
+	Head object.Hash
+	// Bases is nil in the state of an earlier release, and empty if the range is the whole history of Head.
+	Bases []object.Hash `json:",omitzero"`
+}
+
+// ListCommits returns the commits of r. Without Bases, only Head is known.
+func (r CommitRange) ListCommits(ctx context.Context, local Local) ([]object.Hash, error) {
+	if r.Bases == nil {
+		return []object.Hash{r.Head}, nil
+	}
+	commits, _, err := local.Graph.ListNew(ctx, []object.Hash{r.Head}, r.Bases)
+	return commits, err
+}
+
+// UnsavedRange is a range for which this client may have sent an entry, and which no push has yet saved on every server.
+type UnsavedRange struct {
+	CommitRange
+	// Name is the ref that was pushed.
+	Name string
+	// IsNew is set if this session has uploaded all of the range.
+	IsNew bool `json:"-"`
+}
+
+// AddUnsavedRange adds the commits of a push of the ref name to m.UnsavedCommits. Consecutive pushes share an element.
+func (m *ServerState) AddUnsavedRange(name string, added CommitRange) {
+	for index := range m.UnsavedCommits {
+		stored := &m.UnsavedCommits[index]
+		if stored.Head == added.Head && slices.Equal(stored.Bases, added.Bases) {
+			return
+		}
+		if stored.Name == name && slices.Equal(added.Bases, []object.Hash{stored.Head}) {
+			stored.Head = added.Head
+			return
+		}
+	}
+	m.UnsavedCommits = append(m.UnsavedCommits, UnsavedRange{CommitRange: added, Name: name, IsNew: true})
+}
+
+// ListUnsavedRangesOf returns the elements of m.UnsavedCommits whose heads are among commits or their ancestors.
+func (m *ServerState) ListUnsavedRangesOf(ctx context.Context, local Local, commits []object.Hash) ([]UnsavedRange, error) {
+	return selectAncestors(ctx, local, m.UnsavedCommits, func(r UnsavedRange) object.Hash { return r.Head }, commits)
+}
+
+// DeleteUnsavedRanges deletes the elements of m.UnsavedCommits that have the head of one of ranges.
+func (m *ServerState) DeleteUnsavedRanges(ranges []UnsavedRange) {
+	isDeleted := map[object.Hash]bool{}
+	for _, next := range ranges {
+		isDeleted[next.Head] = true
+	}
+	m.UnsavedCommits = slices.DeleteFunc(m.UnsavedCommits, func(stored UnsavedRange) bool { return isDeleted[stored.Head] })
+}
+
+// RecordVerified records that this session has committed on the server, or has read back from it, every byte of commits
+// and of the values that they change.
+func (m *ServerState) RecordVerified(commits []object.Hash) {
+	if m.verifiedCommits == nil {
+		m.verifiedCommits = map[object.Hash]bool{}
+	}
+	for _, commit := range commits {
+		m.verifiedCommits[commit] = true
+	}
+}
+
+// IsVerified reports whether RecordVerified has been called for commit.
+func (m *ServerState) IsVerified(commit object.Hash) bool { return m.verifiedCommits[commit] }
