@@ -189,8 +189,11 @@ func (r *Repository) commitChange(
 		if err != nil || computed.Status != MergeMerged || options.DryRun {
 			return computed, err
 		}
-		if err := r.objects.DownloadCopied(ctx, target.Commit, computed.Tree, head.tree); err != nil {
-			return computed, err
+		// A resolution or a rule can take values from base too, which for a revert is the newer commit.
+		for _, source := range []Hash{target.Commit, base} {
+			if err := r.objects.DownloadCopied(ctx, source, computed.Tree, head.tree); err != nil {
+				return computed, err
+			}
 		}
 		if changes, changeCount, err = listPlannedChanges(ctx, computed, head); err != nil {
 			return computed, err
