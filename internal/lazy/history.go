@@ -70,18 +70,21 @@ func (s *Store) EnsureMergeHistory(ctx context.Context, heads ...object.Hash) er
 	return s.EnsureHistory(ctx, heads...)
 }
 
-// EnsurePushHistory fetches the deferred history unless the new commits of heads lead to commits that
-// the remote is known to have. A push would otherwise send the remote's own history back to it.
+// EnsurePushHistory is EnsureHistoryUntil for heads, and the heads that any server of session is known to have.
 func (s *Store) EnsurePushHistory(ctx context.Context, session *mirror.Session, heads []remote.Head) error {
-	if !s.IsLazy() {
-		return nil
-	}
-	commits, known := make([]object.Hash, len(heads)), fetch.ListKnownHeads(session)
+	commits := make([]object.Hash, len(heads))
 	for index, head := range heads {
 		commits[index] = head.Commit
 	}
-	if !slices.ContainsFunc(known, func(head object.Hash) bool { return !s.Graph.Contains(head) }) {
-		return nil
+	return s.EnsureHistoryUntil(ctx, commits, fetch.ListKnownHeads(session))
+}
+
+var _ remote.DeferredHistory = (*Store)(nil)
+
+// LacksHistoryUntil implements remote.DeferredHistory.
+func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.Hash) (bool, error) {
+	if !s.IsLazy() || !slices.ContainsFunc(known, func(head object.Hash) bool { return !s.Graph.Contains(head) }) {
+		return false, nil
 	}
 	added, _, err := s.Graph.ListNew(WithoutDownloads(ctx), commits, known)
 	if err == nil && len(added) > 0 {
@@ -90,10 +93,23 @@ func (s *Store) EnsurePushHistory(ctx context.Context, session *mirror.Session, 
 			err = object.ErrMissing // a root commit can lie behind any known head
 		}
 	}
-	if !errors.Is(err, object.ErrMissing) {
+	if errors.Is(err, object.ErrMissing) {
+		return true, nil
+	}
+	return false, err
+}
+
+// EnsureHistoryUntil implements remote.DeferredHistory.
+func (s *Store) EnsureHistoryUntil(ctx context.Context, commits, known []object.Hash) error {
+	if isLacking, err := s.LacksHistoryUntil(ctx, commits, known); !isLacking {
 		return err
 	}
-	err = s.EnsureHistory(ctx, append(commits, known...)...)
+	// A head that only a tracking ref or a server's reply has named may be absent.
+	present := slices.DeleteFunc(slices.Clone(known), func(head object.Hash) bool {
+		found, _ := s.Has(head)
+		return !found
+	})
+	err := s.EnsureHistory(ctx, slices.Concat(commits, present)...)
 	if errors.Is(err, failure.ErrCorrupt) {
 		// The history of known only shortens the upload, so corruption on another branch must not fail the push.
 		return s.EnsureHistory(ctx, commits...)

@@ -27,8 +27,8 @@ func (p *serverPush) startEarly(ctx context.Context) error {
 			}
 		}
 	}
-	early, err := upload.NewPlan(ctx, p.server, p.local, p.heads)
-	if err != nil {
+	early, err := upload.NewEarlyPlan(ctx, p.server, p.local, p.heads)
+	if early == nil {
 		return err
 	}
 	durable := state.Durable

@@ -33,6 +33,15 @@ type Local struct {
 	SaveState func(server *Server) error
 }
 
+// DeferredHistory is implemented by the Local.Reader of a clone that may have deferred the history of some commits.
+type DeferredHistory interface {
+	// LacksHistoryUntil reports whether the ancestors of commits lead into deferred history, other than through known.
+	// Graph.ListNew would then return commits that known have, up to the whole history.
+	LacksHistoryUntil(ctx context.Context, commits, known []object.Hash) (bool, error)
+	// EnsureHistoryUntil fetches the deferred history if LacksHistoryUntil returns true.
+	EnsureHistoryUntil(ctx context.Context, commits, known []object.Hash) error
+}
+
 // HasHistory reports whether ancestry queries on commit can be answered without a walk of slices.
 func (l Local) HasHistory(commit object.Hash) bool {
 	return l.Graph.Contains(commit) || (l.IsLazy && l.Has(commit))

@@ -39,8 +39,18 @@ type planDependency struct {
 	closureSlice *closureSlice
 }
 
-// NewPlan plans the upload of heads from what ServerState says that the server holds.
+// NewPlan plans the upload of heads from what ServerState says that the server holds. A lazy clone first fetches its
+// deferred history, if the new commits do not lead to heads of this server.
 func NewPlan(ctx context.Context, server *remote.Server, local remote.Local, heads []remote.Head) (*Plan, error) {
+	return buildPlan(ctx, server, local, heads, true)
+}
+
+// NewEarlyPlan is NewPlan before the server's refs have been read. It returns nil instead of fetching history.
+func NewEarlyPlan(ctx context.Context, server *remote.Server, local remote.Local, heads []remote.Head) (*Plan, error) {
+	return buildPlan(ctx, server, local, heads, false)
+}
+
+func buildPlan(ctx context.Context, server *remote.Server, local remote.Local, heads []remote.Head, mayFetch bool) (*Plan, error) {
 	closureSlices := map[object.Hash]*closureSlice{}
 	var known []object.Hash
 	addClosureSlice := func(candidate *closureSlice) {
@@ -54,9 +64,9 @@ func NewPlan(ctx context.Context, server *remote.Server, local remote.Local, hea
 		}
 	}
 	// Among equal closure slices the pushed refs come first, so that their chains continue.
-	names := make([]string, len(heads))
+	names, headCommits := make([]string, len(heads)), make([]object.Hash, len(heads))
 	for index, head := range heads {
-		names[index] = head.Name
+		names[index], headCommits[index] = head.Name, head.Commit
 	}
 	for _, name := range append(names, slices.Sorted(maps.Keys(server.State.Refs))...) {
 		if ref, found := server.State.Refs[name]; found && !ref.IsMissing {
@@ -65,6 +75,15 @@ func NewPlan(ctx context.Context, server *remote.Server, local remote.Local, hea
 	}
 	for _, ref := range server.State.Unreferenced {
 		addClosureSlice(&closureSlice{KnownRef: ref})
+	}
+	if history, mayBeDeferred := local.Reader.(remote.DeferredHistory); mayBeDeferred && mayFetch {
+		if err := history.EnsureHistoryUntil(ctx, headCommits, known); err != nil {
+			return nil, err
+		}
+	} else if mayBeDeferred {
+		if isLacking, err := history.LacksHistoryUntil(ctx, headCommits, known); isLacking || err != nil {
+			return nil, err
+		}
 	}
 
 	result, isListed := &Plan{}, map[*closureSlice]bool{}
