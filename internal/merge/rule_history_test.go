@@ -13,19 +13,24 @@ import (
 
 const logRules = "[[rule]]\npattern = '*.log'\nmerge = 'union'\n"
 
-// logFormats holds the title of a log, and the format of a record with a unique number and a result that repeats.
+// logFormats holds the title of a log, and the format of a record with a unique number NN and a result RR
+// that repeats. TT and UU are the digits of NN, so that no single line identifies the record.
 var logFormats = [][2]string{
-	{"", "run %02d %s\n"},
-	{"", "run: %02d\nresult: %s\n"},
-	{"# Runs\n\n", "run: %02d\nresult: %s\n\n"},
-	{"", "---\nrun: %02d\nresult: %s\n"},
-	{"", "[run%02d]\nresult = %s\noperator = lab\n"},
-	{"logbook\n", "run %02d\n%s\n"},
-	{"", "{\n  \"run\": %d,\n  \"result\": \"%s\"\n}\n"},
-	{"", "@read%02d\n%s\n+\nIIII\n"},
-	{"", "result: %[2]s\nrun: %02[1]d\n"},
-	{"", "run: %02[1]d\nresult: %[2]s\nlog: %[1]d.txt\nsigned: yes\n"},
-	{"", "## Run %02d\n\n- %s\n- checked\n\n"},
+	{"", "run NN RR\n"},
+	{"", "run: NN\nresult: RR\n"},
+	{"# Runs\n\n", "run: NN\nresult: RR\n\n"},
+	{"", "---\nrun: NN\nresult: RR\n"},
+	{"", "[runNN]\nresult = RR\noperator = lab\n"},
+	{"logbook\n", "run NN\nRR\n"},
+	{"", "{\n  \"run\": NN,\n  \"result\": \"RR\"\n}\n"},
+	{"", "@readNN\nRR\n+\nIIII\n"},
+	{"", "result: RR\nrun: NN\n"},
+	{"", "run: NN\nresult: RR\nlog: NN.txt\nsigned: yes\n"},
+	{"", "## Run NN\n\n- RR\n- checked\n\n"},
+	{"", "day: TT\nrun: UU\nresult: RR\n"},
+	{"", "day TT\nrun UU\nRR\n\n"},
+	{"[runs]\n", "run = NN\nresult = RR\n"},
+	{"", "---\nresult: RR\nday: TT\nrun: UU\n"},
 }
 
 // mergeFromEveryHead fails unless each of heads, as the current branch, gives the same merge.
@@ -57,14 +62,15 @@ func hasEachRecordOnce(text string, records []string) bool {
 }
 
 func TestLabsThatAppendAndPullEachOtherKeepEveryRecordOnce(t *testing.T) {
-	for seed := range uint64(220) {
+	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 			title, format := logFormats[int(seed)%len(logFormats)][0], logFormats[int(seed)%len(logFormats)][1]
 			numbers, resultCount := random.Perm(90), 1+random.IntN(3)
 			generateRecord := func() string {
 				numbers = numbers[1:]
-				return fmt.Sprintf(format, 10+numbers[0], []string{"PASS", "FAIL", "SKIP"}[random.IntN(resultCount)])
+				number, result := 10+numbers[0], []string{"PASS", "FAIL", "SKIP"}[random.IntN(resultCount)]
+				return strings.NewReplacer("NN", fmt.Sprint(number), "RR", result, "TT", fmt.Sprint(number/10), "UU", fmt.Sprint(number%10)).Replace(format)
 			}
 			first := generateRecord()
 			root := f.addCommit(contents{RulesKey: logRules, "runs.log": title + first})
@@ -83,7 +89,9 @@ func TestLabsThatAppendAndPullEachOtherKeepEveryRecordOnce(t *testing.T) {
 					heads = append(heads, labs[index])
 				}
 				result := f.mergeFromEveryHead(heads)
-				if result.Status == StatusConflict {
+				if result.Status == StatusConflict && strings.Contains(format, "TT") {
+					return // two records that start with the same new line may be versions of one
+				} else if result.Status == StatusConflict {
 					t.Fatalf("format %q: %s", format, result.Conflicts[0].Reason)
 				}
 				*lab = f.recordCommit(result.Commit)
