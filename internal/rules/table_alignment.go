@@ -47,15 +47,13 @@ func getPairCost(base, side []alignedRow, oldIndex, newIndex int) int32 {
 }
 
 // alignRows returns, for each row of base, its index in side, absentIndex or ambiguousIndex. If maxAlignmentArea
-// limits the search, a row whose content repeats is ambiguous.
-func alignRows(base, side []alignedRow) ([]int, error) {
-	hunks, err := diffSequences(base, side)
-	if err != nil {
-		return nil, err
-	}
+// limits the search, a row whose content repeats is ambiguous. The search starts from hunks, which is any diff of
+// the two. cost is that of a shortest script.
+func alignRows(base, side []alignedRow, hunks []hunk) (matches []int, cost int) {
 	radius := computeSearchRadius(base, side, hunks)
 	limit := max(neighborCount, maxAlignmentArea/(len(base)+1))
-	matches := traceShortestScripts(base, side, computePrefixCosts(base, side, hunks, min(radius, limit)))
+	prefixCosts := computePrefixCosts(base, side, hunks, min(radius, limit))
+	matches = traceShortestScripts(base, side, prefixCosts)
 	if radius > limit {
 		baseCounts, sideCounts := countElements(base), countElements(side)
 		for index, row := range base {
@@ -64,7 +62,7 @@ func alignRows(base, side []alignedRow) ([]int, error) {
 			}
 		}
 	}
-	return matches, nil
+	return matches, int(prefixCosts[len(base)].getCost(len(side)))
 }
 
 func countElements[T comparable](elements []T) map[T]int {

@@ -52,14 +52,41 @@ func renumberRows(random *rand.Rand, base []numberedRow, valueCount, editCount i
 	return rows
 }
 
+// isShortestByKey reports whether edits of the rows under their keys, with deletions or additions at the end, explain
+// side in no more changes than renumberRows can make, or than any other script.
+func isShortestByKey(base, side []numberedRow) bool {
+	const maxChangeCount = 4
+	convertRow := func(row numberedRow) modelRow {
+		return modelRow{cells: [3]int{0, row.cells[0], 1000*row.cells[1] + row.cells[2]}}
+	}
+	baseRows, sideRows := mapSlice(base, convertRow), mapSlice(side, convertRow)
+	return !canTransformRows(baseRows, sideRows, min(maxChangeCount, countEditedRows(diffByIndex(baseRows, sideRows))-1))
+}
+
+// A row that takes the key of an equal one leaves that key's line unchanged. If no other row shows the renumbering,
+// see TestRenumberedEqualRowKeepsItsEdit.
 func TestRenumberingAmongFewValuesNeverMovesAnEdit(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(6000) {
 		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{5, 20, 200}[seed%3]
 		base := generateNumberedRows(random, 3+random.IntN(30), valueCount)
-		editCount := []int{0, 1, 2}[seed%3] // among fewer values, fewer edits can hide a move
-		side, index := renumberRows(random, base, valueCount, editCount), random.IntN(len(base))
-		if mergesWithStatusEdit(base, side, index) && side[index].identity != index && side[index].cells != base[index].cells {
+		side, index := renumberRows(random, base, valueCount, random.IntN(3)), random.IntN(len(base))
+		if mergesWithStatusEdit(base, side, index) && side[index].identity != index &&
+			(side[index].cells != base[index].cells || !isShortestByKey(base, side)) {
 			t.Errorf("seed %d: the edit of row %d of %v merged with %v", seed, index, base, side)
 		}
 	}
+}
+
+func TestShorterRenumberingConflicts(t *testing.T) {
+	runMergeCases(t, newTableRule("id"), []mergeCase{
+		{"moved row edited", "id,a,b,c,s\n0,4,4,0,ok\n1,4,4,0,ok\n2,4,4,3,ok\n", "id,a,b,c,s\n0,4,4,4,ok\n1,4,4,3,ok\n",
+			"id,a,b,c,s\n0,4,4,0,bad\n1,4,4,0,ok\n2,4,4,3,ok\n", "conflict: renumbered"},
+		{"equal row in a shifted range", "id,v,s\n0,a,ok\n1,b,ok\n2,b,ok\n3,c,ok\n", "id,v,s\n0,b,ok\n1,b,ok\n2,c,ok\n",
+			"id,v,s\n0,a,ok\n1,b,bad\n2,b,ok\n3,c,ok\n", "conflict: renumbered"},
+		{"equal row appended", "id,v\n0,a\n1,a\n", "id,v\n0,a\n1,a\n2,a\n", "id,v\n0,x\n1,a\n", "id,v\n0,x\n1,a\n2,a\n"},
+	})
+	runMergeCases(t, newTableRule(""), []mergeCase{
+		{"one of two equal rows deleted", ",v\n0,a\n1,a\n", ",v\n0,a\n", ",v\n0,x\n1,a\n", "conflict: renumbered"},
+		{"other row appended", ",v\n0,a\n1,a\n", ",v\n0,a\n1,a\n2,b\n", ",v\n0,x\n1,a\n", ",v\n0,x\n1,a\n2,b\n"},
+	})
 }

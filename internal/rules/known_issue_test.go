@@ -1,0 +1,52 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
+)
+
+// Each test has two histories that give the same three tables, and need different answers. It asserts the answer
+// of the first as a regular test, and that of the second as an expected failure.
+
+// expectCleanMerge fails unless the tables merge to expected. It returns the failure for a history that must conflict.
+func expectCleanMerge(t *testing.T, rule *Rule, base, left, right, expected string) error {
+	t.Helper()
+	merged, err := rule.Merge([]byte(base), []byte(left), []byte(right))
+	if err != nil {
+		return nil
+	}
+	if string(merged) != expected {
+		t.Errorf("merged to %q, expected %q", merged, expected)
+	}
+	return fmt.Errorf("merged to %q without a conflict", merged)
+}
+
+// First history: one side deletes channel 2. Second: it deletes channel 1, and renumbers channel 2 as 1.
+func TestRenumberedEqualRowKeepsItsEdit(t *testing.T) {
+	failure := expectCleanMerge(t, newTableRule("id"), "id,gain\n1,1.00\n2,1.00\n", "id,gain\n1,1.00\n",
+		"id,gain\n1,1.25\n2,1.00\n", "id,gain\n1,1.25\n")
+	knownissue.ExpectFailure(t, "KB6", "without a conflict", failure)
+}
+
+// First history: one side corrects a serial number. Second: it deletes the row, and inserts another sensor's.
+func TestRowReplacedInItsPositionKeepsItsEdit(t *testing.T) {
+	failure := expectCleanMerge(t, newTableRule(), "serial,status\n101,ok\n102,ok\n", "serial,status\n900,ok\n102,ok\n",
+		"serial,status\n101,faulty\n102,ok\n", "serial,status\n900,faulty\n102,ok\n")
+	knownissue.ExpectFailure(t, "KB6", "without a conflict", failure)
+}
+
+// First history: one side exchanges the numbers of two rows. Second: it edits one cell of each.
+func TestEditsThatResembleRenumberingMerge(t *testing.T) {
+	_, err := newTableRule("id").Merge([]byte("id,gain,status\n1,1,ok\n2,2,ok\n"), []byte("id,gain,status\n1,2,ok\n2,1,ok\n"),
+		[]byte("id,gain,status\n1,1,faulty\n2,2,ok\n"))
+	knownissue.ExpectFailure(t, "KB36", "renumbered", err)
+}
+
+// First history: one side deletes the last row. Second: a copy of the file ends after the second row.
+func TestTableTruncatedBetweenRowsConflicts(t *testing.T) {
+	failure := expectCleanMerge(t, newTableRule("id"), "id,gain\n1,1.01\n2,1.02\n3,1.03\n", "id,gain\n1,1.01\n2,1.02\n",
+		"id,gain\n1,1.25\n2,1.02\n3,1.03\n", "id,gain\n1,1.25\n2,1.02\n")
+	knownissue.ExpectFailure(t, "KB7", "without a conflict", failure)
+}
