@@ -218,6 +218,12 @@ func (h *sensorHistory) checkDeletedRow(merged object.Hash, serial int, latest [
 	if len(sides) == 0 && (isDisputed || isPresent) {
 		h.Fatalf("row %d of %v was deleted; disputed: %t", serial, h.readRows(merged), isDisputed)
 	}
+	if len(sides) == 0 {
+		return
+	}
+	if isPresent && len(h.listLatestWrites(sides[0], serial, 0)) > 0 {
+		h.Fatalf("row %d of %v was deleted by the first side", serial, h.readRows(merged))
+	}
 	if !isTaken {
 		return
 	}

@@ -63,15 +63,19 @@ func isShortestByKey(base, side []numberedRow) bool {
 	return !canTransformRows(baseRows, sideRows, min(maxChangeCount, countEditedRows(diffByIndex(baseRows, sideRows))-1))
 }
 
-// A row that takes the key of an equal one leaves that key's line unchanged. If no other row shows the renumbering,
-// see TestRenumberedEqualRowKeepsItsEdit.
+// Equal rows, and edits among few values, can hide a move. That is accepted only if no shorter script shows it; see
+// TestRenumberedEqualRowKeepsItsEdit.
 func TestRenumberingAmongFewValuesNeverMovesAnEdit(t *testing.T) {
 	for seed := range uint64(6000) {
 		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{5, 20, 200}[seed%3]
 		base := generateNumberedRows(random, 3+random.IntN(30), valueCount)
-		side, index := renumberRows(random, base, valueCount, random.IntN(3)), random.IntN(len(base))
-		if mergesWithStatusEdit(base, side, index) && side[index].identity != index &&
-			(side[index].cells != base[index].cells || !isShortestByKey(base, side)) {
+		editCount := []int{0, 1, 2, 2, 1, 2}[seed%3+seed/3000*3]
+		side, index := renumberRows(random, base, valueCount, editCount), random.IntN(len(base))
+		if !mergesWithStatusEdit(base, side, index) || side[index].identity == index {
+			continue
+		}
+		mayHideMove := side[index].cells == base[index].cells || valueCount == 5 && editCount > 0
+		if !mayHideMove || !isShortestByKey(base, side) {
 			t.Errorf("seed %d: the edit of row %d of %v merged with %v", seed, index, base, side)
 		}
 	}

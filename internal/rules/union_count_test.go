@@ -13,8 +13,8 @@ func TestUnionKeepsDeletionsInTheirSections(t *testing.T) {
 
 func TestUnionConflictsOnDeletedLineThatIsChangedBesideDeletion(t *testing.T) {
 	runMergeCases(t, &Rule{Strategy: Union}, []mergeCase{
-		{"similar line above", "sensor_1 = 1.00\nsensor_2 = 1.00\nsensor_3 = 1.00\n", "sensor_2 = 1.25\nsensor_3 = 1.00\n",
-			"sensor_1 = 1.00\nsensor_3 = 1.00\n", "conflict: changed the line"},
+		{"similar line above", "gain_of_sensor_1 = 1.00\ngain_of_sensor_2 = 1.00\ngain_of_sensor_3 = 1.00\n", "gain_of_sensor_2 = 1.25\ngain_of_sensor_3 = 1.00\n",
+			"gain_of_sensor_1 = 1.00\ngain_of_sensor_3 = 1.00\n", "conflict: changed the line"},
 	})
 }
 
