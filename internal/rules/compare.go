@@ -8,7 +8,8 @@ import (
 // Difference is a cell, field or line that differs between two versions of a value.
 type Difference struct {
 	// Row and Column locate a cell. Row holds the cells of the key columns, or the row's number. Without Row,
-	// the column itself was added, deleted or renamed, and Old and New are its names.
+	// Old and New are the names of a column: a key column with a new title, or one that a table without rows gained
+	// or lost. Any other renamed column is deleted and added.
 	Row    []string `json:"row,omitempty"`
 	Column string   `json:"column,omitempty"`
 	// Occurrence is 2 for the second row with the same key, and so on. It is 0 for the first.

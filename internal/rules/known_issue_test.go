@@ -7,10 +7,10 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 )
 
-// Each test has two histories that give the same three tables, and need different answers. It asserts the answer
-// of the first as a regular test, and that of the second as an expected failure.
+// Each test has two histories that give the same three tables, and need different answers. The merge gives that
+// of the first, so that of the second is an expected failure.
 
-// expectCleanMerge fails unless the tables merge to expected. It returns the failure for a history that must conflict.
+// expectCleanMerge returns the failure of a history that must conflict. A merge to other bytes than expected fails t.
 func expectCleanMerge(t *testing.T, rule *Rule, base, left, right, expected string) error {
 	t.Helper()
 	merged, err := rule.Merge([]byte(base), []byte(left), []byte(right))

@@ -16,7 +16,9 @@ func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 		return nil
 	}
 	isIndex := slices.Equal(p.side.rule.KeyColumns, []string{""})
-	if len(p.getChangedRows()) == 0 && !isIndex || len(other.getChangedRows()) == 0 {
+	// Among equally many rows, any other script has at least an insertion and a deletion.
+	isShortest := len(p.getChangedRows()) == 0 || len(baseNames) == len(sideNames) && len(p.getChangedRows()) <= 2
+	if isShortest && !isIndex || len(other.getChangedRows()) == 0 {
 		return nil
 	}
 	base, side := p.readAlignedRows(func(string) string { return "" })
