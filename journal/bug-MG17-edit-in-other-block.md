@@ -14,8 +14,7 @@ were not kept. The test now decides ambiguity by exhaustive search: a wrong resu
 ones produce the same bytes. That showed faults that were no such cases, all now conflicts: equal rows added at different
 positions became one, two ambiguous deletions hit one row, and insertions changed their order.
 
-**Test.** `TestEditStaysInItsBlock` and `TestRowsWithoutUniqueKeysKeepTheirIdentity`, which also passed with 60,000 seeds before
-the last change of `table_check_steps.go`. Each fails on 0.3. The script that first showed the bug passes.
+**Test.** `TestEditStaysInItsBlock` and `TestRowsWithoutUniqueKeysKeepTheirIdentity`, which also passed with 60,000 seeds. Each fails on 0.3. The script that first showed the bug passes.
 
 **Cost.** 30,000 tables of 4 to 13 rows, in which each head makes one or two changes. No merge that 0.3 got right has other bytes.
 Each of the 81 results that are still wrong has a shorter history with the same bytes; see [KB6](bug-KB6-renumbered-row.md).
