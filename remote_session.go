@@ -141,13 +141,13 @@ func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.C
 	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
 }
 
-// listPendingHeads is tracking.ListPendingHeads for the named remote, or the default one if remoteName is empty.
-func (r *Repository) listPendingHeads(remoteName string) ([]remote.Head, error) {
+// listExpectedHeads is tracking.ListHeads for the named remote, or the default one if remoteName is empty.
+func (r *Repository) listExpectedHeads(remoteName string) ([]remote.Head, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return tracking.ListPendingHeads(r.store, target.Name)
+	return tracking.ListHeads(r.store, target.Name)
 }
 
 // transfer is a session that holds its remote's lock.

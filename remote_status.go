@@ -81,7 +81,7 @@ const (
 )
 
 // GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
-// lost or unreachable is a status, not an error.
+// lost or unreachable is a status, not an error. With one URL of a pair, it returns that status with ErrPartial.
 func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) ([]ServerStatus, error) {
 	session, err := openURLs(urls, options)
 	if err != nil {
@@ -99,15 +99,15 @@ func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]
 		return nil, err
 	}
 	defer session.Close()
-	pending, err := r.listPendingHeads(remoteName)
+	expected, err := r.listExpectedHeads(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return readServerStatuses(ctx, session, pending)
+	return readServerStatuses(ctx, session, expected)
 }
 
-func readServerStatuses(ctx context.Context, session *mirror.Session, pending []remote.Head) (converted []ServerStatus, err error) {
-	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress, pending)
+func readServerStatuses(ctx context.Context, session *mirror.Session, expected []remote.Head) (converted []ServerStatus, err error) {
+	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress, expected)
 	for _, status := range statuses {
 		converted = append(converted, ServerStatus{
 			URL: status.URL, Health: status.Health, Reason: status.Reason, Format: status.Format, Epoch: status.Epoch,

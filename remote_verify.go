@@ -51,7 +51,7 @@ var errWalkStopped = errors.New("the walk was stopped")
 // VerifyRemote is the function VerifyRemote for the named remote. It also checks that the servers still
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
-	pending, err := r.listPendingHeads(remoteName)
+	expected, err := r.listExpectedHeads(remoteName)
 	var session *mirror.Session
 	if err == nil {
 		session, err = r.openBackgroundSession(remoteName)
@@ -59,7 +59,7 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), PendingHeads: pending}
+	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), ExpectedHeads: expected}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // unknownCommitTime stands for the time of a commit that a lazy clone lacks. No commit is older.
 var unknownCommitTime = time.Unix(0, 0).UTC()
 
-// listUnsavedCommits returns the ancestors of head, inclusive, that none of saved contains. isComplete is false if a lazy
-// clone lacks some of them.
-func (r *Repository) listUnsavedCommits(ctx context.Context, head Hash, saved []Hash) (unsaved []Hash, isComplete bool, err error) {
+// listUnsavedCommits returns the ancestors of head, inclusive, that none of state.Heads contains. isComplete is false if a
+// lazy clone lacks some of them.
+func (r *Repository) listUnsavedCommits(
+	ctx context.Context, head Hash, state tracking.SavedState,
+) (unsaved []Hash, isComplete bool, err error) {
+	saved := slices.SortedFunc(maps.Values(state.Heads), Hash.Compare)
 	// ListNew does not search the history of a member of saved that is not indexed.
 	isLazy := r.objects.IsLazy()
 	if !isLazy || !slices.ContainsFunc(saved, func(hash Hash) bool { return !r.graph.Contains(hash) }) {
@@ -24,12 +29,14 @@ func (r *Repository) listUnsavedCommits(ctx context.Context, head Hash, saved []
 			return unsaved, true, err
 		}
 	}
-	return r.listLocalUnsavedCommits(ctx, head, saved)
+	return r.listLocalUnsavedCommits(ctx, head, saved, state.DeferredAncestors)
 }
 
 // listLocalUnsavedCommits is listUnsavedCommits for a deferred history. It visits the local commits in descending order
 // of generation. An absent commit is in the history of a fetched head, so it counts as saved if anything is.
-func (r *Repository) listLocalUnsavedCommits(ctx context.Context, head Hash, saved []Hash) (unsaved []Hash, isComplete bool, err error) {
+func (r *Repository) listLocalUnsavedCommits(
+	ctx context.Context, head Hash, saved []Hash, deferredAncestors map[Hash]Hash,
+) (unsaved []Hash, isComplete bool, err error) {
 	var queue []Commit
 	isSaved, unsavedCount := map[Hash]bool{}, 0
 	isComplete = true
@@ -61,6 +68,9 @@ func (r *Repository) listLocalUnsavedCommits(ctx context.Context, head Hash, sav
 		commit := queue[len(queue)-1]
 		if queue = queue[:len(queue)-1]; !isSaved[commit.Hash] {
 			unsaved, unsavedCount = append(unsaved, commit.Hash), unsavedCount-1
+		}
+		if ancestor, found := deferredAncestors[commit.Hash]; found {
+			commit.Parents = append(slices.Clip(commit.Parents), ancestor)
 		}
 		err = enqueueCommits(commit.Parents, isSaved[commit.Hash])
 	}

@@ -53,6 +53,8 @@ type syncRun struct {
 	result  Result
 	queue   *mergequeue.Queue
 	offered []object.Hash
+	// uncertainErr is the error of a refused push whose entry another client may have seen accepted.
+	uncertainErr error
 
 	// releaseLease is set once this sync holds the catch-up lease.
 	releaseLease func()
@@ -76,6 +78,9 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	}
 	if s.releaseLease != nil {
 		s.releaseLease()
+	}
+	if s.uncertainErr != nil && errors.Is(err, failure.ErrInvalid) { // that class means that nothing has changed
+		err = failure.Errorf(failure.ErrUnreachable, "%s; %s", err.Error(), s.uncertainErr.Error())
 	}
 	return s.result, err
 }
@@ -175,6 +180,9 @@ func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode
 	pushed, err := s.tracker.Push(ctx, request)
 	if s.result.Status = pushed.Status; pushed.Status == push.UpToDate && len(s.offered) > 0 {
 		s.result.Status = push.Saved
+	}
+	if pushed.WasRefused && pushed.Status == push.Unknown {
+		s.uncertainErr = err
 	}
 	return pushed.WasRefused && ctx.Err() == nil, err
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -86,7 +88,7 @@ func describeRepair(server *bkv.ServerRepair, isOnlyStarted bool) string {
 
 func newRemoteStatusCommand(a *app) *cobra.Command {
 	printStatus := func(servers []bkv.ServerStatus, err error) error {
-		if err != nil {
+		if err != nil && !errors.Is(err, bkv.ErrPartial) {
 			return err
 		}
 		if !a.json {
@@ -94,14 +96,15 @@ func newRemoteStatusCommand(a *app) *cobra.Command {
 				a.printServerStatus(server)
 			}
 		}
-		return a.printResult(map[string]any{"servers": servers}, checkServerHealth(servers), nil)
+		return a.printResult(map[string]any{"servers": servers}, cmp.Or(checkServerHealth(servers), err), nil)
 	}
 	return &cobra.Command{
 		Use:   "status [REMOTE | URL [URL]]",
 		Short: "Show each server's health, lag, stale locks and uncommitted bytes",
 		Long: `Show each server's health, lag, stale locks and uncommitted bytes.
 
-The exit code is 8 if a server has lost data, 6 if no server is reachable, and 5 if one of a pair is unreachable.`,
+The exit code is 8 if a server has lost data, 6 if no server is reachable, and 5 if one of a pair is unreachable
+or was not named.`,
 		Example:           "  bkv remote status origin",
 		Args:              acceptArguments(0, 2),
 		ValidArgsFunction: a.completeArguments(completeRemotes),

@@ -18,6 +18,8 @@ type MissingHead struct {
 	// WasSaved is set if this client has seen the head on every server. Without it, the head may still
 	// have been saved.
 	WasSaved bool
+	// WasDurable is set if the head was also durable, so that only a loss of data explains its absence.
+	WasDurable bool
 }
 
 // NewHeadSet returns the set of the heads in missing.
@@ -80,12 +82,17 @@ func findMissingHeads(
 			wasSaved[head] = false
 		}
 	}
-	isSelected := patterns.NewMatcher()
+	isSelected, wasDurable := patterns.NewMatcher(), map[remote.Head]bool{}
 	for _, m := range session.Members {
+		for _, head := range m.State.LostHeads {
+			wasDurable[head] = true
+		}
 		for name, known := range m.State.Refs {
 			head := remote.Head{Name: name, Commit: known.Head}
 			if known.Epoch != 0 && !isCurrent(head) && isSelected(name) && wasOnPeer(ctx, session, m, head) {
-				wasSaved[head] = true
+				// The second server of a pair gets a push once that is durable on the first.
+				isDurable := m.State.Format.Count == 2 || known.IsDurable() || known.IsReportedDurable
+				wasSaved[head], wasDurable[head] = true, wasDurable[head] || isDurable
 			}
 		}
 	}
@@ -103,7 +110,7 @@ func findMissingHeads(
 		})
 	}
 	for _, head := range heads {
-		missing = append(missing, MissingHead{Head: head, WasSaved: wasSaved[head]})
+		missing = append(missing, MissingHead{Head: head, WasSaved: wasSaved[head], WasDurable: wasDurable[head]})
 	}
 	return missing
 }
@@ -148,6 +155,9 @@ func containsHead(
 	// The commits in between are not local. Within one record, a ref only moves to descendants.
 	if known := m.State.Refs[head.Name]; known.Head == head.Commit {
 		if hasEntry, err := m.HasEntry(ctx, known); hasEntry || err != nil {
+			if hasEntry && isDeferred {
+				m.State.AddDeferredAncestor(current.Head, head.Commit)
+			}
 			return hasEntry, err
 		}
 	}

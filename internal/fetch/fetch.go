@@ -77,10 +77,17 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 	}
 	for _, m := range session.Members {
 		m.State.Fetched = nil
+		maps.DeleteFunc(m.State.DeferredAncestors, func(head, _ object.Hash) bool { return session.Local.Graph.Contains(head) })
 		maps.DeleteFunc(m.State.Deferred, func(head object.Hash, _ lengthlog.Slice) bool { return session.Local.Graph.Contains(head) })
 	}
 	isSelected, isMissing := patterns.NewMatcher(), NewHeadSet(missing)
 	for _, m := range usable {
+		m.State.LostHeads = slices.DeleteFunc(m.State.LostHeads, func(head remote.Head) bool { return isSelected(head.Name) })
+		for _, head := range missing {
+			if head.WasDurable {
+				m.State.LostHeads = append(m.State.LostHeads, head.Head)
+			}
+		}
 		maps.DeleteFunc(m.State.Refs, func(name string, known remote.KnownRef) bool {
 			_, found := refs[m][name]
 			isKept := isMissing[remote.Head{Name: name, Commit: known.Head}] && m.State.MarkTagMissing(name)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -46,7 +45,6 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 	if findings.Epoch >= m.GetSummary().Position.Epoch {
 		return false, nil
 	}
-	discard := func(object.Hash, []byte) error { return nil }
-	missing, _, err := download.NewFinder(m.Server).Download(ctx, findings.Objects, nil, discard)
-	return len(missing) == 0, err
+	unreadable, err := ListUndecodable(ctx, m.Server, download.NewFinder(m.Server), findings.Objects)
+	return len(unreadable) == 0, err
 }

@@ -38,6 +38,13 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 	}), nil
 }
 
+// ListLostSavedHeads returns the results of ListLostHeads that were saved, and warns of the others.
+func ListLostSavedHeads(ctx context.Context, session *mirror.Session, expected []remote.Head) ([]MissingHead, error) {
+	lost, err := ListLostHeads(ctx, session, expected)
+	warnOfMissingHeads(session, slices.DeleteFunc(slices.Clone(lost), func(head MissingHead) bool { return head.WasDurable }))
+	return slices.DeleteFunc(lost, func(head MissingHead) bool { return !head.WasDurable }), err
+}
+
 // recordMissingHeads stores that the servers lack missing, if each was read.
 func recordMissingHeads(session *mirror.Session, missing []MissingHead) {
 	for _, head := range missing {

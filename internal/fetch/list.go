@@ -15,10 +15,14 @@ import (
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // maxParallelRefCount bounds the refs whose heads are read at once.
 const maxParallelRefCount = 32
+
+// maxListingPassCount bounds the passes of ListRefs, each of which needs another lost entry.
+const maxListingPassCount = 10
 
 // Ref is a ref of the remote as a whole.
 type Ref struct {
@@ -133,7 +137,7 @@ func combineRefs(ctx context.Context, session *mirror.Session, refs serverRefs, 
 // CheckReadComplete.
 func ListRefs(ctx context.Context, session *mirror.Session, patterns Patterns) ([]Ref, error) {
 	defer session.SaveStates()
-	for previous := (serverRefs{}); ; {
+	for passCount := 1; ; passCount++ {
 		refs, err := loadRefs(ctx, session, patterns)
 		if err != nil {
 			return nil, err
@@ -141,8 +145,7 @@ func ListRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (
 		missing := findMissingHeads(ctx, session, patterns, refs, nil)
 		ordered, err := orderIntactRefs(ctx, session, refs)
 		// A power loss can remove a provisional head while its history is being read (I4).
-		if (errors.Is(err, failure.ErrCorrupt) || refs.hasCorruptServer()) && !maps.EqualFunc(refs, previous, maps.Equal) {
-			previous = refs
+		if (errors.Is(err, failure.ErrCorrupt) || refs.hasCorruptServer()) && passCount < maxListingPassCount && refs.hasLostEntry(ctx) {
 			continue
 		}
 		if len(session.ListUsable()) == 0 {
@@ -152,6 +155,20 @@ func ListRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (
 		recordMissingHeads(session, missing)
 		return omitMergedRecoveredRefs(ctx, session, patterns, refs, ordered), err
 	}
+}
+
+// hasLostEntry reads the records again, and reports whether one no longer has the entry of a ref in r.
+func (r serverRefs) hasLostEntry(ctx context.Context) bool {
+	for _, m := range slices.SortedFunc(maps.Keys(r), func(a, b *mirror.Member) int { return strings.Compare(a.URL, b.URL) }) {
+		if m.GetError() != nil && !hasCorruptObject(m) {
+			continue
+		}
+		err := m.Refresh(ctx)
+		if remote.IsLoss(err) || (err == nil && slices.ContainsFunc(slices.Collect(maps.Values(r[m])), m.IsEntryLost)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasCorruptServer reports whether a server of r has failed on a corrupt or missing object.

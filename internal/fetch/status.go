@@ -62,9 +62,10 @@ type RepairProgress struct {
 // A ProgressFunc reads the RepairProgress of server. peer is the other server, or nil.
 type ProgressFunc func(ctx context.Context, server, peer *remote.Server) (RepairProgress, error)
 
-// GetStatus describes every server. A server that cannot be used is a status, not an error. pending are heads that
-// the remote has lost, and that the clone has yet to push back.
-func GetStatus(ctx context.Context, session *mirror.Session, readProgress ProgressFunc, pending []remote.Head) ([]ServerStatus, error) {
+// GetStatus describes every server. A server that cannot be used is a status, not an error. expected are the heads
+// that the clone has seen on the remote. With one URL of a pair, the statuses come with
+// failure.ErrPartial.
+func GetStatus(ctx context.Context, session *mirror.Session, readProgress ProgressFunc, expected []remote.Head) ([]ServerStatus, error) {
 	statuses := make([]ServerStatus, len(session.Members))
 	refs, err := loadRefs(ctx, session, Patterns{"*"})
 	var combined []Ref
@@ -94,13 +95,16 @@ func GetStatus(ctx context.Context, session *mirror.Session, readProgress Progre
 		status.setHealth(m.GetError())
 		addRepairProgress(ctx, session, m, status, readProgress)
 	}
-	addLostHeads(ctx, session, statuses, pending) // last, because an unreadable history makes its server unusable
+	addLostHeads(ctx, session, statuses, expected) // last, because an unreadable history makes its server unusable
+	if len(session.Members) == 1 && ctx.Err() == nil {
+		return statuses, session.CheckReadComplete()
+	}
 	return statuses, context.Cause(ctx)
 }
 
-// addLostHeads makes every server of statuses Lost if ListLostHeads finds a head, or cannot read the history of one.
-func addLostHeads(ctx context.Context, session *mirror.Session, statuses []ServerStatus, pending []remote.Head) {
-	lost, err := ListLostHeads(ctx, session, pending)
+// addLostHeads makes every server of statuses Lost if ListLostSavedHeads finds a head, or cannot read the history of one.
+func addLostHeads(ctx context.Context, session *mirror.Session, statuses []ServerStatus, expected []remote.Head) {
+	lost, err := ListLostSavedHeads(ctx, session, expected)
 	for index, m := range session.Members {
 		switch status := &statuses[index]; {
 		case len(lost) > 0:
@@ -179,7 +183,7 @@ func addRepairProgress(
 			status.Reason = err.Error()
 		}
 	}
-	if status.Health != Lost && len(status.BehindRefs) == 0 {
+	if status.Health != Lost && len(status.BehindRefs) == 0 && len(session.Members) == m.GetFormat().Count {
 		status.ReplicatedPercent = 100
 	}
 }

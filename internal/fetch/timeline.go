@@ -16,6 +16,8 @@ type timelineScan struct {
 	tables  lengthlog.Tables
 	samples sampleList
 	moves   []timeline.Move
+	// moveIndexes has, by its push number, the index in moves of each push's move.
+	moveIndexes map[uint64]int
 	// head is that of the last move.
 	head object.Hash
 
@@ -65,7 +67,7 @@ func readTimeline(
 func newTimelineScan(name string, isPair bool) *timelineScan {
 	return &timelineScan{
 		name: name, isPair: isPair,
-		tables: lengthlog.NewTables(), samples: newSampleList(), isRepairing: map[string]bool{},
+		tables: lengthlog.NewTables(), samples: newSampleList(), isRepairing: map[string]bool{}, moveIndexes: map[uint64]int{},
 	}
 }
 
@@ -80,6 +82,9 @@ func (t *timelineScan) addRecord(record *lengthlog.Record) {
 		return
 	}
 	t.samples.addRecord(record)
+	if index, found := t.moveIndexes[remote.GetPushNumber(record.Push)]; found && remote.IsDelayMarker(record) {
+		t.moves[index].DelayIndex = t.samples.keepLatest()
+	}
 	if t.isInLoss {
 		t.endLoss()
 	}
@@ -135,6 +140,7 @@ func (t *timelineScan) addUpdates(record *lengthlog.Record, origin remote.Origin
 			} else if origin.IsReplayed || t.isLegacyCopy(record) {
 				move.FollowsGap = true // only the original record could confirm the client's clock
 			}
+			t.moveIndexes[remote.GetPushNumber(record.Push)] = len(t.moves)
 			t.addMove(move)
 		} else if update.Expected.IsZero() && update.Name == remote.GetRecoveredName(remote.Head{Name: t.name, Commit: update.Head}) {
 			t.addMove(timeline.Move{Head: t.head, LostHead: update.Head})

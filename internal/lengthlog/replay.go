@@ -60,6 +60,8 @@ type Record struct {
 	*Entry
 	// Start and End delimit the first valid copy.
 	Start, End int64
+	// CopyCount is the number of valid copies that no other entry separates.
+	CopyCount int
 	// Void is set if the entry has no effect, because it is of another epoch or cannot be decoded.
 	Void bool
 	// After is the state after the last valid copy.
@@ -135,13 +137,14 @@ func (r *Replay) Feed(data []byte) {
 func (r *Replay) extendLastRecord(endOffset int64) {
 	if count := len(r.Records); count > 0 {
 		r.Records[count-1].After.Position.Offset = endOffset
+		r.Records[count-1].CopyCount++
 	}
 }
 
 // addFrame applies a valid frame. A second copy that another entry separates from the first is
 // applied again, which has the effect of one more attempt by its author.
 func (r *Replay) addFrame(frame, payload []byte, checksum ID, endOffset int64) {
-	record := Record{Start: endOffset - int64(len(frame)), End: endOffset, After: r.GetSummary()}
+	record := Record{Start: endOffset - int64(len(frame)), End: endOffset, CopyCount: 1, After: r.GetSummary()}
 	summary := &record.After
 	if checksum == summary.LastChecksum {
 		r.extendLastRecord(endOffset)

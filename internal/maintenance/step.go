@@ -31,8 +31,13 @@ func (r *Runner) RunComplete(ctx context.Context, session *mirror.Session) error
 	if (err != nil && !session.HasRepairableLoss()) || isReadOnly(session) {
 		return err
 	}
-	if _, repairErr := r.runRepairStep(ctx, session, 0); repairErr != nil || err == nil {
+	if _, repairErr := r.runRepairStep(ctx, session, 0); repairErr != nil {
 		return repairErr
+	}
+	if m := session.Members[0]; err == nil && len(session.Members) < m.GetFormat().Count {
+		return session.NewPartialError(m, "maintenance was done on %s only: the URL of the other server was not given", m.URL)
+	} else if err == nil {
+		return nil
 	}
 	return maintainServers() // this includes a server that has returned to service
 }

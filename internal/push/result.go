@@ -49,6 +49,7 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 			isUncertain = isUncertain || current.hasWritten() && !isTorn
 			continue
 		}
+		isUncertain = isUncertain || current.mayHaveBeenAccepted
 		if current.verdict == upload.VerdictSaved {
 			completed = append(completed, m)
 		} else if current.status == serverRefused {
@@ -76,6 +77,9 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 	err := p.GetFailure(ctx)
 	if p.withheldTag != "" {
 		err = p.newWithheldTagError()
+	} else if len(refusers) > 0 && len(p.ListUsable()) == len(p.Members) && ctx.Err() == nil {
+		err = failure.Errorf(failure.ErrUnreachable, "an append was not acknowledged, so another client may have read it; "+
+			"%s now %s", refusers[0].URL, describeRefusal(refusedNames))
 	}
 	if isUncertain {
 		err = newUncertainPushError(err)

@@ -32,7 +32,9 @@ func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) 
 // confirmHeads succeeds there. If so, it updates ServerState as an up-to-date push does. Otherwise the caller must push.
 func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool {
 	s, head := c.session, remote.Head{Name: c.name, Commit: commit}
-	needsPush := func(m *mirror.Member) bool { return m.State.HasUnfinishedPush || !m.State.HasDurableHead(head) }
+	needsPush := func(m *mirror.Member) bool {
+		return m.State.HasUnfinishedPush || !m.State.HasDurableHead(head) || len(s.ReadCorruptObjects(m)) > 0
+	}
 	if !s.IsEveryServerUsable() || slices.ContainsFunc(s.Members, needsPush) {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
@@ -22,20 +23,21 @@ type attempts struct {
 	replies []transport.Reply
 }
 
-// recordAppend is one call of appendAttempts. Its attempts overlap unless the connection is serial.
+// recordAppend is one call of appendLoggedAttempts. Its attempts overlap unless the connection is serial.
 type recordAppend struct {
 	server    *Server
 	entries   []lengthlog.Entry
 	pipelined []transport.Request
+	log       *attemptLog
 
 	// unacknowledged is the append that the next attempt must repeat, or nil. isRepeated is set once the server has
 	// acknowledged such a repetition. Only the attempts on a serial connection set them.
 	unacknowledged *encodedEntries
 	isRepeated     bool
 
+	syncErr atomic.Pointer[error]
 	mutex   sync.Mutex
 	nonces  []lengthlog.ID
-	syncErr error
 }
 
 // encodedEntries are the bytes of one append, with the nonce of its last entry.
@@ -44,24 +46,28 @@ type encodedEntries struct {
 	nonce lengthlog.ID
 }
 
-// appendAttempts is the only function that appends to the length record. It sends entries in one append, followed by
+// appendAttempts is appendLoggedAttempts without a log, and without pipelined requests.
+func (s *Server) appendAttempts(ctx context.Context, entries []lengthlog.Entry) (attempts, error) {
+	return s.appendLoggedAttempts(ctx, entries, nil, nil)
+}
+
+// appendLoggedAttempts is the only function that appends to the length record. It sends entries in one append, followed by
 // pipelined, until an append is acknowledged. It returns the attempts of the last entry, and is safe for concurrent use.
 //
 // After a failed fsync, readable entries may never reach the disk, so no later append can establish a durable prefix
 // (I4). The server is then taken out of service before the *LossError is returned, so a caller may ignore that error.
-func (s *Server) appendAttempts(
-	ctx context.Context, entries []lengthlog.Entry, pipelined ...transport.Request,
+func (s *Server) appendLoggedAttempts(
+	ctx context.Context, entries []lengthlog.Entry, log *attemptLog, pipelined []transport.Request,
 ) (attempts, error) {
 	request := reliable.Request{IsWrite: true}
 	for _, entry := range entries {
 		request.Size += 256 * (len(entry.Updates) + len(entry.Slices))
 	}
-	current := &recordAppend{server: s, entries: entries, pipelined: pipelined}
+	current := &recordAppend{server: s, entries: entries, pipelined: pipelined, log: log}
 	sent, err := reliable.Run(ctx, s.Client, request, current.sendAttempt)
 	sent.nonces = current.nonces
-	if current.syncErr != nil { // err is nil if an overlapping attempt has succeeded first
-		s.recordSyncFailure(ctx, current.syncErr)
-		return sent, &LossError{Cause: current.syncErr}
+	if cause := current.syncErr.Load(); cause != nil { // err is nil if an overlapping attempt has succeeded first
+		return sent, &LossError{Cause: *cause}
 	}
 	return sent, err
 }
@@ -100,7 +106,18 @@ func (a *recordAppend) sendEntries(
 		Operation: transport.OperationAppend, Path: LengthsPath, Data: encoded.data,
 		HasDurableEntry: a.entries[0].Kind == lengthlog.KindCommit,
 	}
-	replies, err := a.server.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
+	log := a.log
+	if a.isRepeated {
+		log = nil // the barrier is no attempt at the entry
+	}
+	replies, err := log.runAppend(ctx, encoded.nonce, func(ctx context.Context) ([]transport.Reply, error) {
+		replies, err := a.server.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
+		if errors.Is(err, transport.ErrSyncFailed) {
+			a.syncErr.Store(&err)
+			a.server.recordSyncFailure(ctx, err)
+		}
+		return replies, err
+	})
 	if errors.Is(err, transport.ErrNoConnection) {
 		return nil, err
 	}
@@ -111,9 +128,6 @@ func (a *recordAppend) sendEntries(
 	}
 	if err == nil {
 		return replies[1:], nil
-	}
-	if errors.Is(err, transport.ErrSyncFailed) {
-		a.syncErr = err
 	}
 	if isSerial := a.server.environment.IsSerial; isSerial != nil && isSerial(a.server.URL) {
 		a.unacknowledged = &encoded

@@ -49,3 +49,11 @@ func (s *Server) MayLackKnownHead(tracked []Head) bool {
 	}
 	return !isChecked && slices.ContainsFunc(tracked, func(head Head) bool { return s.State.Refs[head.Name].Epoch == 0 })
 }
+
+// AddDeferredAncestor records that head, whose history is deferred, descends from ancestor.
+func (m *ServerState) AddDeferredAncestor(head, ancestor object.Hash) {
+	if m.DeferredAncestors == nil {
+		m.DeferredAncestors = map[object.Hash]object.Hash{}
+	}
+	m.DeferredAncestors[head] = ancestor
+}

@@ -238,7 +238,9 @@ func TestPartialPushSurvivesCorruptionBeforeTheCheckpoint(t *testing.T) {
 				CommitRandomValues(t, author, fmt.Sprint("partial", index), 1, 10)
 				ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
 			}
-			MustReturn(author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+			if _, err := author.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, bkv.ErrPartial) {
+				t.Fatalf("maintenance of one server = %v, expected %v", err, bkv.ErrPartial)
+			}
 			servers.EditFiles(0, "lengths", func(data []byte) []byte {
 				clear(data[start:][:900])
 				return data

@@ -62,7 +62,11 @@ func TestSyncUploadsAgainARefusedPushWhoseEntryIsLost(t *testing.T) {
 		reconnect()
 		s.replaceDisk(s.disk, 0)
 		record := s.disk.getData(lengthsPath)
-		clear(record[start : len(record)-lengthlog.AnchorSize])
+		for _, attempt := range newLogState().extendTo(record) { // the pause causes hedges
+			if attempt.Start >= int64(start) {
+				clear(record[attempt.Start : attempt.After.Position.Offset-lengthlog.AnchorSize])
+			}
+		}
 		for range 2 {
 			w.pushOwnBranch(lab)
 			w.expireLocks()

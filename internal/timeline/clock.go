@@ -10,7 +10,7 @@ import (
 const MaxSkew = 2
 
 const (
-	// maxAppendDelay is the time in seconds by which an entry may be appended after it was dated.
+	// maxAppendDelay is the disorder in seconds up to which an entry counts as delayed, and not a clock as wrong.
 	maxAppendDelay = 600
 	// NeighborCount is the number of samples on each side of a move that a Record should include.
 	NeighborCount = 16
@@ -105,8 +105,11 @@ func selectTrusted(samples []ClockSample) []bool {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}
+	// An entry that follows one with a later server time was delayed, so only its neighbors date it.
+	var latestTime int64
 	for _, index := range removeContradicted(samples, confirmed, maxAppendDelay) {
-		isTrusted[index] = true
+		isTrusted[index] = latestTime-samples[index].ServerTime <= MaxSkew
+		latestTime = max(latestTime, samples[index].ServerTime)
 	}
 	bounds := boundByNeighbors(len(samples), func(index int) (Interval, bool) {
 		return NewInstant(samples[index].ClientTime), isTrusted[index]

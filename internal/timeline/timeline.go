@@ -19,6 +19,8 @@ type Move struct {
 	Head object.Hash
 	// SampleIndex is the index in Record.Samples of the move's time.
 	SampleIndex int
+	// DelayIndex, if not 0, is the index of a later sample, up to which the move's entry may have been in transit.
+	DelayIndex int
 	// Original, if not nil, has the times of the push that the move repeats from the other server.
 	Original *ClockSample
 	// FollowsGap is set if the record may lack moves between the previous move and this one.
@@ -138,6 +140,9 @@ func (e estimate) prevailsOver(other estimate, isAncestor IsAncestorFunc) bool {
 func (e estimate) hasBetterTime(other estimate, head object.Hash) bool {
 	move, found := e.record.findMove(head)
 	otherMove, isInOther := other.record.findMove(head)
+	if move.Original != nil && otherMove.DelayIndex != 0 {
+		return false // a replayed entry repeats only the earliest time
+	}
 	return found && (e.record.Samples[move.SampleIndex].Source != Unknown || !isInOther || otherMove.FollowsGap)
 }
 
@@ -181,6 +186,9 @@ func (r Record) boundMoveTimes() []Interval {
 	originalIndex, nextOriginal := len(originals), NewInstant(unbounded.Latest)
 	for index, move := range slices.Backward(r.Moves) {
 		times[index] = sampleTimes[move.SampleIndex]
+		if move.DelayIndex != 0 {
+			times[index] = times[index].Extend(sampleTimes[move.DelayIndex].Latest)
+		}
 		if move.Original != nil {
 			originalIndex--
 			times[index], nextOriginal = originalTimes[originalIndex], originalTimes[originalIndex]

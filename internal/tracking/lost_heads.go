@@ -6,26 +6,16 @@ import (
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/store"
 )
-
-// ListPendingHeads returns the heads that the named remote has lost, and that no fetch has pushed back yet.
-func ListPendingHeads(local *store.Store, remoteName string) ([]remote.Head, error) {
-	state, err := local.GetState()
-	if err != nil {
-		return nil, err
-	}
-	return pendingHeads.listHeads(state, remoteName), nil
-}
 
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
 // lost another head that this clone has seen, it compares them all, and fetches the lost ones, which pushes them back.
 func (s *Session) RestoreLostHeads(ctx context.Context) error {
-	pending, err := ListPendingHeads(s.Store.Store, s.RemoteName)
+	state, err := s.Store.GetState()
 	if err != nil {
 		return err
 	}
+	pending := pendingHeads.listHeads(state, s.RemoteName)
 	expected, err := ListHeads(s.Store.Store, s.RemoteName)
 	mayLackHead := func(m *mirror.Member) bool { return m.MayLackKnownHead(expected) }
 	if err != nil || !s.Servers.IsEveryServerUsable() || (len(pending) == 0 && !slices.ContainsFunc(s.Servers.Members, mayLackHead)) {

@@ -255,6 +255,37 @@ func TestLazyCloneCountsTheUnsavedCommitsOfAFullOne(t *testing.T) {
 	})
 }
 
+func TestLazyCloneIsSavedBehindDeferredHistory(t *testing.T) {
+	runOnSimulatedClock(t, "two fetches", 2, func(t *testing.T, servers *Remote) {
+		writer := servers.CloneFrom()
+		PushLongHistory(t, writer)
+		reader := servers.CloneLazily()
+		for range 2 {
+			PushLongHistory(t, writer)
+			MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+			expectMonitoring(t, reader, true)
+		}
+		CommitKey(t, reader, "key", "value")
+		if status := MustReturn(reader.GetStatus(t.Context(), "")); status.UnsavedCommitCount != 1 {
+			t.Errorf("the status is %+v, expected 1 unsaved commit", status.SaveStatus)
+		}
+	})
+}
+
+func TestIdleSyncRewritesTheObjectThatVerifyHasFoundCorrupt(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		lab, value := servers.CloneFrom(), GetRevision(3000, 0)
+		CommitKey(t, lab, "key", value)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		CorruptValue(t, servers.GlobFiles(1, "packs/*.data"), value[1000:1032])
+		readingCommands["verify"](t, lab)
+		expectMonitoring(t, lab, false)
+		syncBranch(t, lab)
+		expectMonitoring(t, lab, true)
+		servers.ExpectOnEachServer(lab, "main")
+	})
+}
+
 func TestSyncPushesBackEveryLostHead(t *testing.T) {
 	for name, serverCount := range map[string]int{"single": 1, "pair": 2} {
 		runOnSimulatedClock(t, name, serverCount, func(t *testing.T, servers *Remote) {

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,28 +15,38 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// ReadSavedHeads returns, without contacting the remote, the newest commit of each branch that is known to be durable on
-// every server, and when a push last ended as saved.
-func ReadSavedHeads(
-	ctx context.Context, local *lazy.Store, remoteName string, urls []string,
-) (heads map[string]object.Hash, savedAt time.Time, err error) {
+// SavedState is what the stored state of every server says about a remote.
+type SavedState struct {
+	// Heads has the newest commit of each branch that is known to be durable on every server.
+	Heads map[string]object.Hash
+	// DeferredAncestors is that field of all remote.ServerState.
+	DeferredAncestors map[object.Hash]object.Hash
+	// SavedAt is when a push last ended as saved, or zero.
+	SavedAt time.Time
+}
+
+// ReadSavedState does not contact the remote.
+func ReadSavedState(ctx context.Context, local *lazy.Store, remoteName string, urls []string) (SavedState, error) {
 	states, err := mirror.ReadCurrentStates(local, remoteName, urls)
 	if err != nil {
-		return nil, savedAt, err
+		return SavedState{}, err
+	}
+	saved := SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: map[object.Hash]object.Hash{}, SavedAt: states[0].SavedAt}
+	for _, state := range states {
+		maps.Copy(saved.DeferredAncestors, state.DeferredAncestors)
 	}
 	ctx = lazy.WithoutDownloads(ctx)
 	clone := remote.Local{Store: local.Store, Graph: local.Graph, IsLazy: local.IsLazy()}
-	heads = map[string]object.Hash{}
 	for _, name := range slices.Sorted(maps.Keys(states[0].Refs)) {
 		branch, isBranch := strings.CutPrefix(name, lengthlog.BranchPrefix)
 		if !isBranch {
 			continue
 		}
 		if head := findSavedHead(ctx, clone, states, name); !head.IsZero() {
-			heads[branch] = head
+			saved.Heads[branch] = head
 		}
 	}
-	return heads, states[0].SavedAt, context.Cause(ctx)
+	return saved, context.Cause(ctx)
 }
 
 // findSavedHead returns a best common ancestor of the confirmed heads of the ref name in states, or zero.
@@ -62,7 +73,8 @@ func findSavedHead(ctx context.Context, clone remote.Local, states []*remote.Ser
 func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.ServerState, name string) object.Hash {
 	isChecked := func(head object.Hash) bool {
 		uploads, err := state.ListUploadsOf(ctx, clone, []object.Hash{head})
-		return err == nil && len(uploads) == 0
+		ranges, rangeErr := state.ListUnsavedRangesOf(ctx, clone, []object.Hash{head})
+		return err == nil && rangeErr == nil && len(uploads) == 0 && len(ranges) == 0
 	}
 	known := state.Refs[name]
 	if known.IsConfirmed() && isChecked(known.Head) {
@@ -71,8 +83,9 @@ func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.Se
 	if known.IsUnconfirmed || known.ConfirmedHead.IsZero() || !isChecked(known.ConfirmedHead) {
 		return object.Hash{}
 	}
-	// An accepted loss moves a ref back within an epoch.
-	if isAncestor, err := clone.Graph.IsAncestor(ctx, known.ConfirmedHead, known.Head); err != nil || !isAncestor {
+	// An accepted loss moves a ref back within an epoch. Then the search would not reach a deferred history.
+	isAncestor, err := clone.Graph.IsAncestor(ctx, known.ConfirmedHead, known.Head)
+	if !isAncestor && (!clone.IsLazy || !errors.Is(err, object.ErrMissing)) {
 		return object.Hash{}
 	}
 	return known.ConfirmedHead

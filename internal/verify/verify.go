@@ -30,8 +30,8 @@ type Options struct {
 	TemporaryDirectory string
 	// LocalHashes, if not nil, yields a clone's objects in ascending order. A single server is compared with them.
 	LocalHashes iter.Seq2[object.Hash, error]
-	// PendingHeads are heads that the remote has lost, and that the clone has yet to push back.
-	PendingHeads []remote.Head
+	// ExpectedHeads are the heads that a clone has seen on the remote.
+	ExpectedHeads []remote.Head
 }
 
 // Result is the result of Run, which is also meaningful with an error.
@@ -102,7 +102,7 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 	}
 	if len(intact) == len(servers) {
 		result.Comparison, err = compareIntactServers(ctx, intact, options)
-		lost, headErr := fetch.ListLostHeads(ctx, session, options.PendingHeads)
+		lost, headErr := fetch.ListLostSavedHeads(ctx, session, options.ExpectedHeads)
 		if err = cmp.Or(err, headErr); len(lost) > 0 {
 			return addLostHeads(result, intact[0].URL, lost)
 		}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+func syncFastForwardOnly(p *process, r *bkv.Repository) error {
+	_, err := r.Sync(p.ctx, bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: true}})
+	return err
+}
+
+func TestPushWhoseLostEntryWasVisibleIsNotRefused(t *testing.T) {
+	for _, isSerial := range []bool{false, true} {
+		for _, save := range []step{pushBranch, syncFastForwardOnly} {
+			runDirected(t, 2, func(w *world, writer *client) {
+				reader, rival := w.addClone(false), w.addClone(false)
+				w.servers[0].isSerial = isSerial
+				p := w.startCommand(writer, "commit, save", w.commitKeys(1), save)
+				entry := w.holdRequest(p, isCommitAppend)
+				w.landUnsynced(entry)
+				w.pauseProcess(p, w.lockTimeout*5)
+				w.runCommand(reader, "fetch", fetchEverything)
+				entry.server.losePower(nil, 0)
+				w.requireStatus(w.startPush(rival, 1), bkv.PushSaved)
+				w.deliverRequest(entry, delivery{isDropped: true})
+				w.require(errors.Is(w.waitForExit(p).err, bkv.ErrUnreachable), "%s ended with %v, expected ErrUnreachable", p.name, p.err)
+			})
+		}
+	}
+}
+
+func TestPushWhoseAttemptsWereNeverAcceptedIsRefused(t *testing.T) {
+	for _, isSerial := range []bool{false, true} {
+		// Without a checkpoint, only the record shows that the unacknowledged attempt was refused.
+		for hasCheckpoint, plan := range map[bool]delivery{false: {isReplyError: true}, true: {isDropped: true}} {
+			runBeforeEarlyCommit(t, isSerial, func(w *world, writer *client) {
+				rival := w.addClone(false)
+				w.requireStatus(w.startPush(rival, 1), bkv.PushSaved)
+				if hasCheckpoint {
+					w.runCommand(rival, "maintain", runCompleteUpkeep)
+				}
+				p := w.startPush(writer, 1)
+				w.deliverRequest(w.holdRequest(p, isCommitAppend), plan)
+				w.requireStatus(p, bkv.PushRefused)
+			})
+		}
+	}
+}
+
+func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
+	const name = disputedTag + "0"
+	for _, test := range []struct {
+		serverCount                  int
+		isPartitioned, expectsTheTag bool
+	}{{1, false, true}, {2, true, true}, {2, false, false}} {
+		runDirected(t, test.serverCount, func(w *world, writer *client) {
+			reader := w.addClone(false)
+			p := w.startCommand(writer, "commit, push a tag", w.commitKeys(1), pushContestedTag(writer, name))
+			entry := w.holdRequest(p, isCommitAppend)
+			w.killProcess(p)
+			w.landUnsynced(entry)
+			if test.isPartitioned {
+				w.refuseConnections(reader, w.servers[1])
+			}
+			var tagged bkv.Hash
+			w.runCommand(reader, "fetch", fetchEverything, func(p *process, r *bkv.Repository) error {
+				tagged, _ = r.Resolve(p.ctx, name)
+				return nil
+			})
+			entry.server.losePower(nil, 0)
+			durable := entry.server.getDurableHead(lengthlog.TagPrefix + name)
+			w.require(tagged == durable && tagged.IsZero() != test.expectsTheTag, "%+v: the clone has the tag at %.8s, and the server at %.8s",
+				test, tagged, durable)
+		})
+	}
+}
