@@ -105,6 +105,9 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 	if err := m.prefetchRuleInputs(ctx, mergeable); err != nil {
 		return err
 	}
+	if mergeable, err = m.refuseReplacedEdits(ctx, folded, mergeable); err != nil {
+		return err
+	}
 	memory := semaphore.NewWeighted(ruleMemoryLimit)
 	return runConcurrently(ctx, len(mergeable), func(ctx context.Context, index int) error {
 		weight := min(mergeable[index].getLargestSize(), ruleMemoryLimit)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
 )
 
 // main has merged and reverted the change of lab a. Lab c makes the same change independently.
@@ -27,5 +28,39 @@ func TestRevertOfOneEqualChangeDoesNotUndoTheOther(t *testing.T) {
 	}
 	if counts[StatusMerged] == 0 || counts[StatusConflict] == 0 {
 		t.Errorf("the orders cover too little: %v", counts)
+	}
+}
+
+// As above for one cell, field or line, while lab c also makes another edit of the value.
+func TestRevertOfOneEqualEditDoesNotUndoTheOther(t *testing.T) {
+	for _, test := range []struct {
+		rule                         rules.Rule
+		base, changed, other, merged string
+	}{
+		{rules.Rule{Strategy: rules.CSV, KeyColumns: []string{"id"}}, "id,v\n1,ok\n2,0\n", "id,v\n1,faulty\n2,0\n", "id,v\n1,ok\n2,7\n", "id,v\n1,faulty\n2,7\n"},
+		{rules.Rule{Strategy: rules.JSON}, `{"a":0,"b":0}`, `{"a":1,"b":0}`, `{"a":0,"b":7}`, `{"a":1,"b":7}`},
+		{rules.Rule{Strategy: rules.Union}, "a\nb\n", "a\nfaulty\nb\n", "a\nb\nc\n", "a\nfaulty\nb\nc\n"},
+	} {
+		test.rule.Pattern = "k"
+		f, options, conflictCount := newFixture(t), Options{Rules: rules.Set{test.rule}}, 0
+		root := f.addCommit(contents{"k": test.base})
+		for range 48 {
+			changed := f.addCommit(contents{"k": test.changed}, root)
+			main, a := f.addCommit(contents{"k": test.base}, changed), f.addCommit(contents{"run": "1"}, changed)
+			c := f.addCommit(contents{"k": test.merged}, root)
+			result, err := f.runMerge(options, main, a, c)
+			if f.check(err); result.Status == StatusConflict {
+				conflictCount++
+				f.expectConflict(options, "k", replacedChangeReason, main, a, c)
+			} else {
+				f.expectContents(f.recordCommit(result.Commit), contents{"k": test.merged, "run": "1"})
+			}
+			// Without an equal edit, the revert applies.
+			d := f.addCommit(contents{"k": test.other}, root)
+			f.expectContents(f.mustMerge(options, main, a, d), contents{"k": test.other, "run": "1"})
+		}
+		if conflictCount == 0 {
+			t.Errorf("no order conflicts under %s", test.rule.Strategy)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -72,6 +73,36 @@ func TestNestedBasesGiveTheResultOfTheFullRecursion(t *testing.T) {
 	}
 	if t.Log(counts); counts["merged"] < 2000 || counts["conflict"] < 500 || counts["new conflict"] > counts["merged"]/100 {
 		t.Errorf("expected at least 2,000 merges and 500 conflicts, and at most 1%% of new conflicts: %v", counts)
+	}
+}
+
+// With maxProjectedKeyCount 0, the bases of bases are merged as whole trees, without any shortcut.
+func TestNestedBasesWithConflictingRulesGiveTheResultOfTheFullRecursion(t *testing.T) {
+	defaultCount := maxProjectedKeyCount
+	defer func() { maxProjectedKeyCount = defaultCount }()
+	for seed := range *historyCount / 2 {
+		random, f := rand.New(rand.NewPCG(seed, 2)), newFixture(t)
+		heads := slices.Repeat([]object.Hash{f.addRandomCommit(random, nil)}, 3)
+		for range 6 {
+			for index := range heads {
+				heads[index] = f.addRandomCommit(random, nil, f.addRandomCommit(random, nil, heads[index]))
+				if random.IntN(3) == 0 {
+					heads[index] = f.addCommit(contents{RulesKey: fmt.Sprintf("# %d\n[[rule]]\npattern = 'json*'\nmerge = 'json'\n", random.IntN(3))}, heads[index])
+				}
+			}
+			previous := slices.Clone(heads)
+			for index := range heads {
+				others := []object.Hash{previous[(index+1)%3], previous[random.IntN(3)]}
+				maxProjectedKeyCount = 0
+				full, fullErr := f.runMerge(Options{}, previous[index], others...)
+				maxProjectedKeyCount = defaultCount
+				result, err := f.runMerge(Options{}, previous[index], others...)
+				if f.check(errors.Join(fullErr, err)); result.Commit != full.Commit && result.Status != StatusConflict && full.Status != StatusConflict {
+					t.Fatalf("seed %d: merged to %v, expected %v", seed, f.readTree(result.Tree), f.readTree(full.Tree))
+				}
+				heads[index], _ = f.mergeTakingOurs(Options{}, previous[index], others...)
+			}
+		}
 	}
 }
 
