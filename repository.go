@@ -30,8 +30,8 @@ const DefaultBranch = "main"
 // hexadecimal digits. Its methods are String, IsZero, Compare, MarshalText and UnmarshalText.
 type Hash = object.Hash
 
-// ErrReplaced marks a Repository whose directory was replaced after Open, as by the restore of a backup.
-// Close it, and open it again.
+// ErrReplaced marks a Repository whose directory was replaced after Open, as by the restore of a backup, or whose
+// disk has lost objects that were not committed yet, as to a failed sync. Close it, and open it again.
 var ErrReplaced = store.ErrReplaced
 
 // Options configures a Repository. The zero value is ready for use.

@@ -71,6 +71,9 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {
 		return false, err
 	}
+	if err := s.writer.checkOwnership(); err != nil {
+		return false, err
+	}
 	if t.isEmpty() && current.isDurable() {
 		return false, nil
 	}
@@ -95,7 +98,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 			return false, nil //nolint:nilerr // The commit is durable, and the next one only repeats its index entries.
 		}
 		s.pending.dropFrozenEntries()
-		s.writer.releaseFullPacks(t.packs)
+		s.writer.releaseCommittedPacks(t.packs)
 	}
 	return rewritten, nil
 }

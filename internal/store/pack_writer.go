@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,7 +33,10 @@ func (f *writebackFile) WriteAt(data []byte, offset int64) (int, error) {
 type ownedPack struct {
 	number uint32
 	file   *writebackFile
+	info   vfs.Info
 	unlock func()
+	// checkOwnership returns ErrReplaced if the pack or its lock file is no longer at its path.
+	checkOwnership func() error
 	// length includes the bytes that are still in memory. syncedLength is at least the committed length.
 	length, syncedLength int64
 }
@@ -122,7 +126,10 @@ func (w *packWriter) writeSegments(count int) error {
 	for range min(count, len(w.queued)) {
 		oldest := w.queued[0]
 		w.mutex.Unlock()
-		_, err := oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+		err := oldest.pack.checkOwnership()
+		if err == nil {
+			_, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+		}
 		w.mutex.Lock()
 		if err != nil {
 			return err
@@ -157,15 +164,23 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 		if known.getPackLength(number) >= s.limits.packSize {
 			continue
 		}
-		unlock, err := s.fsys.TryLock(s.getLockPath(packLockPrefix + formatNumber(number)))
+		lockPath := s.getLockPath(packLockPrefix + formatNumber(number))
+		unlock, err := s.fsys.TryLock(lockPath)
 		if errors.Is(err, vfs.ErrLocked) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		acquired, err := s.openLockedPack(number)
+		var acquired *ownedPack
+		lockInfo, err := s.fsys.Stat(lockPath)
+		if err == nil {
+			acquired, err = s.openLockedPack(number)
+		}
 		if acquired != nil {
 			acquired.unlock = unlock
+			acquired.checkOwnership = func() error {
+				return cmp.Or(s.checkSameFile(lockPath, lockInfo), s.checkSameFile(s.getNumberedPath(packDirectory, number), acquired.info))
+			}
 			return acquired, nil
 		}
 		unlock()
@@ -204,7 +219,7 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 	if err != nil || !isUsable {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &ownedPack{number: number, file: &writebackFile{file, committed}, length: committed, syncedLength: committed}, nil
+	return &ownedPack{number: number, file: &writebackFile{file, committed}, info: info, length: committed, syncedLength: committed}, nil
 }
 
 // syncPacks makes every appended record durable, and returns the lengths to commit. Appends
@@ -232,23 +247,36 @@ func (s *Store) syncPacks() (lengths []packLength, err error) {
 			err = s.fsys.SyncDirectory(s.getPath(packDirectory))
 		}
 		if err != nil {
-			err = fmt.Errorf("unflushed objects may be lost; check the disk and reopen the repository: %w", err)
+			err = s.recordLoss(err)
 			w.mutex.Lock()
 			w.permanentError = err
 			w.mutex.Unlock()
 			return nil, err
 		}
 		owned.syncedLength = lengths[index].length
-		s.detectPackReplacement(owned.number, owned.file)
 	}
-	return lengths, s.getReplacementError()
+	return lengths, nil
 }
 
-// releaseFullPacks releases the packs that take no more appends and are committed to their end.
-func (w *packWriter) releaseFullPacks(committed []packLength) {
+// checkOwnership returns an error unless the Store still owns each of its packs.
+func (w *packWriter) checkOwnership() error {
+	w.mutex.Lock()
+	packs := slices.Clone(w.packs)
+	w.mutex.Unlock()
+	for _, owned := range packs {
+		if err := owned.checkOwnership(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// releaseCommittedPacks releases the packs that are committed to their end. An idle Store therefore holds none, and
+// reads a pack's length again before it appends.
+func (w *packWriter) releaseCommittedPacks(committed []packLength) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.packs) > 1 && slices.Contains(committed, packLength{w.packs[0].number, w.packs[0].length}) {
+	for len(w.packs) > 0 && slices.Contains(committed, packLength{w.packs[0].number, w.packs[0].length}) {
 		w.packs[0].release()
 		w.packs = w.packs[1:]
 	}
@@ -257,7 +285,7 @@ func (w *packWriter) releaseFullPacks(committed []packLength) {
 // release frees the space of records that no commit can refer to. Errors are ignored, because the
 // next owner truncates the pack too.
 func (p *ownedPack) release() {
-	if p.length > p.syncedLength {
+	if p.length > p.syncedLength && p.checkOwnership() == nil {
 		_ = p.file.Truncate(p.syncedLength)
 	}
 	_ = p.file.Close()

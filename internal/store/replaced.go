@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // ErrReplaced marks a Store whose files were replaced after Open, as by the restore of a backup. A Store
 // finds the manifest by its path but keeps packs and runs open, so it would mix the two repositories.
-// The error is permanent.
+// It also marks a Store that may have lost unflushed objects, as to a failed sync. The error is permanent.
 var ErrReplaced = errors.New("the repository was replaced while this process had it open")
 
 // checkNotReplaced returns ErrReplaced if the directory, or a pack that is open for reading, is no longer
@@ -36,9 +38,28 @@ func (s *Store) detectReplacement(path string, opened vfs.Info) {
 	}
 }
 
+// checkSameFile returns ErrReplaced unless path is the open file that opened describes.
+func (s *Store) checkSameFile(path string, opened vfs.Info) error {
+	current, err := s.fsys.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && !current.IsSameFile(opened)) {
+		return s.recordLoss(fmt.Errorf("%s was deleted or replaced", path))
+	}
+	return err
+}
+
+// recordLoss makes the Store fail permanently, because cause may have destroyed unflushed objects. It returns that error.
+func (s *Store) recordLoss(cause error) error {
+	err := failure.Errorf(ErrReplaced, "unflushed objects may be lost; check the disk and reopen the repository: %w", cause)
+	s.lossError.CompareAndSwap(nil, &err)
+	return err
+}
+
 func (s *Store) getReplacementError() error {
 	if s.isReplaced.Load() {
 		return fmt.Errorf("%s: %w; start the command again", s.directory, ErrReplaced)
+	}
+	if err := s.lossError.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

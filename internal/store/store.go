@@ -60,8 +60,10 @@ type Store struct {
 	manifestMutex stripedMutex
 	manifest      *manifest // nil after Close
 
-	isClosed    atomic.Bool
-	isReplaced  atomic.Bool
+	isClosed   atomic.Bool
+	isReplaced atomic.Bool
+	// lossError, if it is set, says why unflushed objects may be lost.
+	lossError   atomic.Pointer[error]
 	pending     pendingIndex
 	writer      packWriter
 	packReaders sync.Map // pack number (uint32) to vfs.File
