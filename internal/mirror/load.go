@@ -73,7 +73,7 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 		}
 	}
 	runOn(ctx, checked, func(ctx context.Context, m *Member) error {
-		return m.CheckPeerSummary(ctx, peerSummaries[m])
+		return m.CheckPeerSummary(ctx, s.GetPeer(m).Server, peerSummaries[m])
 	})
 	return nil
 }

@@ -63,6 +63,39 @@ func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch})
 }
 
+// checkSupersededPosition returns a *LossError if the record lacks peer.Peer, a position of an earlier epoch, and a head of
+// peerServer. The later epoch may have started on a copy of this server, unless peerServer has recorded a loss before it.
+func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server, peer lengthlog.Summary) error {
+	if peer.Peer.Epoch >= s.GetSummary().Position.Epoch || peer.PeerStaleEpoch >= peer.Peer.Epoch || s.IsStale() {
+		return nil
+	}
+	if hasPosition, err := s.HasPosition(ctx, peer.Peer); err != nil || hasPosition {
+		return err
+	}
+	// If peerServer has been restored to before the repair of this server, that repair has copied all of its heads.
+	peerTables, ownTables := lengthlog.NewTables(), lengthlog.NewTables()
+	err := peerServer.ScanRecords(ctx, lengthlog.Position{}, peer.Position.Offset, func(record *lengthlog.Record) error {
+		peerTables.Apply(record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = s.ScanRecords(ctx, lengthlog.Position{}, -1, func(record *lengthlog.Record) error {
+		isAccepted := ownTables.Apply(record) == lengthlog.Accepted
+		for _, update := range record.Updates {
+			if isAccepted && peerTables.Refs[update.Name].Head == update.Head {
+				delete(peerTables.Refs, update.Name)
+			}
+		}
+		return nil
+	})
+	if err != nil || (len(peerTables.Refs) == 0 && peer.DamageOffset == 0) {
+		return err
+	}
+	return newPositionError(peer.Peer)
+}
+
 // reservedEpochName is the cursor file with the other server's latest epoch. It is written before that epoch starts, so
 // that the number is not chosen again if that server's disk is lost before an entry here records it.
 const reservedEpochName = "reserved-epoch"
