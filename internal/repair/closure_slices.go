@@ -13,8 +13,7 @@ import (
 )
 
 // closureSlice is a slice that holds a commit and, with its dependencies, that commit's closure. Only a slice
-// that has passed the closure check gets one: from findClosureSlices, or from the sliceCopier that wrote it (I5b). The exception
-// is the commit of writeEmptyCommit, which is its own closure.
+// that has passed the closure check gets one: from findClosureSlices, or from the sliceCopier that wrote it (I5b).
 type closureSlice struct {
 	slice  lengthlog.Slice
 	header *remote.Header
@@ -138,7 +137,7 @@ func (r *replica) selectCompleteUploads(ctx context.Context, checks []*closure.C
 	}
 	complete := map[lengthlog.Slice]*download.SliceInfo{}
 	for _, check := range checks {
-		isComplete, err := r.finishCheck(ctx, r, check, check.Info.Header.ListParts())
+		isComplete, err := r.finishCheck(ctx, check, check.Info.Header.ListParts())
 		if err != nil {
 			return nil, err
 		}
@@ -157,15 +156,15 @@ func (r *replica) runSmallChecks(ctx context.Context, checks []*closure.Check) e
 
 // finishCheck completes check after runSmallChecks, and reports whether r can use the upload as a closure slice. Its
 // parameters are those of checkLargeUpload.
-func (r *replica) finishCheck(ctx context.Context, source *replica, check *closure.Check, parts []lengthlog.Slice,
+func (r *replica) finishCheck(ctx context.Context, check *closure.Check, parts []lengthlog.Slice,
 ) (isComplete bool, err error) {
 	if r.isLargeUpload(check) {
-		if hasPassed, err := r.checkLargeUpload(ctx, source, check, parts); err != nil || !hasPassed {
+		if hasPassed, err := r.checkLargeUpload(ctx, check, parts); err != nil || !hasPassed {
 			return false, err
 		}
 	}
 	if len(check.Gaps) > 0 {
-		if isAccepted, err := r.step.areLossesAccepted(ctx, source, check.Gaps); err != nil || !isAccepted {
+		if isAccepted, err := r.step.areLossesAccepted(ctx, check.Gaps); err != nil || !isAccepted {
 			return false, err
 		}
 	}

@@ -223,7 +223,7 @@ func (c *sliceCopier) checkBatch(ctx context.Context, batch []copyItem) (map[*pl
 		if item.node == nil {
 			continue
 		}
-		isComplete, err := c.plan.target.finishCheck(ctx, item.source, checksByNode[item.node], nil)
+		isComplete, err := c.plan.target.finishCheck(ctx, checksByNode[item.node], nil)
 		if err != nil {
 			return nil, err
 		}

@@ -36,11 +36,11 @@ type checkCursor struct {
 	IsComplete      bool
 }
 
-// segmentedCheck runs the check of a large upload of source, or of its copy, that target is to use as a closure slice.
+// segmentedCheck runs the check of a large upload, or of its copy, that target is to use as a closure slice.
 type segmentedCheck struct {
 	*closure.Check
-	target, source *replica
-	cursor         checkCursor
+	target *replica
+	cursor checkCursor
 }
 
 func (r *replica) isLargeUpload(check *closure.Check) bool {
@@ -49,14 +49,14 @@ func (r *replica) isLargeUpload(check *closure.Check) bool {
 
 // checkLargeUpload runs check, and reports whether every object has passed. It returns errStepTimeout between two
 // segments. parts are those whose entries r must have.
-func (r *replica) checkLargeUpload(ctx context.Context, source *replica, check *closure.Check, parts []lengthlog.Slice,
+func (r *replica) checkLargeUpload(ctx context.Context, check *closure.Check, parts []lengthlog.Slice,
 ) (hasPassed bool, err error) {
 	// With all of the upload's commits, the checks for different heads share one cursor.
 	check.Heads = append(check.Heads, check.Info.ListHeldCommits([]lengthlog.Update{{Slice: check.Info.Slice}})...)
 	if err := check.FindCommits(ctx, r.step.metadata); err != nil {
 		return false, err
 	}
-	c, name := &segmentedCheck{Check: check, target: r, source: source}, check.GetCursorName()
+	c, name := &segmentedCheck{Check: check, target: r}, check.GetCursorName()
 	isValid, err := r.server.ReadCursor(ctx, name, &c.cursor)
 	if err != nil {
 		return false, err
@@ -111,7 +111,7 @@ func (c *segmentedCheck) checkSegment(ctx context.Context, partGroups [][]length
 	if err != nil || len(gaps) == 0 {
 		return true, err
 	}
-	return c.target.step.areLossesAccepted(ctx, c.source, gaps)
+	return c.target.step.areLossesAccepted(ctx, gaps)
 }
 
 // walkNextSegment checks several small commits, or one range of the keys of a large one.

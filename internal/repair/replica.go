@@ -48,6 +48,8 @@ type replica struct {
 	wrongDeltas map[lengthlog.Slice][]object.Hash
 	// lostHeads are the heads that the step could not give the server.
 	lostHeads map[remote.Head]error
+	// lostHeadLinks lead to the slices on this server that were said to hold a lost head of either server.
+	lostHeadLinks []remote.Link
 }
 
 func (s *step) openReplica(ctx context.Context, server *remote.Server) (r *replica, err error) {

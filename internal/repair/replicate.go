@@ -45,7 +45,7 @@ func (s *step) replicateHeads(ctx context.Context, target *replica) error {
 		}
 		err = s.replicateFrom(ctx, target, cursor, end, heads)
 		// If the commits descend from one of which no copy is left, another pass would fail too.
-		if errors.Is(err, errPlanTooLarge) && (len(source.scrub.Missing) == 0 || s.isLossAccepted()) {
+		if errors.Is(err, errPlanTooLarge) && (source.scrub.countNeeded() == 0 || s.isLossAccepted()) {
 			err = s.replicateFromStart(ctx, target, end, heads)
 		}
 		if errors.Is(err, errPlanTooLarge) && !s.isLossAccepted() {

@@ -104,6 +104,9 @@ func (s *step) retryMissing(ctx context.Context, r *replica) error {
 	}
 	isSameCommit := func(a, b missingCommit) bool { return a.Link.Commit == b.Link.Commit }
 	if slices.EqualFunc(r.scrub.Missing, previous, isSameCommit) {
+		for index := range previous {
+			r.scrub.Missing[index].Reachability = previous[index].Reachability
+		}
 		return nil
 	}
 	if err := s.restoreRefSlices(ctx, r); err != nil {

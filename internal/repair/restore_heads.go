@@ -78,7 +78,7 @@ const replacementAuthor = lengthlog.CopyAuthor + " (diverged)"
 // withholdsPushes reports whether target is in service, and cannot get one of the other server's heads. Any head that
 // replayEntries has left out may belong to the same push, so target must not get those either (promise 2).
 func (s *step) withholdsPushes(target *replica) bool {
-	return !target.server.IsStale() && !s.isLossAccepted() && slices.ContainsFunc(target.listLostHeads(), target.isPeerHead)
+	return !target.server.IsStale() && slices.ContainsFunc(target.listLostHeads(), target.isPeerHead)
 }
 
 // isPeerHead reports whether head is a current head of the other server.
@@ -100,7 +100,7 @@ func (s *step) planUpdate(
 		target.addLostHead(next, copied.causes[next.Commit])
 		return nil
 	}
-	if order == isUnknown && !s.isLossAccepted() {
+	if order == isUnknown {
 		target.addLostHead(next, errUndecidedHead)
 		return nil
 	}
@@ -121,6 +121,9 @@ var errUndecidedHead = errors.New("a commit in the history of the ref is unreada
 func (r *replica) addLostHead(lost candidate, cause error) {
 	if !lost.isOptional {
 		r.lostHeads[lost.getHead()] = cause
+	}
+	if lost.server != nil {
+		lost.server.lostHeadLinks = append(lost.server.lostHeadLinks, lost.Link)
 	}
 }
 

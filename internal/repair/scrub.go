@@ -137,10 +137,10 @@ func (r *replica) writeScrubCursor(ctx context.Context) error {
 	return ignoreFullDisk(r.server.WriteCursor(ctx, scrubCursorName, &r.scrub))
 }
 
-// updateLossMarker tells pushes whether the scrub has missing commits.
+// updateLossMarker tells pushes whether a ref may need a missing commit.
 func (r *replica) updateLossMarker(ctx context.Context) error {
 	switch {
-	case r.scrub.hasMissingCommits():
+	case r.scrub.countNeeded() > 0:
 		return r.server.CreateLossMarker(ctx, remote.UnrepairedLossMarker)
 	case r.scrub.IsComplete:
 		return r.server.DeleteLossMarker(ctx, remote.UnrepairedLossMarker)

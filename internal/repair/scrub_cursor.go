@@ -65,7 +65,8 @@ type missingCommit struct {
 	Link remote.Link
 	Hash object.Hash
 	// Cause says which object is unavailable.
-	Cause string
+	Cause        string
+	Reachability reachability `json:",omitzero"`
 }
 
 // readScrubCursor returns the server's cursor. If that is not valid, the result is at the start of a pass.
@@ -111,6 +112,19 @@ func (c *scrubCursor) isRoutineStepDue() bool {
 
 func (c *scrubCursor) hasMissingCommits() bool { return len(c.Missing) > 0 || c.HasMoreMissing }
 
+// listNeeded returns the missing commits that a ref may need.
+func (c *scrubCursor) listNeeded() []missingCommit {
+	return slices.DeleteFunc(slices.Clone(c.Missing), func(missing missingCommit) bool { return missing.Reachability == unreachableCommit })
+}
+
+// countNeeded returns a lower bound of the missing commits that a ref may need. It is 0 only if there are none.
+func (c *scrubCursor) countNeeded() int {
+	if c.HasMoreMissing {
+		return len(c.listNeeded()) + 1
+	}
+	return len(c.listNeeded())
+}
+
 func (c *scrubCursor) addMissing(needed reference, cause error) {
 	index := slices.IndexFunc(c.Missing, func(missing missingCommit) bool { return missing.Link.Commit == needed.Commit })
 	switch {
@@ -120,7 +134,7 @@ func (c *scrubCursor) addMissing(needed reference, cause error) {
 	case len(c.Missing) == maxMissingCount:
 		c.HasMoreMissing = true
 	default:
-		c.Missing = append(c.Missing, missingCommit{needed.Link, needed.hash, cause.Error()})
+		c.Missing = append(c.Missing, missingCommit{Link: needed.Link, Hash: needed.hash, Cause: cause.Error()})
 	}
 }
 

@@ -41,6 +41,14 @@ func (i *SliceInfo) Contains(commit lengthlog.ID) bool {
 	return found
 }
 
+// ListCommits returns the readable commits of the slice and of its parts.
+func (i *SliceInfo) ListCommits() (hashes []object.Hash) {
+	for _, commit := range i.commits {
+		hashes = append(hashes, commit.hash)
+	}
+	return hashes
+}
+
 // listAncestors returns those of heads and of their ancestors that the slice contains.
 func (i *SliceInfo) listAncestors(heads []lengthlog.ID) (ancestors []sliceCommit) {
 	isVisited := map[int]bool{}

@@ -1,0 +1,360 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// headSelector chooses the heads that refs have after an accepted loss. A commit is incomplete if an object that it adds
+// has no copy, and lost if its commit object has none.
+//
+//   - An incomplete head is replaced by its nearest ancestors that are not incomplete.
+//   - An incomplete ancestor stays, so that its descendants keep their hashes.
+//   - No clone can be made of a history with a lost commit. So each descendant is replaced by a copy with the same tree.
+//
+// Its choices depend only on what is readable, so a repeated command makes the same ones.
+type headSelector struct {
+	*commitInventory
+	// omitsIncomplete treats an incomplete ancestor like a lost one, and omits the descendants whose trees need a lost
+	// object. It is set if the incomplete commits were never saved, so that the intact server stays complete (I5b).
+	omitsIncomplete bool
+	// isCorrupt has the suspect slices that lack an object or their table.
+	isCorrupt map[sourceSlice]bool
+	// intactObjects has the intact objects, other than commits, of each suspect slice.
+	intactObjects map[sourceSlice][]object.Hash
+	replacements  map[*inventoryCommit]replacement
+}
+
+// replacement is what stands for a commit in the history that remains.
+type replacement struct {
+	// commits has the commit or its copy if hasSameTree is set, and otherwise the replacements of its parents.
+	commits     []*inventoryCommit
+	hasSameTree bool
+}
+
+// newHeadSelector returns a selector for the heads of all refs, and for earlierHeads.
+func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) (h *headSelector, err error) {
+	h = &headSelector{
+		isCorrupt: map[sourceSlice]bool{}, intactObjects: map[sourceSlice][]object.Hash{}, replacements: map[*inventoryCommit]replacement{},
+	}
+	if h.commitInventory, err = s.readInventory(ctx); err != nil {
+		return nil, err
+	}
+	var heads []*inventoryCommit
+	for _, head := range earlierHeads {
+		heads = append(heads, h.getCommit(head.Commit))
+	}
+	for _, r := range s.replicas {
+		heads = append(heads, h.listHeads(r)...)
+		hasAllSaved, err := r.hasAllSavedCommits(ctx)
+		if err == nil {
+			err = h.checkSuspectUploads(ctx, r)
+		}
+		if err != nil {
+			return nil, err
+		}
+		h.omitsIncomplete = h.omitsIncomplete || hasAllSaved
+	}
+	ancestors, err := h.listAncestors(ctx, heads)
+	for index := 0; err == nil && index < len(ancestors); index++ {
+		h.replacements[ancestors[index]], err = h.findReplacement(ctx, ancestors[index])
+	}
+	return h, err
+}
+
+// hasAllSavedCommits reports whether r is a server of a pair that is in service, and whose heads have always had their
+// closures. A commit that it lacks was then never saved (I8).
+func (r *replica) hasAllSavedCommits(ctx context.Context) (bool, error) {
+	if r.peer == nil || r.server.IsStale() || r.scrub.countNeeded() > 0 {
+		return false, nil
+	}
+	hasAcceptedLoss, err := r.server.HasLossMarker(ctx, remote.AcceptedLossMarker)
+	return !hasAcceptedLoss, err
+}
+
+// checkSuspectUploads hashes the suspect uploads of r, and sets their commits to those that the hashes confirm. A corrupt
+// record can decode to another commit, or hide the following ones.
+func (h *headSelector) checkSuspectUploads(ctx context.Context, r *replica) error {
+	var uploads []*inventoryUpload
+	var suspects []sourceSlice
+	for _, key := range h.readSlices {
+		if upload := h.uploads[key]; key.source == r && h.isSuspect(upload) {
+			uploads, suspects = append(uploads, upload), append(suspects, upload.listSlices()...)
+		}
+	}
+	var mutex sync.Mutex
+	commits := map[sourceSlice][]*inventoryCommit{}
+	for batch := range slices.Chunk(sliceutil.RemoveDuplicates(suspects), maxBatchCount) {
+		err := download.CheckSlices(ctx, r.server, listSourceSlices(batch), func(index int, checked *download.CheckedSlice) (err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			h.isCorrupt[batch[index]] = !checked.IsIntact()
+			commits[batch[index]], err = h.addCheckedSlice(h.uploads[batch[index]], checked)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, upload := range uploads {
+		contained := slices.DeleteFunc(upload.contained, func(commit *inventoryCommit) bool { return !h.step.local.Has(commit.hash) })
+		for _, key := range upload.listSlices() {
+			contained = append(contained, commits[key]...)
+		}
+		upload.contained = sliceutil.RemoveDuplicates(contained)
+		upload.registerCommits()
+	}
+	return nil
+}
+
+// addCheckedSlice returns the commits of checked, which is the slice of upload. It stores in the clone the intact objects
+// that no download by hash finds, because the slice lacks its entry, its header or its table.
+func (h *headSelector) addCheckedSlice(upload *inventoryUpload, checked *download.CheckedSlice) (commits []*inventoryCommit, err error) {
+	isIndexed := upload.isCommitted && upload.hasHeader && checked.HasTable
+	for _, next := range checked.Records {
+		if next.Record == nil {
+			continue
+		}
+		if !isIndexed && !h.step.local.Has(next.Hash) {
+			if err := h.step.local.Store.WriteRecord(next.Hash, next.Record); err != nil {
+				return nil, err
+			}
+		}
+		if pack.GetRecordKind(next.Record) != object.KindCommit {
+			h.intactObjects[upload.sourceSlice] = append(h.intactObjects[upload.sourceSlice], next.Hash)
+			continue
+		}
+		_, body, _ := pack.DecodeRecord(next.Record)
+		if decoded, err := object.DecodeCommit(body); err == nil {
+			commits = append(commits, h.setCommit(next.Hash, decoded))
+		}
+	}
+	return commits, nil
+}
+
+// listUploadedObjects returns the intact objects of the corrupt uploads of commit.
+func (h *headSelector) listUploadedObjects(commit *inventoryCommit) (hashes []object.Hash) {
+	for _, upload := range slices.DeleteFunc(slices.Clone(commit.uploads), h.isIntact) {
+		for _, key := range upload.listSlices() {
+			hashes = append(hashes, h.intactObjects[key]...)
+		}
+	}
+	return hashes
+}
+
+func (h *headSelector) isIntact(upload *inventoryUpload) bool {
+	return upload.hasHeader && !slices.ContainsFunc(upload.listSlices(), func(key sourceSlice) bool { return h.isCorrupt[key] })
+}
+
+// findReplacement returns the replacement of commit, whose parents have theirs.
+func (h *headSelector) findReplacement(ctx context.Context, commit *inventoryCommit) (replacement, error) {
+	var parents []*inventoryCommit
+	for _, parent := range commit.parents {
+		parents = append(parents, h.replacements[parent].commits...)
+	}
+	parents = sliceutil.RemoveDuplicates(parents)
+	if commit.isLost() {
+		tips, err := h.selectTips(ctx, parents, nil)
+		return replacement{commits: tips}, err
+	}
+	kept := commit
+	if !slices.Equal(parents, commit.parents) {
+		copied, err := object.ReadCommit(ctx, h.step.local.Reader, commit.hash)
+		if err != nil {
+			return replacement{}, err
+		}
+		if len(parents) != len(commit.parents) {
+			copied.MergeRecord = nil
+		}
+		if kept, err = h.writeCommit(copied, parents); err != nil {
+			return replacement{}, err
+		}
+	}
+	if h.omitsIncomplete && len(kept.holders) == 0 {
+		if added, err := h.step.readAddedObjects(ctx, kept.hash); err != nil || len(added.lost) > 0 {
+			return replacement{commits: parents}, err
+		}
+	}
+	return replacement{commits: []*inventoryCommit{kept}, hasSameTree: true}, nil
+}
+
+// writeCommit stores commit in the clone, with parents instead of its own.
+func (h *headSelector) writeCommit(commit *object.Commit, parents []*inventoryCommit) (*inventoryCommit, error) {
+	commit.Parents, commit.Generation = nil, 1
+	for _, parent := range parents {
+		commit.Parents, commit.Generation = append(commit.Parents, parent.hash), max(commit.Generation, parent.generation+1)
+	}
+	hash, err := localWriter{h.step.local.Reader, h.step.local.Store}.Write(object.KindCommit, commit.Encode())
+	return h.setCommit(hash, commit), err
+}
+
+// localWriter is an object.ReadWriter that writes to the clone.
+type localWriter struct {
+	object.Reader
+	store remote.Store
+}
+
+// Write implements object.Writer.
+func (w localWriter) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash := object.ComputeHash(kind, body)
+	return hash, w.store.WriteRecord(hash, pack.AppendRecord(nil, kind, body))
+}
+
+// isUsableHead reports whether the replacement of commit has its tree, and commit has lost no object of its own.
+func (h *headSelector) isUsableHead(ctx context.Context, commit *inventoryCommit) (bool, error) {
+	found := h.replacements[commit]
+	if !found.hasSameTree || h.omitsIncomplete || len(commit.holders) > 0 {
+		return found.hasSameTree, nil
+	}
+	for _, upload := range commit.uploads {
+		// The commit of an intact upload can lack only what it shares with an ancestor.
+		if h.isIntact(upload) && slices.Contains(upload.contained, commit) {
+			decoded, err := object.ReadCommit(ctx, h.step.local.Reader, commit.hash)
+			if err != nil {
+				return false, err
+			}
+			return h.step.isRootReadable(ctx, decoded.Tree)
+		}
+	}
+	added, err := h.step.readAddedObjects(ctx, found.commits[0].hash)
+	return len(added.lost) == 0, err
+}
+
+// selectHeads returns the replacements of the nearest usable ancestors of head, inclusive, and the commits before those.
+func (h *headSelector) selectHeads(ctx context.Context, head *inventoryCommit) (heads, omitted []*inventoryCommit, err error) {
+	isQueued := map[*inventoryCommit]bool{head: true}
+	for queue := []*inventoryCommit{head}; len(queue) > 0; queue = queue[1:] {
+		if isUsable, err := h.isUsableHead(ctx, queue[0]); err != nil {
+			return nil, nil, err
+		} else if isUsable {
+			heads = append(heads, h.replacements[queue[0]].commits...)
+			continue
+		}
+		omitted = append(omitted, queue[0])
+		for _, parent := range queue[0].parents {
+			if !isQueued[parent] {
+				isQueued[parent], queue = true, append(queue, parent)
+			}
+		}
+	}
+	if heads, err = h.selectTips(ctx, sliceutil.RemoveDuplicates(heads), nil); err != nil || len(heads) < 2 {
+		return heads, omitted, err
+	}
+	// A ref keeps what it had before a lost merge, so the side with its previous head comes first.
+	var previousHeads []*inventoryCommit
+	for _, commit := range omitted {
+		for _, previous := range commit.previousHeads {
+			previousHeads = append(previousHeads, h.replacements[previous].commits...)
+		}
+	}
+	lackedCounts := map[*inventoryCommit]int{}
+	for _, next := range heads {
+		lacked, err := h.selectTips(ctx, previousHeads, []*inventoryCommit{next})
+		if err != nil {
+			return nil, nil, err
+		}
+		lackedCounts[next] = len(lacked)
+	}
+	slices.SortFunc(heads, func(a, b *inventoryCommit) int {
+		return cmp.Or(cmp.Compare(lackedCounts[a], lackedCounts[b]), cmp.Compare(b.generation, a.generation), a.hash.Compare(b.hash))
+	})
+	return heads, omitted, nil
+}
+
+// selectTips returns those of commits that are neither ancestors of the others, nor included in heads.
+func (h *headSelector) selectTips(ctx context.Context, commits, heads []*inventoryCommit) ([]*inventoryCommit, error) {
+	if len(commits) == 0 || len(commits)+len(heads) == 1 {
+		return commits, nil
+	}
+	heads = slices.Clone(heads)
+	for _, commit := range commits {
+		heads = append(heads, commit.parents...)
+	}
+	ancestors, err := h.listAncestors(ctx, heads)
+	return slices.DeleteFunc(slices.Clone(commits), func(commit *inventoryCommit) bool { return slices.Contains(ancestors, commit) }), err
+}
+
+// salvageValues returns a child of base, which may be nil, with the intact values that the commits in omitted add or change.
+// omitted has descendants first. The result is nil if there are no such values.
+func (h *headSelector) salvageValues(ctx context.Context, omitted []*inventoryCommit, base *inventoryCommit) (*inventoryCommit, error) {
+	objects := localWriter{h.step.local.Reader, h.step.local.Store}
+	baseRoot, parents := tree.EmptyRoot, []*inventoryCommit(nil)
+	if base != nil {
+		decoded, err := object.ReadCommit(ctx, objects, base.hash)
+		if err != nil {
+			return nil, err
+		}
+		baseRoot, parents = decoded.Tree, []*inventoryCommit{base}
+	}
+	for _, commit := range omitted {
+		if commit.isLost() {
+			continue
+		}
+		decoded, err := object.ReadCommit(ctx, objects, commit.hash)
+		if err != nil {
+			return nil, err
+		}
+		if isReadable, err := h.step.isRootReadable(ctx, decoded.Tree); err != nil {
+			return nil, err
+		} else if !isReadable {
+			continue
+		}
+		root, err := h.applyIntactValues(ctx, objects, baseRoot, decoded.Tree)
+		if err != nil || root == baseRoot {
+			return nil, err
+		}
+		return h.writeCommit(&object.Commit{
+			Tree: root, Author: lossAuthor, Time: decoded.Time, Message: fmt.Sprintf("Keep the intact values of commit %s", commit.hash),
+		}, parents)
+	}
+	return nil, nil
+}
+
+// applyIntactValues returns the tree base with the intact values of the readable leaves that root adds to it. It leaves
+// out a leaf whose keys belong in an unreadable node of base.
+func (h *headSelector) applyIntactValues(ctx context.Context, objects localWriter, base, root object.Hash) (object.Hash, error) {
+	result := base
+	err := tree.VisitReadableLeaves(ctx, objects, root, base, func(nodes []object.Hash, values []value.Ref) error {
+		var hashes []object.Hash
+		objectsByValue := map[value.Ref][]object.Hash{}
+		for _, next := range values {
+			valueObjects, err := h.step.appendValueObjects(ctx, nil, object.Reference{Hash: next.Hash, Kind: next.GetKind()})
+			if err != nil {
+				return err
+			}
+			objectsByValue[next], hashes = valueObjects, append(hashes, valueObjects...)
+		}
+		_, lost, err := h.step.downloadObjects(ctx, hashes)
+		if err != nil {
+			return err
+		}
+		edited, err := tree.Apply(ctx, objects, result, func(yield func(tree.Entry, error) bool) {
+			for entry, err := range tree.Scan(ctx, objects, nodes[len(nodes)-1], nil) {
+				valueObjects, isAdded := objectsByValue[entry.Value]
+				if slices.ContainsFunc(valueObjects, func(hash object.Hash) bool { return slices.Contains(lost, hash) }) {
+					h.step.session.Members[0].Warnf("loss accepted: the value %s of the key %q", entry.Value.Hash, entry.Key)
+				} else if (isAdded || err != nil) && !yield(entry, err) {
+					return
+				}
+			}
+		})
+		if err == nil {
+			result = edited
+		} else if !remote.IsUnavailable(err) {
+			return err
+		}
+		return nil
+	})
+	return result, err
+}
