@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -23,6 +24,9 @@ func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
 	if err := s.restoreHeads(ctx, r, candidates); err != nil {
 		return err
 	}
+	if err := s.ignoreDiscardedHeads(ctx, r); err != nil {
+		return err
+	}
 	if r.peer == nil || r.report.MovedRefCount == countBefore {
 		return nil
 	}
@@ -32,7 +36,9 @@ func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
 func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []candidate, err error) {
 	if s.isLossAccepted() {
 		for _, head := range s.acceptance.undecidedHeads {
-			candidates = append(candidates, newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit}))
+			if !r.isTagOfSecond(head.Name) {
+				candidates = append(candidates, newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit}))
+			}
 		}
 		return candidates, nil
 	}
@@ -48,19 +54,22 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 	return append(candidates, known...), err
 }
 
+// isTagOfSecond reports whether name is a tag that r gets only from the first server, so that the two cannot differ.
+func (r *replica) isTagOfSecond(name string) bool {
+	return lengthlog.IsTag(name) && r.server.GetFormat().Index == 1
+}
+
 // listKnownHeads returns the heads that this clone has seen on the remote, and that r may lack. It omits a branch
 // head that only ServerState has, which may be a part of a push of several refs (promise 2).
 func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, error) {
 	var candidates []candidate
-	for _, head := range sliceutil.RemoveDuplicates(slices.Clone(s.tracked)) {
-		// A tag reaches the second server only from the first, so that the two cannot differ.
-		isTagOfSecond := lengthlog.IsTag(head.Name) && r.server.GetFormat().Index == 1
-		if isTagOfSecond || r.tables.Refs[head.Name].Head == head.Commit {
+	for _, head := range sliceutil.RemoveDuplicates(slices.Concat(s.tracked, s.savedHeads)) {
+		if r.isTagOfSecond(head.Name) || r.tables.Refs[head.Name].Head == head.Commit {
 			continue
 		}
 		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.State.Refs[head.Name].Slice})
 		wasSaved := r.peer != nil && r.server.State.HasSeenHead(head) && r.peer.server.State.HasSeenHead(head)
-		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved
+		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved && !slices.Contains(s.savedHeads, head)
 		candidates = append(candidates, next)
 	}
 	intact := r
@@ -69,13 +78,73 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 	} else if r.wasStale {
 		return candidates, nil
 	}
-	// Comparing an old head with its ref may download a very long history. So unless the clone has that history, a
-	// candidate counts as included if the intact server has its commit.
-	closureSlices, err := intact.findSlices(ctx, listCommitIDs(listCandidateReferences(candidates)))
-	return slices.DeleteFunc(candidates, func(next candidate) bool {
-		current, hasRef := intact.tables.Refs[next.name]
-		return hasRef && len(closureSlices[next.Commit]) > 0 && !s.local.Graph.Contains(current.Head)
-	}), err
+	// Comparing an old head with its ref may download a very long history. So unless the clone has that history, the length
+	// record of the intact server decides first.
+	var undecided []remote.Head
+	for _, next := range candidates {
+		if current, hasRef := intact.tables.Refs[next.name]; hasRef && !s.local.Graph.Contains(current.Head) {
+			undecided = append(undecided, next.getHead())
+		}
+	}
+	fates, err := intact.readHeadFates(ctx, undecided)
+	return slices.DeleteFunc(candidates, func(next candidate) bool { return fates[next.getHead()] == headIncluded }), err
+}
+
+// headFate is what a length record shows of a head.
+type headFate int
+
+const (
+	// headUnknown is a head that the ref has never had, or that a diverged head has replaced.
+	headUnknown headFate = iota
+	// headIncluded is a head after which the ref has only moved forward.
+	headIncluded
+	// headDiscarded is a head after which an accepted loss has moved the ref.
+	headDiscarded
+)
+
+func (r *replica) readHeadFates(ctx context.Context, heads []remote.Head) (map[remote.Head]headFate, error) {
+	if len(heads) == 0 {
+		return nil, nil
+	}
+	fates, headsByName, tables := map[remote.Head]headFate{}, map[string][]remote.Head{}, lengthlog.NewTables()
+	for _, head := range heads {
+		headsByName[head.Name] = append(headsByName[head.Name], head)
+	}
+	return fates, r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, func(record *lengthlog.Record) error {
+		if tables.Apply(record) != lengthlog.Accepted {
+			return nil
+		}
+		for _, update := range record.Updates {
+			for _, head := range headsByName[update.Name] {
+				switch {
+				case head.Commit == update.Head:
+					fates[head] = headIncluded
+				case fates[head] == headIncluded && record.Author == lossAuthor:
+					fates[head] = headDiscarded
+				case fates[head] == headIncluded && record.Author == replacementAuthor:
+					fates[head] = headUnknown
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// ignoreDiscardedHeads removes from the lost heads of r those whose loss has been accepted.
+func (s *step) ignoreDiscardedHeads(ctx context.Context, r *replica) error {
+	for _, other := range s.replicas {
+		fates, err := other.readHeadFates(ctx, slices.DeleteFunc(r.listLostHeads(), r.isPeerHead))
+		if err != nil {
+			return err
+		}
+		for _, head := range r.listLostHeads() {
+			if fates[head] == headDiscarded {
+				delete(r.lostHeads, head)
+				s.result.Superseded = append(s.result.Superseded, head)
+			}
+		}
+	}
+	return nil
 }
 
 // salvageHeads returns the heads that r's record may no longer give: those of its earlier checkpoints, and

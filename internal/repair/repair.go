@@ -54,6 +54,8 @@ type Options struct {
 	Mode Mode
 	// Tracked are the heads that the clone has seen on the remote.
 	Tracked []remote.Head
+	// SavedHeads are further heads, which the clone has seen on every server.
+	SavedHeads []remote.Head
 	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
 	AcceptsLoss bool
 }
@@ -112,6 +114,7 @@ func Run(ctx context.Context, session *mirror.Session, options Options) (Result,
 	session.RequireReplayForTruncation()
 	defer beginRepair(session)()
 	s := newStep(session, options.Mode, options.Tracked, 0)
+	s.savedHeads = options.SavedHeads
 	err := s.runWithRestarts(ctx)
 	if err == nil && len(s.result.Problems) > 0 {
 		err = s.reportLostTargets(ctx)

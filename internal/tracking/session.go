@@ -64,6 +64,7 @@ func (c *trackingChanges) releaseHead(head remote.Head) {
 	}
 	c.addUpdate(pendingHeads.deleteHead(c.RemoteName, head))
 	c.addUpdate(keptHeads.deleteHead(c.RemoteName, head))
+	c.addUpdate(incompleteHeads.deleteHead(c.RemoteName, head))
 }
 
 // isFastForward reports whether commit contains every head of ref. History that no server has counts as a no.
