@@ -69,3 +69,30 @@ func TestRepairRestoresALostFastForwardToACommitOfAnotherBranch(t *testing.T) {
 	}
 	servers.ExpectHeads(0, map[string]bkv.Hash{fmt.Sprintf("recovered/main-%.8s", head): head})
 }
+
+func TestEveryCloneKeepsAServerOutOfServiceForAHeadThatOneCloneKnows(t *testing.T) {
+	for _, acceptsLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("acceptsLoss=", acceptsLoss), func(t *testing.T) {
+			servers := StartWithSmallPacks(t, 2)
+			other := servers.CloneFrom()
+			SaveNewCommit(t, other, "root")
+			restoreBackups, author := servers.TakeBackups(), servers.CloneFrom()
+			SaveNewCommit(t, author, "lost")
+			operator := servers.CloneLazily()
+			restoreBackups()
+			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+
+			MustSucceed(RunMaintenanceStep(t.Context(), other))
+			ExpectRepair(t, other, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			if servers.GetHealth(0) != bkv.ServerLost || servers.GetHealth(1) != bkv.ServerLost {
+				t.Error("a server is in service without the saved head")
+			}
+			repairer := author
+			if acceptsLoss {
+				repairer = other
+			}
+			ExpectRepair(t, repairer, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
+			servers.ExpectIntact(repairer)
+		})
+	}
+}

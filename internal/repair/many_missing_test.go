@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -12,6 +13,13 @@ import (
 
 // manyPushCount exceeds the number of missing commits that a scrub lists.
 const manyPushCount = 1010
+
+// startWithoutUpkeep returns a single local server on which no background step replaces the scrub cursor of a repair.
+func startWithoutUpkeep(t *testing.T) *Remote {
+	servers := StartLocal(t, 1)
+	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
+	return servers
+}
 
 func pushManyCommits(t *testing.T, lab *bkv.Repository) {
 	for index := range manyPushCount {
@@ -21,7 +29,7 @@ func pushManyCommits(t *testing.T, lab *bkv.Repository) {
 }
 
 func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
-	servers := StartLocal(t, 1)
+	servers := startWithoutUpkeep(t)
 	intact := SaveNewCommit(t, servers.CloneFrom(), "intact")
 	intactPaths := servers.GlobFiles(0, "packs/*.data")
 	pushManyCommits(t, servers.OpenClone(false))
@@ -37,7 +45,7 @@ func TestAcceptedLossOfManyPushesKeepsTheIntactOnes(t *testing.T) {
 }
 
 func TestQuickRepairReportsAMissingCommitThatTheScrubCouldNotList(t *testing.T) {
-	servers := StartLocal(t, 1)
+	servers := startWithoutUpkeep(t)
 	first := servers.OpenClone(false)
 	pushManyCommits(t, first)
 	second := servers.OpenClone(true)

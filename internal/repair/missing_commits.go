@@ -29,6 +29,10 @@ func (s *step) classifyMissing(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
+	// The clone now has the commits of which only a header has a copy.
+	if err := s.retryMissing(ctx, r); err != nil {
+		return err
+	}
 	ancestors, err := inventory.listAncestors(ctx, inventory.listHeads(r))
 	if err != nil {
 		return err

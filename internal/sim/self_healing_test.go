@@ -184,7 +184,7 @@ func TestMissingCommitStaysListedDuringTheNextScrub(t *testing.T) {
 		w.runUntilIdle()
 		slice := s.getDurableRefs()[sharedRef].Slice
 		s.replaceDisk(s.disk, 0)
-		s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+slice.DataLength-1] ^= 1
+		s.disk.getData(getDataPath(slice.Pack))[slice.DataOffset+1] ^= 1 // unlike the commit, the value has no copy in the header
 		for range 2 {
 			w.runCommand(operator, "sleep", func(*process, *bkv.Repository) error { time.Sleep(time.Hour); return nil })
 			w.waitForExit(w.startCommand(operator, "maintenance step", runUpkeepStep))
