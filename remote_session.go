@@ -141,13 +141,19 @@ func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.C
 	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
 }
 
-// listExpectedHeads is tracking.ListHeads for the named remote, or the default one if remoteName is empty.
+// listExpectedHeads is tracking.ListHeads and ListIncompleteHeads for the named remote, or the default one if remoteName is
+// empty.
 func (r *Repository) listExpectedHeads(remoteName string) ([]remote.Head, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return tracking.ListHeads(r.store, target.Name)
+	heads, err := tracking.ListHeads(r.store, target.Name)
+	if err != nil {
+		return nil, err
+	}
+	incomplete, err := tracking.ListIncompleteHeads(r.store, target.Name)
+	return append(heads, incomplete...), err
 }
 
 // transfer is a session that holds its remote's lock.
