@@ -12,7 +12,7 @@ SEQUENTIAL_TESTS = TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCor
 
 REMOTE_PACKAGES = branchsync fetch lazy maintenance mergequeue mirror push remote/... repair sim timeline tracking verify
 # The seeds of these tests choose their own formats.
-SEEDED_TESTS = TestSchedules|TestReplay$$|TestChecksCatch
+SEEDED_TESTS = Test(FailedSync|Report)?Schedules|TestReplay$$|TestChecksCatch
 
 SEEDS ?= 0:10000
 WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)

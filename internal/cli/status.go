@@ -51,7 +51,7 @@ func (a *app) printSaveStatus(status bkv.SaveStatus) {
 	case status.Remote == "":
 		a.printText("Not saved: there is no default remote\n")
 	case len(status.LostServers) > 0:
-		a.printf("Not saved: data was lost on %s; run `bkv sync`, and `bkv repair` if that fails\n",
+		a.printf("Not saved: data was lost on %s; run `bkv sync`, and `bkv repair` if this remains\n",
 			strings.Join(status.LostServers, " and "))
 	case status.UnsavedCommitCount == 0:
 		a.printf("The branch is not saved on %s; `bkv push` saves it\n", status.Remote)

@@ -195,6 +195,7 @@ func reportPushed(p *process, command string, status bkv.PushStatus, heads []sav
 			case bkv.PushSaved, bkv.PushUpToDate:
 				w.requireHolders(head, w.countPushHolders(p, head), len(w.servers))
 				w.history.addSaved(p, head)
+				p.client.savedHeads = append(p.client.savedHeads, head)
 			case bkv.PushPartial:
 				w.requireHolders(head, w.countPushHolders(p, head), 1)
 			}

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -70,10 +72,38 @@ func listMutations() []mutation {
 	}
 }
 
+// listMutationsByFirstSeed returns the mutations of each kind of schedule.
+func listMutationsByFirstSeed() map[uint64][]mutation {
+	return map[uint64][]mutation{
+		0: listMutations(),
+		firstFailedSyncSeed: {
+			{"I4: leave a failed fsync to the caller", "^I4: .* since an fsync failed",
+				"internal/remote/sync_failure.go", "if s.hasSyncFailure.Swap(true)", "return"},
+			{"I4: heal a server before its remount", "^I4: .* since an fsync failed",
+				"internal/remote/sync_failure.go", "if hasMarker, err := s.HasLossMarker(", "return nil"},
+			{"I4: do not repeat an unacknowledged append", "^I9: .* marks an intact server",
+				"internal/remote/append_record.go", "if a.unacknowledged != nil", "a.unacknowledged = nil"},
+		},
+		firstReportSeed: {
+			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
+				"internal/fetch/known_heads.go", "lost, err := ListLostHeads(", "return nil, nil"},
+			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
+				"internal/mirror/unconfirmed_refs.go", "for name, known := range state.Refs", "return false"},
+			{"report: store no loss in a reading command", "^report: the status .* is saved",
+				"internal/mirror/loss_flag.go", "m.knownLossFlag = fmt.Append(",
+				"if _, isReadOnly := s.config.Files.(ReadOnlyFiles); isReadOnly { return nil }"},
+			{"report: take a provisional head as saved", "^report: the status .* is saved",
+				"internal/remote/confirmed_refs.go", "return (r.IsDurable() || r.IsReportedDurable)", "r.IsReportedDurable = true"},
+			{"report: never clear a loss", "^report: after a sync",
+				"internal/mirror/loss_flag.go", "m.knownLossFlag = nil", "return nil"},
+		},
+	}
+}
+
 // mustBuildMutant builds the simulator with every mutation, each behind mutationVariable.
 func mustBuildMutant(t *testing.T) (executable string) {
 	sources := overlay{}
-	for _, m := range listMutations() {
+	for _, m := range slices.Concat(slices.Collect(maps.Values(listMutationsByFirstSeed()))...) {
 		path := mustGetAbsolutePath(t, "../../"+m.fileName)
 		replacement := fmt.Sprintf("if mutation == %q { %s }\n%s", m.name, m.statement, m.anchor)
 		if err := sources.replaceText(path, m.anchor, replacement); err != nil {
@@ -91,18 +121,20 @@ func mustBuildMutant(t *testing.T) (executable string) {
 func TestChecksCatchEachMutation(t *testing.T) {
 	const batchSize = 10
 	executable := mustBuildMutant(t)
-	for _, m := range listMutations() {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			for seed := uint64(0); seed < maxMutationSeed; seed += batchSize {
-				for _, result := range runWorker(executable, []string{mutationVariable + "=" + m.name}, seed, seed+batchSize) {
-					if regexp.MustCompile(m.expected).MatchString(result.Violation) {
-						t.Logf("seed %d: %s", result.Seed, result.Violation)
-						return
+	for firstSeed, mutations := range listMutationsByFirstSeed() {
+		for _, m := range mutations {
+			t.Run(m.name, func(t *testing.T) {
+				t.Parallel()
+				for seed := firstSeed; seed < firstSeed+maxMutationSeed; seed += batchSize {
+					for _, result := range runWorker(executable, []string{mutationVariable + "=" + m.name}, seed, seed+batchSize) {
+						if regexp.MustCompile(m.expected).MatchString(result.Violation) {
+							t.Logf("seed %d: %s", result.Seed, result.Violation)
+							return
+						}
 					}
 				}
-			}
-			t.Errorf("no seed below %d reported a violation that matches %q", maxMutationSeed, m.expected)
-		})
+				t.Errorf("none of %d seeds from %d reported a violation that matches %q", maxMutationSeed, firstSeed, m.expected)
+			})
+		}
 	}
 }

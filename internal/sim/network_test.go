@@ -173,7 +173,9 @@ func (w *world) finishAppend(r *request, plan delivery) {
 		w.scheduleEvent(wait, func() { w.finishAppend(r, plan) })
 		return
 	}
-	w.sendReply(r, plan, reply{err: r.server.syncAppend(r)})
+	if w.interceptSync == nil || !w.interceptSync(r) {
+		w.sendReply(r, plan, reply{err: r.server.syncAppend(r)})
+	}
 }
 
 func (w *world) sendReply(r *request, plan delivery, result reply) {

@@ -45,6 +45,8 @@ type client struct {
 	ownTags []string
 	// fetched are the heads of branches that a full clone has fetched.
 	fetched []savedHead
+	// savedHeads are the heads that its pushes have reported as saved, since its last power loss.
+	savedHeads []savedHead
 	// concurrentFetches are the fetches that were started beside another command.
 	concurrentFetches []*process
 	// unsavedPushes are the client's last processes, as far as each was a push that was refused or interrupted.
@@ -269,7 +271,7 @@ func (w *world) loseClientPower(c *client) {
 			p.terminate()
 		}
 	}
-	c.lastProcessBeforePowerLoss = w.processCount
+	c.lastProcessBeforePowerLoss, c.savedHeads = w.processCount, nil
 	c.disk = c.disk.Crash(rand.New(rand.NewPCG(w.random.Uint64(), 0)))
 }
 
@@ -306,6 +308,9 @@ func (w *world) hasExpectedResult(p *process) bool {
 	overlapsLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return p.number <= s.lastProcessBeforeLoss })
 	if overlapsLoss && err != nil && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote
+	}
+	if matches(transport.ErrSyncFailed) {
+		return w.interceptSync != nil
 	}
 	if matches(bkv.ErrConflict) {
 		return p.leavesConflicts

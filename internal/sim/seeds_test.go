@@ -59,7 +59,7 @@ func TestWorker(t *testing.T) {
 	}
 	encoder := json.NewEncoder(os.Stdout)
 	for seed, end := parseSeedRange(t); seed < end; seed++ {
-		if err := encoder.Encode(runWorld(t, seed, nil, runSchedule)); err != nil {
+		if err := encoder.Encode(runWorld(t, seed, nil, getSchedule(seed))); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -86,6 +86,16 @@ func runWorker(executable string, environment []string, first, end uint64) (outc
 // TestSchedules runs the seeds of -seeds, and prints how often each fault and protocol event happened.
 func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t)
+	runSchedules(t, first, end)
+}
+
+func TestFailedSyncSchedules(t *testing.T) {
+	runSchedules(t, firstFailedSyncSeed, firstFailedSyncSeed+200)
+}
+
+func TestReportSchedules(t *testing.T) { runSchedules(t, firstReportSeed, firstReportSeed+200) }
+
+func runSchedules(t *testing.T, first, end uint64) {
 	var (
 		workers        errgroup.Group
 		mutex          sync.Mutex
@@ -125,8 +135,14 @@ func TestSchedules(t *testing.T) {
 		fmt.Fprintf(&report, "\n%12d in %5.1f%% of schedules: %s", coverage[name], percentage, name)
 	}
 	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
-	for _, name := range requiredCoverage {
-		if end-first >= 400 && coverage[name] == 0 {
+	required, minSeedCount := requiredCoverage, uint64(400)
+	if first >= firstReportSeed {
+		required, minSeedCount = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}, 200
+	} else if first >= firstFailedSyncSeed {
+		required, minSeedCount = []string{"fault: failed fsync", "fault: failed fsync with a lost reply", "recovery: failed fsync without a loss"}, 200
+	}
+	for _, name := range required {
+		if end-first >= minSeedCount && coverage[name] == 0 {
 			t.Errorf("no schedule reached %q", name)
 		}
 	}
@@ -164,7 +180,7 @@ func TestTrace(t *testing.T) {
 		return
 	}
 	var trace strings.Builder // a write to a file would let other goroutines run
-	result := runWorld(t, uint64(*seedFlag), &trace, runSchedule)
+	result := runWorld(t, uint64(*seedFlag), &trace, getSchedule(uint64(*seedFlag)))
 	if fmt.Print(trace.String()); result.Violation != "" {
 		t.Fatal(result.Violation)
 	}

@@ -45,6 +45,8 @@ type world struct {
 	sizes                     remote.Sizes
 	// intercept, if not nil, sees each request first, and returns true to take over its delivery.
 	intercept func(*request) bool
+	// interceptSync, if not nil, sees each append before its fsync, and returns true if it has sent the reply.
+	interceptSync func(*request) bool
 	// rates are the probabilities of the faults of single requests.
 	rates faultRates
 	// triggerBudget is the number of faults that requests can still trigger.
