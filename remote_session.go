@@ -198,6 +198,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 		return TransferCounters{}, err
 	}
 	defer session.Close()
+	session.Replicate = r.newMaintenanceRunner(target.Name).RunForTransfer
 	before := r.objects.GetCounters()
 	err = run(&transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
 	fetch.RecheckFindings(ctx, session)

@@ -106,6 +106,17 @@ func (r *Runner) RunInline(ctx context.Context) error {
 	})
 }
 
+// RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
+func (r *Runner) RunForTransfer(ctx context.Context) error {
+	session, err := r.OpenSession()
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	_, err = r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
+	return err
+}
+
 // runExclusively calls run with a new session, unless the repository's lock lockName is held.
 func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(*mirror.Session) error) error {
 	unlock, err := r.Store.TryLock(lockName)

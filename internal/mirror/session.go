@@ -36,6 +36,8 @@ type Session struct {
 	Members []*Member
 	// Local is the repository.
 	Local remote.Local
+	// Replicate, if not nil, runs one maintenance step in another session, which copies the pushes that a server has missed.
+	Replicate func(context.Context) error
 
 	config Config
 	// maintenanceNeed accumulates until TakeMaintenanceNeed.
@@ -111,7 +113,7 @@ func Open(config Config) (*Session, error) {
 // Fork returns a session that shares the servers and the MaintenanceNeed of s, and writes no local file. The caller
 // must set its Local, and must not close it.
 func (s *Session) Fork() *Session {
-	return &Session{Members: s.Members, maintenanceNeed: s.maintenanceNeed}
+	return &Session{Members: s.Members, Replicate: s.Replicate, maintenanceNeed: s.maintenanceNeed}
 }
 
 // ForkReader returns a session with its own views and errors on the connections of s, for reads that must not affect the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -28,6 +29,8 @@ type UnsavedRange struct {
 	CommitRange
 	// Name is the ref that was pushed.
 	Name string
+	// HasSiblings is set if an entry may have moved that ref together with others.
+	HasSiblings bool `json:",omitzero"`
 	// IsNew is set if this session has uploaded all of the range.
 	IsNew bool `json:"-"`
 }
@@ -45,6 +48,25 @@ func (m *ServerState) AddUnsavedRange(name string, added CommitRange) {
 		}
 	}
 	m.UnsavedCommits = append(m.UnsavedCommits, UnsavedRange{CommitRange: added, Name: name, IsNew: true})
+}
+
+// RecordSiblings sets HasSiblings for the ranges of the refs of updates, if there are several.
+func (m *ServerState) RecordSiblings(updates []lengthlog.Update) {
+	isUpdated := map[string]bool{}
+	for _, update := range updates {
+		isUpdated[update.Name] = len(updates) > 1
+	}
+	for index := range m.UnsavedCommits {
+		stored := &m.UnsavedCommits[index]
+		stored.HasSiblings = stored.HasSiblings || isUpdated[stored.Name]
+	}
+}
+
+// HasPushedAlone reports whether this client has moved the ref name from base to head with pushes of no other ref.
+func (m *ServerState) HasPushedAlone(name string, base, head object.Hash) bool {
+	return slices.ContainsFunc(m.UnsavedCommits, func(stored UnsavedRange) bool {
+		return stored.Name == name && stored.Head == head && !stored.HasSiblings && slices.Equal(stored.Bases, []object.Hash{base})
+	})
 }
 
 // ListUnsavedRangesOf returns the elements of m.UnsavedCommits whose heads are among commits or their ancestors.

@@ -31,6 +31,8 @@ func mustAddFirstRelease(t *testing.T, sources overlay) {
 		{"remote/health.go", "IsStale", "s", "!s.GetSummary().Mark.IsZero()"},
 		// It creates a tag on the second server without the first.
 		{"push/tags.go", "withholdTag", "m", "false"},
+		// It moves a ref on a server that has missed a push of several refs.
+		{"push/missed_pushes.go", "waitForReplication", "p.Members[0]", ""},
 		// Its maintenance neither scrubs nor replicates.
 		{"mirror/maintenance_need.go", "HasRepairableLoss", "s.Members[0]", "false"},
 		{"repair/repair.go", "RunStep", "session.ListServers()[0]", "false, nil"},

@@ -52,11 +52,10 @@ type PushHistory struct {
 	server *remote.Server
 	finder *Finder
 
-	// The entries from scannedOffset on have been read, and window is the length of the next read.
-	scannedOffset, window int64
-	pushes                map[pushKey]*pushSummary
-	slicesByPack          map[lengthlog.ID][]scannedSlice
-	mirroredCount         int
+	backwardScan
+	pushes        map[pushKey]*pushSummary
+	slicesByPack  map[lengthlog.ID][]scannedSlice
+	mirroredCount int
 }
 
 type pushKey struct {
@@ -72,7 +71,7 @@ type scannedSlice struct {
 // NewPushHistory follows Load. It performs no I/O.
 func NewPushHistory(server *remote.Server) *PushHistory {
 	return &PushHistory{
-		server: server, finder: NewFinder(server), scannedOffset: server.GetSummary().Position.Offset, window: minBackwardWindow,
+		server: server, finder: NewFinder(server), backwardScan: backwardScan{server.GetSummary().Position.Offset, minBackwardWindow},
 		pushes: map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{},
 	}
 }
@@ -176,29 +175,15 @@ func ReadUploadSize(ctx context.Context, server *remote.Server, slice lengthlog.
 	return size, nil
 }
 
-// scanWindow reads the entries that precede scannedOffset by up to window bytes.
+// scanWindow adds the commit entries of the next window.
 func (h *PushHistory) scanWindow(ctx context.Context) error {
-	offset := max(h.scannedOffset-h.window, 0)
-	data, err := h.server.ReadLengths(ctx, offset, h.scannedOffset-offset)
-	if err != nil {
-		return err
-	}
-	// This replay lacks the state at offset, so it decodes the entries but cannot tell which were accepted.
-	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: lengthlog.Position{Offset: offset}}}
-	replay.Feed(data)
-	for index := len(replay.Records) - 1; index >= 0; index-- {
-		if replay.Records[index].Kind == lengthlog.KindCommit {
-			h.addRecord(&replay.Records[index])
+	records, err := h.readWindow(ctx, h.server)
+	for index := len(records) - 1; index >= 0; index-- {
+		if records[index].Kind == lengthlog.KindCommit {
+			h.addRecord(&records[index])
 		}
 	}
-	const maxWindow = 2 * lengthlog.MaxFrameSize
-	if offset > 0 && len(replay.Records) > 0 {
-		h.scannedOffset = replay.Records[0].Start // the window may begin inside a frame
-	} else if offset == 0 || h.window == maxWindow {
-		h.scannedOffset = offset
-	}
-	h.window = min(2*h.window, maxWindow)
-	return nil
+	return err
 }
 
 // addRecord adds a commit entry that precedes all those added so far.

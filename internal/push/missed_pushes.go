@@ -1,0 +1,163 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+// A push to a server that lags on a ref also brings that server the moves that it has missed. If one of those belongs to a
+// push of several refs, the server would show only a part of that push (promise 2). Replication copies it whole.
+
+// maxMoveScanLength bounds the search for the missed moves of one ref. Any move beyond it counts as one of several refs.
+const maxMoveScanLength = 8 << 20
+
+var errMissedPush = errors.New(
+	"it has not yet received an earlier push of several refs, which must arrive whole; maintenance copies that, or run `bkv maintain`")
+
+// waitForReplication delays the push while its commit on some server would split an earlier push, and runs replication
+// meanwhile. After the retry timeout it excludes that server.
+func (p *pairPush) waitForReplication(ctx context.Context) {
+	backoff := p.Members[0].Client.StartBackoff()
+	for attemptCount := 0; len(p.ListUsable()) == 2 && !p.isRefused(); attemptCount++ {
+		pending := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
+		for _, m := range p.Members {
+			p.recordPreviousRefs(m)
+		}
+		lagging := slices.DeleteFunc(slices.Clone(pending), func(m *mirror.Member) bool { return !p.splitsEarlierPush(ctx, m) })
+		if len(lagging) == 0 {
+			return
+		}
+		p.AddMaintenanceNeed(mirror.MaintenanceNeed{IsDue: true})
+		if err := backoff.Wait(ctx, errMissedPush); err != nil {
+			for _, m := range lagging {
+				m.SetError(err)
+			}
+			return
+		}
+		// The first wait suffices for a push that is still on its way to the second server.
+		if reliable.Sleep(ctx, GetTakeoverDelay(lagging[0], yieldFactor)) != nil {
+			return // the commit reports the cancellation
+		}
+		if attemptCount > 0 && p.Replicate != nil {
+			if err := p.Replicate(ctx); err != nil && ctx.Err() == nil {
+				lagging[0].Warnf("cannot copy the pushes that it has missed: %v", err)
+			}
+		}
+		p.RunOn(ctx, pending, p.refreshOn)
+	}
+}
+
+// refreshOn reads the new entries of m, and compares its refs with the heads again.
+func (p *pairPush) refreshOn(ctx context.Context, m *mirror.Member) (err error) {
+	if err = m.Refresh(ctx); err == nil {
+		p.attempts[m].status, err = p.attempts[m].compareRefs(ctx)
+	}
+	return err
+}
+
+// splitsEarlierPush reports whether the commit on m would give it some, but not all, moves of an entry of the other
+// server. A failed request makes its server unusable.
+func (p *pairPush) splitsEarlierPush(ctx context.Context, m *mirror.Member) (isSplit bool) {
+	peer := p.GetPeer(m)
+	var others []remote.Head
+	for headIndex, head := range p.heads {
+		isMoved := slices.ContainsFunc(p.attempts[m].updates, func(update lengthlog.Update) bool { return update.Name == head.Name })
+		if !isMoved || !p.lacksPeerHead(ctx, m, headIndex) {
+			continue
+		}
+		p.RunOn(ctx, []*mirror.Member{peer}, func(ctx context.Context, _ *mirror.Member) error {
+			found, err := p.listAccompanyingMoves(ctx, peer, head, p.attempts[m].previousRefs[headIndex])
+			if others = append(others, found...); errors.Is(err, download.ErrScanLimit) {
+				isSplit, err = true, nil
+			}
+			return err
+		})
+		if isSplit || peer.GetError() != nil {
+			return isSplit
+		}
+	}
+	if len(others) == 0 {
+		return false
+	}
+	var selection lengthlog.Selection
+	for _, other := range others {
+		selection.Refs = append(selection.Refs, other.Name)
+	}
+	refs := map[*mirror.Member]map[string]lengthlog.Ref{}
+	for _, next := range p.Members {
+		p.RunOn(ctx, []*mirror.Member{next}, func(ctx context.Context, _ *mirror.Member) error {
+			state, err := next.Resolve(ctx, selection)
+			refs[next] = state.Refs
+			return err
+		})
+	}
+	nextHeads := map[string]object.Hash{}
+	for _, update := range p.attempts[m].updates {
+		nextHeads[update.Name] = update.Head
+	}
+	return len(p.ListUsable()) == 2 && slices.ContainsFunc(others, func(other remote.Head) bool {
+		next, isMoved := nextHeads[other.Name]
+		if !isMoved {
+			next = refs[m][other.Name].Head
+		}
+		return next != refs[peer][other.Name].Head && !p.isKnownAncestor(ctx, other.Commit, next)
+	})
+}
+
+// listAccompanyingMoves returns the moves of other refs in those entries of peer that have moved the ref of pushed to a
+// commit that pushed contains, and previous lacks.
+func (p *pairPush) listAccompanyingMoves(
+	ctx context.Context, peer *mirror.Member, pushed remote.Head, previous remote.KnownRef,
+) (others []remote.Head, err error) {
+	state, err := peer.Resolve(ctx, lengthlog.Selection{Refs: []string{pushed.Name}})
+	ref, found := state.Refs[pushed.Name]
+	if !found {
+		return nil, err
+	}
+	// A clone's own branch needs no search, however long the outage was.
+	if known := peer.State.Refs[pushed.Name]; known.IsOwn && known.Token == ref.Token &&
+		peer.State.HasPushedAlone(pushed.Name, previous.Head, ref.Head) {
+		return nil, nil
+	}
+	isMissed := func(commit object.Hash) bool {
+		return previous.Epoch == 0 || !p.isKnownAncestor(ctx, commit, previous.Head)
+	}
+	for record, err := range download.IterateMoves(ctx, peer.Server, pushed.Name, ref, maxMoveScanLength) {
+		if err != nil {
+			return nil, err
+		}
+		var commit object.Hash
+		var moves []remote.Head
+		for _, update := range record.Updates {
+			if update.Name == pushed.Name {
+				commit = update.Head
+			} else {
+				moves = append(moves, remote.Head{Name: update.Name, Commit: update.Head})
+			}
+		}
+		if !isMissed(commit) {
+			break
+		}
+		if !p.isKnownAncestor(ctx, commit, pushed.Commit) {
+			continue
+		}
+		others = append(others, moves...)
+		if decoded, err := object.ReadCommit(ctx, p.Local.Store, commit); err == nil && !slices.ContainsFunc(decoded.Parents, isMissed) {
+			break // the previous move, which may be far back, was not missed
+		}
+	}
+	return others, nil
+}
+
+// isKnownAncestor reports whether the local history shows that head contains commit.
+func (p *pairPush) isKnownAncestor(ctx context.Context, commit, head object.Hash) bool {
+	return commit == head || (p.Local.HasHistory(commit) && !p.mayLackCommit(ctx, head, commit))
+}

@@ -1,0 +1,152 @@
+package push_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// partialPushFixture is a pair on which a push of left, and optionally right, has missed one server.
+type partialPushFixture struct {
+	*Remote
+	lab          *bkv.Repository
+	old          bkv.Hash
+	isDown       [2]atomic.Bool
+	laggingIndex int
+}
+
+func newPartialPushFixture(t *testing.T, servers *Remote, laggingIndex int, branches ...string) *partialPushFixture {
+	f := &partialPushFixture{Remote: servers, laggingIndex: laggingIndex}
+	machine := servers.WithLinks(NewFastLink())
+	for index := range servers.URLs {
+		machine = machine.WithRequestErrors(index, func(transport.Request) error {
+			if f.isDown[index].Load() {
+				return transport.ErrNoConnection
+			}
+			return nil
+		})
+	}
+	f.lab = machine.OpenClone(false)
+	f.old = SaveNewCommit(t, f.lab, "old")
+	for _, name := range []string{"right", "left"} {
+		MustReturn(f.lab.CreateBranch(t.Context(), name, "main"))
+	}
+	MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"left", "right"}}))
+	for _, name := range []string{"right", "left"} {
+		MustReturn(f.lab.Switch(t.Context(), name))
+		CommitKey(t, f.lab, name, "new")
+	}
+	f.isDown[laggingIndex].Store(true)
+	if _, err := f.lab.Push(t.Context(), bkv.PushOptions{Branches: branches}); !errors.Is(err, bkv.ErrPartial) {
+		t.Fatalf("push = %v, expected ErrPartial", err)
+	}
+	return f
+}
+
+// checkAtomicity returns an error if some prefix of the lagging server's record has moved only one of the two branches.
+func (f *partialPushFixture) checkAtomicity() (err error) {
+	f.EditFiles(f.laggingIndex, remote.LengthsPath, func(data []byte) []byte {
+		var replay lengthlog.Replay
+		replay.Feed(data)
+		tables := lengthlog.NewTables()
+		for index := range replay.Records {
+			tables.Apply(&replay.Records[index])
+			if (tables.Refs["heads/left"].Head == f.old) != (tables.Refs["heads/right"].Head == f.old) {
+				err = errors.New("the server has moved one branch of a push without the other")
+			}
+		}
+		return data
+	})
+	return err
+}
+
+func TestLaterPushBringsAMissedPushOfSeveralBranchesWhole(t *testing.T) {
+	for laggingIndex := range 2 {
+		for _, course := range []string{"same head", "later partial pushes and a checkpoint", "sync of a lazy clone"} {
+			t.Run(fmt.Sprint(course, ", server ", laggingIndex), func(t *testing.T) {
+				RunOnLinks(t, func(t *testing.T, servers *Remote) {
+					f := newPartialPushFixture(t, servers, laggingIndex, "left", "right")
+					if strings.HasPrefix(course, "later") {
+						for index := range 3 {
+							CommitKey(t, f.lab, "left", fmt.Sprint(index))
+							ExpectPush(t, f.lab, bkv.PushPartial, bkv.ErrPartial)
+						}
+						_, _ = f.lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it reaches only one server
+					}
+					f.isDown[laggingIndex].Store(false)
+					if strings.HasPrefix(course, "sync") {
+						other := servers.WithLinks(NewFastLink()).OpenClone(true)
+						MustSucceed(SwitchTo(t.Context(), other, "left", "origin/left"))
+						CommitKey(t, other, "other", "1")
+						MustReturn(other.Sync(t.Context(), bkv.SyncOptions{}))
+					} else {
+						MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{}))
+					}
+					if err := f.checkAtomicity(); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestPushRunsNoReplicationUnlessItWouldSplitAnEarlierOne(t *testing.T) {
+	for _, branches := range [][]string{{"left"}, {"left", "right"}} {
+		t.Run(fmt.Sprint(branches), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				f := newPartialPushFixture(t, servers, 1, branches...)
+				f.isDown[1].Store(false)
+				CommitKey(t, f.lab, "left", "newer")
+				MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{Branches: branches}))
+				f.expectNoReplication(t)
+			})
+		})
+	}
+}
+
+func TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		f.isDown[0].Store(true)
+		f.isDown[1].Store(false)
+		_, _ = f.lab.Push(t.Context(), bkv.PushOptions{}) // it may be partial or fail
+		knownissue.ExpectFailure(t, "LIM9", "one branch of a push without the other", f.checkAtomicity())
+	})
+}
+
+func TestPushOfAnOwnBranchAfterAnOutageDoesNotSearchTheLengthRecord(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left")
+		f.EditFiles(0, remote.LengthsPath, func(data []byte) []byte {
+			for index := range 200_000 { // more than a push searches
+				entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Epoch: 1, Author: "another lab, during a long outage"}
+				binary.BigEndian.PutUint64(entry.Nonce[:], uint64(index+1))
+				data = append(data, MustReturn(entry.Encode())...)
+			}
+			return data
+		})
+		_, _ = f.lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it writes a checkpoint on the first server
+		f.isDown[1].Store(false)
+		MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{}))
+		f.expectNoReplication(t)
+	})
+}
+
+func (f *partialPushFixture) expectNoReplication(t *testing.T) {
+	if strings.Contains(string(MustReturn(os.ReadFile(filepath.Join(f.Roots[f.laggingIndex], remote.LengthsPath)))), lengthlog.CopyAuthor) {
+		t.Error("the push has waited for replication")
+	}
+}

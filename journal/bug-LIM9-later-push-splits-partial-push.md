@@ -1,0 +1,22 @@
+# LIM9: a later push brings one branch of a partial push to the other server
+
+**Found** by the review of the design; 0.3 listed it as a limit.
+
+**Showed as** a second server with the new `left` and the old `right`, after a partial push of both and a later push of `left`.
+
+**Cause.** A push to a lagging server moved its ref past the missed entries, and only flagged that.
+
+**Fix.** `waitForReplication` follows the ref's tokens back through the other server's record. If a missed entry has moved other refs that
+would stay behind, the push runs replication first, and exits 5 if that has not succeeded within the retry timeout.
+
+**Tests.** All six cases of `TestLaterPushBringsAMissedPushOfSeveralBranchesWhole` failed before, and `e_later_push_splits_partial_push.py`
+passes. Two tests require that other pushes do not wait. The simulation's model of release 0.1 has no replication, so seed 149 waited in
+vain; the model now skips the wait, as that release does.
+
+**Cost.** Such a push waits for at least one maintenance step. A push to a lagging ref of several writers reads the other record back to
+the ref's last common move, up to 8 MiB.
+
+**Still open.** If the server that has the partial push is unreachable, a push of one branch reaches the other server alone.
+`TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether` shows that. A clone that has only fetched `left` sees the same ref
+whether or not its entry named others, since a checkpoint keeps no entries. Refusing every push to a lagging server during an outage would
+stop pushes of single branches too. A fix needs each fetch to read and store the entries behind every ref that only one server has.
