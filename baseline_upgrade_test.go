@@ -1,6 +1,8 @@
 package bkv
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -52,4 +54,20 @@ func TestRecordOfRelease03FromAnotherBranchConflicts(t *testing.T) {
 	mustReturn(w.exportFiles(ExportOptions{}))
 	w.commitValue("notes", "pulled")
 	w.importFiles(ImportOptions{}, "notes:stale")
+}
+
+func TestRecordOfRelease03GetsDirectoryIDs(t *testing.T) {
+	for _, useDirectory := range []func(*workingDirectory){
+		func(w *workingDirectory) { w.importFiles(ImportOptions{}) },
+		func(w *workingDirectory) { mustReturn(w.exportFiles(ExportOptions{})) },
+	} {
+		w := newWorkingDirectory(t)
+		copied := w.copyDirectory()
+		w.commitValue("notes", "new")
+		mustReturn(w.exportFiles(ExportOptions{}))
+		w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+		useDirectory(w)
+		mustSucceed(errors.Join(os.RemoveAll(w.path), os.Rename(copied.path, w.path)))
+		w.importFiles(ImportOptions{}, "notes:conflict")
+	}
 }

@@ -342,7 +342,7 @@ func TestFileThatExportDeletedOrFoundAbsentDeletesNoKey(t *testing.T) {
 		}
 		cancel()
 		w.writeFile("notes", "0")
-		w.importFiles(ImportOptions{DeleteMissing: true}, "added:stale")
+		w.importFiles(ImportOptions{DeleteMissing: true}, map[bool]string{false: "added:stale", true: "added:conflict"}[isInterrupted])
 		w.expectValue("added", "1")
 	}
 }
@@ -353,4 +353,91 @@ func TestImportResolvesParentOfSymbolicLink(t *testing.T) {
 	w := &workingDirectory{t, mustInit(t), root + "/link/../results"}
 	w.importFiles(ImportOptions{})
 	w.expectValue("a", "right")
+}
+
+func TestImportOnAnotherBranchUndoesNoChangeThatFileHasNotSeen(t *testing.T) {
+	const correctedTable = "id,gain\n1,11\n2,0\n3,0\n"
+	for _, isEdited := range []bool{false, true} {
+		w := newWorkingDirectory(t)
+		w.commitValue("cal.csv", correctedTable)
+		mustReturn(w.repository.SwitchToNewBranch(t.Context(), "trial", "HEAD"))
+		if isEdited {
+			mustReturn(w.repository.Revert(t.Context(), "HEAD", PickOptions{}))
+			w.writeFile("cal.csv", "id,gain\n1,0\n2,0\n3,33\n")
+		}
+		w.importFiles(ImportOptions{Force: !isEdited})
+		w.commitStaged()
+		mustReturn(w.repository.Switch(t.Context(), "main"))
+		w.importFiles(ImportOptions{}, map[bool]string{false: "cal.csv:stale", true: "cal.csv:conflict"}[isEdited])
+		w.expectValue("cal.csv", correctedTable)
+	}
+}
+
+func TestFileThatEqualsCommittedValueRemembersBranch(t *testing.T) {
+	w := newWorkingDirectory(t)
+	mustReturn(w.repository.SwitchToNewBranch(t.Context(), "trial", "HEAD"))
+	for _, content := range []string{"id,gain\n1,11\n2,0\n3,0\n", "id,gain\n1,11\n2,22\n3,0\n"} {
+		w.writeFile("cal.csv", content)
+		w.commitValue("cal.csv", content)
+		w.importFiles(ImportOptions{})
+	}
+	mustReturn(w.repository.Switch(t.Context(), "main"))
+	w.writeFile("cal.csv", "id,gain\n1,11\n2,22\n3,33\n")
+	w.importFiles(ImportOptions{})
+	w.expectValue("cal.csv", "id,gain\n1,11\n2,22\n3,33\n")
+}
+
+func TestDirectoryKeepsVersionsUnderNewParent(t *testing.T) {
+	parent := createDirectory(t, map[string]string{"results/run.log": "1\n"})
+	w := &workingDirectory{t, mustInit(t), filepath.Join(parent, "results")}
+	for _, content := range []string{"1\n2\n", "1\n2\n3\n", "1\n2\n3\n4\n"} {
+		w.writeFile("run.log", content)
+		w.importFiles(ImportOptions{Prefix: "lab/results/"})
+		w.commitStaged()
+		oldParent := filepath.Join(t.TempDir(), "old")
+		mustSucceed(errors.Join(os.Rename(parent, oldParent), os.Mkdir(parent, 0o777), os.Rename(filepath.Join(oldParent, "results"), w.path)))
+	}
+}
+
+func TestExportKeepsFileWhoseContentNoCommitHas(t *testing.T) {
+	ctx := t.Context()
+	for name, stageAndDiscard := range map[string]func(*workingDirectory){
+		"found equal by an export": func(w *workingDirectory) {
+			mustSucceed(w.repository.PutBytes(ctx, "notes", []byte("edited")))
+			mustReturn(w.exportFiles(ExportOptions{}))
+			mustSucceed(w.repository.Reset(ctx))
+		},
+		"overwritten by put": func(w *workingDirectory) {
+			w.importFiles(ImportOptions{})
+			w.commitValue("notes", "other")
+		},
+		"reset without the record, as by release 0.3": func(w *workingDirectory) {
+			w.importFiles(ImportOptions{})
+			head := mustReturn(w.repository.readHead(ctx))
+			reset := head
+			reset.stagedTree = head.tree
+			mustSucceed(w.repository.writeHead(head, reset))
+			w.importFiles(ImportOptions{})
+			w.expectValue("notes", "edited")
+			mustSucceed(w.repository.Reset(ctx))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkingDirectory(t)
+			w.writeFile("notes", "edited")
+			stageAndDiscard(w)
+			w.expectKeptByExport(ExportOptions{}, "notes", "edited")
+		})
+	}
+}
+
+func TestRefusedExportKeepsRecord(t *testing.T) {
+	w := newWorkingDirectory(t)
+	mustReturn(w.repository.DeletePrefix(t.Context(), ""))
+	if _, err := w.exportFiles(ExportOptions{DeleteMissing: true}); !errors.Is(err, ErrInvalid) {
+		t.Fatalf("ExportDirectory = %v, expected ErrInvalid", err)
+	}
+	mustSucceed(errors.Join(w.repository.Reset(t.Context()), os.Remove(filepath.Join(w.path, "notes"))))
+	w.importFiles(ImportOptions{DeleteMissing: true})
+	w.expectAbsent("notes")
 }

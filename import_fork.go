@@ -1,6 +1,7 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,7 +20,8 @@ const maxForkCommitCount = 1000
 type forkFinder struct {
 	repository *Repository
 	// head is the current commit, or zero.
-	head Hash
+	head   Hash
+	record baseline.Record
 
 	mutex sync.Mutex
 	forks map[Hash]*branchFork
@@ -35,58 +37,78 @@ type branchFork struct {
 	isTooLong  bool
 }
 
-// correctBases replaces the base, which is the recorded version, of each of allVersions that the current branch has not seen.
+// correctBases replaces the base, which is the recorded version, of each of allVersions whose import the current branch has
+// not seen. The new base is the file's last version that it has seen, if the file or the key still has that. Any other
+// base would merge without the edits of the other branch.
 func (f *forkFinder) correctBases(ctx context.Context, allVersions []*keyVersions, origins map[string]baseline.Origin) error {
-	groups := map[baseline.Origin][]*keyVersions{}
-	for _, versions := range allVersions {
-		if origin := origins[versions.key]; !origin.Commit.IsZero() {
-			groups[origin] = append(groups[origin], versions)
+	isCorrected := map[*keyVersions]bool{}
+	for len(allVersions) > 0 { // an origin cannot be its own predecessor, because its address depends on them
+		groups := map[baseline.Origin][]*keyVersions{}
+		for _, versions := range allVersions {
+			groups[origins[versions.key]] = append(groups[origins[versions.key]], versions)
+		}
+		allVersions = nil
+		for origin, group := range groups {
+			corrected, err := f.undoImport(ctx, origin, group, origins)
+			if origin.IsLost || errors.Is(err, ErrUnreachable) || errors.Is(err, ErrCorrupt) {
+				for _, versions := range group {
+					versions.base = baseline.Unknown
+				}
+			} else if err != nil {
+				return err
+			}
+			for _, versions := range corrected {
+				allVersions, isCorrected[versions] = append(allVersions, versions), true
+			}
 		}
 	}
-	for origin, group := range groups {
-		if err := f.correctGroup(ctx, origin, group); errors.Is(err, ErrUnreachable) {
-			for _, versions := range group {
-				versions.base = baseline.Unknown
-			}
-		} else if err != nil {
-			return err
+	for versions := range isCorrected {
+		if versions.base != versions.current && versions.base != versions.file {
+			versions.base = baseline.Unknown
 		}
 	}
 	return nil
 }
 
-func (f *forkFinder) correctGroup(ctx context.Context, origin baseline.Origin, group []*keyVersions) error {
+// undoImport handles those of group whose import, origin, the current branch has not seen. If it can, it sets the base of one
+// and its entry in origins to those before that import, and returns it. Otherwise the base becomes baseline.Unknown.
+func (f *forkFinder) undoImport(ctx context.Context, origin baseline.Origin, group []*keyVersions,
+	origins map[string]baseline.Origin) (corrected []*keyVersions, _ error) {
+	if origin.Commit.IsZero() {
+		return nil, nil
+	}
 	fork, err := f.getFork(ctx, origin.Commit)
 	if err != nil || fork == nil {
-		return err
+		return nil, err
 	}
 	forked, err := tree.GetMany(ctx, f.repository.objects, fork.recordedTree, listKeys(group))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The current branch has seen a key that the other one has not changed.
 	seen, err := f.selectEqual(ctx, group, fork.baseTrees, func(versions *keyVersions) value.Ref { return forked[versions.key] })
-	if err != nil {
-		return err
-	}
-	var descendants []*keyVersions
+	group = slices.DeleteFunc(slices.Clone(group), func(versions *keyVersions) bool { return seen[versions] })
 	for _, versions := range group {
-		if seen[versions] {
-			continue
-		}
-		if origin.IsCertain && !fork.isTooLong && versions.base == forked[versions.key] {
-			descendants = append(descendants, versions)
-		}
 		versions.base = baseline.Unknown
 	}
-	// A file that the other branch took whole descends from the merge bases. Staging it undoes nothing if its key has had
-	// their value ever since.
-	unchanged, err := f.selectEqual(ctx, descendants, slices.Concat(fork.baseTrees, fork.laterTrees),
-		func(versions *keyVersions) value.Ref { return versions.current })
-	for versions := range unchanged {
-		versions.base = versions.current
+	if err != nil || origin.PreviousFiles.IsZero() || fork.isTooLong {
+		return nil, err
 	}
-	return err
+	// A key that has changed since the fork may have received the import, as by a cherry-pick, and then its revert.
+	unchanged, unchangedErr := f.selectEqual(ctx, group, slices.Concat(fork.baseTrees, fork.laterTrees),
+		func(versions *keyVersions) value.Ref { return versions.current })
+	previous, previousOrigins, err := f.record.GetPrevious(ctx, f.repository.store, origin, listKeys(group))
+	if err := cmp.Or(unchangedErr, err); err != nil {
+		return nil, err
+	}
+	for versions := range unchanged {
+		if versions.base = previous[versions.key]; versions.base == baseline.Absent {
+			versions.base = value.Ref{}
+		}
+		origins[versions.key] = previousOrigins[versions.key]
+		corrected = append(corrected, versions)
+	}
+	return corrected, nil
 }
 
 // selectEqual returns those of group whose key has the value getExpected in each of trees.

@@ -23,7 +23,9 @@ const MaxGetSize = 1 << 30
 type Snapshot struct {
 	repository *Repository
 	root       Hash
-	name       string // for error messages
+	// committedRoot is the tree to which the staged changes apply. It is zero for the snapshot of a commit.
+	committedRoot Hash
+	name          string // for error messages
 }
 
 // Entry describes a key and its value.
@@ -52,7 +54,7 @@ func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapsh
 }
 
 func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
-	return &Snapshot{repository: r, root: head.stagedTree, name: "on branch " + head.Branch}
+	return &Snapshot{repository: r, root: head.stagedTree, committedRoot: head.tree, name: "on branch " + head.Branch}
 }
 
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns

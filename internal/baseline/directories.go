@@ -40,31 +40,62 @@ func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filet
 // ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
 // one may return, as when a disk is mounted again, so the stored record changes only with a version in the new directory.
 func (r *Record) ForgetReplacedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping) error {
-	names := mapping.newNameMap(ctx, objects, r.Files)
-	var replaced []string
-	for entry, err := range tree.Scan(ctx, objects, r.Directories, nil) {
-		if err != nil {
-			return err
-		}
-		if mapping.getDirectoryID(names, string(entry.Key)).DiffersFrom(decodeDirectoryID(entry.Value)) {
-			replaced = append(replaced, string(entry.Key))
-		}
-	}
-	return cmp.Or(names.Err(), r.forgetDirectories(ctx, objects, mapping, replaced))
+	return r.forgetDirectories(ctx, objects, mapping, []string{"/"})
 }
 
-func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, directories []string) error {
-	scanDirectories := func(root object.Hash, getPrefix func(directory string) string) iter.Seq2[tree.Entry, error] {
+// forgetDirectories forgets the versions and IDs, under one of prefixes, whose innermost existing directory with a recorded
+// ID has been replaced. A directory therefore keeps its versions if only its parent is another.
+func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, prefixes []string) error {
+	scanPrefixes := func(root object.Hash, prefixes []string, getPrefix func(directory string) string) iter.Seq2[tree.Entry, error] {
 		var scans []iter.Seq2[tree.Entry, error]
-		for _, directory := range tree.ReducePrefixes(directories) {
+		for _, directory := range tree.ReducePrefixes(prefixes) {
 			scans = append(scans, tree.Scan(ctx, objects, root, []byte(getPrefix(directory))))
 		}
 		return pipeline.Concat(scans...)
 	}
-	files := scanDirectories(r.Files, func(directory string) string { return mapping.prefix + directory[1:] })
-	subdirectories := scanDirectories(r.Directories, func(directory string) string { return directory })
-	return cmp.Or(r.clearOrigins(ctx, objects, files), setValues(ctx, objects, &r.Files, files, Unknown),
-		setValues(ctx, objects, &r.Directories, subdirectories, value.Ref{}))
+	keepPrefix := func(directory string) string { return directory }
+	names := mapping.newNameMap(ctx, objects, r.Files)
+	var replaced []string
+	isReplaced := map[string]bool{}
+	for entry, err := range scanPrefixes(r.Directories, prefixes, keepPrefix) {
+		if err != nil {
+			return err
+		}
+		directory := string(entry.Key)
+		if id := mapping.getDirectoryID(names, directory); id != (filetree.DirectoryID{}) {
+			if isReplaced[directory] = id.DiffersFrom(decodeDirectoryID(entry.Value)); isReplaced[directory] {
+				replaced = append(replaced, directory)
+			}
+		}
+	}
+	isForgotten := func(entryPath string) bool {
+		for directory := range listAncestors(entryPath) {
+			if isReplaced, exists := isReplaced[directory]; exists {
+				return isReplaced
+			}
+		}
+		return false
+	}
+	files := pipeline.Filter(scanPrefixes(r.Files, replaced, func(directory string) string { return mapping.prefix + directory[1:] }),
+		func(file tree.Entry) bool { return isForgotten(mapping.getRootedPath(file.Key)) })
+	directories := pipeline.Filter(scanPrefixes(r.Directories, replaced, keepPrefix),
+		func(directory tree.Entry) bool { return isForgotten(string(directory.Key)) })
+	return cmp.Or(names.Err(), r.clearOrigins(ctx, objects, files), setValues(ctx, objects, &r.Files, files, Unknown),
+		setValues(ctx, objects, &r.Directories, directories, value.Ref{}))
+}
+
+// getRootedPath returns key in the form of the keys of Record.Directories.
+func (m Mapping) getRootedPath(key []byte) string {
+	return "/" + strings.TrimPrefix(string(key), m.prefix)
+}
+
+// listAncestors yields the prefixes of rootedPath that end in "/", longest first.
+func listAncestors(rootedPath string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := strings.LastIndex(rootedPath, "/"); end >= 0 && yield(rootedPath[:end+1]); {
+			end = strings.LastIndex(rootedPath[:end], "/")
+		}
+	}
 }
 
 // recordDirectories stores the IDs of the directories above the files of versions, which are about to be recorded and
@@ -76,10 +107,8 @@ func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWrite
 		if err != nil {
 			return err
 		}
-		filePath := "/" + strings.TrimPrefix(string(version.Key), mapping.prefix)
-		for end := strings.LastIndex(filePath, "/"); end >= 0 && !isAncestor[filePath[:end+1]]; {
-			isAncestor[filePath[:end+1]] = true
-			end = strings.LastIndex(filePath[:end], "/")
+		for directory := range listAncestors(mapping.getRootedPath(version.Key)) {
+			isAncestor[directory] = true
 		}
 	}
 	directories := slices.Sorted(maps.Keys(isAncestor))

@@ -18,19 +18,34 @@ import (
 // keysPerLookup is the number of keys whose entries are looked up together.
 const keysPerLookup = 1024
 
-// StageImport records the versions in the tree versions for the files of mapping, which has a record. DiscardImports
-// can undo that until CommitImports.
-func (x *Index) StageImport(ctx context.Context, mapping Mapping, versions object.Hash) error {
+// Head is the current commit, which may be zero, and its tree.
+type Head struct {
+	// Reader reads the repository's trees, which may be those of a lazy clone.
+	Reader       object.Reader
+	Commit, Tree object.Hash
+}
+
+// Import is the result of one import, as trees.
+type Import struct {
+	// Versions holds the new entries of Record.Files. Committed is the subset that Commit already has.
+	Versions, Committed object.Hash
+	Commit              object.Hash
+	// Merged holds the value that was staged for each file that was merged.
+	Merged object.Hash
+}
+
+// StageImport adds imported to the record of mapping, which exists. DiscardImports can undo that until CommitImports.
+func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Import) error {
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
-		entries := tree.Scan(ctx, x.Objects, versions, nil)
-		if err := record.recordDirectories(ctx, x.Objects, mapping, versions, entries); err != nil {
-			return err
-		}
-		if err := setValues(ctx, x.Objects, &record.Exporting, entries, value.Ref{}); err != nil {
+		entries := tree.Scan(ctx, x.Objects, imported.Versions, nil)
+		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
+			setValues(ctx, x.Objects, &record.Exporting, entries, value.Ref{}),
+			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{})); err != nil {
 			return err
 		}
 		before := *record
-		record.Staged, err = tree.Apply(ctx, x.Objects, before.Staged, convertInGroups(ctx, entries,
+		var stagedErr, filesErr, mergedErr error
+		record.Staged, stagedErr = tree.Apply(ctx, x.Objects, before.Staged, convertInGroups(ctx, entries,
 			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
 				staged, stagedErr := tree.GetMany(ctx, x.Objects, before.Staged, keys)
 				files, filesErr := tree.GetMany(ctx, x.Objects, before.Files, keys)
@@ -39,10 +54,12 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, versions objec
 				}
 				return group, cmp.Or(stagedErr, filesErr)
 			}))
-		if err == nil {
-			record.Files, err = Overlay(ctx, x.Objects, tree.EmptyRoot, record.Files, versions)
+		record.Files, filesErr = Overlay(ctx, x.Objects, tree.EmptyRoot, before.Files, imported.Versions)
+		record.Merged, mergedErr = Overlay(ctx, x.Objects, tree.EmptyRoot, before.Merged, imported.Merged)
+		if err := cmp.Or(stagedErr, filesErr, mergedErr); err != nil {
+			return err
 		}
-		return err
+		return record.setOrigins(ctx, x.Objects, imported.Committed, imported.Commit, false)
 	})
 }
 
@@ -59,68 +76,98 @@ func convertInGroups(ctx context.Context, entries iter.Seq2[tree.Entry, error],
 	}))
 }
 
-// CommitImports records that commit contains the staged imports.
-func (x *Index) CommitImports(ctx context.Context, commit object.Hash) error {
-	return x.editStaged(ctx, func(record *Record) error { return record.commitImports(ctx, x.Objects, record.Staged, commit) })
+// CommitImports ends the staged imports, when nothing is staged beyond head.
+func (x *Index) CommitImports(ctx context.Context, head Head) error {
+	return x.editStaged(ctx, func(record *Record) error { return record.commitImports(ctx, x.Objects, record.Staged, head) })
 }
 
-// commitImports records that commit contains the imports in the tree imports, which is a subset of r.Staged.
-func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, imports, commit object.Hash) (err error) {
-	if r.Staged, err = Overlay(ctx, objects, imports, r.Staged, tree.EmptyRoot); err != nil {
+// commitImports ends the imports in the tree imports, which is a subset of r.Staged. One that head lacks was overwritten,
+// or discarded if head has the file's previous version.
+func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, imports object.Hash, head Head) error {
+	selectImports := func(root object.Hash, isSelected func(committed, previous, file, merged value.Ref) bool) (object.Hash, error) {
+		return tree.Apply(ctx, objects, tree.EmptyRoot, convertInGroups(ctx, tree.Scan(ctx, objects, root, nil),
+			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
+				files, filesErr := tree.GetMany(ctx, objects, r.Files, keys)
+				merged, mergedErr := tree.GetMany(ctx, objects, r.Merged, keys)
+				values, err := tree.GetMany(ctx, head.Reader, head.Tree, keys)
+				missing := Absent
+				if errors.Is(err, failure.ErrUnreachable) || errors.Is(err, failure.ErrCorrupt) {
+					missing, err = value.Ref{Size: -1}, nil // it equals no version
+				}
+				return slices.DeleteFunc(group, func(previous tree.Entry) bool {
+					key := string(previous.Key)
+					return !isSelected(cmp.Or(values[key], missing), previous.Value, files[key], merged[key])
+				}), cmp.Or(filesErr, mergedErr, err)
+			}))
+	}
+	lacking, err := selectImports(imports, func(committed, _, file, merged value.Ref) bool { return committed != file && committed != merged })
+	if err != nil {
 		return err
 	}
-	return setValues(ctx, objects, &r.Origins, tree.Scan(ctx, objects, imports, nil), r.convertToOrigin(commit))
+	discarded, discardedErr := selectImports(lacking, func(committed, previous, _, _ value.Ref) bool {
+		return committed == previous || (committed == Absent && previous == noEntry)
+	})
+	contained, containedErr := Overlay(ctx, objects, lacking, imports, tree.EmptyRoot)
+	if err := cmp.Or(discardedErr, containedErr); err != nil {
+		return err
+	}
+	overwritten, err := Overlay(ctx, objects, discarded, lacking, tree.EmptyRoot)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.setOrigins(ctx, objects, contained, head.Commit, false), r.setOrigins(ctx, objects, overwritten, head.Commit, true),
+		r.discardImports(ctx, objects, discarded))
 }
 
-// StageChange is a change of the staged tree by a command that discards staged changes.
-type StageChange struct {
-	// Reader reads the trees, which may be those of a lazy clone.
-	Reader object.Reader
-	// Commit is the current commit, and Committed is its tree.
-	Commit, Committed object.Hash
-	Before, After     object.Hash
+// removeStaged deletes the keys of the tree imports from r.Staged.
+func (r *Record) removeStaged(ctx context.Context, objects object.ReadWriter, imports object.Hash) error {
+	staged, err := Overlay(ctx, objects, imports, r.Staged, tree.EmptyRoot)
+	if err != nil {
+		return err
+	}
+	if r.Staged = staged; staged == tree.EmptyRoot {
+		r.Merged = tree.EmptyRoot
+	}
+	return nil
 }
 
-// DiscardImports undoes the staged imports that change overwrites, so that their files count as edited again.
-func (x *Index) DiscardImports(ctx context.Context, change StageChange) error {
-	return x.editStaged(ctx, func(record *Record) error {
-		// A merge may have brought the value that an import had staged.
-		committed, err := record.selectOverwritten(ctx, x.Objects, change, true)
-		var discarded object.Hash
-		if err == nil {
-			discarded, err = record.selectOverwritten(ctx, x.Objects, change, false)
+// discardImports undoes the imports in the tree imports, which is a subset of r.Staged.
+func (r *Record) discardImports(ctx context.Context, objects object.ReadWriter, imports object.Hash) (err error) {
+	edits := pipeline.Convert(tree.Scan(ctx, objects, imports, nil), func(previous tree.Entry) tree.Entry {
+		if previous.Value == noEntry {
+			previous.Value = value.Ref{}
 		}
-		if errors.Is(err, failure.ErrCorrupt) { // no import is known to be left
-			committed, discarded = tree.EmptyRoot, record.Staged
+		return previous
+	})
+	r.Files, err = tree.Apply(ctx, objects, r.Files, edits)
+	return cmp.Or(err, r.removeStaged(ctx, objects, imports))
+}
+
+// DiscardImports undoes the staged imports that a change of the staged tree from before to after overwrites, so that their
+// files count as edited again.
+func (x *Index) DiscardImports(ctx context.Context, head Head, before, after object.Hash) error {
+	return x.editStaged(ctx, func(record *Record) error {
+		overwritten := listChanges(ctx, head.Reader, after, before)
+		// A merge may have brought the value that an import had staged.
+		committed, committedErr := record.selectStaged(ctx, x.Objects, head, overwritten, true)
+		discarded, err := record.selectStaged(ctx, x.Objects, head, overwritten, false)
+		if err = cmp.Or(committedErr, err); errors.Is(err, failure.ErrCorrupt) { // no import is known to be left
+			return record.discardImports(ctx, x.Objects, record.Staged)
 		} else if err != nil {
 			return err
 		}
-		if err := record.commitImports(ctx, x.Objects, committed, change.Commit); err != nil {
-			return err
-		}
-		if record.Staged, err = Overlay(ctx, x.Objects, discarded, record.Staged, tree.EmptyRoot); err != nil {
-			return err
-		}
-		edits := pipeline.Convert(tree.Scan(ctx, x.Objects, discarded, nil), func(previous tree.Entry) tree.Entry {
-			if previous.Value == noEntry {
-				previous.Value = value.Ref{}
-			}
-			return previous
-		})
-		record.Files, err = tree.Apply(ctx, x.Objects, record.Files, edits)
-		return err
+		return cmp.Or(record.commitImports(ctx, x.Objects, committed, head), record.discardImports(ctx, x.Objects, discarded))
 	})
 }
 
-// selectOverwritten returns the tree of the entries of r.Staged whose keys change overwrites. It selects either those
-// whose overwritten values are committed, or the others.
-func (r *Record) selectOverwritten(ctx context.Context, objects object.ReadWriter, change StageChange,
+// selectStaged returns the tree of the entries of r.Staged for the keys of entries. It selects either those whose values
+// in entries are committed, or the others.
+func (r *Record) selectStaged(ctx context.Context, objects object.ReadWriter, head Head, entries iter.Seq2[tree.Entry, error],
 	isCommitted bool) (object.Hash, error) {
-	overwritten := listChanges(ctx, change.Reader, change.After, change.Before)
-	return tree.Apply(ctx, objects, tree.EmptyRoot, convertInGroups(ctx, overwritten,
+	return tree.Apply(ctx, objects, tree.EmptyRoot, convertInGroups(ctx, entries,
 		func(ctx context.Context, group []tree.Entry, keys []string) (selected []tree.Entry, _ error) {
 			previous, previousErr := tree.GetMany(ctx, objects, r.Staged, keys)
-			committed, committedErr := tree.GetMany(ctx, change.Reader, change.Committed, slices.Collect(maps.Keys(previous)))
+			committed, committedErr := tree.GetMany(ctx, head.Reader, head.Tree, slices.Collect(maps.Keys(previous)))
 			for index, key := range keys {
 				if (group[index].Value == committed[key]) == isCommitted {
 					selected = append(selected, tree.Entry{Key: group[index].Key, Value: previous[key]})
