@@ -12,7 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-// checkBatchCount is the number of deltas whose bases, with their chains, fit in an Overlay.
+// checkBatchCount is the number of deltas whose bases, with their chains, usually fit in the memory of an Overlay.
 const checkBatchCount = 96
 
 // DeltaChecker decodes a server's deltas, since a delta can pass its checksum and still not give its target.
@@ -36,30 +36,42 @@ func NewDeltaChecker(session *mirror.Session, local remote.Store) *DeltaChecker 
 // intact copy counts only if c.local has the target, from which a repair can then replace it.
 func (c *DeltaChecker) FindWrongDeltas(ctx context.Context, deltas []pack.Delta) (isWrong []bool, err error) {
 	for batch := range slices.Chunk(deltas, checkBatchCount) {
-		downloader := c.downloader
-		downloader.cache = NewOverlay(c.local)
-		var bases []object.Hash
-		for _, delta := range batch {
-			bases = append(bases, delta.Base)
-		}
-		if err := downloader.Prefetch(ctx, bases); err != nil && !remote.IsUnavailable(err) {
+		results, err := c.checkBatch(ctx, batch)
+		if err != nil {
 			return nil, err
 		}
-		checkDelta := func(ctx context.Context, delta pack.Delta) (isWrong bool, _ error) {
-			base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob)
-			if err != nil {
-				c.OnLostBase(delta.Target)
-				return c.local.Has(delta.Target)
-			}
-			_, err = pack.ApplyDeltas(base, delta)
-			return err != nil, nil
+		isWrong = append(isWrong, results...)
+	}
+	return isWrong, nil
+}
+
+// checkBatch is FindWrongDeltas with one Overlay.
+func (c *DeltaChecker) checkBatch(ctx context.Context, batch []pack.Delta) (isWrong []bool, err error) {
+	overlay := NewOverlay(c.local)
+	defer overlay.Close()
+	downloader := c.downloader
+	downloader.cache = overlay
+	var bases []object.Hash
+	for _, delta := range batch {
+		bases = append(bases, delta.Base)
+	}
+	if err := downloader.Prefetch(ctx, bases); err != nil && !remote.IsUnavailable(err) {
+		return nil, err
+	}
+	checkDelta := func(ctx context.Context, delta pack.Delta) (isWrong bool, _ error) {
+		base, err := object.ReadBody(ctx, downloader.cache, delta.Base, object.KindBlob)
+		if err != nil {
+			c.OnLostBase(delta.Target)
+			return c.local.Has(delta.Target)
 		}
-		for result, err := range pipeline.Map(ctx, pipeline.IterateSlice(batch), checkDelta) {
-			if err != nil {
-				return nil, err
-			}
-			isWrong = append(isWrong, result)
+		_, err = pack.ApplyDeltas(base, delta)
+		return err != nil, nil
+	}
+	for result, err := range pipeline.Map(ctx, pipeline.IterateSlice(batch), checkDelta) {
+		if err != nil {
+			return nil, err
 		}
+		isWrong = append(isWrong, result)
 	}
 	return isWrong, nil
 }

@@ -168,6 +168,7 @@ func containsHead(
 		}
 	}
 	overlay := NewOverlay(session.Local.Store)
+	defer overlay.Close()
 	if !isDeferred && session.Local.Graph != nil {
 		// This reads the commits in bulk. After a failure, the search downloads them by hash.
 		local := remote.Local{Store: overlay, Graph: session.Local.Graph.Fork(overlay), Reader: overlay, IsLazy: true}

@@ -211,16 +211,20 @@ func orderIntactRefs(ctx context.Context, session *mirror.Session, refs serverRe
 	if ordered, err := orderRefs(ctx, session, refs); !errors.Is(err, failure.ErrCorrupt) {
 		return ordered, err
 	}
-	history := graph.New(NewQuietDownloader(session, NewOverlay(session.Local.Store)))
+	overlay := NewOverlay(session.Local.Store)
+	defer overlay.Close()
+	history := graph.New(NewQuietDownloader(session, overlay))
 	if err := excludeCorruptHistories(ctx, session, refs, history); err != nil {
 		return nil, err
 	}
 	return combineRefs(ctx, session, refs, history)
 }
 
-// orderRefs is combineRefs with a history that it reads into memory.
+// orderRefs is combineRefs with a history that it reads into an Overlay.
 func orderRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([]Ref, error) {
-	downloader := NewDownloader(session, NewOverlay(session.Local.Store))
+	overlay := NewOverlay(session.Local.Store)
+	defer overlay.Close()
+	downloader := NewDownloader(session, overlay)
 	for _, m := range session.ListUsable() {
 		var differing []lengthlog.Ref
 		for _, name := range slices.Sorted(maps.Keys(refs[m])) {

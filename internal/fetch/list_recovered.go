@@ -37,6 +37,7 @@ func omitMergedRecoveredRefs(
 	}
 
 	store := NewOverlay(session.Local.Store)
+	defer store.Close()
 	history := graph.New(store)
 	if session.Local.Graph != nil {
 		history = session.Local.Graph.Fork(store)

@@ -20,12 +20,14 @@ func ListUndecodable(
 		session: &mirror.Session{Members: []*mirror.Member{member}}, sources: []*source{{Member: member, finder: finder}}, isQuiet: true,
 	}
 	for batch := range slices.Chunk(targets, checkBatchCount) {
-		downloader.cache = NewOverlay(nil)
-		if err := downloader.Prefetch(ctx, batch); err != nil && !remote.IsUnavailable(err) {
-			return nil, err
-		}
-		absent, err := ListAbsent(downloader.cache, batch)
-		if err != nil {
+		overlay := NewOverlay(nil)
+		downloader.cache = overlay
+		prefetchErr := downloader.Prefetch(ctx, batch)
+		absent, err := ListAbsent(overlay, batch)
+		overlay.Close()
+		if prefetchErr != nil && !remote.IsUnavailable(prefetchErr) {
+			return nil, prefetchErr
+		} else if err != nil {
 			return nil, err
 		}
 		undecodable = append(undecodable, absent...)

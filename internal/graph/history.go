@@ -49,6 +49,8 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 	result := &history{}
 	generations := map[object.Hash]uint32{} // 0 for a commit that was not read and is not indexed
 	var level, nextLevel []object.Hash
+	var prefetcher historyPrefetcher
+	var lastGeneration uint32
 	discover := func(hashes []object.Hash) {
 		for _, hash := range hashes {
 			if _, isSeen := generations[hash]; isSeen {
@@ -68,7 +70,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 	}
 	for discover(heads); len(nextLevel) > 0; {
 		level, nextLevel = nextLevel, level[:0]
-		if err := g.prefetchCommits(ctx, level); err != nil {
+		if err := prefetcher.prefetch(ctx, g.reader, level, lastGeneration); err != nil {
 			return nil, err
 		}
 		for _, hash := range level {
@@ -76,7 +78,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 			if err != nil {
 				return nil, err
 			}
-			generations[hash] = commit.generation
+			generations[hash], lastGeneration = commit.generation, commit.generation
 			result.commits = append(result.commits, commit)
 			discover(commit.parents)
 		}
@@ -96,14 +98,6 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 	slices.Reverse(result.commits) // nearly sorted, and exactly so for a linear history
 	slices.SortStableFunc(result.commits, func(a, b *unindexedCommit) int { return cmp.Compare(a.generation, b.generation) })
 	return result, nil
-}
-
-// prefetchCommits skips a batch of one, which Read loads just as fast.
-func (g *Graph) prefetchCommits(ctx context.Context, hashes []object.Hash) error {
-	if len(hashes) < 2 {
-		return nil
-	}
-	return g.reader.Prefetch(ctx, hashes)
 }
 
 // sortByTime orders the commits by their time, raised to that of their ancestors, and still parents

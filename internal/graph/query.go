@@ -28,6 +28,7 @@ func (g *Graph) IsAncestor(ctx context.Context, ancestor, descendant object.Hash
 			return false, err
 		}
 		target, targetKey, targetGeneration := ids[1], w.getKey(ids[1]), w.getGeneration(ids[1])
+		w.prefetcher.minGeneration = targetGeneration
 		for w.push(entry{key: w.getKey(ids[0])}); len(w.queue) > 0 && w.queue[0].key > targetKey; {
 			next := w.pop()
 			if w.getGeneration(next.getID()) <= targetGeneration || !isAncestorIndexed && w.getUnindexed(next.getID()) == nil {

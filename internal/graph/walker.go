@@ -41,6 +41,8 @@ type walker struct {
 	unindexed      []*unindexedCommit // generation 0 means unknown; nil parents mean not read
 	unindexedIDs   map[object.Hash]uint32
 	parentIDs      []uint32
+	prefetcher     historyPrefetcher
+	lastGeneration uint32 // of the last commit that was read
 }
 
 // getIDs returns the ids of hashes, reading those commits whose generation is not known yet.
@@ -106,7 +108,7 @@ func (w *walker) readCommits(ctx context.Context, commits []*unindexedCommit) er
 	for index, commit := range commits {
 		hashes[index] = commit.hash
 	}
-	if err := w.graph.prefetchCommits(ctx, hashes); err != nil {
+	if err := w.prefetcher.prefetch(ctx, w.graph.reader, hashes, w.lastGeneration); err != nil {
 		return err
 	}
 	for _, commit := range commits {
@@ -117,7 +119,7 @@ func (w *walker) readCommits(ctx context.Context, commits []*unindexedCommit) er
 		if commit.generation != 0 && commit.generation != read.generation {
 			return newGenerationError(commit.hash)
 		}
-		*commit = *read
+		*commit, w.lastGeneration = *read, read.generation
 	}
 	return nil
 }

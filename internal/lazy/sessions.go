@@ -41,6 +41,14 @@ func getTransferDownloader(ctx context.Context, target Remote) (_ transferDownlo
 	return borrowed, found && slices.Equal(borrowed.session.GetURLs(), target.URLs)
 }
 
+// getDownloader returns the downloader for the remote at index: that of ctx, or else that of set.
+func (set *downloaderSet) getDownloader(ctx context.Context, index int) *fetch.Downloader {
+	if borrowed, found := getTransferDownloader(ctx, set.remotes[index]); found {
+		return borrowed.Downloader
+	}
+	return set.downloaders[index]
+}
+
 // acquireDownloaders returns the set for the current remotes, which another process may have changed. The
 // caller passes it to releaseDownloaders.
 func (s *Store) acquireDownloaders() (*downloaderSet, error) {

@@ -113,11 +113,7 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	firstIndex := int(set.firstIndex.Load())
 	for offset := range set.downloaders {
 		index := (firstIndex + offset) % len(set.downloaders)
-		downloader := set.downloaders[index]
-		if borrowed, found := getTransferDownloader(ctx, set.remotes[index]); found {
-			downloader = borrowed.Downloader
-		}
-		if err = downloader.Prefetch(ctx, absent); err == nil {
+		if err = set.getDownloader(ctx, index).Prefetch(ctx, absent); err == nil {
 			set.firstIndex.Store(int64(index))
 			return nil
 		}

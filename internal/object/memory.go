@@ -25,6 +25,12 @@ func (m *Memory) Write(kind Kind, body []byte) (Hash, error) {
 	return hash, nil
 }
 
+// Contains reports whether the object was written to m.
+func (m *Memory) Contains(hash Hash) bool {
+	_, found := m.objects.Load(hash)
+	return found
+}
+
 // Read implements Reader.
 func (m *Memory) Read(ctx context.Context, hash Hash) (Kind, []byte, error) {
 	if value, found := m.objects.Load(hash); found {

@@ -22,6 +22,8 @@ type CommitOptions struct {
 	MaxBytes int64
 	// WholeSliceSize is the extent length up to which all objects of a slice are stored, and not only its commits.
 	WholeSliceSize int64
+	// MinGeneration, if above 0, ends the walk at each header that embeds only commits of at most that generation.
+	MinGeneration int64
 }
 
 // GetEagerHistoryLimit returns the CommitOptions.MaxBytes above which a lazy fetch of refCount refs
@@ -54,11 +56,15 @@ func walkCommits(
 	)
 	walk := sliceWalk{maxBytes: options.MaxBytes, isNeeded: func(link remote.Link) bool { return link.HasCommits && !hasCommit(link) }}
 	walk.visit = func(slice lengthlog.Slice, header *remote.Header) ([]remote.Link, error) {
-		hasKnown := false
+		hasKnown, hasNewer := false, false
 		extents, err := storeEmbedded(server, slice, header, func(hash object.Hash, record []byte) error {
 			hasKnown = hasKnown || isKnown[hash]
+			hasNewer = hasNewer || isNewerCommit(record, options.MinGeneration)
 			return store(hash, record)
 		})
+		if options.MinGeneration > 0 && !hasNewer && len(header.Commits) > 0 && len(extents) == 0 {
+			return nil, err
+		}
 		if slice.DataLength <= options.WholeSliceSize {
 			extents = []remote.FileRange{remote.GetDataRange(slice, slice.DataLength, 0)}
 		}

@@ -57,7 +57,7 @@ func compareHeadOnce(
 		if err := readHistory(ctx, server, local, ref, commit, commits); err != nil {
 			return 0, fmt.Errorf("read the history of %s: %w", ref.Head, err)
 		}
-		history = graph.New(commits)
+		history = graph.New(newHistoryReader(commits))
 	}
 	if isAncestor, err := history.IsAncestor(ctx, ref.Head, commit); err != nil || isAncestor {
 		return CommitIsNewer, err
@@ -66,6 +66,28 @@ func compareHeadOnce(
 		return ServerHasCommit, err
 	}
 	return HeadsDiverge, nil
+}
+
+// memoryReader is a graph.RemoteReader that reads from commits, whose Base is base.
+type memoryReader struct {
+	*object.Memory
+	base graph.RemoteReader
+}
+
+// newHistoryReader returns commits, as a graph.RemoteReader if its Base is one.
+func newHistoryReader(commits *object.Memory) object.Reader {
+	if base, isRemote := commits.Base.(graph.RemoteReader); isRemote {
+		return memoryReader{commits, base}
+	}
+	return commits
+}
+
+func (r memoryReader) NeedsDownload(hash object.Hash) bool {
+	return !r.Contains(hash) && r.base.NeedsDownload(hash)
+}
+
+func (r memoryReader) PrefetchHistory(ctx context.Context, commits []object.Hash, minGeneration int64) {
+	r.base.PrefetchHistory(ctx, commits, minGeneration)
 }
 
 func ignoreCorruption(err error) error {

@@ -122,10 +122,15 @@ func (x *SliceIndex) Extend(ctx context.Context) (hasExtended bool, err error) {
 
 // LoadRecent reads the slices between the index and endOffset into memory, for Find. It returns
 // ErrIndexBehind if they are too many. Find returns the parts among them only after LoadRecentParts.
-func (x *SliceIndex) LoadRecent(ctx context.Context, endOffset int64) (err error) {
+func (x *SliceIndex) LoadRecent(ctx context.Context, endOffset int64) error {
 	if endOffset-x.end.Offset > maxUnindexedLength {
 		return ErrIndexBehind
 	}
+	return x.loadUnindexed(ctx, endOffset)
+}
+
+// loadUnindexed is LoadRecent without its limit.
+func (x *SliceIndex) loadUnindexed(ctx context.Context, endOffset int64) (err error) {
 	x.end, err = scanKeyedSlices(ctx, x.server, x.end, endOffset, func(keyed []keyedSlice) error {
 		x.addRecent(keyed)
 		return nil
