@@ -59,8 +59,9 @@ func resolveHostConfig(ctx context.Context, target Target, options transport.Opt
 	if alias := values.getValue("hostkeyalias"); alias != "" {
 		config.hostKeyAddress = net.JoinHostPort(alias, defaultPort)
 	}
-	config.setPaths(values, strings.NewReplacer("%%", "%", "%d", account.homeDirectory, "%h", config.hostName,
-		"%n", target.Host, "%p", config.port, "%r", config.user, "%u", account.name))
+	expansions := newTokens(config, account, target.Host, values.getValue("hostkeyalias"))
+	config.jumpHosts = expansions.expandJumpHosts(config.jumpHosts)
+	config.setPaths(values, expansions)
 	if options.KnownHostsPath != "" {
 		config.knownHostsPaths = []string{options.KnownHostsPath}
 	}
@@ -72,14 +73,11 @@ func resolveHostConfig(ctx context.Context, target Target, options transport.Opt
 }
 
 // setPaths sets the file paths. `ssh -G` leaves ~, variables and tokens in some of them unexpanded.
-func (c *hostConfig) setPaths(values settings, tokens *strings.Replacer) {
+func (c *hostConfig) setPaths(values settings, expansions tokens) {
 	expandPaths := func(paths ...string) (expanded []string) {
 		for _, text := range paths {
-			if rest, isInHome := strings.CutPrefix(text, "~/"); isInHome {
-				text = "%d/" + rest
-			}
 			if text != "none" {
-				expanded = append(expanded, tokens.Replace(os.ExpandEnv(text)))
+				expanded = append(expanded, expansions.expandPath(text))
 			}
 		}
 		return expanded

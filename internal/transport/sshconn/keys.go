@@ -10,14 +10,19 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
 )
 
-// agentTimeout leaves time to confirm a signature on a hardware token.
-const agentTimeout = time.Minute
+const (
+	// agentTimeout leaves time to confirm a signature on a hardware token.
+	agentTimeout = time.Minute
+	// agentListTimeout is the time for which ssh-agent may delay a login that has a usable key file.
+	agentListTimeout = 2 * time.Second
+)
 
 // agentConnection is a socket or a named pipe.
 type agentConnection interface {
@@ -25,10 +30,46 @@ type agentConnection interface {
 	SetDeadline(time.Time) error
 }
 
+// keySet holds the keys for one host.
+type keySet struct {
+	// signers lacks the keys of an agent that has not answered within agentListTimeout.
+	signers []ssh.Signer
+	// waitForAgent returns the keys of the agent, and loadAllSigners the result of loadSigners with those.
+	waitForAgent, loadAllSigners func() []ssh.Signer
+}
+
+// loadKeys returns the keys of config. The agent is used until ctx is done.
+func loadKeys(ctx context.Context, config *hostConfig) (*keySet, error) {
+	var agentSigners []ssh.Signer
+	listed := make(chan struct{})
+	go func() {
+		defer close(listed)
+		agentSigners = loadAgentSigners(ctx, config.agentSocketPath)
+	}()
+	keys := &keySet{waitForAgent: func() []ssh.Signer {
+		<-listed
+		return agentSigners
+	}}
+	loadAll := sync.OnceValues(func() ([]ssh.Signer, error) { return loadSigners(config, keys.waitForAgent()) })
+	keys.loadAllSigners = func() []ssh.Signer {
+		signers, _ := loadAll() // loadKeys has reported that there is no key
+		return signers
+	}
+	var err error
+	select {
+	case <-listed:
+	case <-time.After(agentListTimeout):
+		if keys.signers, err = loadSigners(config, nil); err == nil {
+			return keys, nil
+		}
+	}
+	keys.signers, err = loadAll()
+	return keys, err
+}
+
 // loadSigners returns the keys to offer, the most specific first, because each refused key costs a
-// round trip and counts toward the server's MaxAuthTries. The agent is used until ctx is done.
-func loadSigners(ctx context.Context, config *hostConfig) ([]ssh.Signer, error) {
-	agentSigners := loadAgentSigners(ctx, config.agentSocketPath)
+// round trip and counts toward the server's MaxAuthTries.
+func loadSigners(config *hostConfig, agentSigners []ssh.Signer) ([]ssh.Signer, error) {
 	var signers []ssh.Signer
 	var problems, missingPaths []string
 	for _, keyPath := range config.keyPaths {

@@ -9,8 +9,6 @@ import (
 	"net/url"
 	"strings"
 
-	"golang.org/x/crypto/ssh"
-
 	"github.com/cuvela/bkv/internal/transport"
 )
 
@@ -25,9 +23,9 @@ type Route struct {
 
 // hop is one host of a Route.
 type hop struct {
-	config  *hostConfig
-	signers []ssh.Signer
-	login   login
+	config *hostConfig
+	keys   *keySet
+	login  login
 	// jumpHost is nil if the host is reached directly.
 	jumpHost     *hop
 	jumpHostName string
@@ -58,12 +56,12 @@ func resolveHop(
 	if jumpHosts != "" {
 		config.jumpHosts = jumpHosts
 	}
-	signers, err := loadSigners(ctx, config)
+	keys, err := loadKeys(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	address := net.JoinHostPort(config.hostName, config.port)
-	h := &hop{config: config, signers: signers, login: newLogin(config, address, signers)}
+	h := &hop{config: config, keys: keys, login: newLogin(config, address, keys.signers)}
 	if config.jumpHosts == "" {
 		return h, nil
 	}

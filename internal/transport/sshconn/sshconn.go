@@ -58,8 +58,10 @@ func (r *Route) Dial(ctx context.Context, onSignal func(transport.Signal)) (*Con
 	return c, nil
 }
 
+// dialHost logs in. If the server's limit on attempts leaves keys untried, it offers those on one more connection.
 func (h *hop) dialHost(ctx context.Context, c *Connection) (*ssh.Client, error) {
-	clientConfig := &ssh.ClientConfig{User: h.config.user, Auth: []ssh.AuthMethod{ssh.PublicKeys(h.signers...)}}
+	offer := &keyOffer{keySet: h.keys}
+	clientConfig := &ssh.ClientConfig{User: h.config.user, AuthCallback: offer.selectNextKey}
 	clientConfig.KeyExchanges = keyExchanges
 	if err := configureHostKeys(ctx, clientConfig, h.config); err != nil {
 		return nil, err
@@ -67,21 +69,26 @@ func (h *hop) dialHost(ctx context.Context, c *Connection) (*ssh.Client, error) 
 	if err := rejectedLogins.checkLogin(h.login); err != nil {
 		return nil, err
 	}
-	socket, err := h.openSocket(ctx, c)
-	if err != nil {
-		return nil, err
+	for ; ; offer.prefersAgent = true {
+		socket, err := h.openSocket(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		observed := &observedSocket{Conn: socket, connection: c}
+		connection, channels, requests, err := ssh.NewClientConn(observed, h.login.address, clientConfig)
+		observed.isLoggedIn.Store(true)
+		if isAttemptLimitError(err) && !offer.prefersAgent && offer.findNextSigner() != nil {
+			continue
+		}
+		if err != nil {
+			err = classifyHandshakeError(err, h.config, len(offer.offered), observed.hasVersion.Load())
+		}
+		rejectedLogins.recordResult(h.login, err)
+		if err != nil {
+			return nil, err
+		}
+		return ssh.NewClient(connection, channels, requests), nil
 	}
-	observed := &observedSocket{Conn: socket, connection: c}
-	defer observed.isLoggedIn.Store(true)
-	connection, channels, requests, err := ssh.NewClientConn(observed, h.login.address, clientConfig)
-	if err != nil {
-		err = classifyHandshakeError(err, h.config, len(h.signers), observed.hasVersion.Load())
-	}
-	rejectedLogins.recordResult(h.login, err)
-	if err != nil {
-		return nil, err
-	}
-	return ssh.NewClient(connection, channels, requests), nil
 }
 
 func (h *hop) openSocket(ctx context.Context, c *Connection) (net.Conn, error) {
@@ -114,7 +121,10 @@ func classifyHandshakeError(err error, config *hostConfig, keyCount int, hasVers
 			"address after rejected logins from it (PerSourcePenalties), or has too many logins (MaxStartups)", err)
 	case errors.As(err, &negotiationError):
 		return failure.Errorf(transport.ErrRejected, "%w", err)
-	case strings.Contains(message, "unable to authenticate"), strings.Contains(message, "Too many authentication failures"):
+	case strings.Contains(message, "agent: failed to sign challenge"):
+		return newRejection("ssh-agent refused to sign with a key that the server accepts for user %q; "+
+			"confirm the use of that key, or set BKV_SSH_KEY", config.user)
+	case strings.Contains(message, "unable to authenticate"), isAttemptLimitError(err):
 		err = failure.Errorf(fs.ErrPermission, "the server accepted none of %d SSH keys for user %q; "+
 			"add the public key to that user's authorized_keys, or set BKV_SSH_KEY", keyCount, config.user)
 		return failure.Errorf(transport.ErrRejected, "%w", err)
