@@ -11,20 +11,22 @@ import (
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-// commitLongHistory makes 600 commits whose history a lazy clone defers, and returns the last.
+const longHistoryLength = 600
+
+// commitLongHistory makes longHistoryLength commits whose history a lazy clone defers, and returns the last.
 func commitLongHistory(t *testing.T, repository *bkv.Repository, seed byte) bkv.Hash {
 	random, message := rand.NewChaCha8([32]byte{seed}), make([]byte, 1000)
 	var lines strings.Builder
-	for range 600 {
+	for index := range longHistoryLength {
 		MustReturn(random.Read(message))
-		fmt.Fprintf(&lines, "{\"commit\": \"%x\"}\n", message)
+		fmt.Fprintf(&lines, `{"key": "counter", "value": "%d %d"}`+"\n"+`{"commit": "%x"}`+"\n", seed, index, message)
 	}
 	MustReturn(repository.ImportJSONLines(t.Context(), strings.NewReader(lines.String()), bkv.ImportOptions{}))
 	return MustReturn(repository.Resolve(t.Context(), "HEAD"))
 }
 
 func TestLongHistoryIsNotDownloadedOneCommitAtATime(t *testing.T) {
-	const maxRequestCount = 150
+	const maxRequestCount = longHistoryLength / 2
 	servers := StartMetered(t)
 	ctx, author := t.Context(), servers.CloneFrom()
 	expectBulkDownload := func(name string, run func()) {

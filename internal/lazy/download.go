@@ -59,7 +59,10 @@ func (s *Store) DownloadRange(ctx context.Context, head object.Hash, bases []obj
 func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelCommitCount)
-	for _, commit := range commits {
+	for index, commit := range commits {
+		if index%commitBatchSize == 0 && len(commits)-index > maxParallelCommitCount {
+			s.prefetchAddedObjects(ctx, commits[index:min(index+commitBatchSize, len(commits))])
+		}
 		group.Go(func() error {
 			return s.downloadWalked(ctx, func(ctx context.Context, visit fetch.ObjectVisitor) error {
 				return remote.WalkCommit(ctx, s, commit, visit)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
@@ -78,11 +77,10 @@ func (s *Store) DownloadCopied(ctx context.Context, source, root, base object.Ha
 
 // safeHeads tells from local data whether every object in a commit's closure is saved or local.
 type safeHeads struct {
-	history *graph.Graph
 	// local has the commits of the local branches and of the tags that are not provisional.
-	local []object.Hash
+	local *ancestorSet
 	// remotes has, for each remote, the heads that each of its servers was last seen to have.
-	remotes [][][]object.Hash
+	remotes [][]*ancestorSet
 }
 
 func (s *Store) readSafeHeads() (*safeHeads, error) {
@@ -90,7 +88,7 @@ func (s *Store) readSafeHeads() (*safeHeads, error) {
 	if err != nil {
 		return nil, err
 	}
-	safe := &safeHeads{history: s.Graph, local: s.config.ListOwnHeads(state)}
+	safe := &safeHeads{local: newAncestorSet(s, s.config.ListOwnHeads(state))}
 	remotes, err := s.config.ListRemotes()
 	for _, source := range remotes {
 		serverStates, err := mirror.ReadStates(s.Store, source.Name, source.URLs)
@@ -98,36 +96,34 @@ func (s *Store) readSafeHeads() (*safeHeads, error) {
 			return nil, err
 		}
 		if serverStates[0].Format.Count == len(serverStates) {
-			safe.remotes = append(safe.remotes, listSeenHeads(serverStates))
+			safe.remotes = append(safe.remotes, s.listSeenHeads(serverStates))
 		}
 	}
 	return safe, err
 }
 
-func listSeenHeads(serverStates []*remote.ServerState) [][]object.Hash {
-	heads := make([][]object.Hash, len(serverStates))
-	for index, serverState := range serverStates {
+func (s *Store) listSeenHeads(serverStates []*remote.ServerState) (sets []*ancestorSet) {
+	for _, serverState := range serverStates {
+		var heads []object.Hash
 		for _, known := range serverState.Refs {
 			if known.Epoch != 0 {
-				heads[index] = append(heads[index], known.Head)
+				heads = append(heads, known.Head)
 			}
 		}
+		sets = append(sets, newAncestorSet(s, heads))
 	}
-	return heads
+	return sets
 }
 
 // containsCommit reports whether commit is an ancestor of a local head, or of a head on every server of a remote.
 func (s *safeHeads) containsCommit(ctx context.Context, commit object.Hash) bool {
-	isEqual := func(head object.Hash) bool { return head == commit }
-	isDescendant := func(head object.Hash) bool {
-		isAncestor, err := s.history.IsAncestor(WithoutDownloads(ctx), commit, head)
-		return err == nil && isAncestor // deferred history proves nothing
-	}
-	return s.matchHeads(isEqual) || s.matchHeads(isDescendant)
+	isReached := func(set *ancestorSet) bool { return set.isReached[commit] }
+	isAncestor := func(set *ancestorSet) bool { return set.containsCommit(ctx, commit) }
+	return s.matchHeads(isReached) || s.matchHeads(isAncestor)
 }
 
-func (s *safeHeads) matchHeads(matches func(head object.Hash) bool) bool {
-	lacksMatch := func(heads []object.Hash) bool { return !slices.ContainsFunc(heads, matches) }
-	matchesOnEveryServer := func(servers [][]object.Hash) bool { return !slices.ContainsFunc(servers, lacksMatch) }
-	return !lacksMatch(s.local) || slices.ContainsFunc(s.remotes, matchesOnEveryServer)
+func (s *safeHeads) matchHeads(matches func(*ancestorSet) bool) bool {
+	lacksMatch := func(set *ancestorSet) bool { return !matches(set) }
+	matchesOnEveryServer := func(servers []*ancestorSet) bool { return !slices.ContainsFunc(servers, lacksMatch) }
+	return matches(s.local) || slices.ContainsFunc(s.remotes, matchesOnEveryServer)
 }
