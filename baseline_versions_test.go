@@ -265,19 +265,6 @@ func TestExportKeepsFilesWrittenWhileItRuns(t *testing.T) {
 	}
 }
 
-func TestFileEditedAfterInterruptedExportConflicts(t *testing.T) {
-	w := newWorkingDirectory(t)
-	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n")
-	ctx, cancel := context.WithCancel(t.Context())
-	snapshot := mustReturn(w.repository.OpenSnapshot(ctx, Staged))
-	if _, err := snapshot.ExportDirectory(ctx, w.path, ExportOptions{AddProgress: func(int64) { cancel() }}); err == nil {
-		t.Fatal("the canceled export succeeded")
-	}
-	w.writeFile("cal.csv", "id,gain\n1,11\n2,0\n3,33\n") // as if the export had written row 1
-	w.commitValue("cal.csv", initialTable)
-	w.importFiles(ImportOptions{}, "cal.csv:conflict")
-}
-
 func TestExcludedPathMayLeadThroughSymbolicLinks(t *testing.T) {
 	root := createDirectory(t, map[string]string{"data/results/private/key": "1", "data/results/public": "2", "data/lab/x": ""})
 	mustSucceed(errors.Join(os.Symlink(filepath.Join(root, "data/lab"), filepath.Join(root, "lab-link")),

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // openForAppending returns the file name of w, which stays open until the test ends.
@@ -60,4 +62,15 @@ func TestPrivateInputFileClosesRepository(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A program that deletes a table, and pauses while it writes it again, leaves the same file. Its first lines must not replace
+// the complete table.
+func TestRotatedLogWithOpenWriterIsImportedAtOnce(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "monday\n"})}
+	w.importFiles(ImportOptions{})
+	mustSucceed(os.Remove(filepath.Join(w.path, "run.log")))
+	mustReturn(w.openForAppending("run.log").WriteString("tuesday\npartial"))
+	_, err := w.repository.ImportDirectory(t.Context(), w.path, ImportOptions{})
+	knownissue.ExpectFailure(t, "TF8", "1 of 1 files could not be imported", err)
 }

@@ -34,7 +34,8 @@ func decodeDirectoryID(ref value.Ref) (id filetree.DirectoryID) {
 // getDirectoryID returns the current ID of directory, which is a key of Record.Directories.
 func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filetree.DirectoryID {
 	const anyFileName = "a"
-	return filetree.GetDirectoryID(filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName))))
+	directoryPath := filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName)))
+	return filetree.GetDirectoryID(directoryPath + string(filepath.Separator)) // a regular file then has no ID
 }
 
 // ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
@@ -102,16 +103,10 @@ func listAncestors(rootedPath string) iter.Seq[string] {
 // are in the tree root. It forgets the other versions in each of those directories that has been replaced.
 func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, root object.Hash,
 	versions iter.Seq2[tree.Entry, error]) error {
-	isAncestor := map[string]bool{}
-	for version, err := range versions {
-		if err != nil {
-			return err
-		}
-		for directory := range listAncestors(mapping.getRootedPath(version.Key)) {
-			isAncestor[directory] = true
-		}
+	directories, err := mapping.listDirectories(versions)
+	if err != nil {
+		return err
 	}
-	directories := slices.Sorted(maps.Keys(isAncestor))
 	recordedIDs, err := tree.GetMany(ctx, objects, r.Directories, directories)
 	if err != nil {
 		return err
@@ -133,4 +128,47 @@ func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWrite
 	}
 	r.Directories, err = tree.Apply(ctx, objects, r.Directories, pipeline.IterateSlice(edits))
 	return err
+}
+
+// dropDeletedDirectories removes the ID of each directory above versions that is gone, together with all of its recorded files.
+// The files of a new directory at its path are then additions.
+func (r *Record) dropDeletedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping,
+	versions iter.Seq2[tree.Entry, error]) error {
+	isAbsent := func(version tree.Entry) bool { return version.Value == Absent }
+	directories, err := mapping.listDirectories(pipeline.Filter(versions, isAbsent))
+	if err != nil {
+		return err
+	}
+	names := mapping.newNameMap(ctx, objects, r.Files)
+	var deletions []tree.Entry
+	for _, directory := range directories {
+		isDeleted := mapping.getDirectoryID(names, directory) == filetree.DirectoryID{}
+		for version, err := range tree.Scan(ctx, objects, r.Files, []byte(mapping.prefix+directory[1:])) {
+			if err != nil {
+				return err
+			}
+			if isDeleted = isDeleted && isAbsent(version); !isDeleted {
+				break
+			}
+		}
+		if isDeleted {
+			deletions = append(deletions, tree.Entry{Key: []byte(directory)})
+		}
+	}
+	r.Directories, err = tree.Apply(ctx, objects, r.Directories, pipeline.IterateSlice(deletions))
+	return cmp.Or(err, names.Err())
+}
+
+// listDirectories returns the directories above the keys of entries, in ascending order.
+func (m Mapping) listDirectories(entries iter.Seq2[tree.Entry, error]) ([]string, error) {
+	isAncestor := map[string]bool{}
+	for entry, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		for directory := range listAncestors(m.getRootedPath(entry.Key)) {
+			isAncestor[directory] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isAncestor)), nil
 }

@@ -39,7 +39,6 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
 		entries := tree.Scan(ctx, x.Objects, imported.Versions, nil)
 		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
-			setValues(ctx, x.Objects, &record.Exporting, entries, value.Ref{}),
 			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{})); err != nil {
 			return err
 		}
@@ -54,7 +53,7 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 				}
 				return group, cmp.Or(stagedErr, filesErr)
 			}))
-		record.Files, filesErr = Overlay(ctx, x.Objects, tree.EmptyRoot, before.Files, imported.Versions)
+		filesErr = record.setVersions(ctx, x.Objects, mapping, imported.Versions)
 		record.Merged, mergedErr = Overlay(ctx, x.Objects, tree.EmptyRoot, before.Merged, imported.Merged)
 		if err := cmp.Or(stagedErr, filesErr, mergedErr); err != nil {
 			return err
