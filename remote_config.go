@@ -3,6 +3,7 @@ package bkv
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -175,17 +176,20 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	})
 }
 
-// RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers.
+// RemoveRemote forgets a remote and its remote branches. It changes nothing on the servers. A head that no local branch or
+// tag includes stays as the revision kept/REMOTE/heads/BRANCH-HASH.
 func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) (updates []store.RefUpdate, err error) {
 		if config.IsLazy && len(config.Remotes) == 1 {
 			return nil, failure.Errorf(ErrInvalid, "this lazy clone reads its values from %q; add another remote first, or use `bkv remote set-url`", name)
 		}
-		state, err := r.store.GetState()
+		updates, keptCount, err := tracking.ListDeletions(ctx, r.objects, name)
 		if err != nil {
 			return nil, err
 		}
-		updates = tracking.ListDeletions(state, name)
+		if keptCount > 0 {
+			r.options.Remote.warn(fmt.Sprintf("%d heads of %s are on no local branch, and stay as revisions that begin with kept/%[2]s/", keptCount, name))
+		}
 		_, err = mirror.ChangeURLs(r.store, name, config.Remotes[index].URLs, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err

@@ -1,10 +1,12 @@
 package bkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
@@ -47,20 +49,34 @@ func (v *VerifyResult) addProblem(problem Problem) {
 
 // Verify checks every stored object against its hash, and that everything which the branches, the
 // tags and the staged state refer to is stored. It contacts no server, so in a lazy clone absent
-// objects are not problems. If it finds problems, it returns them along with ErrCorrupt.
+// objects are not problems. Nor is a corrupt object that Repair has discarded, while nothing refers to it.
+// If it finds problems, it returns them along with ErrCorrupt.
 func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
+	discarded, err := r.readDiscardedObjects()
+	if err != nil {
+		return VerifyResult{Problems: []Problem{}}, err
+	}
+	return r.verifyObjects(ctx, discarded)
+}
+
+// verifyObjects is Verify, and reports a corrupt object in isDiscarded only if something refers to it.
+func (r *Repository) verifyObjects(ctx context.Context, isDiscarded map[Hash]bool) (VerifyResult, error) {
 	result := VerifyResult{Problems: []Problem{}}
 	report, err := r.store.Verify(ctx)
 	if err != nil {
 		return result, err
 	}
 	result.ObjectCount, result.ProblemCount = report.ObjectCount, report.OmittedCount
+	checker := &referenceChecker{repository: r, isLazy: r.objects.IsLazy(), corruptErrors: map[Hash]error{}}
 	reported := map[Hash]bool{}
 	for _, problem := range report.Problems {
+		if isDiscarded[problem.Hash] {
+			checker.corruptErrors[problem.Hash] = problem.Err
+			continue
+		}
 		reported[problem.Hash] = true
 		result.addProblem(Problem{Object: problem.Hash, Path: problem.Path, Message: problem.Err.Error()})
 	}
-	checker := &referenceChecker{repository: r, isLazy: r.objects.IsLazy()}
 	groups := pipeline.Group(checker.listVersions(ctx, &result.CommitCount), commitsPerTask, func(version) int64 { return 1 })
 	for problem, err := range pipeline.Flatten(pipeline.Map(ctx, groups, checker.checkVersions)) {
 		if err != nil {
@@ -80,6 +96,8 @@ func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
 type referenceChecker struct {
 	repository *Repository
 	isLazy     bool
+	// corruptErrors has the discarded objects that are still corrupt.
+	corruptErrors map[Hash]error
 }
 
 // version is a commit or the staged state, which is checked against its parents.
@@ -177,12 +195,13 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	// The walk is sequential, so the index lookups, which cost more, run beside it.
 	groups := pipeline.Group(added, lookupsPerTask, func(Hash) int64 { return 1 })
 	for hash, err := range pipeline.Flatten(pipeline.Map(ctx, groups, func(_ context.Context, hashes []Hash) ([]Hash, error) {
-		return fetch.ListAbsent(localStore, hashes)
+		absent, err := fetch.ListAbsent(localStore, hashes)
+		return append(absent, slices.DeleteFunc(slices.Clone(hashes), func(hash Hash) bool { return c.corruptErrors[hash] == nil })...), err
 	})) {
 		if err != nil {
 			return err
 		}
-		reportDamage(hash, object.NewMissingError(hash))
+		reportDamage(hash, cmp.Or(c.corruptErrors[hash], object.NewMissingError(hash)))
 	}
 	return nil
 }

@@ -56,8 +56,30 @@ func (u *UnsavedSearch) ListUnsaved(ctx context.Context, heads []object.Hash) ([
 	for _, commit := range boundary {
 		delete(u.visited, commit)
 	}
-	_, err = u.walkAncestors(ctx, boundary, newUnconfirmedFilter(ctx))
-	return u.found, err
+	unsavedCount := len(u.found)
+	if _, err = u.walkAncestors(ctx, boundary, newUnconfirmedFilter(ctx)); err != nil {
+		return nil, err
+	}
+	unconfirmed, err := u.dropAcceptedLosses(ctx, u.found[unsavedCount:])
+	return slices.Concat(u.found[:unsavedCount], unconfirmed), err
+}
+
+// dropAcceptedLosses returns commits without those that lack an object on a server on which a loss has been accepted.
+func (u *UnsavedSearch) dropAcceptedLosses(ctx context.Context, commits []object.Hash) (kept []object.Hash, err error) {
+	for _, commit := range commits {
+		err := DownloadCommit(ctx, u.Local.Reader, commit)
+		if remote.IsUnavailable(err) {
+			var isAccepted bool
+			if isAccepted, err = u.states[commit].server.HasLossMarker(ctx, remote.AcceptedLossMarker); isAccepted {
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		kept = append(kept, commit)
+	}
+	return kept, nil
 }
 
 // newUnconfirmedFilter returns a filter that accepts the commits of the first slices that fit in the limits.

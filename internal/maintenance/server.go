@@ -88,7 +88,7 @@ func loadStateAndCatchUp(ctx context.Context, server *remote.Server) error {
 
 // beginWrites makes the loaded records durable (I4).
 func beginWrites(ctx context.Context, server *remote.Server) error {
-	err := server.ProbeStorage(ctx)
+	err := server.ForceProbe(ctx)
 	if err == nil {
 		err = server.ForceBarrier(ctx)
 	}

@@ -124,6 +124,7 @@ func (s *Session) FlagLosses(ctx context.Context) {
 		}
 		// A client without write access cannot set the flag, and still does not trust the server.
 		flagContext, cancel := context.WithTimeout(ctx, OptionalWriteTimeout)
+		_ = m.RecordLostEpoch(flagContext, max(loss.Epoch, m.GetHighestEpoch()))
 		_ = m.SetStaleFlag(flagContext)
 		// A URL that this client has never used may be that of a copy, whose loss says nothing about the original.
 		if peer := s.GetPeer(m); peer != nil && peer.GetError() == nil && !m.isNew && !m.State.IsFormatAssumed {

@@ -79,6 +79,9 @@ func (s *Session) RequireReplayForTruncation() {
 func (s *Session) RecordPositions(other *Session) {
 	for _, m := range s.Members {
 		for _, source := range other.Members {
+			if source.URL == m.URL && m.State.Format.IsZero() && source.wasCompared {
+				m.State.Format = source.GetFormat()
+			}
 			// A server that was refused for its format has the positions of another record.
 			hasKnownFormat := !m.State.Format.IsZero() && source.GetFormat().IsSameServer(m.State.Format)
 			if source.URL == m.URL && hasKnownFormat {

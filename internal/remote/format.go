@@ -111,8 +111,15 @@ func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }
 // Probe checks that a server's storage is safe for appends.
 type Probe func(ctx context.Context, client *reliable.Client) error
 
-// ProbeStorage runs the probe, unless this client has run it before.
+// ProbeStorage runs the probe, unless this client has run it before. A repair may use the reserve for it.
 func (s *Server) ProbeStorage(ctx context.Context) error {
+	if s.isRepairing {
+		return s.ForceProbe(ctx)
+	}
+	return s.runProbe(ctx)
+}
+
+func (s *Server) runProbe(ctx context.Context) error {
 	if probe := s.GetProbe(); probe != nil {
 		if err := probe(ctx, s.Client); err != nil {
 			return err

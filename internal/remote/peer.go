@@ -93,7 +93,7 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 	if err != nil || (len(peerTables.Refs) == 0 && peer.DamageOffset == 0) {
 		return err
 	}
-	return newPositionError(peer.Peer)
+	return NewLossError("%q lacks heads that the other server had in epoch %d", LengthsPath, peer.Peer.Epoch)
 }
 
 // reservedEpochName is the cursor file with the other server's latest epoch. It is written before that epoch starts, so

@@ -47,5 +47,10 @@ func (s *Server) ForceBarrier(ctx context.Context) error {
 	return s.useReserve(ctx, func() error { return s.AppendBarrier(ctx) })
 }
 
+// ForceProbe is ProbeStorage, and deletes the reserve file if the disk is full.
+func (s *Server) ForceProbe(ctx context.Context) error {
+	return s.useReserve(ctx, func() error { return s.runProbe(ctx) })
+}
+
 // RecordFullDisk lets the session's rollbacks truncate although the other server is unavailable.
 func (s *Server) RecordFullDisk() { s.isDiskFull.Store(true) }

@@ -35,6 +35,9 @@ func (s *step) openReplicas(ctx context.Context) error {
 			}
 		}
 	}
+	if err := s.excludeRetiredServers(ctx, servers); err != nil {
+		return err
+	}
 	if err := s.checkSources(ctx, servers); err != nil {
 		return err
 	}
@@ -202,7 +205,10 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	report := s.result.getReport(server.URL)
 	report.Loss, report.IsInService = cmp.Or(report.Loss, loss.Cause.Error()), false
 	s.isHashed[server.URL] = false
-	return server.StartEpoch(ctx, format, loss.Epoch, peer)
+	if err := server.StartEpoch(ctx, format, loss.Epoch, peer); err != nil || peer == nil || !s.mode.isCommand() {
+		return err
+	}
+	return recordAdmission(ctx, server, peer)
 }
 
 // getKnownFormat returns the format that server has, or had when this client last saw it.

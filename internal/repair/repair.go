@@ -99,6 +99,10 @@ func RunStep(
 	ctx context.Context, session *mirror.Session, tracked []remote.Head, duration time.Duration,
 ) (hasMore bool, err error) {
 	defer beginRepair(session)()
+	for _, server := range session.ListServers() {
+		server.RefuseEmptyDirectory(true)
+		defer server.RefuseEmptyDirectory(false)
+	}
 	s := newStep(session, maintenanceMode, tracked, duration)
 	err = s.runWithRestarts(ctx)
 	if errors.Is(err, errStepTimeout) {

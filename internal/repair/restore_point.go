@@ -3,10 +3,12 @@ package repair
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sort"
 
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // A restore from a backup can remove a seal whose truncate or delete is still in transit. Entries that
@@ -15,7 +17,7 @@ import (
 
 // findRestorePoint reports whether the peer positions on the other server show that r was restored from a backup. If
 // so, offset is the last of those positions that r's length record still contains, so the restore lost nothing before
-// it.
+// it. A refilled server has no such position, so the pushes that it has replayed count too.
 func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestored bool, err error) {
 	if r.peer == nil {
 		return 0, false, nil
@@ -48,11 +50,54 @@ func findRestorePoint(ctx context.Context, r *replica) (offset int64, wasRestore
 		if keptCount > 0 {
 			offset = positions[keptCount-1].Offset
 		}
-		if err != nil || keptCount < len(positions) {
-			return offset, true, err
+		if err != nil {
+			return 0, false, err
+		}
+		if keptCount < len(positions) {
+			replayedEnd, err := findLastReplayedPush(ctx, r, from.Position, minEpoch)
+			return max(offset, replayedEnd), true, err
 		}
 		from = records[len(records)-1].After
 	}
+}
+
+// findLastReplayedPush returns the end of the last entry of r that the other server has replayed, after from, together
+// with a position that r has lost. That replay preceded the restore. It ignores positions before minEpoch.
+func findLastReplayedPush(ctx context.Context, r *replica, from lengthlog.Position, minEpoch int64) (offset int64, err error) {
+	isReplayed, isKept := map[lengthlog.ID]bool{}, map[lengthlog.Position]bool{}
+	err = r.peer.server.ScanRecords(ctx, from, r.peer.summary.Position.Offset, func(record *lengthlog.Record) (err error) {
+		if !remote.GetOrigin(record).IsReplayed || record.Peer.Epoch < max(minEpoch, 1) {
+			return nil
+		}
+		if _, isChecked := isKept[record.Peer]; !isChecked {
+			isKept[record.Peer], err = r.server.HasPosition(ctx, record.Peer)
+		}
+		if !isKept[record.Peer] {
+			isReplayed[getPushID(record)] = true
+		}
+		return err
+	})
+	if err != nil || len(isReplayed) == 0 {
+		return 0, err
+	}
+	err = r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, func(record *lengthlog.Record) error {
+		// A repair may have replayed the push since the restore, and a later copy of its entry may have been delayed.
+		if id := getPushID(record); isReplayed[id] && !record.After.IsStale() {
+			offset, isReplayed[id] = record.End, false
+		}
+		return nil
+	})
+	return offset, err
+}
+
+// getPushID returns an ID that a commit entry shares with its replayed entries.
+func getPushID(record *lengthlog.Record) lengthlog.ID {
+	origin := remote.GetOrigin(record)
+	encoded := fmt.Appendf(nil, "%d %q", origin.Time, origin.Author)
+	for _, update := range record.Updates {
+		encoded = fmt.Appendf(encoded, " %q %s", update.Name, update.Head)
+	}
+	return lengthlog.ComputeDigest(encoded)
 }
 
 // listIncreasingPeerPositions returns the peer positions in records whose offsets are strictly increasing and above offset. It
