@@ -53,7 +53,8 @@ func (r *Repository) readFirstBranches(ctx context.Context, remoteName string, h
 }
 
 // findFirstBranches is readFirstBranches for the moves of one server, oldest first. A commit has no known branch if
-// it first arrived with a tag alone, after a gap in the record, or with two branches at once.
+// it first arrived with a tag alone, after a gap in the record, or with two branches at once, or if
+// another branch got it without the head with which it first arrived.
 func (r *Repository) findFirstBranches(ctx context.Context, moves []fetch.ServerRefMove, acceptedHeads []Hash) (map[Hash]string, error) {
 	firstBranches, firstMoves := map[Hash]string{}, map[Hash]*fetch.ServerRefMove{}
 	for index := range moves {
@@ -66,11 +67,17 @@ func (r *Repository) findFirstBranches(ctx context.Context, moves []fetch.Server
 		if !isBranch || move.FollowsGap {
 			branch = unknownBranch
 		}
+		isAdded := make(map[Hash]bool, len(added))
+		for _, commit := range added {
+			isAdded[commit] = true
+		}
 		for _, commit := range added {
 			switch first := firstMoves[commit]; {
 			case first == nil || first.EntryID == move.EntryID && !strings.HasPrefix(first.Name, branchNamespace):
 				firstBranches[commit], firstMoves[commit] = branch, move
-			case first.EntryID == move.EntryID && isBranch:
+			case !isBranch:
+			case first.EntryID == move.EntryID, !isAdded[first.Commit], first.Commit == move.Commit && move.Time < first.Time:
+				// This branch need not have pulled the commit. Its own push may have reached this server late.
 				firstBranches[commit] = unknownBranch
 			}
 		}

@@ -20,3 +20,5 @@ full clone, and 0.62 s in a lazy one (mean of 3, shared machine, local remote).
 first commit. With `-histories 24000`, 310,163 clean merges had the model's tree and none had another. 256 became conflicts through the fix
 of MG12, and 3 became conflicts of the common ancestors, which were not traced. None of 109,273 conflicts became a merge. GR1 has the
 workloads that are still slow.
+
+These figures are those of the first fix. TM2, TM4 and TM7 have its faults, and the rule and the figures that replaced it.

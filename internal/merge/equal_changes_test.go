@@ -55,6 +55,9 @@ func TestRevertOfOneEqualEditDoesNotUndoTheOther(t *testing.T) {
 			} else {
 				f.expectContents(f.recordCommit(result.Commit), contents{"k": test.merged, "run": "1"})
 			}
+			// A later edit of another part replaces the equal value, and neither of its edits.
+			editedMain, e := f.addCommit(contents{"k": test.merged}, changed), f.addCommit(contents{"k": test.changed}, root)
+			f.expectContents(f.mustMerge(options, editedMain, a, e), contents{"k": test.merged, "run": "1"})
 			// Without an equal edit, the revert applies.
 			d := f.addCommit(contents{"k": test.other}, root)
 			f.expectContents(f.mustMerge(options, main, a, d), contents{"k": test.other, "run": "1"})

@@ -181,7 +181,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 		bases[index] = f.mergeByBruteForce(f.findBases(head, ordered[:index]), set)
 	}
 	for key := range keys {
-		current, changeCount := "", 0
+		current, changeCount, isReplaced, isContended := "", 0, false, false
 		for index, head := range ordered {
 			base, side := bases[index][key], f.contents[head][key]
 			if index > 0 && side == base {
@@ -191,18 +191,49 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 				changeCount++
 				continue
 			}
-			if base != current {
+			if isContended = base != current; isContended {
 				break
 			}
 			if changeCount > 1 && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
 				return f.contents[earlier][key] == current && f.mergeByBruteForce(f.findBases(head, []object.Hash{earlier}), set)[key] != current
 			}) {
-				result[key] = "!replaced"
+				isReplaced = true
 			}
 			current, changeCount = side, 1
 		}
+		if set.Find(key) != nil && (isReplaced || isContended) {
+			isReplaced = f.hasReplacedField(ordered, bases, set, key)
+		}
+		if isReplaced {
+			result[key] = "!replaced"
+		}
 	}
 	return result
+}
+
+// hasReplacedField reports whether a step replaces the value that an earlier step gave a field of key's document,
+// although an earlier head has that value from a commit which the step's head lacks.
+func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set rules.Set, key string) bool {
+	for field := range 3 {
+		getField := func(document string) string {
+			if len(document) < 18 {
+				return document
+			}
+			return document[5+6*field:][:1]
+		}
+		wasSet := map[string]bool{}
+		for index := 1; index < len(ordered); index++ {
+			base, side := getField(bases[index][key]), getField(f.contents[ordered[index]][key])
+			if base != side && wasSet[base] && slices.ContainsFunc(ordered[:index], func(earlier object.Hash) bool {
+				shared := f.mergeByBruteForce(f.findBases(ordered[index], []object.Hash{earlier}), set)[key]
+				return isConflict(shared) || getField(f.contents[earlier][key]) == base && getField(shared) != base
+			}) {
+				return true
+			}
+			wasSet[side] = wasSet[side] || base != side
+		}
+	}
+	return false
 }
 
 func isConflict(text string) bool { return strings.HasPrefix(text, "!") }

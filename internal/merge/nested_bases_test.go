@@ -106,6 +106,75 @@ func TestNestedBasesWithConflictingRulesGiveTheResultOfTheFullRecursion(t *testi
 	}
 }
 
+// Three labs set the key equally and one reverts it, so the values of later merges depend on their order.
+func TestLastWriteSurvivesBasesWhoseValuesDependOnTheMergeOrder(t *testing.T) {
+	f := newFixture(t)
+	labs := slices.Repeat([]object.Hash{f.addCommit(contents{"k": "ok"})}, 4)
+	for _, day := range []struct {
+		writes []string // by lab
+		merges [][2]int // a lab, and the lab whose head it merges
+	}{
+		{[]string{1: "faulty"}, [][2]int{{3, 1}}},
+		{[]string{0: "faulty", 2: "faulty", 3: "ok"}, [][2]int{{0, 3}, {0, 2}, {1, 0}, {1, 3}}},
+		{nil, [][2]int{{0, 1}, {1, 0}}},
+		{[]string{1: "faulty"}, [][2]int{{0, 1}, {2, 0}}},
+		{[]string{0: "ok"}, [][2]int{{1, 2}}},
+	} {
+		for lab, text := range day.writes {
+			if text != "" {
+				labs[lab] = f.addCommit(contents{"k": text}, labs[lab])
+			}
+		}
+		heads := slices.Clone(labs)
+		for _, pair := range day.merges {
+			ours, other := labs[pair[0]], heads[pair[1]]
+			if !f.ancestors[other][ours] && !f.ancestors[ours][other] {
+				ours = f.addCommit(nil, ours) // Two labs would otherwise make the same merge commit.
+			}
+			labs[pair[0]] = f.mustMerge(Options{}, ours, other)
+		}
+	}
+	f.check(f.graph.Add(t.Context(), labs...))
+	f.expectContents(f.mustMerge(Options{}, labs[1], labs[0]), contents{"k": "ok"})
+}
+
+// The second day's merges have the two long branches as the bases of their bases.
+func TestMergeAfterALongDivergenceDoesNotReadItsCommits(t *testing.T) {
+	const commitCount = 600
+	history := newDailyMerges(t, 2, contents{"k": "0"}, Options{})
+	for index := range commitCount {
+		history.labs[index%2] = history.addCommit(contents{fmt.Sprint("lab/", index%2): fmt.Sprint(index)}, history.labs[index%2])
+	}
+	for day := range 3 {
+		first, second := history.labs[0], history.labs[1]
+		history.labs[0] = history.addCommit(contents{"lab/0": fmt.Sprint("day ", day)}, history.mustMerge(Options{}, history.addCommit(nil, first), second))
+		history.labs[1] = history.addCommit(contents{"lab/1": fmt.Sprint("day ", day)}, history.mustMerge(Options{}, history.addCommit(nil, second), first))
+		history.check(history.graph.Add(t.Context(), history.labs...))
+		if readCount := history.runUntil(0, nil); readCount > commitCount/4 {
+			t.Errorf("day %d: the merge read %d objects", day, readCount)
+		}
+	}
+}
+
+// main rewrites every key daily, and each lab has pulled it on another day.
+func TestMergeOfOutdatedLabsDoesNotLookUpEachKey(t *testing.T) {
+	const labCount, keyCount = 12, 500
+	for trial := range 4 { // the hashes decide the order of the steps
+		history := newDailyMerges(t, labCount+1, contents{"k": fmt.Sprint(trial)}, Options{})
+		for day := range labCount {
+			edits := contents{}
+			for index := range keyCount {
+				edits[fmt.Sprint("calibration/", index)] = fmt.Sprint(day)
+			}
+			history.labs[day+1] = history.addCommit(contents{fmt.Sprint("run/", day): "1"}, history.labs[0])
+			history.labs[0] = history.addCommit(edits, history.labs[0])
+		}
+		if readCount := history.runUntil(0, nil); readCount > labCount*keyCount {
+			t.Errorf("the merge read %d objects", readCount)
+		}
+	}
+}
+
 // dailyMerges is a history in which each day every lab commits, and then merges the other labs' new heads.
 type dailyMerges struct {
 	*fixture
