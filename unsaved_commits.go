@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,12 +14,12 @@ import (
 // unknownCommitTime stands for the time of a commit that a lazy clone lacks. No commit is older.
 var unknownCommitTime = time.Unix(0, 0).UTC()
 
-// listUnsavedCommits returns the ancestors of head, inclusive, that none of state.Heads contains. isComplete is false if a
+// listUnsavedCommits returns the ancestors of head, inclusive, that none of state.SeenHeads contains. isComplete is false if a
 // lazy clone lacks some of them.
 func (r *Repository) listUnsavedCommits(
 	ctx context.Context, head Hash, state tracking.SavedState,
 ) (unsaved []Hash, isComplete bool, err error) {
-	saved := slices.SortedFunc(maps.Values(state.Heads), Hash.Compare)
+	saved := state.SeenHeads
 	// ListNew does not search the history of a member of saved that is not indexed.
 	isLazy := r.objects.IsLazy()
 	if !isLazy || !slices.ContainsFunc(saved, func(hash Hash) bool { return !r.graph.Contains(hash) }) {

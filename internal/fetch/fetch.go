@@ -82,7 +82,7 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 	}
 	isSelected, isMissing := patterns.NewMatcher(), NewHeadSet(missing)
 	for _, m := range usable {
-		m.State.LostHeads = slices.DeleteFunc(m.State.LostHeads, func(head remote.Head) bool { return isSelected(head.Name) })
+		m.State.LostHeads = slices.DeleteFunc(m.State.LostHeads, func(head remote.Head) bool { return isMissing[head] || slices.Contains(tracked, head) })
 		for _, head := range missing {
 			if head.WasDurable {
 				m.State.LostHeads = append(m.State.LostHeads, head.Head)

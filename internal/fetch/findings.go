@@ -38,11 +38,15 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 	if hasLoss, err := m.HasLossMarker(ctx, remote.UnrepairedLossMarker); hasLoss || err != nil {
 		return false, err
 	}
-	isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker)
-	if isAccepted || err != nil || findings.Server != m.GetFormat().Server {
-		return true, err
+	if findings.Server != m.GetFormat().Server {
+		return true, nil
 	}
-	if findings.Epoch >= m.GetSummary().Position.Epoch {
+	// Only a repair accepts a loss, and the marker of an earlier one says nothing about later corruption.
+	if findings.Epoch < m.GetSummary().Position.Epoch {
+		if isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker); isAccepted || err != nil {
+			return isAccepted, err
+		}
+	} else if findings.NeedsEpoch {
 		return false, nil
 	}
 	unreadable, err := ListUndecodable(ctx, m.Server, download.NewFinder(m.Server), findings.Objects)

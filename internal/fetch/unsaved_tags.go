@@ -10,22 +10,14 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// settleUnsavedTags keeps a fetch from storing a tag of m whose name a fault could free for another commit. The second
-// server gets a tag only once it is durable on the first, so this concerns the tags that only the first has.
-//
-// If the second server is usable, such a tag is not saved, and is deleted from refs[m] unless the clone knows it.
-// Otherwise it may be saved, so a barrier makes it durable, and refs[m] becomes the state after that barrier.
+// settleUnsavedTags keeps a fetch from storing a tag of m whose name a power loss could free for another commit. The
+// second server gets a tag only once it is durable on the first, so this concerns the tags that only the first has. If one
+// is provisional, a barrier makes it durable, and refs[m] becomes the state after that barrier.
 func settleUnsavedTags(ctx context.Context, session *mirror.Session, m *mirror.Member, patterns Patterns, refs serverRefs) error {
-	peer := session.GetPeer(m)
 	var provisional []string
 	for _, name := range slices.Sorted(maps.Keys(refs[m])) {
-		ref := refs[m][name]
-		switch _, isOnPeer := refs[peer][name]; {
-		case !lengthlog.IsTag(name) || m.GetFormat().Index != 0 || isOnPeer:
-		case peer != nil && peer.GetError() == nil && m.State.Refs[name].Head != ref.Head:
-			m.Warnf("%q is not saved on the other server yet, and is left to a later fetch", name)
-			delete(refs[m], name)
-		case !isReportedDurable(session, m, ref):
+		_, isOnPeer := refs[session.GetPeer(m)][name]
+		if lengthlog.IsTag(name) && m.GetFormat().Index == 0 && !isOnPeer && !isReportedDurable(session, m, refs[m][name]) {
 			provisional = append(provisional, name)
 		}
 	}
@@ -49,5 +41,5 @@ func settleUnsavedTags(ctx context.Context, session *mirror.Session, m *mirror.M
 	isSelected := patterns.NewMatcher()
 	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !isSelected(name) })
 	refs[m] = state.Refs
-	return settleUnsavedTags(ctx, session, m, patterns, refs) // every ref is durable now
+	return nil
 }

@@ -39,6 +39,6 @@ func (s *Session) WriteCorruptObjects(m *Member, hashes []object.Hash) {
 
 // AddCorruptObjects adds hashes to the list of m, and to its Findings.
 func (s *Session) AddCorruptObjects(m *Member, hashes []object.Hash) {
-	s.addFindings(m, hashes, 0)
+	s.addFindings(m, hashes, false)
 	s.WriteCorruptObjects(m, append(s.ReadCorruptObjects(m), hashes...))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"reflect"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -20,8 +21,10 @@ type Findings struct {
 	Server lengthlog.ID
 	// Objects were corrupt or missing.
 	Objects []object.Hash `json:",omitempty"`
-	// Epoch, if not 0, is the epoch of a problem that Objects does not describe. A repair starts a later one.
-	Epoch int64 `json:",omitzero"`
+	// Epoch is the latest epoch in which a problem was found. A repair starts a later one.
+	Epoch int64
+	// NeedsEpoch is set if Objects does not describe every problem.
+	NeedsEpoch bool `json:",omitzero"`
 }
 
 // readFindings returns nil if there are none. An unreadable file gives the zero Findings.
@@ -45,28 +48,29 @@ func (s *Session) ReadFindings(m *Member) *Findings { return readFindings(s.conf
 // show. The clone's next push writes the corrupt objects again.
 func (s *Session) AddProblems(m *Member, problems []remote.Problem) {
 	var hashes []object.Hash
-	var epoch int64
+	needsEpoch := false
 	for _, problem := range problems {
 		if problem.Object.IsZero() {
-			epoch = m.GetHighestEpoch()
+			needsEpoch = true
 		} else {
 			hashes = append(hashes, problem.Object)
 		}
 	}
-	s.addFindings(m, hashes, epoch)
+	s.addFindings(m, hashes, needsEpoch)
 	if len(hashes) > 0 {
 		s.WriteCorruptObjects(m, append(s.ReadCorruptObjects(m), hashes...))
 	}
 }
 
-func (s *Session) addFindings(m *Member, hashes []object.Hash, epoch int64) {
-	findings := Findings{Server: m.State.Format.Server, Objects: slices.Clone(hashes), Epoch: epoch}
+func (s *Session) addFindings(m *Member, hashes []object.Hash, needsEpoch bool) {
+	findings := Findings{Server: m.State.Format.Server, Objects: slices.Clone(hashes), Epoch: m.GetLatestEpoch(), NeedsEpoch: needsEpoch}
 	if stored := s.ReadFindings(m); stored != nil && stored.Server == findings.Server {
-		findings.Objects, findings.Epoch = append(findings.Objects, stored.Objects...), max(epoch, stored.Epoch)
+		findings.Objects = append(findings.Objects, stored.Objects...)
+		findings.Epoch, findings.NeedsEpoch = max(findings.Epoch, stored.Epoch), needsEpoch || stored.NeedsEpoch
 	}
 	slices.SortFunc(findings.Objects, object.Hash.Compare)
 	if findings.Objects = slices.Compact(findings.Objects); len(findings.Objects) > maxCorruptCount {
-		findings.Objects, findings.Epoch = findings.Objects[:maxCorruptCount], m.GetHighestEpoch()
+		findings.Objects, findings.NeedsEpoch = findings.Objects[:maxCorruptCount], true
 	}
 	encoded, _ := json.Marshal(findings) // these types always encode
 	s.writeFindings(m, encoded)
@@ -75,7 +79,7 @@ func (s *Session) addFindings(m *Member, hashes []object.Hash, epoch int64) {
 // DeleteFindings deletes the Findings of m, unless they differ from checked, an earlier result of ReadFindings.
 func (s *Session) DeleteFindings(m *Member, checked *Findings) {
 	stored := s.ReadFindings(m)
-	if stored != nil && checked != nil && stored.Epoch == checked.Epoch && slices.Equal(stored.Objects, checked.Objects) {
+	if stored != nil && reflect.DeepEqual(stored, checked) {
 		s.writeFindings(m, nil)
 	}
 }

@@ -57,3 +57,12 @@ func (m *ServerState) AddDeferredAncestor(head, ancestor object.Hash) {
 	}
 	m.DeferredAncestors[head] = ancestor
 }
+
+// GetLatestEpoch returns the epoch of the latest position that the server is known to have had durably. It is safe for
+// concurrent use.
+func (s *Server) GetLatestEpoch() int64 {
+	if position := s.latestPosition.Load(); position != nil {
+		return position.Epoch
+	}
+	return 0
+}

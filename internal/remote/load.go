@@ -20,6 +20,8 @@ type pendingLoad struct {
 	recorded  lengthlog.Position
 	hasAnchor bool
 	witness   lengthlog.Position
+	// hasSyncFailure is set if SyncFailureMarker exists, unless this session is a repair.
+	hasSyncFailure bool
 }
 
 // Load reads the server's state, in two round trips, and checks it against ServerState. It prefetches
@@ -39,6 +41,7 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 		format     Format
 		formatErr  error
 		witness    []byte
+		hasMarker  bool
 	)
 	group.Go(func() error {
 		format, formatErr = s.ReadFormat(ctx)
@@ -50,6 +53,13 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 	})
 	group.Go(func() (err error) {
 		witness, err = s.readWitness(ctx)
+		return err
+	})
+	// The stale flag is not enough: the marker's author may have been killed, and an earlier release clears that flag.
+	group.Go(func() (err error) {
+		if !s.isRepairing {
+			hasMarker, err = s.HasLossMarker(ctx, SyncFailureMarker)
+		}
 		return err
 	})
 	err := group.Wait()
@@ -74,6 +84,7 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 	}
 	s.view.pending = &pendingLoad{
 		selection: selection, recorded: s.State.getLatestPosition(), witness: decodeWitness(witness, format.Server),
+		hasSyncFailure: hasMarker,
 	}
 	return nil
 }
@@ -109,6 +120,9 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 	}
 	if err := s.checkRecords(ctx, err); err != nil {
 		return err
+	}
+	if pending.hasSyncFailure {
+		return &LossError{Cause: errFailedSync, IsVisibleToAll: true}
 	}
 	if !pending.hasAnchor || s.view.replay.CheckPosition(pending.recorded) != lengthlog.BeforeBase {
 		if err := s.checkPosition(ctx, pending.recorded); err != nil {
@@ -199,7 +213,7 @@ func (s *Server) readSizeAndAnchor(
 func (s *Server) MatchesState(recordSize int64, peer *ServerState) bool {
 	base, summary := s.view.base, s.GetSummary()
 	tailLength := recordSize - summary.Position.Offset
-	if !s.view.pending.hasAnchor || tailLength < 0 || tailLength >= ReadWindow {
+	if !s.view.pending.hasAnchor || s.view.pending.hasSyncFailure || tailLength < 0 || tailLength >= ReadWindow {
 		return false
 	}
 	if base.Checkpoint == nil {

@@ -3,14 +3,16 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
+var errFailedSync = fmt.Errorf("an fsync of %q has failed on the server; check and remount its disk", LengthsPath)
+
 // ErrSyncFailureRecorded means that SyncFailureMarker exists.
-var ErrSyncFailureRecorded = failure.Errorf(failure.ErrCorrupt,
-	"an fsync of %q has failed on the server; check and remount its disk, then run `bkv repair`", LengthsPath)
+var ErrSyncFailureRecorded = failure.Errorf(failure.ErrCorrupt, "%w, then run `bkv repair`", errFailedSync)
 
 // recordSyncFailure creates SyncFailureMarker and sets the stale flag, once in a session. It opens another transport,
 // because a local one refuses every write after a failed fsync. So does bkv-fileserver, until it is restarted.

@@ -130,11 +130,13 @@ func TestOnlyRepairReturnsAServerToServiceAfterAFailedSync(t *testing.T) {
 	})
 }
 
-func TestMaintenanceFlagsAServerThatHasOnlyTheSyncFailureMarker(t *testing.T) {
+func TestSyncFailureMarkerAloneTakesAServerOutOfService(t *testing.T) {
 	servers := StartLocal(t, 2)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
 	MustSucceed(os.Mkdir(filepath.Join(servers.Roots[1], string(remote.SyncFailureMarker)), 0o755))
+	CommitKey(t, lab, "key", "value")
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 	if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, remote.ErrSyncFailureRecorded) {
 		t.Errorf("maintenance returned %v, expected %v", err, remote.ErrSyncFailureRecorded)
 	}

@@ -54,9 +54,9 @@ func TestPushWhoseAttemptsWereNeverAcceptedIsRefused(t *testing.T) {
 func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 	const name = disputedTag + "0"
 	for _, test := range []struct {
-		serverCount                  int
-		isPartitioned, expectsTheTag bool
-	}{{1, false, true}, {2, true, true}, {2, false, false}} {
+		serverCount   int
+		isPartitioned bool
+	}{{1, false}, {2, true}, {2, false}} {
 		runDirected(t, test.serverCount, func(w *world, writer *client) {
 			reader := w.addClone(false)
 			p := w.startCommand(writer, "commit, push a tag", w.commitKeys(1), pushContestedTag(writer, name))
@@ -73,7 +73,7 @@ func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 			})
 			entry.server.losePower(nil, 0)
 			durable := entry.server.getDurableHead(lengthlog.TagPrefix + name)
-			w.require(tagged == durable && tagged.IsZero() != test.expectsTheTag, "%+v: the clone has the tag at %.8s, and the server at %.8s",
+			w.require(tagged == durable && !tagged.IsZero(), "%+v: the clone has the tag at %.8s, and the server at %.8s",
 				test, tagged, durable)
 		})
 	}

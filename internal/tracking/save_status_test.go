@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -139,6 +142,12 @@ func TestRepairInALazyCloneReportsItsLostHead(t *testing.T) {
 		restoreBackups()
 		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 		ExpectRepair(t, analyst, bkv.RepairOptions{}, bkv.ErrCorrupt)
+		for range 2 { // a fetch moves the head to kept/
+			_, _ = analyst.Fetch(t.Context(), bkv.FetchOptions{})
+			if err := verifyRemote(t, analyst); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Errorf("verify = %v after a fetch, expected %v", err, bkv.ErrCorrupt)
+			}
+		}
 		syncBranch(t, lab)
 		ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
 	})
@@ -283,6 +292,84 @@ func TestIdleSyncRewritesTheObjectThatVerifyHasFoundCorrupt(t *testing.T) {
 		syncBranch(t, lab)
 		expectMonitoring(t, lab, true)
 		servers.ExpectOnEachServer(lab, "main")
+	})
+}
+
+// omitSecondPosition returns servers with clones that push as an earlier release does.
+func omitSecondPosition(servers *Remote) *Remote {
+	return servers.WithAppendHook(0, func(path string, data []byte) error {
+		if entries := lengthlog.DecodeEntries(data); path == "lengths" && entries[0].Kind == lengthlog.KindSeal {
+			return transport.ErrRejected
+		}
+		return nil
+	})
+}
+
+func TestPushWithoutTheSecondPositionRaisesNoAlarm(t *testing.T) {
+	runOnSimulatedClock(t, "new clone", 2, func(t *testing.T, servers *Remote) {
+		PushCommits(t, omitSecondPosition(servers).CloneFrom(), "history", 3, 1)
+		lab := servers.CloneFrom()
+		CommitKey(t, lab, "key", "value")
+		if status := MustReturn(lab.GetStatus(t.Context(), "")); status.UnsavedCommitCount != 1 {
+			t.Errorf("the status is %+v, expected 1 unsaved commit", status.SaveStatus)
+		}
+	})
+}
+
+func TestCloneHasASavedTagThatTheSecondServerHasLost(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		restoreBackups := servers.TakeBackups()
+		tagged := PushTag(t, omitSecondPosition(servers).CloneFrom(), "tagged", nil)
+		restoreBackups(1)
+		ExpectRevision(t, servers.CloneFrom(), "v1", tagged)
+	})
+}
+
+// The servers have the same bytes as in the previous test, so a fetch must store this tag too.
+func TestTagOfAPartialPushNeverMoves(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		author, rival := servers.CloneFrom(), servers.CloneFrom()
+		servers.Servers[1].IsDown.Store(true)
+		first := PushTag(t, author, "first", bkv.ErrPartial)
+		servers.Servers[1].IsDown.Store(false)
+		reader := servers.CloneFrom()
+		servers.ReplaceDisk(0, "")
+		ExpectRepair(t, rival, bkv.RepairOptions{}, nil)
+		PushTag(t, rival, "second", nil)
+		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+		var err error
+		if tagged := MustReturn(reader.Resolve(t.Context(), "v1")); tagged != first {
+			err = fmt.Errorf("the tag has moved from %.12s to %.12s", first, tagged)
+		}
+		knownissue.ExpectFailure(t, "D6", "the tag has moved", err)
+	})
+}
+
+func TestAcceptedLossExcusesOnlyEarlierCorruption(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		operator, lab := servers.CloneFrom(), servers.CloneLazily()
+		for index, key := range []string{"accepted", "later"} {
+			value := GetRevision(200_000, 0)[index*100_000:][:100_000]
+			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
+			CommitKey(t, lab, key, value)
+			ExpectPush(t, lab, bkv.PushSaved, nil)
+			if key == "accepted" { // the head stays
+				CommitKey(t, lab, key, "replaced")
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+			}
+			analyst := servers.CloneLazily()
+			for serverIndex := range servers.Roots {
+				CorruptValue(t, servers.GlobFiles(serverIndex, "packs/*.data"), value[5000:5032])
+			}
+			readingCommands["verify"](t, analyst)
+			MustReturn(analyst.Fetch(t.Context(), bkv.FetchOptions{}))
+			expectMonitoring(t, analyst, false)
+			ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+			if key == "accepted" {
+				syncBranch(t, analyst)
+				expectMonitoring(t, analyst, true)
+			}
+		}
 	})
 }
 

@@ -19,6 +19,9 @@ import (
 type SavedState struct {
 	// Heads has the newest commit of each branch that is known to be durable on every server.
 	Heads map[string]object.Hash
+	// SeenHeads is Heads, except that the entry on the second server of a pair may be provisional. No client of an earlier
+	// release reports that one as durable.
+	SeenHeads []object.Hash
 	// DeferredAncestors is that field of all remote.ServerState.
 	DeferredAncestors map[object.Hash]object.Hash
 	// SavedAt is when a push last ended as saved, or zero.
@@ -42,17 +45,25 @@ func ReadSavedState(ctx context.Context, local *lazy.Store, remoteName string, u
 		if !isBranch {
 			continue
 		}
-		if head := findSavedHead(ctx, clone, states, name); !head.IsZero() {
+		if head := findSavedHead(ctx, clone, states, name, false); !head.IsZero() {
 			saved.Heads[branch] = head
+		}
+		if head := findSavedHead(ctx, clone, states, name, true); !head.IsZero() {
+			saved.SeenHeads = append(saved.SeenHeads, head)
 		}
 	}
 	return saved, context.Cause(ctx)
 }
 
-// findSavedHead returns a best common ancestor of the confirmed heads of the ref name in states, or zero.
-func findSavedHead(ctx context.Context, clone remote.Local, states []*remote.ServerState, name string) (saved object.Hash) {
+// findSavedHead returns a best common ancestor of the confirmed heads of the ref name in states, or zero. With
+// trustsSecond, an entry of the second server counts as durable.
+func findSavedHead(
+	ctx context.Context, clone remote.Local, states []*remote.ServerState, name string, trustsSecond bool,
+) (saved object.Hash) {
 	for index, state := range states {
-		head := findConfirmedHead(ctx, clone, state, name)
+		known := state.Refs[name]
+		known.IsReportedDurable = known.IsReportedDurable || (trustsSecond && state.Format.Index == 1 && known.Epoch != 0)
+		head := findConfirmedHead(ctx, clone, state, known)
 		if head.IsZero() || state.Format.Count != len(states) {
 			return object.Hash{}
 		}
@@ -68,15 +79,14 @@ func findSavedHead(ctx context.Context, clone remote.Local, states []*remote.Ser
 	return saved
 }
 
-// findConfirmedHead returns the newest known head of the ref name that has the evidence of a saved push, or zero: its
+// findConfirmedHead returns the newest head of known that has the evidence of a saved push, or zero: its
 // entry is durable in the latest known epoch, and it depends on no upload that a push has yet to check.
-func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.ServerState, name string) object.Hash {
+func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.ServerState, known remote.KnownRef) object.Hash {
 	isChecked := func(head object.Hash) bool {
 		uploads, err := state.ListUploadsOf(ctx, clone, []object.Hash{head})
 		ranges, rangeErr := state.ListUnsavedRangesOf(ctx, clone, []object.Hash{head})
 		return err == nil && rangeErr == nil && len(uploads) == 0 && len(ranges) == 0
 	}
-	known := state.Refs[name]
 	if known.IsConfirmed() && isChecked(known.Head) {
 		return known.Head
 	}

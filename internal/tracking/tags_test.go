@@ -23,9 +23,8 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 			unsavedAuthor, savedAuthor := pair.OpenClone(false), pair.OpenClone(false)
 			pair.Servers[1].IsDown.Store(true)
 			unsaved := PushTag(t, unsavedAuthor, "unsaved", bkv.ErrPartial)
-			reader, earlyReader := pair.OpenClone(isLazy), pair.OpenClone(isLazy)
 			pair.Servers[1].IsDown.Store(false)
-			expectTagAfterFetch(t, pair.OpenClone(isLazy), bkv.Hash{}) // this clone sees that the tag is not saved
+			reader, earlyReader := pair.OpenClone(isLazy), pair.OpenClone(isLazy)
 			expectTagAfterFetch(t, reader, unsaved)
 
 			pair.ReplaceDisk(0, "")
