@@ -136,7 +136,8 @@ func describeAmbiguity(candidates timeline.Candidates, date timeline.Interval) s
 	case candidates.HasGap:
 		return "after an outage or a restore, the usable servers have a gap in their record of that time"
 	}
-	return "the clocks of the machines that pushed around that time contradict each other, or the server's"
+	return "the clocks of the machines that pushed around that time contradict each other, or the server's, " +
+		"or a push was delayed"
 }
 
 func formatCandidates(candidates timeline.Candidates) string {

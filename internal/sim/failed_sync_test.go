@@ -115,6 +115,9 @@ func (f *syncFailure) remountDisk() {
 	f.tracef("FAULT server%d is remounted", s.index)
 	end := min(r.endOffset, len(r.file.data)) // a rollback may have truncated a pack
 	isOvertaken := f.nextWriter != r.process || bytes.Index(r.file.data[end:], r.data) > 0
+	if r.path == lengthsPath {
+		s.recordBeforeRemount = bytes.Clone(r.file.data[:end])
+	}
 	if int(r.initialSize) < end {
 		clear(r.file.data[r.initialSize:end])
 	}

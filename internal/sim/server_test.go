@@ -51,6 +51,8 @@ type server struct {
 	lostDisks []lostDisk
 	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
 	hasHadBitRot bool
+	// recordBeforeRemount, if not nil, is the length record up to the end of an append whose fsync has failed.
+	recordBeforeRemount []byte
 	// replayed caches the replay of replayedRecord while there is no auditor.
 	replayed       *logState
 	replayedRecord []byte
