@@ -1,6 +1,11 @@
 package remote
 
-import "context"
+import (
+	"context"
+	"errors"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
 
 // A LossMarker is a directory whose existence says that the server has lost data. After the first two, some commit lacks
 // an object, so a push of release 0.3, which reads nothing back, relies on no object of an ancestor. The markers are not
@@ -33,5 +38,15 @@ func (s *Server) DeleteLossMarker(ctx context.Context, marker LossMarker) error 
 	if exists, err := s.HasLossMarker(ctx, marker); !exists {
 		return err
 	}
-	return s.Client.Delete(ctx, string(marker))
+	return s.deleteMarker(ctx, string(marker))
+}
+
+// deleteMarker only warns of a refusal, so that healing continues if PacksDirectory is append-only.
+func (s *Server) deleteMarker(ctx context.Context, path string) error {
+	err := s.Client.Delete(ctx, path)
+	if errors.Is(err, transport.ErrRejected) {
+		s.Warnf("the directory %s is outdated, and the server's administrator must delete it: %v", path, err)
+		return nil
+	}
+	return err
 }
