@@ -44,8 +44,10 @@ func (s *step) replicateHeads(ctx context.Context, target *replica) error {
 			return err
 		}
 		err = s.replicateFrom(ctx, target, cursor, end, heads)
-		// If the commits descend from one of which no copy is left, another pass would fail too.
-		if errors.Is(err, errPlanTooLarge) && (source.scrub.countNeeded() == 0 || s.isLossAccepted()) {
+		// If the commits descend from one of which no copy is left, another pass would fail too. The scrub that shows
+		// that comes later, so bounded steps must end a restarted replay before they begin another.
+		mayRestart := !cursor.IsRestarted || s.budget.deadline.IsZero()
+		if errors.Is(err, errPlanTooLarge) && mayRestart && (source.scrub.countNeeded() == 0 || s.isLossAccepted()) {
 			err = s.replicateFromStart(ctx, target, end, heads)
 		}
 		if errors.Is(err, errPlanTooLarge) && !s.isLossAccepted() {
@@ -143,7 +145,9 @@ func (s *step) replicateFromStart(ctx context.Context, target *replica, end *rep
 			return err
 		}
 	}
-	return s.replicateFrom(ctx, target, newReplicationCursor(lengthlog.Summary{}, nil), end, heads)
+	cursor := newReplicationCursor(lengthlog.Summary{}, nil)
+	cursor.IsRestarted = true
+	return s.replicateFrom(ctx, target, cursor, end, heads)
 }
 
 // replicateFrom replays the other record from cursor to end, and then gives target those of heads that it still lacks.

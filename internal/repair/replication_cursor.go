@@ -32,6 +32,8 @@ type replicationCursor struct {
 	Target lengthlog.Position
 	// Refs are the other server's refs at Source, without their slices.
 	Refs map[string]cursorRef
+	// IsRestarted is set while the replay that replicateFromStart has begun continues.
+	IsRestarted bool `json:",omitempty"`
 }
 
 type cursorRef struct {
