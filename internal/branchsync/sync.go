@@ -24,6 +24,9 @@ import (
 // commit unless it had to do without the server that refused it.
 const maxRefusalCount = 6
 
+// maxCancelCount bounds the rounds of a sync that has a conflict, and whose branch moves whenever it cancels its offers.
+const maxCancelCount = 6
+
 // Request is the argument of Run.
 type Request struct {
 	// Name is the full name of the local branch, and of the remote one.
@@ -90,14 +93,20 @@ func (s *syncRun) runRounds(ctx context.Context) error {
 	defer savedCheck.Stop()
 	defer s.probe.Stop()
 	s.queue = mergequeue.New(s.tracker.Servers, s.Name, s.Rules)
-	for refusalCounts := map[object.Hash]int{}; ; {
+	for refusalCounts, cancelCount := map[object.Hash]int{}, 0; ; {
 		mode, err := push.Plain, s.fetchAfterCatchUp(ctx)
 		ctx := s.tracker.Store.WithSession(ctx, s.tracker.Servers)
 		if err == nil {
 			mode, err = s.mergeFetched(ctx)
 		}
-		if errors.Is(err, failure.ErrConflict) || errors.Is(err, failure.ErrInvalid) {
-			s.queue.Cancel(ctx, s.offered)
+		if len(s.offered) > 0 && (errors.Is(err, failure.ErrConflict) || errors.Is(err, failure.ErrInvalid)) {
+			cancellation := s.queue.Cancel(ctx, s.offered)
+			if cancelCount++; cancellation == mergequeue.HeadMoved && cancelCount < maxCancelCount {
+				continue
+			} else if cancellation != mergequeue.Confirmed {
+				s.result.Status = push.Unknown
+				err = fmt.Errorf("%w; another sync may still merge the commit that this one has offered", err)
+			}
 		}
 		if err != nil {
 			return err
