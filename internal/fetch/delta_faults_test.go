@@ -48,7 +48,7 @@ func TestResumedPushUsesADeltaOnlyWithItsBase(t *testing.T) {
 				}
 				commitValues(2000)
 				commitValues(20_000)
-				lab = servers.KillAndReopen(lab, link, 2_000_000, func(ctx context.Context) { _, _ = lab.Push(ctx, bkv.PushOptions{}) })
+				lab = servers.KillAndReopen(lab, link, 3_000_000, func(ctx context.Context) { _, _ = lab.Push(ctx, bkv.PushOptions{}) })
 				if copies := servers.FindCopies(0, fmt.Sprint(0, GetRevision(20_000, 0))); len(copies) != 1 || copies[0].Base.IsZero() {
 					t.Fatalf("the interrupted push has committed the records %v, expected one delta", copies)
 				}
@@ -56,6 +56,8 @@ func TestResumedPushUsesADeltaOnlyWithItsBase(t *testing.T) {
 				if !keepsBases {
 					expectedCount = 2
 					MustSucceed(SwitchTo(t.Context(), lab, "squashed", start.String()))
+					MustReturn(lab.DeleteBranch(t.Context(), "main", true))
+					MustReturn(lab.SwitchToNewBranch(t.Context(), "main", "HEAD")) // a push resumes only the parts of its own branch
 					commitValues(20_000)
 				}
 				ExpectPush(t, lab, bkv.PushSaved, nil)

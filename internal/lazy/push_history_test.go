@@ -16,7 +16,7 @@ func TestPushOfALazyCloneSendsNoDeferredHistory(t *testing.T) {
 			CommitKey(t, lab, "lab", "1")
 			SaveNewCommit(t, writer, "writer")
 			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
-			GetOptions(lab).Remote.RetryTimeout = 200 * time.Millisecond
+			GetOptions(lab).Remote.RetryTimeout = time.Second
 			servers.Servers[1].IsDown.Store(true)
 			ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 			servers.Servers[1].IsDown.Store(false)
@@ -56,7 +56,7 @@ func TestRevertThatTakesAnUnsavedValueCanBePushedAfterItsServerIsLost(t *testing
 	analyst, unsaved := servers.CloneLazily(), GetRevision(200_000, 0)
 	CommitKey(t, analyst, "gain", "2")
 	for _, clone := range []*bkv.Repository{lab, analyst} {
-		GetOptions(clone).Remote.RetryTimeout = 200 * time.Millisecond
+		GetOptions(clone).Remote.RetryTimeout = time.Second
 	}
 	servers.Servers[1].IsDown.Store(true)
 	MustSucceed(SwitchTo(ctx, lab, "lab"))

@@ -16,17 +16,18 @@ func (p *serverPush) confirm(ctx context.Context) (err error) {
 	if p.server.State.HasUnfinishedPush {
 		p.claimPacks() // so that cleanUp clears the flag
 	}
-	p.verdict, err = confirmHeads(ctx, p.server, p.local, p.listUnmovedHeads(), &p.headReads)
+	p.verdict, err = confirmHeads(ctx, p.readBack, p.listUnmovedHeads(), &p.headReads)
 	return err
 }
 
 // confirmHeads decides whether server has the data of heads, which its refs were found to contain. Those refs may depend
 // on any unsaved upload of that history: an interrupted push may have moved them, or another client's merge of an offer.
 func confirmHeads(
-	ctx context.Context, server *remote.Server, local remote.Local, heads []remote.Head, reads *upload.PackReads,
+	ctx context.Context, readBack upload.ReadBack, heads []remote.Head, reads *upload.PackReads,
 ) (verdict upload.Verdict, err error) {
+	server, local := readBack.Server, readBack.Local
 	expected := getHeadContents(server, heads)
-	expected.ReadBack = newReadBack(server, local)
+	expected.ReadBack = readBack
 	if expected.Uploads, err = server.State.ListUploadsOf(ctx, local, listCommits(heads)); err != nil {
 		return upload.VerdictUnknown, err
 	}

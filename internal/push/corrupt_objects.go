@@ -4,22 +4,37 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
-// rewriteCorruptObjects commits on m the listed objects that the clone has. Clients find them by hash. An object stays
-// listed if its local read or its write fails.
+// rewriteBatchSize is the number of objects that fit in a fetch.Overlay, with the bases of their deltas.
+const rewriteBatchSize = 96
+
+// rewriteCorruptObjects commits on m the listed objects that the clone or the other server has. Clients find them by hash.
+// An object stays listed if a read or the write fails, unless no copy of it exists.
 func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) error {
-	hashes := p.ReadCorruptObjects(m)
-	if len(hashes) == 0 {
-		return nil
+	var kept []object.Hash
+	for hashes := p.ReadCorruptObjects(m); len(hashes) > 0; {
+		batch := hashes[:min(len(hashes), rewriteBatchSize)]
+		hashes = hashes[len(batch):]
+		overlay := fetch.NewOverlay(p.Local.Store)
+		var downloadErr error
+		if len(p.ListUsable()) == len(p.Members) { // the download would wait for a server that is down
+			downloadErr = fetch.NewQuietDownloader(p.Session, overlay).Prefetch(ctx, batch)
+		}
+		unsent, err := upload.WriteLocalObjects(ctx, m.Server, overlay, batch)
+		if err != nil {
+			return err
+		}
+		kept = append(kept, slices.DeleteFunc(unsent, func(hash object.Hash) bool {
+			found, err := overlay.Has(hash)
+			return !found && err == nil && remote.IsUnavailable(downloadErr)
+		})...)
+		p.WriteCorruptObjects(m, slices.Concat(kept, hashes))
 	}
-	unsent, err := upload.WriteLocalObjects(ctx, m.Server, p.Local.Store, hashes)
-	p.WriteCorruptObjects(m, slices.DeleteFunc(unsent, func(hash object.Hash) bool {
-		found, err := p.Local.Store.Has(hash)
-		return !found && err == nil
-	}))
-	return err
+	return nil
 }

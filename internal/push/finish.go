@@ -26,6 +26,7 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	}
 	holders := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return !p.attempts[m].hasHeads() })
 	p.RunOn(ctx, holders, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].confirm(ctx) })
+	p.RunOn(ctx, slices.DeleteFunc(slices.Clone(holders), func(m *mirror.Member) bool { return m.GetError() != nil }), p.rewriteCorruptObjects)
 	if p.IsEveryServerUsable() && len(holders) == len(p.Members) {
 		completeUnsavedCommits(ctx, p.Session, p.heads)
 	}
@@ -86,11 +87,19 @@ func (p *pairPush) cleanUp(ctx context.Context) {
 		return err
 	})
 	p.reportSingleCopy(ctx)
-	p.runIgnoringFailures(ctx, p.rewriteCorruptObjects)
+	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
+		if p.attempts[m].hasHeads() {
+			return nil // verifyOrWithdraw has done so
+		}
+		return p.rewriteCorruptObjects(ctx, m)
+	})
 	p.FlagLosses(ctx)
 	p.reclaimSpace(ctx)
 	for _, m := range p.ListUsable() {
 		p.recordMaintenanceNeed(m)
+		if ctx.Err() == nil && p.attempts[m].status != serverPending {
+			m.State.DeleteReadProgress(p.heads)
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ func TestPushOfAHeadThatARepairDroppedIsRefused(t *testing.T) {
 	ExpectPush(t, author, bkv.PushRefused, bkv.ErrRefused)
 }
 
-func TestPushAfterACorruptReadNeedsNoSpaceForThatObject(t *testing.T) {
+func TestPushAfterACorruptReadIsPartialWithoutSpaceForThatObject(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	author := servers.CloneFrom()
 	for _, size := range []int{30_000, 10} {
@@ -49,7 +49,8 @@ func TestPushAfterACorruptReadNeedsNoSpaceForThatObject(t *testing.T) {
 	}).CloneLazily()
 	MustReturn(reader.Get(t.Context(), "main", "30000/0"))
 	CommitRandomValues(t, reader, "small", 1, 10)
-	ExpectPush(t, reader, bkv.PushSaved, nil)
+	ExpectPush(t, reader, bkv.PushPartial, bkv.ErrPartial)
+	servers.ExpectHeads(1, map[string]bkv.Hash{"main": MustReturn(reader.Resolve(t.Context(), "main"))})
 }
 
 // The race detector reports a step that reads the view which the other server's failed read-back restores.

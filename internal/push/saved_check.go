@@ -20,6 +20,7 @@ type SavedCheck struct {
 
 // StartSavedCheck must be called before the fetch of the ref name. The caller must call Stop.
 func StartSavedCheck(ctx context.Context, session *mirror.Session, name string) *SavedCheck {
+	migrateStates(session)
 	check := &SavedCheck{session: session, name: name, reads: map[*mirror.Member]*upload.PackReads{}}
 	for _, m := range session.Members {
 		check.reads[m] = &upload.PackReads{}
@@ -39,7 +40,7 @@ func (c *SavedCheck) ConfirmSaved(ctx context.Context, commit object.Hash) bool 
 		return false
 	}
 	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
-		_, err := confirmHeads(ctx, m.Server, s.Local, []remote.Head{head}, c.reads[m])
+		_, err := confirmHeads(ctx, newReadBack(s, m, []remote.Head{head}), []remote.Head{head}, c.reads[m])
 		return err
 	})
 	if s.IsEveryServerUsable() {

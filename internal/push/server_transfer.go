@@ -44,7 +44,7 @@ func (p *serverPush) startTransfer(plan *upload.Plan, epoch int64) (err error) {
 	if plan.HasCommits() {
 		p.claimPacks()
 	}
-	p.current, err = upload.StartTransfer(p.background, newReadBack(p.server, p.local), plan, p.id, epoch, p.identified)
+	p.current, err = upload.StartTransfer(p.background, p.readBack, plan, p.id, epoch, p.identified)
 	return err
 }
 

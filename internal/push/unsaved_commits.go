@@ -7,12 +7,23 @@ import (
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/upload"
 )
 
-func newReadBack(server *remote.Server, local remote.Local) upload.ReadBack {
-	return upload.ReadBack{Server: server, Local: local, ListUndecodable: fetch.ListUndecodable}
+// newReadBack returns the ReadBack of a push of heads to m. The push writes what it finds unreadable before its verdict.
+func newReadBack(session *mirror.Session, m *mirror.Member, heads []remote.Head) upload.ReadBack {
+	readBack := upload.ReadBack{Server: m.Server, Local: session.Local, ListUndecodable: fetch.ListUndecodable}
+	if len(heads) > 0 {
+		readBack.Name = heads[0].Name
+	}
+	readBack.OnUnreadable = func(hashes []object.Hash) {
+		if len(hashes) > 0 {
+			session.AddCorruptObjects(m, hashes)
+		}
+	}
+	return readBack
 }
 
 // completeUnsavedCommits is the last check before exit code 0, once every server of session has heads. Earlier sessions
@@ -21,10 +32,13 @@ func newReadBack(server *remote.Server, local remote.Local) upload.ReadBack {
 func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads []remote.Head) {
 	unsaved := map[*mirror.Member][]remote.UnsavedRange{}
 	for _, m := range session.Members {
-		var err error
-		if unsaved[m], err = m.State.ListUnsavedRangesOf(ctx, session.Local, listCommits(heads)); err != nil {
-			m.SetError(err)
-		}
+		session.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, _ *mirror.Member) (err error) {
+			unsaved[m], err = m.State.ListUnsavedRangesOf(ctx, session.Local, listCommits(heads))
+			for index := 0; err == nil && index < len(unsaved[m]); index++ {
+				err = findBases(ctx, m.Server, session.Local, &unsaved[m][index])
+			}
+			return err
+		})
 	}
 	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
 		var ranges []remote.CommitRange
@@ -33,7 +47,7 @@ func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads 
 		for _, next := range append(earlier, unsaved[m]...) {
 			ranges = append(ranges, next.CommitRange)
 		}
-		err := newReadBack(m.Server, session.Local).CompleteCommits(ctx, ranges)
+		err := newReadBack(session, m, heads).CompleteCommits(ctx, ranges)
 		if errors.Is(err, remote.ErrPackSealed) {
 			return errLostDuringPush
 		}
@@ -42,6 +56,7 @@ func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads 
 	if session.IsEveryServerUsable() {
 		for _, m := range session.Members {
 			m.State.DeleteUnsavedRanges(unsaved[m])
+			m.State.DeleteReadProgress(heads)
 		}
 	}
 }

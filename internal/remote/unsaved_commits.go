@@ -29,6 +29,8 @@ type UnsavedRange struct {
 	CommitRange
 	// Name is the ref that was pushed.
 	Name string
+	// Slice has the closure of Head. It is set for a range from the state of an earlier release, which may lack Bases.
+	Slice lengthlog.Slice `json:",omitzero"`
 	// HasSiblings is set if an entry may have moved that ref together with others.
 	HasSiblings bool `json:",omitzero"`
 	// IsNew is set if this session has uploaded all of the range.

@@ -17,6 +17,8 @@ import (
 const (
 	// readBackBatchSize is the number of objects that one lookup locates.
 	readBackBatchSize = 1 << 16
+	// firstReadCount is the number of objects after which a read-back can first store its progress.
+	firstReadCount = 64
 	// maxHintCount bounds the slices whose tables are searched before the object index.
 	maxHintCount = 1024
 )
@@ -25,6 +27,10 @@ const (
 type ReadBack struct {
 	Server *remote.Server
 	Local  remote.Local
+	// Name is a ref of the push.
+	Name string
+	// OnUnreadable receives the objects that the push has needed, has found unreadable, and does not send.
+	OnUnreadable func([]object.Hash)
 	// ListUndecodable is fetch.ListUndecodable.
 	ListUndecodable func(context.Context, *remote.Server, *download.Finder, []object.Hash) ([]object.Hash, error)
 }
@@ -33,23 +39,34 @@ type ReadBack struct {
 type objectCheck struct {
 	ReadBack
 	finder *download.Finder
+	// runWithSession is nil if the check must not rely on the progress of an interrupted one.
+	runWithSession sessionRunner
 }
 
 // newObjectCheck reads the committed lengths from the session's view.
-func (r ReadBack) newObjectCheck(ctx context.Context) (*objectCheck, error) {
+func (r ReadBack) newObjectCheck(ctx context.Context, runWithSession sessionRunner) (*objectCheck, error) {
 	state, err := r.Server.Resolve(ctx, lengthlog.Selection{AllPacks: true})
 	if err != nil {
 		return nil, err
 	}
-	return &objectCheck{r, download.NewCommittedFinder(r.Server, state.Packs)}, nil
+	return &objectCheck{r, download.NewCommittedFinder(r.Server, state.Packs), runWithSession}, nil
 }
 
 // listUnreadable returns those of hashes, which are distinct, that the server has no intact copy of. hints are slices to
 // search first.
 func (c *objectCheck) listUnreadable(ctx context.Context, hashes []object.Hash, hints []lengthlog.Slice) ([]object.Hash, error) {
+	readBatch := func(batch []object.Hash) ([]object.Hash, error) { return c.readObjects(ctx, batch, hints) }
+	if c.runWithSession == nil {
+		return readBatch(hashes)
+	}
+	return c.readResumably(ctx, c.runWithSession, hashes, firstReadCount, readBatch)
+}
+
+// readObjects is listUnreadable with one lookup.
+func (c *objectCheck) readObjects(ctx context.Context, hashes []object.Hash, hints []lengthlog.Slice) ([]object.Hash, error) {
 	var mutex sync.Mutex
 	var deltaTargets []object.Hash
-	missing, _, err := c.finder.Download(ctx, hashes, hints, func(hash object.Hash, record []byte) error {
+	missing, corruption, err := c.finder.Download(ctx, hashes, hints, func(hash object.Hash, record []byte) error {
 		if pack.IsDelta(record) { // Download has hashed any other record
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -59,6 +76,9 @@ func (c *objectCheck) listUnreadable(ctx context.Context, hashes []object.Hash, 
 	})
 	if err != nil {
 		return nil, err
+	}
+	if corruption != nil {
+		c.Server.Warnf("%v; run `bkv repair`", corruption)
 	}
 	slices.SortFunc(deltaTargets, object.Hash.Compare)
 	undecodable, err := c.ListUndecodable(ctx, c.Server, c.finder, deltaTargets)
@@ -147,7 +167,7 @@ func (r ReadBack) CompleteCommits(ctx context.Context, ranges []remote.CommitRan
 		return err
 	}
 	epoch := r.Server.GetSummary().Position.Epoch
-	check, err := r.newObjectCheck(ctx)
+	check, err := r.newObjectCheck(ctx, runDirectly)
 	if err != nil {
 		return err
 	}

@@ -155,13 +155,36 @@ func TestUncommittedCopyIsNoBase(t *testing.T) {
 	expectValueOnEachServer(t, servers, "table", content+"row")
 }
 
+// pushPartially returns a clone that has made two pushes to only the first server. The first has content.
+func pushPartially(t *testing.T, content string) (*Remote, *bkv.Repository) {
+	servers := NewLocal(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "base")
+	servers.Servers[1].IsDown.Store(true)
+	for _, key := range []string{"table", "later"} {
+		CommitKey(t, lab, key, map[string]string{"table": content}[key])
+		pushDuringOutage(t, lab)
+	}
+	servers.Servers[1].IsDown.Store(false)
+	return servers, lab
+}
+
+func pushDuringOutage(t *testing.T, lab *bkv.Repository) {
+	options := &GetOptions(lab).Remote
+	options.RetryTimeout = time.Second
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	options.RetryTimeout = 0
+}
+
 func TestFirstSavedPushReadsBackWhatEarlierPushesUploaded(t *testing.T) {
 	content := generateValue(1, 20_000)
 	for name, upload := range map[string]func(*testing.T) (*Remote, *bkv.Repository){
 		"interrupted after its entry": func(t *testing.T) (*Remote, *bkv.Repository) {
 			servers := StartOnHTTP(t, 1)
 			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "base")
 			CommitKey(t, lab, "table", content)
+			CommitKey(t, lab, "later", "1")
 			interruptPush(t, servers, lab)
 			MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
 			return servers, lab
@@ -173,34 +196,35 @@ func TestFirstSavedPushReadsBackWhatEarlierPushesUploaded(t *testing.T) {
 			lab := servers.CloneFrom()
 			SaveNewCommit(t, other, "other")
 			CommitKey(t, lab, "table", content)
+			CommitKey(t, lab, "later", "1")
 			ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
 			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
 			return servers, lab
 		},
+		"partial": func(t *testing.T) (*Remote, *bkv.Repository) { return pushPartially(t, content) },
 		"partial, and healed by another clone": func(t *testing.T) (*Remote, *bkv.Repository) {
-			servers := NewLocal(t, 2)
-			servers.Options.Remote.RetryTimeout = 200 * time.Millisecond
-			lab := servers.CloneFrom()
-			servers.Options.Remote.RetryTimeout = 0
-			SaveNewCommit(t, lab, "base")
-			servers.Servers[1].IsDown.Store(true)
-			for _, key := range []string{"table", "later"} {
-				CommitKey(t, lab, key, map[string]string{"table": content}[key])
-				ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
-			}
-			servers.Servers[1].IsDown.Store(false)
-			GetOptions(lab).Remote.RetryTimeout = 0
-			MustReturn(servers.CloneFrom().Maintain(t.Context(), ""))
+			servers, lab := pushPartially(t, content)
+			MustReturn(servers.CloneFrom().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 			MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
 			return servers, lab
 		},
 	} {
-		for _, isSync := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", sync=", isSync), func(t *testing.T) {
+		for _, command := range []string{"push", "sync", "sync after an upgrade"} {
+			if strings.Contains(name, "healed") && strings.Contains(command, "upgrade") {
+				continue // the state of release 0.3 shows no partial push any more
+			}
+			t.Run(name+", "+command, func(t *testing.T) {
 				t.Parallel()
 				servers, lab := upload(t)
-				corruptOnEachServer(t, servers, content)
-				if isSync {
+				corrupted := *servers
+				if name == "partial" {
+					corrupted.URLs = servers.URLs[:1]
+				}
+				corruptOnEachServer(t, &corrupted, content)
+				if strings.Contains(command, "upgrade") {
+					removeUnsavedCommits(lab, servers.URLs)
+				}
+				if command != "push" {
 					MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 				} else {
 					MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))

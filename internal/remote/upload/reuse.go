@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -80,7 +81,7 @@ func (t *Transfer) readReusedUploads(ctx context.Context) error {
 	if err != nil || len(commits) == 0 {
 		return err
 	}
-	check, err := readBack.newObjectCheck(ctx)
+	check, err := readBack.newObjectCheck(ctx, t.runWithSession)
 	if err != nil {
 		return err
 	}
@@ -119,24 +120,47 @@ func (p *Plan) splitParts(parts []remote.OwnSlice) (own, others []remote.OwnSlic
 // checkParts reads back each of usedParts that this session has not verified, and returns errCorruptPart if one is
 // corrupt. It follows the upload of the other objects, so that a push which is killed again has made progress.
 func (s *sender) checkParts(ctx context.Context, usedParts map[int32]bool) error {
-	indexes := slices.DeleteFunc(slices.Sorted(maps.Keys(usedParts)), func(index int32) bool {
-		_, isChecked := s.isCorruptPart.Load(index)
-		return isChecked || s.parts[index].IsVerified
-	})
-	for batch := range slices.Chunk(indexes, partCheckBatchSize) {
-		selected := make([]lengthlog.Slice, len(batch))
-		for position, index := range batch {
-			selected[position] = s.parts[index].Slice
-		}
-		err := download.CheckSlices(ctx, s.upload.server, selected, func(position int, checked *download.CheckedSlice) error {
-			s.isCorruptPart.Store(batch[position], !checked.IsIntact())
-			return nil
-		})
-		if err != nil {
-			return err
+	var keys []object.Hash
+	indexes := map[object.Hash]int32{}
+	for _, index := range slices.Sorted(maps.Keys(usedParts)) {
+		if _, isChecked := s.isCorruptPart.Load(index); !isChecked && !s.parts[index].IsVerified {
+			key := object.ComputeHash(object.KindBlob, s.parts[index].Slice.Append(nil))
+			keys, indexes[key] = append(keys, key), index
 		}
 	}
-	if slices.ContainsFunc(indexes, s.isPartExcluded) {
+	if len(keys) == 0 {
+		return nil
+	}
+	listCorrupt := func(keys []object.Hash) (corrupt []object.Hash, err error) {
+		var mutex sync.Mutex
+		for batch := range slices.Chunk(keys, partCheckBatchSize) {
+			selected := make([]lengthlog.Slice, len(batch))
+			for position, key := range batch {
+				selected[position] = s.parts[indexes[key]].Slice
+			}
+			err := download.CheckSlices(ctx, s.upload.server, selected, func(position int, checked *download.CheckedSlice) error {
+				if !checked.IsIntact() {
+					mutex.Lock()
+					defer mutex.Unlock()
+					corrupt = append(corrupt, batch[position])
+				}
+				return nil
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		return corrupt, nil
+	}
+	corrupt, err := s.readBack.readResumably(ctx, s.upload.runWithSession, keys, slotCount, listCorrupt)
+	if err != nil {
+		return err
+	}
+	for key, index := range indexes {
+		s.isCorruptPart.Store(index, slices.Contains(corrupt, key))
+	}
+	if len(corrupt) > 0 {
+		s.upload.server.Warnf("%v, and is sent again; run `bkv repair`", errCorruptPart)
 		return errCorruptPart
 	}
 	return nil

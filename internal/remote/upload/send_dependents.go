@@ -62,7 +62,7 @@ func (q *dependentQueue) flushQueue(ctx context.Context) error {
 	queued := q.queued
 	q.queued, q.deltaBytes = nil, 0
 	isReadable := map[object.Hash]bool{}
-	if q.standaloneBytes >= q.upload.server.GetSizes().ReadBack {
+	if len(queued) > 0 && q.standaloneBytes >= q.upload.server.GetSizes().ReadBack {
 		var required []object.Hash
 		for _, next := range queued {
 			isReadable[next.required], required = true, append(required, next.required)
@@ -74,6 +74,13 @@ func (q *dependentQueue) flushQueue(ctx context.Context) error {
 		for _, hash := range unreadable {
 			delete(isReadable, hash)
 		}
+		var lostBases []object.Hash
+		for _, next := range queued {
+			if next.required != next.hash && !isReadable[next.required] {
+				lostBases = append(lostBases, next.required)
+			}
+		}
+		q.readBack.OnUnreadable(lostBases)
 	}
 	for _, next := range queued {
 		var err error
@@ -112,6 +119,7 @@ func (q *dependentQueue) checkPaths(ctx context.Context, commits []object.Hash) 
 	}
 	unreadable, err := q.listUnreadable(ctx, slices.SortedFunc(maps.Keys(members), object.Hash.Compare))
 	if err == nil && len(unreadable) > 0 {
+		q.readBack.OnUnreadable(unreadable)
 		return errUnreadablePath
 	}
 	return err
@@ -123,25 +131,15 @@ func (s *sender) listUnreadable(ctx context.Context, hashes []object.Hash) (_ []
 		return nil, nil
 	}
 	if s.check == nil {
-		if s.check, err = s.upload.newObjectCheck(ctx, *s.readBack); err != nil {
+		err = s.upload.runWithSession(ctx, func() (err error) {
+			s.check, err = s.readBack.newObjectCheck(ctx, s.upload.runWithSession)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
 	return s.check.listUnreadable(ctx, sliceutil.RemoveDuplicates(hashes), nil)
-}
-
-// newObjectCheck is ReadBack.newObjectCheck, once u has the session's view and no commit is in progress.
-func (u *upload) newObjectCheck(ctx context.Context, readBack ReadBack) (*objectCheck, error) {
-	if err := u.waitForPermit(ctx); err != nil {
-		return nil, err
-	}
-	select {
-	case u.commitSemaphore <- struct{}{}:
-		defer func() { <-u.commitSemaphore }()
-		return readBack.newObjectCheck(ctx)
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }
 
 // coveredSet holds objects that the server can return once the transfer is committed. It forgets them at maxSentCount.

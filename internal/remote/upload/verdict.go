@@ -121,7 +121,7 @@ func (r ReadBack) requireReadable(ctx context.Context, corruptUploads []remote.O
 	if err != nil {
 		return err
 	}
-	check, err := r.newObjectCheck(ctx)
+	check, err := r.newObjectCheck(ctx, nil)
 	if err != nil {
 		return err
 	}
