@@ -428,3 +428,24 @@ func TestRefusedExportKeepsRecord(t *testing.T) {
 	w.importFiles(ImportOptions{DeleteMissing: true})
 	w.expectAbsent("notes")
 }
+
+func TestFileExportedUnderAnotherPathIsNoEdit(t *testing.T) {
+	w := newWorkingDirectory(t)
+	moved := &workingDirectory{t, w.repository, filepath.Join(t.TempDir(), "moved")}
+	mustSucceed(os.Rename(w.path, moved.path))
+	mustReturn(moved.exportFiles(ExportOptions{}))
+	w.commitValue("notes", "withdrawn")
+	mustReturn(moved.exportFiles(ExportOptions{}))
+	w.commitValue("notes", "0")
+	mustSucceed(os.Rename(moved.path, w.path))
+	w.writeFile("cal.csv", "edited")
+	w.importFiles(ImportOptions{}, "notes:conflict")
+	expectStaged(t, w.repository, map[string]string{RulesKey: tableRules, "cal.csv": "edited", "notes": "0"})
+}
+
+func TestExcludedLinkWithinDirectoryKeepsItsTarget(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run7/a": "1"})}
+	mustSucceed(os.Symlink("run7", filepath.Join(w.path, "latest")))
+	w.importFiles(ImportOptions{Exclude: []string{filepath.Join(w.path, "latest")}}, "latest:excluded")
+	w.expectValue("run7/a", "1")
+}

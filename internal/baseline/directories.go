@@ -172,3 +172,40 @@ func (m Mapping) listDirectories(entries iter.Seq2[tree.Entry, error]) ([]string
 	}
 	return slices.Sorted(maps.Keys(isAncestor)), nil
 }
+
+// forgetAliases sets to Unknown each entry that contradicts versions in another record of the directory of mapping. Such a
+// record was made under another path, to which the directory may return, or at which it is also mounted.
+func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, versions iter.Seq2[tree.Entry, error]) error {
+	directoryID := encodeDirectoryID(filetree.GetDirectoryID(mapping.directory))
+	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
+		if err != nil || directoryID.IsZero() {
+			return err
+		}
+		id := string(entry.Key[len(recordPrefix):])
+		other := NewRecord(tree.EmptyRoot)
+		if err := decodeValue(ctx, x.Objects, entry.Value, &other); err != nil {
+			return err
+		}
+		otherID, _, err := tree.Get(ctx, x.Objects, other.Directories, []byte("/"))
+		if err == nil && id != mapping.id && otherID == directoryID {
+			err = x.editRecord(ctx, id, tree.EmptyRoot, func(record *Record) error { return record.forgetOutdated(ctx, x.Objects, versions) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgetOutdated sets to Unknown each entry of Files that has another known version in versions.
+func (r *Record) forgetOutdated(ctx context.Context, objects object.ReadWriter, versions iter.Seq2[tree.Entry, error]) error {
+	files := r.Files
+	outdated := convertInGroups(ctx, versions, func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
+		recorded, err := tree.GetMany(ctx, objects, files, keys)
+		return slices.DeleteFunc(group, func(version tree.Entry) bool {
+			old := recorded[string(version.Key)]
+			return old.IsZero() || old == version.Value || version.Value == Unknown
+		}), err
+	})
+	return cmp.Or(r.clearOrigins(ctx, objects, outdated), setValues(ctx, objects, &r.Files, outdated, Unknown))
+}

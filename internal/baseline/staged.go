@@ -36,6 +36,9 @@ type Import struct {
 
 // StageImport adds imported to the record of mapping, which exists. DiscardImports can undo that until CommitImports.
 func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Import) error {
+	if err := x.forgetAliases(ctx, mapping, tree.Scan(ctx, x.Objects, imported.Versions, nil)); err != nil {
+		return err
+	}
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
 		entries := tree.Scan(ctx, x.Objects, imported.Versions, nil)
 		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
@@ -94,8 +97,8 @@ func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, i
 					missing, err = value.Ref{Size: -1}, nil // it equals no version
 				}
 				return slices.DeleteFunc(group, func(previous tree.Entry) bool {
-					key := string(previous.Key)
-					return !isSelected(cmp.Or(values[key], missing), previous.Value, files[key], merged[key])
+					key := previous.Key
+					return !isSelected(cmp.Or(values[string(key)], missing), previous.Value, files[string(key)], merged[string(key)])
 				}), cmp.Or(filesErr, mergedErr, err)
 			}))
 	}

@@ -27,8 +27,12 @@ func mustSucceed(t *testing.T, errs ...error) {
 	}
 }
 
-// writeKeys exports each key with itself as the value, and returns the skipped keys in order.
+// writeKeys exports each key with itself as the value, and returns the skipped keys in order. Any regular file is replaceable.
 func writeKeys(t *testing.T, directory string, keys []string) (skipped []string) {
+	return writeKeysWithForce(t, directory, keys, false)
+}
+
+func writeKeysWithForce(t *testing.T, directory string, keys []string, isForced bool) (skipped []string) {
 	objects := &object.Memory{}
 	destination, err := OpenDestination(directory)
 	mustSucceed(t, err)
@@ -39,7 +43,10 @@ func writeKeys(t *testing.T, directory string, keys []string) (skipped []string)
 			}
 		}
 	}, WriteOptions{
-		IsForced:      true,
+		IsForced: isForced,
+		GetReplaceable: func(ctx context.Context, key string) (value.Ref, error) {
+			return hashFile(ctx, os.OpenFile, filepath.Join(directory, key)), nil
+		},
 		AddProgress:   func(int64) {},
 		ReportSkipped: func(key, _ string) { skipped = append(skipped, key) },
 	})
@@ -115,7 +122,11 @@ func TestLinksAreNotFollowedOutOfDirectory(t *testing.T) {
 		t.Errorf("import skipped %q, expected the two symbolic links", skipped)
 	}
 	expectedSkipped := []string{"directory", "directory-link/file", "directory-link/new/x", "file/x", "file/y"}
-	if skipped := writeKeys(t, target, append([]string{"file-link", "hard"}, expectedSkipped...)); !slices.Equal(skipped, expectedSkipped) {
+	keys := append([]string{"file-link", "hard"}, expectedSkipped...)
+	if skipped := writeKeys(t, target, keys); !slices.Equal(skipped, slices.Insert(slices.Clone(expectedSkipped), 3, "file-link")) {
+		t.Errorf("export skipped %q, expected %q and the symbolic link", skipped, expectedSkipped)
+	}
+	if skipped := writeKeysWithForce(t, target, keys, true); !slices.Equal(skipped, expectedSkipped) {
 		t.Errorf("export skipped %q, expected %q", skipped, expectedSkipped)
 	}
 	if actual, _ := readFiles(t, outside); !maps.Equal(actual, map[string]string{"file": "original"}) {
