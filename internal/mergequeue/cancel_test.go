@@ -2,10 +2,12 @@ package mergequeue_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -16,12 +18,12 @@ import (
 // pausableLab is a clone whose reads and appends wait from the first request that matches until resume is closed.
 type pausableLab struct {
 	*bkv.Repository
-	paused, resume chan struct{}
-	result         bkv.SyncResult
-	err            error
-	running        sync.WaitGroup
-	matches        func(transport.Request) bool
-	isPaused       atomic.Bool
+	paused, resume               chan struct{}
+	result                       bkv.SyncResult
+	err                          error
+	running                      sync.WaitGroup
+	matches                      func(transport.Request) bool
+	isPaused, isSecondServerDown atomic.Bool
 }
 
 func clonePausableLab(r *Remote) *pausableLab {
@@ -34,6 +36,9 @@ func clonePausableLab(r *Remote) *pausableLab {
 			}
 			if lab.isPaused.Load() {
 				<-lab.resume
+			}
+			if index == 1 && lab.isSecondServerDown.Load() {
+				return transport.ErrNoConnection
 			}
 			return nil
 		})
@@ -62,45 +67,91 @@ func getBranchEntry(request transport.Request) *lengthlog.Entry {
 	return replay.Records[0].Entry
 }
 
-// The leader's own commit reverts the change with which the offer conflicts, so the leader merges that offer cleanly.
-func TestLeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		winner := r.CloneThrough(NewFastLink())
-		CommitKey(t, winner, "gain", "original")
-		ExpectPush(t, winner, bkv.PushSaved, nil)
-		author := clonePausableLab(r)
-		CommitKey(t, winner, "other", "1") // so that the author pulls before it pushes
-		ExpectPush(t, winner, bkv.PushSaved, nil)
-		MustReturn(author.Pull(t.Context(), bkv.PullOptions{}))
-		CommitKey(t, author.Repository, "gain", "offered")
-		CommitKey(t, winner, "gain", "conflicting")
+// pauseAuthorAndLeader returns a sync that is about to cancel its conflicting offer, and a leader that is about to publish
+// it. The leader's own commit reverts the change with which the offer conflicts, so its merge is clean.
+func pauseAuthorAndLeader(t *testing.T, r *Remote) (author, leader *pausableLab) {
+	winner := r.CloneThrough(NewFastLink())
+	CommitKey(t, winner, "gain", "original")
+	ExpectPush(t, winner, bkv.PushSaved, nil)
+	author = clonePausableLab(r)
+	CommitKey(t, winner, "other", "1") // so that the author pulls before it pushes
+	ExpectPush(t, winner, bkv.PushSaved, nil)
+	MustReturn(author.Pull(t.Context(), bkv.PullOptions{}))
+	CommitKey(t, author.Repository, "gain", "offered")
+	CommitKey(t, winner, "gain", "conflicting")
 
-		var hasRaced atomic.Bool
-		raced := make(chan struct{})
-		author.syncUntilPaused(t, func(request transport.Request) bool {
-			if request.Operation == transport.OperationAppend && strings.HasPrefix(request.Path, "packs/") {
-				if !hasRaced.Swap(true) {
-					ExpectPush(t, winner, bkv.PushSaved, nil)
-					close(raced)
-				}
-				<-raced
+	var hasRaced atomic.Bool
+	raced := make(chan struct{})
+	author.syncUntilPaused(t, func(request transport.Request) bool {
+		if request.Operation == transport.OperationAppend && strings.HasPrefix(request.Path, "packs/") {
+			if !hasRaced.Swap(true) {
+				ExpectPush(t, winner, bkv.PushSaved, nil)
+				close(raced)
 			}
-			entry := getBranchEntry(request)
-			return entry != nil && !entry.Mergeable && len(entry.Slices) == 0 // the cancellation
-		})
+			<-raced
+		}
+		entry := getBranchEntry(request)
+		return entry != nil && !entry.Mergeable && len(entry.Slices) == 0 // the cancellation
+	})
 
-		leader := clonePausableLab(r)
-		CommitKey(t, leader.Repository, "gain", "original")
-		leader.syncUntilPaused(t, func(request transport.Request) bool {
-			entry := getBranchEntry(request)
-			return entry != nil && !entry.Mergeable
+	leader = clonePausableLab(r)
+	CommitKey(t, leader.Repository, "gain", "original")
+	var hasOffered atomic.Bool
+	leader.syncUntilPaused(t, func(request transport.Request) bool {
+		if entry := getBranchEntry(request); entry != nil && entry.Mergeable {
+			hasOffered.Store(true)
+		}
+		return hasOffered.Load() && request.Operation == transport.OperationAppend && strings.HasPrefix(request.Path, "packs/")
+	})
+	return author, leader
+}
+
+func TestLeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict(t *testing.T) {
+	for _, laterPushCount := range []int{0, 220} { // whose checkpoint hides the cancellation from the leader
+		t.Run(fmt.Sprint(laterPushCount, " later pushes"), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				r.Options.Remote.RetryTimeout = time.Hour // a pause stops the requests, but not the timers
+				other := r.CloneThrough(&Link{BytesPerSecond: 1 << 30, RoundTripTime: time.Millisecond})
+				author, leader := pauseAuthorAndLeader(t, r)
+				author.finishSync()
+				if laterPushCount > 0 {
+					CommitKey(t, other, "first", "1")
+					MustSucceed(SwitchTo(t.Context(), other, "other"))
+					PushCommits(t, other, "later", laterPushCount, 1)
+					MustReturn(other.Maintain(t.Context(), ""))
+				}
+				leader.finishSync()
+				if !errors.Is(author.err, bkv.ErrConflict) || author.result.Status != bkv.PushRefused || leader.err != nil {
+					t.Fatalf("the author's sync = %q, %v, and the leader's %v; expected only a conflict of the author",
+						author.result.Status, author.err, leader.err)
+				}
+				ExpectValue(t, r.CloneThrough(NewFastLink()), "main", "gain", "original")
+				r.ExpectSaved(leader.Repository)
+			})
 		})
+	}
+}
+
+func TestSyncReportsNoConflictIfALeaderHasPublishedItsOffer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		author, leader := pauseAuthorAndLeader(t, r)
+		leader.finishSync()
+		author.finishSync()
+		if author.result.Status != bkv.PushSaved || author.err != nil || leader.err != nil {
+			t.Fatalf("the author's sync = %q, %v, and the leader's %v; expected both to be saved", author.result.Status, author.err, leader.err)
+		}
+		ExpectValue(t, r.CloneThrough(NewFastLink()), "main", "gain", "offered")
+	})
+}
+
+func TestConflictedSyncReportsAnOfferThatItCannotCancel(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		author, leader := pauseAuthorAndLeader(t, r)
+		author.isSecondServerDown.Store(true)
 		author.finishSync()
 		leader.finishSync()
-		if !errors.Is(author.err, bkv.ErrConflict) || author.result.Status != bkv.PushRefused || leader.err != nil {
-			t.Fatalf("the author's sync = %q, %v, and the leader's %v; expected only a conflict of the author", author.result.Status, author.err, leader.err)
+		if !errors.Is(author.err, bkv.ErrConflict) || author.result.Status != bkv.PushUnknown || !strings.Contains(author.err.Error(), "may still merge") {
+			t.Errorf("the author's sync = %q, %v; expected a conflict with an unknown status", author.result.Status, author.err)
 		}
-		ExpectValue(t, r.CloneThrough(NewFastLink()), "main", "gain", "original")
-		r.ExpectSaved(leader.Repository)
 	})
 }

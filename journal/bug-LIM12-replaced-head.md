@@ -1,0 +1,22 @@
+# LIM12, LIM10, LIM11: a head is replaced, or a branch splits (open by choice)
+
+**Found by** the history checker.
+
+**How it shows.** A server is restored to before a saved push, and accepts a diverged one while the other server is down, with exit 5. Healing then gives its branch the saved head, and
+keeps the unsaved one as `recovered/`.
+
+**Test.** `TestKnownIssueHealingReplacesTheUnsavedHeadOfARestoredServer`, an expected failure. It also checks the `recovered/` branch.
+
+**Verdict.** All three follow from accepting a push on one server while the other does not answer.
+
+| limit | history 1, in which the push should be accepted | history 2, with the same replies |
+|---|---|---|
+| LIM12 | The other server is down, and this one is current. | This one was restored, and the other has a saved commit. |
+| LIM10 | The other server is down. | It is cut off from this client only, and accepts another lab's push. |
+| LIM11 | The second server's head stays as it was last read. | Another lab's push reaches only the second server just after that read. |
+
+After history 2 of LIM12, the two heads may conflict, so healing cannot merge them. The branch must then lack the saved commit, or drop the unsaved head, or the server must stay
+out of service until a person merges. Healing drops the head, and no commit is lost. For LIM11, reading both records before the first entry would only shorten the interval, at one more round trip. Exit 5 is
+true in either case.
+
+Requiring both servers for every push would remove LIM12, and requiring the first would remove LIM10. Both stop pushes during an outage, which the design does not accept.
