@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -77,12 +78,12 @@ func storeCommits(
 	if err := fetchCommits(ctx, m, session.Local, continued, download.CommitOptions{}); err != nil {
 		return err
 	}
-	if err := completeClosures(ctx, session, GetHeads(continued), downloader); err != nil {
+	if err := completeOrDefer(ctx, session, m, continued, downloader); err != nil {
 		return err
 	}
 	isComplete, err := fetchOrDefer(ctx, m, session.Local, unfamiliar, nil)
 	if err == nil && isComplete {
-		err = completeClosures(ctx, session, GetHeads(unfamiliar), downloader)
+		err = completeOrDefer(ctx, session, m, unfamiliar, downloader)
 	}
 	if err == nil && len(resumed) > 0 {
 		_, err = fetchOrDefer(ctx, m, session.Local, resumed, download.ListReadableHeads(m.Server, session.Local))
@@ -97,6 +98,26 @@ func storeCommits(
 		downloader.walkedHeads[ref.Head] = true
 	}
 	return session.Local.Store.Flush()
+}
+
+// completeOrDefer calls completeClosures for refs. If m has an accepted loss, it defers each history that lacks a commit,
+// so that only the commands that need that commit fail.
+func completeOrDefer(ctx context.Context, session *mirror.Session, m *mirror.Member, refs []lengthlog.Ref, downloader *Downloader) error {
+	closureErr := completeClosures(ctx, session, GetHeads(refs), downloader)
+	if !remote.IsUnavailable(closureErr) {
+		return closureErr
+	}
+	if isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker); !isAccepted {
+		return cmp.Or(err, closureErr)
+	}
+	for _, ref := range refs {
+		if err := completeClosures(ctx, session, []object.Hash{ref.Head}, downloader); remote.IsUnavailable(err) {
+			deferHistory(m, ref)
+		} else if err != nil {
+			return err
+		}
+	}
+	return downloader.downloadHeads(ctx, m, refs)
 }
 
 // fetchOrDefer stores the history of refs back to known and the graph, or else defers it.

@@ -74,14 +74,16 @@ func loseRandomObjects(r *Remote, random *rand.Rand) (isIntact map[bkv.Hash]bool
 	return isIntact
 }
 
-// readHistory returns the heads of the refs of the server at index, and all of their commits, as clone reads them.
+// readHistory returns the heads of the refs of the server at index, and the commits that clone can read by following them.
 func readHistory(r *Remote, index int, clone *bkv.Repository) (heads map[string]bkv.Hash, commits map[bkv.Hash]*object.Commit) {
 	heads, commits = map[string]bkv.Hash{}, map[bkv.Hash]*object.Commit{}
 	tables, _ := r.ReplayRecord(index)
 	for name, ref := range tables.Refs {
 		heads[name] = ref.Head
-		for _, commit := range CollectItems(clone.Log(r.T.Context(), ref.Head.String())) {
-			commits[commit.Hash] = MustReturn(object.ReadCommit(r.T.Context(), GetStore(clone), commit.Hash))
+	}
+	for queue := slices.Collect(maps.Values(heads)); len(queue) > 0; queue = queue[1:] {
+		if commit, err := object.ReadCommit(r.T.Context(), GetStore(clone), queue[0]); err == nil && commits[queue[0]] == nil {
+			commits[queue[0]], queue = commit, append(queue, commit.Parents...)
 		}
 	}
 	return heads, commits
@@ -106,10 +108,6 @@ func TestAcceptedLossLeavesEveryIntactCommitReachable(t *testing.T) {
 				}))
 				return hasAll
 			}
-			var hasAllAncestors func(hash bkv.Hash) bool
-			hasAllAncestors = func(hash bkv.Hash) bool {
-				return hasRecord[hash] && !slices.ContainsFunc(oldCommits[hash].Parents, func(parent bkv.Hash) bool { return !hasAllAncestors(parent) })
-			}
 
 			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
 			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil) // It may still restore discarded commits.
@@ -121,20 +119,14 @@ func TestAcceptedLossLeavesEveryIntactCommitReachable(t *testing.T) {
 			for index, clone := range cloneEachServer(servers) {
 				heads, commits := readHistory(servers, index, clone)
 				for name, head := range oldHeads {
-					if isIntact(head) && (commits[heads[name]] == nil || commits[heads[name]].Tree != oldCommits[head].Tree) {
+					if isIntact(head) && heads[name] != head {
 						t.Errorf("%s on server %d has moved from the intact commit %.12s to %.12s", name, index, head, heads[name])
 					}
 				}
 				for _, hash := range slices.DeleteFunc(slices.Collect(maps.Keys(oldCommits)), func(hash bkv.Hash) bool { return !isIntact(hash) }) {
-					kept := hash
-					for other, commit := range commits {
-						if !hasAllAncestors(hash) && commit.Tree == oldCommits[hash].Tree && commit.Message == oldCommits[hash].Message {
-							kept = other
-						}
-					}
-					if commits[kept] == nil {
+					if commits[hash] == nil {
 						t.Errorf("no ref of server %d reaches the intact commit %.12s", index, hash)
-					} else if !maps.Equal(ReadAllValues(t, clone, kept.String()), ReadAllValues(t, original, hash.String())) {
+					} else if !maps.Equal(ReadAllValues(t, clone, hash.String()), ReadAllValues(t, original, hash.String())) {
 						t.Errorf("server %d has other values for the intact commit %.12s", index, hash)
 					}
 				}

@@ -203,12 +203,29 @@ func TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones(t *testing.T) {
 			corruptObject(servers, commits[2], 0, 1)
 
 			acceptLoss(servers)
-			reader := servers.CloneFrom()
-			ExpectRevision(t, reader, "main~2", commits[1])
+			servers.ReplaceDisk(0, "")
+			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+			if heads := listRecoveredHeads(servers); !slices.Equal(heads, commits[1:2]) {
+				t.Errorf("the recovered branches are at %v, expected %s", heads, commits[1])
+			}
 			expectValuesOnEachServer(servers, "origin/main", ReadAllValues(t, lab, "main"))
-			expectValuesOnEachServer(servers, "origin/main~1", ReadAllValues(t, lab, "main~1"))
-			MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
-			expectValues(servers, "main", ReadAllValues(t, reader, "main"))
+			analysts := []*bkv.Repository{servers.CloneLazily(), servers.CloneLazily()}
+			ExpectRevision(t, analysts[0], "main", commits[4])
+
+			// A clone of the whole history, without a commit of its own, must not undo the later changes.
+			MustSucceed(analysts[0].Update(t.Context(), func(batch *bkv.Batch) error { return batch.Delete("run/fifth") }))
+			MustReturn(analysts[0].Commit(t.Context(), "Delete"))
+			CommitKey(t, analysts[1], "note", "text")
+			for _, clone := range append(analysts, lab) {
+				MustReturn(clone.Sync(t.Context(), bkv.SyncOptions{}))
+			}
+			expected := ReadAllValues(t, lab, commits[4].String())
+			delete(expected, "run/fifth")
+			expected["note"] = "text"
+			expectValues(servers, "main", expected)
+
+			ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+			servers.ExpectIntact(lab)
 		})
 	}
 }
@@ -267,7 +284,7 @@ func TestAcceptedLossOfAHeadsValueKeepsItsOtherValues(t *testing.T) {
 	}
 }
 
-func TestAcceptedLossOfAnUnsavedValueKeepsIntactTreesAndFullClones(t *testing.T) {
+func TestAcceptedLossOfAnUnsavedValueKeepsIntactValuesAndFullClones(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab := servers.CloneFrom()
 	commitVersions(t, lab, "saved")
@@ -282,7 +299,7 @@ func TestAcceptedLossOfAnUnsavedValueKeepsIntactTreesAndFullClones(t *testing.T)
 	acceptLoss(servers)
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 	servers.ExpectIntact(lab)
-	expectValuesOnEachServer(servers, "origin/main", ReadAllValues(t, author, "main"))
+	expectValuesOnEachServer(servers, listRecoveredHeads(servers)[0].String(), ReadAllValues(t, author, "main"))
 }
 
 func TestAcceptedLossOfATreeNodeKeepsTheKeysOfTheOtherNodes(t *testing.T) {

@@ -168,9 +168,17 @@ func (r *replica) finishCheck(ctx context.Context, check *closure.Check, parts [
 			return false, err
 		}
 	}
+	if hasLostLink, err := r.step.linksToLostCommit(ctx, check.Info); err != nil || hasLostLink {
+		return false, err
+	}
 	// A parent without a link was either in a lost part, or a repair by release 0.1 omitted the link. The upload is
 	// complete only if another slice holds that parent's closure.
 	for _, parent := range check.UnlinkedParents {
+		if isAccepted, err := r.step.isLostCommitAccepted(ctx, parent); err != nil {
+			return false, err
+		} else if isAccepted {
+			continue
+		}
 		commit := remote.GetCommitID(parent)
 		if r.isSearchingFor[commit] {
 			return false, nil

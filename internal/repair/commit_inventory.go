@@ -280,8 +280,18 @@ func inferParents(lost *inventoryCommit) []*inventoryCommit {
 	})
 }
 
-// listAncestors returns heads and their ancestors, each after its parents.
-func (v *commitInventory) listAncestors(ctx context.Context, heads []*inventoryCommit) (ancestors []*inventoryCommit, err error) {
+// listAncestors returns heads and their ancestors, each after its parents. It ends at the lost commits.
+func (v *commitInventory) listAncestors(ctx context.Context, heads []*inventoryCommit) ([]*inventoryCommit, error) {
+	return v.walkAncestors(ctx, heads, false)
+}
+
+// listInferredAncestors is listAncestors, and continues with the inferred parents of a lost commit.
+func (v *commitInventory) listInferredAncestors(ctx context.Context, heads []*inventoryCommit) ([]*inventoryCommit, error) {
+	return v.walkAncestors(ctx, heads, true)
+}
+
+func (v *commitInventory) walkAncestors(ctx context.Context, heads []*inventoryCommit, followsLost bool,
+) (ancestors []*inventoryCommit, err error) {
 	isListed := map[*inventoryCommit]bool{} // false while the parents of the commit are on the stack
 	for stack := slices.Clone(heads); len(stack) > 0; {
 		commit := stack[len(stack)-1]
@@ -297,7 +307,7 @@ func (v *commitInventory) listAncestors(ctx context.Context, heads []*inventoryC
 			return nil, err
 		}
 		for _, parent := range commit.parents {
-			if _, isExpanded := isListed[parent]; !isExpanded {
+			if _, isExpanded := isListed[parent]; !isExpanded && (followsLost || !commit.isLost()) {
 				stack = append(stack, parent)
 			}
 		}

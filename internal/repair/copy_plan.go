@@ -179,6 +179,11 @@ func (p *copyPlan) addNodes(ctx context.Context, source *replica, pending []refe
 		if info.Header == nil || slices.ContainsFunc(info.ListSlices(), source.isUncopyable) {
 			continue
 		}
+		if isUncopyable, err := source.step.linksToLostCommit(ctx, info); err != nil {
+			return nil, err
+		} else if isUncopyable {
+			continue
+		}
 		for _, commit := range commits[info.Slice] {
 			if !info.Contains(commit) {
 				continue

@@ -19,34 +19,28 @@ import (
 // headSelector chooses the heads that refs have after an accepted loss. A commit is incomplete if an object that it adds
 // has no copy, and lost if its commit object has none.
 //
-//   - An incomplete head is replaced by its nearest ancestors that are not incomplete.
-//   - An incomplete ancestor stays, so that its descendants keep their hashes.
-//   - No clone can be made of a history with a lost commit. So each descendant is replaced by a copy with the same tree.
+//   - An incomplete or lost head is replaced by its nearest ancestors that are neither.
+//   - An incomplete or lost ancestor stays. Its descendants are never written again under other hashes, because a merge
+//     with a clone of the originals would then apply their changes twice.
 //
 // Its choices depend only on what is readable, so a repeated command makes the same ones.
 type headSelector struct {
 	*commitInventory
-	// omitsIncomplete treats an incomplete ancestor like a lost one, and omits the descendants whose trees need a lost
-	// object. It is set if the incomplete commits were never saved, so that the intact server stays complete (I5b).
+	// omitsIncomplete also omits the descendants of such a commit. It is set if they were never saved, so that the intact
+	// server stays complete (I5b).
 	omitsIncomplete bool
 	// isCorrupt has the suspect slices that lack an object or their table.
 	isCorrupt map[sourceSlice]bool
 	// intactObjects has the intact objects, other than commits, of each suspect slice.
 	intactObjects map[sourceSlice][]object.Hash
-	replacements  map[*inventoryCommit]replacement
-}
-
-// replacement is what stands for a commit in the history that remains.
-type replacement struct {
-	// commits has the commit or its copy if hasSameTree is set, and otherwise the replacements of its parents.
-	commits     []*inventoryCommit
-	hasSameTree bool
+	// isOmitted has the commits that no ref may include.
+	isOmitted map[*inventoryCommit]bool
 }
 
 // newHeadSelector returns a selector for the heads of all refs, and for earlierHeads.
 func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) (h *headSelector, err error) {
 	h = &headSelector{
-		isCorrupt: map[sourceSlice]bool{}, intactObjects: map[sourceSlice][]object.Hash{}, replacements: map[*inventoryCommit]replacement{},
+		isCorrupt: map[sourceSlice]bool{}, intactObjects: map[sourceSlice][]object.Hash{}, isOmitted: map[*inventoryCommit]bool{},
 	}
 	if h.commitInventory, err = s.readInventory(ctx); err != nil {
 		return nil, err
@@ -66,9 +60,9 @@ func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) 
 		}
 		h.omitsIncomplete = h.omitsIncomplete || hasAllSaved
 	}
-	ancestors, err := h.listAncestors(ctx, heads)
-	for index := 0; err == nil && index < len(ancestors); index++ {
-		h.replacements[ancestors[index]], err = h.findReplacement(ctx, ancestors[index])
+	ancestors, err := h.listInferredAncestors(ctx, heads)
+	for index := 0; err == nil && h.omitsIncomplete && index < len(ancestors); index++ {
+		h.isOmitted[ancestors[index]], err = h.lacksClosure(ctx, ancestors[index])
 	}
 	return h, err
 }
@@ -157,39 +151,19 @@ func (h *headSelector) isIntact(upload *inventoryUpload) bool {
 	return upload.hasHeader && !slices.ContainsFunc(upload.listSlices(), func(key sourceSlice) bool { return h.isCorrupt[key] })
 }
 
-// findReplacement returns the replacement of commit, whose parents have theirs.
-func (h *headSelector) findReplacement(ctx context.Context, commit *inventoryCommit) (replacement, error) {
-	var parents []*inventoryCommit
-	for _, parent := range commit.parents {
-		parents = append(parents, h.replacements[parent].commits...)
+// lacksClosure reports whether commit is lost or incomplete, or has a parent in isOmitted.
+func (h *headSelector) lacksClosure(ctx context.Context, commit *inventoryCommit) (bool, error) {
+	if commit.isLost() || slices.ContainsFunc(commit.parents, func(parent *inventoryCommit) bool { return h.isOmitted[parent] }) {
+		return true, nil
 	}
-	parents = sliceutil.RemoveDuplicates(parents)
-	if commit.isLost() {
-		tips, err := h.selectTips(ctx, parents, nil)
-		return replacement{commits: tips}, err
+	if len(commit.holders) > 0 {
+		return false, nil
 	}
-	kept := commit
-	if !slices.Equal(parents, commit.parents) {
-		copied, err := object.ReadCommit(ctx, h.step.local.Reader, commit.hash)
-		if err != nil {
-			return replacement{}, err
-		}
-		if len(parents) != len(commit.parents) {
-			copied.MergeRecord = nil
-		}
-		if kept, err = h.writeCommit(copied, parents); err != nil {
-			return replacement{}, err
-		}
-	}
-	if h.omitsIncomplete && len(kept.holders) == 0 {
-		if added, err := h.step.readAddedObjects(ctx, kept.hash); err != nil || len(added.lost) > 0 {
-			return replacement{commits: parents}, err
-		}
-	}
-	return replacement{commits: []*inventoryCommit{kept}, hasSameTree: true}, nil
+	added, err := h.readAddedObjects(ctx, commit)
+	return len(added.lost) > 0, err
 }
 
-// writeCommit stores commit in the clone, with parents instead of its own.
+// writeCommit stores a new commit with parents in the clone.
 func (h *headSelector) writeCommit(commit *object.Commit, parents []*inventoryCommit) (*inventoryCommit, error) {
 	commit.Parents, commit.Generation = nil, 1
 	for _, parent := range parents {
@@ -211,34 +185,33 @@ func (w localWriter) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, w.store.WriteRecord(hash, pack.AppendRecord(nil, kind, body))
 }
 
-// isUsableHead reports whether the replacement of commit has its tree, and commit has lost no object of its own.
+// isUsableHead reports whether commit is not omitted, and has lost no object of its own.
 func (h *headSelector) isUsableHead(ctx context.Context, commit *inventoryCommit) (bool, error) {
-	found := h.replacements[commit]
-	if !found.hasSameTree || h.omitsIncomplete || len(commit.holders) > 0 {
-		return found.hasSameTree, nil
+	if commit.isLost() || h.isOmitted[commit] {
+		return false, nil
+	}
+	if h.omitsIncomplete || len(commit.holders) > 0 {
+		return true, nil
 	}
 	for _, upload := range commit.uploads {
 		// The commit of an intact upload can lack only what it shares with an ancestor.
 		if h.isIntact(upload) && slices.Contains(upload.contained, commit) {
-			decoded, err := object.ReadCommit(ctx, h.step.local.Reader, commit.hash)
-			if err != nil {
-				return false, err
-			}
-			return h.step.isRootReadable(ctx, decoded.Tree)
+			_, isReadable, err := h.step.readRoot(ctx, commit)
+			return isReadable, err
 		}
 	}
-	added, err := h.step.readAddedObjects(ctx, found.commits[0].hash)
+	added, err := h.readAddedObjects(ctx, commit)
 	return len(added.lost) == 0, err
 }
 
-// selectHeads returns the replacements of the nearest usable ancestors of head, inclusive, and the commits before those.
+// selectHeads returns the nearest usable ancestors of head, inclusive, and the commits before those.
 func (h *headSelector) selectHeads(ctx context.Context, head *inventoryCommit) (heads, omitted []*inventoryCommit, err error) {
 	isQueued := map[*inventoryCommit]bool{head: true}
 	for queue := []*inventoryCommit{head}; len(queue) > 0; queue = queue[1:] {
 		if isUsable, err := h.isUsableHead(ctx, queue[0]); err != nil {
 			return nil, nil, err
 		} else if isUsable {
-			heads = append(heads, h.replacements[queue[0]].commits...)
+			heads = append(heads, queue[0])
 			continue
 		}
 		omitted = append(omitted, queue[0])
@@ -248,23 +221,22 @@ func (h *headSelector) selectHeads(ctx context.Context, head *inventoryCommit) (
 			}
 		}
 	}
-	if heads, err = h.selectTips(ctx, sliceutil.RemoveDuplicates(heads), nil); err != nil || len(heads) < 2 {
+	if heads, err = h.selectTips(ctx, heads, nil); err != nil || len(heads) < 2 {
 		return heads, omitted, err
 	}
 	// A ref keeps what it had before a lost merge, so the side with its previous head comes first.
 	var previousHeads []*inventoryCommit
 	for _, commit := range omitted {
-		for _, previous := range commit.previousHeads {
-			previousHeads = append(previousHeads, h.replacements[previous].commits...)
-		}
+		previousHeads = append(previousHeads, commit.previousHeads...)
 	}
 	lackedCounts := map[*inventoryCommit]int{}
 	for _, next := range heads {
-		lacked, err := h.selectTips(ctx, previousHeads, []*inventoryCommit{next})
+		ancestors, err := h.listInferredAncestors(ctx, []*inventoryCommit{next})
 		if err != nil {
 			return nil, nil, err
 		}
-		lackedCounts[next] = len(lacked)
+		isIncluded := func(previous *inventoryCommit) bool { return slices.Contains(ancestors, previous) }
+		lackedCounts[next] = len(slices.DeleteFunc(slices.Clone(previousHeads), isIncluded))
 	}
 	slices.SortFunc(heads, func(a, b *inventoryCommit) int {
 		return cmp.Or(cmp.Compare(lackedCounts[a], lackedCounts[b]), cmp.Compare(b.generation, a.generation), a.hash.Compare(b.hash))
@@ -279,7 +251,9 @@ func (h *headSelector) selectTips(ctx context.Context, commits, heads []*invento
 	}
 	heads = slices.Clone(heads)
 	for _, commit := range commits {
-		heads = append(heads, commit.parents...)
+		if !commit.isLost() {
+			heads = append(heads, commit.parents...)
+		}
 	}
 	ancestors, err := h.listAncestors(ctx, heads)
 	return slices.DeleteFunc(slices.Clone(commits), func(commit *inventoryCommit) bool { return slices.Contains(ancestors, commit) }), err
@@ -298,24 +272,18 @@ func (h *headSelector) salvageValues(ctx context.Context, omitted []*inventoryCo
 		baseRoot, parents = decoded.Tree, []*inventoryCommit{base}
 	}
 	for _, commit := range omitted {
-		if commit.isLost() {
-			continue
-		}
-		decoded, err := object.ReadCommit(ctx, objects, commit.hash)
+		root, isReadable, err := h.step.readRoot(ctx, commit)
 		if err != nil {
-			return nil, err
-		}
-		if isReadable, err := h.step.isRootReadable(ctx, decoded.Tree); err != nil {
 			return nil, err
 		} else if !isReadable {
 			continue
 		}
-		root, err := h.applyIntactValues(ctx, objects, baseRoot, decoded.Tree)
+		root, err = h.applyIntactValues(ctx, objects, baseRoot, root)
 		if err != nil || root == baseRoot {
 			return nil, err
 		}
 		return h.writeCommit(&object.Commit{
-			Tree: root, Author: lossAuthor, Time: decoded.Time, Message: fmt.Sprintf("Keep the intact values of commit %s", commit.hash),
+			Tree: root, Author: lossAuthor, Message: fmt.Sprintf("Keep the intact values of commit %s", commit.hash),
 		}, parents)
 	}
 	return nil, nil

@@ -15,7 +15,7 @@ const (
 	reachabilityUnknown reachability = iota
 	// reachableCommit is an ancestor of a head, or may be one because another ancestor is unreadable.
 	reachableCommit
-	// unreachableCommit is not among the ancestors of the heads, all of which have been read.
+	// unreachableCommit is not among the ancestors of the heads, all of which have been read or accepted as lost.
 	unreachableCommit
 )
 
@@ -37,6 +37,12 @@ func (s *step) classifyMissing(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
+	if err := s.readAcceptedLosses(ctx); err != nil {
+		return err
+	}
+	ancestors = slices.DeleteFunc(ancestors, func(commit *inventoryCommit) bool {
+		return commit.isLost() && s.acceptedLosses[getLostCommitID(commit.hash)]
+	})
 	cursor := &r.scrub
 	if cursor.HasMoreMissing {
 		unrestored, err := s.restoreHistory(ctx, r, ancestors)

@@ -16,21 +16,24 @@ import (
 type addedObjects struct {
 	// available are in the clone, and lost have no copy.
 	available, lost []object.Hash
-	// hasLostReferences is set if a tree node or a chunk list of the commit or of a parent is unreadable.
+	// hasLostReferences is set if a parent, or a tree node or a chunk list of the commit or of a parent, is unreadable. The
+	// objects are then those that the commit adds to the ancestor base, which may be nil.
 	hasLostReferences bool
+	base              *inventoryCommit
 }
 
-// readAddedObjects downloads what the commit hash adds to its ancestors. Unlike fetch.DownloadCommit, it continues after an
+// readAddedObjects downloads what commit adds to its ancestors. Unlike fetch.DownloadCommit, it continues after an
 // object that has no copy, and does not count the lost objects that only an ancestor needs.
-func (s *step) readAddedObjects(ctx context.Context, hash object.Hash) (added addedObjects, err error) {
+func (h *headSelector) readAddedObjects(ctx context.Context, commit *inventoryCommit) (added addedObjects, err error) {
+	s := h.step
 	var hashes []object.Hash
-	err = remote.WalkCommit(ctx, s.local.Reader, hash, func(hash object.Hash, _ object.Kind) error {
+	err = remote.WalkCommit(ctx, s.local.Reader, commit.hash, func(hash object.Hash, _ object.Kind) error {
 		hashes = append(hashes, hash)
 		return nil
 	})
 	if added.hasLostReferences = remote.IsUnavailable(err); added.hasLostReferences {
 		var others []object.Hash
-		others, err = s.listReadableObjects(ctx, hash)
+		others, added.base, err = h.listReadableObjects(ctx, commit)
 		hashes = append(hashes, others...)
 	}
 	if err != nil {
@@ -59,43 +62,47 @@ func (s *step) downloadObjects(ctx context.Context, hashes []object.Hash) (avail
 	return available, lost, nil
 }
 
-// listReadableObjects returns the objects that the commit hash adds to its nearest first-parent ancestor with a readable
+// listReadableObjects returns the objects that commit adds to base, its nearest first-parent ancestor with a readable
 // root. It includes the unreadable tree nodes and chunk lists, without what they refer to.
-func (s *step) listReadableObjects(ctx context.Context, hash object.Hash) (hashes []object.Hash, err error) {
-	commit, err := object.ReadCommit(ctx, s.local.Reader, hash)
-	if err != nil {
-		return nil, err
+func (h *headSelector) listReadableObjects(ctx context.Context, commit *inventoryCommit,
+) (hashes []object.Hash, base *inventoryCommit, err error) {
+	s := h.step
+	root, isReadable, err := s.readRoot(ctx, commit)
+	if err != nil || !isReadable {
+		return []object.Hash{root}, nil, err
 	}
-	if isReadable, err := s.isRootReadable(ctx, commit.Tree); err != nil || !isReadable {
-		return []object.Hash{commit.Tree}, err
-	}
-	base := tree.EmptyRoot
-	for ancestor := commit; len(ancestor.Parents) > 0 && base == tree.EmptyRoot; {
-		if ancestor, err = object.ReadCommit(ctx, s.local.Reader, ancestor.Parents[0]); err != nil {
-			return nil, err
-		}
-		if isReadable, err := s.isRootReadable(ctx, ancestor.Tree); err != nil {
-			return nil, err
-		} else if isReadable {
-			base = ancestor.Tree
+	baseRoot, isVisited := tree.EmptyRoot, map[*inventoryCommit]bool{} // inferred parents can form a cycle
+	for ancestor := commit; base == nil && len(ancestor.parents) > 0 && !isVisited[ancestor]; {
+		isVisited[ancestor], ancestor = true, ancestor.parents[0]
+		if ancestorRoot, isReadable, err := s.readRoot(ctx, ancestor); err != nil {
+			return nil, nil, err
+		} else if isReadable && ancestor.generation < commit.generation {
+			base, baseRoot = ancestor, ancestorRoot
 		}
 	}
 	reader := &nodeRecorder{Reader: s.local.Reader, children: map[object.Hash][]object.Hash{}}
-	err = tree.VisitReadableLeaves(ctx, reader, commit.Tree, base, func(_ []object.Hash, values []value.Ref) (err error) {
+	err = tree.VisitReadableLeaves(ctx, reader, root, baseRoot, func(_ []object.Hash, values []value.Ref) (err error) {
 		for index := 0; err == nil && index < len(values); index++ {
 			hashes, err = s.appendValueObjects(ctx, hashes, object.Reference{Hash: values[index].Hash, Kind: values[index].GetKind()})
 		}
 		return err
 	})
-	return append(reader.listRequestedNodes(commit.Tree), hashes...), err
+	return append(reader.listRequestedNodes(root), hashes...), base, err
 }
 
-func (s *step) isRootReadable(ctx context.Context, root object.Hash) (bool, error) {
-	if root == tree.EmptyRoot {
-		return true, nil
+// readRoot returns the root of the tree of commit, and whether both are readable.
+func (s *step) readRoot(ctx context.Context, commit *inventoryCommit) (root object.Hash, isReadable bool, err error) {
+	if commit.isLost() {
+		return root, false, nil
 	}
-	_, lost, err := s.downloadObjects(ctx, []object.Hash{root})
-	return len(lost) == 0, err
+	decoded, err := object.ReadCommit(ctx, s.local.Reader, commit.hash)
+	if err != nil {
+		return root, false, err
+	} else if decoded.Tree == tree.EmptyRoot {
+		return decoded.Tree, true, nil
+	}
+	_, lost, err := s.downloadObjects(ctx, []object.Hash{decoded.Tree})
+	return decoded.Tree, len(lost) == 0, err
 }
 
 // appendValueObjects appends to hashes the object of a value and, if that is a readable chunk list, those of its chunks.

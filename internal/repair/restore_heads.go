@@ -92,6 +92,9 @@ func (s *step) planUpdate(
 ) error {
 	target, head := plan.target, next.getHead()
 	order, err := history.compareHeads(ctx, head.Name, plan.getHead(head.Name), head.Commit)
+	if err == nil && order == isUnknown {
+		order, err = target.compareByRecords(ctx, remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}, head)
+	}
 	if err != nil || order == isIncluded {
 		return err
 	}
@@ -100,7 +103,7 @@ func (s *step) planUpdate(
 		target.addLostHead(next, copied.causes[next.Commit])
 		return nil
 	}
-	if order == isUnknown {
+	if order == isUnknown && !s.isLossAccepted() {
 		target.addLostHead(next, errUndecidedHead)
 		return nil
 	}
@@ -112,6 +115,21 @@ func (s *step) planUpdate(
 		return nil
 	}
 	return s.planDivergedHead(ctx, plan, next, held)
+}
+
+// compareByRecords relates next to own, the head of the same ref on r, by the moves in the length records. Unlike the
+// commits, those also lead past a lost commit.
+func (r *replica) compareByRecords(ctx context.Context, own, next remote.Head) (ancestry, error) {
+	fates, err := r.readHeadFates(ctx, []remote.Head{next})
+	if err != nil || fates[next] == headIncluded {
+		return isIncluded, err
+	}
+	if r.isPeerHead(next) {
+		if fates, err = r.peer.readHeadFates(ctx, []remote.Head{own}); err != nil || fates[own] == headIncluded {
+			return isDescendant, err
+		}
+	}
+	return isUnknown, nil
 }
 
 // errUndecidedHead means that the server holds a head, but its ref cannot move because the ancestry of the two heads is
