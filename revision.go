@@ -31,6 +31,8 @@ func getNamespaces() []string { return []string{branchNamespace, tagNamespace, r
 
 const (
 	minHashPrefixLength = 4
+	// printedHashLength is that of the prefixes which commands print, and treat as unique.
+	printedHashLength = 12
 	// maxPrefixMatches is the number of objects, of any kind, among which a commit is looked for.
 	maxPrefixMatches = 1 << 16
 )
@@ -159,14 +161,14 @@ func (r *Repository) resolveHashPrefix(ctx context.Context, name string) (Hash, 
 	if err == nil && len(commits) == 0 && parseErr == nil && r.objects.IsLazy() {
 		commits, err = r.objects.DownloadCommit(ctx, hash)
 	}
-	// Only the whole history of a lazy clone shows that a commit is absent, or that a prefix is unique.
-	if err == nil && (len(commits) == 0 || parseErr != nil) && r.objects.IsLazy() {
+	// Only the whole history of a lazy clone shows that a commit is absent, or that a short prefix is unique.
+	if err == nil && (len(commits) == 0 || len(prefix) < printedHashLength) && r.objects.IsLazy() {
 		var refs []Ref
 		if refs, err = r.listRefs(""); err == nil {
 			err = r.objects.EnsureHistory(ctx, collectCommits(refs)...)
 		}
 		if err != nil && len(commits) == 1 {
-			return Hash{}, fmt.Errorf("cannot tell whether hash prefix %q is unique, so give the full hash, such as %s: %w", name, commits[0], err)
+			return Hash{}, fmt.Errorf("cannot tell whether hash prefix %q is unique, so give more digits, such as %.12s: %w", name, commits[0], err)
 		} else if err == nil {
 			commits, err = r.findCommitsByPrefix(prefix)
 		}

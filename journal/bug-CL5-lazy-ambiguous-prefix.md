@@ -6,7 +6,7 @@
 
 **Cause.** The history was downloaded only if nothing matched.
 
-**Fix.** It is downloaded for every prefix.
+**Fix.** It is downloaded for every prefix of fewer than 12 digits (TH2).
 
 **Test.** `TestPrefixOfADeferredAndADownloadedCommitIsAmbiguous` fails without the fix. `repro_lazy_ambiguous_prefix.py` passes.
 

@@ -106,3 +106,11 @@ func TestDownloadsStayWithTheRemoteThatAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestPrintedPrefixOfAnOwnCommitResolvesOffline(t *testing.T) {
+	servers := StartMetered(t)
+	PushLongHistory(t, servers.OpenClone(false))
+	lab := servers.OpenClone(true)
+	commit := CommitKey(t, lab, "own", "1")
+	servers.RunOffline(lab, func(offline *bkv.Repository) { ExpectRevision(t, offline, commit.String()[:12], commit) })
+}

@@ -67,3 +67,16 @@ func TestRevertOfOneEqualEditDoesNotUndoTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestEditsOfDifferentSectionsAreNotEqualEdits(t *testing.T) {
+	f, options := newFixture(t), Options{Rules: rules.Set{{Pattern: "k", Strategy: rules.Union}}}
+	formatSections := func(a, b, c string) contents {
+		return contents{"k": "[a]\nenabled = " + a + "\n[b]\nenabled = " + b + "\n[c]\nenabled = " + c + "\n"}
+	}
+	for range 48 {
+		root := f.addCommit(formatSections("yes", "yes", "yes"))
+		pulled := f.addCommit(formatSections("yes", "no", "yes"), root)
+		a, b := f.addCommit(formatSections("no", "yes", "yes"), root), f.addCommit(formatSections("yes", "yes", "yes"), pulled)
+		f.expectContents(f.mustMerge(options, f.addCommit(formatSections("yes", "no", "no"), pulled), a, b), formatSections("no", "yes", "no"))
+	}
+}

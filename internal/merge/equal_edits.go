@@ -104,25 +104,20 @@ func (m *merger) compareVersions(ctx context.Context, rule *rules.Rule, oldRef, 
 			return edits, err
 		}
 	}
-	differences, _ := rule.Compare(contents[0], contents[1])
-	// A moved line is deleted and added, so only the change of its count is an edit.
-	countChanges := map[elementState]int{}
+	compare := rule.Compare
+	if rule.Strategy == rules.Union {
+		compare = rules.CompareUniqueLines
+	}
+	differences, _ := compare(contents[0], contents[1])
 	for _, difference := range differences {
 		location := fmt.Sprintf("%q %d %q", difference.Row, difference.Occurrence, difference.Column)
 		if difference.Field != nil {
 			location = *difference.Field
 		} else if rule.Strategy == rules.Union {
-			location = *cmp.Or(difference.Old, difference.New)
+			location += *cmp.Or(difference.Old, difference.New)
 		}
-		countChanges[newElementState(location, difference.Old)]--
-		countChanges[newElementState(location, difference.New)]++
-	}
-	for state, countChange := range countChanges {
-		if countChange < 0 {
-			edits.replaced[state] = true
-		} else if countChange > 0 {
-			edits.set[state] = true
-		}
+		edits.replaced[newElementState(location, difference.Old)] = true
+		edits.set[newElementState(location, difference.New)] = true
 	}
 	return edits, nil
 }

@@ -38,6 +38,35 @@ func (s Set) FindForComparison(key string) *Rule {
 	return nil
 }
 
+// CompareUniqueLines returns the lines that only one of two versions has, once, in its section. Column holds the
+// section's heading. It ignores moves, and lines that a version repeats there, which no text identifies.
+func CompareUniqueLines(oldData, newData []byte) (differences []Difference, _ error) {
+	oldText, newText, err := decodePair(oldData, newData)
+	if err != nil {
+		return nil, err
+	}
+	counts := map[sectionLine][2]int{}
+	for index, text := range []string{oldText, newText} {
+		lines, err := parseLines(text)
+		if err != nil {
+			return nil, err
+		}
+		for line := range iterateSectionLines(lines.texts, getHeadingPattern().MatchString) {
+			count := counts[line]
+			count[index]++
+			counts[line] = count
+		}
+	}
+	for line, count := range counts {
+		if section := line.heading + "\n" + line.parent; !line.isName && count == [2]int{1, 0} {
+			differences = append(differences, Difference{Column: section, Old: &line.text})
+		} else if !line.isName && count == [2]int{0, 1} {
+			differences = append(differences, Difference{Column: section, New: &line.text})
+		}
+	}
+	return differences, nil
+}
+
 // Compare returns the differences in content between two versions. It ignores formatting, and the order of
 // rows, columns and fields. An error says why a version cannot be read under r.
 func (r *Rule) Compare(oldData, newData []byte) ([]Difference, error) {

@@ -102,6 +102,18 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 		return err
 	}
 	defer unlock()
+	return s.writeLockedFile(name, data, durable)
+}
+
+// WriteOwnFile is an unsynced WriteFile for a file that only the holder of some Lock writes. It waits for no other writer.
+func (s *Store) WriteOwnFile(name string, data []byte) error {
+	if err := s.checkDirectory(); err != nil {
+		return err
+	}
+	return s.writeLockedFile(name, data, false)
+}
+
+func (s *Store) writeLockedFile(name string, data []byte, durable bool) error {
 	path := s.getFilePath(name)
 	if !durable {
 		if err := s.overwriteFile(path, data); !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediaError(err) {
@@ -114,10 +126,14 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	return vfs.ReplaceFile(s.fsys, path, file, durable)
 }
 
-// lockSideFiles fails with ErrReplaced, so that the state of one repository is not written to another.
-func (s *Store) lockSideFiles() (unlock func(), err error) {
+// checkDirectory fails with ErrReplaced, so that the state of one repository is not written to another.
+func (s *Store) checkDirectory() error {
 	s.detectReplacement(s.directory, s.directoryInfo)
-	if err := s.getReplacementError(); err != nil {
+	return s.getReplacementError()
+}
+
+func (s *Store) lockSideFiles() (unlock func(), err error) {
+	if err := s.checkDirectory(); err != nil {
 		return nil, err
 	}
 	return s.lockInternal(context.Background(), fileLock)

@@ -60,7 +60,7 @@ func (l Lock) AcquireByName(ctx context.Context, lockName, activity string) (unl
 		return nil, err
 	}
 	writeHeartbeat := func() { // An error only makes waiting commands give up.
-		_ = l.Store.WriteFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)), false)
+		_ = l.Store.WriteOwnFile(heartbeatName, []byte(time.Now().Format(time.RFC3339Nano)))
 	}
 	writeHeartbeat() // A queue of short holders must not look like one that is paused.
 	holdContext, endHold := context.WithCancel(ctx)

@@ -3,13 +3,16 @@ package tracking_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -77,4 +80,43 @@ func TestPausedWriterEndsASyncAndSoBlocksNoOtherTransfer(t *testing.T) {
 		MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 		writer.Wait()
 	})
+}
+
+// runBehindInternalLock reports whether command ends within an hour, while a paused process holds one of the store's own locks.
+func runBehindInternalLock(t *testing.T, lockName string, command func(*bkv.Repository) error) (hasEnded bool) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMemory()
+		r := MustReturn(bkv.Init("/lab", WithFileSystem(bkv.Options{}, disk)))
+		defer r.Close()
+		unlock := MustReturn(disk.TryLock(filepath.Join(r.Directory(), ".bkv", "locks", lockName)))
+		var isDone atomic.Bool
+		var running sync.WaitGroup
+		running.Go(func() {
+			if err := command(r); err != nil && !errors.Is(err, bkv.ErrUnreachable) {
+				t.Error(err)
+			}
+			isDone.Store(true)
+		})
+		time.Sleep(time.Hour)
+		hasEnded = isDone.Load()
+		unlock()
+		running.Wait()
+	})
+	return hasEnded
+}
+
+func putKey(r *bkv.Repository) error { return r.PutBytes(context.Background(), "key", []byte("1")) }
+
+func TestPausedWriterOfASideFileDoesNotBlockAPut(t *testing.T) {
+	if !runBehindInternalLock(t, "files", putKey) {
+		t.Error("the put still waits after an hour")
+	}
+}
+
+func TestWaitForAPausedWriterOfTheManifestEnds(t *testing.T) {
+	var err error
+	if !runBehindInternalLock(t, "manifest", putKey) {
+		err = errors.New("the put still waits after an hour")
+	}
+	knownissue.ExpectFailure(t, "TH1", "still waits", err)
 }

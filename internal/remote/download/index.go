@@ -47,7 +47,7 @@ type immutableReader struct{ *reliable.Client }
 
 func (r immutableReader) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
 	if objectindex.IsManifest(path) {
-		return r.Client.ReadReplaceable(ctx, path, offset, length)
+		return r.ReadReplaceable(ctx, path, offset, length)
 	}
 	return r.ReadImmutable(ctx, path, offset, length)
 }
