@@ -1,0 +1,17 @@
+# KB17: `import` stages the partial file of a writer that it cannot see (open)
+
+**Found by** the developers of release 0.3, as a known fault.
+
+**How it showed.** A writer paused, and the import staged what it had written, with exit 0.
+
+**Cause.** Two histories leave the same file. In one, a program writes `0.9`, closes the file and has finished. In the other, it does
+the same and later appends `7`. Bytes, times and open descriptors are equal, yet the first must be staged and the second skipped. The
+same holds for a writer on another machine.
+
+**Fix.** None is possible for that case. The lease of LB8 should now show another user's writer, if the importer owns the file or is
+root, and a shared memory map; neither was tested. A writer that pauses at the end of a line or in binary data is still not held back,
+because programs keep complete files open for days. The next import stages the rest.
+
+**Test.** `TestFileOfPausedWriterThatClosedItIsSkipped` is an expected failure.
+
+**Cost.** `--min-age`, or a temporary name, avoids it.
