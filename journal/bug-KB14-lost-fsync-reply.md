@@ -13,7 +13,7 @@ adjacent copies as one entry. A local path always returns the error, and `bkv-fi
 **Test.** `TestFailedSyncWithALostReplyLosesNothing` loses the reply to each append in turn; all 11 cases fail on 0.3. The simulation
 reports the mutation that omits the repetition. The script passes.
 
-**Cost.** A lost reply costs two round trips instead of one. This changes a fault test: `TestResetDuringAnAppendCostsOneRoundTrip` permits
+**Cost.** A lost reply costs two round trips instead of one. This changes a fault test: `TestRoundTripCountAfterAResetDuringAnAppend` permits
 that one more for `lengths`.
 
 **Changed fault test.** After such a remount, the auditor of the simulation also accepts a checkpoint that equals the replay of the record from

@@ -14,7 +14,7 @@ warning is corrected.
 
 **Cost.** Each push takes one more round trip, and on the first server two more fsyncs over OpenSSH (five instead of three) and 90 bytes of
 `lengths`. `TestRoundTripCounts` and `TestFsyncCountOfAPushOverOpenSSH` count that. It also changes a fault test: each limit of
-`TestResetDuringAnAppendCostsOneRoundTrip` includes that round trip.
+`TestRoundTripCountAfterAResetDuringAnAppend` includes that round trip.
 
 **Not reproduced.** `replicated_percent` at 0 with 61% of the bytes copied. By reading, the field counts bytes of the length record as
 documented, and one large push is a few entries.

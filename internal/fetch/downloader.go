@@ -37,6 +37,8 @@ type Downloader struct {
 	sources []*source
 	// walkedHeads are the heads whose recent history a lazy fetch has read from one server.
 	walkedHeads map[object.Hash]bool
+	// preferred, if not nil, is asked first, so that an object that its slices have failed to supply is found corrupt there.
+	preferred *mirror.Member
 	// isQuiet suppresses the warnings of corruption, for a caller that reports it in another way.
 	isQuiet bool
 }
@@ -87,7 +89,7 @@ func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, [
 
 // downloadRecords passes a record of each of missing to the cache. It may be a delta.
 func (d *Downloader) downloadRecords(ctx context.Context, missing []object.Hash) error {
-	order := d.sortSources(nil)
+	order := d.sortSources(d.preferred)
 	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
 		return d.download(ctx, order, missing, nil)
 	}

@@ -216,15 +216,18 @@ func storeHeads(
 	if corruption != nil && !errors.Is(corruption, failure.ErrCorrupt) {
 		return corruption
 	}
-	// A corrupt header hides whole slices, which the other server supplies faster in bulk.
 	if peer := session.GetPeer(m); peer != nil && peer.GetError() == nil && errors.Is(corruption, remote.ErrCorruptHeader) {
-		_ = session.RunMonitored(ctx, peer, func(ctx context.Context, _ *mirror.Member) error {
-			return download.FetchSlices(ctx, peer.Server, session.Local, GetLinks(listNewRefs(session, refs[peer])))
-		})
+		fetchHiddenSlices(ctx, session, m, peer, refs)
 	}
+	downloader.preferred = m
 	err := completeClosures(ctx, session, GetHeads(newRefs), downloader)
+	downloader.preferred = nil
 	if corruption != nil && (err != nil || !download.IsUnneededCorruption(corruption, session.Local)) {
 		m.Warnf("%v; run `bkv repair`", corruption)
+		// A corrupt object is a finding already. The rollback of a provisional entry is none.
+		if errors.Is(corruption, remote.ErrCorruptHeader) && !(serverRefs{m: refs[m]}).hasLostEntry(ctx) {
+			session.AddProblems(m, []remote.Problem{{Message: corruption.Error()}})
+		}
 	}
 	if corruption != nil && errors.Is(err, object.ErrMissing) {
 		return fmt.Errorf("%w: %w", corruption, err)

@@ -134,7 +134,7 @@ func TestSyncFailureMarkerAloneTakesAServerOutOfService(t *testing.T) {
 	servers := StartLocal(t, 2)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
-	MustSucceed(os.Mkdir(filepath.Join(servers.Roots[1], string(remote.SyncFailureMarker)), 0o755))
+	MustSucceed(os.WriteFile(filepath.Join(servers.Roots[1], string(remote.SyncFailureMarker)), nil, 0o644))
 	CommitKey(t, lab, "key", "value")
 	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 	if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); !errors.Is(err, remote.ErrSyncFailureRecorded) {
@@ -143,6 +143,45 @@ func TestSyncFailureMarkerAloneTakesAServerOutOfService(t *testing.T) {
 	if health := servers.GetHealth(1); health != bkv.ServerLost {
 		t.Errorf("the server is %s, expected %s", health, bkv.ServerLost)
 	}
+}
+
+// failedSyncTransport acts as bkv-fileserver does from the failed fsync of an append to the length record until its restart.
+type failedSyncTransport struct {
+	transport.Transport
+	isArmed, hasFailed *atomic.Bool
+}
+
+func (f failedSyncTransport) Append(ctx context.Context, path string, data []byte) error {
+	err := f.Transport.Append(ctx, path, data)
+	if path == remote.LengthsPath && f.isArmed.Swap(false) {
+		f.hasFailed.Store(true)
+	}
+	if f.hasFailed.Load() {
+		return transport.ErrSyncFailed
+	}
+	return err
+}
+
+func (f failedSyncTransport) Mkdir(ctx context.Context, path string) error {
+	if f.hasFailed.Load() {
+		return transport.ErrSyncFailed
+	}
+	return f.Transport.Mkdir(ctx, path)
+}
+
+func TestFailedSyncOutlastsARestartOfTheFileServer(t *testing.T) {
+	servers := StartLocal(t, 2)
+	var isArmed, hasFailed atomic.Bool
+	lab := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return failedSyncTransport{server, &isArmed, &hasFailed}
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	CommitKey(t, lab, "key", "value")
+	isArmed.Store(true)
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	hasFailed.Store(false)
+	_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 }
 
 // verifyAfterEviction saves two commits, evicts the bytes of fault, and replays the whole record of the last server.

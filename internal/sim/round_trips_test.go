@@ -78,7 +78,7 @@ func TestRoundTripCounts(t *testing.T) {
 
 // The login of the new connection is not counted.
 // An append to the length record is repeated before its barrier, which takes a second round trip.
-func TestResetDuringAnAppendCostsOneRoundTrip(t *testing.T) {
+func TestRoundTripCountAfterAResetDuringAnAppend(t *testing.T) {
 	for serverIndex := range 2 {
 		for _, pathPart := range []string{".data", lengthsPath} {
 			runBeforeEarlyCommit(t, true, func(w *world, author *client) {

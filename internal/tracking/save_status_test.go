@@ -1,6 +1,7 @@
 package tracking_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -371,6 +372,69 @@ func TestAcceptedLossExcusesOnlyEarlierCorruption(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCorruptionOfARefusedUploadIsNoLoss(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		lab, value := servers.CloneFrom(), GetRevision(3000, 0)
+		SaveNewCommit(t, lab, "base")
+		loser := servers.CloneFrom()
+		SaveNewCommit(t, lab, "winner")
+		CommitKey(t, loser, "key", value)
+		ExpectPush(t, loser, bkv.PushRefused, bkv.ErrRefused)
+		for index := range servers.Roots {
+			CorruptValue(t, servers.GlobFiles(index, "packs/*.data"), value[1000:1032])
+		}
+		if err := verifyRemote(t, lab); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Fatalf("verify = %v, expected %v", err, bkv.ErrCorrupt)
+		}
+		ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+		syncBranch(t, lab)
+		expectMonitoring(t, lab, true)
+	})
+}
+
+// slowTransport delays the requests of a load.
+type slowTransport struct{ transport.Transport }
+
+func (s slowTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	time.Sleep(50 * time.Millisecond)
+	return s.Transport.Read(ctx, path, offset, length)
+}
+
+func (s slowTransport) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
+	time.Sleep(50 * time.Millisecond)
+	return s.Transport.Stat(ctx, path)
+}
+
+func TestPullStoresTheCorruptionOfEitherServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		index            int
+		hasCorruptHeader bool
+	}{"first": {0, false}, "second": {1, false}, "first with its header": {0, true}} {
+		runOnSimulatedClock(t, name, 2, func(t *testing.T, servers *Remote) {
+			// A fetch prefers the server with the lower latency.
+			lab := servers.WithTransport(1-test.index, func(server transport.Transport) transport.Transport {
+				return slowTransport{server}
+			}).CloneFrom()
+			writer, value := servers.CloneFrom(), GetRevision(20_000, 0)
+			CommitKey(t, writer, "key", value)
+			ExpectPush(t, writer, bkv.PushSaved, nil)
+			CorruptValue(t, servers.GlobFiles(test.index, "packs/*.data"), value[1000:1032])
+			if test.hasCorruptHeader {
+				servers.EditFiles(test.index, "packs/*.index", func(data []byte) []byte {
+					data[20] ^= 0xFF
+					return data
+				})
+			}
+			MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
+			expectMonitoring(t, lab, false)
+			SaveNewCommit(t, lab, "other")
+			if copies := servers.FindCopies(test.index, value); len(copies) != 2 {
+				t.Errorf("the server has %d copies of the value, expected the corrupt one and a new one", len(copies))
+			}
+		})
+	}
 }
 
 func TestSyncPushesBackEveryLostHead(t *testing.T) {

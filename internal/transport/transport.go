@@ -86,3 +86,7 @@ type Options struct {
 	// its first connection, handshakes and resets, with 0.
 	OnReceive func(byteCount int)
 }
+
+// SyncFailureName is the base name of a file by which a client records ErrSyncFailed. A server that refuses writes after
+// that error still appends to such a file, and then fails.
+const SyncFailureName = "failed-fsync"

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -24,6 +25,8 @@ type audit struct {
 	objectCount atomic.Int64
 	commitCount int64
 	problems    []remote.Problem
+	// unreached are those of problems on which no ref depends.
+	unreached []remote.Problem
 }
 
 // checkServer checks as much of a server as can be read. It returns the loss or the failure that makes it unusable.
@@ -56,6 +59,16 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 		return fmt.Errorf("%s: %w", a.server.URL, err)
 	}
 	return err
+}
+
+// listReachedProblems returns the problems on which a ref may depend. The others concern no saved commit, and no repair
+// needs to restore them.
+func (a *audit) listReachedProblems() []remote.Problem {
+	isUnreached := map[remote.Problem]bool{}
+	for _, problem := range a.unreached {
+		isUnreached[problem] = true
+	}
+	return slices.DeleteFunc(slices.Clone(a.problems), func(problem remote.Problem) bool { return isUnreached[problem] })
 }
 
 // compareState returns a *remote.LossError unless the replay has given the same state as the checkpoint

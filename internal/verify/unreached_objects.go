@@ -47,7 +47,7 @@ func (a *contentAudit) reportUnreachedObjects(ctx context.Context) error {
 	unusedCount := 0
 	for _, problem := range candidates {
 		if isCurrent[problem] && (isMissing[problem.Object] || problem.Object.IsZero()) {
-			a.problems = append(a.problems, problem)
+			a.problems, a.unreached = append(a.problems, problem), append(a.unreached, problem)
 		} else if isMissing[problem.Object] {
 			unusedCount++
 		}

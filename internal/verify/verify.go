@@ -90,8 +90,9 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 			unchecked = append(unchecked, loaded.Err)
 			continue
 		}
-		storeFindings(session, session.Members[index], loaded.Err, audits[index].problems)
-		if loaded.Err == nil && len(audits[index].problems) == 0 && !options.IsQuick {
+		reached := audits[index].listReachedProblems()
+		storeFindings(session, session.Members[index], loaded.Err, reached)
+		if loaded.Err == nil && len(reached) == 0 && !options.IsQuick {
 			session.DeleteFindings(session.Members[index], earlierFindings[index])
 		}
 		result.ObjectCount += audits[index].objectCount.Load()

@@ -33,17 +33,24 @@ func (t *Transport) writeInRoot(ctx context.Context, operation, name string, act
 // Append implements transport.Transport. After a failed fsync it still writes data, and then fails, so
 // that the caller can leave a record of the failure for other processes.
 func (t *Transport) Append(ctx context.Context, name string, data []byte) error {
+	return t.appendDespiteFailure(ctx, name, bytes.NewReader(data))
+}
+
+func (t *Transport) appendDespiteFailure(ctx context.Context, name string, content io.WriterTo) error {
 	return t.runInRoot(ctx, "append", name, func(root *openRoot) error {
 		if root.fileSystemErr != nil {
 			return root.fileSystemErr
 		}
-		return t.appendContent(root.Root, name, bytes.NewReader(data))
+		return t.appendContent(root.Root, name, content)
 	})
 }
 
 // AppendFrom appends each piece as content writes it, and holds no lock meanwhile. If content
-// fails, the pieces written so far remain.
+// fails, the pieces written so far remain. After a failed fsync it writes only to a file named transport.SyncFailureName.
 func (t *Transport) AppendFrom(ctx context.Context, name string, content io.WriterTo) error {
+	if filepath.Base(name) == transport.SyncFailureName {
+		return t.appendDespiteFailure(ctx, name, content)
+	}
 	return t.writeInRoot(ctx, "append", name, func(root *os.Root) error { return t.appendContent(root, name, content) })
 }
 
