@@ -7,8 +7,7 @@
 **Cause.** The append returned a loss, and left the stale flag to its caller. Several callers dropped the error, and the epoch entry had its
 own loop.
 
-**Fix.** One function appends to `lengths`. It creates `packs/failed-fsync` and sets the stale flag before it returns, through a new
-transport.
+**Fix.** One function appends to `lengths`. It creates `packs/failed-fsync` and sets the stale flag before it returns.
 
 **Test.** `TestOnlyRepairReturnsAServerToServiceAfterAFailedSync` fails the fsync of each append of a push, `maintain` and `repair` in turn.
 All 11 cases fail on 0.3. `TestFailedSyncSchedules` does it among concurrent commands, and reports the mutation that leaves the error to the

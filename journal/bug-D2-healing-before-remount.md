@@ -15,4 +15,4 @@ simulation reports the mutation that ignores the marker. The script passes.
 
 **Cost.** One more request in the first round trip of each load. The server needs an operator.
 
-**Not possible.** Noticing a `repair`, or a restart of `bkv-fileserver`, without a remount: the page cache and the disk give equal replies.
+**Not possible.** Noticing a `repair` without a remount: the page cache and the disk give equal replies.

@@ -7,7 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// A LossMarker is a directory whose existence says that the server has lost data. After the first two, some commit lacks
+// A LossMarker is a directory, or a file, whose existence says that the server has lost data. After the first two, some commit lacks
 // an object, so a push of release 0.3, which reads nothing back, relies on no object of an ancestor. The markers are not
 // derived data, so they are outside BucketsDirectory (I7).
 type LossMarker string
@@ -17,9 +17,9 @@ const (
 	AcceptedLossMarker LossMarker = PacksDirectory + "/accepted-loss"
 	// UnrepairedLossMarker exists from when a scrub cannot restore a commit until a whole pass lacks none.
 	UnrepairedLossMarker LossMarker = PacksDirectory + "/unrepaired-loss"
-	// SyncFailureMarker exists from a failed fsync of the length record until the next repair command. The server may
-	// return bytes that its disk lacks, so nothing returns it to service meanwhile.
-	SyncFailureMarker LossMarker = PacksDirectory + "/failed-fsync"
+	// SyncFailureMarker is a file that exists from a failed fsync of the length record until the next repair command. The
+	// server may return bytes that its disk lacks, so nothing returns it to service meanwhile.
+	SyncFailureMarker LossMarker = PacksDirectory + "/" + transport.SyncFailureName
 )
 
 // HasLossMarker reports whether marker exists. It is safe for concurrent use.
@@ -45,7 +45,7 @@ func (s *Server) DeleteLossMarker(ctx context.Context, marker LossMarker) error 
 func (s *Server) deleteMarker(ctx context.Context, path string) error {
 	err := s.Client.Delete(ctx, path)
 	if errors.Is(err, transport.ErrRejected) {
-		s.Warnf("the directory %s is outdated, and the server's administrator must delete it: %v", path, err)
+		s.Warnf("%s is outdated, and the server's administrator must delete it: %v", path, err)
 		return nil
 	}
 	return err

@@ -241,6 +241,22 @@ func TestMonitoringCheckSeesEveryUnsavedCommit(t *testing.T) {
 	})
 }
 
+func TestHealedPartialPushIsUnsavedUntilItIsReadBack(t *testing.T) {
+	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
+		lab := servers.CloneFrom()
+		SaveNewCommit(t, lab, "base")
+		servers.Servers[1].IsDown.Store(true)
+		CommitKey(t, lab, "key", "value")
+		ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+		servers.Servers[1].IsDown.Store(false)
+		MustReturn(servers.CloneFrom().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+		expectMonitoring(t, lab, false)
+		syncBranch(t, lab)
+		expectMonitoring(t, lab, true)
+	})
+}
+
 func TestLazyCloneCountsTheUnsavedCommitsOfAFullOne(t *testing.T) {
 	runOnSimulatedClock(t, "deferred history", 2, func(t *testing.T, servers *Remote) {
 		writer := servers.CloneFrom()
