@@ -13,6 +13,10 @@ would stay behind, the push runs replication first, and exits 5 if that has not 
 passes. Two tests require that other pushes do not wait. The simulation's model of release 0.1 has no replication, so seed 149 waited in
 vain; the model now skips the wait, as that release does.
 
+The first version ran only steps of 3 s under the lease. In 3 of 6,000 schedules (502524, 502694, 505029) those did not copy the push in time,
+as another client held the lease or the step was too short. The last step now ignores the lease and has 30 s. The three pass with that change,
+and `TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease` fails without it.
+
 **Cost.** Such a push waits for at least one maintenance step. A push to a lagging ref of several writers reads the other record back to
 the ref's last common move, up to 8 MiB.
 

@@ -107,13 +107,18 @@ func (r *Runner) RunInline(ctx context.Context) error {
 }
 
 // RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
-func (r *Runner) RunForTransfer(ctx context.Context) error {
+// With ignoresLease it runs a longer repair step instead, since the holder of the lease may be paused or slow.
+func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) error {
 	session, err := r.OpenSession()
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	_, err = r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
+	if !ignoresLease {
+		_, err = r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
+	} else if err = LoadServers(ctx, session); err == nil {
+		_, err = r.runRepairStep(ctx, session, 10*inlineDuration)
+	}
 	return err
 }
 

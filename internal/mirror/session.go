@@ -37,7 +37,7 @@ type Session struct {
 	// Local is the repository.
 	Local remote.Local
 	// Replicate, if not nil, runs one maintenance step in another session, which copies the pushes that a server has missed.
-	Replicate func(context.Context) error
+	Replicate func(ctx context.Context, ignoresLease bool) error
 
 	config Config
 	// maintenanceNeed accumulates until TakeMaintenanceNeed.

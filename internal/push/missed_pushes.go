@@ -23,9 +23,10 @@ var errMissedPush = errors.New(
 	"it has not yet received an earlier push of several refs, which must arrive whole; maintenance copies that, or run `bkv maintain`")
 
 // waitForReplication delays the push while its commit on some server would split an earlier push, and runs replication
-// meanwhile. After the retry timeout it excludes that server.
+// meanwhile. After the retry timeout it runs one step without the lease, and then excludes that server.
 func (p *pairPush) waitForReplication(ctx context.Context) {
 	backoff := p.Members[0].Client.StartBackoff()
+	var timeoutErr error
 	for attemptCount := 0; len(p.ListUsable()) == 2 && !p.isRefused(); attemptCount++ {
 		pending := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
 		for _, m := range p.Members {
@@ -36,18 +37,19 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 			return
 		}
 		p.AddMaintenanceNeed(mirror.MaintenanceNeed{IsDue: true})
-		if err := backoff.Wait(ctx, errMissedPush); err != nil {
+		if timeoutErr != nil {
 			for _, m := range lagging {
-				m.SetError(err)
+				m.SetError(timeoutErr)
 			}
 			return
 		}
+		timeoutErr = backoff.Wait(ctx, errMissedPush)
 		// The first wait suffices for a push that is still on its way to the second server.
 		if reliable.Sleep(ctx, GetTakeoverDelay(lagging[0], yieldFactor)) != nil {
 			return // the commit reports the cancellation
 		}
 		if attemptCount > 0 && p.Replicate != nil {
-			if err := p.Replicate(ctx); err != nil && ctx.Err() == nil {
+			if err := p.Replicate(ctx, timeoutErr != nil); err != nil && ctx.Err() == nil {
 				lagging[0].Warnf("cannot copy the pushes that it has missed: %v", err)
 			}
 		}

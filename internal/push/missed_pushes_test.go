@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -149,4 +151,22 @@ func (f *partialPushFixture) expectNoReplication(t *testing.T) {
 	if strings.Contains(string(MustReturn(os.ReadFile(filepath.Join(f.Roots[f.laggingIndex], remote.LengthsPath)))), lengthlog.CopyAuthor) {
 		t.Error("the push has waited for replication")
 	}
+}
+
+func TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		f.isDown[1].Store(false)
+		session := MustReturn(OpenSession(f.lab, "origin"))
+		defer session.Close()
+		held := lease.Lease{Session: session, Server: session.Members[0], Name: "lease", Timeout: time.Minute, MaxRenewalDuration: time.Hour}
+		release, isAcquired := held.Acquire(t.Context(), time.Second)
+		defer release()
+		if _, err := f.lab.Push(t.Context(), bkv.PushOptions{}); err != nil || !isAcquired {
+			t.Errorf("push = %v with isAcquired = %v, expected no error and true", err, isAcquired)
+		}
+		if err := f.checkAtomicity(); err != nil {
+			t.Error(err)
+		}
+	})
 }
