@@ -163,8 +163,11 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 
 func (p *process) newOptions() bkv.Options {
 	w, clockOffset, sizes := p.world, p.client.clockOffset, p.world.sizes
-	// The values are far below the default, and would have no deltas or reuse paths. Schedules with large parts send some whole.
-	if sizes.ReadBack = 1; sizes.Part > 1000 {
+	// The values are far below the default, and would have no deltas or reuse paths. Schedules with large parts send some whole,
+	// and a third of them have the default.
+	if sizes.ReadBack = 1; sizes.Part > 1000 && sizes.CheckpointInterval == 5000 {
+		sizes.ReadBack = 0
+	} else if sizes.Part > 1000 {
 		sizes.ReadBack = 600
 	}
 	options := bkv.Options{Author: p.name, GetTime: func() time.Time { return time.Now().Add(clockOffset) }}
