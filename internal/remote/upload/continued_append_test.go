@@ -1,0 +1,91 @@
+package upload_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+var errReset = errors.New("connection reset")
+
+// shortConnectionTransport ends each write after maxLength bytes, and passes those of an append through editPrefix.
+type shortConnectionTransport struct {
+	transport.Transport
+	maxLength  int
+	editPrefix func(prefix []byte) []byte
+}
+
+func (s shortConnectionTransport) Append(ctx context.Context, path string, data []byte) error {
+	if len(data) <= s.maxLength {
+		return s.Transport.Append(ctx, path, data)
+	}
+	return errors.Join(s.Transport.Append(ctx, path, s.editPrefix(data[:s.maxLength])), errReset)
+}
+
+func (s shortConnectionTransport) Replace(ctx context.Context, path string, data []byte) error {
+	if len(data) > s.maxLength {
+		return errReset
+	}
+	return s.Transport.Replace(ctx, path, data)
+}
+
+func cloneOnShortConnections(r *Remote, maxLength int, editPrefix func([]byte) []byte) *bkv.Repository {
+	return r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+		return shortConnectionTransport{server, maxLength, editPrefix}
+	}).OpenClone(false)
+}
+
+func keepPrefix(prefix []byte) []byte { return prefix }
+
+func TestPushEndsAlthoughNoConnectionOutlastsAnObject(t *testing.T) {
+	for name, editPiece := range map[string]func([]byte) []byte{
+		"intact pieces":               keepPrefix,
+		"a power loss zeroes a piece": func(prefix []byte) []byte { return make([]byte, len(prefix)) },
+		"a late write follows one":    func(prefix []byte) []byte { return append(slices.Clone(prefix), "late"...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				var pieceCount atomic.Int64
+				lab := cloneOnShortConnections(r, 30_000, func(prefix []byte) []byte {
+					if pieceCount.Add(1) == 7 { // after four whole attempts, and two pieces of the first continued one
+						return editPiece(prefix)
+					}
+					return prefix
+				})
+				content := generateValue(1, 250_000)
+				CommitKey(t, lab, "table", content)
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+				r.ExpectSaved(lab)
+			})
+		})
+	}
+}
+
+func TestRepairReplacesAnExtentThatNoConnectionOutlasts(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		lab, content := r.CloneThrough(NewFastLink()), generateValue(1, 250_000)
+		CommitKey(t, lab, "table", content)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		operator := cloneOnShortConnections(r, 30_000, keepPrefix)
+		CorruptValue(t, r.GlobFiles(0, "packs/*.data"), content[1000:1032])
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		r.ExpectSaved(lab)
+	})
+}
+
+func TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		lab := cloneOnShortConnections(r, 30_000, keepPrefix)
+		CommitRandomValues(t, lab, "data", 5000, 20)
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		_, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
+		knownissue.ExpectFailure(t, "KB27", "connection reset", err)
+	})
+}

@@ -1,0 +1,24 @@
+# KB27: a transfer never ends if no connection outlasts an object (partly open)
+
+**Found** by the measurements on bad links; 0.3 listed it as a limit.
+
+**Showed as** a push of one value of 250 KB that never ended on connections cut after 200 KB.
+
+**Cause.** An interrupted append was repeated whole, and one record cannot be split into parts.
+
+**Fix.** After four interruptions, `sendWithContinuation` sends only the bytes beyond the file's size. Once the last piece is acknowledged,
+it reads the whole range back, and commits the offset that it has compared (I3). It starts again if every byte has arrived without a
+reply, as that fsync may have failed.
+
+**Tests.** `TestPushEndsAlthoughNoConnectionOutlastsAnObject`, also with a zeroed piece and a late write, and
+`TestRepairReplacesAnExtentThatNoConnectionOutlasts` fail without the continuation. `repro_short_connections.py` passes. A build that
+continues from the first interruption ran the seeds 0:3000 without a violation of I3. One of them failed in a read of a provisional head
+after a power loss, where the failing command had continued no append. The simulation's `splitRecords` no longer assumes a marker in each append.
+
+**Tried.** A prototype located the append by its marker after the read-back, and so committed a late, unsynced copy in 4 of 2,000 schedules.
+
+**Cost.** One download of each continued append.
+
+**Still open.** An index file is written by one atomic replace, which cannot be continued. On such a link, maintenance fails with exit 5 or 6,
+and leaves the index to other clients. Pushes and reads are unaffected. `TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile` is the
+expected failure. A fix needs index files that are appended, or split by the link's limit; neither was built.
