@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
@@ -195,7 +196,9 @@ func (u *UnsavedSearch) queryRemotes(ctx context.Context, commits []object.Hash)
 	var readErr error
 	for _, reader := range u.readers {
 		states, err := reader.readStates(ctx, commits)
-		readErr = errors.Join(readErr, err)
+		if !errors.Is(err, failure.ErrInvalid) { // A URL that holds no remote has no commit.
+			readErr = errors.Join(readErr, err)
+		}
 		for index, state := range states {
 			if state.redundancy > u.states[commits[index]].redundancy {
 				u.states[commits[index]] = state
