@@ -118,7 +118,7 @@ func TestLeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict(t *testing.T) 
 					CommitKey(t, other, "first", "1")
 					MustSucceed(SwitchTo(t.Context(), other, "other"))
 					PushCommits(t, other, "later", laterPushCount, 1)
-					MustReturn(other.Maintain(t.Context(), ""))
+					MustReturn(other.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				}
 				leader.finishSync()
 				if !errors.Is(author.err, bkv.ErrConflict) || author.result.Status != bkv.PushRefused || leader.err != nil {

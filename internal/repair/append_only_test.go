@@ -65,7 +65,7 @@ func TestAppendOnlyPairReplicatesAfterAnAbandonedPush(t *testing.T) {
 	PushPartially(t, other, "partial")
 	servers.Servers[1].IsDown.Store(false)
 
-	MustReturn(servers.CloneLazily().Maintain(t.Context(), ""))
+	MustReturn(servers.CloneLazily().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	servers.ExpectIntact(other)
 	for index := range servers.Servers {
 		if markers := servers.GlobFiles(index, "packs/*.retained"); len(markers) != 1 {

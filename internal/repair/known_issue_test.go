@@ -59,7 +59,7 @@ func TestKnownIssueTruncateFromBeforeARestoreCutsAPausedPush(t *testing.T) {
 			pause.Do(func() {
 				backup := servers.BackUp(0)
 				servers.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
-				MustReturn(operator.Maintain(t.Context(), ""))
+				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 				servers.Servers[0].ClockOffset.Store(0)
 				servers.ReplaceDisk(0, backup)
 			})
