@@ -96,10 +96,14 @@ func deriveDirectory(location string) string {
 	return parsed.Hostname()
 }
 
+// isSameFile does not touch leftPath, whose disk may hang, unless rightPath exists.
 func isSameFile(leftPath, rightPath string) bool {
-	left, leftErr := os.Stat(leftPath)
-	right, rightErr := os.Stat(rightPath)
-	return leftErr == nil && rightErr == nil && os.SameFile(left, right)
+	right, err := os.Stat(rightPath)
+	if err != nil {
+		return false
+	}
+	left, err := os.Stat(leftPath)
+	return err == nil && os.SameFile(left, right)
 }
 
 func newRemoteCommand(a *app) *cobra.Command {
