@@ -82,7 +82,7 @@ func (p *pairPush) lacksPeerHead(ctx context.Context, m *mirror.Member, headInde
 
 // flagSingleCopy sets remote.FlagSingleCopy for the next entries of m if it is the only usable server of a pair.
 func (p *pairPush) flagSingleCopy(m *mirror.Member) {
-	if !p.IsEveryServerUsable() {
+	if len(p.ListUsable()) != m.State.Format.Count { // an upload may be using the views
 		p.attempts[m].flags |= remote.FlagSingleCopy
 	}
 }

@@ -13,7 +13,8 @@ import (
 // two pushes during alternating outages could permanently give the tag a different commit on each server.
 func (p *pairPush) withholdTag(m *mirror.Member) bool {
 	first := p.GetPeer(m)
-	if m.GetFormat().Index == 0 || (first != nil && first.GetError() == nil && p.attempts[first].hasHeads()) {
+	// The upload to m may be using its view.
+	if m.State.Format.Index == 0 || (first != nil && first.GetError() == nil && p.attempts[first].hasHeads()) {
 		return false
 	}
 	p.withheldTag = p.attempts[m].findNewTag()

@@ -81,7 +81,7 @@ func TestChangedValueIsReadableAlthoughAnOlderVersionIsCorrupt(t *testing.T) {
 				MustSucceed(lab.PutBytes(t.Context(), "table", []byte(sibling)))
 			}
 			CommitKey(t, lab, test.key, test.newValue)
-			if sent := ExpectPush(t, lab, bkv.PushSaved, nil).DataBytes; sent > 2*700_000 {
+			if sent := ExpectPush(t, lab, bkv.PushSaved, nil).DataBytes; sent > 2*700_000 && GetDefaultFormat() > 1 { // format 1 has no reuse paths
 				t.Errorf("the push sent %d bytes, expected only the new and the corrupt chunks", sent)
 			}
 			expectValueOnEachServer(t, servers, test.key, test.newValue)

@@ -124,7 +124,7 @@ func (s *sender) checkParts(ctx context.Context, usedParts map[int32]bool) error
 	indexes := map[object.Hash]int32{}
 	for _, index := range slices.Sorted(maps.Keys(usedParts)) {
 		if _, isChecked := s.isCorruptPart.Load(index); !isChecked && !s.parts[index].IsVerified {
-			key := object.ComputeHash(object.KindBlob, s.parts[index].Slice.Append(nil))
+			key := object.ComputeHash(object.KindBlob, s.parts[index].Append(nil))
 			keys, indexes[key] = append(keys, key), index
 		}
 	}
