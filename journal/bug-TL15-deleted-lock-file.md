@@ -10,4 +10,4 @@
 
 **Test.** The tests of TL14 cover it. The script passes.
 
-**Cost.** A deletion between the check and the write is not caught, nor that of another lock while it is held.
+**Cost.** A deletion between the check and the write is not caught, nor that of the manifest's lock during a commit.

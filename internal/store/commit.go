@@ -15,7 +15,8 @@ import (
 // transaction is everything that one commit changes.
 type transaction struct {
 	edit
-	refUpdates  []RefUpdate // checked against the state before the commit
+	refUpdates  []RefUpdate         // checked against the state before the commit
+	conditions  []func(State) error // also checked against that state
 	skipSync    bool
 	replacement *runReplacement
 }
@@ -70,6 +71,11 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 	}
 	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {
 		return false, err
+	}
+	for _, checkState := range t.conditions {
+		if err := checkState(current.state); err != nil {
+			return false, err
+		}
 	}
 	if err := s.writer.checkOwnership(); err != nil {
 		return false, err

@@ -46,6 +46,11 @@ func WithMetadata(name string, value []byte) UpdateOption {
 	return func(t *transaction) { t.pairs = append(t.pairs, pair{[]byte(metadataKeyPrefix + name), value}) }
 }
 
+// WithCondition makes an update fail, and change nothing, if checkState returns an error for the state before it.
+func WithCondition(checkState func(State) error) UpdateOption {
+	return func(t *transaction) { t.conditions = append(t.conditions, checkState) }
+}
+
 // UpdateRefs flushes the written objects and applies updates, atomically and durably. Every Old is
 // compared with the state before the call. After an error nothing has changed, unless the disk
 // failed twice after the updates became visible, which the error then says.
