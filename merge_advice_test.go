@@ -80,3 +80,30 @@ func TestAdviceExcludesOnlyTheLabsThatMissedTheChangeOfMain(t *testing.T) {
 		}
 	}
 }
+
+// One lab has pulled main's first change and never written the key. The other makes main's second change itself.
+func TestAdviceMergesAlthoughTheConflictNamesNoHead(t *testing.T) {
+	conflictCount := 0
+	for seconds := range int64(24) {
+		ctx, repository := t.Context(), initRepositoryAt(t, &seconds)
+		for _, gain := range []string{"0", "2", "1"} {
+			commitKey(t, repository, "gain", gain)
+		}
+		for _, lab := range [][3]string{{"lab/outdated", "main~1", "run"}, {"lab/equal", "main~2", "gain"}} {
+			mustReturn(repository.SwitchToNewBranch(ctx, lab[0], lab[1]))
+			commitKey(t, repository, lab[2], "1")
+		}
+		mustReturn(repository.Switch(ctx, "main"))
+		result, err := repository.Merge(ctx, []string{"lab/*"}, MergeOptions{})
+		if errors.Is(err, ErrConflict) {
+			conflictCount++
+			_, err = repository.Merge(ctx, []string{"lab/*"}, MergeOptions{Exclude: result.ConflictingBranches})
+		}
+		if err != nil || len(result.ConflictingBranches) > 1 {
+			t.Errorf("time %d: the merge without %q returned %v", seconds, result.ConflictingBranches, err)
+		}
+	}
+	if conflictCount == 0 {
+		t.Error("no order of the heads conflicts")
+	}
+}

@@ -76,7 +76,7 @@ func (r *Repository) findFirstBranches(ctx context.Context, moves []fetch.Server
 			case first == nil || first.EntryID == move.EntryID && !strings.HasPrefix(first.Name, branchNamespace):
 				firstBranches[commit], firstMoves[commit] = branch, move
 			case !isBranch:
-			case first.EntryID == move.EntryID, !isAdded[first.Commit], first.Commit == move.Commit && move.Time < first.Time:
+			case first.EntryID == move.EntryID, !isAdded[first.Commit], move.Time < first.Time:
 				// This branch need not have pulled the commit. Its own push may have reached this server late.
 				firstBranches[commit] = unknownBranch
 			}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -78,5 +79,19 @@ func TestEditsOfDifferentSectionsAreNotEqualEdits(t *testing.T) {
 		pulled := f.addCommit(formatSections("yes", "no", "yes"), root)
 		a, b := f.addCommit(formatSections("no", "yes", "yes"), root), f.addCommit(formatSections("yes", "yes", "yes"), pulled)
 		f.expectContents(f.mustMerge(options, f.addCommit(formatSections("yes", "no", "no"), pulled), a, b), formatSections("no", "yes", "no"))
+	}
+}
+
+func TestRevertOfOneEqualNumberDoesNotUndoItsOtherSpelling(t *testing.T) {
+	f := newFixture(t)
+	options := Options{Rules: rules.Set{{Pattern: "k", Strategy: rules.CSV, KeyColumns: []string{"id"}, IsNumeric: true}}}
+	root := f.addCommit(contents{"k": "id,v\n1,1.00\n2,0\n"})
+	for range 48 {
+		changed := f.addCommit(contents{"k": "id,v\n1,1.50\n2,0\n"}, root)
+		main, a := f.addCommit(f.contents[root], changed), f.addCommit(contents{"run": "1"}, changed)
+		result, err := f.runMerge(options, main, a, f.addCommit(contents{"k": "id,v\n1,1.5\n2,7\n"}, root))
+		if f.check(err); result.Status != StatusConflict && !strings.Contains(f.readTree(result.Tree)["k"], "1,1.5") {
+			t.Fatalf("merged to %q", f.readTree(result.Tree))
+		}
 	}
 }

@@ -116,15 +116,15 @@ func (m *merger) compareVersions(ctx context.Context, rule *rules.Rule, oldRef, 
 		} else if rule.Strategy == rules.Union {
 			location += *cmp.Or(difference.Old, difference.New)
 		}
-		edits.replaced[newElementState(location, difference.Old)] = true
-		edits.set[newElementState(location, difference.New)] = true
+		edits.replaced[newElementState(rule, location, difference.Old)] = true
+		edits.set[newElementState(rule, location, difference.New)] = true
 	}
 	return edits, nil
 }
 
-func newElementState(location string, text *string) elementState {
+func newElementState(rule *rules.Rule, location string, text *string) elementState {
 	if text == nil {
 		return elementState{location: location, isAbsent: true}
 	}
-	return elementState{location: location, text: *text}
+	return elementState{location: location, text: rule.NormalizeValue(*text)}
 }

@@ -138,6 +138,27 @@ func TestLastWriteSurvivesBasesWhoseValuesDependOnTheMergeOrder(t *testing.T) {
 	f.expectContents(f.mustMerge(Options{}, labs[1], labs[0]), contents{"k": "ok"})
 }
 
+// Here the deeper bases and their parents each follow one write, and no real merge contradicts that.
+func TestLastWriteOfAKeyWithTwoValuesSurvivesRegularBases(t *testing.T) {
+	f := newFixture(t)
+	commits := map[int]object.Hash{0: f.addCommit(contents{"k": "ok"})}
+	for _, next := range []struct {
+		number, parent, otherParent int
+		text                        string // empty for a merge
+	}{
+		{1, 0, 0, "faulty"}, {2, 0, 0, "faulty"}, {6, 1, 0, ""}, {7, 2, 0, "ok"}, {9, 1, 7, ""}, {10, 6, 7, ""}, {15, 9, 0, "ok"},
+		{19, 2, 1, ""}, {21, 19, 10, ""}, {23, 19, 9, ""}, {29, 15, 23, ""}, {33, 29, 10, ""}, {35, 21, 33, ""}, {38, 35, 0, "faulty"},
+		{40, 15, 21, ""}, {43, 40, 29, ""}, {45, 40, 38, ""}, {46, 43, 38, ""}, {47, 43, 45, ""},
+	} {
+		if next.text == "" {
+			commits[next.number] = f.addCommit(nil, f.mustMerge(Options{}, commits[next.parent], commits[next.otherParent]))
+		} else {
+			commits[next.number] = f.addCommit(contents{"k": next.text}, commits[next.parent])
+		}
+	}
+	f.expectContents(f.mustMerge(Options{}, commits[46], commits[47]), contents{"k": "faulty"})
+}
+
 // The second day's merges have the two long branches as the bases of their bases.
 func TestMergeAfterALongDivergenceDoesNotReadItsCommits(t *testing.T) {
 	const commitCount = 600

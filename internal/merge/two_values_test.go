@@ -10,7 +10,10 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 )
 
-var twoValueCount = flag.Uint64("two-value-histories", 45, "number of histories in TestKeysWithTwoValuesMergeAsByTheFullRecursion")
+var (
+	twoValueCount = flag.Uint64("two-value-histories", 45, "number of histories in TestKeysWithTwoValuesMergeAsByTheFullRecursion")
+	valueCount    = flag.Int("values", 2, "number of values of each key in that test")
+)
 
 // Equal writes and reverts make a merge's value depend on the order of earlier merges. The history is made, and each
 // merge repeated, with maxProjectedKeyCount 0, which recurses to the first commit as releases 0.1 to 0.3 do.
@@ -29,7 +32,7 @@ func TestKeysWithTwoValuesMergeAsByTheFullRecursion(t *testing.T) {
 			for index := range heads {
 				edits := contents{}
 				for range keyCount / (3 + 3*(seed%3)) {
-					edits[fmt.Sprint(random.IntN(keyCount))] = fmt.Sprint(random.IntN(2))
+					edits[fmt.Sprint(random.IntN(keyCount))] = fmt.Sprint(random.IntN(*valueCount))
 				}
 				heads[index] = f.addCommit(edits, heads[index])
 			}

@@ -38,6 +38,14 @@ func (s Set) FindForComparison(key string) *Rule {
 	return nil
 }
 
+// NormalizeValue returns one text for all the values of a cell or field that r treats as equal numbers.
+func (r *Rule) NormalizeValue(text string) string {
+	if r.IsNumeric {
+		return normalizeCell(text)
+	}
+	return text
+}
+
 // CompareUniqueLines returns the lines that only one of two versions has, once, in its section. Column holds the
 // section's heading. It ignores moves, and lines that a version repeats there, which no text identifies.
 func CompareUniqueLines(oldData, newData []byte) (differences []Difference, _ error) {

@@ -11,6 +11,13 @@ import (
 func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 	baseNames, sideNames := p.base.rows.names, p.side.rows.names
 	sharedCount := min(len(baseNames), len(sideNames))
+	// Rows that are numbered downwards keep their keys' positions from the end.
+	isDescending := !slices.Equal(baseNames[:sharedCount], sideNames[:sharedCount])
+	if isDescending {
+		baseNames, sideNames = slices.Clone(baseNames), slices.Clone(sideNames)
+		slices.Reverse(baseNames)
+		slices.Reverse(sideNames)
+	}
 	if len(p.base.keyIndexes) == 0 || p.isCombined || p.hasRepeatedKeys() || sharedCount == 0 ||
 		!slices.Equal(baseNames[:sharedCount], sideNames[:sharedCount]) {
 		return nil
@@ -22,6 +29,10 @@ func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 		return nil
 	}
 	base, side := p.readAlignedRows(func(string) string { return "" })
+	if isDescending {
+		slices.Reverse(base)
+		slices.Reverse(side)
+	}
 	hunks := diffByIndex(base, side)
 	matches, cost := alignRows(base, side, hunks)
 	if cost == countEditedRows(hunks) && !isIndex {

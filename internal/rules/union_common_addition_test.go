@@ -15,7 +15,11 @@ func TestLineThatBothSidesAddedToAReorderedListIsWrittenOnce(t *testing.T) {
 	if merged, err := mergeWords("114 107", "114 107 128 142", "107 114 128 150"); err != nil || merged != "107 114 128 150 142" {
 		t.Errorf("the list merged to %q, %v", merged, err)
 	}
-	if merged, err := mergeWords("b=1 a=1", "b=1 a=1 x:1 y:1", "a=1 b=1 x:1 z:1"); err == nil && strings.Count(merged, "x:1") != 1 {
-		t.Errorf("the settings merged to %q", merged)
+	if merged, err := mergeWords("b=1 a=1", "b=1 a=1 x:1 y:1", "a=1 b=1 x:1 z:1"); err == nil || !strings.Contains(err.Error(), `both added "x:1"`) {
+		t.Errorf("the settings merged to %q, %v; expected a conflict", merged, err)
+	}
+	const base = "S-767 S-798 S-595 S-767"
+	if merged, err := mergeWords(base, base+" S-156 S-157", "S-595 S-767 S-767 S-798 S-325 S-156 S-481"); err == nil && strings.Count(merged, "S-156") != 1 {
+		t.Errorf("the list with a repeated item merged to %q", merged)
 	}
 }
