@@ -7,7 +7,8 @@ result was final, or a corrupt header had kept the object off the list.
 
 **Cause.** The list of corrupt objects was the only protection, and was applied after the verdict.
 
-**Fix.** No result depends on that list now: the push [sends or reads back](bug-KB13-new-value-unreadable.md) whatever a changed value needs.
+**Fix.** A changed value no longer depends on that list: the push [sends or reads back](bug-KB13-new-value-unreadable.md) whatever a changed value needs.
+The rewrite of other objects [now precedes the verdict](bug-TP2-sync-ignores-findings.md).
 `rewriteCorruptObjects` also dropped an object from the list if its local read failed, and now keeps it. `AddUpload` still evicts the
 samples of the oldest of 1,024 unsaved uploads, but their commits stay in `UnsavedCommits`, which has no limit.
 

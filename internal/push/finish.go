@@ -22,7 +22,7 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	p.excludeStale()
 	p.abortFailed()
 	for _, m := range p.ListUsable() {
-		p.flagSingleCopy(m) // it reads the views of both servers, which the concurrent steps modify
+		p.flagSingleCopy(m)
 	}
 	holders := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return !p.attempts[m].hasHeads() })
 	p.RunOn(ctx, holders, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].confirm(ctx) })
