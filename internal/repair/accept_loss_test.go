@@ -326,3 +326,17 @@ func TestAcceptedLossOfATreeNodeKeepsTheKeysOfTheOtherNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestBranchKeepsAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	head := commitVersions(t, lab, "first", "lost")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	MustSucceed(SwitchTo(t.Context(), lab, "experiment"))
+	commitVersions(t, lab, "later")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	corruptVersion(servers, "lost", 0, 1)
+
+	acceptLoss(servers)
+	ExpectRevision(t, servers.CloneLazily(), "origin/main", head)
+}

@@ -13,7 +13,7 @@ import (
 // restoreEarlierHeads restores the heads that no server's refs show any more. While a server is intact it
 // has every saved head (I8), so maintenance looks for them only if both have lost data.
 func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
-	if !s.mode.isCommand() && s.hadIntactServer && len(r.scrub.LostHeads) == 0 {
+	if !s.mode.isCommand() && s.hadIntactServer && len(r.storedLostHeads) == 0 {
 		return nil
 	}
 	candidates, err := s.listEarlierHeads(ctx, r)
@@ -46,7 +46,7 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 		if candidates, err = salvageHeads(ctx, r); err != nil {
 			return nil, err
 		}
-		for _, lost := range r.scrub.LostHeads {
+		for _, lost := range r.storedLostHeads {
 			candidates = append(candidates, newCandidate(r, lost.Name, lengthlog.Ref{Head: lost.Commit, Slice: lost.Slice}))
 		}
 	}

@@ -1,8 +1,10 @@
 package repair_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -82,6 +84,10 @@ func TestEveryCloneKeepsAServerOutOfServiceForAHeadThatOneCloneKnows(t *testing.
 			restoreBackups()
 			ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
 
+			// Earlier releases keep a server stale only for a missing commit in the scrub cursor.
+			if cursor := MustReturn(os.ReadFile(servers.GlobFiles(0, "buckets/cursors/scrub")[0])); !bytes.Contains(cursor, []byte(`"Missing":[{`)) {
+				t.Errorf("the scrub cursor lists no missing commit: %q", cursor)
+			}
 			MustSucceed(RunMaintenanceStep(t.Context(), other))
 			ExpectRepair(t, other, bkv.RepairOptions{}, bkv.ErrCorrupt)
 			if servers.GetHealth(0) != bkv.ServerLost || servers.GetHealth(1) != bkv.ServerLost {

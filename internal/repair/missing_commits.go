@@ -41,7 +41,7 @@ func (s *step) classifyMissing(ctx context.Context, r *replica) error {
 		return err
 	}
 	ancestors = slices.DeleteFunc(ancestors, func(commit *inventoryCommit) bool {
-		return commit.isLost() && s.acceptedLosses[getLostCommitID(commit.hash)]
+		return commit.isLost() && s.acceptedLosses[getLostObjectID(commit.hash)]
 	})
 	cursor := &r.scrub
 	if cursor.HasMoreMissing {

@@ -48,6 +48,8 @@ type replica struct {
 	wrongDeltas map[lengthlog.Slice][]object.Hash
 	// lostHeads are the heads that the step could not give the server.
 	lostHeads map[remote.Head]error
+	// storedLostHeads is the content of the file lostHeadsName.
+	storedLostHeads []lostHead
 	// lostHeadLinks lead to the slices on this server that were said to hold a lost head of either server.
 	lostHeadLinks []remote.Link
 }
@@ -65,6 +67,9 @@ func (s *step) openReplica(ctx context.Context, server *remote.Server) (r *repli
 		return nil, err
 	}
 	if r.scrub, err = readScrubCursor(ctx, server); err != nil {
+		return nil, err
+	}
+	if err := r.readLostHeads(ctx); err != nil {
 		return nil, err
 	}
 	return r, r.refresh(ctx)

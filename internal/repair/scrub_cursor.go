@@ -53,8 +53,6 @@ type scrubCursor struct {
 	// LostHeadCount is the number of commits, other than Missing, that the last step could not restore as
 	// heads of a stale server. It is only reported.
 	LostHeadCount int `json:",omitempty"`
-	// LostHeads are those of the heads that no server shows. Every step requires them, since only one clone may know them.
-	LostHeads []lostHead `json:",omitempty"`
 	// StepTime is when the last step ended, on its client's clock, and StepBytes is what it hashed.
 	StepTime  time.Time
 	StepBytes int64
@@ -69,12 +67,6 @@ type missingCommit struct {
 	// Cause says which object is unavailable.
 	Cause        string
 	Reachability reachability `json:",omitzero"`
-}
-
-// lostHead is a head with the slice of the scrubbed server that once held it, or zero.
-type lostHead struct {
-	remote.Head
-	Slice lengthlog.Slice
 }
 
 // readScrubCursor returns the server's cursor. If that is not valid, the result is at the start of a pass.

@@ -84,6 +84,14 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 			{"I4: do not repeat an unacknowledged append", "^I9: .* marks an intact server",
 				"internal/remote/append_record.go", "if a.unacknowledged != nil", "a.unacknowledged = nil"},
 		},
+		firstLastCopySeed: {
+			{"last copy: roll back after a loss", "^last copy: a command has removed",
+				"internal/remote/retained_packs.go", "packInfos, _, err := s.ListPackFiles(", "return nil"},
+			{"accepted loss: discard the descendants of an incomplete commit", "^accepted loss: .* intact commit",
+				"internal/repair/head_selector.go", "if r.peer == nil || r.server.IsStale()", "return true, nil"},
+			{"accepted loss: drop the commits behind a lost one", "^accepted loss: no ref",
+				"internal/repair/accept_loss.go", "for queue := heads;", "return nil, nil"},
+		},
 		firstReportSeed: {
 			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
 				"internal/fetch/known_heads.go", "lost, err := ListLostHeads(", "return nil, nil"},

@@ -95,6 +95,8 @@ func TestFailedSyncSchedules(t *testing.T) {
 
 func TestReportSchedules(t *testing.T) { runSchedules(t, firstReportSeed, firstReportSeed+200) }
 
+func TestLastCopySchedules(t *testing.T) { runSchedules(t, firstLastCopySeed, firstLastCopySeed+200) }
+
 func runSchedules(t *testing.T, first, end uint64) {
 	var (
 		workers        errgroup.Group
@@ -136,7 +138,9 @@ func runSchedules(t *testing.T, first, end uint64) {
 	}
 	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
 	required, minSeedCount := requiredCoverage, uint64(400)
-	if first >= firstReportSeed {
+	if first >= firstLastCopySeed {
+		required, minSeedCount = []string{"fault: lost end of the record", "fault: objects lost on every server"}, 200
+	} else if first >= firstReportSeed {
 		required, minSeedCount = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}, 200
 	} else if first >= firstFailedSyncSeed {
 		required, minSeedCount = []string{"fault: failed fsync", "fault: failed fsync with a lost reply", "recovery: failed fsync without a loss"}, 200
