@@ -110,3 +110,20 @@ func TestShortMarkerDoesNotHideTheLossOfACompletedPack(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairUndoesTheRollbackOfARetainedPack(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	operator, lab := servers.CloneLazily(), servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	backup := servers.BackUp(0)
+	PushCommits(t, lab, "run", 3, 2)
+	analyst := servers.CloneLazily()
+	servers.RestoreFiles(0, backup, "lengths")
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+
+	// This is the rollback of a release that does not know the marker.
+	servers.RestoreFiles(0, backup, "packs/*.data")
+	servers.RestoreFiles(0, backup, "packs/*.index")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	expectValues(servers, "main", ReadAllValues(t, lab, "main"))
+}

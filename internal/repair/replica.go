@@ -167,9 +167,6 @@ func (r *replica) rollBackAbandoned(ctx context.Context) error {
 	if err := r.server.AppendPeerPosition(ctx, lengthlog.Position{}); err != nil {
 		return err
 	}
-	if err := r.server.RetainRestoredPacks(ctx); err != nil {
-		return err
-	}
 	err := r.server.RollBackAbandoned(ctx, true)
 	if err == nil {
 		err = r.server.RollBackUndecided(ctx)
