@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tree"
@@ -339,4 +340,20 @@ func TestBranchKeepsAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T)
 
 	acceptLoss(servers)
 	ExpectRevision(t, servers.CloneLazily(), "origin/main", head)
+}
+
+func TestFullCloneAfterTheAcceptedLossOfAnAncestor(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	lost := commitVersions(t, lab, "lost")
+	commitVersions(t, lab, "later")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	corruptObject(servers, lost, 0)
+	acceptLoss(servers)
+
+	clone, _, err := bkv.Clone(t.Context(), servers.URLs, t.TempDir(), bkv.CloneOptions{Options: servers.Options})
+	if err == nil {
+		MustSucceed(clone.Close())
+	}
+	knownissue.ExpectFailure(t, "KB12", lost.String(), err)
 }
