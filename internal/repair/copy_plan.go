@@ -81,14 +81,22 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 		target: target, startTime: time.Now(), held: map[lengthlog.ID]*closureSlice{},
 		nodes: map[lengthlog.ID]*planNode{}, bySlice: map[sourceSlice]*planNode{},
 	}
-	isReached := map[lengthlog.ID]bool{}
+	// A link may name the slice of a descendant of its commit. So each other link to an unavailable commit is tried too.
+	isTried := map[reference]bool{}
 	hashes := map[lengthlog.ID]object.Hash{}
 	for pending := slices.Clone(roots); len(pending) > 0; {
+		var postponed []reference
+		isPending := map[lengthlog.ID]bool{}
 		pending = slices.DeleteFunc(pending, func(next reference) bool {
-			wasReached := isReached[next.Commit]
-			isReached[next.Commit] = true
 			hashes[next.Commit] = cmp.Or(hashes[next.Commit], next.hash)
-			return wasReached
+			if isTried[next] || p.held[next.Commit] != nil || p.nodes[next.Commit] != nil {
+				return true
+			} else if isPending[next.Commit] {
+				postponed = append(postponed, next)
+				return true
+			}
+			isTried[next], isPending[next.Commit] = true, true
+			return false
 		})
 		held, err := target.findClosureSlices(ctx, listCommitIDs(pending))
 		if err != nil {
@@ -100,11 +108,17 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 		if err != nil {
 			return nil, err
 		}
-		pending = nil
+		pending = postponed
 		for _, node := range added {
 			pending = append(pending, listReferences(node.source, node.info)...)
 		}
 	}
+	isListed := map[lengthlog.ID]bool{}
+	p.unavailable = slices.DeleteFunc(p.unavailable, func(next reference) bool {
+		wasListed := isListed[next.Commit]
+		isListed[next.Commit] = true
+		return wasListed || p.nodes[next.Commit] != nil
+	})
 	for index := range p.unavailable {
 		p.unavailable[index].hash = hashes[p.unavailable[index].Commit]
 	}
