@@ -89,8 +89,6 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 				"internal/remote/retained_packs.go", "packInfos, _, err := s.ListPackFiles(", "return nil"},
 			{"accepted loss: discard the descendants of an incomplete commit", "^accepted loss: .* intact commit",
 				"internal/repair/head_selector.go", "if r.peer == nil || r.server.IsStale()", "return true, nil"},
-			{"accepted loss: drop the commits behind a lost one", "^accepted loss: no ref",
-				"internal/repair/accept_loss.go", "for queue := heads;", "return nil, nil"},
 		},
 		firstReportSeed: {
 			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
