@@ -17,7 +17,8 @@ A cancels its offer and reports the conflict, and B then pushes the merge with A
 `TestSyncReportsNoConflictIfALeaderHasPublishedItsOffer` and `TestConflictedSyncReportsAnOfferThatItCannotCancel` cover the other outcomes.
 
 **Cost.** A sync that has offered a commit and then conflicts makes three more barriers and one more entry on each server. That entry can make a leader
-repeat its merge. Such a repetition was not measured in a storm.
+repeat its merge. With 30 lazy syncs of one branch over HTTP, with faults and without conflicts, ten alternating rounds on a loaded machine had a p99 of 2.3 to 4.8 s
+(median 2.8), against 2.7 to 3.5 s (median 3.1) before. A storm with conflicts was not measured.
 
 **What remains.**
 - A sync that cannot reach a server cannot cancel there. In one history a leader is about to merge its offer on that server, and in another none is; the
