@@ -12,4 +12,7 @@ problem, also after a fetch has failed to push it back. Any other gives a warnin
 **Test.** `TestVerifyAndRemoteStatusReportALostHead` fails on 0.3, and `TestReportSchedules` reports the mutation that skips the comparison.
 Both scripts pass.
 
+**Found later by the simulation** (seed 2000000002568): a push of another ref deleted the known ref of the lost head, after which `verify` only
+warned. A push now keeps that evidence. `TestPushOfAnotherBranchKeepsTheEvidenceOfALostHead` fails without that.
+
 **Cost.** After a new epoch, they read the commits since the clone's last fetch of each branch.

@@ -2,10 +2,12 @@ package tracking
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
@@ -47,4 +49,37 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 		m.State.CheckedEpoch = epochs[index]
 	}
 	return nil
+}
+
+// watchSavedHeads precedes a push, which deletes or replaces the known refs that a later epoch does not confirm. The
+// result adds those of tracked that were saved to ServerState.LostHeads, so that their loss is still reported.
+func (s *Session) watchSavedHeads(tracked []remote.Head) (keepDroppedHeads func()) {
+	first := s.Servers.Members[0]
+	var saved []remote.Head
+	knownRefs := map[*mirror.Member]map[string]remote.KnownRef{}
+	for _, m := range s.Servers.Members {
+		knownRefs[m] = maps.Clone(m.State.Refs)
+	}
+	for _, head := range tracked {
+		known := first.State.Refs[head.Name]
+		lacksHead := func(m *mirror.Member) bool { return !m.State.HasSeenHead(head) }
+		isDurable := len(s.Servers.Members) == 2 || known.IsDurable() || known.IsReportedDurable
+		if isDurable && first.State.Format.Count == len(s.Servers.Members) && !slices.ContainsFunc(s.Servers.Members, lacksHead) {
+			saved = append(saved, head)
+		}
+	}
+	return func() {
+		previousCount := len(first.State.LostHeads)
+		for _, head := range saved {
+			isDropped := func(m *mirror.Member) bool {
+				return !m.State.HasSeenHead(head) && m.State.Refs[head.Name].Epoch != knownRefs[m][head.Name].Epoch
+			}
+			if slices.ContainsFunc(s.Servers.Members, isDropped) && !slices.Contains(first.State.LostHeads, head) {
+				first.State.LostHeads = append(first.State.LostHeads, head)
+			}
+		}
+		if len(first.State.LostHeads) > previousCount {
+			s.Servers.SaveStates()
+		}
+	}
 }

@@ -24,7 +24,9 @@ func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, 
 		s.Warn("cannot make the local commits durable: " + err.Error())
 	}
 	request.Tracked = listTrackingHeads(state, s.RemoteName)
+	keepDroppedHeads := s.watchSavedHeads(request.Tracked)
 	result, err := push.Run(ctx, s.Servers, request)
+	keepDroppedHeads()
 	if result.Status == push.Refused || result.Status == push.Unknown {
 		return result, err
 	}

@@ -130,6 +130,24 @@ func TestVerifyAndRemoteStatusReportALostHead(t *testing.T) {
 	}
 }
 
+func TestPushOfAnotherBranchKeepsTheEvidenceOfALostHead(t *testing.T) {
+	for name, serverCount := range map[string]int{"single": 1, "pair": 2} {
+		runOnSimulatedClock(t, name, serverCount, func(t *testing.T, servers *Remote) {
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+			SaveNewCommit(t, lab, "second")
+			restoreBackups()
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			MustSucceed(SwitchTo(t.Context(), lab, "side"))
+			SaveNewCommit(t, lab, "side")
+			if err := verifyRemote(t, lab); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Errorf("verify = %v, expected %v", err, bkv.ErrCorrupt)
+			}
+		})
+	}
+}
+
 func TestRepairInALazyCloneReportsItsLostHead(t *testing.T) {
 	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
 		lab := servers.CloneFrom()
