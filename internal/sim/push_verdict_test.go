@@ -59,10 +59,11 @@ func TestRepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck(t *testin
 		held := w.holdRequest(p, func(r *request) bool {
 			return matchRequest(operationList, "packs")(r) || matchRequest(operationStat, getDataPath(part.Pack))(r)
 		})
-		w.pauseProcess(p, 5*time.Second)
+		w.pauseProcess(p, 10*time.Second)
 		s.disk[lengthsPath] = durableRecord
 		s.truncateData(part)
 		w.acceptLoss(operator)
+		w.require(w.getElapsed() < p.pausedUntil, "the push has resumed before the end of the repair")
 		w.deliverRequest(held, delivery{})
 		w.requireCorruption(p)
 	})
