@@ -21,3 +21,5 @@ that assumption.
 
 **Tried.** Keeping every incomplete ancestor made full clones exit 8 for a commit that was never saved. Copying only the readable part of a
 tree omitted values behind a lost node, to which descendants refer.
+
+`TestRepeatedPushIsNotUpToDateIfARepairAndARollbackOverlapItsCheck` has the same change of its pause, and the same check.

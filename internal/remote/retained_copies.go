@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // Releases before 0.4 truncate a retained pack. So its uncommitted bytes also get a copy inside its marker, in the files
@@ -81,14 +82,14 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 		if file.size < offset || file.size >= end {
 			continue
 		}
-		data, err := s.Client.Read(ctx, file.getChunkPath(offset), file.size-offset, end-file.size)
+		data, err := s.Client.Read(ctx, file.getChunkPath(offset), 0, chunkSizes[offset])
 		if err == nil {
-			err = s.Client.Append(ctx, file.path, data)
+			err = s.appendMissingBytes(ctx, file.path, offset, data)
 		}
 		if err != nil {
 			return err
 		}
-		file.size += int64(len(data))
+		file.size = end
 	}
 	if file.size-offset > *remainingSize {
 		s.Warnf("%s is too large for a copy that is safe from releases before 0.4; upgrade every machine", file.path)
@@ -105,4 +106,16 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 		offset, *remainingSize = offset+int64(len(data)), *remainingSize-int64(len(data))
 	}
 	return nil
+}
+
+// appendMissingBytes appends those bytes of data, which belongs at offset, that lie beyond the end of the file at path.
+func (s *Server) appendMissingBytes(ctx context.Context, path string, offset int64, data []byte) error {
+	_, err := reliable.Run(ctx, s.Client, reliable.Request{IsWrite: true}, func(ctx context.Context) (struct{}, error) {
+		info, err := s.Client.Stat(ctx, path)
+		if err := IgnoreAbsence(err); err != nil || info.Size < offset || info.Size >= offset+int64(len(data)) {
+			return struct{}{}, err
+		}
+		return struct{}{}, s.Client.Append(ctx, path, data[info.Size-offset:])
+	})
+	return err
 }
