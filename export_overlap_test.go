@@ -21,9 +21,9 @@ func (w *workingDirectory) startExport(key string, isWritten bool) (finishExport
 	snapshot := mustReturn(w.repository.OpenSnapshot(ctx, Staged))
 	x := &exportRecorder{
 		directoryBaseline: mustReturn(w.repository.openBaseline(ctx, w.path, "", snapshot.root, false)),
-		snapshot:          snapshot, pending: tree.EmptyRoot, corrections: staging.NewSorter(w.t.TempDir()),
+		snapshot:          snapshot, pending: tree.EmptyRoot, corrections: staging.NewSorter(w.t.TempDir()), foundVersions: staging.NewSorter(w.t.TempDir()),
 	}
-	w.t.Cleanup(func() { mustSucceed(x.corrections.Close()) })
+	w.t.Cleanup(func() { mustSucceed(errors.Join(x.corrections.Close(), x.foundVersions.Close())) })
 	entries := pipeline.IterateSlice([]tree.Entry{{Key: []byte(key), Value: mustReturn(snapshot.findValue(ctx, key))}})
 	mustSucceed(errors.Join(x.recordStart(ctx, entries, func(string) bool { return false }), x.recordPending(ctx, entries)))
 	if isWritten {
@@ -139,4 +139,15 @@ func TestSubdirectoryWhoseDeletionWasImportedCanReturn(t *testing.T) {
 		w.importFiles(ImportOptions{DeleteMissing: true})
 		w.commitStaged()
 	}
+}
+
+func TestFileEditedBetweenOverlappingExportsUndoesNoRevert(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n")
+	finishSkipping, finishWriting := w.startExport("cal.csv", false), w.startExport("cal.csv", true)
+	w.writeFile("cal.csv", "id,gain\n1,11\n2,0\n3,33\n")
+	finishSkipping()
+	finishWriting()
+	w.commitValue("cal.csv", initialTable)
+	w.importFiles(ImportOptions{}, "cal.csv:conflict")
 }

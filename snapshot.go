@@ -25,7 +25,9 @@ type Snapshot struct {
 	root       Hash
 	// committedRoot is the tree to which the staged changes apply. It is zero for the snapshot of a commit.
 	committedRoot Hash
-	name          string // for error messages
+	// commit has the tree root, or else committedRoot.
+	commit Hash
+	name   string // for error messages
 }
 
 // Entry describes a key and its value.
@@ -50,11 +52,11 @@ func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapsh
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{repository: r, root: commit.Tree, name: "at " + revision}, nil
+	return &Snapshot{repository: r, root: commit.Tree, commit: commit.Hash, name: "at " + revision}, nil
 }
 
 func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
-	return &Snapshot{repository: r, root: head.stagedTree, committedRoot: head.tree, name: "on branch " + head.Branch}
+	return &Snapshot{repository: r, root: head.stagedTree, committedRoot: head.tree, commit: head.Commit, name: "on branch " + head.Branch}
 }
 
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns

@@ -19,7 +19,10 @@ import (
 )
 
 // A key of Record.Directories is "/" and then the part of its files' keys that follows the prefix of the Mapping, such
-// as "/day/7/". Its value is no address: the hash holds a filetree.DirectoryID.
+// as "/day/7/". Its value is no address: the hash holds a filetree.DirectoryID, and the size may be deletedSize.
+
+// deletedSize marks a directory that was gone when the deletion of its last file was recorded.
+const deletedSize = 1
 
 func encodeDirectoryID(id filetree.DirectoryID) (ref value.Ref) {
 	_, _ = binary.Encode(ref.Hash[:], binary.LittleEndian, id) // a hash is longer than an ID
@@ -57,30 +60,32 @@ func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWrite
 	keepPrefix := func(directory string) string { return directory }
 	names := mapping.newNameMap(ctx, objects, r.Files)
 	var replaced []string
-	isReplaced := map[string]bool{}
+	isReplaced, isDeleted := map[string]bool{}, map[string]bool{}
 	for entry, err := range scanPrefixes(r.Directories, prefixes, keepPrefix) {
 		if err != nil {
 			return err
 		}
 		directory := string(entry.Key)
+		isDeleted[directory] = entry.Value.Size == deletedSize
 		if id := mapping.getDirectoryID(names, directory); id != (filetree.DirectoryID{}) {
 			if isReplaced[directory] = id.DiffersFrom(decodeDirectoryID(entry.Value)); isReplaced[directory] {
 				replaced = append(replaced, directory)
 			}
 		}
 	}
-	isForgotten := func(entryPath string) bool {
+	// A file that returns in a new directory, after the deletion of the old one was recorded, is an addition.
+	isForgotten := func(entryPath string, isAbsent bool) bool {
 		for directory := range listAncestors(entryPath) {
-			if isReplaced, exists := isReplaced[directory]; exists {
+			if isReplaced, exists := isReplaced[directory]; exists && (!isAbsent || !isDeleted[directory]) {
 				return isReplaced
 			}
 		}
 		return false
 	}
 	files := pipeline.Filter(scanPrefixes(r.Files, replaced, func(directory string) string { return mapping.prefix + directory[1:] }),
-		func(file tree.Entry) bool { return isForgotten(mapping.getRootedPath(file.Key)) })
+		func(file tree.Entry) bool { return isForgotten(mapping.getRootedPath(file.Key), file.Value == Absent) })
 	directories := pipeline.Filter(scanPrefixes(r.Directories, replaced, keepPrefix),
-		func(directory tree.Entry) bool { return isForgotten(string(directory.Key)) })
+		func(directory tree.Entry) bool { return isForgotten(string(directory.Key), false) })
 	return cmp.Or(names.Err(), r.clearOrigins(ctx, objects, files), setValues(ctx, objects, &r.Files, files, Unknown),
 		setValues(ctx, objects, &r.Directories, directories, value.Ref{}))
 }
@@ -103,6 +108,10 @@ func listAncestors(rootedPath string) iter.Seq[string] {
 // are in the tree root. It forgets the other versions in each of those directories that has been replaced.
 func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, root object.Hash,
 	versions iter.Seq2[tree.Entry, error]) error {
+	r.PrefixLength = int64(len(mapping.prefix))
+	if r.Directories == tree.EmptyRoot { // release 0.3 recorded no IDs
+		versions = pipeline.Concat(versions, tree.Scan(ctx, objects, r.Files, nil))
+	}
 	directories, err := mapping.listDirectories(versions)
 	if err != nil {
 		return err
@@ -111,7 +120,7 @@ func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWrite
 	if err != nil {
 		return err
 	}
-	names := mapping.newNameMap(ctx, objects, root)
+	names := mapping.newNameMap(ctx, objects, root, r.Files)
 	var replaced []string
 	var edits []tree.Entry
 	for _, directory := range directories {
@@ -130,12 +139,15 @@ func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWrite
 	return err
 }
 
-// dropDeletedDirectories removes the ID of each directory above versions that is gone, together with all of its recorded files.
-// The files of a new directory at its path are then additions.
-func (r *Record) dropDeletedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping,
+// markDeletedDirectories marks each directory above versions that is gone, together with all of its recorded files.
+func (r *Record) markDeletedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping,
 	versions iter.Seq2[tree.Entry, error]) error {
 	isAbsent := func(version tree.Entry) bool { return version.Value == Absent }
 	directories, err := mapping.listDirectories(pipeline.Filter(versions, isAbsent))
+	if err != nil {
+		return err
+	}
+	recordedIDs, err := tree.GetMany(ctx, objects, r.Directories, directories)
 	if err != nil {
 		return err
 	}
@@ -151,8 +163,8 @@ func (r *Record) dropDeletedDirectories(ctx context.Context, objects object.Read
 				break
 			}
 		}
-		if isDeleted {
-			deletions = append(deletions, tree.Entry{Key: []byte(directory)})
+		if id := recordedIDs[directory]; isDeleted && !id.IsZero() {
+			deletions = append(deletions, tree.Entry{Key: []byte(directory), Value: value.Ref{Hash: id.Hash, Size: deletedSize}})
 		}
 	}
 	r.Directories, err = tree.Apply(ctx, objects, r.Directories, pipeline.IterateSlice(deletions))
@@ -173,28 +185,52 @@ func (m Mapping) listDirectories(entries iter.Seq2[tree.Entry, error]) ([]string
 	return slices.Sorted(maps.Keys(isAncestor)), nil
 }
 
-// forgetAliases sets to Unknown each entry that contradicts versions in another record of the directory of mapping. Such a
-// record was made under another path, to which the directory may return, or at which it is also mounted.
-func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, versions iter.Seq2[tree.Entry, error]) error {
-	directoryID := encodeDirectoryID(filetree.GetDirectoryID(mapping.directory))
+// forgetAliases sets to Unknown each entry that contradicts versions, which are in the tree root, in another record of the
+// file's directory. Such a record was made under another path, to which the directory may return, or at which it is also mounted.
+func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, root object.Hash, versions iter.Seq2[tree.Entry, error]) error {
+	directories, err := mapping.listDirectories(versions)
+	if err != nil || len(directories) == 0 {
+		return err
+	}
+	names := mapping.newNameMap(ctx, x.Objects, root)
+	directoriesByID := map[object.Hash]string{}
+	for _, directory := range directories {
+		directoriesByID[encodeDirectoryID(mapping.getDirectoryID(names, directory)).Hash] = directory
+	}
 	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
-		if err != nil || directoryID.IsZero() {
+		if err != nil {
 			return err
 		}
 		id := string(entry.Key[len(recordPrefix):])
+		if id == mapping.id {
+			continue
+		}
 		other := NewRecord(tree.EmptyRoot)
 		if err := decodeValue(ctx, x.Objects, entry.Value, &other); err != nil {
 			return err
 		}
-		otherID, _, err := tree.Get(ctx, x.Objects, other.Directories, []byte("/"))
-		if err == nil && id != mapping.id && otherID == directoryID {
-			err = x.editRecord(ctx, id, tree.EmptyRoot, func(record *Record) error { return record.forgetOutdated(ctx, x.Objects, versions) })
+		isShared := map[string]bool{}
+		for directory, err := range tree.Scan(ctx, x.Objects, other.Directories, nil) {
+			if err != nil {
+				return err
+			}
+			// A key names the same file in both records only if the directory takes up equally many of its bytes.
+			name, found := directoriesByID[directory.Value.Hash]
+			if found && len(mapping.prefix)+len(name) == int(other.PrefixLength)+len(directory.Key) {
+				isShared[name] = true
+			}
 		}
-		if err != nil {
+		if len(isShared) == 0 {
+			continue
+		}
+		shared := pipeline.Filter(versions, func(version tree.Entry) bool {
+			return slices.ContainsFunc(slices.Collect(listAncestors(mapping.getRootedPath(version.Key))), func(name string) bool { return isShared[name] })
+		})
+		if err := x.editRecord(ctx, id, tree.EmptyRoot, func(record *Record) error { return record.forgetOutdated(ctx, x.Objects, shared) }); err != nil {
 			return err
 		}
 	}
-	return nil
+	return names.Err()
 }
 
 // forgetOutdated sets to Unknown each entry of Files that has another known version in versions.

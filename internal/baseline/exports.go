@@ -82,8 +82,11 @@ func (r *Record) selectCurrentChanges(ctx context.Context, objects object.ReadWr
 			for index, key := range keys {
 				version := versions[index]
 				isUnchanged := entries[0][key] == entries[1][key] && entries[2][key] == entries[3][key]
-				if isUnchanged || (entries[1][key] != version.Value && mapping.hasVersion(ctx, names, version.Key, version.Value)) {
+				switch current := entries[1][key]; {
+				case isUnchanged || (current != version.Value && mapping.hasVersion(ctx, names, version.Key, version.Value)):
 					selected = append(selected, version)
+				case current == entries[0][key] && !mapping.hasVersion(ctx, names, version.Key, current):
+					selected = append(selected, tree.Entry{Key: version.Key, Value: Unknown}) // it may descend from either
 				}
 			}
 			return selected, cmp.Or(names.Err(), ctx.Err())
@@ -114,4 +117,20 @@ func (r *Record) EndExport(ctx context.Context, objects object.ReadWriter, pendi
 			return deletions, err
 		}))
 	return err
+}
+
+// DropUnconfirmed returns the tree written without each version whose entry in Files has changed since earlierFiles, unless its
+// file has that version.
+func (r *Record) DropUnconfirmed(ctx context.Context, objects object.ReadWriter, mapping Mapping, earlierFiles, written object.Hash) (object.Hash, error) {
+	names := mapping.newNameMap(ctx, objects, written)
+	return tree.Apply(ctx, objects, written, convertInGroups(ctx, listChanges(ctx, objects, earlierFiles, r.Files),
+		func(ctx context.Context, changes []tree.Entry, keys []string) (deletions []tree.Entry, _ error) {
+			versions, err := tree.GetMany(ctx, objects, written, keys)
+			for index, change := range changes {
+				if !mapping.hasVersion(ctx, names, change.Key, versions[keys[index]]) {
+					deletions = append(deletions, tree.Entry{Key: change.Key})
+				}
+			}
+			return deletions, cmp.Or(err, names.Err(), ctx.Err())
+		}))
 }

@@ -18,8 +18,8 @@ import (
 type Origin struct {
 	// Commit is the first commit after the import.
 	Commit object.Hash
-	// PreviousFiles and PreviousOrigins are Record.Staged and Record.Origins before that commit. They are zero for the
-	// presumed origin in a record of release 0.3, whose version may also have been exported.
+	// PreviousFiles and PreviousOrigins are Record.Staged and Record.Origins before that commit. They are zero for a
+	// version that may also have been exported: one of RecordFound, or of a record of release 0.3.
 	PreviousFiles, PreviousOrigins object.Hash
 	// IsOverwritten is set if the import was replaced while it was staged, so that no commit is known to contain it.
 	IsOverwritten bool
@@ -112,4 +112,19 @@ func decodeValue(ctx context.Context, objects object.Reader, ref value.Ref, targ
 		_, err = binary.Decode(fields, binary.LittleEndian, target)
 	}
 	return err
+}
+
+// RecordFound records that an export of commit has found the files of the tree versions equal to their values, although they
+// had other recorded versions or none. They may be edits that only that commit's branch has.
+func (x *Index) RecordFound(ctx context.Context, mapping Mapping, versions, commit object.Hash) error {
+	if versions == tree.EmptyRoot {
+		return nil
+	}
+	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) error {
+		ref, err := encodeValue(x.Objects, Origin{Commit: commit})
+		if err != nil {
+			return err
+		}
+		return setValues(ctx, x.Objects, &record.Origins, tree.Scan(ctx, x.Objects, versions, nil), ref)
+	})
 }

@@ -30,13 +30,14 @@ type Import struct {
 	// Versions holds the new entries of Record.Files. Committed is the subset that Commit already has.
 	Versions, Committed object.Hash
 	Commit              object.Hash
-	// Merged holds the value that was staged for each file that was merged.
-	Merged object.Hash
+	// Merged holds the value that was staged for each file that was merged, and MergeInputs the value that it replaced.
+	Merged, MergeInputs object.Hash
 }
 
 // StageImport adds imported to the record of mapping, which exists. DiscardImports can undo that until CommitImports.
 func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Import) error {
-	if err := x.forgetAliases(ctx, mapping, tree.Scan(ctx, x.Objects, imported.Versions, nil)); err != nil {
+	if err := cmp.Or(x.forgetAliases(ctx, mapping, imported.Versions, tree.Scan(ctx, x.Objects, imported.Versions, nil)),
+		x.followMerges(ctx, imported)); err != nil {
 		return err
 	}
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
@@ -44,6 +45,9 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
 			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{})); err != nil {
 			return err
+		}
+		if record.Staged == tree.EmptyRoot {
+			record.StagedAt = imported.Commit
 		}
 		before := *record
 		var stagedErr, filesErr, mergedErr error
@@ -65,6 +69,26 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 	})
 }
 
+// followMerges lets each staged import whose value imported has merged count as contained in the result of that merge.
+func (x *Index) followMerges(ctx context.Context, imported Import) error {
+	if imported.Merged == tree.EmptyRoot {
+		return nil
+	}
+	return x.editStaged(ctx, func(record *Record) (err error) {
+		before := *record
+		record.Merged, err = tree.Apply(ctx, x.Objects, before.Merged, convertInGroups(ctx, tree.Scan(ctx, x.Objects, imported.Merged, nil),
+			func(ctx context.Context, results []tree.Entry, keys []string) ([]tree.Entry, error) {
+				inputs, inputsErr := tree.GetMany(ctx, x.Objects, imported.MergeInputs, keys)
+				files, filesErr := tree.GetMany(ctx, x.Objects, before.Files, keys)
+				merged, mergedErr := tree.GetMany(ctx, x.Objects, before.Merged, keys)
+				return slices.DeleteFunc(results, func(result tree.Entry) bool {
+					return cmp.Or(merged[string(result.Key)], files[string(result.Key)]) != inputs[string(result.Key)]
+				}), cmp.Or(inputsErr, filesErr, mergedErr)
+			}))
+		return err
+	})
+}
+
 // convertInGroups yields the results of convert, which receives groups of entries with their keys, concurrently.
 func convertInGroups(ctx context.Context, entries iter.Seq2[tree.Entry, error],
 	convert func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error)) iter.Seq2[tree.Entry, error] {
@@ -83,8 +107,8 @@ func (x *Index) CommitImports(ctx context.Context, head Head) error {
 	return x.editStaged(ctx, func(record *Record) error { return record.commitImports(ctx, x.Objects, record.Staged, head) })
 }
 
-// commitImports ends the imports in the tree imports, which is a subset of r.Staged. One that head lacks was overwritten,
-// or discarded if head has the file's previous version.
+// commitImports ends the imports in the tree imports, which is a subset of r.Staged. One that head lacks was overwritten.
+// If head has the file's previous version, it was discarded or, if head has moved, perhaps committed and reverted.
 func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, imports object.Hash, head Head) error {
 	selectImports := func(root object.Hash, isSelected func(committed, previous, file, merged value.Ref) bool) (object.Hash, error) {
 		return tree.Apply(ctx, objects, tree.EmptyRoot, convertInGroups(ctx, tree.Scan(ctx, objects, root, nil),
@@ -102,13 +126,16 @@ func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, i
 				}), cmp.Or(filesErr, mergedErr, err)
 			}))
 	}
-	lacking, err := selectImports(imports, func(committed, _, file, merged value.Ref) bool { return committed != file && committed != merged })
+	isUndone := func(committed, previous, _, _ value.Ref) bool {
+		return committed == previous || (committed == Absent && previous == noEntry)
+	}
+	lacking, err := selectImports(imports, func(committed, previous, file, merged value.Ref) bool {
+		return committed != file && committed != merged && (merged != Unknown || isUndone(committed, previous, file, merged))
+	})
 	if err != nil {
 		return err
 	}
-	discarded, discardedErr := selectImports(lacking, func(committed, previous, _, _ value.Ref) bool {
-		return committed == previous || (committed == Absent && previous == noEntry)
-	})
+	discarded, discardedErr := selectImports(lacking, isUndone)
 	contained, containedErr := Overlay(ctx, objects, lacking, imports, tree.EmptyRoot)
 	if err := cmp.Or(discardedErr, containedErr); err != nil {
 		return err
@@ -117,8 +144,12 @@ func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, i
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.setOrigins(ctx, objects, contained, head.Commit, false), r.setOrigins(ctx, objects, overwritten, head.Commit, true),
+	err = cmp.Or(r.setOrigins(ctx, objects, contained, head.Commit, false), r.setOrigins(ctx, objects, overwritten, head.Commit, true),
 		r.discardImports(ctx, objects, discarded))
+	if err == nil && head.Commit != r.StagedAt {
+		err = setValues(ctx, objects, &r.Files, tree.Scan(ctx, objects, discarded, nil), Unknown)
+	}
+	return err
 }
 
 // removeStaged deletes the keys of the tree imports from r.Staged.
