@@ -11,3 +11,4 @@
 **Test.** `TestFileEditedBetweenOverlappingExportsUndoesNoRevert` fails without the fix. The script passes.
 
 **Cost.** If the writing export is also killed after the other has ended, the old version stays recorded. That case is not fixed.
+`TestKnownIssueOverlappingExportIsKilled` is an expected failure for it. There was no time to try a fix.

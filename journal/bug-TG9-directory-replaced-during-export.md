@@ -11,3 +11,4 @@
 **Test.** `TestDirectoryReplacedDuringExportGetsNoVersions` fails without the fix. The script passes.
 
 **Cost.** A replacement during the first export of a file is still not noticed, because no ID is recorded yet.
+`TestKnownIssueDirectoryReplacedDuringItsFirstExport` is an expected failure for it. There was no time to try a fix.
