@@ -59,3 +59,18 @@ func TestFailedSyncOfAPackAsksForANewStore(t *testing.T) {
 	_, err := s.GetState() // a watcher polls this
 	requireErrorIs(t, err, ErrReplaced)
 }
+
+func TestPackIsNotTruncatedDuringItsOwnersCommit(t *testing.T) {
+	disk := newInitializedDisk(t)
+	process := disk.NewProcess()
+	owner, other := mustOpen(t, process), mustOpenSmall(t, disk.NewProcess())
+	runBeforeOperation(t, process, vfs.OperationWrite, manifestName, func() {
+		requireNoError(t, disk.Remove(testPackLockPath))
+		requireNoError(t, writeObjects(other, 80, 88)) // enough to open a pack, and too few to flush
+	})
+	mustCommitObjects(t, owner, 0, 10)
+	requireNoError(t, other.Flush())
+	reader := mustOpen(t, disk.NewProcess())
+	requireObjects(t, reader, 0, 10)
+	requireObjects(t, reader, 80, 88)
+}

@@ -212,14 +212,31 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 		return nil, err
 	}
 	info, err := file.Stat()
-	isUsable := info.Size == committed || (info.Size > committed && current.isMirrored)
-	if err == nil && isUsable && info.Size > committed {
-		err = file.Truncate(committed)
+	isUsable := info.Size == committed
+	if err == nil && info.Size > committed {
+		isUsable, err = s.truncateLeftovers(file, number, committed)
 	}
 	if err != nil || !isUsable {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &ownedPack{number: number, file: &writebackFile{file, committed}, info: info, length: committed, syncedLength: committed}, nil
+}
+
+// truncateLeftovers cuts a pack to committed, unless an edit may refer to its further bytes. A writer whose lock file was
+// deleted may be committing them, which it does under the manifest's lock.
+func (s *Store) truncateLeftovers(file vfs.File, number uint32, committed int64) (isTruncated bool, _ error) {
+	unlock, err := s.fsys.TryLock(s.getLockPath(manifestLock))
+	if errors.Is(err, vfs.ErrLocked) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer unlock()
+	current, err := s.revalidateManifest()
+	if err != nil || !current.isMirrored || current.getPackLength(number) != committed {
+		return false, err
+	}
+	return true, file.Truncate(committed)
 }
 
 // syncPacks makes every appended record durable, and returns the lengths to commit. Appends
