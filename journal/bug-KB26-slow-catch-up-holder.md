@@ -1,14 +1,13 @@
-# KB26: syncs wait a minute behind a slow holder of the catch-up lease
+# KB26: syncs wait a minute behind a slow holder of the catch-up lease (open)
 
 **Found by** the author of that lease, and reproduced by the tester of sizes and limits.
 
-**How it showed.** After an outage, a lab at 50 KB/s held the lease. A sync on a fast link waited 60 s.
+**How it showed.** After an outage, a lab at 50 KB/s held the lease. A sync on a fast link waited 60 s, and exited 5.
 
-**Cause.** A holder renewed its claim for 10 minutes, whatever its rate.
+**Cause.** A holder renews its claim for 10 minutes, whatever its rate.
 
-**Fix.** After 20 s, a holder stops renewing if it has transferred less than 256 KiB a second. It continues its copy, and one waiting sync takes the
-lease. The holder decides, because a waiter cannot tell a slow link from a large backlog.
+**Tried and undone.** After 20 s, a holder stopped renewing if it had transferred less than 256 KiB a second. That fixed this case, and caused
+the worse [TQ3](bug-TQ3-slow-holder-releases-all-syncs.md): a holder cannot tell its own slow link from a slow server. A fix must compare
+the rates of two clients, and needs a fix of [TQ2](bug-TQ2-catch-up-lease-bypassed.md) first.
 
-**Test.** `TestFastSyncReplacesASlowHolderOfTheCatchUpLease`; without the fix its sync is `partial`. `repro_slow_catch_up.py` passes.
-
-**Cost.** If every lab is slow, one more of them starts to copy every 25 s instead of every 10 minutes.
+**Test.** `TestFastSyncReplacesASlowHolderOfTheCatchUpLease` is the expected failure. It was the test of the undone fix, and keeps its workload.

@@ -20,10 +20,6 @@ import (
 const (
 	// After maxCatchUpDuration a further client starts to copy, as it may have a faster link.
 	maxCatchUpDuration = 10 * time.Minute
-	// So it does after minCatchUpDuration, if the holder has transferred less than minCatchUpRate bytes a second. A sync
-	// then waits for fewer than maxHolderCount slow holders within maxCatchUpWait.
-	minCatchUpDuration = 20 * time.Second
-	minCatchUpRate     = 256 << 10
 	// maxCatchUpWait bounds the delay of a sync's commit on the server that is ahead.
 	maxCatchUpWait = time.Minute
 	// maxHolderCount is the number of holders that a sync waits for. If they all fail, the lagging server probably rejects
@@ -43,7 +39,6 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 			return err
 		}
 		catchUp := lease.NewForRef(servers, servers.ListUsable()[0], "catch-up", s.Name, maxCatchUpDuration)
-		catchUp.IsSlow = newRateCheck(servers)
 		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
 			s.releaseLease = release
 			continue // the previous holder may have finished since the fetch
@@ -59,15 +54,6 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 		catchUp.WaitForRelease(waitContext)
 		cancel()
 		s.holderCount++
-	}
-}
-
-// newRateCheck returns a function that reports whether session has since been slower than minCatchUpRate.
-func newRateCheck(session *mirror.Session) (isSlow func() bool) {
-	startTime, startCounters := time.Now(), session.GetCounters()
-	return func() bool {
-		elapsed, counters := time.Since(startTime), session.GetCounters().Subtract(startCounters)
-		return elapsed > minCatchUpDuration && float64(counters.DataBytes+counters.IndexBytes) < minCatchUpRate*elapsed.Seconds()
 	}
 }
 

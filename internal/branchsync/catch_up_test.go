@@ -2,12 +2,17 @@ package branchsync_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -45,9 +50,67 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 		result, err := fast.Sync(t.Context(), bkv.SyncOptions{})
 		cancel()
 		slowSync.Wait()
-		if result.Status != bkv.PushSaved || err != nil {
-			t.Fatalf("the fast sync = %q, %v; expected it to be saved", result.Status, err)
+		if result.Status != bkv.PushSaved {
+			err = errors.Join(fmt.Errorf("the fast sync is %s", result.Status), err)
 		}
-		r.ExpectSaved(fast)
+		knownissue.ExpectFailure(t, "KB26", "the fast sync is partial", err)
+	})
+}
+
+// countBacklogCopies returns how often the second server stores the 7 MB of an outage, after 6 labs have synced through
+// one link of bytesPerSecond to it. Their syncs start startInterval apart.
+func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterval time.Duration) int64 {
+	const backlogSize, labCount = 7_000_000, 6
+	var isDown atomic.Bool
+	writer := r.WithLinks(NewFastLink()).WithRequestErrors(1, func(transport.Request) error {
+		if isDown.Load() {
+			return transport.ErrNoConnection
+		}
+		return nil
+	}).OpenClone(false)
+	SaveNewCommit(t, writer, "base")
+	sharedLink := NewFastLink()
+	var labs []*bkv.Repository
+	for index := range labCount {
+		labs = append(labs, r.CloneThrough(NewFastLink(), sharedLink))
+		CommitKey(t, labs[index], fmt.Sprint("key", index), "1")
+	}
+	isDown.Store(true)
+	CommitBytes(t, writer, backlogSize)
+	ExpectPush(t, writer, bkv.PushPartial, bkv.ErrPartial)
+	sharedLink.BytesPerSecond = bytesPerSecond
+
+	var syncs sync.WaitGroup
+	for index, lab := range labs {
+		syncs.Go(func() {
+			time.Sleep(time.Duration(index) * startInterval)
+			if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil && !errors.Is(err, bkv.ErrPartial) {
+				t.Errorf("the sync of lab %d = %v", index, err)
+			}
+		})
+	}
+	syncs.Wait()
+	var storedSize int64
+	for _, path := range MustReturn(filepath.Glob(filepath.Join(r.Roots[1], "packs", "*.data"))) {
+		storedSize += MustReturn(os.Stat(path)).Size()
+	}
+	return storedSize / backlogSize
+}
+
+func TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		if copyCount := countBacklogCopies(t, r, 200_000, 0); copyCount != 1 {
+			t.Errorf("the second server stores %d copies of the backlog, expected 1", copyCount)
+		}
+	})
+}
+
+func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		var failure error
+		if copyCount := countBacklogCopies(t, r, 200_000, 4*time.Second); copyCount > 1 {
+			failure = fmt.Errorf("the second server stores %d copies of the backlog", copyCount)
+		}
+		knownissue.ExpectFailure(t, "TQ2", "copies of the backlog", failure)
 	})
 }

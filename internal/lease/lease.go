@@ -38,8 +38,6 @@ type Lease struct {
 	Timeout time.Duration
 	// MaxRenewalDuration lets the claim of a slow or stalled holder expire.
 	MaxRenewalDuration time.Duration
-	// IsSlow, if not nil, ends the renewals earlier by returning true. It is called from another goroutine.
-	IsSlow func() bool
 }
 
 // NewForRef returns the lease on one kind of work for the ref name. Its Timeout is short, since syncs wait for it.
@@ -84,7 +82,7 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 		return func() {}, false
 	}
 	renewal.Go(func() {
-		for reliable.Sleep(renewalContext, max(l.Timeout/3, minRenewalInterval)) == nil && (l.IsSlow == nil || !l.IsSlow()) {
+		for reliable.Sleep(renewalContext, max(l.Timeout/3, minRenewalInterval)) == nil {
 			_ = server.Client.Replace(requestContext, path, nil)
 		}
 	})
