@@ -1,4 +1,4 @@
-# H1: a delayed push is dated too early
+# H1: a delayed push is dated too early (partly open)
 
 **Found by** the tester of histories.
 
@@ -16,6 +16,10 @@ server time is dated by its neighbours. Dates in between exit 2.
 
 **Rejected.** Distrusting both entries of any disorder above 2 s made an hour around them ambiguous.
 
-**Not possible.** If the writer is killed or runs 0.3, and no other entry overtakes it, the record equals that of a prompt push.
+**Still open.** Two cases give the early time. Each has an expected failure.
 
-**Left.** Healing does not copy the marker, so a healed server that is read alone gives the early time.
+- The writer is killed or runs 0.3, and no other entry overtakes it (`TestKnownIssueDelayOfAKilledPushGivesAWrongHead`). The record equals
+  that of a prompt push, but exit 2 is right for both. A fix is thus possible, and costly: each writer would confirm its entry with one more
+  append, and an unconfirmed entry, such as every one of an earlier release, would make the dates up to the next entry ambiguous. It was not built.
+- Healing does not copy the marker, and the healed server is read alone (`TestKnownIssueHealedServerLosesTheDelayOfAPush`). Healing could
+  copy it. That was not attempted.

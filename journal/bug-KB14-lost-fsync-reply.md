@@ -27,7 +27,8 @@ loses the entry if only that append arrives and fails.
 `TestFailedSyncWithALostReplyBeforeAnotherEntry` is the expected failure. The loss shows once the bytes are evicted, and `repair` recovers
 from the other server or from the clones.
 
-**Why.** Later clients get equal replies whether that fsync failed or not, so none can detect it. Treating each lost reply as a loss would
-take a server out of service on one transfer in twenty, against P8 and P16. A rewrite in place is no operation of a server. That proves only
-that no fix exists in formats 1 and 2: in a new format, each writer could repeat the unconfirmed entries before its own, with their offsets.
-That adds an append and most of the record's size to every push, and excludes earlier releases. It was not built.
+**Why.** A fix is costly, not impossible. If the writer dies, later clients get equal replies whether that fsync failed or not. A writer that
+lives, as in the expected failure, can see that another entry separates its copies, but not whether the fsync failed. Treating each lost reply
+as a loss would take a server out of service on one transfer in twenty, against P8 and P16; doing so only for separated copies was not tried.
+A rewrite in place is no operation of a server. In a new format, each writer could repeat the unconfirmed entries before its own, with their
+offsets. That adds an append and most of the record's size to every push, and excludes earlier releases. It was not built.

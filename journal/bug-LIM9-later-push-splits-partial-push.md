@@ -1,4 +1,4 @@
-# LIM9: a later push brings one branch of a partial push to the other server
+# LIM9: a later push brings one branch of a partial push to the other server (partly open)
 
 **Found** by the review of the design; 0.3 listed it as a limit.
 
@@ -23,4 +23,5 @@ the ref's last common move, up to 8 MiB.
 **Still open.** If the server that has the partial push is unreachable, a push of one branch reaches the other server alone.
 `TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether` shows that. A clone that has only fetched `left` sees the same ref
 whether or not its entry named others, since a checkpoint keeps no entries. Refusing every push to a lagging server during an outage would
-stop pushes of single branches too. A fix needs each fetch to read and store the entries behind every ref that only one server has.
+stop pushes of single branches too. A fix is possible, and was not built: each fetch would read and store the entries behind every ref that only
+one server has. The expected failure needs less, since its clone made the push of both branches, and could remember that.

@@ -7,8 +7,8 @@
 **Cause.** The repair reuses an epoch of the lost history. The lab then cannot tell the server from one that was restored within that epoch
 and not repaired.
 
-**Fix.** Only bounded: the lab records its epoch with the flag, so one more `repair` ends it. A full fix needs epochs that cannot repeat,
-and a fence must be consecutive for earlier releases.
+**Fix.** Only bounded: the lab records its epoch with the flag, so one more `repair` ends it. Epochs that cannot repeat would fix it
+fully. That is a format change, since earlier releases need consecutive fences, and it was not built. No data is lost.
 
 **Test.** `TestOneRepairSupersedesTheLostEpochsThatALabHasReported` fails on 0.3. `TestLabSyncsAfterTheRepairOfARestoreAcrossEpochs` is the
 expected failure, and the script still exits 1.
