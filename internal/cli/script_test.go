@@ -14,6 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 func TestMain(m *testing.M) {
@@ -78,6 +79,11 @@ type serversKey struct{}
 
 func startServer(script *testscript.TestScript, _ bool, args []string) {
 	config := fileserver.Config{Root: script.MkAbs(args[0]), ListenAddress: strings.TrimPrefix(script.Getenv(args[0]), "http://")}
+	if config.ListenAddress == "" {
+		address, release := remotetest.ReserveAddress()
+		script.Defer(release)
+		config.ListenAddress = address
+	}
 	script.Check(os.MkdirAll(config.Root, 0o777))
 	server, err := fileserver.Start(config)
 	script.Check(err)

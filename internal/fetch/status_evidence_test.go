@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -108,6 +109,9 @@ func TestListingWithACorruptCommitIgnoresOtherPushes(t *testing.T) {
 			_, _ = neighbor.Push(t.Context(), bkv.PushOptions{})
 		}
 		return nil
+	})
+	AdjustEnvironment(&busy.Options.Remote, func(environment *remote.Environment) {
+		environment.IsSerial = func(string) bool { return true } // a hedge of the read would count as a pass
 	})
 	_, _ = bkv.ListRemote(t.Context(), pair.URLs, busy.Options.Remote)
 	if count := passCount.Load(); count != 1 {

@@ -89,7 +89,9 @@ func StartWithFormat(t *testing.T, serverCount, version int) *Remote {
 	}
 	r.SetReadBackSize(1)
 	for index, server := range r.Servers {
-		server.fileServer = MustReturn(fileserver.Start(fileserver.Config{Root: r.Roots[index]}))
+		address, release := ReserveAddress()
+		t.Cleanup(release)
+		server.fileServer = MustReturn(fileserver.Start(fileserver.Config{Root: r.Roots[index], ListenAddress: address}))
 		r.URLs[index] = server.fileServer.URL
 		t.Cleanup(server.Close)
 	}
