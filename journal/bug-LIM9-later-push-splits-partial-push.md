@@ -17,7 +17,7 @@ The first version ran only steps of 3 s under the lease. In 3 of 6,000 schedules
 as another client held the lease or the step was too short. The last step now ignores the lease and has 30 s. The three pass with that change,
 and `TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease` fails without it.
 
-**Cost.** Such a push waits for at least one maintenance step. A push to a lagging ref of several writers reads the other record back to
+**Cost.** Such a push waits for at least one maintenance step, and for at most a minute of them (TQ6). A push to a lagging ref of several writers reads the other record back to
 the ref's last common move, up to 8 MiB.
 
 **Still open.** If the server that has the partial push is unreachable, a push of one branch reaches the other server alone.

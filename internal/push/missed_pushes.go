@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
@@ -19,14 +21,20 @@ import (
 // maxMoveScanLength bounds the search for the missed moves of one ref. Any move beyond it counts as one of several refs.
 const maxMoveScanLength = 8 << 20
 
+// maxReplicationDuration bounds the total time of a push's replication steps, which delay its commit on both servers. A step
+// alone can overrun its duration by the transfer of a large value.
+const maxReplicationDuration = time.Minute
+
 var errMissedPush = errors.New(
 	"it has not yet received an earlier push of several refs, which must arrive whole; maintenance copies that, or run `bkv maintain`")
 
 // waitForReplication delays the push while its commit on some server would split an earlier push, and runs replication
-// meanwhile. After the retry timeout it runs one step without the lease, and then excludes that server.
+// meanwhile. After the retry timeout it runs one step without the lease, and then excludes that server. It does so
+// at once when the steps have taken maxReplicationDuration.
 func (p *pairPush) waitForReplication(ctx context.Context) {
 	backoff := p.Members[0].Client.StartBackoff()
 	var timeoutErr error
+	remainingDuration := maxReplicationDuration
 	for attemptCount := 0; len(p.ListUsable()) == 2 && !p.isRefused(); attemptCount++ {
 		pending := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
 		for _, m := range p.Members {
@@ -49,7 +57,13 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 			return // the commit reports the cancellation
 		}
 		if attemptCount > 0 && p.Replicate != nil {
-			if err := p.Replicate(ctx, timeoutErr != nil); err != nil && ctx.Err() == nil {
+			startTime := time.Now()
+			stepContext, cancel := context.WithTimeout(ctx, remainingDuration)
+			err := p.Replicate(stepContext, timeoutErr != nil)
+			cancel()
+			if remainingDuration -= time.Since(startTime); remainingDuration <= 0 {
+				timeoutErr = failure.Errorf(failure.ErrUnreachable, "%w", errMissedPush)
+			} else if err != nil && ctx.Err() == nil {
 				lagging[0].Warnf("cannot copy the pushes that it has missed: %v", err)
 			}
 		}

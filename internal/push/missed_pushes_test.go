@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -168,5 +169,65 @@ func TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease(t *testing.T
 		if err := f.checkAtomicity(); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+// pushBehindALargeMissedValue pushes one key while the second server needs 240 s, on a simulated clock, for a missed push
+// of two branches. It returns the time until the first server has that key, and the duration of the push.
+func pushBehindALargeMissedValue(t *testing.T, servers *Remote) (commitDelay, pushDuration time.Duration) {
+	f := newPartialPushFixture(t, servers, 1, "left", "right")
+	MustReturn(f.lab.Switch(t.Context(), "right"))
+	CommitRandomValues(t, f.lab, "large", 1, 12_000_000)
+	MustReturn(f.lab.Switch(t.Context(), "left"))
+	CommitKey(t, f.lab, "left", "newer")
+	if _, err := f.lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"left", "right"}}); !errors.Is(err, bkv.ErrPartial) {
+		t.Fatalf("push = %v, expected ErrPartial", err)
+	}
+	slowLink := NewFastLink()
+	other := servers.CloneThrough(NewFastLink(), slowLink)
+	MustSucceed(SwitchTo(t.Context(), other, "left", "origin/left"))
+	head := CommitKey(t, other, "other", "1")
+	slowLink.BytesPerSecond = 50_000
+
+	startTime := time.Now()
+	var monitor sync.WaitGroup
+	monitor.Go(func() {
+		for ; commitDelay < 10*time.Minute; commitDelay += time.Second {
+			if tables, _ := servers.ReplayRecord(0); tables.Refs["heads/left"].Head == head {
+				return
+			}
+			time.Sleep(time.Second)
+		}
+		t.Error("the first server lacks the pushed head")
+	})
+	result, err := other.Push(t.Context(), bkv.PushOptions{})
+	pushDuration = time.Since(startTime)
+	monitor.Wait()
+	if result.Status != bkv.PushPartial {
+		t.Errorf("push = %q, %v; expected a partial push", result.Status, err)
+	}
+	slowLink.BytesPerSecond = NewFastLink().BytesPerSecond
+	MustReturn(other.Push(t.Context(), bkv.PushOptions{}))
+	if err := f.checkAtomicity(); err != nil {
+		t.Error(err)
+	}
+	return commitDelay, pushDuration
+}
+
+func TestPushBoundsItsWaitForTheReplicationOfALargeValue(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		if _, pushDuration := pushBehindALargeMissedValue(t, servers); pushDuration > 90*time.Second {
+			t.Errorf("the push took %s, expected at most the retry timeout and a minute", pushDuration)
+		}
+	})
+}
+
+func TestKnownIssueReplicationDelaysTheCommitOnTheHealthyServer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		var failure error
+		if commitDelay, _ := pushBehindALargeMissedValue(t, servers); commitDelay > 10*time.Second {
+			failure = fmt.Errorf("the healthy server has no commit for %s", commitDelay)
+		}
+		knownissue.ExpectFailure(t, "TQ6", "the healthy server has no commit", failure)
 	})
 }
