@@ -12,8 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// PickOptions configures CherryPick and Revert. Of MergeOptions, they use Rules, Resolutions and DryRun,
-// and refuse Exclude and FastForwardOnly.
+// PickOptions configures CherryPick and Revert. Of MergeOptions, they use Rules, Resolutions,
+// DiscardCleanEdits and DryRun, and refuse Exclude and FastForwardOnly.
 type PickOptions struct {
 	MergeOptions
 	// Mainline is the ancestor that the commit is compared with. The default is its only parent. A merge

@@ -23,7 +23,7 @@ type ServerStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Format is the version of the server's storage format.
 	Format int `json:"format"`
-	// Epoch is 1, plus the number of times that the server has been repaired or upgraded.
+	// Epoch starts at 1, and is higher after each loss of data, repair or upgrade of the server.
 	Epoch    int64 `json:"epoch"`
 	RefCount int   `json:"ref_count"`
 	// BehindRefs are the refs that are newer on the other server, and SplitRefs those that have diverged.

@@ -235,7 +235,7 @@ func newListRemoteCommand(a *app) *cobra.Command {
 	var listTags bool
 	command := &cobra.Command{
 		Use:   "ls-remote [REMOTE | URL [URL]]",
-		Short: "List the saved branch heads of a remote",
+		Short: "List the branch heads of a remote, also those of partial pushes",
 		Example: `  bkv ls-remote
   bkv ls-remote https://store1:8443 --tags`,
 		Args:              acceptArguments(0, 2),
