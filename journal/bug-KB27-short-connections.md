@@ -21,4 +21,5 @@ after a power loss, where the failing command had continued no append. The simul
 
 **Still open.** An index file is written by one atomic replace, which cannot be continued. On such a link, maintenance fails with exit 5 or 6,
 and leaves the index to other clients. Pushes and reads are unaffected. `TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile` is the
-expected failure. A fix needs index files that are appended, or split by the link's limit; neither was built.
+expected failure. A fix needs index files that are appended, or split by the link's limit; neither was built. A later tester found four more
+cases in which a repair or a push fails on such a link: TA2, TA3, TA4 and TA5.

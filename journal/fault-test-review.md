@@ -39,6 +39,17 @@ rules had a separate review. Where a change was doubtful, the old test ran on th
 Two mutations that are new in 0.4 also changed. One of `listHiddenAncestors` was dropped, and
 `TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones` catches it. The one that heals before a remount now omits the marker itself.
 
+### Later changes
+
+A second model, which wrote neither, reviewed these two.
+
+| test | change | verdict |
+|---|---|---|
+| `TestListingWithACorruptCommitIgnoresOtherPushes` | Runs without hedges. | Right. It counts reads of `format` as passes, and a hedge is no pass. A mutant that repeats the listing without a lost entry still fails it, with 10 passes. |
+| The HTTP servers of `remotetest` and of the scripts | A bound socket reserves each port. | Right on Linux. A stopped server still refuses connections, and none of 20,000 binds to port 0 got one of 100 reserved ports. Other systems were only compiled. |
+
+`TestFastSyncReplacesASlowHolderOfTheCatchUpLease` became the expected failure of KB26 when that fix was undone (TQ3). That change had no review.
+
 ## Claims that no fix exists
 
 A claim holds if two histories need different answers, and give a client the same replies or bytes.
