@@ -50,6 +50,9 @@ type replica struct {
 	lostHeads map[remote.Head]error
 	// storedLostHeads is the content of the file lostHeadsName.
 	storedLostHeads []lostHead
+	// requestedCommits is the content of the file requestedCommitsName, and unavailableCommits are those that the
+	// rebuilds of this step could not write.
+	requestedCommits, unavailableCommits []object.Hash
 	// lostHeadLinks lead to the slices on this server that were said to hold a lost head of either server.
 	lostHeadLinks []remote.Link
 }

@@ -1,0 +1,87 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// saveMergeOfLeader returns a clone that has merged its commit with one of winner as a leader, and has not fetched since.
+func saveMergeOfLeader(t *testing.T, servers *Remote, winner *bkv.Repository, isLazy bool) *bkv.Repository {
+	var isSyncing atomic.Bool
+	var race sync.Once
+	machine := servers
+	for index := range servers.URLs {
+		machine = machine.WithRequestErrors(index, func(request transport.Request) error {
+			if isSyncing.Load() && request.Operation == transport.OperationAppend && strings.HasPrefix(request.Path, "packs/") {
+				race.Do(func() { MustReturn(winner.Sync(t.Context(), bkv.SyncOptions{})) })
+			}
+			return nil
+		})
+	}
+	leader := machine.OpenClone(isLazy)
+	CommitKey(t, winner, "m/0500-winner", "winner")
+	CommitKey(t, leader, "m/0500-leader", "leader")
+	isSyncing.Store(true)
+	MustReturn(leader.Sync(t.Context(), bkv.SyncOptions{}))
+	return leader
+}
+
+// Only the leader has the tree nodes of its merge, and only the other lab has a remote branch that reaches the merge.
+func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
+	for _, isLeaderLazy := range []bool{false, true} {
+		for _, isOperatorFirst := range []bool{false, true} { // whose repair returns the servers to service
+			t.Run(fmt.Sprintf("isLeaderLazy=%t,isOperatorFirst=%t", isLeaderLazy, isOperatorFirst), func(t *testing.T) {
+				servers := StartWithSmallPacks(t, 2)
+				ctx, operator := t.Context(), servers.CloneFrom()
+				var lines strings.Builder
+				for _, prefix := range "amz" {
+					for index := range 1000 {
+						fmt.Fprintf(&lines, "{\"key\":\"%c/%04d\",\"value\":\"%d\"}\n", prefix, index, index)
+					}
+				}
+				MustReturn(operator.ImportJSONLines(ctx, strings.NewReader(lines.String()), bkv.ImportOptions{}))
+				SaveNewCommit(t, operator, "root")
+				lab, restoreBackups := servers.CloneLazily(), servers.TakeBackups()
+				leader := saveMergeOfLeader(t, servers, lab, isLeaderLazy)
+				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+				CommitKey(t, lab, "a/0000-later", "later")
+				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+				expected := ReadAllValues(t, servers.CloneFrom(), "main")
+				restoreBackups()
+				reopenClone := func(clone *bkv.Repository) *bkv.Repository { // a handle caches the slices that it has read
+					reopened := MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(clone)), servers.Options))
+					t.Cleanup(func() { MustSucceed(reopened.Close()) })
+					return reopened
+				}
+				lab, leader = reopenClone(lab), reopenClone(leader)
+
+				otherErr := bkv.ErrCorrupt
+				if isOperatorFirst {
+					otherErr = nil
+					ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+					if _, err := lab.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+						t.Fatalf("sync = %v, expected ErrCorrupt", err)
+					}
+				}
+				ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+				ExpectRepair(t, operator, bkv.RepairOptions{}, otherErr) // it must keep the request
+				ExpectRepair(t, leader, bkv.RepairOptions{}, otherErr)
+				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				expectValues(servers, "main", expected)
+				for _, clone := range []*bkv.Repository{lab, leader} {
+					MustReturn(clone.Sync(ctx, bkv.SyncOptions{}))
+					servers.ExpectIntact(clone)
+				}
+			})
+		}
+	}
+}
