@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -125,6 +126,24 @@ func TestMaintenanceDoesNotReturnARetiredServerToService(t *testing.T) {
 	if status := MustReturn(lab.GetRemoteStatus(ctx, ""))[1]; status.Health == bkv.ServerLost {
 		t.Errorf("the replacement is out of service: %s", status.Reason)
 	}
+}
+
+func TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	ctx, lab, operator := t.Context(), servers.CloneFrom(), servers.CloneLazily()
+	SaveNewCommit(t, lab, "first")
+	backup := servers.BackUp(1)
+	servers.ReplaceDisk(1, "")
+	alias := strings.Replace(servers.URLs[1], "127.0.0.1", "localhost", 1)
+	MustSucceed(operator.SetRemoteURLs(ctx, bkv.DefaultRemote, servers.URLs[0], alias))
+	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
+	SaveNewCommit(t, lab, "second")
+
+	servers.ReplaceDisk(1, backup)
+	CommitRandomValues(t, lab, "third", 1, 10)
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	SaveNewCommit(t, lab, "fourth")
 }
 
 func TestLazyCloneOfOneServerIgnoresAnAcceptedLoss(t *testing.T) {

@@ -50,6 +50,13 @@ func (w *packWriter) sendWithContinuation(
 			arrivedLength, backoff = info.Size-start, client.StartBackoff()
 		}
 	}
+	// If a late write has completed the range, the acknowledged piece follows it, and that write's fsync may have failed.
+	if info, err = client.Stat(ctx, request.Path); remote.IgnoreAbsence(err) != nil {
+		return err
+	}
+	if info.Size != start+int64(len(data)) {
+		return errDisplaced
+	}
 	expected.Store(start)
 	stored, err := client.ReadImmutable(ctx, request.Path, start, int64(len(data)))
 	if remote.IgnoreAbsence(err) == nil && !bytes.Equal(stored, data) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -66,6 +67,47 @@ func TestPushEndsAlthoughNoConnectionOutlastsAnObject(t *testing.T) {
 			})
 		})
 	}
+}
+
+// lateWriteTransport delivers the last piece of one continued append twice, and stores the range of the first copy.
+type lateWriteTransport struct {
+	shortConnectionTransport
+	isContinued        *atomic.Bool
+	lateStart, lateEnd *atomic.Int64
+}
+
+func (l lateWriteTransport) Append(ctx context.Context, path string, data []byte) error {
+	if strings.HasSuffix(path, ".data") && len(data) <= l.maxLength && l.isContinued.Load() && l.lateEnd.Load() == 0 {
+		l.lateStart.Store(MustReturn(l.Stat(ctx, path)).Size)
+		l.lateEnd.Store(l.lateStart.Load() + int64(len(data)))
+		MustSucceed(l.Transport.Append(ctx, path, data))
+	}
+	return l.shortConnectionTransport.Append(ctx, path, data)
+}
+
+func TestContinuedAppendDoesNotCommitALateWriteWhoseSyncFailed(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		var isContinued atomic.Bool
+		var pieceCount, lateStart, lateEnd atomic.Int64
+		lab := r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+			return lateWriteTransport{shortConnectionTransport{server, 30_000, func(prefix []byte) []byte {
+				isContinued.Store(pieceCount.Add(1) > 4)
+				return prefix
+			}}, &isContinued, &lateStart, &lateEnd}
+		}).OpenClone(false)
+		CommitKey(t, lab, "table", generateValue(1, 100_000))
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		if lateEnd.Load() == 0 {
+			t.Fatal("no append was continued")
+		}
+		r.EditFiles(0, "packs/*.data", func(data []byte) []byte { // the eviction of the unsynced bytes
+			if int64(len(data)) >= lateEnd.Load() {
+				clear(data[lateStart.Load():lateEnd.Load()])
+			}
+			return data
+		})
+		r.ExpectSaved(lab)
+	})
 }
 
 func TestRepairReplacesAnExtentThatNoConnectionOutlasts(t *testing.T) {
