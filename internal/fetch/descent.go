@@ -128,16 +128,18 @@ func warnOfMissingHeads(session *mirror.Session, missing []MissingHead) {
 func selectMissing(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, refs map[string]lengthlog.Ref, heads []remote.Head,
 ) (missing []remote.Head, err error) {
+	walkErrors := map[remote.Head]error{}
 	for _, head := range heads {
-		isContained, err := containsHead(ctx, session, m, refs[head.Name], head)
-		if err != nil {
+		switch isContained, err := containsHead(ctx, session, m, refs[head.Name], head); {
+		case remote.IsUnavailable(err):
+			walkErrors[head] = err
+		case err != nil:
 			return nil, err
-		}
-		if !isContained {
+		case !isContained:
 			missing = append(missing, head)
 		}
 	}
-	return missing, nil
+	return missing, confirmHeadsAcrossGaps(ctx, session, m, refs, walkErrors)
 }
 
 // containsHead reports whether current, the ref head.Name of m, equals head.Commit or descends from it.

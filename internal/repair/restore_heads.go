@@ -71,9 +71,7 @@ func (s *step) restoreHeads(ctx context.Context, target *replica, candidates []c
 	return nil // a client that pushes to the ref also sends the history that the server lacks
 }
 
-// replacementAuthor is the author of an entry that gives a stale server the intact server's head in place of a
-// diverged one.
-const replacementAuthor = lengthlog.CopyAuthor + " (diverged)"
+const replacementAuthor = remote.ReplacementAuthor
 
 // withholdsPushes reports whether target is in service, and cannot get one of the other server's heads. Any head that
 // replayEntries has left out may belong to the same push, so target must not get those either (promise 2).
