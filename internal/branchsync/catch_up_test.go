@@ -17,17 +17,23 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
+// saveBaseCommit saves a commit from a new clone, which cannot reach the second server while isDown is set.
+func saveBaseCommit(t *testing.T, r *Remote) (writer *bkv.Repository, isDown *atomic.Bool) {
+	isDown = &atomic.Bool{}
+	writer = r.WithLinks(NewFastLink()).WithRequestErrors(1, func(transport.Request) error {
+		if isDown.Load() {
+			return transport.ErrNoConnection
+		}
+		return nil
+	}).OpenClone(false)
+	SaveNewCommit(t, writer, "base")
+	return writer, isDown
+}
+
 // The times are those of a simulated clock. The slow lab needs 200 s to copy the commit of the outage.
 func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		var isDown atomic.Bool
-		writer := r.WithLinks(NewFastLink()).WithRequestErrors(1, func(transport.Request) error {
-			if isDown.Load() {
-				return transport.ErrNoConnection
-			}
-			return nil
-		}).OpenClone(false)
-		SaveNewCommit(t, writer, "base")
+		writer, isDown := saveBaseCommit(t, r)
 		isDown.Store(true)
 		CommitBytes(t, writer, 10_000_000)
 		ExpectPush(t, writer, bkv.PushPartial, bkv.ErrPartial)
@@ -61,14 +67,7 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 // one link of bytesPerSecond to it. Their syncs start startInterval apart.
 func countBacklogCopies(t *testing.T, r *Remote, bytesPerSecond int, startInterval time.Duration) int64 {
 	const backlogSize, labCount = 7_000_000, 6
-	var isDown atomic.Bool
-	writer := r.WithLinks(NewFastLink()).WithRequestErrors(1, func(transport.Request) error {
-		if isDown.Load() {
-			return transport.ErrNoConnection
-		}
-		return nil
-	}).OpenClone(false)
-	SaveNewCommit(t, writer, "base")
+	writer, isDown := saveBaseCommit(t, r)
 	sharedLink := NewFastLink()
 	var labs []*bkv.Repository
 	for index := range labCount {
