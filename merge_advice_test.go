@@ -107,3 +107,29 @@ func TestAdviceMergesAlthoughTheConflictNamesNoHead(t *testing.T) {
 		t.Error("no order of the heads conflicts")
 	}
 }
+
+// lab/p and lab/q share a commit, and write only their own keys. In some orders the others' conflict names no head.
+func TestAdviceKeepsLabsThatShareACommitIfTheConflictNamesNoHead(t *testing.T) {
+	for seconds := range int64(48) {
+		ctx, repository := t.Context(), initRepositoryAt(t, &seconds)
+		for _, gain := range []string{"0", "2", "1"} {
+			commitKey(t, repository, "gain", gain)
+		}
+		for _, lab := range [][3]string{
+			{"lab/outdated", "main~1", "run"}, {"lab/equal", "main~2", "gain"}, {"shared", "main~2", "shared"},
+			{"lab/p", "shared", "p"}, {"lab/q", "shared", "q"},
+		} {
+			mustReturn(repository.SwitchToNewBranch(ctx, lab[0], lab[1]))
+			commitKey(t, repository, lab[2], "1")
+		}
+		mustReturn(repository.Switch(ctx, "main"))
+		result, err := repository.Merge(ctx, []string{"lab/*"}, MergeOptions{})
+		if !errors.Is(err, ErrConflict) || !slices.Contains(result.ConflictingBranches, "lab/p") {
+			continue
+		}
+		subset := slices.DeleteFunc(slices.Clone(result.ConflictingBranches), func(name string) bool { return name == "lab/p" || name == "lab/q" })
+		if _, err := repository.Merge(ctx, []string{"lab/*"}, MergeOptions{Exclude: subset}); err == nil {
+			t.Errorf("ConflictingBranches is not minimal: got %q, but excluding %q suffices", result.ConflictingBranches, subset)
+		}
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestEditsOfDifferentSectionsAreNotEqualEdits` fails without the fix. The scripts of TN1, TM3 and TM9 pass.
 
-**Cost.** An equal edit of a repeated line is not checked, so TM3 can remain for it.
+**Cost.** That left TM3 for a repeated line, which TV2 corrects.

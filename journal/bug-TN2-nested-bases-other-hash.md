@@ -17,3 +17,5 @@ its recursion ends where the bases agree.
 
 **Still not proved.** A value that recurs at a distance of three or more writes, after equal writes and a revert, can in principle differ.
 Only a check of the key's whole history would prove that its writes form one sequence.
+
+With `-two-value-histories 600` and `-values 3` or `-values 4`, none of 16,632 merges each differed. TV1 is the cost of this fix.

@@ -95,3 +95,34 @@ func TestRevertOfOneEqualNumberDoesNotUndoItsOtherSpelling(t *testing.T) {
 		}
 	}
 }
+
+// main has reverted the edit of lab a. Another lab makes that edit independently, and one other.
+func TestRevertOfOneEqualEditDoesNotUndoTheOtherInARepeatedLineOrAnArray(t *testing.T) {
+	const laterRuns = "run: 2\nresult: PASS\nrun: 3\nresult: FAIL\n"
+	for name, test := range map[string]struct {
+		rule                                rules.Rule
+		base, edited, independent, expected string
+	}{
+		"repeated line": {
+			rules.Rule{Pattern: "k", Strategy: rules.Union}, "run: 1\nresult: PASS\n" + laterRuns, "run: 1\nresult: FAIL\n" + laterRuns,
+			"run: 1\nresult: FAIL\n" + laterRuns + "run: 4\nresult: SKIP\n", "run: 1\nresult: FAIL",
+		},
+		"array": {
+			rules.Rule{Pattern: "k", Strategy: rules.JSON, IsNumeric: true},
+			`{"gains": [1, 2], "room": 1}`, `{"gains": [3.0, 2], "room": 1}`, `{"gains": [3, 2], "room": 2}`, "[3",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			root := f.addCommit(contents{"k": test.base})
+			for range 48 { // the hashes decide the order of the steps
+				changed := f.addCommit(contents{"k": test.edited}, root)
+				main, a := f.addCommit(f.contents[root], changed), f.addCommit(contents{"run": "1"}, changed)
+				result, err := f.runMerge(Options{Rules: rules.Set{test.rule}}, main, a, f.addCommit(contents{"k": test.independent}, root))
+				if f.check(err); result.Status != StatusConflict && !strings.Contains(f.readTree(result.Tree)["k"], test.expected) {
+					t.Fatalf("merged to %q", f.readTree(result.Tree))
+				}
+			}
+		})
+	}
+}

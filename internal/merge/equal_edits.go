@@ -106,7 +106,7 @@ func (m *merger) compareVersions(ctx context.Context, rule *rules.Rule, oldRef, 
 	}
 	compare := rule.Compare
 	if rule.Strategy == rules.Union {
-		compare = rules.CompareUniqueLines
+		compare = rules.CompareLineCounts
 	}
 	differences, _ := compare(contents[0], contents[1])
 	for _, difference := range differences {

@@ -5,34 +5,54 @@ import (
 	"slices"
 )
 
-// checkRenumberedRows applies to a side that has the base's keys in the base's positions, as after a renumbering. It
-// refuses a row that other edited or deleted, if a shorter edit script than that by key gives the row another key.
-// A key column without a name is a row index, so there an equally short script counts too.
+// checkRenumberedRows applies to a side that has the base's keys in the base's positions, counted from the top or from
+// the end, as after a renumbering. It refuses a row that other edited or deleted, if a shorter edit script than that by
+// key gives the row another key. A key column without a name is a row index from the top, so there an equally short
+// script counts too.
 func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 	baseNames, sideNames := p.base.rows.names, p.side.rows.names
 	sharedCount := min(len(baseNames), len(sideNames))
-	// Rows that are numbered downwards keep their keys' positions from the end.
-	isDescending := !slices.Equal(baseNames[:sharedCount], sideNames[:sharedCount])
-	if isDescending {
-		baseNames, sideNames = slices.Clone(baseNames), slices.Clone(sideNames)
-		slices.Reverse(baseNames)
-		slices.Reverse(sideNames)
+	var headCount, tailCount int
+	for headCount < sharedCount && baseNames[headCount] == sideNames[headCount] {
+		headCount++
 	}
-	if len(p.base.keyIndexes) == 0 || p.isCombined || p.hasRepeatedKeys() || sharedCount == 0 ||
-		!slices.Equal(baseNames[:sharedCount], sideNames[:sharedCount]) {
+	for headCount+tailCount < sharedCount && baseNames[len(baseNames)-1-tailCount] == sideNames[len(sideNames)-1-tailCount] {
+		tailCount++
+	}
+	if len(p.base.keyIndexes) == 0 || p.isCombined || p.hasRepeatedKeys() || headCount+tailCount < sharedCount {
 		return nil
 	}
-	isIndex := slices.Equal(p.side.rule.KeyColumns, []string{""})
+	// Ascending numbers may precede a footer, and descending ones may follow a row of units.
+	if err := p.checkRenumberedRange(other, false, tailCount); err != nil {
+		return err
+	}
+	return p.checkRenumberedRange(other, true, headCount)
+}
+
+// orderRows returns rows, reversed if isDescending, without the last omittedCount.
+func orderRows[T any](rows []T, isDescending bool, omittedCount int) []T {
+	if isDescending {
+		rows = slices.Clone(rows)
+		slices.Reverse(rows)
+	}
+	return rows[:len(rows)-omittedCount]
+}
+
+// checkRenumberedRange is checkRenumberedRows for the rows that orderRows selects, whose keys have equal positions.
+func (p *tablePair) checkRenumberedRange(other *tablePair, isDescending bool, omittedCount int) error {
+	baseNames, sideNames := orderRows(p.base.rows.names, isDescending, omittedCount), orderRows(p.side.rows.names, isDescending, omittedCount)
+	sharedCount := min(len(baseNames), len(sideNames))
+	if sharedCount == 0 {
+		return nil
+	}
+	isIndex := !isDescending && omittedCount == 0 && slices.Equal(p.side.rule.KeyColumns, []string{""})
 	// Among equally many rows, any other script has at least an insertion and a deletion.
 	isShortest := len(p.getChangedRows()) == 0 || len(baseNames) == len(sideNames) && len(p.getChangedRows()) <= 2
 	if isShortest && !isIndex || len(other.getChangedRows()) == 0 {
 		return nil
 	}
 	base, side := p.readAlignedRows(func(string) string { return "" })
-	if isDescending {
-		slices.Reverse(base)
-		slices.Reverse(side)
-	}
+	base, side = orderRows(base, isDescending, omittedCount), orderRows(side, isDescending, omittedCount)
 	hunks := diffByIndex(base, side)
 	matches, cost := alignRows(base, side, hunks)
 	if cost == countEditedRows(hunks) && !isIndex {

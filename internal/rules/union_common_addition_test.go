@@ -18,8 +18,12 @@ func TestLineThatBothSidesAddedToAReorderedListIsWrittenOnce(t *testing.T) {
 	if merged, err := mergeWords("b=1 a=1", "b=1 a=1 x:1 y:1", "a=1 b=1 x:1 z:1"); err == nil || !strings.Contains(err.Error(), `both added "x:1"`) {
 		t.Errorf("the settings merged to %q, %v; expected a conflict", merged, err)
 	}
-	const base = "S-767 S-798 S-595 S-767"
-	if merged, err := mergeWords(base, base+" S-156 S-157", "S-595 S-767 S-767 S-798 S-325 S-156 S-481"); err == nil && strings.Count(merged, "S-156") != 1 {
-		t.Errorf("the list with a repeated item merged to %q", merged)
+	for _, prefix := range []string{"S-", "S:", "usb://sensor/"} {
+		addPrefix := strings.NewReplacer("#", prefix).Replace
+		base := addPrefix("#767 #798 #595 #767")
+		merged, err := mergeWords(base, base+addPrefix(" #156 #157"), addPrefix("#595 #767 #767 #798 #325 #156 #481"))
+		if err == nil && strings.Count(merged, "156") != 1 {
+			t.Errorf("the list with a repeated item merged to %q", merged)
+		}
 	}
 }
