@@ -1,4 +1,4 @@
-# TQ1: no repair restored a leader's merge, or the commits after it
+# TQ1: no repair restored a leader's merge, or the commits after it (partly open)
 
 **Found by** a tester, with a recorded load of racing syncs and restores of both servers.
 
@@ -17,7 +17,8 @@ stale servers or ones in service. The script passes. A variant in which the lead
 
 **Cost.** One more read on each server for each `repair`. The leader's clone must run `repair` after the clone that needs the merge.
 
-**Limit.** Nothing recomputes the merge if the leader's clone is gone. If a third clone then accepts the loss, the lazy clone's commits stay
+**Still open.** Nothing recomputes the merge if the leader's clone is gone. If a third clone then accepts the loss, the lazy clone's commits stay
 in that clone alone, even those before the merge, and its `sync` exits 8.
+`TestKnownIssueCommitBeforeTheMergeOfALostLeaderIsNotRestored` is the expected failure.
 
 **Tried.** Requesting only the first commit that fails took another round of repairs for each commit, and a round could end without progress.

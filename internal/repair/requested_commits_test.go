@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -35,34 +36,41 @@ func saveMergeOfLeader(t *testing.T, servers *Remote, winner *bkv.Repository, is
 	return leader
 }
 
+// loseMergeOfLeader restores both servers to before a merge of leader, which the lazy clone lab has pulled and built on.
+// expected has the saved values of main.
+func loseMergeOfLeader(t *testing.T, servers *Remote, isLeaderLazy bool) (operator, lab, leader *bkv.Repository, expected map[string]string) {
+	ctx := t.Context()
+	operator = servers.CloneFrom()
+	var lines strings.Builder
+	for _, prefix := range "amz" {
+		for index := range 1000 {
+			fmt.Fprintf(&lines, "{\"key\":\"%c/%04d\",\"value\":\"%d\"}\n", prefix, index, index)
+		}
+	}
+	MustReturn(operator.ImportJSONLines(ctx, strings.NewReader(lines.String()), bkv.ImportOptions{}))
+	SaveNewCommit(t, operator, "root")
+	lab, restoreBackups := servers.CloneLazily(), servers.TakeBackups()
+	leader = saveMergeOfLeader(t, servers, lab, isLeaderLazy)
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	CommitKey(t, lab, "a/0000-later", "later")
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	expected = ReadAllValues(t, servers.CloneFrom(), "main")
+	restoreBackups()
+	reopenClone := func(clone *bkv.Repository) *bkv.Repository { // a handle caches the slices that it has read
+		reopened := MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(clone)), servers.Options))
+		t.Cleanup(func() { MustSucceed(reopened.Close()) })
+		return reopened
+	}
+	return operator, reopenClone(lab), reopenClone(leader), expected
+}
+
 // Only the leader has the tree nodes of its merge, and only the other lab has a remote branch that reaches the merge.
 func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
 	for _, isLeaderLazy := range []bool{false, true} {
 		for _, isOperatorFirst := range []bool{false, true} { // whose repair returns the servers to service
 			t.Run(fmt.Sprintf("isLeaderLazy=%t,isOperatorFirst=%t", isLeaderLazy, isOperatorFirst), func(t *testing.T) {
-				servers := StartWithSmallPacks(t, 2)
-				ctx, operator := t.Context(), servers.CloneFrom()
-				var lines strings.Builder
-				for _, prefix := range "amz" {
-					for index := range 1000 {
-						fmt.Fprintf(&lines, "{\"key\":\"%c/%04d\",\"value\":\"%d\"}\n", prefix, index, index)
-					}
-				}
-				MustReturn(operator.ImportJSONLines(ctx, strings.NewReader(lines.String()), bkv.ImportOptions{}))
-				SaveNewCommit(t, operator, "root")
-				lab, restoreBackups := servers.CloneLazily(), servers.TakeBackups()
-				leader := saveMergeOfLeader(t, servers, lab, isLeaderLazy)
-				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-				CommitKey(t, lab, "a/0000-later", "later")
-				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-				expected := ReadAllValues(t, servers.CloneFrom(), "main")
-				restoreBackups()
-				reopenClone := func(clone *bkv.Repository) *bkv.Repository { // a handle caches the slices that it has read
-					reopened := MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(clone)), servers.Options))
-					t.Cleanup(func() { MustSucceed(reopened.Close()) })
-					return reopened
-				}
-				lab, leader = reopenClone(lab), reopenClone(leader)
+				ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
+				operator, lab, leader, expected := loseMergeOfLeader(t, servers, isLeaderLazy)
 
 				otherErr := bkv.ErrCorrupt
 				if isOperatorFirst {
@@ -84,4 +92,23 @@ func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The lab's first commit is a parent of the lost merge, and the lab has every object that it added.
+func TestKnownIssueCommitBeforeTheMergeOfALostLeaderIsNotRestored(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
+	operator, lab, _, _ := loseMergeOfLeader(t, servers, false)
+	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	_, repairErr := lab.Repair(ctx, bkv.RepairOptions{})
+	_, syncErr := lab.Sync(ctx, bkv.SyncOptions{})
+
+	failure := fmt.Errorf("no branch has the lab's first commit after repair = %w and sync = %w", repairErr, syncErr)
+	reader := servers.CloneFrom()
+	for _, branch := range MustReturn(reader.ListRemote(ctx, "")).Branches {
+		if ReadAllValues(t, reader, branch.Commit.String())["m/0500-winner"] == "winner" {
+			failure = nil
+		}
+	}
+	knownissue.ExpectFailure(t, "TQ1", "no branch has the lab's first commit", failure)
 }
