@@ -88,7 +88,9 @@ func (f *forkFinder) undoImport(ctx context.Context, origin baseline.Origin, gro
 	// The current branch has seen a key that the other one has not changed.
 	seen, err := f.selectEqual(ctx, group, fork.baseTrees, func(versions *keyVersions) value.Ref { return forked[versions.key] })
 	group = slices.DeleteFunc(slices.Clone(group), func(versions *keyVersions) bool { return seen[versions] })
+	isRecreated := map[*keyVersions]bool{}
 	for _, versions := range group {
+		isRecreated[versions] = versions.base.IsZero() && !versions.file.IsZero()
 		versions.base = baseline.Unknown
 	}
 	if err != nil || origin.PreviousFiles.IsZero() || fork.isTooLong {
@@ -104,6 +106,10 @@ func (f *forkFinder) undoImport(ctx context.Context, origin baseline.Origin, gro
 	for versions := range unchanged {
 		if versions.base = previous[versions.key]; versions.base == baseline.Absent {
 			versions.base = value.Ref{}
+		}
+		if isRecreated[versions] && !versions.base.IsZero() { // the file need not descend from a version before its deletion
+			versions.base = baseline.Unknown
+			continue
 		}
 		origins[versions.key] = previousOrigins[versions.key]
 		corrected = append(corrected, versions)

@@ -214,9 +214,11 @@ func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, root object.
 			if err != nil {
 				return err
 			}
-			// A key names the same file in both records only if the directory takes up equally many of its bytes.
+			// A key names the same file in both records only if both give the directory the same key prefix. The first
+			// PrefixLength bytes need no comparison, because every key of other.Files starts with its own prefix.
 			name, found := directoriesByID[directory.Value.Hash]
-			if found && len(mapping.prefix)+len(name) == int(other.PrefixLength)+len(directory.Key) {
+			if found && len(mapping.prefix)+len(name) == int(other.PrefixLength)+len(directory.Key) &&
+				strings.HasSuffix(mapping.prefix+name[1:], string(directory.Key[1:])) {
 				isShared[name] = true
 			}
 		}

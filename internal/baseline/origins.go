@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -115,7 +116,8 @@ func decodeValue(ctx context.Context, objects object.Reader, ref value.Ref, targ
 }
 
 // RecordFound records that an export of commit has found the files of the tree versions equal to their values, although they
-// had other recorded versions or none. They may be edits that only that commit's branch has.
+// had other recorded versions or none. They may be edits that only that commit's branch has. A file that has been
+// recorded with another version since then keeps its origin.
 func (x *Index) RecordFound(ctx context.Context, mapping Mapping, versions, commit object.Hash) error {
 	if versions == tree.EmptyRoot {
 		return nil
@@ -125,6 +127,11 @@ func (x *Index) RecordFound(ctx context.Context, mapping Mapping, versions, comm
 		if err != nil {
 			return err
 		}
-		return setValues(ctx, x.Objects, &record.Origins, tree.Scan(ctx, x.Objects, versions, nil), ref)
+		current := convertInGroups(ctx, tree.Scan(ctx, x.Objects, versions, nil),
+			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
+				recorded, err := tree.GetMany(ctx, x.Objects, record.Files, keys)
+				return slices.DeleteFunc(group, func(version tree.Entry) bool { return recorded[string(version.Key)] != version.Value }), err
+			})
+		return setValues(ctx, x.Objects, &record.Origins, current, ref)
 	})
 }

@@ -89,6 +89,35 @@ func (x *Index) followMerges(ctx context.Context, imported Import) error {
 	})
 }
 
+// HasLegacyImports reports whether a record has staged imports in the format of release 0.3.
+func (x *Index) HasLegacyImports(ctx context.Context) bool {
+	for _, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(uncommittedPrefix)) {
+		return err == nil
+	}
+	return false
+}
+
+// MigrateImports takes the values of stagedTree as the results of the imports that release 0.3 has staged, because that release
+// recorded no merges. It must precede any other change of stagedTree.
+func (x *Index) MigrateImports(ctx context.Context, reader object.Reader, stagedTree object.Hash) error {
+	return x.editStaged(ctx, func(record *Record) (err error) {
+		before := *record
+		unknown := pipeline.Filter(tree.Scan(ctx, x.Objects, before.Merged, nil), func(merged tree.Entry) bool { return merged.Value == Unknown })
+		record.Merged, err = tree.Apply(ctx, x.Objects, before.Merged, convertInGroups(ctx, unknown,
+			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
+				previous, previousErr := tree.GetMany(ctx, x.Objects, before.Staged, keys)
+				staged, stagedErr := tree.GetMany(ctx, reader, stagedTree, keys)
+				for index, key := range keys {
+					if group[index].Value = staged[key]; staged[key] == previous[key] { // the import was discarded
+						group[index].Value = value.Ref{}
+					}
+				}
+				return group, cmp.Or(previousErr, stagedErr)
+			}))
+		return err
+	})
+}
+
 // convertInGroups yields the results of convert, which receives groups of entries with their keys, concurrently.
 func convertInGroups(ctx context.Context, entries iter.Seq2[tree.Entry, error],
 	convert func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error)) iter.Seq2[tree.Entry, error] {
