@@ -60,7 +60,8 @@ Repair:
 
 Pushes:
 
-- With every append forced to be continued, simulation seed 982 reported a missing object. That is unexplained.
+- With every append forced to be continued, simulation seed 982 once reported a missing object. That is unexplained. After the fix of
+  TA1, seeds 900 to 1,099 pass with that change.
 - TA1 may be possible without a late request where `close` consumes the writeback error.
 - A leader of 0.3 may ignore the token of KB34. The lenient replay of a corrupt record may accept a refused push.
 - The wait of LIM9 took 21 s for a tiny backlog. Healing of a long entry that is torn over SFTP is untested.
@@ -78,5 +79,6 @@ Merges:
 Clones:
 
 - A lazy `status` counts too few commits on a branch that was never pushed. Root's `get` and `ls` exit 1 in another user's lazy clone.
+- In an offline lazy clone, `import --force` may wait for the retry timeout. A deletion that `export --delete` finds already done gets no origin.
 - A long import of 0.3 writes no heartbeat. A clone into an existing directory still waits for a hung disk.
 - A clone that is interrupted and then used stays marked as cloning. Importing 2.5 million commits took 1.3 GiB.
