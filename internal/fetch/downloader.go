@@ -145,6 +145,9 @@ func (d *Downloader) downloadHeads(ctx context.Context, m *mirror.Member, refs [
 	return group.Wait()
 }
 
+// ErrNoIntactCopy marks a download for which every server has answered, and has found only corrupt copies or none.
+var ErrNoIntactCopy = errors.New("no intact copy")
+
 // download asks each source in turn for what is still missing. hints are slices on the first.
 func (d *Downloader) download(
 	ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice,
@@ -184,7 +187,7 @@ func (d *Downloader) download(
 		return fmt.Errorf("cannot download data that this clone does not hold: %w", requestErr)
 	}
 	if corruption != nil {
-		return corruption
+		return failure.Errorf(ErrNoIntactCopy, "%w", corruption)
 	}
 	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
 }
