@@ -84,7 +84,7 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 		}
 		data, err := s.Client.Read(ctx, file.getChunkPath(offset), 0, chunkSizes[offset])
 		if err == nil {
-			err = s.appendMissingBytes(ctx, file.path, offset, data)
+			err = s.runWithRetainedLock(ctx, file.marker, func() error { return s.appendMissingBytes(ctx, file.path, offset, data) })
 		}
 		if err != nil {
 			return err
