@@ -21,3 +21,6 @@ Without such evidence the error stays, since the head may be lost. No hash chang
 
 **Tried.** The length records alone failed after both servers were replaced in turn, because a copy omits the moves of a ref that an
 accepted loss has moved back. The recovered branch covers that, unless another ref already had those commits, so that none was created.
+
+**Still open.** That last case exits 8 as before: `TestKnownIssueSyncAfterAnAcceptedLossAndTheReplacementOfBothServers`. Accepting any
+other ref as evidence would hide a head that its own branch has really lost.

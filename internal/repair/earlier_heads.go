@@ -106,31 +106,19 @@ const (
 )
 
 func (r *replica) readHeadFates(ctx context.Context, heads []remote.Head) (map[remote.Head]headFate, error) {
-	if len(heads) == 0 {
-		return nil, nil
-	}
-	fates, headsByName, tables := map[remote.Head]headFate{}, map[string][]remote.Head{}, lengthlog.NewTables()
-	for _, head := range heads {
-		headsByName[head.Name] = append(headsByName[head.Name], head)
-	}
-	return fates, r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, func(record *lengthlog.Record) error {
-		if tables.Apply(record) != lengthlog.Accepted {
-			return nil
+	moves, err := r.server.ReadForcedMoves(ctx, heads, r.summary.Position.Offset)
+	fates := map[remote.Head]headFate{}
+	for head, forced := range moves {
+		switch {
+		case len(forced) == 0:
+			fates[head] = headIncluded
+		case forced[0].Author == lossAuthor:
+			fates[head] = headDiscarded
+		default:
+			fates[head] = headUnknown
 		}
-		for _, update := range record.Updates {
-			for _, head := range headsByName[update.Name] {
-				switch {
-				case head.Commit == update.Head:
-					fates[head] = headIncluded
-				case fates[head] == headIncluded && record.Author == lossAuthor:
-					fates[head] = headDiscarded
-				case fates[head] == headIncluded && record.Author == replacementAuthor:
-					fates[head] = headUnknown
-				}
-			}
-		}
-		return nil
-	})
+	}
+	return fates, err
 }
 
 // ignoreDiscardedHeads removes from the lost heads of r those whose loss has been accepted.

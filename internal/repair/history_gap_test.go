@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -121,4 +122,24 @@ func TestSyncPushesBackALostHeadAfterTheAcceptedLossOfAnotherBranchsAncestor(t *
 		t.Errorf("Sync = %v, expected no error", err)
 	}
 	ExpectRevision(t, servers.CloneLazily(), "origin/side", lostHead)
+}
+
+func TestKnownIssueSyncAfterAnAcceptedLossAndTheReplacementOfBothServers(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	lab := cloneOnOwnBranch(t, servers, false)
+	commits := pushVersions(t, writer, "second", "third", "fourth", "fifth", "sixth")
+	MustSucceed(SwitchTo(t.Context(), writer, "side", commits["second"].String()))
+	ExpectPush(t, writer, bkv.PushSaved, nil)
+	corruptObject(servers, commits["third"], 0, 1)
+	corruptObject(servers, commits["sixth"], 0, 1)
+	acceptLoss(servers)
+	for index := range 2 {
+		servers.ReplaceDisk(index, "")
+		ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+	}
+
+	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+	knownissue.ExpectFailure(t, "TS2", "missing object "+commits["third"].String(), err)
 }
