@@ -36,6 +36,9 @@ rules had a separate review. Where a change was doubtful, the old test ran on th
 | Setups of import and export tests, `file_selection.txtar`, the compression benchmark | Import first, or pass `Force`. | Right. A file without a record now needs that. |
 | `exclude.txtar`, `remote_urls.txtar`, `TestWritesSyncFilesAndDirectories`, and fixtures that only compile or count | One more refusal, a warning's text, one more sync. | Right. |
 
+Another reader checked `TestFastSyncReplacesASlowHolderOfTheCatchUpLease`. It became the expected failure of KB26 when
+that fix was undone, and keeps its workload.
+
 Two mutations that are new in 0.4 also changed. One of `listHiddenAncestors` was dropped, and
 `TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones` catches it. The one that heals before a remount now omits the marker itself.
 

@@ -7,11 +7,12 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list every open bug with its expected failure. In the order to take them:
 
-1. **Lost data:** KB14 and TP10 (an fsync whose reply is lost), TS5, TS6, and the rest of TQ1, where the README still lists them.
-2. **Wrong answers with a fix left to try:** TS7, TN5, MG19, H1, LIM9, D6, KB6, TG7, TG9 and the TW rows.
+1. **Lost data:** KB14 and TP10 (an fsync whose reply is lost), TS5, TW3, and the rests of TS6, TQ1 and TW5.
+2. **Wrong answers with a fix left to try:** TS7, TN5, MG19, H1, LIM9, D6, KB6, TG7, TG9, CT8 and CT13.
    [The review](fault-test-review.md#claims-that-no-fix-exists) says which claims of impossibility hold.
 3. **Merges that get slower each day:** TV1 and GR1. A stored result for each fold of bases would end both, and replace the shortcut of ST1.
-4. **Refusals and waits:** the other rows. TV7, TS7 and TQ6 are worse than in 0.3, and stay because the bugs that their fixes replaced were worse.
+4. **Refusals and waits:** the other rows. TV7, TS4, TS7, TQ6 and one case of TQ5 are worse than in 0.3. The fixes that caused
+   them stay, because the bugs that they removed were worse. No fix has been tried for TQ2, TQ5, TS7 or TA2 to TA5.
 
 Not done:
 
@@ -20,12 +21,15 @@ Not done:
   retained packs and `--accept-loss` need the next testers most.
 - No allowance of the simulation or of the history checker has been removed. The longest runs had a few thousand schedules.
 - KB33 and KB39 share the test of KB25. The rest of KB18 and two races of `export` are limits in files.md without an expected failure.
+- Two contradictions between pages are unsettled, and were not reproduced: whether `Sync` can move a branch despite a conflict, and whether a
+  lazy `status` can download nodes.
 - `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
 
 ## Done
 
 Every bug that was known in 0.3 is fixed with a test that failed before, or is a known issue. Of the worst ones, KB14 is fixed only in
-part, ST1 remains as TV1, and H2 as the rest of TQ1. The fix of KB26 was undone, because it caused TQ3.
+part, ST1 remains as TV1, and H2 as the rest of TQ1. The fix of KB26 was undone, because it caused TQ3. Of the 128 scripts that showed the
+known bugs, only that of KB26 still fails.
 [performance.md](../docs/performance.md#what-the-checks-of-04-cost) has the costs, and [fault-test-review.md](fault-test-review.md) the changed tests.
 
 ## The testers' finds
