@@ -10,4 +10,4 @@
 
 **Test.** `TestMaintenanceDoesNotReturnARetiredServerToService` fails on 0.3. The script passes.
 
-**Cost.** Labs that use another alias heal such a restore only if they have seen the new epoch (TS1). The file is in `buckets/`, so deleting that removes the protection.
+**Cost.** Labs that use another alias do not heal such a restore (TS1). The file is in `buckets/`, so deleting that removes the protection.

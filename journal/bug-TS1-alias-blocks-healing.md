@@ -1,15 +1,13 @@
-# TS1: labs do not heal a server that was admitted under an alias
+# TS1: labs do not heal a server that was admitted under an alias (open)
 
 **Found by** the second tester of repair.
 
-**How it showed.** After a repair from a clone that spelled a URL differently, a later loss on that server left every push at exit 5. It was
-a regression of TO4's fix.
+**How it showed.** After a repair from a clone that spelled a URL differently, a later loss on that server left every push at exit 5, until
+`repair`. It is a regression of TO4's fix.
 
-**Cause.** The admission recognised the replacement only by the text of its URL.
+**Cause.** The admission recognises the replacement only by the text of its URL.
 
-**Fix.** A URL at which the clone itself has verified the admitted epoch also names the replacement. `Witnessed` does not count, because it
-can come from the other server.
+**Fix.** None. Accepting a URL at which the clone had verified the admitted epoch caused TY2, and was undone. A replacement needs an
+identity of its own, which would also end TS5.
 
-**Test.** `TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias` fails without the fix. The scripts of TS1 and TO4 pass.
-
-**Cost.** A clone with an alias that has not used the server since its admission still leaves the healing to the others.
+**Test.** `TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias` is the expected failure.

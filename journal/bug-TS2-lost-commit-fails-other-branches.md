@@ -24,3 +24,4 @@ accepted loss has moved back. The recovered branch covers that, unless another r
 
 **Still open.** That last case exits 8 as before: `TestKnownIssueSyncAfterAnAcceptedLossAndTheReplacementOfBothServers`. Accepting any
 other ref as evidence would hide a head that its own branch has really lost.
+Since the fix of TY4, so does a branch that has also moved back and has no recovered branch. TY1 is a third case.

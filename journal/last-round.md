@@ -8,15 +8,16 @@ models that wrote none of the code under test.
 The README's [known issues](../README.md#known-issues) list every open bug with its expected failure. In the order to take them:
 
 1. **Lost data:** KB14 and TP10 (an fsync whose reply is lost), TS5, TW3, and the rests of TS6, TQ1 and TW5.
-2. **Wrong answers with a fix left to try:** TS7, TN5, MG19, H1, LIM9, D6, KB6, TG7, TG9, CT8 and CT13.
+2. **Wrong answers with a fix left to try:** TX1, TS7, TN5, MG19, H1, LIM9, D6, KB6, TG7, TG9, CT8 and CT13.
    [The review](fault-test-review.md#claims-that-no-fix-exists) says which claims of impossibility hold.
 3. **Merges that get slower each day:** TV1 and GR1. A stored result for each fold of bases would end both, and replace the shortcut of ST1.
-4. **Refusals and waits:** the other rows. TV7, TS4, TS7, TQ6 and one case of TQ5 are worse than in 0.3. The fixes that caused
-   them stay, because the bugs that they removed were worse. No fix has been tried for TQ2, TQ5, TS7 or TA2 to TA5.
+4. **Refusals and waits:** the other rows. TS1, TS2, TS4, TS7, TV7, TX2, TY1, TY3, TQ6 and one case of TQ5 are worse than in 0.3.
+   The fixes that caused them stay, because the bugs that they removed were worse. Most follow an accepted loss of a commit, and need one
+   rule for a history with a gap (KB12). No fix has been tried for TQ2, TQ5, TS7, TY1, TY3, TY5 or TA2 to TA5.
 
 Not done:
 
-- No tester has seen the last fixes: TA1, TC6, TQ1, TQ6, and those of TS, TV and TW.
+- No tester has seen the last fixes: TS3, TS6, TX3, TX5, TY4 and those of TW.
 - The last tester of each area still found new bugs, many of them caused by the previous fix. The rules for file versions, equal edits,
   retained packs and `--accept-loss` need the next testers most.
 - No allowance of the simulation or of the history checker has been removed. The longest runs had a few thousand schedules.
@@ -28,8 +29,8 @@ Not done:
 ## Done
 
 Every bug that was known in 0.3 is fixed with a test that failed before, or is a known issue. Of the worst ones, KB14 is fixed only in
-part, ST1 remains as TV1, and H2 as the rest of TQ1. The fix of KB26 was undone, because it caused TQ3. Of the 128 scripts that showed the
-known bugs, only that of KB26 still fails.
+part, ST1 remains as TV1, and H2 as the rest of TQ1. The fixes of KB26 and TS1 were undone, because they caused TQ3 and TY2. Of the 128
+scripts that showed the known bugs, only that of KB26 still fails.
 [performance.md](../docs/performance.md#what-the-checks-of-04-cost) has the costs, and [fault-test-review.md](fault-test-review.md) the changed tests.
 
 ## The testers' finds
@@ -39,10 +40,10 @@ known bugs, only that of KB26 still fails.
 | the core, with a checker of recorded requests | TC1 to TC6; TC3 is TL2, and TC4 is TL5 |
 | the clients | TL1 to TL15 |
 | the operator's tools | TO1 to TO9 |
-| the merge fixes, three in turn | TM1 to TM9, TN1 to TN7, TV1 to TV8 |
+| the merge fixes, four in turn | TM1 to TM9, TN1 to TN7, TV1 to TV8, TX1 to TX5 |
 | the fixes of files, three in turn | TF1 to TF11, TG1 to TG11, TW1 to TW7 |
 | the fixes of pushes and reports, two in turn | TP1 to TP14, TQ1 to TQ6 |
-| the repair fixes, two in turn | TR1 to TR7, TS1 to TS7 |
+| the repair fixes, three in turn | TR1 to TR7, TS1 to TS7, TY1 to TY5 |
 | the fixes of hangs | TH1 to TH5 |
 | continued appends | TA1 to TA5 |
 
@@ -76,7 +77,7 @@ Merges:
 - After ordinary outages, `--exclude` and `revert A..B` refused in all three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
 - `prefer` cannot settle a conflict of equal edits. That check is untested after a section is renamed.
-- `union` with an emptied side drops the final newline.
+- `union` with an emptied side drops the final newline. A revert undid another lab's equal move of a line, in a unit test.
 - The generated resolutions include no column or preamble. The model's `hasReplacedField` follows the implementation, and
   `commit_owners.txtar` cannot catch a false refusal.
 

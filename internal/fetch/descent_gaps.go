@@ -61,8 +61,7 @@ func selectUnrecordedHeads(ctx context.Context, session *mirror.Session, m *mirr
 }
 
 // isRetainedByMoves reports whether each of moves, which m has made after head, has accepted only a loss above head.
-// If a lost commit also separates head from the target of such a move, the accepted loss has left the intact commits
-// before the lost one reachable from another ref.
+// A lost commit in the history of a move's target leaves that unknown.
 func isRetainedByMoves(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, head remote.Head, moves []remote.ForcedMove,
 ) (bool, error) {
@@ -70,7 +69,9 @@ func isRetainedByMoves(
 		if move.Author != remote.LossAuthor {
 			return false, nil
 		}
-		if isContained, err := containsHead(ctx, session, m, move.Target, head); !isContained && !remote.IsUnavailable(err) {
+		if isContained, err := containsHead(ctx, session, m, move.Target, head); remote.IsUnavailable(err) {
+			return false, nil
+		} else if !isContained {
 			return false, err
 		}
 	}

@@ -105,8 +105,11 @@ func (m *merger) compareVersions(ctx context.Context, rule *rules.Rule, oldRef, 
 		}
 	}
 	compare := rule.Compare
-	if rule.Strategy == rules.Union {
+	switch rule.Strategy {
+	case rules.Union:
 		compare = rules.CompareLineCounts
+	case rules.JSON:
+		compare = rule.CompareJSONFields
 	}
 	differences, _ := compare(contents[0], contents[1])
 	for _, difference := range differences {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
 )
 
 // ListFiles returns the entries of a directory of the server at index.
@@ -29,8 +30,10 @@ func (r *Remote) BackUp(index int) string {
 
 // ReplaceDisk empties a server's directory, and fills it from backup unless that is empty.
 func (r *Remote) ReplaceDisk(index int, backup string) {
+	// A recursive deletion would race with a write that the server has not finished.
+	oldDisk := r.T.TempDir()
 	for _, entry := range r.ListFiles(index, ".") {
-		MustSucceed(os.RemoveAll(filepath.Join(r.Roots[index], entry.Name())))
+		MustSucceed(remote.IgnoreAbsence(os.Rename(filepath.Join(r.Roots[index], entry.Name()), filepath.Join(oldDisk, entry.Name()))))
 	}
 	if backup != "" {
 		MustSucceed(os.CopyFS(r.Roots[index], os.DirFS(backup)))

@@ -66,10 +66,14 @@ func TestSyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor(t *tes
 
 				for _, value := range []string{"second", "third"} {
 					head := CommitKey(t, lab, "lab/key", value)
-					if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+					_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+					ExpectRevision(t, servers.CloneLazily(), "origin/lab", head)
+					if test.hasSideBranch && len(test.lostCommits) > 1 {
+						knownissue.ExpectFailure(t, "TS2", commits["third"].String(), err)
+						return
+					} else if err != nil {
 						t.Fatalf("Sync = %v, expected no error", err)
 					}
-					ExpectRevision(t, servers.CloneLazily(), "origin/lab", head)
 				}
 				for _, status := range MustReturn(lab.GetRemoteStatus(t.Context(), "")) {
 					if status.Health != bkv.ServerHealthy {

@@ -142,8 +142,8 @@ func TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias(t *testing.T) {
 	servers.ReplaceDisk(1, backup)
 	CommitRandomValues(t, lab, "third", 1, 10)
 	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
-	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
-	SaveNewCommit(t, lab, "fourth")
+	_, err := lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{})
+	knownissue.ExpectFailure(t, "TS1", "the server has lost data", err)
 }
 
 func TestLazyCloneOfOneServerIgnoresAnAcceptedLoss(t *testing.T) {

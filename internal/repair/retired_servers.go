@@ -35,7 +35,7 @@ func recordAdmission(ctx context.Context, server, peer *remote.Server) error {
 }
 
 // excludeRetiredServers makes a server unusable for maintenance if its record is older than the latest admission, and its
-// URL is another. A URL at which this clone has verified the admitted epoch is an alias of the replacement.
+// URL is another.
 func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.LoadedServer) error {
 	for index, loaded := range servers {
 		peer := servers[len(servers)-1-index]
@@ -46,8 +46,7 @@ func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.Loade
 		if _, err := peer.Server.ReadCursor(ctx, admissionName, &latest); err != nil {
 			return fmt.Errorf("%s: %w", peer.Server.URL, err)
 		}
-		isReplacement := getURLDigest(loaded.Server) == latest.URLDigest || loaded.Server.State.Durable.Epoch >= latest.Epoch
-		if loaded.Server.GetSummary().Position.Epoch < latest.Epoch && !isReplacement {
+		if loaded.Server.GetSummary().Position.Epoch < latest.Epoch && getURLDigest(loaded.Server) != latest.URLDigest {
 			servers[index].Err = failure.Errorf(failure.ErrCorrupt, "a repair has replaced this server under another URL; "+
 				"run `bkv remote set-url`, or `bkv repair` if the URL is right")
 			loaded.Server.Warnf("%v", servers[index].Err)

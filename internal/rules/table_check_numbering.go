@@ -3,12 +3,12 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // checkRenumberedRows applies to a side that has the base's keys in the base's positions, counted from the top or from
 // the end, as after a renumbering. It refuses a row that other edited or deleted, if a shorter edit script than that by
-// key gives the row another key. A key column without a name is a row index from the top, so there an equally short
-// script counts too.
+// key gives the row another key. A key column without a name is a row index, so there an equally short script counts too.
 func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 	baseNames, sideNames := p.base.rows.names, p.side.rows.names
 	sharedCount := min(len(baseNames), len(sideNames))
@@ -29,6 +29,17 @@ func (p *tablePair) checkRenumberedRows(other *tablePair) error {
 	return p.checkRenumberedRange(other, true, headCount)
 }
 
+// hasAscendingNumbers reports whether exactly count of names are numbers, at least two, and those ascend.
+func hasAscendingNumbers(names []string, count int) bool {
+	var numbers []int
+	for _, name := range names {
+		if number, err := strconv.Atoi(formatRowKey(name)); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return len(numbers) == count && count > 1 && slices.IsSorted(numbers)
+}
+
 // orderRows returns rows, reversed if isDescending, without the last omittedCount.
 func orderRows[T any](rows []T, isDescending bool, omittedCount int) []T {
 	if isDescending {
@@ -45,7 +56,8 @@ func (p *tablePair) checkRenumberedRange(other *tablePair, isDescending bool, om
 	if sharedCount == 0 {
 		return nil
 	}
-	isIndex := !isDescending && omittedCount == 0 && slices.Equal(p.side.rule.KeyColumns, []string{""})
+	isIndex := slices.Equal(p.side.rule.KeyColumns, []string{""}) &&
+		(!isDescending && omittedCount == 0 || hasAscendingNumbers(orderRows(p.side.rows.names, isDescending, 0), len(sideNames)))
 	// Among equally many rows, any other script has at least an insertion and a deletion.
 	isShortest := len(p.getChangedRows()) == 0 || len(baseNames) == len(sideNames) && len(p.getChangedRows()) <= 2
 	if isShortest && !isIndex || len(other.getChangedRows()) == 0 {

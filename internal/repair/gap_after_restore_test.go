@@ -1,0 +1,34 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestKnownIssueSyncFailsAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	restoreBackups := servers.TakeBackups()
+	pushVersions(t, writer, "tracked")
+	lab := servers.CloneLazily()
+	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
+	pushVersions(t, writer, "second")
+	restoreBackups(0, 1)
+	ExpectRepair(t, writer, bkv.RepairOptions{}, nil) // its entry moves main past the lab's origin/main
+	CommitKey(t, lab, "lab/key", "first")
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+
+	commits := pushVersions(t, writer, "third", "fourth", "fifth")
+	MustSucceed(SwitchTo(t.Context(), writer, "analysis")) // the recovered branch gets this name
+	ExpectPush(t, writer, bkv.PushSaved, nil)
+	corruptObject(servers, commits["third"], 0, 1)
+	acceptLoss(servers)
+
+	CommitKey(t, lab, "lab/key", "second")
+	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+	knownissue.ExpectFailure(t, "TY1", commits["third"].String(), err)
+}
