@@ -39,6 +39,10 @@ rules had a separate review. Where a change was doubtful, the old test ran on th
 Another reader checked `TestFastSyncReplacesASlowHolderOfTheCatchUpLease`. It became the expected failure of KB26 when
 that fix was undone, and keeps its workload.
 
+A third reader accepted that `ReplaceDisk` moves the old files away, since deleting them raced with unfinished writes. That reader found that
+the expected failures of TS1 and TS2 had lost the last steps of their tests. Those steps are back, except the check of `remote status` in
+the two failing cases of TS2.
+
 Two mutations that are new in 0.4 also changed. One of `listHiddenAncestors` was dropped, and
 `TestAcceptedLossOfAnAncestorsCommitObjectPermitsNewClones` catches it. The one that heals before a remount now omits the marker itself.
 

@@ -20,6 +20,7 @@ Not done:
 - No tester has seen the last fixes: TS3, TS6, TX3, TX5, TY4 and those of TW.
 - The last tester of each area still found new bugs, many of them caused by the previous fix. The rules for file versions, equal edits,
   retained packs and `--accept-loss` need the next testers most.
+- The tests of TR1, TR4, TR5 and TR7 were not seen to fail without their fixes. TQ4, a command in setup.md, has no test.
 - No allowance of the simulation or of the history checker has been removed. The longest runs had a few thousand schedules.
 - KB33 and KB39 share the test of KB25. The rest of KB18 and two races of `export` are limits in files.md without an expected failure.
 - Two contradictions between pages are unsettled, and were not reproduced: whether `Sync` can move a branch despite a conflict, and whether a
@@ -30,7 +31,7 @@ Not done:
 
 Every bug that was known in 0.3 is fixed with a test that failed before, or is a known issue. Of the worst ones, KB14 is fixed only in
 part, ST1 remains as TV1, and H2 as the rest of TQ1. The fixes of KB26 and TS1 were undone, because they caused TQ3 and TY2. Of the 128
-scripts that showed the known bugs, only that of KB26 still fails.
+scripts that showed the known bugs, only that of KB26 still fails. The 30 scripts of earlier releases pass.
 [performance.md](../docs/performance.md#what-the-checks-of-04-cost) has the costs, and [fault-test-review.md](fault-test-review.md) the changed tests.
 
 ## The testers' finds
@@ -61,6 +62,7 @@ Repair:
 - Backups omit `buckets/`, which holds the accepted losses and the protections of TO4 and TO8.
 - If an unsaved push has an incomplete ancestor, only the intact values of its head survive. If an upload loses its header and a tree node, a
   refill may omit the values below that node.
+- `ReadForcedMoves` replays the whole length record for an undecided head. Concurrent writers of `requested-commits` are untested.
 - An interrupted full repair hashes from the start again. On an append-only server, a corrupt `format` makes `repair` exit 1.
 
 Pushes:

@@ -20,18 +20,16 @@ import (
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
-// RunInBubble is synctest.Test, for a test that compresses records.
-func RunInBubble(t *testing.T, test func(*testing.T)) {
-	// The process-wide compressor must not create its channels under the simulated clock.
+// The process-wide compressor must not create its channels under the simulated clock of whichever test runs first.
+func init() {
 	_, _, err := pack.DecodeRecord(pack.AppendRecord(nil, object.KindBlob, make([]byte, 1000)))
 	MustSucceed(err)
-	synctest.Test(t, test)
 }
 
 // RunOnLinks calls t.Parallel, and then test under a simulated clock, with a new pair for CloneThrough.
 func RunOnLinks(t *testing.T, test func(*testing.T, *Remote)) {
 	t.Parallel()
-	RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		r := newRemote(t, 2)
 		r.Options = bkv.Options{Author: "lab@machine", Remote: bkv.RemoteOptions{StartUpkeep: skipUpkeep}}
 		r.WithLinks(NewFastLink()).initServers(GetDefaultFormat())

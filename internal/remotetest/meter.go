@@ -3,6 +3,7 @@ package remotetest
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -66,7 +67,7 @@ func (r *Remote) MeasureOnSlowLink(t *testing.T, repository *bkv.Repository, run
 	defer func() { r.meter.latency = 0 }()
 	options := r.Options
 	defer func() { r.Options = options }()
-	RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		r.Options = WithFileSystem(r.Options, CopyFileSystem(options))
 		if repository != nil {
 			repository = MustReturn(bkv.Open(repository.Directory(), r.Options))

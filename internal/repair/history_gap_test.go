@@ -64,26 +64,30 @@ func TestSyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor(t *tes
 				}
 				recovered := listRecoveredHeads(servers)
 
+				isKnownIssue := test.hasSideBranch && len(test.lostCommits) > 1
+				checkResult := func(operation string, err error) {
+					if isKnownIssue {
+						knownissue.ExpectFailure(t, "TS2", "object "+commits["third"].String(), err)
+					} else if err != nil {
+						t.Fatalf("%s = %v, expected no error", operation, err)
+					}
+				}
 				for _, value := range []string{"second", "third"} {
 					head := CommitKey(t, lab, "lab/key", value)
 					_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
+					checkResult("Sync", err)
 					ExpectRevision(t, servers.CloneLazily(), "origin/lab", head)
-					if test.hasSideBranch && len(test.lostCommits) > 1 {
-						knownissue.ExpectFailure(t, "TS2", commits["third"].String(), err)
-						return
-					} else if err != nil {
-						t.Fatalf("Sync = %v, expected no error", err)
-					}
 				}
-				for _, status := range MustReturn(lab.GetRemoteStatus(t.Context(), "")) {
-					if status.Health != bkv.ServerHealthy {
-						t.Errorf("status = %+v, expected a healthy server", status)
-					}
+				statuses, err := lab.GetRemoteStatus(t.Context(), "")
+				isUnhealthy := func(status bkv.ServerStatus) bool { return status.Health != bkv.ServerHealthy }
+				if !isKnownIssue && (err != nil || slices.ContainsFunc(statuses, isUnhealthy)) {
+					t.Errorf("status = %+v, %v; expected healthy servers", statuses, err)
 				}
 				if heads := listRecoveredHeads(servers); !slices.Equal(heads, recovered) {
 					t.Errorf("the recovered branches are at %v, expected %v", heads, recovered)
 				}
-				ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+				_, err = lab.Repair(t.Context(), bkv.RepairOptions{AcceptLoss: true})
+				checkResult("Repair", err)
 				ExpectRevision(t, servers.CloneLazily(), "origin/main", commits[test.expectedHead])
 			})
 		})

@@ -144,6 +144,10 @@ func TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias(t *testing.T) {
 	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
 	_, err := lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{})
 	knownissue.ExpectFailure(t, "TS1", "the server has lost data", err)
+	CommitRandomValues(t, lab, "fourth", 1, 10)
+	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	SaveNewCommit(t, lab, "fifth")
 }
 
 func TestLazyCloneOfOneServerIgnoresAnAcceptedLoss(t *testing.T) {

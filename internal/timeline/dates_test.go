@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
@@ -42,7 +43,7 @@ type skewedClone struct {
 func runDatedRemote(t *testing.T, name string, serverCount int, run func(*testing.T, *datedRemote)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			d := &datedRemote{Remote: NewLocal(t, serverCount)}
 			d.addSample(bkv.Hash{})
 			run(t, d)
