@@ -17,11 +17,13 @@ The README's [known issues](../README.md#known-issues) list every open bug with 
 
 Not done:
 
+- **Simulation seed 700004630 fails,** the only one of 700000000 to 700019999: after the healing, `verify` says that `heads/lab0` no longer has
+  a commit, and advises a `sync`. It has not been analysed, so it may be a loss, a false alarm or a fault of the checker.
 - No tester has seen the last fixes: TS3, TS6, TX3, TX5, TY4 and those of TW.
 - The last tester of each area still found new bugs, many of them caused by the previous fix. The rules for file versions, equal edits,
   retained packs and `--accept-loss` need the next testers most.
 - The tests of TR1, TR4, TR5 and TR7 were not seen to fail without their fixes. TQ4, a command in setup.md, has no test.
-- No allowance of the simulation or of the history checker has been removed. The longest runs had a few thousand schedules.
+- No allowance of the simulation or of the history checker has been removed. The final code ran only 20,000 schedules.
 - KB33 and KB39 share the test of KB25. The rest of KB18 and two races of `export` are limits in files.md without an expected failure.
 - Two contradictions between pages are unsettled, and were not reproduced: whether `Sync` can move a branch despite a conflict, and whether a
   lazy `status` can download nodes.
