@@ -80,6 +80,8 @@ func (l localTransport) Stat(ctx context.Context, path string) (transport.FileIn
 	if err := l.beginRead(); err != nil {
 		return transport.FileInfo{}, err
 	}
+	l.server.timeMutex.Lock()
+	defer l.server.timeMutex.Unlock()
 	return l.Transport.Stat(ctx, path)
 }
 
@@ -87,6 +89,8 @@ func (l localTransport) List(ctx context.Context, path string) ([]transport.File
 	if err := l.beginRead(); err != nil {
 		return nil, err
 	}
+	l.server.timeMutex.Lock()
+	defer l.server.timeMutex.Unlock()
 	return l.Transport.List(ctx, path)
 }
 
@@ -97,6 +101,8 @@ func (l localTransport) runWrite(path string, write func() error) error {
 	if err := l.server.WriteError.Load(); err != nil {
 		return *err
 	}
+	l.server.timeMutex.RLock()
+	defer l.server.timeMutex.RUnlock()
 	if err := write(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,6 +42,8 @@ type Server struct {
 	IsDown atomic.Bool
 	// WriteError, if not nil, is the error of every write.
 	WriteError atomic.Pointer[error]
+	// timeMutex is shared by writes until they have set their file times, and is exclusive for reads of those times.
+	timeMutex sync.RWMutex
 	// ClockOffset is the time.Duration that is added to file times, and IsClockStopped keeps them from advancing.
 	ClockOffset    atomic.Int64
 	IsClockStopped atomic.Bool
