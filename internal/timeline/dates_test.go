@@ -38,6 +38,8 @@ type headSample struct {
 type skewedClone struct {
 	*bkv.Repository
 	clockOffset time.Duration
+	// omissionWarningCount counts the warnings about omitted pushes.
+	omissionWarningCount atomic.Int64
 }
 
 func runDatedRemote(t *testing.T, name string, serverCount int, run func(*testing.T, *datedRemote)) {
@@ -55,6 +57,12 @@ func (d *datedRemote) openSkewedClone(clockOffset time.Duration) *skewedClone {
 	clone := &skewedClone{Repository: d.OpenClone(false), clockOffset: clockOffset}
 	d.cloneCount++
 	GetOptions(clone.Repository).Author = fmt.Sprint("lab@machine", d.cloneCount)
+	// Background maintenance reads the options, so they must not change later.
+	GetOptions(clone.Repository).Remote.OnWarning = func(message string) {
+		if strings.Contains(message, "may omit pushes") {
+			clone.omissionWarningCount.Add(1)
+		}
+	}
 	AdjustEnvironment(&GetOptions(clone.Repository).Remote, func(environment *remote.Environment) {
 		environment.Now = func() time.Time { return time.Now().Add(clone.clockOffset) }
 	})

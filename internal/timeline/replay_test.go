@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -16,12 +14,7 @@ import (
 // readReflog returns one line for each move, and whether there was a warning about omitted pushes.
 func (c *skewedClone) readReflog(t *testing.T) (lines []string, hasWarned bool) {
 	t.Helper()
-	var warningCount atomic.Int64
-	GetOptions(c.Repository).Remote.OnWarning = func(message string) {
-		if strings.Contains(message, "may omit pushes") {
-			warningCount.Add(1)
-		}
-	}
+	c.omissionWarningCount.Store(0)
 	entries, err := c.ReadReflog(t.Context(), "")
 	if err != nil && !errors.Is(err, bkv.ErrPartial) {
 		t.Fatal(err)
@@ -29,7 +22,7 @@ func (c *skewedClone) readReflog(t *testing.T) (lines []string, hasWarned bool) 
 	for _, entry := range entries {
 		lines = append(lines, fmt.Sprintln(entry.Time, entry.Name, entry.Previous, entry.Commit, entry.Author))
 	}
-	return lines, warningCount.Load() > 0
+	return lines, c.omissionWarningCount.Load() > 0
 }
 
 func TestEachServerKeepsTheReflogAndDatesThroughRepairs(t *testing.T) {
