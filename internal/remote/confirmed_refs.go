@@ -47,7 +47,10 @@ func (s *Server) MayLackKnownHead(tracked []Head) bool {
 			return true
 		}
 	}
-	return !isChecked && slices.ContainsFunc(tracked, func(head Head) bool { return s.State.Refs[head.Name].Epoch == 0 })
+	// A known ref shows only that its own head is present. A push may have replaced it by an older one.
+	return slices.ContainsFunc(tracked, func(head Head) bool {
+		return slices.Contains(s.State.LostHeads, head) || (!isChecked && !s.State.HasSeenHead(head))
+	})
 }
 
 // AddDeferredAncestor records that head, whose history is deferred, descends from ancestor.
