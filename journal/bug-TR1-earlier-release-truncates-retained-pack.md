@@ -6,7 +6,7 @@
 
 **Cause.** They ignore the marker.
 
-**Fix.** `repair` copies the uncommitted bytes into the marker, and a later `repair` appends them to the pack again.
+**Fix.** `repair` copies the uncommitted bytes into the marker, and a later `repair` reads them from there.
 
 **Test.** `TestRepairUndoesTheRollbackOfARetainedPack`. In the script `repair` now exits 0. The script still exits 1, since it also looks
 for the value in `packs/*.data` before that repair.

@@ -1,23 +1,18 @@
-# TS6: concurrent repairs corrupt a retained pack (partly open)
+# TS6: concurrent repairs corrupt a retained pack
 
 **Found by** the second tester of repair.
 
 **How it showed.** Release 0.3 truncated a retained pack, and two clones ran `repair` at once. Both exited 0, the pack was longer than
 before, and its saved push could not be restored.
 
-**Cause.** The copy is restored by a stat and an append, so both clients appended the same chunk. Only sizes are compared afterwards.
+**Cause.** The copy was restored by a stat and an append. An append has no offset, so a chunk that arrived twice displaced the later ones.
 
-**Fix.** The stat and the append of each chunk run under a lock in the pack's marker.
+**Fix.** Nothing is appended to a retained pack. During a repair, a read that reaches the end of the pack continues in its copy
+(`ReadPackFile`), for uncommitted bytes only. The push is written to a new pack, as before.
 
-**Test.** `TestConcurrentRepairsAppendTheCopyOfARetainedPackOnce` failed before the fix (12,704 bytes instead of 8,431), and the script now passes.
-`TestRepairIgnoresAnExpiredLockOfARetainedPack` covers a killed holder.
+**Test.** `TestConcurrentRepairsRestoreAPushFromTheCopyOfARetainedPack` and `TestDelayedAppendDoesNotPreventTheRestoreFromARetainedPack`
+fail without the fix. `TestCopyOfARetainedPackDoesNotHideTheLossOfCommittedBytes` guards its limit.
 
-**Cost.** Three more requests for each restored MiB. After a repair is interrupted under the lock, the next one waits for the lock timeout.
-
-**Still open.** An append that fails for the client, and arrives after the stat of its retry, still duplicates a chunk:
-`TestKnownIssueDelayedAppendCorruptsARetainedPack`. The bytes stay intact in the marker, but no command reads them again. Three fixes were
-considered, and none was written:
-
-- Truncating the pack where it differs from its copy. The copy has no checksum, so a corrupt copy would destroy an intact pack.
-- Waiting for the lock timeout instead of retrying. Each failed transfer would cost that wait, and a longer delay would still corrupt the pack.
-- Reading uncommitted bytes from the copy, and never appending. This looks right, but changes every reader of packs, for which there was no time.
+**Tried first.** A lock around each stat and append. It did not cover an append that arrives after its own retry. Its test, which held the
+first append, once failed in CI with a doubled chunk, probably because the held append was retried. The lock is deleted, with that test and
+the test of an expired lock. The new tests check the restored values instead of the pack's bytes.

@@ -78,7 +78,7 @@ func (s *Server) readRanges(ctx context.Context, ranges []FileRange, maxGap int6
 		}
 		group.Go(func() error {
 			defer budget.Release(weight)
-			data, isUnreadable, err := s.Client.ReadUntilBadSector(groupContext, span.Path, span.Offset, span.Length)
+			data, isUnreadable, err := s.ReadPackFile(groupContext, span.Path, span.Offset, span.Length)
 			if err := IgnoreAbsence(err); err != nil {
 				return err
 			}

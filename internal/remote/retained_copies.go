@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,11 +9,11 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // Releases before 0.4 truncate a retained pack. So its uncommitted bytes also get a copy inside its marker, in the files
-// data-OFFSET and index-OFFSET, from which a repair appends them again.
+// data-OFFSET and index-OFFSET, which a repair reads instead. Nothing is appended to the pack again: an append has no
+// offset, so one that arrived twice would displace the later bytes.
 
 const (
 	retainedChunkSize = 1 << 20
@@ -21,7 +22,7 @@ const (
 	maxRetainedCopySize = 1 << 30
 )
 
-// ProtectRetainedPacks appends to each retained pack the bytes that only its copy has, and then completes that copy.
+// ProtectRetainedPacks completes the copy of each retained pack, and makes ReadPackFile use the copies that existed before.
 func (s *Server) ProtectRetainedPacks(ctx context.Context) error {
 	packInfos, _, err := s.ListPackFiles(ctx, true)
 	if packInfos = slices.DeleteFunc(packInfos, func(packInfo *PackFileInfo) bool { return !packInfo.isRetained }); len(packInfos) == 0 {
@@ -62,34 +63,33 @@ func (f retainedFile) getChunkPath(offset int64) string {
 	return fmt.Sprintf("%s/%s%d", f.marker, f.chunkPrefix, offset)
 }
 
+// retainedChunk is a file of a copy. It has the bytes from offset to end of the retained file.
+type retainedChunk struct {
+	path        string
+	offset, end int64
+}
+
 // protectRetainedFile is ProtectRetainedPacks for one file. It subtracts the bytes that it copies from remainingSize.
 func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, remainingSize *int64) error {
 	entries, err := s.Client.List(ctx, string(file.marker))
 	if err != nil {
 		return IgnoreAbsence(err)
 	}
-	chunkSizes := map[int64]int64{}
+	var chunks []retainedChunk
 	for _, entry := range entries {
 		if text, isChunk := strings.CutPrefix(entry.Name, file.chunkPrefix); isChunk {
-			if offset, err := strconv.ParseInt(text, 10, 64); err == nil {
-				chunkSizes[offset] = min(entry.Size, retainedChunkSize)
+			if offset, err := strconv.ParseInt(text, 10, 64); err == nil && offset >= 0 {
+				chunks = append(chunks, retainedChunk{file.getChunkPath(offset), offset, offset + min(entry.Size, retainedChunkSize)})
 			}
 		}
 	}
+	slices.SortFunc(chunks, func(a, b retainedChunk) int { return cmp.Compare(a.offset, b.offset) })
+	s.retainedCopies.Store(file.path, retainedCopy{chunks, file.committedLength})
 	offset := file.committedLength
-	for ; chunkSizes[offset] > 0; offset += chunkSizes[offset] {
-		end := offset + chunkSizes[offset]
-		if file.size < offset || file.size >= end {
-			continue
+	for _, chunk := range chunks {
+		if chunk.offset <= offset {
+			offset = max(offset, chunk.end)
 		}
-		data, err := s.Client.Read(ctx, file.getChunkPath(offset), 0, chunkSizes[offset])
-		if err == nil {
-			err = s.runWithRetainedLock(ctx, file.marker, func() error { return s.appendMissingBytes(ctx, file.path, offset, data) })
-		}
-		if err != nil {
-			return err
-		}
-		file.size = end
 	}
 	if file.size-offset > *remainingSize {
 		s.Warnf("%s is too large for a copy that is safe from releases before 0.4; upgrade every machine", file.path)
@@ -108,14 +108,31 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 	return nil
 }
 
-// appendMissingBytes appends those bytes of data, which belongs at offset, that lie beyond the end of the file at path.
-func (s *Server) appendMissingBytes(ctx context.Context, path string, offset int64, data []byte) error {
-	_, err := reliable.Run(ctx, s.Client, reliable.Request{IsWrite: true}, func(ctx context.Context) (struct{}, error) {
-		info, err := s.Client.Stat(ctx, path)
-		if err := IgnoreAbsence(err); err != nil || info.Size < offset || info.Size >= offset+int64(len(data)) {
-			return struct{}{}, err
+// retainedCopy is the copy of a retainedFile.
+type retainedCopy struct {
+	// chunks are sorted by offset, and may overlap.
+	chunks          []retainedChunk
+	committedLength int64
+}
+
+// ReadPackFile is reliable.Client.ReadUntilBadSector for a file of a pack. After ProtectRetainedPacks, a read that reaches
+// the end of a retained file continues in its copy. Committed bytes never come from a copy, as other clients do not read it.
+func (s *Server) ReadPackFile(ctx context.Context, path string, offset, length int64) (data []byte, isUnreadable bool, err error) {
+	data, isUnreadable, err = s.Client.ReadUntilBadSector(ctx, path, offset, length)
+	stored, isRetained := s.retainedCopies.Load(path)
+	if !isRetained || isUnreadable || IgnoreAbsence(err) != nil {
+		return data, isUnreadable, err
+	}
+	copied := stored.(retainedCopy)
+	for _, chunk := range copied.chunks {
+		start, end := offset+int64(len(data)), min(offset+length, chunk.end)
+		if start < max(chunk.offset, copied.committedLength) || start >= end {
+			continue
 		}
-		return struct{}{}, s.Client.Append(ctx, path, data[info.Size-offset:])
-	})
-	return err
+		rest, err := s.Client.ReadImmutable(ctx, chunk.path, start-chunk.offset, end-start)
+		if data = append(data, rest...); IgnoreAbsence(err) != nil {
+			return data, false, err
+		}
+	}
+	return data, false, nil
 }

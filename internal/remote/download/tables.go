@@ -183,7 +183,7 @@ func (f *Finder) searchLargeTable(
 ) ([]pack.Entry, error) {
 	entries, err := pack.SearchTable(ctx, slice.TableLength, func(ctx context.Context, offset, length int64) ([]byte, error) {
 		length = max(min(length, slice.TableLength-offset), 0)
-		data, err := f.server.Client.ReadImmutable(ctx, remote.GetIndexPath(slice.Pack), slice.GetTableOffset()+offset, length)
+		data, _, err := f.server.ReadPackFile(ctx, remote.GetIndexPath(slice.Pack), slice.GetTableOffset()+offset, length)
 		return data, remote.IgnoreAbsence(err)
 	}, hashes)
 	if errors.Is(err, failure.ErrCorrupt) {
