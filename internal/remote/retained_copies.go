@@ -3,12 +3,14 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // Releases before 0.4 truncate a retained pack. So its uncommitted bytes also get a copy inside its marker, in the files
@@ -32,14 +34,18 @@ func (s *Server) ProtectRetainedPacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	remainingSize := int64(maxRetainedCopySize)
+	run := retainedCopyRun{remainingSize: maxRetainedCopySize}
 	for _, packInfo := range packInfos {
 		id, committed := packInfo.Pack, state.Packs[packInfo.Pack].Lengths
 		for _, file := range []retainedFile{
 			{GetDataPath(id), getRetainedMarker(id), "data-", committed.Data, packInfo.Sizes.Data},
 			{GetIndexPath(id), getRetainedMarker(id), "index-", committed.Index, packInfo.Sizes.Index},
 		} {
-			err := s.protectRetainedFile(ctx, file, &remainingSize)
+			err := s.protectRetainedFile(ctx, file, &run)
+			if errors.Is(err, transport.ErrNoSpace) {
+				s.Warnf("the disk has no room for a copy of the retained packs, which releases before 0.4 truncate; upgrade every machine")
+				err = s.undoRetainedCopies(ctx, &run)
+			}
 			if IsWriteRefused(err) {
 				s.Warnf("%s has no copy that is safe from releases before 0.4: %v", file.path, err)
 			} else if err != nil {
@@ -48,6 +54,22 @@ func (s *Server) ProtectRetainedPacks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// retainedCopyRun is the state of one call of ProtectRetainedPacks.
+type retainedCopyRun struct {
+	// remainingSize is the number of bytes that may still be copied.
+	remainingSize int64
+	writtenPaths  []string
+	isUndone      bool
+}
+
+// undoRetainedCopies deletes the files that run has written, so that pushes have as much space as before it.
+func (s *Server) undoRetainedCopies(ctx context.Context, run *retainedCopyRun) error {
+	run.isUndone = true
+	return ForEach(ctx, run.writtenPaths, func(ctx context.Context, path string) error {
+		return IgnoreAbsence(s.Client.Delete(ctx, path))
+	})
 }
 
 // retainedFile is one of the two files of a retained pack.
@@ -69,8 +91,8 @@ type retainedChunk struct {
 	offset, end int64
 }
 
-// protectRetainedFile is ProtectRetainedPacks for one file. It subtracts the bytes that it copies from remainingSize.
-func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, remainingSize *int64) error {
+// protectRetainedFile is ProtectRetainedPacks for one file.
+func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, run *retainedCopyRun) error {
 	entries, err := s.Client.List(ctx, string(file.marker))
 	if err != nil {
 		return IgnoreAbsence(err)
@@ -91,7 +113,10 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 			offset = max(offset, chunk.end)
 		}
 	}
-	if file.size-offset > *remainingSize {
+	if run.isUndone {
+		return nil
+	}
+	if file.size-offset > run.remainingSize {
 		s.Warnf("%s is too large for a copy that is safe from releases before 0.4; upgrade every machine", file.path)
 		return nil
 	}
@@ -103,7 +128,8 @@ func (s *Server) protectRetainedFile(ctx context.Context, file retainedFile, rem
 		if err := s.Client.Replace(ctx, file.getChunkPath(offset), data); err != nil {
 			return err
 		}
-		offset, *remainingSize = offset+int64(len(data)), *remainingSize-int64(len(data))
+		run.writtenPaths = append(run.writtenPaths, file.getChunkPath(offset))
+		offset, run.remainingSize = offset+int64(len(data)), run.remainingSize-int64(len(data))
 	}
 	return nil
 }

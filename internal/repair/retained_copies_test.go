@@ -2,7 +2,7 @@ package repair_test
 
 import (
 	"bytes"
-	"fmt"
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -91,7 +90,20 @@ func TestCopyOfARetainedPackDoesNotHideTheLossOfCommittedBytes(t *testing.T) {
 	servers.ExpectIntact(lab)
 }
 
-func TestKnownIssueRepairOfAHealedPairCopiesRetainedPacks(t *testing.T) {
+// limitedCopies has room for remainingCount files in the markers of retained packs.
+type limitedCopies struct {
+	transport.Transport
+	remainingCount *atomic.Int64
+}
+
+func (l limitedCopies) Replace(ctx context.Context, path string, data []byte) error {
+	if strings.Contains(path, ".retained/") && l.remainingCount.Add(-1) < 0 {
+		return transport.ErrNoSpace
+	}
+	return l.Transport.Replace(ctx, path, data)
+}
+
+func TestCopyOfRetainedPacksDoesNotLeaveTheDiskFull(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
@@ -99,10 +111,13 @@ func TestKnownIssueRepairOfAHealedPairCopiesRetainedPacks(t *testing.T) {
 	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 	servers.ExpectIntact(lab)
 
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	var err error
-	if chunks := servers.GlobFiles(1, "packs/*.retained/data-*"); len(chunks) > 0 {
-		err = fmt.Errorf("the repair has stored a third copy, in %d files", len(chunks))
+	var remainingCount atomic.Int64
+	remainingCount.Store(1)
+	operator := servers.WithTransport(1, func(inner transport.Transport) transport.Transport {
+		return limitedCopies{inner, &remainingCount}
+	}).CloneLazily()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	if chunks := servers.GlobFiles(1, "packs/*.retained/*"); len(chunks) > 0 || remainingCount.Load() >= 0 {
+		t.Errorf("the repair has left %q, with room for %d more files; expected a full disk, and no file", chunks, remainingCount.Load())
 	}
-	knownissue.ExpectFailure(t, "TS4", "has stored a third copy", err)
 }
