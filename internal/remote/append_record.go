@@ -29,11 +29,15 @@ type recordAppend struct {
 	entries   []lengthlog.Entry
 	pipelined []transport.Request
 	log       *attemptLog
+	// start precedes every attempt.
+	start lengthlog.Position
 
 	// unacknowledged is the append that the next attempt must repeat, or nil. isRepeated is set once the server has
 	// acknowledged such a repetition. Only the attempts on a serial connection set them.
 	unacknowledged *encodedEntries
 	isRepeated     bool
+	// repeatedNonces has the nonce of each entry in a repetition.
+	repeatedNonces []lengthlog.ID
 
 	syncErr atomic.Pointer[error]
 	mutex   sync.Mutex
@@ -64,7 +68,15 @@ func (s *Server) appendLoggedAttempts(
 		request.Size += 256 * (len(entry.Updates) + len(entry.Slices))
 	}
 	current := &recordAppend{server: s, entries: entries, pipelined: pipelined, log: log}
+	if position := s.durablePosition.Load(); position != nil {
+		current.start = *position
+	}
 	sent, err := reliable.Run(ctx, s.Client, request, current.sendAttempt)
+	if err == nil && current.isRepeated {
+		replyCount := min(1, len(sent.replies))
+		err = current.copySeparatedEntries(ctx, sent.acknowledged, sent.replies[:replyCount])
+		sent.replies = sent.replies[replyCount:]
+	}
 	sent.nonces = current.nonces
 	if cause := current.syncErr.Load(); cause != nil { // err is nil if an overlapping attempt has succeeded first
 		return sent, &LossError{Cause: *cause}
@@ -77,23 +89,28 @@ func (s *Server) appendLoggedAttempts(
 // An SFTP server reports a failed fsync only once, in a reply that may be lost. So on a serial connection it instead
 // repeats the bytes of an unacknowledged append. Replay treats adjacent copies as one entry, so the running hash does not
 // depend on whether the first copy has reached the disk. A barrier follows, because a copy may still be in transit, and
-// only a nonce that was sent once identifies the end of a durable prefix.
+// only a nonce that was sent once identifies the end of a durable prefix. copySeparatedEntries protects copies that are not
+// adjacent.
 func (a *recordAppend) sendAttempt(ctx context.Context) (attempts, error) {
 	if a.unacknowledged != nil {
 		if _, err := a.sendEntries(ctx, *a.unacknowledged, nil); err != nil {
 			return attempts{}, err
 		}
+		for _, entry := range lengthlog.DecodeEntries(a.unacknowledged.data) {
+			a.repeatedNonces = append(a.repeatedNonces, entry.Nonce)
+		}
 		a.unacknowledged, a.isRepeated = nil, true
 	}
-	entries := a.entries
+	entries, pipelined := a.entries, a.pipelined
 	if a.isRepeated {
 		entries = []lengthlog.Entry{{Kind: lengthlog.KindBarrier}}
+		pipelined = append([]transport.Request{a.getCopyScanRequest()}, pipelined...)
 	}
 	encoded, err := a.server.encodeAttempt(entries)
 	if err != nil {
 		return attempts{}, err
 	}
-	replies, err := a.sendEntries(ctx, encoded, a.pipelined)
+	replies, err := a.sendEntries(ctx, encoded, pipelined)
 	return attempts{acknowledged: encoded.nonce, replies: replies}, err
 }
 

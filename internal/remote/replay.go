@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ErrEndOfRange lets the visit function of ScanRecords end the scan without an error.
@@ -124,9 +125,9 @@ func (s *Server) RefreshAndFind(ctx context.Context, position lengthlog.Position
 
 // ScanRecords calls visit for each record after from, in constant memory. The records' corruption offsets
 // are meaningless, and so are their running hashes unless from is the zero position. It stops after
-// endOffset, unless that is negative. It is safe for concurrent use.
+// endOffset, unless that is negative. pipelined may hold the reply to the first read. It is safe for concurrent use.
 func (s *Server) ScanRecords(
-	ctx context.Context, from lengthlog.Position, endOffset int64, visit func(*lengthlog.Record) error,
+	ctx context.Context, from lengthlog.Position, endOffset int64, visit func(*lengthlog.Record) error, pipelined ...transport.Reply,
 ) error {
 	replay := lengthlog.Replay{Base: lengthlog.Summary{Position: from}}
 	visitRecords := func(count int) error {
@@ -143,7 +144,7 @@ func (s *Server) ScanRecords(
 		return nil
 	}
 	// The last record of a window waits for the next, which may hold its second copy.
-	err := s.readRecords(ctx, &replay, func(*lengthlog.Replay) error { return visitRecords(len(replay.Records) - 1) })
+	err := s.readRecords(ctx, &replay, func(*lengthlog.Replay) error { return visitRecords(len(replay.Records) - 1) }, pipelined...)
 	if err == nil {
 		err = visitRecords(len(replay.Records))
 	}

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -87,6 +86,14 @@ var appendingCommands = map[string]func(*testing.T, *bkv.Repository) error{
 func forEachFailedAppend(
 	t *testing.T, appendErr error, check func(t *testing.T, servers *Remote, lab *bkv.Repository, fault *syncFault, commandErr error),
 ) {
+	forEachFailureOfAppend(t, func(*syncFault) error { return appendErr }, check)
+}
+
+// forEachFailureOfAppend is forEachFailedAppend with the error that onFailure returns.
+func forEachFailureOfAppend(
+	t *testing.T, onFailure func(*syncFault) error,
+	check func(t *testing.T, servers *Remote, lab *bkv.Repository, fault *syncFault, commandErr error),
+) {
 	for name, runCommand := range appendingCommands {
 		for serverCount := 1; serverCount <= 2; serverCount++ {
 			for appendNumber, hasFailed := int64(1), true; hasFailed; appendNumber++ {
@@ -96,7 +103,7 @@ func forEachFailedAppend(
 						servers := NewLocal(t, serverCount)
 						servers.Options.Remote.AllowPartial = false
 						lab, fault := cloneWithSyncFault(t, servers)
-						fault.onFailure = func() error { return appendErr }
+						fault.onFailure = func() error { return onFailure(fault) }
 						fault.remainingCount.Store(appendNumber)
 						err := runCommand(t, lab)
 						if hasFailed = fault.remainingCount.Swap(-1) <= 0; hasFailed {
@@ -214,5 +221,7 @@ func TestFailedSyncWithALostReplyBeforeAnotherEntry(t *testing.T) {
 	}
 	fault.remainingCount.Store(1)
 	SaveNewCommit(t, lab, "failed")
-	knownissue.ExpectFailure(t, "KB14", "the remote has problems", verifyAfterEviction(t, servers, lab, fault))
+	if err := verifyAfterEviction(t, servers, lab, fault); err != nil {
+		t.Fatal(err)
+	}
 }

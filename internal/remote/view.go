@@ -109,7 +109,13 @@ func (s *Server) advanceDurable(acknowledged lengthlog.ID) (found bool) {
 	s.State.Durable = lengthlog.SelectLater(s.State.Durable, s.view.getDurableSummary().Position)
 	s.State.Witnessed = lengthlog.SelectLater(s.State.Witnessed, s.GetSummary().Quoted)
 	s.latestPosition.Store(new(s.State.getLatestPosition()))
+	s.publishDurablePosition()
 	return found
+}
+
+// publishDurablePosition sets s.durablePosition.
+func (s *Server) publishDurablePosition() {
+	s.durablePosition.Store(new(s.view.getDurableSummary().Position))
 }
 
 // A windowFunc is called after each full window of a read, and can end the read with an error.
@@ -148,7 +154,8 @@ func (s *Server) readRecords(
 }
 
 // ReadLengths reads a range of the length record. No entry contains a zero byte, so a reply with
-// one is accepted only if a second read gives the same bytes. pipelined may hold a first reply.
+// one is accepted only if a second read gives the same bytes, and entry copies then replace the zeros.
+// pipelined may hold a first reply.
 func (s *Server) ReadLengths(ctx context.Context, offset, length int64, pipelined ...transport.Reply) ([]byte, error) {
 	if len(pipelined) > 0 && bytes.IndexByte(pipelined[0].Data, 0) < 0 {
 		return pipelined[0].Data, nil
@@ -160,8 +167,11 @@ func (s *Server) ReadLengths(ctx context.Context, offset, length int64, pipeline
 			return nil, nil
 		}
 		lastZero := bytes.LastIndexByte(data, 0)
-		if err != nil || lastZero < 0 || bytes.HasPrefix(previous, data[:lastZero+1]) {
+		if err != nil || lastZero < 0 {
 			return data, err
+		}
+		if bytes.HasPrefix(previous, data[:lastZero+1]) {
+			return data, s.restoreZeroedEntries(ctx, data, offset)
 		}
 		if previous != nil {
 			if err := backoff.Wait(ctx, errZeroedReply); err != nil {
