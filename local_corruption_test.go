@@ -147,7 +147,7 @@ func TestFetchRestoresCommitsThatOnlyTheCommitGraphLists(t *testing.T) {
 	ctx, urls := t.Context(), mustInitRemote(t)
 	author, reader := mustClone(t, urls), mustClone(t, urls)
 	older := map[string][]byte{}
-	for _, name := range []string{"manifest", "index/manifest-copy"} {
+	for _, name := range []string{"manifest", "index/manifest-copy", "files/last-commit.data"} {
 		path := filepath.Join(getStoreDirectory(reader.Directory()), name)
 		older[path] = mustReturn(vfs.ReadFile(vfs.OS, path))
 	}

@@ -92,6 +92,7 @@ func Open(directory string, options Options) (*Repository, error) {
 		options.GetTime = time.Now
 	}
 	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
+	localStore.SetWaitOptions(r.newLock().GetWaitOptions("a write"))
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newLazyStore()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)

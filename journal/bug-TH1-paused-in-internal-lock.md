@@ -1,4 +1,4 @@
-# TH1: a process that is paused inside the store's own lock blocks others without a timeout (partly open)
+# TH1: a process that is paused inside the store's own lock blocks others without a timeout
 
 **Found by** the tester of the fixes of hangs.
 
@@ -7,9 +7,12 @@ files hung `put`, which 0.3 did not.
 
 **Cause.** Those locks have no heartbeat. The fix of CL3 wrote each heartbeat under the second one.
 
-**Fix.** A heartbeat is written without that lock, since only one holder writes it. The wait for the manifest, side-file and commit-graph
-locks still has no bound. They are held for one write or fsync, and the wait ends when the process resumes or is killed. A heartbeat for
-them has not been tried.
+**Fix.** A heartbeat is written without that lock, since only one holder writes it. The heartbeat has moved into the store, and covers
+its own locks too. Their holder writes the first one after 2 s, or at once if it had to wait, so an uncontended commit writes none. That alone
+failed the script, because the timeouts of queued commits added up, so a waiter that times out leaves a mark for the next ones. The commit
+graph is a cache, so a process that has waited 10 s for its lock continues in memory.
 
-**Test.** `TestPausedWriterOfASideFileDoesNotBlockAPut` fails without the fix. `TestWaitForAPausedWriterOfTheManifestEnds` is an expected
-failure, and the tester's script still shows that case.
+**Test.** `TestPausedWriterOfASideFileDoesNotBlockAPut`, `TestWaitForAPausedWriterOfTheManifestEnds`, `TestCommitWaitsForASlowHolderButNotForAPausedOne`
+and `TestPausedWriterDoesNotBlockQueries` fail without the fix. The script passes.
+
+**Cost.** One timer for each lock. A holder of release 0.3 writes no such heartbeat, so it counts as paused if one write outlasts the retry timeout.

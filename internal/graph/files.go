@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/object"
@@ -46,7 +47,12 @@ func getSegmentName(header segmentHeader) string {
 	return fmt.Sprintf("%s%016x", segmentPrefix, header.id)
 }
 
+// lockTimeout bounds the wait for a writer that may be paused. A Graph without the lock keeps its commits in memory.
+const lockTimeout = 10 * time.Second
+
 func (f *files) acquireLock(ctx context.Context) (func(), error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
 	unlock, err := f.fsys.Lock(ctx, f.getPath(lockName))
 	if !errors.Is(err, os.ErrNotExist) {
 		return unlock, err

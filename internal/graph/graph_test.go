@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
@@ -251,6 +252,21 @@ func TestFileSystemFaultsOnlyCostTime(t *testing.T) {
 		}
 		m.checkAncestry(t, Open(disk.Crash(random), "graph", &m.objects, isNeverLost), random)
 	}
+}
+
+func TestPausedWriterDoesNotBlockQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random, disk := rand.New(rand.NewPCG(5, 0)), vfs.NewMemory()
+		m, g := generateModel(random, 20), Open(disk, "graph", &object.Memory{}, isNeverLost)
+		unlock, err := g.files.acquireLock(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer unlock()
+		g = Open(disk.NewProcess(), "graph", &m.objects, isNeverLost)
+		mustAdd(t, g, m.hashes...)
+		m.checkAncestry(t, g, random)
+	})
 }
 
 func TestWrongGenerationIsCorruption(t *testing.T) {

@@ -66,7 +66,7 @@ func (s *Store) flushAndApply(t *transaction) (rewritten bool, err error) {
 		return false, err
 	}
 	defer unlock()
-	if current, err = s.revalidateManifest(); err != nil {
+	if current, err = s.revalidateLockedManifest(); err != nil {
 		return false, err
 	}
 	if err := current.state.checkExpectedHashes(t.refUpdates); err != nil {

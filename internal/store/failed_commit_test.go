@@ -1,15 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -107,9 +106,9 @@ func TestCorruptVersionDigitLosesNothing(t *testing.T) {
 	requireConsistent(t, disk, 2)
 }
 
-// restoreManifestInPlace overwrites both files of the manifest with those of backup, as cp does.
-func restoreManifestInPlace(t *testing.T, disk, backup *vfs.Memory) {
-	for _, path := range []string{testManifestPath, testManifestCopyPath} {
+// overwriteFiles overwrites the files at paths with those of backup, as cp does.
+func overwriteFiles(t *testing.T, disk, backup *vfs.Memory, paths ...string) {
+	for _, path := range paths {
 		file, err := disk.OpenFile(path, os.O_RDWR|os.O_TRUNC)
 		requireNoError(t, err)
 		_, err = file.WriteAt(mustReadPath(t, backup, path), 0)
@@ -125,7 +124,7 @@ func TestRestoreInPlaceIsAReplacement(t *testing.T) {
 			requireNoError(t, s.UpdateRefs(nil, WithMetadata("a", make([]byte, valueSize))))
 			_, err := s.GetState()
 			requireNoError(t, err)
-			restoreManifestInPlace(t, disk, backup)
+			overwriteFiles(t, disk, backup, testManifestPath, testManifestCopyPath, s.getFilePath(commitMarkerName))
 			for range laterCommitCount {
 				requireNoError(t, mustOpen(t, disk.NewProcess()).UpdateRefs(nil, WithMetadata("b", []byte{1})))
 			}
@@ -135,13 +134,13 @@ func TestRestoreInPlaceIsAReplacement(t *testing.T) {
 	}
 }
 
-// If both files lose their last edit, the directory has the bytes that a writer leaves when it is killed before that edit.
-// One history requires an error and the other forbids it, so no reader can be right for both.
+// If both files lose their last edit, they and the pack have the bytes that a writer leaves when it is killed before that edit.
+// One history requires an error and the other forbids it.
 func TestTruncationOfBothManifestFilesIsReported(t *testing.T) {
 	initial := newDiskWithCommits(t, 1)
 	truncated, killed := initial.Clone(), initial.Clone()
 	requireNoError(t, writeCommit(mustOpen(t, truncated), 2))
-	restoreManifestInPlace(t, truncated, initial)
+	overwriteFiles(t, truncated, initial, testManifestPath, testManifestCopyPath)
 	process := killed.NewProcess()
 	process.SetFaultHook(func(operation vfs.Operation, path string) error {
 		if operation == vfs.OperationLock && strings.HasSuffix(path, manifestLock) {
@@ -157,10 +156,23 @@ func TestTruncationOfBothManifestFilesIsReported(t *testing.T) {
 			t.Fatalf("%s distinguishes the two histories", path)
 		}
 	}
-	var err error
-	if s, openErr := Open(truncated, testDirectory); openErr == nil {
-		err = fmt.Errorf("the store silently returned to commit %d", requireConsistent(t, truncated, 0))
-		requireNoError(t, s.Close())
+	_, err := Open(truncated, testDirectory)
+	requireErrorIs(t, err, failure.ErrCorrupt)
+	requireConsistent(t, killed, 1)
+	requireNoError(t, truncated.Remove(newStore(truncated, testDirectory).getFilePath(commitMarkerName)))
+	requireConsistent(t, truncated, 1)
+}
+
+func TestOpenStoreDoesNotOverwriteACommitThatBothManifestFilesHaveLost(t *testing.T) {
+	for _, objectCount := range []int{0, 10} {
+		disk := newDiskWithCommits(t, 1)
+		backup, idle := disk.Clone(), mustOpen(t, disk.NewProcess())
+		requireNoError(t, writeCommit(mustOpen(t, disk), 2))
+		pack := string(mustReadPath(t, disk, testPackPath))
+		overwriteFiles(t, disk, backup, testManifestPath, testManifestCopyPath)
+		requireErrorIs(t, cmp.Or(writeObjects(idle, 1000, 1000+objectCount), idle.UpdateRefs(nil, WithMetadata("a", []byte{1}))), failure.ErrCorrupt)
+		if string(mustReadPath(t, disk, testPackPath)) != pack {
+			t.Error("the pack has lost the objects of commit 2")
+		}
 	}
-	knownissue.ExpectFailure(t, "KB19", "silently returned to commit 1", err)
 }

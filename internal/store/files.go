@@ -105,8 +105,8 @@ func (s *Store) WriteFile(name string, data []byte, durable bool) error {
 	return s.writeLockedFile(name, data, durable)
 }
 
-// WriteOwnFile is an unsynced WriteFile for a file that only the holder of some Lock writes. It waits for no other writer.
-func (s *Store) WriteOwnFile(name string, data []byte) error {
+// writeOwnFile is an unsynced WriteFile for a file that only the holder of some lock writes. It waits for no other writer.
+func (s *Store) writeOwnFile(name string, data []byte) error {
 	if err := s.checkDirectory(); err != nil {
 		return err
 	}

@@ -3,8 +3,13 @@ package store
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/vfs"
 )
 
 // The store's own locks. Those of Lock have a suffix, so the names cannot collide.
@@ -15,11 +20,14 @@ const (
 	packLockPrefix = "pack-"    // held to append to one pack
 )
 
+// nameLockPollInterval paces the wait for a holder whose lock file has been deleted.
+const nameLockPollInterval = 20 * time.Millisecond
+
 // Lock waits for the named lock, which excludes every other caller in any process until unlock is
 // called or the process exits. It is not reentrant. The caller then sees every commit of the lock's
 // earlier holders, on any host.
 func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error) {
-	return s.revalidateUnderLock(s.lockInternal(ctx, escapeName(name)+".lock"))
+	return s.revalidateUnderLock(s.fsys.Lock(ctx, s.getLockPath(escapeName(name)+".lock")))
 }
 
 // TryLock is like Lock, but returns an error that matches vfs.ErrLocked instead of waiting.
@@ -39,8 +47,64 @@ func (s *Store) revalidateUnderLock(unlock func(), lockError error) (func(), err
 	return unlock, nil
 }
 
-func (s *Store) lockInternal(ctx context.Context, fileName string) (unlock func(), err error) {
-	return s.fsys.Lock(ctx, s.getLockPath(fileName))
+// lockInternal waits for one of the store's own locks. It fails with failure.ErrUnreachable if the holder is paused.
+func (s *Store) lockInternal(ctx context.Context, name string) (unlock func(), err error) {
+	if unlock, err = s.tryLockInternal(name); !errors.Is(err, vfs.ErrLocked) {
+		return unlock, err
+	}
+	unlock, err = s.waitUnlessPaused(ctx, name, s.waitOptions, func(ctx context.Context) (func(), error) {
+		for {
+			unlockFile, err := s.fsys.Lock(ctx, s.getLockPath(name))
+			if err != nil {
+				return nil, err
+			}
+			if unlock, err := s.addNameLock(name, unlockFile); !errors.Is(err, vfs.ErrLocked) {
+				return unlock, err
+			}
+			select {
+			case <-time.After(nameLockPollInterval):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	})
+	if errors.Is(err, failure.ErrUnreachable) && ctx.Err() == nil {
+		_ = s.writeOwnFile(name+heartbeatSuffix, []byte(pausedHeartbeat)) // A torn heartbeat only restarts a wait.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.startHeartbeat(name, unlock), nil
+}
+
+// tryLockInternal is like lockInternal, but returns an error that matches vfs.ErrLocked instead of waiting.
+func (s *Store) tryLockInternal(name string) (unlock func(), err error) {
+	if unlock, err = s.tryLockWithoutHeartbeat(name); err != nil {
+		return nil, err
+	}
+	return s.startHeartbeat(name, unlock), nil
+}
+
+func (s *Store) tryLockWithoutHeartbeat(name string) (unlock func(), err error) {
+	unlockFile, err := s.fsys.TryLock(s.getLockPath(name))
+	if err != nil {
+		return nil, err
+	}
+	return s.addNameLock(name, unlockFile)
+}
+
+// addNameLock completes one of the store's own locks, whose file is locked, and calls unlockFile after an error. The file
+// excludes other hosts and earlier releases. The name lock excludes a holder whose file has been deleted.
+func (s *Store) addNameLock(name string, unlockFile func()) (unlock func(), err error) {
+	unlockName, err := s.fsys.TryLockName(s.directory, name)
+	if err != nil {
+		unlockFile()
+		return nil, err
+	}
+	return func() {
+		unlockName()
+		unlockFile()
+	}, nil
 }
 
 func (s *Store) getLockPath(fileName string) string {

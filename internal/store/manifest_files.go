@@ -229,7 +229,7 @@ func (s *Store) appendEdit(current *manifest, frame []byte, sync bool) error {
 			return markVisible(err)
 		}
 	}
-	s.writeConfirmations(current.seed, current.end+int64(len(frame)))
+	s.writeConfirmations(current.seed, current.nextRunNumber, current.end+int64(len(frame)))
 	return nil
 }
 
@@ -247,7 +247,7 @@ func (s *Store) writeSnapshot(next snapshot) error {
 		err = nil
 	}
 	if err == nil {
-		s.writeConfirmations(updateChecksum(0, body), int64(len(data)))
+		s.writeConfirmations(updateChecksum(0, body), next.nextRunNumber, int64(len(data)))
 	}
 	return err
 }
@@ -281,7 +281,7 @@ func (s *Store) replaceManifestFiles(data []byte) error {
 
 // writeConfirmations records that both files are durable up to offset. It ignores errors: without a
 // confirmation, the next writer only has to rewrite the manifest.
-func (s *Store) writeConfirmations(seed uint32, offset int64) {
+func (s *Store) writeConfirmations(seed, nextRunNumber uint32, offset int64) {
 	data := encodeConfirmation(seed, offset)
 	for _, path := range s.listManifestPaths() {
 		if file, err := s.fsys.OpenFile(path, os.O_RDWR); err == nil {
@@ -289,4 +289,5 @@ func (s *Store) writeConfirmations(seed uint32, offset int64) {
 			_ = file.Close()
 		}
 	}
+	s.writeCommitMarker(commitMarker{nextRunNumber, offset})
 }

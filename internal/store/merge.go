@@ -48,7 +48,7 @@ func countDueRuns(runs []runDescriptor, budget int64) (count int) {
 // mergeDueRuns does the merge that is due after a commit of addedCount entries, unless another
 // merge is in progress.
 func (s *Store) mergeDueRuns(addedCount int64) error {
-	unlock, err := s.fsys.TryLock(s.getLockPath(mergeLock))
+	unlock, err := s.tryLockInternal(mergeLock)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil
 	} else if err != nil {

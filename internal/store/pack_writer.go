@@ -164,8 +164,9 @@ func (s *Store) acquirePack() (*ownedPack, error) {
 		if known.getPackLength(number) >= s.limits.packSize {
 			continue
 		}
-		lockPath := s.getLockPath(packLockPrefix + formatNumber(number))
-		unlock, err := s.fsys.TryLock(lockPath)
+		lockName := packLockPrefix + formatNumber(number)
+		lockPath := s.getLockPath(lockName)
+		unlock, err := s.tryLockWithoutHeartbeat(lockName) // nobody waits for a pack
 		if errors.Is(err, vfs.ErrLocked) {
 			continue
 		} else if err != nil {
@@ -225,14 +226,14 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 // truncateLeftovers cuts a pack to committed, unless an edit may refer to its further bytes. A writer whose lock file was
 // deleted may be committing them, which it does under the manifest's lock.
 func (s *Store) truncateLeftovers(file vfs.File, number uint32, committed int64) (isTruncated bool, _ error) {
-	unlock, err := s.fsys.TryLock(s.getLockPath(manifestLock))
+	unlock, err := s.tryLockInternal(manifestLock)
 	if errors.Is(err, vfs.ErrLocked) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	defer unlock()
-	current, err := s.revalidateManifest()
+	current, err := s.revalidateLockedManifest()
 	if err != nil || !current.isMirrored || current.getPackLength(number) != committed {
 		return false, err
 	}

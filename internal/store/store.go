@@ -5,8 +5,8 @@
 // index runs, the most recent index entries, the refs and the metadata. A writer appends objects to
 // a pack that it has locked, syncs the pack, and then appends one edit to both files of the manifest.
 //
-// Any number of processes may open one store. Readers take no file lock, and a Store starts no
-// background goroutine.
+// Any number of processes may open one store. Readers take no file lock, and a Store works in the
+// background only to write the heartbeat of a lock that it holds.
 package store
 
 import (
@@ -49,6 +49,7 @@ type Store struct {
 	limits    limits
 	// directoryInfo identifies the directory that was opened.
 	directoryInfo vfs.Info
+	waitOptions   WaitOptions
 
 	// commitSemaphore serializes the commits of this Store. It is a channel because its holder
 	// waits for the manifest's file lock.
@@ -80,6 +81,7 @@ func newStore(fsys vfs.FS, directory string) *Store {
 	return &Store{
 		fsys:            fsys,
 		directory:       directory,
+		waitOptions:     WaitOptions{Directory: directory, Activity: "a write"},
 		commitSemaphore: make(chan struct{}, 1),
 		// Most descriptors are left for connections to servers.
 		maxPackReaderCount: int64(vfs.GetDescriptorLimit() / 8),
@@ -139,11 +141,15 @@ func Init(fsys vfs.FS, directory string) error {
 // another user's store.
 func Open(fsys vfs.FS, directory string) (*Store, error) {
 	s := newStore(vfs.ProtectOwner(fsys, directory), directory)
+	marker := s.readCommitMarker()
 	var err error
 	if s.manifest, err = s.loadManifest(nil); err != nil {
 		return nil, err
 	}
-	if s.directoryInfo, err = fsys.Stat(directory); err != nil {
+	if s.directoryInfo, err = fsys.Stat(directory); err == nil {
+		err = s.checkCommitMarker(s.manifest, marker)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil

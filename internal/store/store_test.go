@@ -183,12 +183,13 @@ func TestSideFileNamesAreDistinctAndContained(t *testing.T) {
 	requireNoError(t, Init(vfs.OS, directory))
 	s := mustOpenAt(t, vfs.OS, directory)
 	names := []string{"", "a", "A", "_41", "a.data.tmp", "../manifest", strings.Repeat("é", 500), strings.Repeat("é", 501)}
+	initialCount := len(mustListDirectory(t, s, fileDirectory))
 	for _, name := range names {
 		_, err := s.ReadFile(name)
 		requireErrorIs(t, err, fs.ErrNotExist)
 		requireNoError(t, s.WriteFile(name, []byte(name), false))
 	}
-	if files := mustListDirectory(t, s, fileDirectory); len(files) != len(names) {
+	if files := mustListDirectory(t, s, fileDirectory); len(files) != initialCount+len(names) {
 		t.Fatalf("files are %v", files)
 	}
 	for _, name := range names {

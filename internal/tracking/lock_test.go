@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -114,9 +113,7 @@ func TestPausedWriterOfASideFileDoesNotBlockAPut(t *testing.T) {
 }
 
 func TestWaitForAPausedWriterOfTheManifestEnds(t *testing.T) {
-	var err error
 	if !runBehindInternalLock(t, "manifest", putKey) {
-		err = errors.New("the put still waits after an hour")
+		t.Error("the put still waits after an hour")
 	}
-	knownissue.ExpectFailure(t, "TH1", "still waits", err)
 }

@@ -266,16 +266,39 @@ func (m *Memory) acquireLock(path string) (unlock func(), released <-chan struct
 			released = e.node.lock.released
 			return ErrLocked
 		}
-		lock := &heldLock{e.node, make(chan struct{})}
-		e.node.lock, m.locks = lock, append(m.locks, lock)
-		unlock = func() {
-			m.disk.mutex.Lock()
-			defer m.disk.mutex.Unlock()
-			m.releaseLock(lock)
-		}
+		unlock = m.holdLock(e.node)
 		return nil
 	})
 	return unlock, released, err
+}
+
+// holdLock takes the free lock of node. The caller holds the disk's mutex.
+func (m *Memory) holdLock(node *inode) (unlock func()) {
+	lock := &heldLock{node, make(chan struct{})}
+	node.lock, m.locks = lock, append(m.locks, lock)
+	return func() {
+		m.disk.mutex.Lock()
+		defer m.disk.mutex.Unlock()
+		m.releaseLock(lock)
+	}
+}
+
+// TryLockName implements FS. It does not access the disk, so it calls no FaultHook.
+func (m *Memory) TryLockName(directory, name string) (func(), error) {
+	m.disk.mutex.Lock()
+	defer m.disk.mutex.Unlock()
+	resolved, err := m.disk.resolvePath(directory)
+	switch {
+	case m.killed || m.disk.crashed:
+		return nil, ErrKilled
+	case err != nil || resolved.node == nil || !resolved.node.isDirectory():
+		return nil, &fs.PathError{Op: string(OperationLock), Path: directory, Err: fs.ErrNotExist}
+	case resolved.node.nameLocks[name] == nil:
+		resolved.node.nameLocks[name] = &inode{}
+	case resolved.node.nameLocks[name].lock != nil:
+		return nil, ErrLocked
+	}
+	return m.holdLock(resolved.node.nameLocks[name]), nil
 }
 
 func (m *Memory) releaseLock(lock *heldLock) {

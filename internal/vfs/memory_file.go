@@ -14,6 +14,8 @@ type inode struct {
 	unsyncedChanges           []entryChange
 
 	lock *heldLock
+	// nameLocks holds a node without a directory entry for each name of TryLockName.
+	nameLocks map[string]*inode
 }
 
 type byteRange struct{ start, end int }
@@ -31,7 +33,9 @@ func (c entryChange) applyTo(children map[string]*inode) {
 	}
 }
 
-func newDirectory() *inode { return &inode{children: map[string]*inode{}} }
+func newDirectory() *inode {
+	return &inode{children: map[string]*inode{}, nameLocks: map[string]*inode{}}
+}
 
 func (n *inode) isDirectory() bool { return n.children != nil }
 

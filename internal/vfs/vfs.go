@@ -41,6 +41,9 @@ type FS interface {
 	Lock(ctx context.Context, path string) (unlock func(), err error)
 	// TryLock is like Lock, but returns ErrLocked instead of waiting.
 	TryLock(path string) (unlock func(), err error)
+	// TryLockName is like TryLock for a lock that belongs to directory itself, so that no deletion of a file ends
+	// it. It excludes only the callers on this host, and with OS only on Linux.
+	TryLockName(directory, name string) (unlock func(), err error)
 }
 
 // ErrLocked is returned by TryLock when another caller holds the lock.

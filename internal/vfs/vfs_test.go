@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -93,6 +94,26 @@ func TestLockExcludesAndCanBeCanceled(t *testing.T) {
 		unlockAgain, err := fsys.Lock(t.Context(), path)
 		requireErrorIs(t, err, nil)
 		unlockAgain()
+	})
+}
+
+func TestNameLockExcludesOnlyItsName(t *testing.T) {
+	runOnBothFileSystems(t, func(t *testing.T, fsys FS, directory string) {
+		if fsys == OS && runtime.GOOS != "linux" {
+			t.Skip("only Linux has name locks")
+		}
+		for range 2 {
+			unlockFirst, err := fsys.TryLockName(directory, "first")
+			requireErrorIs(t, err, nil)
+			unlockSecond, err := fsys.TryLockName(directory, "second")
+			requireErrorIs(t, err, nil)
+			unlockSecond()
+			for range 2 { // a failed attempt must not release the lock
+				_, err = fsys.TryLockName(directory, "first")
+				requireErrorIs(t, err, ErrLocked)
+			}
+			unlockFirst()
+		}
 	})
 }
 
