@@ -105,11 +105,8 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 	if err := m.prefetchRuleInputs(ctx, mergeable); err != nil {
 		return err
 	}
-	if mergeable, err = m.refuseReplacedEdits(ctx, folded, mergeable); err != nil {
-		return err
-	}
 	memory := semaphore.NewWeighted(ruleMemoryLimit)
-	return runConcurrently(ctx, len(mergeable), func(ctx context.Context, index int) error {
+	err = runConcurrently(ctx, len(mergeable), func(ctx context.Context, index int) error {
 		weight := min(mergeable[index].getLargestSize(), ruleMemoryLimit)
 		if err := memory.Acquire(ctx, weight); err != nil {
 			return err
@@ -117,6 +114,10 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 		defer memory.Release(weight)
 		return m.mergeContents(ctx, mergeable[index])
 	})
+	if err != nil {
+		return err
+	}
+	return m.refuseReplacedEdits(ctx, folded, mergeable)
 }
 
 // splitByRuleMemory yields the start and end indexes of consecutive groups of entries whose rules can

@@ -1,10 +1,7 @@
 package merge
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -13,121 +10,111 @@ import (
 	"github.com/cuvela/bkv/internal/value"
 )
 
-// This file is the check of equal_changes.go for the cells, fields and lines of a value.
+// This file is the check of equal_changes.go for the edits inside a value. It identifies no edit: a step must treat
+// each earlier head as a merge of just those two heads does.
 
-// elementState is a cell or field with one of its values, or the presence or absence of a line.
-type elementState struct {
-	location, text string
-	isAbsent       bool
-}
-
-// editSet has the states that the edits between two versions of a value have replaced, and those that they have set.
-type editSet struct{ replaced, set map[elementState]bool }
-
-// refuseReplacedEdits returns entries without those in which a step would replace an edit that an earlier head made
-// independently of the step's head. Each of those becomes a conflict of the whole value.
-func (m *merger) refuseReplacedEdits(ctx context.Context, folded *fold, entries []*contendedKey) (kept []*contendedKey, _ error) {
+// refuseReplacedEdits turns each settled one of entries into a conflict of the whole value if a step has replaced an
+// edit that an earlier head made independently of the step's head.
+func (m *merger) refuseReplacedEdits(ctx context.Context, folded *fold, entries []*contendedKey) error {
 	if folded.isBase || !slices.ContainsFunc(folded.trees, func(pair tree.RootPair) bool { return pair.Base != folded.trees[0].Base }) {
-		return entries, nil
+		return nil
 	}
 	for _, entry := range entries {
-		isReplaced, err := m.hasReplacedEdit(ctx, folded, entry)
+		if !entry.isSettled {
+			continue
+		}
+		isReplaced, err := m.newEditChecker(entry.key, entry.rule).hasReplacedEdit(ctx, folded, entry.result)
 		if err != nil {
-			return nil, err
+			return err
 		} else if isReplaced {
-			entry.rule, entry.reason = nil, replacedChangeReason+"; merge the branches one at a time"
-		} else {
-			kept = append(kept, entry)
+			entry.isSettled, entry.rule, entry.reason = false, nil, replacedChangeReason+"; merge the branches one at a time"
 		}
 	}
-	return kept, nil
+	return nil
 }
 
-func (m *merger) hasReplacedEdit(ctx context.Context, folded *fold, entry *contendedKey) (bool, error) {
-	baseRoots, sideRoots := []object.Hash{folded.trees[0].Base}, []object.Hash{folded.firstTree}
-	for _, pair := range folded.trees {
-		baseRoots, sideRoots = append(baseRoots, pair.Base), append(sideRoots, pair.Side)
-	}
-	bases, err := tree.GetInTrees(ctx, m.objects, baseRoots, []byte(entry.key))
-	if err != nil || len(slices.Compact(slices.Clone(bases))) == 1 {
+// editChecker is a cellMerger whose versions are the first head's value and every step's change of it, also before the
+// key was contended.
+type editChecker struct{ cellMerger }
+
+func (m *merger) newEditChecker(key string, rule *rules.Rule) *editChecker {
+	return &editChecker{cellMerger{merger: m, key: key, rule: rule, contents: map[value.Ref][]byte{}}}
+}
+
+// hasReplacedEdit checks the steps of folded, which have given the key the value result.
+func (c *editChecker) hasReplacedEdit(ctx context.Context, folded *fold, result value.Ref) (bool, error) {
+	if err := c.readVersions(ctx, folded); err != nil {
 		return false, err
 	}
-	sides, err := tree.GetInTrees(ctx, m.objects, sideRoots, []byte(entry.key))
+	// A step can replace an earlier step's edit only if it has another base.
+	if len(c.versions) < 3 || !slices.ContainsFunc(c.versions[2:], func(version change) bool { return version.base != c.versions[1].base }) {
+		return false, nil
+	}
+	if slices.ContainsFunc(c.versions, func(version change) bool { return max(version.base.Size, version.value.Size) > rules.MaxValueSize }) {
+		return true, nil
+	}
+	merged, err := c.readValue(ctx, result)
 	if err != nil {
 		return false, err
 	}
-	// Of two steps that make an equal edit, at least the later one shows it against its base.
-	earlierStates := map[elementState]bool{}
-	for index := 1; index < len(folded.steps); index++ {
-		edits, err := m.compareVersions(ctx, entry.rule, bases[index], sides[index])
-		if err != nil {
-			return false, err
-		}
-		maps.DeleteFunc(edits.replaced, func(state elementState, _ bool) bool { return !earlierStates[state] })
-		for earlier := 0; earlier < index && len(edits.replaced) > 0; earlier++ {
-			root, err := m.findBaseTree(ctx, folded.steps[index].head, folded.steps[earlier].head)
-			if err != nil {
-				return false, err
-			}
-			shared, _, err := tree.Get(ctx, m.objects, root, []byte(entry.key))
-			if err != nil || isSentinel(shared) {
-				return err == nil, err
-			}
-			independent, err := m.compareVersions(ctx, entry.rule, shared, sides[earlier])
-			if err != nil {
-				return false, err
-			}
-			for state := range independent.set {
-				if edits.replaced[state] {
-					return true, nil
-				}
+	indexes, err := c.rule.ListReplacingHeads(len(c.versions), c.newHeadReader(ctx), merged)
+	if err != nil {
+		return false, err
+	}
+	for _, index := range indexes {
+		for _, earlier := range c.versions[:index] {
+			if isReplaced, err := c.replacesEditOf(ctx, c.versions[index], earlier); err != nil || isReplaced {
+				return isReplaced, err
 			}
 		}
-		maps.Copy(earlierStates, edits.set)
 	}
 	return false, nil
 }
 
-// compareVersions returns no edits if rule cannot read a version. The rule's merge reports that.
-func (m *merger) compareVersions(ctx context.Context, rule *rules.Rule, oldRef, newRef value.Ref) (editSet, error) {
-	edits := editSet{map[elementState]bool{}, map[elementState]bool{}}
-	if oldRef == newRef || isSentinel(oldRef) || max(oldRef.Size, newRef.Size) > rules.MaxValueSize {
-		return edits, nil
+// readVersions sets c.versions. A base in conflict counts as absent, since its head's value equals that of the
+// steps before it, or else no rule applies.
+func (c *editChecker) readVersions(ctx context.Context, folded *fold) error {
+	roots := []object.Hash{tree.EmptyRoot, folded.firstTree}
+	for _, pair := range folded.trees {
+		roots = append(roots, pair.Base, pair.Side)
 	}
-	var contents [2][]byte
-	for index, ref := range []value.Ref{oldRef, newRef} {
-		var err error
-		if !ref.IsZero() {
-			contents[index], err = value.ReadAll(ctx, m.objects, ref, rules.MaxValueSize)
+	refs, err := tree.GetInTrees(ctx, c.merger.objects, roots, []byte(c.key))
+	if err != nil {
+		return err
+	}
+	for index, step := range folded.steps {
+		version := change{head: step.head, base: refs[2*index], value: refs[2*index+1]}
+		if isSentinel(version.base) {
+			version.base = value.Ref{}
 		}
-		if err != nil {
-			return edits, err
+		if index == 0 || version.value != version.base && !version.value.IsZero() {
+			c.versions = append(c.versions, version)
 		}
 	}
-	compare := rule.Compare
-	switch rule.Strategy {
-	case rules.Union:
-		compare = rules.CompareLineCounts
-	case rules.JSON:
-		compare = rule.CompareJSONFields
-	}
-	differences, _ := compare(contents[0], contents[1])
-	for _, difference := range differences {
-		location := fmt.Sprintf("%q %d %q", difference.Row, difference.Occurrence, difference.Column)
-		if difference.Field != nil {
-			location = *difference.Field
-		} else if rule.Strategy == rules.Union {
-			location += *cmp.Or(difference.Old, difference.New)
-		}
-		edits.replaced[newElementState(rule, location, difference.Old)] = true
-		edits.set[newElementState(rule, location, difference.New)] = true
-	}
-	return edits, nil
+	return nil
 }
 
-func newElementState(rule *rules.Rule, location string, text *string) elementState {
-	if text == nil {
-		return elementState{location: location, isAbsent: true}
+// replacesEditOf reports whether the step of later may replace an edit of earlier that the head of later lacks.
+func (c *editChecker) replacesEditOf(ctx context.Context, later, earlier change) (bool, error) {
+	if earlier.value.IsZero() || later.base.IsZero() {
+		return false, nil
 	}
-	return elementState{location: location, text: rule.NormalizeValue(*text)}
+	root, err := c.merger.findBaseTree(ctx, later.head, earlier.head)
+	if err != nil {
+		return false, err
+	}
+	if earlier.base, _, err = tree.Get(ctx, c.merger.objects, root, []byte(c.key)); err != nil {
+		return false, err
+	}
+	if earlier.base == earlier.value || earlier.base == later.base {
+		return false, nil
+	} else if isSentinel(earlier.base) || earlier.base.Size > rules.MaxValueSize {
+		return true, nil
+	}
+	sharedBase, earlierValue, err := c.readChange(ctx, earlier)
+	if err != nil {
+		return false, err
+	}
+	stepBase, laterValue, err := c.readChange(ctx, later)
+	return err == nil && c.rule.DependsOnMergeOrder(sharedBase, earlierValue, stepBase, laterValue), err
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
@@ -22,5 +21,7 @@ func TestDifferentRecordsWithAnEqualFirstLineAreNoEqualEdit(t *testing.T) {
 			failure = errors.New("different records conflict")
 		}
 	}
-	knownissue.ExpectFailure(t, "TX2", "different records conflict", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }

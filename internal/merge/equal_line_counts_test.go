@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
@@ -35,7 +34,9 @@ func TestRevertOfOneEqualEditDoesNotUndoTheOtherIfTheLineCountChanges(t *testing
 					failure = fmt.Errorf("the independent edit is lost: merged to %q", merged)
 				}
 			}
-			knownissue.ExpectFailure(t, "TX1", "the independent edit is lost", failure)
+			if failure != nil {
+				t.Error(failure)
+			}
 		})
 	}
 }

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"path"
-	"slices"
 	"strings"
 )
 
@@ -37,64 +36,6 @@ func (s Set) FindForComparison(key string) *Rule {
 		return &Rule{Strategy: TSV, Delimiter: '\t', KeyColumns: []string{"1"}, HasKeyNumbers: true}
 	}
 	return nil
-}
-
-// NormalizeValue returns one text for all the values of a cell or field that r treats as equal.
-func (r *Rule) NormalizeValue(text string) string {
-	if r.Strategy == JSON {
-		if document, err := parseJSON(text); err == nil {
-			return document.getCanonicalText(r.IsNumeric)
-		}
-	}
-	if r.IsNumeric {
-		return normalizeCell(text)
-	}
-	return text
-}
-
-// CompareLineCounts returns the lines whose count in their section differs between two versions, and so ignores moves.
-// Column holds the section's heading. A line that a version repeats there is identified by the previous unique line too.
-func CompareLineCounts(oldData, newData []byte) (differences []Difference, _ error) {
-	oldText, newText, err := decodePair(oldData, newData)
-	if err != nil {
-		return nil, err
-	}
-	var sectionLines [2][]sectionLine
-	var counts [2]map[sectionLine]int
-	for index, text := range []string{oldText, newText} {
-		lines, err := parseLines(text)
-		if err != nil {
-			return nil, err
-		}
-		sectionLines[index] = slices.DeleteFunc(slices.Collect(iterateSectionLines(lines.texts, getHeadingPattern().MatchString)),
-			func(line sectionLine) bool { return line.isName })
-		counts[index] = countElements(sectionLines[index])
-	}
-	type locatedLine struct {
-		sectionLine
-		previousUnique string
-	}
-	countChanges := map[locatedLine]int{}
-	for index, increment := range []int{-1, 1} {
-		var previousUnique string
-		for _, line := range sectionLines[index] {
-			if max(counts[0][line], counts[1][line]) > 1 {
-				countChanges[locatedLine{line, previousUnique}] += increment
-			} else {
-				countChanges[locatedLine{sectionLine: line}] += increment
-				previousUnique = line.text
-			}
-		}
-	}
-	for line, countChange := range countChanges {
-		location := line.heading + "\n" + line.parent + "\n" + line.previousUnique + "\n"
-		if totalChange := counts[1][line.sectionLine] - counts[0][line.sectionLine]; countChange < 0 && totalChange < 0 {
-			differences = append(differences, Difference{Column: location, Old: &line.text})
-		} else if countChange > 0 && totalChange > 0 {
-			differences = append(differences, Difference{Column: location, New: &line.text})
-		}
-	}
-	return differences, nil
 }
 
 // Compare returns the differences in content between two versions. It ignores formatting, and the order of

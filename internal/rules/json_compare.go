@@ -1,9 +1,6 @@
 package rules
 
 import (
-	"cmp"
-	"strings"
-
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -53,35 +50,4 @@ func (r *Rule) newJSONInspector(baseText, text string) (inspector, error) {
 			isChanged: hasParent && !r.isSameJSON(before, after),
 		}
 	}, nil
-}
-
-// CompareJSONFields is Compare for JSON, and also lists each field of an object that only one version has. An empty
-// version has no fields.
-func (r *Rule) CompareJSONFields(oldData, newData []byte) ([]Difference, error) {
-	oldText, newText, err := decodePair(oldData, newData)
-	if err != nil {
-		return nil, err
-	}
-	differences, err := r.compareJSON(cmp.Or(oldText, "{}"), cmp.Or(newText, "{}"))
-	if err != nil {
-		return nil, err
-	}
-	for index := 0; index < len(differences); index++ {
-		difference := differences[index]
-		if oldObject, newObject := parseObject(difference.Old), parseObject(difference.New); oldObject.text != newObject.text {
-			differences = append(differences, r.compareFields(jsontext.Pointer(*difference.Field), oldObject, newObject)...)
-		}
-	}
-	return differences, nil
-}
-
-// parseObject returns the object in text, or an empty one if text is nil or another value.
-func parseObject(text *string) *jsonValue {
-	if text != nil && strings.HasPrefix(*text, "{") {
-		if object, err := parseJSON(*text); err == nil {
-			return object
-		}
-	}
-	empty, _ := parseJSON("{}")
-	return empty
 }

@@ -1,0 +1,155 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"maps"
+)
+
+// A merge of several heads writes two equal edits once, so a later head that has replaced one of them replaces both.
+// This file detects that by comparing the results of two merge orders.
+
+// DependsOnMergeOrder reports whether merging earlier with later, over their base sharedBase, gives other content than
+// merging it first with stepBase, an ancestor of later that descends from sharedBase. earlier wins every conflict of
+// elements. The result is true if either order fails.
+func (r *Rule) DependsOnMergeOrder(sharedBase, earlier, stepBase, later []byte) bool {
+	direct, isDirectMerged := r.mergePreferringFirst(sharedBase, earlier, later)
+	intermediate, isIntermediateMerged := r.mergePreferringFirst(sharedBase, earlier, stepBase)
+	if !isDirectMerged || !isIntermediateMerged {
+		return true
+	}
+	indirect, isMerged := r.mergePreferringFirst(stepBase, intermediate, later)
+	return !isMerged || !r.HasSameContent(direct, indirect)
+}
+
+func (r *Rule) mergePreferringFirst(base, first, second []byte) (_ []byte, isMerged bool) {
+	switch {
+	case bytes.Equal(second, base) || bytes.Equal(second, first):
+		return first, true
+	case bytes.Equal(first, base):
+		return second, true
+	case r.Strategy == Union: // A preference settles no conflict of lines, and would change their order.
+		merged, err := r.Merge(base, first, second)
+		return merged, err == nil
+	}
+	values := [][]byte{first, second}
+	readHead := func(index int) ([]byte, []byte, error) { return base, values[index], nil }
+	outcome, err := r.MergeHeads(len(values), readHead, Resolution{Preferred: []int{0}, OmitsValues: true})
+	return outcome.Value, err == nil && outcome.ConflictCount == 0
+}
+
+// HasSameContent reports whether two values differ at most in formatting, and in the order of their rows, columns,
+// fields, sections, or the lines of one section.
+func (r *Rule) HasSameContent(first, second []byte) bool {
+	if bytes.Equal(first, second) {
+		return true
+	}
+	if r.Strategy == Union {
+		changes := sectionCounts{}
+		return changes.addChange(first, second) == nil && len(changes) == 0
+	}
+	differences, err := r.Compare(first, second)
+	return err == nil && len(differences) == 0
+}
+
+// ListReplacingHeads returns each head that may have replaced an edit which two earlier heads made equally, in the merge
+// of the heads to merged. It spares the other heads the cost of DependsOnMergeOrder. The later of those two heads has
+// the edit against its own base, so the base of head 0 is not needed.
+func (r *Rule) ListReplacingHeads(headCount int, read HeadReader, merged []byte) (heads []int, _ error) {
+	if r.Strategy == Union {
+		return listHeadsReplacingLines(headCount, read, merged)
+	}
+	// replacedHeads has, for each distinct base, a head with an edit of that base which merged lacks.
+	replacedHeads := map[[sha256.Size]byte]int{}
+	for head := 1; head < headCount; head++ {
+		base, value, err := read(head)
+		if err != nil {
+			return nil, err
+		}
+		for _, replacedHead := range replacedHeads {
+			earlierBase, _, err := read(replacedHead)
+			if err != nil {
+				return nil, err
+			}
+			if !bytes.Equal(earlierBase, base) && !r.ContainsChange(value, earlierBase, base) {
+				heads = append(heads, head)
+				break
+			}
+		}
+		if head < headCount-1 && !r.ContainsChange(merged, base, value) {
+			replacedHeads[sha256.Sum256(base)] = head
+		}
+	}
+	return heads, nil
+}
+
+// listHeadsReplacingLines returns the heads that delete a line which an earlier one inserts, or the reverse. It returns
+// none if the heads only add lines, and merged has all of those.
+func listHeadsReplacingLines(headCount int, read HeadReader, merged []byte) (heads []int, _ error) {
+	type lineEdit struct {
+		text        string
+		isInsertion bool
+	}
+	_, first, err := read(0)
+	if err != nil {
+		return nil, err
+	}
+	surplus, earlierEdits := sectionCounts{}, map[lineEdit]bool{}
+	hasRemoval := surplus.addChange(merged, first) != nil
+	for head := 1; head < headCount; head++ {
+		base, value, err := read(head)
+		if err != nil {
+			return nil, err
+		}
+		differences, compareErr := (&Rule{Strategy: Union}).Compare(base, value)
+		changes := sectionCounts{}
+		hasRemoval = changes.addChange(base, value) != nil || hasRemoval
+		for line, change := range changes {
+			hasRemoval = hasRemoval || change < 0
+			surplus.addCount(line, change)
+		}
+		edits, isReplacing := map[lineEdit]bool{}, compareErr != nil
+		for _, difference := range differences {
+			text, isInsertion := *cmp.Or(difference.Old, difference.New), difference.New != nil
+			edits[lineEdit{text, isInsertion}] = true
+			isReplacing = isReplacing || earlierEdits[lineEdit{text, !isInsertion}]
+		}
+		if maps.Copy(earlierEdits, edits); isReplacing {
+			heads = append(heads, head)
+		}
+	}
+	if len(surplus) == 0 && !hasRemoval {
+		return nil, nil
+	}
+	return heads, nil
+}
+
+// sectionCounts holds a sum of changes of each line's count in its section or record. It has no zero.
+type sectionCounts map[sectionLine]int
+
+// addChange adds the counts of newData, and subtracts those of oldData.
+func (c sectionCounts) addChange(oldData, newData []byte) error {
+	oldText, newText, err := decodePair(oldData, newData)
+	if err != nil {
+		return err
+	}
+	oldLines, newLines, err := parsePair(oldText, newText, parseLines)
+	if err != nil {
+		return err
+	}
+	lists := [][]string{oldLines.texts, newLines.texts}
+	isHeading := findSections(lists)
+	for index, increment := range []int{-1, 1} {
+		for line := range iterateSectionLines(lists[index], isHeading) {
+			c.addCount(line, increment)
+		}
+	}
+	return nil
+}
+
+func (c sectionCounts) addCount(line sectionLine, change int) {
+	if c[line] += change; c[line] == 0 {
+		delete(c, line)
+	}
+}
