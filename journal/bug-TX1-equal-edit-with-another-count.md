@@ -13,7 +13,7 @@ rule itself (`DependsOnMergeOrder`). Different content is a conflict. The cases 
 stores the same fields as keys and in six formats: in 3,000 histories no value lost an edit that the keys kept. The testers' scripts pass.
 
 **Cost.** Three merges for each pair of a replacing head and an earlier one. A filter with one merge or diff for each head finds the replacing
-heads. If one of the three merges conflicts under `union`, so does the key: 88 of those 18,000 values, nearly all INI files with two-line sections.
+heads. If one of the three merges conflicts under `union`, so does the key: 111 of those 18,000 values conflict without need.
 
 **What failed.** One other order of all heads, such as the reverse, loses the same edit if two labs share each of the equal edits. Skipping the
 check whenever the heads' line counts add up missed an insertion and a deletion that were each written once.

@@ -1,10 +1,6 @@
 package rules
 
-import (
-	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
-)
+import "testing"
 
 // The base repeats one temperature, and has another once. Both new records have a third.
 func TestRecordsWithAnEqualNewFieldMergeIntoAReorderedLog(t *testing.T) {
@@ -16,6 +12,8 @@ func TestRecordsWithAnEqualNewFieldMergeIntoAReorderedLog(t *testing.T) {
 		left   = base + "---\nrun: 4\ntemp: 22\nresult: PASS\n"
 		right  = first + third + second + "---\nrun: 5\ntemp: 22\nresult: PASS\n"
 	)
-	_, err := (&Rule{Strategy: Union}).Merge([]byte(base), []byte(left), []byte(right))
-	knownissue.ExpectFailure(t, "TX4", `both added "temp: 22"`, err)
+	const expected = first + third + "---\nrun: 4\ntemp: 22\nresult: PASS\n" + second + "---\nrun: 5\ntemp: 22\nresult: PASS\n"
+	if merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, left, right); err != nil || merged != expected {
+		t.Errorf("merged to %q, %v", merged, err)
+	}
 }
