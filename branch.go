@@ -226,8 +226,7 @@ func (r *Repository) isInAnyRef(ctx context.Context, commit Hash, refs []store.R
 	if err := r.objects.EnsureHistory(ctx, append(undecided, commit)...); err != nil {
 		return false, err
 	}
-	bases, err := r.graph.FindMergeBasesOfSets(ctx, []Hash{commit}, undecided)
-	return slices.Contains(bases, commit), err
+	return r.graph.IsAncestorOfAny(ctx, commit, undecided)
 }
 
 // listVisibleRefs is listRefs for listings and patterns, which omit merged recovered branches.

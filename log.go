@@ -3,6 +3,7 @@ package bkv
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -41,11 +42,22 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 		isExcluded[ref.Commit] = true
 	}
 	var frontier []Commit // oldest first
+	areExcluded, isReported := false, map[Hash]bool{}
 	for heads := slices.Clone(hashes); ; {
 		if err := r.objects.EnsureHistoryIfAbsent(ctx, hashes, heads); err != nil {
 			return err
 		}
-		for _, hash := range hashes {
+		readable, skipped := r.graph.GetLosses().SkipGaps(hashes)
+		for _, hash := range skipped {
+			if !isReported[hash] {
+				isReported[hash] = true
+				r.options.Remote.warn(fmt.Sprintf("commit %.12s is lost, so the log continues with its known ancestors", hash))
+			}
+		}
+		for _, hash := range readable {
+			if areExcluded {
+				isExcluded[hash] = true
+			}
 			commit, err := r.loadCommit(ctx, hash)
 			if err != nil {
 				return err
@@ -60,11 +72,8 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 		}
 		newest := frontier[len(frontier)-1]
 		frontier, hashes = frontier[:len(frontier)-1], slices.Clone(newest.Parents)
-		if isExcluded[newest.Hash] {
+		if areExcluded = isExcluded[newest.Hash]; areExcluded {
 			delete(isExcluded, newest.Hash)
-			for _, parent := range hashes {
-				isExcluded[parent] = true
-			}
 		} else if !visit(newest) {
 			return nil
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/store"
@@ -95,7 +96,7 @@ func Open(directory string, options Options) (*Repository, error) {
 	localStore.SetWaitOptions(r.newLock().GetWaitOptions("a write"))
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newLazyStore()
-	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
+	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent).WithLosses(loss.OpenSet(localStore))
 	r.objects.Graph = r.graph
 	return r, nil
 }

@@ -49,7 +49,8 @@ func (v *VerifyResult) addProblem(problem Problem) {
 
 // Verify checks every stored object against its hash, and that everything which the branches, the
 // tags and the staged state refer to is stored. It contacts no server, so in a lazy clone absent
-// objects are not problems. Nor is a corrupt object that Repair has discarded, while nothing refers to it.
+// objects are not problems. Nor is an absent object whose loss a remote has accepted, or a corrupt one that Repair has
+// discarded, while nothing refers to it.
 // If it finds problems, it returns them along with ErrCorrupt.
 func (r *Repository) Verify(ctx context.Context) (VerifyResult, error) {
 	discarded, err := r.readDiscardedObjects()
@@ -134,7 +135,8 @@ func (c *referenceChecker) listVersions(ctx context.Context, commitCount *int64)
 			visited[next.hash] = true
 			if next.commit, next.err = object.ReadCommit(ctx, c.repository.store, next.hash); next.err == nil {
 				*commitCount++
-				pending = append(pending, next.commit.Parents...)
+				parents, _ := c.repository.graph.GetLosses().SkipGaps(next.commit.Parents)
+				pending = append(pending, parents...)
 			}
 			if !yield(next, nil) {
 				return
@@ -150,7 +152,8 @@ func (c *referenceChecker) checkVersions(ctx context.Context, versions []version
 			subject = "the staged state"
 		}
 		reportDamage := func(hash Hash, cause error) {
-			if len(problems) <= MaxProblems && (!c.isLazy || !errors.Is(cause, object.ErrMissing)) {
+			mayBeAbsent := c.isLazy || c.repository.graph.GetLosses().IsLost(hash)
+			if len(problems) <= MaxProblems && (!mayBeAbsent || !errors.Is(cause, object.ErrMissing)) {
 				problems = append(problems, Problem{Object: hash, Message: fmt.Sprintf("%s: %v", subject, cause)})
 			}
 		}
@@ -188,6 +191,13 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 			}
 			return nil
 		})
+		if errors.Is(err, object.ErrMissing) && !c.isLazy && !c.repository.graph.GetLosses().IsEmpty() {
+			var hashes []Hash
+			hashes, err = fetch.ListReadableObjects(ctx, localStore, checked.commit.Tree, append(bases, tree.EmptyRoot)[0])
+			if slices.ContainsFunc(hashes, func(hash Hash) bool { return !yield(hash, nil) }) {
+				return
+			}
+		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Hash{}, err)
 		}

@@ -34,7 +34,7 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for _, commit := range slices.Backward(commits) { // mostly oldest first, so that the base of a delta is stored
 			if ctx.Err() == nil {
-				group.Go(func() error { return DownloadCommit(ctx, downloader, commit.hash) })
+				group.Go(func() error { return DownloadRemaining(ctx, downloader, downloader.losses, commit.hash) })
 			}
 		}
 		if err := group.Wait(); err != nil {
@@ -83,7 +83,13 @@ type datedCommit struct {
 	time int64
 }
 
-// listUnindexed returns the ancestors of heads that the graph lacks, and downloads those that are absent.
+// hasClosure reports whether a fetch can skip commit. The graph may have a commit only as a gap, of which a repair may
+// since have restored a copy.
+func hasClosure(local remote.Local, commit object.Hash) bool {
+	return local.Graph.Contains(commit) && !local.Graph.GetLosses().WasGap(commit)
+}
+
+// listUnindexed returns the ancestors of heads that the graph lacks, except for gaps, and downloads those that are absent.
 func listUnindexed(
 	ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader,
 ) (commits []datedCommit, err error) {
@@ -91,11 +97,14 @@ func listUnindexed(
 	for stack := slices.Clone(heads); len(stack) > 0; {
 		hash := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if _, isSeen := seen[hash]; isSeen || session.Local.Graph.Contains(hash) {
+		if _, isSeen := seen[hash]; isSeen || hasClosure(session.Local, hash) {
 			continue
 		}
 		commit, err := object.ReadCommit(ctx, downloader, hash)
-		if err != nil {
+		if gap, isGap := downloader.losses.FindGap(hash); isGap && remote.IsUnavailable(err) && !slices.Contains(heads, hash) {
+			seen[hash], stack = struct{}{}, append(stack, gap.Ancestors...)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)

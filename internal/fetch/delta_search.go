@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
@@ -73,7 +74,22 @@ func (s *copySearch) findTargets(ctx context.Context, targets []object.Hash) err
 		level = slices.SortedFunc(maps.Keys(s.deltasByBase), object.Hash.Compare)
 		level = slices.DeleteFunc(level, func(base object.Hash) bool { return isRequested[base] })
 	}
-	return nil
+	return s.addLostTargets()
+}
+
+// addLostTargets adds to the accepted losses each absent object that is a delta against one of them.
+func (s *copySearch) addLostTargets() error {
+	var entries []loss.Entry
+	bases := slices.SortedFunc(maps.Keys(s.deltasByBase), object.Hash.Compare)
+	for bases = slices.DeleteFunc(bases, func(base object.Hash) bool { return !s.losses.IsLost(base) }); len(bases) > 0; bases = bases[1:] {
+		for _, delta := range s.deltasByBase[bases[0]] {
+			if s.NeedsDownload(delta.Target) {
+				entries, bases = append(entries, loss.Entry{Object: delta.Target}), append(bases, delta.Target)
+			}
+		}
+		delete(s.deltasByBase, bases[0])
+	}
+	return s.losses.Add(entries...)
 }
 
 // downloadCopies stores a standalone record of each of hashes that has one, and returns the deltas that it finds on the way.

@@ -35,6 +35,9 @@ func (d *Downloader) Prefetch(ctx context.Context, hashes []object.Hash) error {
 		if missing, err = ListAbsent(d.cache, missing); err != nil || len(missing) == 0 {
 			return err
 		}
+		if len(d.losses.SelectUnaccepted(missing)) == 0 && ctx.Err() == nil {
+			return newAcceptedLossError(missing[0])
+		}
 		return cmp.Or(searchErr, downloadErr, newUndecodableError(missing[0]))
 	}
 }

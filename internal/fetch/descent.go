@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -128,18 +127,14 @@ func warnOfMissingHeads(session *mirror.Session, missing []MissingHead) {
 func selectMissing(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, refs map[string]lengthlog.Ref, heads []remote.Head,
 ) (missing []remote.Head, err error) {
-	walkErrors := map[remote.Head]error{}
 	for _, head := range heads {
-		switch isContained, err := containsHead(ctx, session, m, refs[head.Name], head); {
-		case remote.IsUnavailable(err):
-			walkErrors[head] = err
-		case err != nil:
+		if isContained, err := containsHead(ctx, session, m, refs[head.Name], head); err != nil {
 			return nil, err
-		case !isContained:
+		} else if !isContained {
 			missing = append(missing, head)
 		}
 	}
-	return missing, confirmHeadsAcrossGaps(ctx, session, m, refs, walkErrors)
+	return missing, nil
 }
 
 // containsHead reports whether current, the ref head.Name of m, equals head.Commit or descends from it.
@@ -178,6 +173,5 @@ func containsHead(
 			Known: append(download.ListReadableHeads(m.Server, session.Local), head.Commit), MaxBytes: maxOverlaySize / 4,
 		})
 	}
-	downloader := NewDownloader(session, overlay)
-	return graph.New(downloader).IsAncestor(ctx, head.Commit, current.Head)
+	return NewDownloader(session, overlay).newGraph().IsAncestor(ctx, head.Commit, current.Head)
 }

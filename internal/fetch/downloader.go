@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
@@ -35,6 +38,8 @@ type Downloader struct {
 	session *mirror.Session
 	cache   Cache
 	sources []*source
+	// losses are the accepted losses, which d reads whenever a download fails.
+	losses *loss.Set
 	// walkedHeads are the heads whose recent history a lazy fetch has read from one server.
 	walkedHeads map[object.Hash]bool
 	// preferred, if not nil, is asked first, so that an object that its slices have failed to supply is found corrupt there.
@@ -48,6 +53,8 @@ type source struct {
 	finder *download.Finder
 	// hasFailed puts the server last until it serves a request again.
 	hasFailed atomic.Bool
+	// lossListSize is the size at which the accepted losses of the server were last read.
+	lossListSize atomic.Int64
 }
 
 var _ object.Reader = (*Downloader)(nil)
@@ -55,6 +62,7 @@ var _ object.Reader = (*Downloader)(nil)
 // NewDownloader returns a Downloader. It performs no I/O.
 func NewDownloader(session *mirror.Session, cache Cache) *Downloader {
 	d := &Downloader{session: session, cache: cache, walkedHeads: map[object.Hash]bool{}}
+	d.losses = cmp.Or(session.Local.Graph.GetLosses(), loss.NewSet())
 	for _, m := range session.Members {
 		next := &source{Member: m, finder: download.NewFinder(m.Server)}
 		next.hasFailed.Store(m.GetError() != nil)
@@ -98,10 +106,20 @@ func (d *Downloader) downloadRecords(ctx context.Context, missing []object.Hash)
 	for _, hash := range missing {
 		halves[hash[0]>>7] = append(halves[hash[0]>>7], hash)
 	}
+	// An object without a copy must not cancel the other half, since callers take whatever is then absent for lost.
+	var unavailableErrors [2]error
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.download(ctx, order, halves[0], nil) })
-	group.Go(func() error { return d.download(ctx, []*source{order[1], order[0]}, halves[1], nil) })
-	return group.Wait()
+	for index, sources := range [][]*source{order, {order[1], order[0]}} {
+		group.Go(func() error {
+			err := d.download(ctx, sources, halves[index], nil)
+			if remote.IsUnavailable(err) {
+				unavailableErrors[index], err = err, nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return cmp.Or(err, unavailableErrors[0], unavailableErrors[1])
 }
 
 // ListAbsent returns the distinct hashes that cache lacks, in their order.
@@ -153,11 +171,22 @@ func (d *Downloader) download(
 	ctx context.Context, order []*source, missing []object.Hash, hints []lengthlog.Slice,
 ) error {
 	var requestErr, corruption error
+	var responsive []*source
 	startTime := time.Now()
+	isAccepted := func() bool {
+		_ = d.readLosses(ctx, responsive) // without them, the download fails as if none had been accepted
+		responsive = nil
+		return len(d.losses.SelectUnaccepted(missing)) == 0
+	}
+	var reports []corruptionReport
+	defer func() { d.reportCorruption(reports, missing) }()
 	for _, next := range order {
 		// While the first server was silent, this one was tried too. Refusals of an earlier outage prove nothing.
 		if errors.Is(requestErr, failure.ErrUnreachable) && next.Client.HasRefusedSince(startTime) {
 			break
+		}
+		if next.GetError() != nil && len(responsive) > 0 && isAccepted() {
+			break // the request would wait for a server that is down
 		}
 		var serverCorruption error
 		err := d.session.RunMonitored(ctx, next.Member, func(ctx context.Context, _ *mirror.Member) (err error) {
@@ -173,14 +202,19 @@ func (d *Downloader) download(
 		} else if serverCorruption != nil {
 			corruption = fmt.Errorf("%s: %w; run `bkv repair`", next.URL, serverCorruption)
 			if !d.isQuiet {
-				next.Warnf("%v", serverCorruption)
-				d.session.AddCorruptObjects(next.Member, missing)
+				reports = append(reports, corruptionReport{next, serverCorruption, slices.Clone(missing)})
 			}
+		}
+		if err == nil {
+			responsive = append(responsive, next)
 		}
 		hints = nil
 	}
 	if err := context.Cause(ctx); err != nil {
 		return err
+	}
+	if isAccepted() {
+		return newAcceptedLossError(missing[0])
 	}
 	// The server that did not answer may have an intact copy.
 	if requestErr != nil {
@@ -189,5 +223,27 @@ func (d *Downloader) download(
 	if corruption != nil {
 		return failure.Errorf(ErrNoIntactCopy, "%w", corruption)
 	}
-	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote", object.NewMissingError(missing[0]), order[0].URL)
+	return failure.Errorf(failure.ErrCorrupt, "%w on %s; run `bkv verify` on the remote",
+		object.NewMissingError(d.losses.SelectUnaccepted(missing)[0]), order[0].URL)
+}
+
+// corruptionReport says that a server has not supplied hashes, and has a corrupt copy of some.
+type corruptionReport struct {
+	*source
+	err    error
+	hashes []object.Hash
+}
+
+// reportCorruption warns of reports and stores them, without those of missing whose loss has been accepted.
+func (d *Downloader) reportCorruption(reports []corruptionReport, missing []object.Hash) {
+	isAccepted := map[object.Hash]bool{}
+	for _, hash := range missing {
+		isAccepted[hash] = d.losses.IsLost(hash)
+	}
+	for _, report := range reports {
+		if hashes := slices.DeleteFunc(report.hashes, func(hash object.Hash) bool { return isAccepted[hash] }); len(hashes) > 0 {
+			report.Warnf("%v", report.err)
+			d.session.AddCorruptObjects(report.Member, hashes)
+		}
+	}
 }

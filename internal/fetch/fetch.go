@@ -179,7 +179,7 @@ func fetchFrom(
 // listNewRefs returns, in name order, the refs whose heads the graph lacks.
 func listNewRefs(session *mirror.Session, refs map[string]lengthlog.Ref) (newRefs []lengthlog.Ref) {
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
-		if !session.Local.Graph.Contains(refs[name].Head) {
+		if !hasClosure(session.Local, refs[name].Head) {
 			newRefs = append(newRefs, refs[name])
 		}
 	}

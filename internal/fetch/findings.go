@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
@@ -50,5 +51,9 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 		return false, nil
 	}
 	unreadable, err := ListUndecodable(ctx, m.Server, download.NewFinder(m.Server), findings.Objects)
-	return len(unreadable) == 0, err
+	if err != nil || len(unreadable) == 0 {
+		return err == nil, err
+	}
+	entries, _, err := m.ReadLosses(ctx, 0)
+	return len(loss.NewSet(entries...).SelectUnaccepted(unreadable)) == 0, err
 }

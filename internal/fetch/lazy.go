@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -78,12 +77,12 @@ func storeCommits(
 	if err := fetchCommits(ctx, m, session.Local, continued, download.CommitOptions{}); err != nil {
 		return err
 	}
-	if err := completeOrDefer(ctx, session, m, continued, downloader); err != nil {
+	if err := completeClosures(ctx, session, GetHeads(continued), downloader); err != nil {
 		return err
 	}
 	isComplete, err := fetchOrDefer(ctx, m, session.Local, unfamiliar, nil)
 	if err == nil && isComplete {
-		err = completeOrDefer(ctx, session, m, unfamiliar, downloader)
+		err = completeClosures(ctx, session, GetHeads(unfamiliar), downloader)
 	}
 	if err == nil && len(resumed) > 0 {
 		_, err = fetchOrDefer(ctx, m, session.Local, resumed, download.ListReadableHeads(m.Server, session.Local))
@@ -98,26 +97,6 @@ func storeCommits(
 		downloader.walkedHeads[ref.Head] = true
 	}
 	return session.Local.Store.Flush()
-}
-
-// completeOrDefer calls completeClosures for refs. If m has an accepted loss, it defers each history that lacks a commit,
-// so that only the commands that need that commit fail.
-func completeOrDefer(ctx context.Context, session *mirror.Session, m *mirror.Member, refs []lengthlog.Ref, downloader *Downloader) error {
-	closureErr := completeClosures(ctx, session, GetHeads(refs), downloader)
-	if !remote.IsUnavailable(closureErr) {
-		return closureErr
-	}
-	if isAccepted, err := m.HasLossMarker(ctx, remote.AcceptedLossMarker); !isAccepted {
-		return cmp.Or(err, closureErr)
-	}
-	for _, ref := range refs {
-		if err := completeClosures(ctx, session, []object.Hash{ref.Head}, downloader); remote.IsUnavailable(err) {
-			deferHistory(m, ref)
-		} else if err != nil {
-			return err
-		}
-	}
-	return downloader.downloadHeads(ctx, m, refs)
 }
 
 // fetchOrDefer stores the history of refs back to known and the graph, or else defers it.

@@ -213,7 +213,7 @@ func orderIntactRefs(ctx context.Context, session *mirror.Session, refs serverRe
 	}
 	overlay := NewOverlay(session.Local.Store)
 	defer overlay.Close()
-	history := graph.New(NewQuietDownloader(session, overlay))
+	history := NewQuietDownloader(session, overlay).newGraph()
 	if err := excludeCorruptHistories(ctx, session, refs, history); err != nil {
 		return nil, err
 	}
@@ -236,7 +236,7 @@ func orderRefs(ctx context.Context, session *mirror.Session, refs serverRefs) ([
 			return nil, err
 		}
 	}
-	return combineRefs(ctx, session, refs, graph.New(downloader))
+	return combineRefs(ctx, session, refs, downloader.newGraph())
 }
 
 // HasLag follows a Run that has selected the ref name. It is hasLag for that ref.

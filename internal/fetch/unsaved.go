@@ -57,30 +57,10 @@ func (u *UnsavedSearch) ListUnsaved(ctx context.Context, heads []object.Hash) ([
 	for _, commit := range boundary {
 		delete(u.visited, commit)
 	}
-	unsavedCount := len(u.found)
 	if _, err = u.walkAncestors(ctx, boundary, newUnconfirmedFilter(ctx)); err != nil {
 		return nil, err
 	}
-	unconfirmed, err := u.dropAcceptedLosses(ctx, u.found[unsavedCount:])
-	return slices.Concat(u.found[:unsavedCount], unconfirmed), err
-}
-
-// dropAcceptedLosses returns commits without those that lack an object on a server on which a loss has been accepted.
-func (u *UnsavedSearch) dropAcceptedLosses(ctx context.Context, commits []object.Hash) (kept []object.Hash, err error) {
-	for _, commit := range commits {
-		err := DownloadCommit(ctx, u.Local.Reader, commit)
-		if remote.IsUnavailable(err) {
-			var isAccepted bool
-			if isAccepted, err = u.states[commit].server.HasLossMarker(ctx, remote.AcceptedLossMarker); isAccepted {
-				continue
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		kept = append(kept, commit)
-	}
-	return kept, nil
+	return u.found, nil
 }
 
 // newUnconfirmedFilter returns a filter that accepts the commits of the first slices that fit in the limits.
@@ -224,15 +204,20 @@ func (u *UnsavedSearch) readParents(ctx context.Context, commits []object.Hash) 
 	if err == nil {
 		err = u.Local.Reader.Prefetch(ctx, deferred)
 	}
-	if err != nil {
+	if err != nil && !remote.IsUnavailable(err) { // the reads report an unavailable commit
 		return nil, err
 	}
 	for _, hash := range commits {
 		commit, err := object.ReadCommit(ctx, u.Local.Reader, hash)
-		if err != nil {
+		if _, isGap := u.Local.Graph.GetLosses().FindGap(hash); isGap {
+			u.found = slices.DeleteFunc(u.found, func(found object.Hash) bool { return found == hash })
+			parents = append(parents, hash)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		parents = append(parents, commit.Parents...)
 	}
+	parents, _ = u.Local.Graph.GetLosses().SkipGaps(parents)
 	return parents, nil
 }

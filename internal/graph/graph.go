@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/vfs"
 )
@@ -24,6 +25,7 @@ const maxTailLength = 128
 // commits that other processes have indexed at its first use, and at each Add and Refresh, and when ListNew needs them.
 type Graph struct {
 	reader  object.Reader
+	losses  *loss.Set
 	files   *files        // nil if the index is in memory only
 	writer  chan struct{} // semaphore that serializes Add within the process
 	current atomic.Pointer[snapshot]
@@ -58,7 +60,7 @@ func Open(fsys vfs.FS, directory string, reader object.Reader, isLost func(objec
 // Fork returns a Graph that starts with the index of g, reads from reader, and adds commits in memory
 // only. It must not be used after g is closed.
 func (g *Graph) Fork(reader object.Reader) *Graph {
-	fork := New(reader)
+	fork := New(reader).WithLosses(g.losses)
 	fork.current.Store(g.getSnapshot())
 	return fork
 }
@@ -77,6 +79,7 @@ func (g *Graph) getSnapshot() *snapshot {
 		loaded := newSnapshot(nil, nil)
 		if g.files != nil {
 			loaded, _ = g.files.readSnapshot(g.openSegment)
+			g.losses.Invalidate()
 		}
 		g.current.CompareAndSwap(nil, loaded)
 	}
@@ -91,6 +94,7 @@ func (g *Graph) Refresh() {
 	}
 	// A shorter index lacks commits that a failed write has left in memory only.
 	if loaded, _ := g.files.readSnapshot(g.openSegment); loaded.getCommitCount() > previous.getCommitCount() {
+		g.losses.Invalidate() // the new commits may include a gap
 		g.current.CompareAndSwap(previous, loaded)
 	}
 }
@@ -188,6 +192,7 @@ func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error
 			defer unlock()
 			index, end = g.files.readSnapshot(g.openSegment)
 			isPersistent = true
+			g.losses.Invalidate()
 			g.current.Store(index)
 		}
 	}

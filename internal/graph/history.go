@@ -3,6 +3,7 @@ package graph
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -48,6 +49,7 @@ type history struct {
 func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object.Hash, stops map[object.Hash]bool) (*history, error) {
 	result := &history{}
 	generations := map[object.Hash]uint32{} // 0 for a commit that was not read and is not indexed
+	gaps := map[object.Hash]*unindexedCommit{}
 	var level, nextLevel []object.Hash
 	var prefetcher historyPrefetcher
 	var lastGeneration uint32
@@ -70,20 +72,25 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 	}
 	for discover(heads); len(nextLevel) > 0; {
 		level, nextLevel = nextLevel, level[:0]
-		if err := prefetcher.prefetch(ctx, g.reader, level, lastGeneration); err != nil {
+		err := prefetcher.prefetch(ctx, g.reader, level, lastGeneration)
+		if err != nil && (!errors.Is(err, failure.ErrCorrupt) || !slices.ContainsFunc(level, g.isGap)) {
 			return nil, err
 		}
 		for _, hash := range level {
-			commit, err := g.readCommit(ctx, hash)
+			commit, err := g.readCommitOrGap(ctx, hash)
 			if err != nil {
 				return nil, err
 			}
-			generations[hash], lastGeneration = commit.generation, commit.generation
+			if commit.generation == 0 {
+				gaps[hash] = commit
+			}
+			generations[hash], lastGeneration = commit.generation, cmp.Or(commit.generation, lastGeneration)
 			result.commits = append(result.commits, commit)
 			discover(commit.parents)
 		}
 	}
 
+	setGapGenerations(gaps, generations)
 	for _, commit := range result.commits {
 		var maximum uint32
 		hasUnreadParent := false
@@ -91,7 +98,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 			generation := generations[parent]
 			maximum, hasUnreadParent = max(maximum, generation), hasUnreadParent || generation == 0
 		}
-		if commit.generation <= maximum || commit.generation != maximum+1 && !hasUnreadParent {
+		if commit.generation <= maximum || commit.generation != maximum+1 && !hasUnreadParent && !slices.ContainsFunc(commit.parents, g.losses.WasGap) {
 			return nil, newGenerationError(commit.hash)
 		}
 	}

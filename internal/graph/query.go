@@ -3,17 +3,22 @@ package graph
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
 )
 
 // IsAncestor reports whether ancestor is descendant or one of its ancestors. The object ancestor
-// itself may be absent.
+// itself may be absent. It may miss an ancestor of a gap.
 func (g *Graph) IsAncestor(ctx context.Context, ancestor, descendant object.Hash) (bool, error) {
 	if ancestor == descendant {
 		return true, nil
 	}
+	return runAcrossGaps(ctx, g, []object.Hash{descendant}, func(g *Graph) (bool, error) { return g.searchAncestor(ctx, ancestor, descendant) })
+}
+
+func (g *Graph) searchAncestor(ctx context.Context, ancestor, descendant object.Hash) (bool, error) {
 	return runQuery(g, func(index *snapshot) (bool, error) {
 		_, isAncestorIndexed := index.findPosition(ancestor)
 		if _, isIndexed := index.findPosition(descendant); isIndexed && !isAncestorIndexed {
@@ -46,18 +51,49 @@ func (g *Graph) IsAncestor(ctx context.Context, ancestor, descendant object.Hash
 }
 
 // FindMergeBases returns, in hash order, the best common ancestors of left and right: those that are
-// not an ancestor of another common ancestor. A commit counts as its own ancestor.
+// not an ancestor of another common ancestor. A commit counts as its own ancestor. It fails with
+// failure.ErrCorrupt if a gap leaves them uncertain.
 func (g *Graph) FindMergeBases(ctx context.Context, left, right object.Hash) ([]object.Hash, error) {
 	return g.FindMergeBasesOfSets(ctx, []object.Hash{left}, []object.Hash{right})
 }
 
 // FindMergeBasesOfSets is FindMergeBases for a merge of all of lefts and a merge of all of rights.
 func (g *Graph) FindMergeBasesOfSets(ctx context.Context, lefts, rights []object.Hash) ([]object.Hash, error) {
-	return runQuery(g, func(index *snapshot) ([]object.Hash, error) {
+	found, err := g.findMergeBases(ctx, lefts, rights)
+	if err == nil {
+		err = g.checkMergeBases(ctx, lefts, rights, found)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found.commits, nil
+}
+
+// IsAncestorOfAny is IsAncestor for several descendants. The object ancestor must be readable.
+func (g *Graph) IsAncestorOfAny(ctx context.Context, ancestor object.Hash, descendants []object.Hash) (bool, error) {
+	found, err := g.findMergeBases(ctx, []object.Hash{ancestor}, descendants)
+	return slices.Contains(found.commits, ancestor), err
+}
+
+// mergeBases are the merge bases that follow from the known ancestry.
+type mergeBases struct {
+	commits []object.Hash
+	// minGeneration is the lowest generation among them, and among the visited commits that only one side has.
+	minGeneration uint32
+}
+
+func (g *Graph) findMergeBases(ctx context.Context, lefts, rights []object.Hash) (mergeBases, error) {
+	return runAcrossGaps(ctx, g, slices.Concat(lefts, rights), func(g *Graph) (mergeBases, error) {
+		return g.searchMergeBases(ctx, lefts, rights)
+	})
+}
+
+func (g *Graph) searchMergeBases(ctx context.Context, lefts, rights []object.Hash) (mergeBases, error) {
+	return runQuery(g, func(index *snapshot) (mergeBases, error) {
 		w := &walker{graph: g, index: index}
 		ids, err := w.getIDs(ctx, nil, slices.Concat(lefts, rights))
 		if err != nil {
-			return nil, err
+			return mergeBases{}, err
 		}
 		for _, id := range ids[:len(lefts)] {
 			w.push(entry{key: w.getKey(id), marks: markLeft})
@@ -66,21 +102,24 @@ func (g *Graph) FindMergeBasesOfSets(ctx context.Context, lefts, rights []object
 			w.push(entry{key: w.getKey(id), marks: markRight})
 		}
 		// Another base needs a path from each side that passes through no base.
-		var bases []object.Hash
+		bases := mergeBases{minGeneration: math.MaxUint32}
 		for w.hasLiveEntry(markLeft) && w.hasLiveEntry(markRight) {
 			next := w.pop()
+			if next.marks&markStale == 0 {
+				bases.minGeneration = min(bases.minGeneration, w.getGeneration(next.getID()))
+			}
 			if next.marks == markLeft|markRight {
-				bases = append(bases, w.getHash(next.getID()))
+				bases.commits = append(bases.commits, w.getHash(next.getID()))
 				next.marks |= markStale
 			}
 			if next.marks&markStale != 0 && (!w.hasLiveEntry(markLeft) || !w.hasLiveEntry(markRight)) {
 				break
 			}
 			if err := w.pushParents(ctx, next); err != nil {
-				return nil, err
+				return mergeBases{}, err
 			}
 		}
-		slices.SortFunc(bases, object.Hash.Compare)
+		slices.SortFunc(bases.commits, object.Hash.Compare)
 		return bases, nil
 	})
 }

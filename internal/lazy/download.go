@@ -43,16 +43,24 @@ func (s *Store) DownloadPrefix(ctx context.Context, root object.Hash, prefix str
 	return tree.ReadNeighbors(ctx, s, root, prefix)
 }
 
-// DownloadRange downloads the objects that head and its ancestors add to the indexed commits bases.
-func (s *Store) DownloadRange(ctx context.Context, head object.Hash, bases []object.Hash) error {
-	if err := s.EnsureHistory(ctx, head); err != nil {
-		return err
+// RequireAddedObjects fails unless the store has, or can download, the objects that each of commits adds to its parents.
+func (s *Store) RequireAddedObjects(ctx context.Context, commits []object.Hash) error {
+	if s.IsLazy() {
+		return s.downloadAddedObjects(ctx, commits)
 	}
-	commits, _, err := s.Graph.ListNew(ctx, []object.Hash{head}, bases)
-	if err != nil {
-		return err
+	for _, commit := range commits {
+		err := remote.WalkCommit(ctx, s, commit, func(hash object.Hash, _ object.Kind) error {
+			found, err := s.Has(hash)
+			if !found && err == nil {
+				return object.NewMissingError(hash)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return s.downloadAddedObjects(ctx, commits)
+	return nil
 }
 
 // downloadAddedObjects downloads the objects that each of commits adds to its parents.

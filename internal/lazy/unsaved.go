@@ -29,7 +29,16 @@ func (s *Store) DownloadUnsaved(ctx context.Context, commits ...object.Hash) err
 	if err != nil {
 		return fmt.Errorf("check whether the commits that this lazy clone would build on are saved: %w", err)
 	}
-	return s.downloadAddedObjects(ctx, unsaved)
+	err = s.downloadAddedObjects(ctx, unsaved)
+	if losses := s.Graph.GetLosses(); remote.IsUnavailable(err) && !losses.IsEmpty() {
+		for _, commit := range unsaved {
+			if err := fetch.DownloadRemaining(ctx, s, losses, commit); err != nil {
+				return fmt.Errorf("download the unsaved commit %.12s, on which this lazy clone would build: %w", commit, err)
+			}
+		}
+		return nil
+	}
+	return err
 }
 
 func (s *Store) listUnsaved(ctx context.Context, commits []object.Hash) ([]object.Hash, error) {
@@ -48,7 +57,7 @@ func (s *Store) listUnsaved(ctx context.Context, commits []object.Hash) ([]objec
 	defer func() { s.addCounters(closeSessions(sessions)) }()
 	search := fetch.UnsavedSearch{
 		Sessions:     slices.Clone(sessions),
-		Local:        remote.Local{Store: s.Store, Reader: s},
+		Local:        remote.Local{Store: s.Store, Graph: s.Graph, Reader: s},
 		IsKnownSafe:  func(commit object.Hash) bool { return safe.containsCommit(ctx, commit) },
 		FetchHistory: s.EnsureHistory,
 	}

@@ -161,11 +161,11 @@ func selectAncestors[T any](
 		case local.Graph.Contains(head):
 			candidates = append(candidates, head)
 		case local.HasHistory(head): // ListNew would download its whole deferred history
-			bases, err := local.Graph.FindMergeBasesOfSets(ctx, []object.Hash{head}, commits)
+			isAncestor, err := local.Graph.IsAncestorOfAny(ctx, head, commits)
 			if err != nil {
 				return nil, err
 			}
-			isUnrelated[head] = !slices.Contains(bases, head)
+			isUnrelated[head] = !isAncestor
 		default:
 			isUnrelated[head] = true
 		}

@@ -16,8 +16,9 @@ import (
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// pushRandomHistory saves pushes of one or more commits on main and on a branch of each lab, with merges and tags.
-func pushRandomHistory(r *Remote, random *rand.Rand) {
+// pushRandomHistory saves pushes of one or more commits on main and on a branch of each lab, with merges and tags. It
+// calls afterPush after each.
+func pushRandomHistory(r *Remote, random *rand.Rand, afterPush func()) {
 	ctx, labs := r.T.Context(), []*bkv.Repository{r.CloneFrom(), r.CloneFrom()}
 	for pushIndex := range 4 + random.IntN(6) {
 		labIndex := random.IntN(len(labs))
@@ -38,6 +39,7 @@ func pushRandomHistory(r *Remote, random *rand.Rand) {
 			MustReturn(lab.CreateTag(ctx, fmt.Sprint("v", pushIndex), "HEAD"))
 			MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
 		}
+		afterPush()
 	}
 }
 
@@ -96,7 +98,7 @@ func TestAcceptedLossLeavesEveryIntactCommitReachable(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 26))
 			servers := StartWithSmallPacks(t, 1+random.IntN(2))
-			pushRandomHistory(servers, random)
+			pushRandomHistory(servers, random, func() {})
 			original := servers.CloneFrom()
 			oldHeads, oldCommits := readHistory(servers, 0, original)
 			hasRecord := loseRandomObjects(servers, random)

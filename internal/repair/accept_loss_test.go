@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tree"
@@ -355,5 +354,7 @@ func TestFullCloneAfterTheAcceptedLossOfAnAncestor(t *testing.T) {
 	if err == nil {
 		MustSucceed(clone.Close())
 	}
-	knownissue.ExpectFailure(t, "KB12", lost.String(), err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -31,6 +32,11 @@ type inventoryCommit struct {
 	parents    []*inventoryCommit
 	// maxGeneration, unless it is 0, is the highest generation that the readable children permit.
 	maxGeneration int64
+	// disputedParents are the hashes of parents that the inventory has with another end. A corrupt record can decode to a
+	// commit that names such a parent, so they count only once a walk from a head has reached this commit.
+	disputedParents []object.Hash
+	// gap has the certain ancestors of a lost commit.
+	gap loss.Entry
 	// isResolved is set once parents is final.
 	isResolved bool
 	// uploads contain the commit, or an entry or a link says that they do.
@@ -170,7 +176,7 @@ func (v *commitInventory) addRecord(ctx context.Context, r *replica) error {
 				continue
 			}
 			head, upload := v.addLink(r, remote.NewLink(update.Slice, update.Head)), v.getUpload(r, update.Slice)
-			upload.updates = append(upload.updates, update)
+			head.hash, upload.updates = update.Head, append(upload.updates, update)
 			if previous := previousHeads[index]; isFastForward && !previous.IsZero() && previous != update.Head {
 				head.previousHeads = append(head.previousHeads, v.getCommit(previous))
 				upload.previousHeads = append(upload.previousHeads, v.getCommit(previous))
@@ -235,7 +241,12 @@ func (v *commitInventory) setCommit(hash object.Hash, decoded *object.Commit) *i
 	}
 	commit.generation, commit.parents, commit.isResolved = decoded.Generation, nil, true
 	for _, parentHash := range decoded.Parents {
-		parent := v.getCommit(parentHash)
+		parent := v.getCommitByID(remote.GetCommitID(parentHash))
+		if !parent.hasFullHash() {
+			parent.hash = parentHash
+		} else if parent.hash != parentHash {
+			commit.disputedParents = append(commit.disputedParents, parentHash)
+		}
 		if parent.maxGeneration == 0 || parent.maxGeneration >= decoded.Generation {
 			parent.maxGeneration = decoded.Generation - 1
 		}
@@ -253,7 +264,15 @@ func (v *commitInventory) resolveParents(ctx context.Context, commit *inventoryC
 	if err == nil {
 		v.setCommit(commit.hash, decoded)
 	} else if remote.IsUnavailable(err) {
-		commit.parents, commit.isResolved, err = inferParents(commit), true, nil
+		commit.isResolved = true
+		if commit.gap, err = v.describeGap(ctx, commit); err != nil {
+			return err
+		}
+		commit.parents = inferParents(commit)
+		for _, hash := range commit.gap.Ancestors {
+			commit.parents = append(commit.parents, v.getCommit(hash))
+		}
+		commit.parents = sliceutil.RemoveDuplicates(commit.parents)
 	}
 	return err
 }
@@ -303,6 +322,9 @@ func (v *commitInventory) walkAncestors(ctx context.Context, heads []*inventoryC
 			continue
 		}
 		isListed[commit] = false
+		for _, hash := range commit.disputedParents {
+			v.getCommit(hash)
+		}
 		if err := v.resolveParents(ctx, commit); err != nil {
 			return nil, err
 		}

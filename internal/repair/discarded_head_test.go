@@ -5,11 +5,10 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueSyncPushesBackAnEarlierDiscardedHead(t *testing.T) {
+func TestSyncDoesNotPushBackAnEarlierDiscardedHead(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	analyst := servers.CloneFrom()
 	intact := commitVersions(t, analyst, "intact")
@@ -30,5 +29,7 @@ func TestKnownIssueSyncPushesBackAnEarlierDiscardedHead(t *testing.T) {
 	if head := MustReturn(servers.CloneLazily().Resolve(t.Context(), "origin/main")); head == earlier {
 		failure = fmt.Errorf("main has returned to the incomplete commit %s", head)
 	}
-	knownissue.ExpectFailure(t, "TS7", "main has returned to the incomplete commit", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }

@@ -123,13 +123,19 @@ func (r *replica) readHeadFates(ctx context.Context, heads []remote.Head) (map[r
 
 // ignoreDiscardedHeads removes from the lost heads of r those whose loss has been accepted.
 func (s *step) ignoreDiscardedHeads(ctx context.Context, r *replica) error {
+	if len(r.lostHeads) == 0 {
+		return nil
+	}
+	if err := s.readAcceptedLosses(ctx); err != nil {
+		return err
+	}
 	for _, other := range s.replicas {
 		fates, err := other.readHeadFates(ctx, slices.DeleteFunc(r.listLostHeads(), r.isPeerHead))
 		if err != nil {
 			return err
 		}
 		for _, head := range r.listLostHeads() {
-			if fates[head] == headDiscarded {
+			if fates[head] == headDiscarded || (s.lossList.IsDiscarded(head.Name, head.Commit) && !r.isPeerHead(head)) {
 				delete(r.lostHeads, head)
 				s.result.Superseded = append(s.result.Superseded, head)
 			}

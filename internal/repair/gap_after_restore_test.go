@@ -4,11 +4,10 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueSyncFailsAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
+func TestSyncAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
@@ -30,5 +29,7 @@ func TestKnownIssueSyncFailsAfterARestoreAndTheAcceptedLossOfAnotherBranchsAnces
 
 	CommitKey(t, lab, "lab/key", "second")
 	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "TY1", commits["third"].String(), err)
+	if err != nil {
+		t.Error(err)
+	}
 }

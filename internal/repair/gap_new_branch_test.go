@@ -1,14 +1,15 @@
 package repair_test
 
 import (
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueNewBranchCannotBePushedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
+func TestNewBranchIsPushedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
@@ -20,5 +21,26 @@ func TestKnownIssueNewBranchCannotBePushedAfterTheAcceptedLossOfAnotherBranchsAn
 	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
 	CommitKey(t, lab, "lab/key", "first")
 	_, err := lab.Push(t.Context(), bkv.PushOptions{})
-	knownissue.ExpectFailure(t, "TY5", "missing object "+commits["third"].String(), err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The headers of the later pushes have skip links to the lost pack.
+func TestNewBranchIsPushedAfterTheAcceptedLossOfAPack(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	oldPaths := servers.GlobFiles(0, "packs/*.*")
+	pushVersions(t, servers.CloneFrom(), "lost")
+	lostPaths := slices.DeleteFunc(servers.GlobFiles(0, "packs/*.*"), func(path string) bool { return slices.Contains(oldPaths, path) })
+	pushVersions(t, servers.CloneFrom(), "third", "fourth", "fifth")
+	for _, path := range lostPaths {
+		MustSucceed(os.Remove(path))
+	}
+	acceptLoss(servers)
+
+	MustSucceed(SwitchTo(t.Context(), lab, "lab"))
+	CommitKey(t, lab, "lab/key", "first")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
 }

@@ -5,11 +5,10 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueStatusReportsAnAcceptedLossOfAnotherBranchAsUnsaved(t *testing.T) {
+func TestStatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
 	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
@@ -25,5 +24,7 @@ func TestKnownIssueStatusReportsAnAcceptedLossOfAnotherBranchAsUnsaved(t *testin
 	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
 		failure = fmt.Errorf("the branch is reported as not saved, with the lost servers %v", status.LostServers)
 	}
-	knownissue.ExpectFailure(t, "TY3", "reported as not saved", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }

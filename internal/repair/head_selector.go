@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -33,6 +34,8 @@ type headSelector struct {
 	isCorrupt map[sourceSlice]bool
 	// intactObjects has the intact objects, other than commits, of each suspect slice.
 	intactObjects map[sourceSlice][]object.Hash
+	// corruptObjects has the other objects in its table.
+	corruptObjects map[sourceSlice][]object.Hash
 	// isOmitted has the commits that no ref may include.
 	isOmitted map[*inventoryCommit]bool
 }
@@ -41,6 +44,7 @@ type headSelector struct {
 func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) (h *headSelector, err error) {
 	h = &headSelector{
 		isCorrupt: map[sourceSlice]bool{}, intactObjects: map[sourceSlice][]object.Hash{}, isOmitted: map[*inventoryCommit]bool{},
+		corruptObjects: map[sourceSlice][]object.Hash{},
 	}
 	if h.commitInventory, err = s.readInventory(ctx); err != nil {
 		return nil, err
@@ -93,7 +97,7 @@ func (h *headSelector) checkSuspectUploads(ctx context.Context, r *replica) erro
 		err := download.CheckSlices(ctx, r.server, listSourceSlices(batch), func(index int, checked *download.CheckedSlice) (err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			h.isCorrupt[batch[index]] = !checked.IsIntact()
+			h.isCorrupt[batch[index]], h.corruptObjects[batch[index]] = !checked.IsIntact(), checked.ListCorrupt()
 			commits[batch[index]], err = h.addCheckedSlice(h.uploads[batch[index]], checked)
 			return err
 		})
@@ -145,6 +149,25 @@ func (h *headSelector) listUploadedObjects(commit *inventoryCommit) (hashes []ob
 		}
 	}
 	return hashes
+}
+
+// listLostObjects returns the objects without a copy that commit adds. For a lost commit, it returns those of its uploads,
+// except for the known commits.
+func (h *headSelector) listLostObjects(ctx context.Context, commit *inventoryCommit) ([]object.Hash, error) {
+	if !commit.isLost() {
+		added, err := h.readAddedObjects(ctx, commit)
+		return added.lost, err
+	}
+	var hashes []object.Hash
+	for _, upload := range commit.uploads {
+		for _, key := range upload.listSlices() {
+			hashes = append(hashes, h.corruptObjects[key]...)
+			delete(h.corruptObjects, key)
+		}
+	}
+	isCommit := func(hash object.Hash) bool { return h.commits[remote.GetCommitID(hash)] != nil }
+	_, lost, err := h.step.downloadObjects(ctx, slices.DeleteFunc(hashes, isCommit))
+	return lost, err
 }
 
 func (h *headSelector) isIntact(upload *inventoryUpload) bool {
@@ -297,7 +320,7 @@ func (h *headSelector) applyIntactValues(ctx context.Context, objects localWrite
 		var hashes []object.Hash
 		objectsByValue := map[value.Ref][]object.Hash{}
 		for _, next := range values {
-			valueObjects, err := h.step.appendValueObjects(ctx, nil, object.Reference{Hash: next.Hash, Kind: next.GetKind()})
+			valueObjects, err := fetch.AppendValueObjects(ctx, objects, nil, object.Reference{Hash: next.Hash, Kind: next.GetKind()})
 			if err != nil {
 				return err
 			}

@@ -300,7 +300,7 @@ func TestCommitsAfterAnAcceptedLostValueGetTwoCopies(t *testing.T) {
 	servers.Servers[0].Close()
 	for key, value := range expected {
 		actual, err := operator.Get(ctx, "main", key)
-		if isLost := key == "labbase/7"; errors.Is(err, bkv.ErrUnreachable) != isLost || (!isLost && string(actual) != value) {
+		if isLost := key == "labbase/7"; errors.Is(err, bkv.ErrCorrupt) != isLost || (!isLost && string(actual) != value) {
 			t.Errorf("get %s from the second server = %v, expected only the lost value to fail", key, err)
 		}
 	}

@@ -1,12 +1,11 @@
 package repair_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -64,11 +63,8 @@ func TestSyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor(t *tes
 				}
 				recovered := listRecoveredHeads(servers)
 
-				isKnownIssue := test.hasSideBranch && len(test.lostCommits) > 1
 				checkResult := func(operation string, err error) {
-					if isKnownIssue {
-						knownissue.ExpectFailure(t, "TS2", "object "+commits["third"].String(), err)
-					} else if err != nil {
+					if err != nil {
 						t.Fatalf("%s = %v, expected no error", operation, err)
 					}
 				}
@@ -80,7 +76,7 @@ func TestSyncOfAnIntactBranchAfterTheAcceptedLossOfAnotherBranchsAncestor(t *tes
 				}
 				statuses, err := lab.GetRemoteStatus(t.Context(), "")
 				isUnhealthy := func(status bkv.ServerStatus) bool { return status.Health != bkv.ServerHealthy }
-				if !isKnownIssue && (err != nil || slices.ContainsFunc(statuses, isUnhealthy)) {
+				if err != nil || slices.ContainsFunc(statuses, isUnhealthy) {
 					t.Errorf("status = %+v, %v; expected healthy servers", statuses, err)
 				}
 				if heads := listRecoveredHeads(servers); !slices.Equal(heads, recovered) {
@@ -105,10 +101,10 @@ func TestLostCommitInTheHistoryOfARefDoesNotHideItsLostHead(t *testing.T) {
 	corruptObject(servers, commits["fourth"], 0, 1)
 	acceptLoss(servers)
 
-	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-		t.Errorf("Sync = %v, expected ErrCorrupt", err)
+	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+		t.Errorf("Sync = %v, expected no error", err)
 	}
-	ExpectRevision(t, lab, "origin/main", lostHead)
+	ExpectRevision(t, servers.CloneFrom(), fmt.Sprintf("origin/recovered/main-%.8s", lostHead), lostHead)
 }
 
 func TestSyncPushesBackALostHeadAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
@@ -132,7 +128,7 @@ func TestSyncPushesBackALostHeadAfterTheAcceptedLossOfAnotherBranchsAncestor(t *
 	ExpectRevision(t, servers.CloneLazily(), "origin/side", lostHead)
 }
 
-func TestKnownIssueSyncAfterAnAcceptedLossAndTheReplacementOfBothServers(t *testing.T) {
+func TestSyncAfterAnAcceptedLossAndTheReplacementOfBothServers(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
@@ -149,5 +145,7 @@ func TestKnownIssueSyncAfterAnAcceptedLossAndTheReplacementOfBothServers(t *test
 	}
 
 	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "TS2", "missing object "+commits["third"].String(), err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
@@ -41,6 +42,9 @@ type replica struct {
 	isSearchingFor map[lengthlog.ID]bool
 	// acceptedLossCount is the number of losses in the server's acceptedLossesName file.
 	acceptedLossCount int
+	// The server's remote.LossListPath has lossList, and the first listedLossCount entries of that of the step.
+	lossList        *loss.Set
+	listedLossCount int
 	// uncopyable has the slices that cannot be the source of a copy: an object has no intact copy, or the upload is
 	// incomplete.
 	uncopyable map[lengthlog.Slice]bool

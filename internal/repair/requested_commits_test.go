@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -95,7 +94,7 @@ func TestRepairsRestoreAMergeThatItsLeaderHasNotFetched(t *testing.T) {
 }
 
 // The lab's first commit is a parent of the lost merge, and the lab has every object that it added.
-func TestKnownIssueCommitBeforeTheMergeOfALostLeaderIsNotRestored(t *testing.T) {
+func TestCommitBeforeTheMergeOfALostLeaderIsRestored(t *testing.T) {
 	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
 	operator, lab, _, _ := loseMergeOfLeader(t, servers, false)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
@@ -110,5 +109,7 @@ func TestKnownIssueCommitBeforeTheMergeOfALostLeaderIsNotRestored(t *testing.T) 
 			failure = nil
 		}
 	}
-	knownissue.ExpectFailure(t, "TQ1", "no branch has the lab's first commit", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }

@@ -1,14 +1,14 @@
 package tracking_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestRepairInALazyCloneEndsTheReportOfADiscardedCorruptHead(t *testing.T) {
+func TestFetchInALazyCloneEndsTheReportOfADiscardedCorruptHead(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	ctx, writer := t.Context(), servers.CloneFrom()
 	SaveNewCommit(t, writer, "first")
@@ -22,11 +22,9 @@ func TestRepairInALazyCloneEndsTheReportOfADiscardedCorruptHead(t *testing.T) {
 	}
 	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
 
-	if _, err := lab.Fetch(ctx, bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-		t.Errorf("the first fetch returned %v, expected %v", err, bkv.ErrCorrupt)
-	}
-	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+	discarded := MustReturn(lab.Resolve(ctx, "origin/main"))
 	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	ExpectRevision(t, lab, fmt.Sprintf("kept/origin/heads/main-%.12s", discarded), discarded)
 	for _, status := range MustReturn(lab.GetRemoteStatus(ctx, "")) {
 		if status.Health == bkv.ServerLost {
 			t.Errorf("%s is reported as lost: %s", status.URL, status.Reason)

@@ -39,7 +39,27 @@ func CompareHead(
 			return order, checkLostEntry(ctx, server, ref, err)
 		}
 		hasOccurred[err.Error()] = true // the message names the commit
+		if err := readHistoryBehindGaps(ctx, server, local, commits); err != nil {
+			return 0, err
+		}
 	}
+}
+
+// readHistoryBehindGaps adds the accepted losses of server to those of local, and the ancestors of their gaps to commits.
+func readHistoryBehindGaps(ctx context.Context, server *remote.Server, local remote.Local, commits *object.Memory) error {
+	entries, _, err := server.ReadLosses(ctx, 0)
+	if err == nil {
+		err = local.Graph.GetLosses().Add(entries...)
+	}
+	var ancestors []object.Hash
+	for _, entry := range entries {
+		ancestors = append(ancestors, entry.Ancestors...)
+	}
+	ancestors = slices.DeleteFunc(ancestors, func(hash object.Hash) bool { return local.Graph.Contains(hash) || commits.Contains(hash) })
+	if err != nil || len(ancestors) == 0 {
+		return err
+	}
+	return ignoreCorruption(FetchAncestors(ctx, server, local.Graph, ancestors, 0, newMemoryWriter(commits)))
 }
 
 // compareHeadOnce is one attempt of CompareHead. It adds the history that it reads to commits.
@@ -54,10 +74,11 @@ func compareHeadOnce(
 		if merged, err := ListMerged(ctx, server, local, ref); err != nil || merged[commit] {
 			return ServerHasCommit, err
 		}
-		if err := readHistory(ctx, server, local, ref, commit, commits); err != nil {
+		// A link may lead to the upload of a gap. The queries fail if they need a commit of a corrupt slice.
+		if err := ignoreCorruption(readHistory(ctx, server, local, ref, commit, commits)); err != nil {
 			return 0, fmt.Errorf("read the history of %s: %w", ref.Head, err)
 		}
-		history = graph.New(newHistoryReader(commits))
+		history = graph.New(newHistoryReader(commits)).WithLosses(local.Graph.GetLosses())
 	}
 	if isAncestor, err := history.IsAncestor(ctx, ref.Head, commit); err != nil || isAncestor {
 		return CommitIsNewer, err

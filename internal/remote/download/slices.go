@@ -23,11 +23,16 @@ type corruptUploadsError struct {
 
 func (e *corruptUploadsError) Unwrap() error { return e.error }
 
-// IsUnneededCorruption reports whether err, a result of FetchSlices, concerns only commits outside the history of local.
-// An upload can link to a commit that no ref needs, and which a repair therefore does not restore.
+// IsUnneededCorruption reports whether err, a result of FetchSlices, concerns only commits outside the history of local,
+// or with an accepted loss. An upload can link to such a commit, which a repair does not restore.
 func IsUnneededCorruption(err error, local remote.Local) bool {
 	var corruption *corruptUploadsError
-	isNeeded := func(commit lengthlog.ID) bool { return local.Graph.ContainsPrefix(commit[:]) }
+	isAccepted := map[lengthlog.ID]bool{}
+	entries, _ := local.Graph.GetLosses().ListEntries() // without them, the corruption is reported
+	for _, entry := range entries {
+		isAccepted[remote.GetCommitID(cmp.Or(entry.Commit, entry.Object))] = true
+	}
+	isNeeded := func(commit lengthlog.ID) bool { return local.Graph.ContainsPrefix(commit[:]) && !isAccepted[commit] }
 	return errors.As(err, &corruption) && !slices.ContainsFunc(corruption.commits, isNeeded)
 }
 

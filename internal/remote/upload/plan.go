@@ -24,6 +24,8 @@ type Plan struct {
 	steps []*planStep
 	// relied are the closure slices from ServerState whose objects the plan leaves out.
 	relied []*closureSlice
+	// lossCount is the number of accepted losses that the plan has considered.
+	lossCount int
 }
 
 type planStep struct {
@@ -86,9 +88,9 @@ func buildPlan(ctx context.Context, server *remote.Server, local remote.Local, h
 		}
 	}
 
-	result, isListed := &Plan{}, map[*closureSlice]bool{}
+	result, isListed := &Plan{lossCount: local.Graph.GetLosses().CountEntries()}, map[*closureSlice]bool{}
 	for _, head := range heads {
-		commits, boundary, err := local.Graph.ListNew(ctx, []object.Hash{head.Commit}, known)
+		commits, boundary, err := local.Graph.ListUnsent(ctx, head.Name, head.Commit, server.State.Refs[head.Name].Head, known)
 		if err != nil {
 			return nil, err
 		}
@@ -143,6 +145,9 @@ func (p *Plan) NeedsBarrier(durable lengthlog.Position) bool {
 // ConfirmPlan reports whether every slice that p relies on is durably committed (I4, I5). If not, it
 // corrects ServerState, so that another plan gets further.
 func ConfirmPlan(ctx context.Context, server *remote.Server, local remote.Local, p *Plan) (bool, error) {
+	if err := server.UpdateLosses(ctx, local.Graph.GetLosses()); err != nil || local.Graph.GetLosses().CountEntries() != p.lossCount {
+		return false, err
+	}
 	if lost, err := listLostClosureSlices(ctx, server, p); err != nil {
 		return false, err
 	} else if len(lost) > 0 {
