@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // This file recognizes the spellings that spreadsheets and data frames give one number or date.
@@ -188,6 +189,23 @@ func hasOtherDateFormat(first, second string) bool {
 	}
 	secondDate, isDate := parseDate(second)
 	return isDate && firstDate.format != secondDate.format
+}
+
+// getTimestampFormat returns value with each run of digits as 0, and each run of letters as a, if it is a date or a time.
+func getTimestampFormat(value string) (format string, isTimestamp bool) {
+	if _, isDate := parseDate(value); !isDate && !isTime(strings.TrimSpace(value)) {
+		return "", false
+	}
+	classes := []rune(strings.Map(func(character rune) rune {
+		switch {
+		case unicode.IsDigit(character):
+			return '0'
+		case unicode.IsLetter(character):
+			return 'a'
+		}
+		return character
+	}, strings.TrimSpace(value)))
+	return string(slices.Compact(classes)), true
 }
 
 var getDigitsPattern = compileOnFirstUse(`[1-9]\d*`)

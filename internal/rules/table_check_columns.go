@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -47,6 +48,23 @@ func (p *tablePair) checkRepeatedColumns(other *tablePair) error {
 		if _, isEdited := other.getColumnEdits()[name]; isEdited || hasThirdHeader {
 			return fmt.Errorf("one side may have rearranged the columns named %.80q, which only their order identifies, "+
 				"and the other changed them or the header", title.text)
+		}
+	}
+	return nil
+}
+
+// checkUnalignedHeaders refuses a side that changed the header, if a title need not be in the position of its cells.
+// R omits the title of the first column, and a title of two words counts twice among aligned columns.
+func (p *tablePair) checkUnalignedHeaders() error {
+	if p.base.header == nil || slices.Equal(mapSlice(p.base.splitHeader(), decodeName), mapSlice(p.side.splitHeader(), decodeName)) {
+		return nil
+	}
+	for _, t := range []*table{p.base, p.side} {
+		spansHeader := func(name string) bool { return len(t.splitCells(t.rows.elements[name])) >= len(t.columns.names) }
+		hasSurplusTitle := t.delimiter == whitespaceDelimiter && len(t.rows.names) > 0 && !slices.ContainsFunc(t.rows.names, spansHeader)
+		if t.extraColumnCount > 0 || hasSurplusTitle {
+			return errors.New("one side changed a header whose length differs from that of the rows, " +
+				"so its titles do not identify the columns; give each column one title")
 		}
 	}
 	return nil

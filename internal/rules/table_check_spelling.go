@@ -3,8 +3,10 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A spreadsheet rewrites every number and date in its own locale. This file refuses a merge that would mix
@@ -24,8 +26,26 @@ type notations struct {
 	reformattedDates map[string]cellChange
 	// exchangedDates holds, by column name, up to two dates whose day and month were exchanged.
 	exchangedDates map[string][]cellChange
+	// timestamps holds the dates and times by column name, and then by getTimestampFormat.
+	timestamps map[string]map[string]timestampUse
 	// dropsFraction is set if a number such as 1.00 became 1.
 	dropsFraction bool
+}
+
+// timestampUse describes the cells of a column that have one format.
+type timestampUse struct {
+	example   string
+	cellCount int
+}
+
+func (n notations) addTimestamp(columnName, value string) {
+	if format, isTimestamp := getTimestampFormat(value); isTimestamp {
+		if n.timestamps[columnName] == nil {
+			n.timestamps[columnName] = map[string]timestampUse{}
+		}
+		use := n.timestamps[columnName][format]
+		n.timestamps[columnName][format] = timestampUse{cmp.Or(use.example, value), use.cellCount + 1}
+	}
 }
 
 // findNotations examines the cells that the side added or changed.
@@ -33,6 +53,7 @@ func (p *tablePair) findNotations() notations {
 	found := notations{
 		numbers: map[notationKey]string{}, dates: map[string][]string{},
 		reformattedDates: map[string]cellChange{}, exchangedDates: map[string][]cellChange{},
+		timestamps: map[string]map[string]timestampUse{},
 	}
 	for change := range p.iterateChanges(p.side.rows.names...) {
 		value, name := change.after.text, change.columnName
@@ -46,6 +67,7 @@ func (p *tablePair) findNotations() notations {
 		if strings.Contains(change.before.text, ".") && normalizeCell(change.before.text) == normalizeCell(value) {
 			found.dropsFraction = true
 		}
+		found.addTimestamp(name, value)
 		if _, isDate := parseDate(value); !isDate {
 			continue
 		}
@@ -68,9 +90,11 @@ func (p *tablePair) findNotations() notations {
 }
 
 // findAllNumbers returns the notations of the numbers in all cells.
-func (t *table) findAllNumbers() map[notationKey]string {
+func (t *table) findAllNumbers() map[notationKey]string { return t.findAllNotations().numbers }
+
+func (t *table) findAllNotations() notations {
 	pair := &tablePair{base: &table{}, side: t, getRespelledRows: func() map[string]string { return nil }}
-	return pair.findNotations().numbers
+	return pair.findNotations()
 }
 
 func (p *tablePair) checkNotations(other *tablePair) error {
@@ -126,6 +150,30 @@ func (p *tablePair) checkDates(written, otherWritten notations) error {
 		if len(changes) > 1 && len(otherWritten.exchangedDates[name]) < 2 && isContended {
 			return fmt.Errorf("one side exchanged day and month in column %.80q (%.40q as %.40q); "+
 				"save both with the same date format", name, changes[0].before.text, changes[0].after.text)
+		}
+	}
+	return nil
+}
+
+// checkTimestampFormats refuses a side that has replaced dates or times of one format by those of a new one, if the other
+// side wrote the old format. It compares whole columns, because a key that has lost its seconds matches no row of the base.
+func (p *tablePair) checkTimestampFormats(other *tablePair) error {
+	getInBase, getInSide := sync.OnceValue(p.base.findAllNotations), sync.OnceValue(p.side.findAllNotations)
+	for _, name := range p.side.columns.names {
+		written, otherWritten := p.getNotations().timestamps[name], other.getNotations().timestamps[name]
+		for _, previous := range slices.Sorted(maps.Keys(otherWritten)) {
+			if _, isShared := written[previous]; isShared || len(written) == 0 {
+				continue
+			}
+			inBase := getInBase().timestamps[name]
+			isReplaced := getInSide().timestamps[name][previous].cellCount < inBase[previous].cellCount
+			for _, introduced := range slices.Sorted(maps.Keys(written)) {
+				if isReplaced && inBase[introduced].cellCount == 0 {
+					return fmt.Errorf("one side rewrote the dates or times of column %.80q in another format, as in %.40q, "+
+						"and the other wrote %.40q; save both with the same format",
+						name, written[introduced].example, otherWritten[previous].example)
+				}
+			}
 		}
 	}
 	return nil

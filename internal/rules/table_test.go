@@ -151,7 +151,7 @@ func TestMergeTableLayouts(t *testing.T) {
 		{"short row", "id,a,b,Comment\n1,1,1\n", "id,a,b,Comment\n1,2,1\n", "id,a,b,Comment\n1,1,3\n",
 			"id,a,b,Comment\n1,2,3\n"},
 		{"trailing delimiters", "id,a,b\n1,1,1,,\n", "id,a,b\n1,2,1,,\n", "id,a,b\n1,1,3,,\n", "id,a,b\n1,2,3,,\n"},
-		{"header completed", "id,a\n1,2,3\n", "id,a,b\n1,2,3\n", "id,a\n1,2,3\n4,5,6\n", `conflict: or renamed to "b"`},
+		{"header completed", "id,a\n1,2,3\n", "id,a,b\n1,2,3\n", "id,a\n1,2,3\n4,5,6\n", "conflict: do not identify the columns"},
 		{"padding", "id,a\n1,2\n", "id, a\n1, 2\n", "id,a\n1,3\n", "id, a\n1,3\n"},
 		{"UTF-16 without a mark", "", encodeUTF16("id\n1\n")[2:], encodeUTF16("id\n2\n")[2:], "conflict: UTF-16"},
 	})
