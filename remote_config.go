@@ -161,9 +161,8 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 	})
 }
 
-// SetRemoteURLs changes where the servers of a remote are. A new URL stands for the same server of the
-// pair as the URL that it replaces. It may be a copy of that server, so a commit that was seen only at the old
-// URL does not count as lost at the new one.
+// SetRemoteURLs changes where the servers of a remote are. A new URL must hold a server of the same remote.
+// It may be a copy of that server, so a commit that was seen only at the old URL does not count as lost at the new one.
 func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...string) error {
 	urls, err := normalizeURLs(urls, r.options.Remote)
 	if err != nil {

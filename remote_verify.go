@@ -76,6 +76,9 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 
 func verifyAndClose(ctx context.Context, session *mirror.Session, request verify.Options) (RemoteVerifyResult, error) {
 	defer session.Close()
+	for _, server := range session.ListServers() {
+		server.ForbidFences()
+	}
 	verified, err := verify.Run(ctx, session, request)
 	counters := session.GetCounters()
 	return RemoteVerifyResult{

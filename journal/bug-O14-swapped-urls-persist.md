@@ -8,4 +8,4 @@
 
 **Fix.** Each `set-url` assigns the assumed identities again, in order.
 
-**Test.** `TestSwappedURLsCanBeCorrected` fails on 0.3. The script passes.
+**Test.** `TestNewURLsAreAcceptedInEitherOrder` fails on 0.3. The script passes.

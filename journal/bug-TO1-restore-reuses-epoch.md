@@ -1,14 +1,18 @@
-# TO1: after a restore and `repair`, the first lab takes the remote out of service (open)
+# TO1: after a restore and `repair`, the first lab takes the remote out of service
 
 **Found by** the tester of the operator's tools.
 
 **How it showed.** If an epoch began between the backup and the restore, the lab's `sync` flagged every server, once for each lost epoch.
 
-**Cause.** The repair reuses an epoch of the lost history. The lab then cannot tell the server from one that was restored within that epoch
+**Cause.** The repair reuses an epoch number of the lost history. The lab could not tell the server from one that was restored within that epoch
 and not repaired.
 
-**Fix.** Only bounded: the lab records its epoch with the flag, so one more `repair` ends it. Epochs that cannot repeat would fix it
-fully. That is a format change, since earlier releases need consecutive fences, and it was not built. No data is lost.
+**Fix.** Each epoch has [a random ID](bug-TS5-retired-server-still-returns.md). If the lab knows another ID for the server's number, it appends
+fences until the epoch exceeds its own. Its stored state then needs no special case, and the fences stay consecutive, as earlier releases require.
 
-**Test.** `TestOneRepairSupersedesTheLostEpochsThatALabHasReported` fails on 0.3. `TestLabSyncsAfterTheRepairOfARestoreAcrossEpochs` is the
-expected failure, and the script still exits 1.
+**Tests.** `TestLabSyncsAfterTheRepairOfARestoreAcrossEpochs` was the expected failure, and `TestPushAfterTheRepairOfARestoreAcrossEpochsIsSaved`
+fails without the fix. `TestRestoreWithoutARepairIsALossInAnyEpoch` keeps the stale flag where it belongs. The script passes.
+
+**Cost.** One fence for each lost epoch, which restarts the pushes in progress. `verify` and read-only credentials cannot fence, so they exit 8 in
+such a clone until one that can has synced. An epoch of an earlier release has no ID. The lab then flags the servers as before, and records its epoch, so
+one more `repair` ends it (`TestOneRepairSupersedesTheLostEpochsThatALabHasReported`).

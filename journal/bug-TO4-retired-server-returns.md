@@ -10,4 +10,4 @@
 
 **Test.** `TestMaintenanceDoesNotReturnARetiredServerToService` fails on 0.3. The script passes.
 
-**Cost.** Labs that use another alias do not heal such a restore (TS1). The file is in `buckets/`, so deleting that removes the protection.
+**Later.** That record missed TS1 and TS5, and [epoch markers](bug-TS5-retired-server-still-returns.md) have replaced it.

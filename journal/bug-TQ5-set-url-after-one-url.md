@@ -1,4 +1,4 @@
-# TQ5: after `set-url` to the second server alone, the correct pair is refused (open)
+# TQ5: after `set-url` to the second server alone, the correct pair is refused
 
 **Found by** the second tester of the protocol. Release 0.3 has it too. No data is lost.
 
@@ -13,7 +13,9 @@ Such a clone also refuses a new address of the second server as its only URL. Th
 **Cause.** `mirror.ChangeURLs` passes the identities of replaced URLs on by position, so the first new URL gets the second server's. Later
 calls pass the wrong identities on.
 
-**Fix.** None was attempted, for lack of time. A new pair could take each identity from its position in the pair, and a single new URL could
-accept either server. The same code keeps uploads from another repository (O11), so a change needs its own round of tests.
+**Fix.** A new URL inherits only the repository. Which server it is follows from its `format`, or for an empty directory from the other server.
+So new URLs may be in either order.
 
-**Test.** `TestKnownIssueNewPairIsRefusedAfterOnlyTheSecondURL` is the expected failure.
+**Tests.** `TestNewPairIsAcceptedAfterOnlyTheSecondURL` was the expected failure. The model test `TestCorrectPairIsAcceptedAfterAnySequenceOfURLs`
+fails without the fix, and checks that no file reaches another repository. `TestNewURLsAreAcceptedInEitherOrder` expected exit 2 for swapped URLs
+before. The scripts of TQ5, O11 and O14 pass.

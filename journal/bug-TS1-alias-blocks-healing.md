@@ -1,13 +1,16 @@
-# TS1: labs do not heal a server that was admitted under an alias (open)
+# TS1: labs do not heal a server that was admitted under an alias
 
 **Found by** the second tester of repair.
 
 **How it showed.** After a repair from a clone that spelled a URL differently, a later loss on that server left every push at exit 5, until
-`repair`. It is a regression of TO4's fix.
+`repair`. It was a regression of TO4's fix.
 
-**Cause.** The admission recognises the replacement only by the text of its URL.
+**Cause.** The admission recognised the replacement only by the text of its URL.
 
-**Fix.** None. Accepting a URL at which the clone had verified the admitted epoch caused TY2, and was undone. A replacement needs an
-identity of its own, which would also end TS5.
+**Fix.** The admission has [a random ID](bug-TS5-retired-server-still-returns.md). A directory passes if it has that marker, or if the clone has
+seen the marker at this URL. The admitting URL also passes, for a clone that has seen neither. An earlier fix compared epoch numbers, and caused TY2.
 
-**Test.** `TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias` is the expected failure.
+**Test.** `TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias` was the expected failure. The script passes.
+
+**Limit.** A clone with another spelling that has not seen the replacement heals no backup from before it. That backup and the retired server
+give it the same replies.

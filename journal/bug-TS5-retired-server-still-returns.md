@@ -1,14 +1,25 @@
-# TS5: a retired server still returns to service (open)
+# TS5: a retired server still returns to service
 
 **Found by** the second tester of repair.
 
 **How it showed.** As TO4, if the lab that missed `set-url` runs release 0.3, or if `buckets/` was deleted on the other server. That lab's
 `sync` exited 0, and one disk failure then lost its commit.
 
-**Cause.** The only evidence of the replacement is the cursor `admission` under `buckets/`. Earlier releases never read it, and nothing writes it again.
+**Cause.** A replacement had no identity of its own. The only evidence was a cursor under `buckets/`, which earlier releases never read, and
+which a restore or a replacement of the other server lost too.
 
-**Not fixed.** Two fixes were considered, and neither was written. A file outside `buckets/` would survive that deletion, but not the loss of its
-server, and release 0.3 would ignore it too. A new identity for the replacement should stop both, but changes the format and every clone's
-stored state. Wiping the old disk, as docs/repair.md says, avoids the bug.
+**Fix.** Each epoch has a random ID, with a marker in `packs/epochs/` on both servers. Each epoch after a loss admits one directory, and
+maintenance heals no other. A healed server gets the other's markers. Releases 0.2 and 0.3 read `buckets/cursors/reserved-epoch` before they
+heal, so an admission makes that a directory, and each maintenance step restores it.
 
-**Test.** `TestKnownIssueRetiredServerReturnsWithoutTheAdmission` deletes `buckets/`. No Go test runs release 0.3 for this.
+**Tests.** `TestRetiredServerStaysOutOfServiceWithoutDerivedFiles`, the model test `TestOnlyTheLastAdmittedDirectorySavesPushes`, and four more in
+`epoch_identity_test.go` fail without the fix. The script passes with both triggers.
+
+**What remains.** Release 0.1 still heals a retired server, and so do 0.2 and 0.3 between a deletion of `buckets/` and the next step of 0.4.
+They read nothing else that only healing needs. A required feature in `format` would stop them, but also every push of every such machine after
+each replacement, and an immutable `format` cannot get one.
+
+**Cost.** After an admission, 0.2 and 0.3 neither heal that server nor run `repair`. A copy that a clone heals at another URL retires its original
+until a `repair`. A clone lists the markers once in each epoch, and a step once on each server.
+
+**Changed fault test.** `TestMaintenanceSurvivesRandomLosses` edits random entries of `buckets/*/*`, and cannot open the new directory. It now skips directories.

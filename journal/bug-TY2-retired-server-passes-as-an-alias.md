@@ -10,4 +10,4 @@
 
 **Test.** `TestRetiredServerStaysOutOfServiceAfterARestoreAcrossEpochs` was an expected failure before. The tester's script passes.
 
-**Cost.** TS1 is open.
+**Later.** TS1 is fixed by [random IDs](bug-TS1-alias-blocks-healing.md), which a restore cannot repeat.

@@ -24,15 +24,15 @@ func TestCloneOfOneServerUploadsNothingToAnotherRepository(t *testing.T) {
 	}
 }
 
-func TestSwappedURLsCanBeCorrected(t *testing.T) {
+func TestNewURLsAreAcceptedInEitherOrder(t *testing.T) {
 	pair := StartWithSmallPacks(t, 2)
 	lab := pair.CloneFrom()
 	SaveNewCommit(t, lab, "result")
 	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
 	MustSucceed(errors.Join(os.CopyFS(first, os.DirFS(pair.Roots[0])), os.CopyFS(second, os.DirFS(pair.Roots[1]))))
 	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, second, first))
-	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrInvalid) {
-		t.Errorf("sync with swapped URLs = %v, expected %v", err, bkv.ErrInvalid)
+	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+		t.Errorf("sync with swapped URLs = %v", err)
 	}
 	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, first, second))
 	if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {

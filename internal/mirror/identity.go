@@ -35,7 +35,8 @@ func findPairMismatch(first, second *Member) error {
 		}
 	}
 	one, other := first.getKnownFormat(), second.getKnownFormat()
-	if one.IsZero() || other.IsZero() || (one.Repository == other.Repository && one.Index != other.Index) {
+	isSameServer := one.Index == other.Index && !first.HasAssumedIndex() && !second.HasAssumedIndex()
+	if one.IsZero() || other.IsZero() || (one.Repository == other.Repository && !isSameServer) {
 		return nil
 	}
 	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+

@@ -128,7 +128,10 @@ func (s *Session) FlagLosses(ctx context.Context) {
 		_ = m.SetStaleFlag(flagContext)
 		// A URL that this client has never used may be that of a copy, whose loss says nothing about the original.
 		if peer := s.GetPeer(m); peer != nil && peer.GetError() == nil && !m.isNew && !m.State.IsFormatAssumed {
-			_ = peer.SetPeerStaleFlag(flagContext, max(loss.Epoch, m.GetHighestEpoch()))
+			// Nor does the loss of a retired directory concern its replacement, whose epoch may have the same number.
+			if isRetired, _ := m.IsRetired(flagContext, peer.Server); !isRetired {
+				_ = peer.SetPeerStaleFlag(flagContext, max(loss.Epoch, m.GetHighestEpoch()))
+			}
 		}
 		cancel()
 	}

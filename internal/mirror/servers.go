@@ -83,7 +83,7 @@ func (s *Session) RecordPositions(other *Session) {
 				m.State.Format = source.GetFormat()
 			}
 			// A server that was refused for its format has the positions of another record.
-			hasKnownFormat := !m.State.Format.IsZero() && source.GetFormat().IsSameServer(m.State.Format)
+			hasKnownFormat := !m.State.Format.IsZero() && m.State.AcceptsFormat(source.GetFormat())
 			if source.URL == m.URL && hasKnownFormat {
 				m.State.Witnessed = lengthlog.SelectLater(m.State.Witnessed, source.GetDurableSummary().Position)
 			}

@@ -61,6 +61,9 @@ func (f Format) PermitsFormat2(epoch int64) bool { return f.Version > 1 && epoch
 // IsZero reports whether f is the zero value.
 func (f Format) IsZero() bool { return f == Format{} }
 
+// HasAssumedIndex reports whether no format file at this URL has shown yet which server of its remote it is.
+func (s *Server) HasAssumedIndex() bool { return s.State.IsFormatAssumed && s.view.format.IsZero() }
+
 // ReadFormat reads the format file. A missing or corrupt one is a *LossError.
 func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 	for range 2 { // a corrupt reply is not a corrupt file

@@ -22,6 +22,7 @@ type pendingLoad struct {
 	witness   lengthlog.Position
 	// hasSyncFailure is set if SyncFailureMarker exists, unless this session is a repair.
 	hasSyncFailure bool
+	markers        markerListing
 }
 
 // Load reads the server's state, in two round trips, and checks it against ServerState. It prefetches
@@ -97,7 +98,9 @@ func (s *Server) startPrefetch(ctx context.Context) (wait func()) {
 	if pending == nil {
 		return group.Wait
 	}
-	// After an error, Resolve and checkPosition repeat these requests.
+	// After an error, Resolve, recordEpochMarkers and checkPosition repeat these requests.
+	epoch := checkpoint.getSummary().Position.Epoch
+	group.Go(func() { _ = s.readNewEpochMarkers(ctx, epoch, &pending.markers) })
 	group.Go(func() { _ = s.loadBuckets(ctx, &checkpoint, pending.selection) })
 	if !pending.hasAnchor && s.view.replay.CheckPosition(pending.recorded) == lengthlog.BeforeBase {
 		group.Go(func() { pending.hasAnchor, _ = s.readAnchor(ctx, pending.recorded) })
@@ -125,7 +128,11 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 		return &LossError{Cause: errFailedSync, IsVisibleToAll: true}
 	}
 	if !pending.hasAnchor || s.view.replay.CheckPosition(pending.recorded) != lengthlog.BeforeBase {
-		if err := s.checkPosition(ctx, pending.recorded); err != nil {
+		err := s.checkPosition(ctx, pending.recorded)
+		if IsLoss(err) {
+			err = s.supersedeLostPosition(ctx, pending.recorded, err)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -133,6 +140,9 @@ func (s *Server) loadTail(ctx context.Context, pipelined []transport.Reply) erro
 		if err := s.checkPosition(ctx, pending.witness); err != nil {
 			return err
 		}
+	}
+	if err := s.recordEpochMarkers(ctx, pending.markers); err != nil {
+		return err
 	}
 	if s.State.Durable.Epoch == s.GetSummary().Position.Epoch {
 		s.view.durableCount = s.view.replay.CountRecordsBefore(s.State.Durable.Offset)
@@ -152,7 +162,7 @@ var ErrOtherServer = errors.New("the directory holds another server")
 func (s *Server) checkFormat(format Format) error {
 	expected := s.State.Format
 	switch {
-	case expected.IsZero() || expected.IsSameServer(format):
+	case expected.IsZero() || s.State.AcceptsFormat(format):
 		return nil
 	case expected.Repository == format.Repository:
 		return failure.Errorf(errors.Join(failure.ErrInvalid, ErrOtherServer),

@@ -2,7 +2,7 @@ package remote
 
 import (
 	"context"
-	"fmt"
+	"errors"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
@@ -72,6 +72,11 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 	if hasPosition, err := s.HasPosition(ctx, peer.Peer); err != nil || hasPosition {
 		return err
 	}
+	if isRetired, err := s.IsRetired(ctx, peerServer); err != nil {
+		return err
+	} else if isRetired {
+		return &LossError{Cause: errors.New("another directory has replaced it"), IsVisibleToAll: true}
+	}
 	// If peerServer has been restored to before the repair of this server, that repair has copied all of its heads.
 	peerTables, ownTables := lengthlog.NewTables(), lengthlog.NewTables()
 	err := peerServer.ScanRecords(ctx, lengthlog.Position{}, peer.Position.Offset, func(record *lengthlog.Record) error {
@@ -94,33 +99,4 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 		return err
 	}
 	return NewLossError("%q lacks heads that the other server had in epoch %d", LengthsPath, peer.Peer.Epoch)
-}
-
-// reservedEpochName is the cursor file with the other server's latest epoch. It is written before that epoch starts, so
-// that the number is not chosen again if that server's disk is lost before an entry here records it.
-const reservedEpochName = "reserved-epoch"
-
-// reserveEpoch stores on peer, also if its disk is full, that the other server is about to start epoch. It does nothing
-// if peer is nil or has no format file.
-func reserveEpoch(ctx context.Context, peer *Server, epoch int64) error {
-	if peer == nil || peer.GetFormat().IsZero() {
-		return nil
-	}
-	if err := peer.useReserve(ctx, func() error { return peer.WriteCursor(ctx, reservedEpochName, epoch) }); err != nil {
-		return fmt.Errorf("%s: %w", peer.URL, err)
-	}
-	return nil
-}
-
-// readRecordedEpoch returns the latest epoch that peer has stored for the other server, or 0 if peer is nil.
-func readRecordedEpoch(ctx context.Context, peer *Server) (int64, error) {
-	if peer == nil {
-		return 0, nil
-	}
-	var reservedEpoch int32 // a larger number is invalid
-	if _, err := peer.ReadCursor(ctx, reservedEpochName, &reservedEpoch); err != nil {
-		return 0, fmt.Errorf("%s: %w", peer.URL, err)
-	}
-	summary := peer.GetSummary()
-	return max(int64(reservedEpoch), summary.PeerStaleEpoch, summary.Peer.Epoch), nil
 }

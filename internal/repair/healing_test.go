@@ -62,6 +62,7 @@ func TestMaintenanceSurvivesRandomLosses(t *testing.T) {
 				index := random.IntN(2)
 				paths := slices.Concat(servers.GlobFiles(index, "packs/*.data"), servers.GlobFiles(index, "packs/*.index"),
 					servers.GlobFiles(index, "lengths"), servers.GlobFiles(index, "buckets/*/*"))
+				paths = slices.DeleteFunc(paths, func(path string) bool { return MustReturn(os.Stat(path)).IsDir() })
 				for range 1 + random.IntN(5) {
 					EditFile(paths[random.IntN(len(paths))], func(data []byte) []byte {
 						start := random.IntN(len(data) + 1)

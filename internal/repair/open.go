@@ -190,7 +190,9 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 		peerFormat := getKnownFormat(peer)
 		expected := peerFormat.GetPeerFormat()
 		if !peerFormat.IsZero() {
-			format = cmp.Or(format, expected)
+			if format.IsZero() || server.HasAssumedIndex() {
+				format = expected
+			}
 			if peerFormat.Count != 2 || !format.IsSameServer(expected) {
 				return failure.Errorf(failure.ErrInvalid,
 					"this and %s are not the two servers of one pair; check the remote's URLs", peer.URL)
@@ -205,10 +207,7 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	report := s.result.getReport(server.URL)
 	report.Loss, report.IsInService = cmp.Or(report.Loss, loss.Cause.Error()), false
 	s.isHashed[server.URL] = false
-	if err := server.StartEpoch(ctx, format, loss.Epoch, peer); err != nil || peer == nil || !s.mode.isCommand() {
-		return err
-	}
-	return recordAdmission(ctx, server, peer)
+	return server.StartEpoch(ctx, format, loss.Epoch, peer)
 }
 
 // getKnownFormat returns the format that server has, or had when this client last saw it.

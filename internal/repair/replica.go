@@ -150,8 +150,8 @@ func (r *replica) fence(ctx context.Context) error {
 	return r.recordFenceOnPeer(ctx)
 }
 
-// recordFenceOnPeer stores the epoch of r, if r is in service, in the other server's length record. Until then only a
-// cursor file, which may be deleted, keeps a repair of r from using that epoch again.
+// recordFenceOnPeer stores the epoch of r, if r is in service, in the other server's length record. Until then only an
+// epoch marker, which earlier releases ignore, keeps a repair of r from using that epoch again.
 func (r *replica) recordFenceOnPeer(ctx context.Context) error {
 	if r.peer == nil || r.server.IsStale() || r.summary.Position.Epoch <= max(r.peer.summary.Peer.Epoch, 1) {
 		return nil

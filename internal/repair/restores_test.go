@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/store"
@@ -87,9 +86,15 @@ func TestOneRepairSupersedesTheLostEpochsThatALabHasReported(t *testing.T) {
 }
 
 func TestLabSyncsAfterTheRepairOfARestoreAcrossEpochs(t *testing.T) {
-	lab, _ := restoreAcrossEpochs(StartWithSmallPacks(t, 1))
-	_, err := lab.Sync(t.Context(), bkv.SyncOptions{})
-	knownissue.ExpectFailure(t, "TO1", "bytes that were durable in epoch 4", err)
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			servers := StartWithSmallPacks(t, serverCount)
+			lab, operator := restoreAcrossEpochs(servers)
+			MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+			MustReturn(operator.Sync(t.Context(), bkv.SyncOptions{}))
+			servers.ExpectIntact(lab)
+		})
+	}
 }
 
 func TestRestoreToBeforeTheReplacementOfTheOtherServerCopiesOnlyWhatIsMissing(t *testing.T) {
@@ -142,12 +147,8 @@ func TestMaintenanceHealsAReplacementThatWasAdmittedUnderAnAlias(t *testing.T) {
 	servers.ReplaceDisk(1, backup)
 	CommitRandomValues(t, lab, "third", 1, 10)
 	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
-	_, err := lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{})
-	knownissue.ExpectFailure(t, "TS1", "the server has lost data", err)
-	CommitRandomValues(t, lab, "fourth", 1, 10)
-	ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
-	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
-	SaveNewCommit(t, lab, "fifth")
+	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	SaveNewCommit(t, lab, "fourth")
 }
 
 func TestLazyCloneOfOneServerIgnoresAnAcceptedLoss(t *testing.T) {
