@@ -109,6 +109,7 @@ func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byt
 		return nil, err
 	}
 	var merged string
+	texts, restoreTerminators := r.shortenDoubledTerminators(texts)
 	switch r.Strategy {
 	case JSON:
 		merged, err = jsonMerger{r.IsNumeric, resolver}.mergeDocuments(texts)
@@ -125,7 +126,7 @@ func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byt
 	if len(resolver.conflicts)+len(resolver.decisions) > maxElementCount {
 		return nil, fmt.Errorf("more than %d cells or fields conflict, the limit of a rule", maxElementCount)
 	}
-	return encoding.encodeText(merged)
+	return encoding.encodeText(restoreTerminators(merged))
 }
 
 // inspector returns what one version did to the element of a conflict.

@@ -119,3 +119,33 @@ func TestInferredHeaderOfShortRowsGivesTheMergeOfTheNamedOneOrAConflict(t *testi
 		t.Errorf("%d of %d tables merge, expected at least half", mergedCount, seedCount)
 	}
 }
+
+func TestSecondHeaderWithOtherColumnsDoesNotUndoAnEdit(t *testing.T) {
+	const base, second = "id,temp\n1,20.1\n2,99.9\n3,20.3\n", "id,temp,humidity\n4,20.4,41\n"
+	rule := newTableRule("id")
+	expectConflictCause(t, rule, base, base+second, strings.Replace(base, "2,99.9\n", "", 1), "the header is ambiguous")
+	expectConflictCause(t, rule, base+second,
+		strings.Replace(base, "2,", "9,20.9\n2,", 1)+second, base+"9,30.9\n"+second, `a line with the key "9"`)
+}
+
+func TestConvertedLineEndingsAreAdopted(t *testing.T) {
+	const table, quoted = "id,note\n1,a\n2,b\n3,c\n", "id,note\n1,a\n2,\"b\nb\"\n3,c\n"
+	const withoutRow = "id,note\n1,a\n3,c\n"
+	expectAdopted := func(rule *Rule, base, terminator, edited string) {
+		converted, expected := strings.ReplaceAll(base, "\n", terminator), strings.ReplaceAll(edited, "\n", terminator)
+		for _, sides := range [][2]string{{converted, edited}, {edited, converted}} {
+			if merged, err := rule.Merge([]byte(base), []byte(sides[0]), []byte(sides[1])); string(merged) != expected {
+				t.Errorf("%q merge to %q, %v; expected %q", sides, merged, err, expected)
+			}
+		}
+	}
+	for _, terminator := range []string{"\r\n", "\r\r\n"} {
+		for _, rule := range []*Rule{newTableRule("id"), mustParseRule(t, "merge='union'")} {
+			for _, edited := range []string{table + "4,d\n", withoutRow, strings.Replace(table, "b", "x", 1)} {
+				expectAdopted(rule, table, terminator, edited)
+			}
+		}
+	}
+	expectAdopted(newTableRule("id"), quoted, "\r\n", withoutRow)
+	expectAdopted(newTableRule("id"), quoted, "\r\n", strings.Replace(quoted, "\"b\nb\"", "x", 1))
+}
