@@ -1,0 +1,56 @@
+package repair_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// These tests follow "Protect saved data from a stolen key" in docs/setup.md.
+
+func TestRemovedEntriesStayRemovedIfTheirReadersAreReplaced(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	ctx, operator := t.Context(), servers.CloneFrom()
+	expected := SaveNewCommit(t, operator, "original")
+	var sizes []int64
+	for _, root := range servers.Roots {
+		sizes = append(sizes, MustReturn(os.Stat(filepath.Join(root, "lengths"))).Size())
+	}
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, servers.CloneFrom(), "unauthorized")
+	MustSucceed(SwitchTo(ctx, lab, "lab"))
+	labHead := SaveNewCommit(t, lab, "lab")
+	for index, root := range servers.Roots {
+		MustSucceed(os.Truncate(filepath.Join(root, "lengths"), sizes[index]))
+		for _, path := range servers.GlobFiles(index, "buckets/*") {
+			MustSucceed(os.RemoveAll(path))
+		}
+		MustSucceed(os.Mkdir(filepath.Join(root, "packs", "restored"), 0o700))
+	}
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	servers.ExpectHeads(0, map[string]bkv.Hash{"main": expected})
+
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	MustReturn(servers.CloneFrom().Sync(ctx, bkv.SyncOptions{}))
+	for index := range servers.Roots {
+		servers.ExpectHeads(index, map[string]bkv.Hash{"main": expected, "lab": labHead})
+	}
+}
+
+func TestRevertedPushStaysRevertedAfterItsReaderSyncs(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	ctx, operator := t.Context(), servers.CloneFrom()
+	SaveNewCommit(t, operator, "original")
+	expected := ReadAllValues(t, operator, "main")
+	unauthorized := SaveNewCommit(t, servers.CloneFrom(), "unauthorized")
+	reader := servers.CloneFrom()
+	MustReturn(operator.Sync(ctx, bkv.SyncOptions{}))
+	MustReturn(operator.Revert(ctx, unauthorized.String(), bkv.PickOptions{}))
+	MustReturn(operator.Sync(ctx, bkv.SyncOptions{}))
+
+	MustReturn(reader.Sync(ctx, bkv.SyncOptions{}))
+	expectValues(servers, "main", expected)
+}
