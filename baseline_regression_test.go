@@ -1,13 +1,12 @@
 package bkv
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -50,7 +49,7 @@ func TestSlowExportKeepsOriginOfConcurrentImport(t *testing.T) {
 	w.writeFile("notes", "only copy")
 	w.importFiles(ImportOptions{})
 	w.commitValue("notes", "other")
-	mustSucceed(x.writeRecord(ctx, found))
+	mustSucceed(x.writeRecord(ctx, func(index *baseline.Index) error { return index.RecordFound(ctx, x.mapping, found, snapshot.commit) }))
 	w.expectKeptByExport(ExportOptions{}, "notes", "only copy")
 }
 
@@ -102,13 +101,27 @@ func TestExportKeepsOverwrittenImportOfRelease03(t *testing.T) {
 	}
 }
 
-func TestKnownIssueImportThatRelease03OverwroteIsReplaced(t *testing.T) {
+func TestExportKeepsImportThatRelease03Overwrote(t *testing.T) {
 	w := newWorkingDirectory(t)
 	w.stageImportAsRelease03("only copy", func() { mustSucceed(w.repository.Put(t.Context(), "notes", strings.NewReader("other"))) })
 	w.commitStaged()
-	var lossErr error
-	if _, err := w.exportFiles(ExportOptions{}); w.readFile("notes") != "only copy" {
-		lossErr = errors.Join(errors.New("the export replaced the uncommitted edit"), err)
+	w.expectKeptByExport(ExportOptions{}, "notes", "only copy")
+}
+
+func TestTableThatRelease03ImportedIsReplacedOnlyIfItsEditIsCommitted(t *testing.T) {
+	const editedTable = "id,gain\n1,0\n2,0\n3,33\n"
+	for stagedTable, containsEdit := range map[string]bool{"id,gain\n1,11\n2,0\n3,33\n": true, "id,gain\n1,11\n2,0\n3,0\n": false} {
+		w := newWorkingDirectory(t)
+		commit, committedFiles := mustReturn(w.repository.Resolve(t.Context(), "HEAD")), w.readRecord().Files
+		w.writeFile("cal.csv", editedTable)
+		w.importFiles(ImportOptions{})
+		mustSucceed(w.repository.Put(t.Context(), "cal.csv", strings.NewReader(stagedTable)))
+		w.convertToRelease03(commit, committedFiles)
+		w.commitStaged()
+		if !containsEdit {
+			w.expectKeptByExport(ExportOptions{}, "cal.csv", editedTable)
+		} else if mustReturn(w.exportFiles(ExportOptions{})); w.readFile("cal.csv") != stagedTable {
+			t.Errorf("the file is %q, expected the merged table", w.readFile("cal.csv"))
+		}
 	}
-	knownissue.ExpectFailure(t, "TW5", "replaced the uncommitted edit", lossErr)
 }

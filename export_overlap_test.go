@@ -17,12 +17,25 @@ import (
 // startExport runs an export of the staged value of key up to the point at which its file is about to be renamed. If
 // isWritten is set, it continues past the rename. The result completes that export.
 func (w *workingDirectory) startExport(key string, isWritten bool) (finishExport func()) {
+	x := w.startRecorder(key, isWritten)
+	return func() { w.finishRecorder(x) }
+}
+
+func (w *workingDirectory) finishRecorder(x *exportRecorder) {
+	mustSucceed(x.recordEnd(w.t.Context(), func(key string) bool { return filetree.IsAbsent(w.path, key) }))
+}
+
+// startRecorder is startExport, and returns the state of the export. Its releaseLock has the effect of a kill.
+func (w *workingDirectory) startRecorder(key string, isWritten bool) *exportRecorder {
 	ctx := w.t.Context()
 	snapshot := mustReturn(w.repository.OpenSnapshot(ctx, Staged))
 	x := &exportRecorder{
 		directoryBaseline: mustReturn(w.repository.openBaseline(ctx, w.path, "", snapshot.root, false)),
 		snapshot:          snapshot, pending: tree.EmptyRoot, corrections: staging.NewSorter(w.t.TempDir()), foundVersions: staging.NewSorter(w.t.TempDir()),
 	}
+	x.mapping.Directories = &filetree.DirectoryLog{}
+	x.mapping.Directories.AddDirectory(mustReturn(filetree.ResolveDirectory(filepath.Dir(filepath.Join(w.path, key)))))
+	w.t.Cleanup(x.releaseLock)
 	w.t.Cleanup(func() { mustSucceed(errors.Join(x.corrections.Close(), x.foundVersions.Close())) })
 	entries := pipeline.IterateSlice([]tree.Entry{{Key: []byte(key), Value: mustReturn(snapshot.findValue(ctx, key))}})
 	mustSucceed(errors.Join(x.recordStart(ctx, entries, func(string) bool { return false }), x.recordPending(ctx, entries)))
@@ -31,7 +44,7 @@ func (w *workingDirectory) startExport(key string, isWritten bool) (finishExport
 	} else {
 		x.correctVersion(key, value.Ref{})
 	}
-	return func() { mustSucceed(x.recordEnd(ctx, func(key string) bool { return filetree.IsAbsent(w.path, key) })) }
+	return x
 }
 
 func TestInterruptedExportLeavesEachVersionKnown(t *testing.T) {
@@ -149,5 +162,6 @@ func TestFileEditedBetweenOverlappingExportsUndoesNoRevert(t *testing.T) {
 	finishSkipping()
 	finishWriting()
 	w.commitValue("cal.csv", initialTable)
-	w.importFiles(ImportOptions{}, "cal.csv:conflict")
+	w.importFiles(ImportOptions{})
+	w.expectValue("cal.csv", "id,gain\n1,0\n2,0\n3,33\n")
 }

@@ -34,11 +34,23 @@ func decodeDirectoryID(ref value.Ref) (id filetree.DirectoryID) {
 	return id
 }
 
-// getDirectoryID returns the current ID of directory, which is a key of Record.Directories.
-func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filetree.DirectoryID {
+// getDirectoryPath returns the path of directory, which is a key of Record.Directories.
+func (m Mapping) getDirectoryPath(names *filetree.NameMap, directory string) string {
 	const anyFileName = "a"
-	directoryPath := filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName)))
-	return filetree.GetDirectoryID(directoryPath + string(filepath.Separator)) // a regular file then has no ID
+	return filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName)))
+}
+
+// getDirectoryID returns the current ID of directory.
+func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filetree.DirectoryID {
+	return filetree.GetDirectoryID(m.getDirectoryPath(names, directory) + string(filepath.Separator)) // a regular file then has no ID
+}
+
+// getAccessedID returns the ID that directory had when its files were read or written.
+func (m Mapping) getAccessedID(names *filetree.NameMap, directory string) filetree.DirectoryID {
+	if id, found := m.Directories.GetID(m.getDirectoryPath(names, directory)); found {
+		return id
+	}
+	return m.getDirectoryID(names, directory)
 }
 
 // ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
@@ -86,7 +98,7 @@ func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWrite
 		func(file tree.Entry) bool { return isForgotten(mapping.getRootedPath(file.Key), file.Value == Absent) })
 	directories := pipeline.Filter(scanPrefixes(r.Directories, replaced, keepPrefix),
 		func(directory tree.Entry) bool { return isForgotten(string(directory.Key), false) })
-	return cmp.Or(names.Err(), r.clearOrigins(ctx, objects, files), setValues(ctx, objects, &r.Files, files, Unknown),
+	return cmp.Or(names.Err(), r.forgetVersions(ctx, objects, files),
 		setValues(ctx, objects, &r.Directories, directories, value.Ref{}))
 }
 
@@ -124,7 +136,7 @@ func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWrite
 	var replaced []string
 	var edits []tree.Entry
 	for _, directory := range directories {
-		id := mapping.getDirectoryID(names, directory)
+		id := mapping.getAccessedID(names, directory)
 		if id.DiffersFrom(decodeDirectoryID(recordedIDs[directory])) {
 			replaced = append(replaced, directory)
 		}
@@ -195,7 +207,7 @@ func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, root object.
 	names := mapping.newNameMap(ctx, x.Objects, root)
 	directoriesByID := map[object.Hash]string{}
 	for _, directory := range directories {
-		directoriesByID[encodeDirectoryID(mapping.getDirectoryID(names, directory)).Hash] = directory
+		directoriesByID[encodeDirectoryID(mapping.getAccessedID(names, directory)).Hash] = directory
 	}
 	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
 		if err != nil {
@@ -245,5 +257,5 @@ func (r *Record) forgetOutdated(ctx context.Context, objects object.ReadWriter, 
 			return old.IsZero() || old == version.Value || version.Value == Unknown
 		}), err
 	})
-	return cmp.Or(r.clearOrigins(ctx, objects, outdated), setValues(ctx, objects, &r.Files, outdated, Unknown))
+	return r.forgetVersions(ctx, objects, outdated)
 }

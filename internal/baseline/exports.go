@@ -93,32 +93,6 @@ func (r *Record) selectCurrentChanges(ctx context.Context, objects object.ReadWr
 		}))
 }
 
-// applyExporting adds the changes of Exporting from before to after to r. It removes no entry that another export has set since.
-func (r *Record) applyExporting(ctx context.Context, objects object.ReadWriter, before, after Record) (err error) {
-	r.Exporting, err = tree.Merge(ctx, objects, before.Exporting, r.Exporting, after.Exporting,
-		func(_ []byte, _, current, next value.Ref) (value.Ref, error) { return cmp.Or(next, current), nil })
-	return err
-}
-
-// EndExport removes from Exporting the keys of the tree pending, which an export has added, and those of the tree written,
-// whose files it has left with known versions. Any other entry belongs to another export.
-func (r *Record) EndExport(ctx context.Context, objects object.ReadWriter, pending, written object.Hash) (err error) {
-	if r.Exporting, err = Overlay(ctx, objects, pending, r.Exporting, tree.EmptyRoot); err != nil {
-		return err
-	}
-	r.Exporting, err = tree.Apply(ctx, objects, r.Exporting, convertInGroups(ctx, tree.Scan(ctx, objects, r.Exporting, nil),
-		func(ctx context.Context, _ []tree.Entry, keys []string) (deletions []tree.Entry, _ error) {
-			versions, err := tree.GetMany(ctx, objects, written, keys)
-			for _, key := range keys {
-				if !versions[key].IsZero() {
-					deletions = append(deletions, tree.Entry{Key: []byte(key)})
-				}
-			}
-			return deletions, err
-		}))
-	return err
-}
-
 // DropUnconfirmed returns the tree written without each version whose entry in Files has changed since earlierFiles, unless its
 // file has that version.
 func (r *Record) DropUnconfirmed(ctx context.Context, objects object.ReadWriter, mapping Mapping, earlierFiles, written object.Hash) (object.Hash, error) {

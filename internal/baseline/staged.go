@@ -43,7 +43,7 @@ func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Impor
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
 		entries := tree.Scan(ctx, x.Objects, imported.Versions, nil)
 		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
-			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{})); err != nil {
+			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{}), x.dropClaims(ctx, mapping, record, entries)); err != nil {
 			return err
 		}
 		if record.Staged == tree.EmptyRoot {
@@ -97,22 +97,35 @@ func (x *Index) HasLegacyImports(ctx context.Context) bool {
 	return false
 }
 
-// MigrateImports takes the values of stagedTree as the results of the imports that release 0.3 has staged, because that release
-// recorded no merges. It must precede any other change of stagedTree.
-func (x *Index) MigrateImports(ctx context.Context, reader object.Reader, stagedTree object.Hash) error {
+// LegacyImport is a file that release 0.3 has staged. A zero version is absent.
+type LegacyImport struct {
+	Key string
+	// Previous and File are the versions of the file before and after its import. Staged is the value of its key.
+	Previous, File, Staged value.Ref
+}
+
+// MigrateImports finds the merges among the imports that release 0.3 has staged, because that release recorded none. isMerged
+// reports whether Staged contains the change from Previous to File. It must precede any other change of stagedTree.
+func (x *Index) MigrateImports(ctx context.Context, reader object.Reader, stagedTree object.Hash, isMerged func(LegacyImport) bool) error {
 	return x.editStaged(ctx, func(record *Record) (err error) {
 		before := *record
 		unknown := pipeline.Filter(tree.Scan(ctx, x.Objects, before.Merged, nil), func(merged tree.Entry) bool { return merged.Value == Unknown })
 		record.Merged, err = tree.Apply(ctx, x.Objects, before.Merged, convertInGroups(ctx, unknown,
 			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
 				previous, previousErr := tree.GetMany(ctx, x.Objects, before.Staged, keys)
+				files, filesErr := tree.GetMany(ctx, x.Objects, before.Files, keys)
 				staged, stagedErr := tree.GetMany(ctx, reader, stagedTree, keys)
 				for index, key := range keys {
-					if group[index].Value = staged[key]; staged[key] == previous[key] { // the import was discarded
-						group[index].Value = value.Ref{}
+					imported := LegacyImport{Key: key, Previous: previous[key], File: files[key], Staged: staged[key]}
+					if imported.Previous == noEntry || imported.Previous == Absent {
+						imported.Previous = value.Ref{}
+					}
+					group[index].Value = value.Ref{}
+					if imported.File != Absent && !imported.Staged.IsZero() && imported.Staged != imported.File && isMerged(imported) {
+						group[index].Value = imported.Staged
 					}
 				}
-				return group, cmp.Or(previousErr, stagedErr)
+				return group, cmp.Or(previousErr, filesErr, stagedErr, ctx.Err())
 			}))
 		return err
 	})
@@ -158,9 +171,7 @@ func (r *Record) commitImports(ctx context.Context, objects object.ReadWriter, i
 	isUndone := func(committed, previous, _, _ value.Ref) bool {
 		return committed == previous || (committed == Absent && previous == noEntry)
 	}
-	lacking, err := selectImports(imports, func(committed, previous, file, merged value.Ref) bool {
-		return committed != file && committed != merged && (merged != Unknown || isUndone(committed, previous, file, merged))
-	})
+	lacking, err := selectImports(imports, func(committed, _, file, merged value.Ref) bool { return committed != file && committed != merged })
 	if err != nil {
 		return err
 	}

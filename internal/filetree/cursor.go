@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 )
 
@@ -11,6 +12,8 @@ import (
 // open, because consecutive keys mostly share them.
 type directoryCursor struct {
 	root *os.Root
+	// directories, if not nil, receives each subdirectory before it is opened.
+	directories *DirectoryLog
 	// stack holds the open directories, outermost first.
 	stack []openedDirectory
 }
@@ -38,7 +41,7 @@ func (c *directoryCursor) openDirectory(path string) (*os.Root, error) {
 			return parent.handle, nil
 		}
 		name, _, _ := strings.Cut(path[len(parent.path):], "/")
-		handle, err := openSubdirectory(parent.handle, name)
+		handle, err := c.openSubdirectory(parent.handle, name)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +60,7 @@ func (c *directoryCursor) close() { c.closeExceptAncestors("") }
 
 // openSubdirectory creates the directory name if it is absent. It refuses a symbolic link even within
 // the root, where one could lead into a reserved directory, or give two keys one file.
-func openSubdirectory(parent *os.Root, name string) (*os.Root, error) {
+func (c *directoryCursor) openSubdirectory(parent *os.Root, name string) (*os.Root, error) {
 	info, err := parent.Lstat(name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -71,5 +74,6 @@ func openSubdirectory(parent *os.Root, name string) (*os.Root, error) {
 	case !info.IsDir():
 		return nil, &fs.PathError{Op: "open", Path: name, Err: errWrongType}
 	}
+	c.directories.AddDirectory(filepath.Join(parent.Name(), name))
 	return parent.OpenRoot(name)
 }

@@ -182,7 +182,7 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 		destination, err := OpenDestination(directory)
 		mustSucceed(t, err)
 		t.Cleanup(func() { mustSucceed(t, destination.Close()) })
-		parent, err := openSubdirectory(destination.root, "runs")
+		parent, err := new(directoryCursor).openSubdirectory(destination.root, "runs")
 		mustSucceed(t, err)
 		defer parent.Close()
 		scratchDirectory := destination.createTemporaryDirectory(parent)

@@ -184,6 +184,9 @@ func (s *Store) Close() error {
 	return nil
 }
 
+// GetPackDirectory returns the path of the directory that holds the packs.
+func (s *Store) GetPackDirectory() string { return s.getPath(packDirectory) }
+
 func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 // getNumberedPath returns the path of a pack or an index run.

@@ -1,0 +1,39 @@
+package baseline
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// storeKey holds the filetree.DirectoryID of the store in which the Index was last changed.
+const storeKey = "store"
+
+// SetStoreID makes every version Unknown if x was written in a store with another ID. This store is then a copy, such as a
+// restored backup, and the original may have imported or exported later versions.
+func (x *Index) SetStoreID(ctx context.Context, id filetree.DirectoryID) error {
+	var recordedID filetree.DirectoryID
+	found, err := x.readEntry(ctx, storeKey, &recordedID)
+	if err != nil || (found && recordedID != filetree.DirectoryID{} && !id.DiffersFrom(recordedID)) {
+		return err
+	}
+	edited := *x // An error leaves x unchanged.
+	if id.DiffersFrom(recordedID) {
+		for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
+			if err == nil {
+				err = edited.editRecord(ctx, string(entry.Key[len(recordPrefix):]), tree.EmptyRoot, func(record *Record) error {
+					return record.forgetVersions(ctx, x.Objects, tree.Scan(ctx, x.Objects, record.Files, nil))
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if err := edited.writeEntry(ctx, storeKey, id); err != nil {
+		return err
+	}
+	*x = edited
+	return nil
+}
