@@ -4,11 +4,12 @@
 
 **How it showed.** A subdirectory that was replaced during an export got the exported versions.
 
-**Cause.** The export assumed that it had created any new directory itself.
+**Cause.** Versions were stored with the ID that their directory had at the end of the command. The first import of a file did the same.
 
-**Fix.** It compares the files of a directory whose ID has changed.
+**Fix.** Both commands note each directory's ID before they access its files, and store that one, so the next command sees the replacement.
+The export also compares the files of a directory whose recorded ID has changed.
 
-**Test.** `TestDirectoryReplacedDuringExportGetsNoVersions` fails without the fix. The script passes.
+**Test.** `TestDirectoryReplacedDuringExportGetsNoVersions` and `TestDirectoryReplacedAfterItsFileWasFirstReadGetsNoVersions` fail without the fix.
+`TestDirectoryReplacedDuringItsFirstExportGetsNoVersions` was the expected failure; its helper now notes the ID, as an export does. The script passes.
 
-**Cost.** A replacement during the first export of a file is still not noticed, because no ID is recorded yet.
-`TestKnownIssueDirectoryReplacedDuringItsFirstExport` is an expected failure for it. There was no time to try a fix.
+**Cost.** Two system calls and one map entry for each directory.

@@ -1,4 +1,4 @@
-# TW5: an overwritten import that release 0.3 staged (partly open)
+# TW5: an overwritten import that release 0.3 staged
 
 **Found by** the third tester of files.
 
@@ -8,12 +8,11 @@ and no commit.
 **Cause.** Release 0.3 recorded no merge results, so the fix of TG8 counted any committed value but the previous one as containing
 the import.
 
-**Fix.** The first write of this release takes the staged value as the import's result, before it changes that value.
+**Fix.** Before its first change, this release checks each such import: the staged value contains it only if the key's rule merges the file
+into that value without changing it. That also covers a `put` of release 0.3, which the first fix took for a merge.
 
-**Test.** `TestExportKeepsOverwrittenImportOfRelease03` fails without the fix. The script passes.
+**Test.** `TestExportKeepsOverwrittenImportOfRelease03` fails without the fix, and `TestExportKeepsImportThatRelease03Overwrote` was the expected
+failure. `TestTableThatRelease03ImportedIsReplacedOnlyIfItsEditIsCommitted` covers both results. The scripts of TW5 and TG8 pass.
 
-**Cost.** One lookup in the record for each batch.
-
-**Open.** If release 0.3 ran the `put` too, its value looks like a merge's result, and the export replaces the file, as 0.3 does.
-Keeping every such file would bring TG8 back. Checking whether the key has a rule would narrow the case; that was not tried.
-Commit before upgrading. `TestKnownIssueImportThatRelease03OverwroteIsReplaced` is expected to fail.
+**Cost.** One lookup in the record for each batch. If a merge cannot be repeated, `export` keeps the file. If release 0.3 has also committed the
+`put`, its record no longer has the file's previous version, and the export replaces the file, as 0.3 does.
