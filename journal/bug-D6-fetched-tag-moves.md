@@ -1,4 +1,4 @@
-# D6: a fetched tag moves after a power loss (a lost disk stays open)
+# D6: a fetched tag moves after a power loss
 
 **Found by** the tester of power losses.
 
@@ -14,7 +14,12 @@
 
 **Not possible.** A fetch without write access gets equal replies for a saved tag and a provisional one, so it warns.
 
-**Still open.** A tag that only the first server has can move if that disk is lost (`TestTagOfAPartialPushNeverMoves`, an expected failure).
-The first fetch must store it: the servers have the same bytes after a partial push, and after a saved one of 0.3 whose second server was
-restored. Hiding the tag was tried, and broke F1: see TP6. The second fetch, however, sees two commits for the name, and could keep its tag
-and fail. Moving the tag to the saved commit, with a warning, is a choice.
+**A lost disk.** A tag that only the first server had moved once that disk was lost and its name was saved again. The first fetch must store it:
+the servers have the same bytes after a partial push, and after a saved one of 0.3 whose second server was restored (TP6). So the second fetch now keeps
+the tag and exits 3, as exit 0 would promise the saved one. A lazy clone, which deletes a lost tag, stores its commit and does the same.
+`TestTagOfAPartialPushNeverMoves` was the expected failure.
+
+**Changed test.** `TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers` expected the move, and now expects that error. Its last assertion, that a saved tag
+is no longer provisional, moved to `TestProvisionalTagIsSavedByAFetchThatSeesItOnBothServers`.
+
+**Cost.** In such a clone, every `fetch` and `pull` that selects tags exits 3.

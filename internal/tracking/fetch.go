@@ -27,8 +27,9 @@ func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.R
 		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
 		fetched, err = recovery.fetchAndRecover(ctx, patterns)
 	}
+	var tagErr error
 	if err == nil {
-		err = s.storeTags(fetched, patterns)
+		tagErr, err = s.storeTags(fetched, patterns)
 	}
 	if err != nil {
 		return nil, errors.Join(corruptionErr, err, recovery.lossErr)
@@ -42,7 +43,7 @@ func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.R
 			s.Warn("the two servers have diverged on branch " + branch + "; `bkv sync` on that branch merges them")
 		}
 	}
-	return refs, errors.Join(corruptionErr, recovery.lossErr)
+	return refs, errors.Join(corruptionErr, recovery.lossErr, tagErr)
 }
 
 // fetchAndTrack fetches the selected refs and moves their tracking refs. The result's Missing lists only

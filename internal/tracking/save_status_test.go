@@ -3,7 +3,6 @@ package tracking_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -371,12 +369,7 @@ func TestTagOfAPartialPushNeverMoves(t *testing.T) {
 		servers.ReplaceDisk(0, "")
 		ExpectRepair(t, rival, bkv.RepairOptions{}, nil)
 		PushTag(t, rival, "second", nil)
-		MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
-		var err error
-		if tagged := MustReturn(reader.Resolve(t.Context(), "v1")); tagged != first {
-			err = fmt.Errorf("the tag has moved from %.12s to %.12s", first, tagged)
-		}
-		knownissue.ExpectFailure(t, "D6", "the tag has moved", err)
+		expectReusedTagError(t, reader, first)
 	})
 }
 

@@ -1,10 +1,12 @@
 package tracking
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -16,6 +18,9 @@ import (
 // from, until a fetch has seen it saved there. The remote can lose such a tag, and then accept another one
 // of the same name.
 const provisionalMetadata = "provisional/"
+
+// deletedTagMetadata, followed by a tag's full name, holds the commit of a provisional tag that a lazy clone has deleted.
+const deletedTagMetadata = "deleted-tag/"
 
 // getProvisionalSource returns the remote of the tag with the full name, or "" if the tag is not provisional.
 func getProvisionalSource(state store.State, name string) string {
@@ -30,13 +35,16 @@ type tagChanges struct {
 	isComplete bool
 	updates    []store.RefUpdate
 	options    []store.UpdateOption
+	// reusedErr reports the provisional tags whose names the remote has saved for other commits.
+	reusedErr error
 }
 
-// storeTags updates the local tags from a fetch of patterns. It changes no tag that is not provisional.
-func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) error {
+// storeTags updates the local tags from a fetch of patterns. It moves none. reusedErr matches failure.ErrRefused if
+// the fetch therefore lacks a tag that has replaced a provisional one.
+func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	changes := &tagChanges{Session: s, state: state, isComplete: fetched.IsComplete}
 	isListed := map[string]bool{}
@@ -53,26 +61,32 @@ func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) error
 			if !isListed[tag.Name] && isSelected(tag.Name) && changes.isProvisional(tag.Name) {
 				changes.warnOfTag(tag.Name, "at commit %.12s was never saved, and is deleted", tag.Hash)
 				changes.setTag(tag.Name, object.Hash{}, false)
+				changes.options = append(changes.options, store.WithMetadata(deletedTagMetadata+tag.Name, tag.Hash[:]))
 			}
 		}
 	}
 	if len(changes.updates) == 0 {
-		return nil
+		return changes.reusedErr, nil
 	}
-	return s.Store.UpdateRefs(changes.updates, changes.options...)
+	return changes.reusedErr, s.Store.UpdateRefs(changes.updates, changes.options...)
 }
 
 func (c *tagChanges) applyFetched(tag fetch.Ref) {
 	previous, found := c.state.GetRef(tag.Name)
 	isSaved := fetch.IsSavedTag(c.Servers, remote.Head{Name: tag.Name, Commit: tag.Head})
-	isReplaceable := !found || (c.isProvisional(tag.Name) && c.isComplete)
+	wasFetched := found && c.isProvisional(tag.Name)
+	if !found {
+		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
+	}
 	switch {
-	case !tag.SplitHead.IsZero() || (previous != tag.Head && !isReplaceable):
+	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero() && c.isComplete:
+		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
+			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
+				"use that hash and name the branches to fetch, or clone again",
+			strings.TrimPrefix(tag.Name, lengthlog.TagPrefix), previous, tag.Head))
+	case !tag.SplitHead.IsZero() || (previous != tag.Head && (found || wasFetched)):
 		c.warnOfTag(tag.Name, "names different commits here and on the servers, and is left as it is")
-	case previous != tag.Head:
-		if found {
-			c.warnOfTag(tag.Name, "at commit %.12s was never saved, and now names %.12s", previous, tag.Head)
-		}
+	case !found:
 		c.setTag(tag.Name, tag.Head, !isSaved)
 	case isSaved && c.isProvisional(tag.Name):
 		c.setTag(tag.Name, tag.Head, false)

@@ -1,6 +1,7 @@
 package tracking_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -13,6 +14,34 @@ func expectTagAfterFetch(t *testing.T, repository *bkv.Repository, expected bkv.
 	MustReturn(repository.Fetch(t.Context(), bkv.FetchOptions{}))
 	if actual, err := repository.Resolve(t.Context(), "v1"); actual != expected {
 		t.Errorf("tag v1 = %s (%v), expected %s", actual, err, expected)
+	}
+}
+
+// expectReusedTagError checks that a fetch fails, leaves the tag v1 at expected, and updates the branches.
+func expectReusedTagError(t *testing.T, repository *bkv.Repository, expected bkv.Hash) {
+	t.Helper()
+	if _, err := repository.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrRefused) {
+		t.Errorf("fetch = %v, expected ErrRefused", err)
+	}
+	if actual, err := repository.Resolve(t.Context(), "v1"); actual != expected {
+		t.Errorf("tag v1 = %s (%v), expected %s", actual, err, expected)
+	}
+	MustReturn(repository.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"*"}}))
+}
+
+func TestProvisionalTagIsSavedByAFetchThatSeesItOnBothServers(t *testing.T) {
+	pair := StartLocal(t, 2)
+	author := pair.OpenClone(false)
+	pair.Servers[1].IsDown.Store(true)
+	tagged := PushTag(t, author, "unsaved", bkv.ErrPartial)
+	pair.Servers[1].IsDown.Store(false)
+	reader := pair.OpenClone(false)
+	for _, expectedSource := range []string{"origin", ""} {
+		expectTagAfterFetch(t, reader, tagged)
+		if source := string(MustReturn(GetStore(reader).GetMetadata("provisional/tags/v1"))); source != expectedSource {
+			t.Errorf("the tag is provisional on remote %q, expected %q", source, expectedSource)
+		}
+		MustReturn(author.Push(t.Context(), bkv.PushOptions{Tags: true}))
 	}
 }
 
@@ -34,13 +63,14 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 			} else {
 				expectTagAfterFetch(t, earlyReader, unsaved)
 			}
-			saved := PushTag(t, savedAuthor, "saved", nil)
-			expectTagAfterFetch(t, reader, saved)
-			expectTagAfterFetch(t, earlyReader, saved)
-			expectTagAfterFetch(t, unsavedAuthor, unsaved)
-			if source := string(MustReturn(GetStore(reader).GetMetadata("provisional/tags/v1"))); source != "" {
-				t.Errorf("the saved tag is still provisional on remote %q", source)
+			PushTag(t, savedAuthor, "saved", nil)
+			expectReusedTagError(t, reader, unsaved)
+			if isLazy {
+				expectReusedTagError(t, earlyReader, bkv.Hash{})
+			} else {
+				expectReusedTagError(t, earlyReader, unsaved)
 			}
+			expectTagAfterFetch(t, unsavedAuthor, unsaved)
 		})
 	}
 }
