@@ -1,4 +1,4 @@
-# TA4: on a slow link, the retry timeout ends a push before it continues an append (open)
+# TA4: on a slow link, the retry timeout ends a push before it continues an append
 
 **Found by** the tester of short connections. It is a case that the fix of [KB27](bug-KB27-short-connections.md) misses. No data is lost.
 
@@ -10,6 +10,8 @@
 has passed, and the bytes of a cut attempt do not count as progress. By reading, any connection lifetime above a quarter of that timeout has this effect, if it is
 too short for an object.
 
-**Fix.** None was attempted, for lack of time. The append could also be continued once its attempts have taken some time.
+**Fix.** An append is also continued after two interruptions, once its attempts have taken half the retry timeout.
 
-**Test.** `TestKnownIssuePushOnASlowLinkTimesOutBeforeItContinuesAnAppend` is the expected failure. It first passes with cuts after 5 s.
+**Test.** `TestPushOnASlowLinkContinuesAnAppendBeforeItTimesOut` was the expected failure. The script passes.
+
+**Cost.** Such an append is read back.

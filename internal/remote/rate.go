@@ -22,3 +22,6 @@ func (s *Server) GetUploadRate() int64 { return s.uploadRate.Load() }
 
 // SetUploadRate sets the result of GetUploadRate. It is safe for concurrent use.
 func (s *Server) SetUploadRate(bytesPerSecond int64) { s.uploadRate.Store(bytesPerSecond) }
+
+// GetRetryTimeout returns Environment.RetryTimeout.
+func (s *Server) GetRetryTimeout() time.Duration { return s.environment.RetryTimeout }

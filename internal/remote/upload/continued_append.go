@@ -4,13 +4,44 @@ import (
 	"bytes"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // An append of up to remote.Sizes.Part over continuedSizeDivisor bytes, by default 16 KiB, is always repeated whole.
 const continuedSizeDivisor = 128
+
+// continuationMode says how a continued append avoids the late bytes of an interrupted piece, which displace the next one.
+// Each displacement selects the next mode.
+type continuationMode int
+
+const (
+	continueAtOnce continuationMode = iota
+	// continueAtStableSize waits until the file's size has not changed for stableSizeDuration.
+	continueAtStableSize
+	// continueInShortPieces also sends pieces that a link which limits each request does not interrupt.
+	continueInShortPieces
+)
+
+const stableSizeDuration = time.Second
+
+// readSize returns the size of the file at path, which is 0 if it is absent. It waits for at most the retry timeout.
+func (w *packWriter) readSize(ctx context.Context, path string, mode continuationMode) (int64, error) {
+	deadline := time.Now().Add(w.server.GetRetryTimeout())
+	for previousSize := int64(-1); ; {
+		info, err := w.server.Client.Stat(ctx, path)
+		if err = remote.IgnoreAbsence(err); err != nil || mode == continueAtOnce || info.Size == previousSize || time.Now().After(deadline) {
+			return info.Size, err
+		}
+		previousSize = info.Size
+		if err := reliable.Sleep(ctx, stableSizeDuration); err != nil {
+			return 0, err
+		}
+	}
+}
 
 // sendWithContinuation appends request.Data on connections that do not last for all of it. After each interruption it sends
 // only the bytes beyond the file's size. It stores the offset of the append in expected.
@@ -18,43 +49,47 @@ const continuedSizeDivisor = 128
 // A late write or a power loss can change the unacknowledged bytes. So it reads the whole range back after the last
 // acknowledgement, which has made that range durable (I3), and returns errDisplaced if it differs.
 func (w *packWriter) sendWithContinuation(
-	ctx context.Context, request transport.Request, expected *atomic.Int64, attemptCount int,
+	ctx context.Context, request transport.Request, expected *atomic.Int64, attemptCount int, mode continuationMode,
 ) error {
 	client, data := w.server.Client, request.Data
 	if err := waitUntilClosed(ctx, w.identified); err != nil {
 		return err
 	}
-	info, err := client.Stat(ctx, request.Path)
-	if remote.IgnoreAbsence(err) != nil {
+	start, err := w.readSize(ctx, request.Path, mode)
+	if err != nil {
 		return err
 	}
-	start := info.Size
-	for arrivedLength, backoff := int64(0), client.StartBackoff(); ; {
+	for arrivedLength, backoff := int64(0), client.StartBackoff(); arrivedLength < int64(len(data)); {
 		request.Data = data[arrivedLength:]
+		if mode == continueInShortPieces {
+			request.Data = request.Data[:min(len(request.Data), max(w.sizer.maxSize/continuedSizeDivisor, 1))]
+		}
+		pieceEnd := start + arrivedLength + int64(len(request.Data))
 		expected.Store(start + arrivedLength)
 		_, appendErr := client.AppendMonitored(ctx, []transport.Request{request}, expected, attemptCount)
 		if appendErr == nil {
-			break
+			arrivedLength, backoff = pieceEnd-start, client.StartBackoff()
+			continue
 		}
 		if err := backoff.Wait(ctx, appendErr); err != nil {
 			return err
 		}
-		if info, err = client.Stat(ctx, request.Path); remote.IgnoreAbsence(err) != nil {
+		size, err := w.readSize(ctx, request.Path, mode)
+		if err != nil {
 			return err
 		}
-		// Once every byte has arrived, the lost reply may have been that of a failed fsync, which is never retried.
-		if info.Size < start+arrivedLength || info.Size >= start+int64(len(data)) {
+		// Once every byte of a piece has arrived, the lost reply may have been that of a failed fsync, which is never retried.
+		if size < start+arrivedLength || size >= pieceEnd {
 			return appendErr
 		}
-		if info.Size > start+arrivedLength {
-			arrivedLength, backoff = info.Size-start, client.StartBackoff()
+		if size > start+arrivedLength {
+			arrivedLength, backoff = size-start, client.StartBackoff()
 		}
 	}
 	// If a late write has completed the range, the acknowledged piece follows it, and that write's fsync may have failed.
-	if info, err = client.Stat(ctx, request.Path); remote.IgnoreAbsence(err) != nil {
+	if size, err := w.readSize(ctx, request.Path, continueAtOnce); err != nil {
 		return err
-	}
-	if info.Size != start+int64(len(data)) {
+	} else if size != start+int64(len(data)) {
 		return errDisplaced
 	}
 	expected.Store(start)

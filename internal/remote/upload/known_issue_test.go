@@ -47,7 +47,7 @@ func pushLargeValue(t *testing.T, r *Remote, link *Link, seed byte, wrap func(tr
 	return err
 }
 
-func TestKnownIssuePushOnASlowLinkTimesOutBeforeItContinuesAnAppend(t *testing.T) {
+func TestPushOnASlowLinkContinuesAnAppendBeforeItTimesOut(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		pushWithCuts := func(seed byte, maxLength int) error {
 			link := NewFastLink()
@@ -59,7 +59,9 @@ func TestKnownIssuePushOnASlowLinkTimesOutBeforeItContinuesAnAppend(t *testing.T
 		if err := pushWithCuts(1, 100_000); err != nil {
 			t.Fatalf("push on connections of 5 s = %v", err)
 		}
-		knownissue.ExpectFailure(t, "TA4", "no progress for 30s", pushWithCuts(2, 200_000))
+		if err := pushWithCuts(2, 200_000); err != nil {
+			t.Errorf("push on connections of 10 s = %v", err)
+		}
 	})
 }
 
@@ -85,7 +87,7 @@ func (l lateBytesTransport) Append(ctx context.Context, path string, data []byte
 	return errors.Join(l.Transport.Append(ctx, path, data[:maxLength]), errReset)
 }
 
-func TestKnownIssuePushFailsIfTheLastBytesOfEachConnectionArriveLate(t *testing.T) {
+func TestPushEndsIfTheLastBytesOfEachConnectionArriveLate(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		pushWithLateBytes := func(seed byte, lateSize int) error {
 			lateBytes := &sync.Map{}
@@ -96,6 +98,8 @@ func TestKnownIssuePushFailsIfTheLastBytesOfEachConnectionArriveLate(t *testing.
 		if err := pushWithLateBytes(1, 0); err != nil {
 			t.Fatalf("push without late bytes = %v", err)
 		}
-		knownissue.ExpectFailure(t, "TA5", "refs keep changing", pushWithLateBytes(2, 10_000))
+		if err := pushWithLateBytes(2, 10_000); err != nil {
+			t.Errorf("push with late bytes = %v", err)
+		}
 	})
 }
