@@ -1,4 +1,4 @@
-# KB14: a failed fsync whose reply is lost goes unnoticed (partly open)
+# KB14: a failed fsync whose reply is lost goes unnoticed (open if its writer dies)
 
 **Found by** the work on failure detection; the tester of limits reproduced it.
 
@@ -23,12 +23,13 @@ before the remount. The first copies of a seal are gone, which moves its offset,
 repetition as the end of the durable prefix is unsound, since a late copy can extend it with unsynced bytes. Sending both in one append
 loses the entry if only that append arrives and fails.
 
-**Still open.** The writer dies first, another entry separates the two copies, or the append has several entries.
-`TestFailedSyncWithALostReplyBeforeAnotherEntry` is the expected failure. The loss shows once the bytes are evicted, and `repair` recovers
-from the other server or from the clones.
+**Separated copies** are fixed by entry copies: see [TP10](bug-TP10-lost-fsync-reply-with-rival.md).
 
-**Why.** A fix is costly, not impossible. If the writer dies, later clients get equal replies whether that fsync failed or not. A writer that
-lives, as in the expected failure, can see that another entry separates its copies, but not whether the fsync failed. Treating each lost reply
-as a loss would take a server out of service on one transfer in twenty, against P8 and P16; doing so only for separated copies was not tried.
-A rewrite in place is no operation of a server. In a new format, each writer could repeat the unconfirmed entries before its own, with their
-offsets. That adds an append and most of the record's size to every push, and excludes earlier releases. It was not built.
+**Still open.** The writer dies or gives up before its repetition, its first append arrives only after the barrier, or the bytes are evicted
+between another client's read and the entry copy. `TestKnownIssueFailedSyncOfAKilledWriterBreaksALaterPush` is the expected failure. The loss
+shows once the bytes are evicted, and `repair` recovers from the other server or from the clones.
+
+**Why.** Later clients get equal replies whether that fsync failed or not, so none can report the failure, and a server has no operation
+that writes those pages again. Surviving it is costly, not impossible: each push would store an entry copy of every entry of others before its
+own that it has not seen copied. That is one more round trip on each server, and in a storm of n pushes about n²/2 copies. Copies would then
+also replace ordinary corruption, which earlier releases heal differently. It was not built.

@@ -1,4 +1,4 @@
-# LIM9: a later push brings one branch of a partial push to the other server (partly open)
+# LIM9: a later push brings one branch of a partial push to the other server
 
 **Found** by the review of the design; 0.3 listed it as a limit.
 
@@ -20,8 +20,11 @@ and `TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease` fails witho
 **Cost.** Such a push waits for at least one maintenance step, and for at most a minute of them (TQ6). A push to a lagging ref of several writers reads the other record back to
 the ref's last common move, up to 8 MiB.
 
-**Still open.** If the server that has the partial push is unreachable, a push of one branch reaches the other server alone.
-`TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether` shows that. A clone that has only fetched `left` sees the same ref
-whether or not its entry named others, since a checkpoint keeps no entries. Refusing every push to a lagging server during an outage would
-stop pushes of single branches too. A fix is possible, and was not built: each fetch would read and store the entries behind every ref that only
-one server has. The expected failure needs less, since its clone made the push of both branches, and could remember that.
+**If the server with the partial push is unreachable,** its entries cannot be searched. So a token now states how many refs its entry has
+moved, and the entries that follow it on one server state that the number is unknown. A push that would move a lagging ref without that many
+exits 6. For tokens of earlier releases it counts the known refs that share the token. That reads nothing more.
+`TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether` and the six cases of
+`TestCloneThatHasFetchedOneBranchOfAPartialPushDoesNotSplitIt` failed before. `TestPushDuringAlternatingOutagesContinuesIfItSplitsNoPush` guards the other pushes.
+
+**Cost.** During alternating outages, such a ref cannot be pushed alone. **Limit.** An entry of an earlier release states no size, so a clone that has
+fetched only one of its refs can still split it, as that release itself does.

@@ -1,4 +1,4 @@
-# TP10: a failed fsync with a lost reply stays unnoticed if another lab pushes meanwhile (open)
+# TP10: a failed fsync with a lost reply stays unnoticed if another lab pushes meanwhile
 
 **Found by** the tester of the fixes for pushes and reports.
 
@@ -6,7 +6,15 @@
 
 **Cause.** The other entry separates the append from its repetition, so the running hash depends on the first copy.
 
-**Fix.** None in formats 1 and 2. The writer sees that separation after one lost reply in twenty, nearly always without any failed fsync,
-and the rival may already have exited 0. See KB14 for the argument.
+**Fix.** After the barrier behind a repetition, the writer scans the record. If replay applies a repeated entry more than once, it appends
+those frames and their offsets to `packs/lengths-copies-N`. A read of `lengths` that finds zeros there uses them. This also covers appends of several entries.
+A copy needs the anchor of that barrier, so it cannot apply to a restored record. An earlier release ignores copies and may heal the record without them;
+a session then ignores them too, as the later entries contradict them.
 
-**Test.** `TestFailedSyncWithALostReplyBeforeAnotherEntry` is the expected failure. The tester's script still fails.
+**Tests.** `TestFailedSyncWithALostReplyBeforeAnotherEntry`, `TestPushOfARivalSurvivesAFailedSyncWithALostReply` and
+`TestFailedSyncOfAnyAppendLosesNothingIfAnotherEntryPrecedesItsRepetition` fail if no copy is stored. The tester's script passes.
+
+**Cost.** After a lost reply, one pipelined read of the tail. If the copies are separated, one more round trip with four small appends.
+
+**Tried.** Choosing between copies and zeros only in a whole replay made `verify` report a loss after such healing, as its scan used the copies.
+`TestRecordThatWasHealedWithoutEntryCopiesStaysInService` shows that.

@@ -1,4 +1,4 @@
-# TQ2: a sync that starts during a catch-up uploads the whole backlog too (open)
+# TQ2: a sync that starts during a catch-up uploads the whole backlog too
 
 **Found by** the second tester of the protocol. Release 0.3 has it too. No data is lost.
 
@@ -14,7 +14,9 @@ sync ended within 300 s, although one copy takes 80 s.
 **Cause.** The holder of the catch-up lease commits its merge on the first server before its upload to the second ends. That entry is recent
 and lacks `FlagSingleCopy`, so `hasLag` takes the difference for a push in progress, and `fetchAfterCatchUp` never looks at the lease.
 
-**Fix.** None was attempted, for lack of time. A sync could look for a live claim whenever the servers differ. That costs a listing for most
-syncs of a busy branch.
+**Fix.** A push sets `FlagSingleCopy` on the first server if the second still needs a backlog that no push in progress explains.
 
-**Test.** `TestSyncThatStartsDuringACatchUpWaitsForIt` is the expected failure.
+**Test.** `TestSyncThatStartsDuringACatchUpWaitsForIt` was the expected failure, and the script passes. It then failed now and then through another fault:
+if `buckets/` held only claims of one instant, a claimant took the server's clock for stopped, and deleted the live claim. It now compares the time of `format` too.
+
+**Cost.** In a later outage, a lazy clone may download that push.

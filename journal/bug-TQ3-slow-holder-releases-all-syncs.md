@@ -12,4 +12,4 @@ so all of them copied.
 
 **Test.** `TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer` counts 6 copies with the check, and 1 without. The script passes: 39 s and 7.0 MB.
 
-**Cost.** [KB26](bug-KB26-slow-catch-up-holder.md) is open again, and its test is an expected failure.
+[KB26](bug-KB26-slow-catch-up-holder.md) has another fix, which compares two rates.

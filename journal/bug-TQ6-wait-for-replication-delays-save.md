@@ -1,4 +1,4 @@
-# TQ6: the wait for a missed push keeps a commit off the healthy server (partly open)
+# TQ6: the wait for a missed push keeps a commit off the healthy server
 
 **Found by** the second tester of the protocol. It is a cost of the fix of LIM9; 0.3 does not wait. No data is lost.
 
@@ -20,5 +20,6 @@ of a large value, so the wait had no bound.
 
 **Cost.** A cancelled step wastes the transfer of its last value. Maintenance or `bkv maintain` must copy a value that needs over a minute.
 
-**Still open.** The steps above now take 62 s, so the script still fails. `TestKnownIssueReplicationDelaysTheCommitOnTheHealthyServer` is the
-expected failure. The push could commit on the server that is ahead before it waits. That changes the order of the commits, and was not attempted.
+**Second fix.** Before its first step the push commits on the server that is ahead, as a single copy. A new tag still waits for the first server.
+`TestReplicationDoesNotDelayTheCommitOnTheHealthyServer` was the expected failure, and the script passes. If the first server is the one that lags,
+racing pushes are not ordered meanwhile, as during its outage.

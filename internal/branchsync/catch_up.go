@@ -22,6 +22,8 @@ const (
 	maxCatchUpDuration = 10 * time.Minute
 	// maxCatchUpWait bounds the delay of a sync's commit on the server that is ahead.
 	maxCatchUpWait = time.Minute
+	// After each takeoverInterval a waiting sync compares its rate with the holder's, and fetches again.
+	takeoverInterval = 15 * time.Second
 	// maxHolderCount is the number of holders that a sync waits for. If they all fail, the lagging server probably rejects
 	// writes, and the syncs must not run one at a time.
 	maxHolderCount = 3
@@ -39,21 +41,27 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 			return err
 		}
 		catchUp := lease.NewForRef(servers, servers.ListUsable()[0], "catch-up", s.Name, maxCatchUpDuration)
+		catchUp.GetContent = newRateReport(servers)
 		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
 			s.releaseLease = release
 			continue // the previous holder may have finished since the fetch
 		}
-		if s.holderCount == 0 {
+		if s.catchUpDeadline.IsZero() {
 			s.catchUpDeadline = time.Now().Add(maxCatchUpWait)
 		} else if !time.Now().Before(s.catchUpDeadline) {
 			return s.excludeLaggingServer(ctx)
 		} else if s.holderCount == maxHolderCount {
 			return nil
 		}
-		waitContext, cancel := context.WithDeadline(ctx, s.catchUpDeadline)
+		waitContext, cancel := context.WithTimeout(ctx, min(time.Until(s.catchUpDeadline), takeoverInterval))
 		catchUp.WaitForRelease(waitContext)
+		isStillHeld := waitContext.Err() != nil
 		cancel()
-		s.holderCount++
+		if !isStillHeld {
+			s.holderCount++
+		} else if lagging, err := s.findLaggingServer(ctx); err == nil && time.Now().Before(s.catchUpDeadline) {
+			s.takeOverCatchUp(ctx, catchUp, lagging)
+		}
 	}
 }
 
@@ -72,19 +80,25 @@ func (s *syncRun) startProbe(ctx context.Context) {
 	}
 }
 
-// excludeLaggingServer makes the server unusable whose head is an ancestor of the other's, or else the second one.
-func (s *syncRun) excludeLaggingServer(ctx context.Context) (err error) {
-	usable := s.tracker.Servers.ListUsable()
-	first, second := usable[0].State.Refs[s.Name].Head, usable[1].State.Refs[s.Name].Head
+// excludeLaggingServer makes the result of findLaggingServer unusable.
+func (s *syncRun) excludeLaggingServer(ctx context.Context) error {
+	lagging, err := s.findLaggingServer(ctx)
+	lagging.SetError(errCatchingUp)
+	return err
+}
+
+// findLaggingServer returns the server whose head is an ancestor of the other's, or else the second one.
+func (s *syncRun) findLaggingServer(ctx context.Context) (_ *mirror.Member, err error) {
+	members := slices.Clone(s.tracker.Servers.Members)
+	first, second := members[0].State.Refs[s.Name].Head, members[1].State.Refs[s.Name].Head
 	isFirstLagging := first.IsZero()
 	if !first.IsZero() && !second.IsZero() {
 		isFirstLagging, err = s.tracker.Store.Graph.IsAncestor(ctx, first, second)
 	}
 	if isFirstLagging {
-		slices.Reverse(usable)
+		slices.Reverse(members)
 	}
-	usable[1].SetError(errCatchingUp)
-	return err
+	return members[1], err
 }
 
 // hasOtherWriters follows a fetch, and reports whether another client has recently written the branch.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -59,7 +58,9 @@ func TestFastSyncReplacesASlowHolderOfTheCatchUpLease(t *testing.T) {
 		if result.Status != bkv.PushSaved {
 			err = errors.Join(fmt.Errorf("the fast sync is %s", result.Status), err)
 		}
-		knownissue.ExpectFailure(t, "KB26", "the fast sync is partial", err)
+		if err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -106,10 +107,20 @@ func TestSimultaneousSyncsCopyTheBacklogOnceToASlowServer(t *testing.T) {
 
 func TestSyncThatStartsDuringACatchUpWaitsForIt(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		var failure error
 		if copyCount := countBacklogCopies(t, r, 200_000, 4*time.Second); copyCount > 1 {
-			failure = fmt.Errorf("the second server stores %d copies of the backlog", copyCount)
+			t.Errorf("the second server stores %d copies of the backlog", copyCount)
 		}
-		knownissue.ExpectFailure(t, "TQ2", "copies of the backlog", failure)
 	})
+}
+
+func TestWaitingSyncsDoNotTakeOverOnALinkThatTheyShareWithTheHolder(t *testing.T) {
+	for _, bytesPerSecond := range []int{60_000, 400_000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				if copyCount := countBacklogCopies(t, r, bytesPerSecond, time.Second); copyCount != 1 {
+					t.Errorf("the second server stores %d copies of the backlog, expected 1", copyCount)
+				}
+			})
+		})
+	}
 }

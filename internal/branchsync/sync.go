@@ -58,6 +58,8 @@ type syncRun struct {
 	offered []object.Hash
 	// uncertainErr is the error of a refused push whose entry another client may have seen accepted.
 	uncertainErr error
+	// partialErr is the error of the last push that has saved its commit on one server.
+	partialErr error
 
 	// releaseLease is set once this sync holds the catch-up lease.
 	releaseLease func()
@@ -82,10 +84,24 @@ func Run(ctx context.Context, tracker *tracking.Session, request Request) (Resul
 	if s.releaseLease != nil {
 		s.releaseLease()
 	}
-	if s.uncertainErr != nil && errors.Is(err, failure.ErrInvalid) { // that class means that nothing has changed
-		err = failure.Errorf(failure.ErrUnreachable, "%s; %s", err.Error(), s.uncertainErr.Error())
-	}
+	err = s.reportEarlierPushes(err)
 	return s.result, err
+}
+
+// reportEarlierPushes returns err, unless its class means that nothing has changed, and a push of this sync contradicts that.
+func (s *syncRun) reportEarlierPushes(err error) error {
+	isInvalid, isConflict := errors.Is(err, failure.ErrInvalid), errors.Is(err, failure.ErrConflict)
+	switch {
+	case s.partialErr != nil && (isInvalid || isConflict) && !errors.Is(err, failure.ErrPartial):
+		s.result.Status = push.Partial
+		return fmt.Errorf("%w; in the merge that followed, %s", s.partialErr, err.Error())
+	case s.uncertainErr != nil && isInvalid:
+		return failure.Errorf(failure.ErrUnreachable, "%s; %s", err.Error(), s.uncertainErr.Error())
+	case s.uncertainErr != nil && isConflict:
+		s.result.Status = push.Unknown
+		return fmt.Errorf("%w; the commit may still be published, because another client may have read an unacknowledged entry of it", err)
+	}
+	return err
 }
 
 func (s *syncRun) runRounds(ctx context.Context) error {
@@ -192,6 +208,9 @@ func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode
 	}
 	if pushed.WasRefused && pushed.Status == push.Unknown {
 		s.uncertainErr = err
+	}
+	if pushed.Status == push.Partial {
+		s.partialErr = err
 	}
 	return pushed.WasRefused && ctx.Err() == nil, err
 }

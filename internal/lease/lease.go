@@ -1,6 +1,6 @@
 // Package lease keeps clients from repeating each other's work on a remote. Safety does not rest on it (I1).
 //
-// A claim is the empty file buckets/NAME-TIME-ID, where TIME is the client's clock in milliseconds. The earliest claim
+// A claim is the file buckets/NAME-TIME-ID, where TIME is the client's clock in milliseconds. The earliest claim
 // that has been renewed within the timeout holds the lease.
 package lease
 
@@ -20,6 +20,7 @@ import (
 
 const (
 	claimSuffixFormat = "-%016x-%s"
+	maxContentSize    = 64
 	refLeaseTimeout   = 5 * time.Second
 	// shutdownTimeout bounds the deletion of a claim after the context of the lease has ended.
 	shutdownTimeout    = time.Second
@@ -38,6 +39,8 @@ type Lease struct {
 	Timeout time.Duration
 	// MaxRenewalDuration lets the claim of a slow or stalled holder expire.
 	MaxRenewalDuration time.Duration
+	// GetContent, if not nil, returns the content of the claim at each renewal. It is called concurrently with the work.
+	GetContent func() []byte
 }
 
 // NewForRef returns the lease on one kind of work for the ref name. Its Timeout is short, since syncs wait for it.
@@ -83,7 +86,11 @@ func (l Lease) Acquire(ctx context.Context, releaseTimeout time.Duration) (relea
 	}
 	renewal.Go(func() {
 		for reliable.Sleep(renewalContext, max(l.Timeout/3, minRenewalInterval)) == nil {
-			_ = server.Client.Replace(requestContext, path, nil)
+			var content []byte
+			if l.GetContent != nil {
+				content = l.GetContent()
+			}
+			_ = server.Client.Replace(requestContext, path, content)
 		}
 	})
 	return release, true
@@ -123,6 +130,23 @@ func (l Lease) WaitForRelease(ctx context.Context) (hasExpired bool) {
 	return true
 }
 
+// ReadHolderContent returns the content of the latest renewed claim that has one, or nil.
+func (l Lease) ReadHolderContent(ctx context.Context) (content []byte) {
+	_ = l.Session.RunMonitored(ctx, l.Server, func(ctx context.Context, server *mirror.Member) error {
+		entries, err := server.Client.List(ctx, remote.BucketsDirectory)
+		entries = slices.DeleteFunc(entries, func(entry transport.FileInfo) bool {
+			_, isClaim := l.parseClaimTime(entry.Name)
+			return !isClaim || entry.Size == 0
+		})
+		if len(entries) > 0 {
+			latest := slices.MaxFunc(entries, func(first, second transport.FileInfo) int { return first.ModTime.Compare(second.ModTime) })
+			content, err = server.Client.ReadReplaceable(ctx, remote.BucketsDirectory+"/"+latest.Name, 0, maxContentSize)
+		}
+		return err
+	})
+	return content
+}
+
 // hasEarlierClaim reports whether a live claim precedes the one named ownName. It deletes expired claims.
 func (l Lease) hasEarlierClaim(ctx context.Context, ownName string) (found bool) {
 	entries, err := l.Server.Client.List(ctx, remote.BucketsDirectory)
@@ -132,6 +156,10 @@ func (l Lease) hasEarlierClaim(ctx context.Context, ownName string) (found bool)
 	}
 	serverTime := entries[ownIndex].ModTime
 	hasFileTimes := slices.ContainsFunc(entries, func(entry transport.FileInfo) bool { return !entry.ModTime.Equal(serverTime) })
+	if !hasFileTimes && len(entries) > 1 { // the directory may hold only claims that were renewed at the same time
+		format, err := l.Server.Client.Stat(ctx, remote.FormatPath)
+		hasFileTimes = err == nil && !format.ModTime.Equal(serverTime)
+	}
 	var expiredPaths []string
 	for _, entry := range entries {
 		start, isClaim := l.parseClaimTime(entry.Name)

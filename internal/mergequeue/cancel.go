@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -30,13 +31,20 @@ var errIneffectiveCancellation = errors.New("the cancellation of an offer has ha
 // have read the offers, so Cancel then gives the branch a new token, which makes that leader's push fail.
 func (q *Queue) Cancel(ctx context.Context, commits []object.Hash) Cancellation {
 	s := q.session
-	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error { return q.cancelOffers(ctx, m, commits) })
+	var isInTransit atomic.Bool
+	s.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error {
+		err := q.cancelOffers(ctx, m, commits)
+		if m.MayHaveOfferInTransit() { // it would follow the cancellation, and so be a new offer
+			isInTransit.Store(true)
+		}
+		return err
+	})
 	hasMoved := func(m *mirror.Member) bool { return q.watches[m].ref.Head != m.State.Refs[q.name].Head }
 	refs := q.listRefs(s.ListUsable())
 	// A new token on a lagging server would hide which push that server has missed.
 	if !slices.ContainsFunc(s.ListUsable(), hasMoved) && s.IsEveryServerUsable() && refs[0].Head == refs[len(refs)-1].Head {
 		s.RunAll(ctx, q.replaceToken)
-		if s.IsEveryServerUsable() && !slices.ContainsFunc(s.Members, hasMoved) {
+		if s.IsEveryServerUsable() && !slices.ContainsFunc(s.Members, hasMoved) && !isInTransit.Load() {
 			return Confirmed
 		}
 	}

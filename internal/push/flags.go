@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
@@ -85,6 +86,24 @@ func (p *pairPush) flagSingleCopy(m *mirror.Member) {
 	if len(p.ListUsable()) != m.State.Format.Count { // an upload may be using the views
 		p.attempts[m].flags |= remote.FlagSingleCopy
 	}
+}
+
+// flagLastingLag sets remote.FlagSingleCopy for m if the other server still needs the backlog of a ref whose last move on m
+// cannot be a push in progress. The new entry would otherwise hide that lag from the syncs that wait for the catch-up lease.
+// It must not run while the upload to m proceeds.
+func (p *pairPush) flagLastingLag(ctx context.Context, m *mirror.Member) error {
+	current, peer := p.attempts[m], p.GetPeer(m)
+	if peer == nil || p.attempts[peer].status != serverPending || p.attempts[peer].flags&remote.FlagCatchUp == 0 {
+		return nil
+	}
+	state, err := m.Resolve(ctx, lengthlog.Selection{Refs: current.getNames()})
+	for headIndex, head := range p.heads {
+		ref, found := state.Refs[head.Name]
+		if isRecent, isSingleCopy := m.DescribePush(ref); found && (isSingleCopy || !isRecent) && p.lacksPeerHead(ctx, peer, headIndex) {
+			current.flags |= remote.FlagSingleCopy
+		}
+	}
+	return err
 }
 
 // reportSingleCopy records remote.FlagSingleCopy on the remaining server, if the other one failed after the push's last

@@ -21,26 +21,25 @@ import (
 // maxMoveScanLength bounds the search for the missed moves of one ref. Any move beyond it counts as one of several refs.
 const maxMoveScanLength = 8 << 20
 
-// maxReplicationDuration bounds the total time of a push's replication steps, which delay its commit on both servers. A step
-// alone can overrun its duration by the transfer of a large value.
+// maxReplicationDuration bounds the total time of a push's replication steps, which delay its commit on the lagging server.
+// A step alone can overrun its duration by the transfer of a large value.
 const maxReplicationDuration = time.Minute
 
 var errMissedPush = errors.New(
 	"it has not yet received an earlier push of several refs, which must arrive whole; maintenance copies that, or run `bkv maintain`")
 
 // waitForReplication delays the push while its commit on some server would split an earlier push, and runs replication
-// meanwhile. After the retry timeout it runs one step without the lease, and then excludes that server. It does so
-// at once when the steps have taken maxReplicationDuration.
+// meanwhile. Before the first step it commits on the other server. After the retry timeout it runs one step without the
+// lease, and then excludes the lagging server. It does so at once when the steps have taken maxReplicationDuration.
 func (p *pairPush) waitForReplication(ctx context.Context) {
 	backoff := p.Members[0].Client.StartBackoff()
 	var timeoutErr error
 	remainingDuration := maxReplicationDuration
 	for attemptCount := 0; len(p.ListUsable()) == 2 && !p.isRefused(); attemptCount++ {
-		pending := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
 		for _, m := range p.Members {
 			p.recordPreviousRefs(m)
 		}
-		lagging := slices.DeleteFunc(slices.Clone(pending), func(m *mirror.Member) bool { return !p.splitsEarlierPush(ctx, m) })
+		lagging := slices.DeleteFunc(p.listPending(), func(m *mirror.Member) bool { return !p.splitsEarlierPush(ctx, m) })
 		if len(lagging) == 0 {
 			return
 		}
@@ -50,6 +49,10 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 				m.SetError(timeoutErr)
 			}
 			return
+		}
+		if attemptCount == 1 {
+			p.commitInOrder(ctx, lagging)
+			p.withheldTag = "" // the next call decides that again
 		}
 		timeoutErr = backoff.Wait(ctx, errMissedPush)
 		// The first wait suffices for a push that is still on its way to the second server.
@@ -67,8 +70,13 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 				lagging[0].Warnf("cannot copy the pushes that it has missed: %v", err)
 			}
 		}
-		p.RunOn(ctx, pending, p.refreshOn)
+		p.RunOn(ctx, p.listPending(), p.refreshOn)
 	}
+}
+
+// listPending returns the usable servers on which some ref must still move.
+func (p *pairPush) listPending() []*mirror.Member {
+	return slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].status != serverPending })
 }
 
 // refreshOn reads the new entries of m, and compares its refs with the heads again.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lease"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
@@ -126,7 +125,9 @@ func TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether(t *t
 		f.isDown[0].Store(true)
 		f.isDown[1].Store(false)
 		_, _ = f.lab.Push(t.Context(), bkv.PushOptions{}) // it may be partial or fail
-		knownissue.ExpectFailure(t, "LIM9", "one branch of a push without the other", f.checkAtomicity())
+		if err := f.checkAtomicity(); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -222,12 +223,10 @@ func TestPushBoundsItsWaitForTheReplicationOfALargeValue(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplicationDelaysTheCommitOnTheHealthyServer(t *testing.T) {
+func TestReplicationDoesNotDelayTheCommitOnTheHealthyServer(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, servers *Remote) {
-		var failure error
 		if commitDelay, _ := pushBehindALargeMissedValue(t, servers); commitDelay > 10*time.Second {
-			failure = fmt.Errorf("the healthy server has no commit for %s", commitDelay)
+			t.Errorf("the healthy server has no commit for %s", commitDelay)
 		}
-		knownissue.ExpectFailure(t, "TQ6", "the healthy server has no commit", failure)
 	})
 }

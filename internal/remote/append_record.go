@@ -127,8 +127,13 @@ func (a *recordAppend) sendEntries(
 	if a.isRepeated {
 		log = nil // the barrier is no attempt at the entry
 	}
+	countResult := func(error) {}
+	if a.entries[0].Mergeable && !a.isRepeated {
+		countResult = a.server.offerLog.countAppend(encoded.nonce)
+	}
 	replies, err := log.runAppend(ctx, encoded.nonce, func(ctx context.Context) ([]transport.Reply, error) {
 		replies, err := a.server.Client.SendPipeline(ctx, append([]transport.Request{write}, pipelined...))
+		countResult(err)
 		if errors.Is(err, transport.ErrSyncFailed) {
 			a.syncErr.Store(&err)
 			a.server.recordSyncFailure(ctx, err)
@@ -158,7 +163,7 @@ func (s *Server) encodeAttempt(entries []lengthlog.Entry) (result encodedEntries
 	tokens := map[string]lengthlog.ID{}
 	for _, entry := range entries {
 		if entry.Kind != lengthlog.KindEpoch {
-			entry.Nonce = s.GenerateID()
+			entry.Nonce = s.generateNonce(entry.Nonce)
 		}
 		entry.Updates = slices.Clone(entry.Updates)
 		for index, update := range entry.Updates {

@@ -39,7 +39,6 @@ type attemptLog struct {
 func (s *Server) startAttemptLog(ctx context.Context) *attemptLog {
 	log := &attemptLog{
 		position: s.GetSummary().Position, baseOffset: s.GetBaseOffset(), isPending: s.IsLoadPending(),
-		sentCounts: map[lengthlog.ID]int{}, unacknowledgedCounts: map[lengthlog.ID]int{},
 	}
 	log.background, log.cancel = context.WithCancel(ctx)
 	return log
@@ -54,9 +53,28 @@ func (l *attemptLog) stopAppends() {
 func (l *attemptLog) addCounts(nonce lengthlog.ID, sentCount, unacknowledgedCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.sentCounts == nil {
+		l.sentCounts, l.unacknowledgedCounts = map[lengthlog.ID]int{}, map[lengthlog.ID]int{}
+	}
 	l.sentCounts[nonce] += sentCount
 	l.unacknowledgedCounts[nonce] += unacknowledgedCount
 }
+
+// countAppend precedes an append of nonce, whose error the caller must pass to countResult.
+func (l *attemptLog) countAppend(nonce lengthlog.ID) (countResult func(error)) {
+	l.addCounts(nonce, 1, 1)
+	return func(err error) {
+		if err == nil {
+			l.addCounts(nonce, 0, -1)
+		} else if errors.Is(err, transport.ErrNoConnection) {
+			l.addCounts(nonce, -1, -1)
+		}
+	}
+}
+
+// MayHaveOfferInTransit reports whether this session has sent a mergeable entry in an append that is neither acknowledged
+// nor among the records read so far.
+func (s *Server) MayHaveOfferInTransit() bool { return s.mayHaveLostAttempt(&s.offerLog) }
 
 // runAppend returns the result of send, the append of nonce. If ctx ends first, the append continues until stopAppends.
 func (l *attemptLog) runAppend(
@@ -68,17 +86,14 @@ func (l *attemptLog) runAppend(
 	var replies []transport.Reply
 	var err error
 	done := make(chan struct{})
-	l.addCounts(nonce, 1, 1)
+	countResult := l.countAppend(nonce)
 	l.running.Go(func() {
 		defer close(done)
 		detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer context.AfterFunc(l.background, cancel)()
-		if replies, err = send(detached); err == nil {
-			l.addCounts(nonce, 0, -1)
-		} else if errors.Is(err, transport.ErrNoConnection) {
-			l.addCounts(nonce, -1, -1)
-		}
+		replies, err = send(detached)
+		countResult(err)
 	})
 	select {
 	case <-done:

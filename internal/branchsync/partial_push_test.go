@@ -1,0 +1,42 @@
+package branchsync_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestSyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails(t *testing.T) {
+	for name, expectedErr := range map[string]error{"conflict": bkv.ErrConflict, "fast-forward only": bkv.ErrInvalid} {
+		t.Run(name, func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				owner := r.CloneThrough(NewFastLink())
+				PushCommits(t, owner, "base", 2, 1)
+				isDown := false
+				colleague := r.WithLinks(NewFastLink()).WithRequestErrors(0, func(transport.Request) error {
+					if isDown {
+						return transport.ErrNoConnection
+					}
+					return nil
+				}).OpenClone(false)
+				isDown = true
+				CommitKey(t, colleague, "gain", "2")
+				ExpectPush(t, colleague, bkv.PushPartial, bkv.ErrPartial)
+
+				commit := CommitKey(t, owner, "gain", "9")
+				options := bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: expectedErr == bkv.ErrInvalid}}
+				result, err := owner.Sync(t.Context(), options)
+				r.ExpectHeads(0, map[string]bkv.Hash{"main": commit})
+				if result.Status != bkv.PushPartial || !errors.Is(err, bkv.ErrPartial) || errors.Is(err, expectedErr) {
+					t.Errorf("the first sync = %q, %v; expected only ErrPartial", result.Status, err)
+				}
+				if _, err := owner.Sync(t.Context(), options); !errors.Is(err, expectedErr) {
+					t.Errorf("the second sync = %v, expected %v", err, expectedErr)
+				}
+			})
+		})
+	}
+}
