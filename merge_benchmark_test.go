@@ -41,7 +41,7 @@ func BenchmarkReportRenamedRows(b *testing.B) {
 
 const dailyLabCount = 36
 
-// dailyCommit is a commit in which the key of each lab holds the number of a day.
+// dailyCommit is a commit in which the key of each lab holds the number of a day, modulo a number of values.
 type dailyCommit struct {
 	hash       Hash
 	generation int64
@@ -49,7 +49,7 @@ type dailyCommit struct {
 }
 
 // writeDailyCommit writes a commit with the latest days of parents, which is the result of their merge.
-func writeDailyCommit(b *testing.B, repository *Repository, parents ...dailyCommit) (next dailyCommit) {
+func writeDailyCommit(b *testing.B, repository *Repository, valueCount int, parents ...dailyCommit) (next dailyCommit) {
 	commit := object.Commit{Generation: 1}
 	for _, parent := range parents {
 		for lab, day := range parent.days {
@@ -63,7 +63,7 @@ func writeDailyCommit(b *testing.B, repository *Repository, parents ...dailyComm
 	}
 	commit.Tree = mustReturn(tree.Apply(b.Context(), repository.objects, tree.EmptyRoot, func(yield func(tree.Entry, error) bool) {
 		for lab, day := range next.days {
-			ref, err := value.WriteBytes(repository.objects, fmt.Append(nil, day))
+			ref, err := value.WriteBytes(repository.objects, fmt.Append(nil, day%valueCount))
 			if !yield(tree.Entry{Key: fmt.Appendf(nil, "%02d", lab), Value: ref}, err) {
 				return
 			}
@@ -76,25 +76,31 @@ func writeDailyCommit(b *testing.B, repository *Repository, parents ...dailyComm
 // BenchmarkDailyMerges times an analyst's merge on day 365, in a new clone. Each day each of 36 labs merges its
 // analyst's branch and updates its own key, and each of 10 analysts merges 18 labs.
 func BenchmarkDailyMerges(b *testing.B) {
+	for _, valueCount := range []int{366, 2} {
+		b.Run(fmt.Sprint("values=", valueCount), func(b *testing.B) { runDailyMerges(b, valueCount) })
+	}
+}
+
+func runDailyMerges(b *testing.B, valueCount int) {
 	const analystCount, dayCount = 10, 365
 	ctx, source, urls := b.Context(), mustInit(b), []string{b.TempDir()}
 	mustSucceed(InitRemote(ctx, urls, RemoteOptions{}))
 	mustSucceed(source.AddRemote(ctx, DefaultRemote, urls...))
-	root, random := writeDailyCommit(b, source), rand.New(rand.NewPCG(1, 2))
+	root, random := writeDailyCommit(b, source, valueCount), rand.New(rand.NewPCG(1, 2))
 	labs, analysts := slices.Repeat([]dailyCommit{root}, dailyLabCount), slices.Repeat([]dailyCommit{root}, analystCount)
 	var parents []dailyCommit
 	for day := 1; day <= dayCount; day++ {
 		for lab := range labs {
-			labs[lab] = writeDailyCommit(b, source, labs[lab], analysts[lab%analystCount])
+			labs[lab] = writeDailyCommit(b, source, valueCount, labs[lab], analysts[lab%analystCount])
 			labs[lab].days[lab] = day
-			labs[lab] = writeDailyCommit(b, source, labs[lab])
+			labs[lab] = writeDailyCommit(b, source, valueCount, labs[lab])
 		}
 		for analyst := range analysts {
 			parents = []dailyCommit{analysts[analyst]}
 			for _, lab := range random.Perm(dailyLabCount)[:18] {
 				parents = append(parents, labs[lab])
 			}
-			analysts[analyst] = writeDailyCommit(b, source, parents...)
+			analysts[analyst] = writeDailyCommit(b, source, valueCount, parents...)
 		}
 	}
 	for index, parent := range parents {

@@ -1,15 +1,22 @@
-# TV1: ST1 remains for a key whose values recur (open)
+# TV1: ST1 remains for a key whose values recur
 
 **Found by** the third tester of the merge fixes.
 
 **How it showed.** 24 labs merged three others daily, and each set its own key to one of five values. The analyst's merge took 11.6 s on day
 11, and grew daily. Release 0.3 does that for any values.
 
-**Cause.** The shortcut of nested bases applies only to values that do not recur. The assumption that other recursions end by themselves is
-wrong while the key keeps changing.
+**Cause.** The shortcut of nested bases applied only to values that do not recur, because it gave another value than the format's fold for
+those (TN2). The assumption that other recursions end by themselves is wrong while the key keeps changing.
 
-**Fix.** None. The shortcut did cover recurring values, and then gave another value than the format's fold (TN2). A wrong merge is worse
-than a slow one, so the restriction stays. A stored result of each fold of bases would need no shortcut, and would also end GR1. That has
-not been built.
+**Fix.** If the writes of a key each descend from the one before, every fold gives the last write, whatever the values: the base of a step has
+the same last write as one of its sides. `endsWriteChain` checks that by ancestry, back to six writes before the nested bases. That is a
+proof for a key with no older write. For others it is tested, and the shortcut differs from 0.3 only if a virtual base there lacks the last of
+at least seven successive writes, and so is itself wrong. Nothing is stored, so a new clone is as fast as an old one.
 
-**Test.** `TestWorkOfDailyMergesOfRecurringValuesDoesNotGrowWithTheHistory` is the expected failure.
+**Test.** `TestWorkOfDailyMergesOfRecurringValuesDoesNotGrowWithTheHistory` was an expected failure: 980 and 3,602 reads on days 4 and 8,
+and now about 970 and 1,350. `TestChainsOfRecurringValuesMergeAsByTheFullRecursion` compares with the full recursion, for chains that follow
+concurrent writes. TN2's test fails with no older write checked, and passes from one on.
+
+**Cost.** The commits of six more writes are read. With two values, `BenchmarkDailyMerges` takes about twice as long as with a new value each day.
+
+**Not built.** A stored result for each fold leaves the first merge of each new clone to fold the whole history.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -14,5 +13,5 @@ func TestWorkOfDailyMergesOfRecurringValuesDoesNotGrowWithTheHistory(t *testing.
 	err := history.checkConstantWork(8, func(_ object.Hash, labIndex int) contents {
 		return contents{fmt.Sprint("lab/", labIndex): fmt.Sprint(history.day % 2)}
 	})
-	knownissue.ExpectFailure(t, "TV1", "the work grows with the history", err)
+	history.check(err)
 }

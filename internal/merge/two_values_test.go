@@ -18,21 +18,37 @@ var (
 // Equal writes and reverts make a merge's value depend on the order of earlier merges. The history is made, and each
 // merge repeated, with maxProjectedKeyCount 0, which recurses to the first commit as releases 0.1 to 0.3 do.
 func TestKeysWithTwoValuesMergeAsByTheFullRecursion(t *testing.T) {
-	const keyCount, dayCount = 200, 7
+	compareWithFullRecursion(t, *twoValueCount, 7, 7)
+}
+
+// From the third day on, only one lab writes each key, so its later writes form a chain.
+func TestChainsOfRecurringValuesMergeAsByTheFullRecursion(t *testing.T) {
+	compareWithFullRecursion(t, *twoValueCount/9, 3, 13)
+}
+
+// compareWithFullRecursion lets any lab write any key on the first sharedDayCount days.
+func compareWithFullRecursion(t *testing.T, historyCount uint64, sharedDayCount, dayCount int) {
+	const keyCount = 200
 	defaultCount := maxProjectedKeyCount
 	defer func() { maxProjectedKeyCount = defaultCount }()
 	mergeCount := 0
-	for seed := range *twoValueCount {
+	for seed := range historyCount {
 		random, f, initial := rand.New(rand.NewPCG(seed, 3)), newFixture(t), contents{}
 		for index := range keyCount {
 			initial[fmt.Sprint(index)] = "0"
 		}
 		heads := slices.Repeat([]object.Hash{f.addCommit(initial)}, 3+random.IntN(3))
-		for range dayCount {
+		for day := range dayCount {
 			for index := range heads {
 				edits := contents{}
 				for range keyCount / (3 + 3*(seed%3)) {
 					edits[fmt.Sprint(random.IntN(keyCount))] = fmt.Sprint(random.IntN(*valueCount))
+				}
+				if day >= sharedDayCount {
+					clear(edits)
+					for key := index; key < keyCount; key += len(heads) {
+						edits[fmt.Sprint(key)] = fmt.Sprint((day + random.IntN(8)/7) % *valueCount)
+					}
 				}
 				heads[index] = f.addCommit(edits, heads[index])
 			}
