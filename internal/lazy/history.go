@@ -93,7 +93,8 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 			err = object.ErrMissing // a root commit can lie behind any known head
 		}
 	}
-	if errors.Is(err, object.ErrMissing) {
+	// The deferred history of known may have an incomplete commit, which no push can send.
+	if errors.Is(err, object.ErrMissing) || slices.ContainsFunc(added, s.Graph.GetLosses().IsIncomplete) {
 		return true, nil
 	}
 	return false, err

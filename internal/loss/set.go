@@ -148,6 +148,17 @@ func (s *Set) IsEmpty() bool { return s.CountEntries() == 0 }
 // IsLost reports whether the loss of the object hash has been accepted. A copy of it may have been found since.
 func (s *Set) IsLost(hash object.Hash) bool { return s.Contains(Entry{Object: hash}) }
 
+// IsIncomplete reports whether commit is lost, or is stored without its lost objects.
+func (s *Set) IsIncomplete(commit object.Hash) bool {
+	return s.IsLost(commit) || s.Contains(Entry{Commit: commit})
+}
+
+// MayLack reports whether the closure check of commit may lack the object hash. A concurrent walk ends at any of the lost
+// nodes, so an incomplete commit may lack any lost object.
+func (s *Set) MayLack(commit, hash object.Hash) bool {
+	return s.Contains(Entry{Commit: commit, Object: hash}) || (s.Contains(Entry{Commit: commit}) && s.IsLost(hash))
+}
+
 // SelectUnaccepted returns those of hashes for which IsLost returns false.
 func (s *Set) SelectUnaccepted(hashes []object.Hash) []object.Hash {
 	return slices.DeleteFunc(slices.Clone(hashes), s.IsLost)

@@ -327,18 +327,20 @@ func TestAcceptedLossOfATreeNodeKeepsTheKeysOfTheOtherNodes(t *testing.T) {
 	}
 }
 
-func TestBranchKeepsAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T) {
+func TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab := servers.CloneFrom()
-	head := commitVersions(t, lab, "first", "lost")
-	ExpectPush(t, lab, bkv.PushSaved, nil)
+	parent, head := commitVersions(t, lab, "first"), commitVersions(t, lab, "lost")
+	MustReturn(lab.CreateTag(t.Context(), "v1", "main"))
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true}))
 	MustSucceed(SwitchTo(t.Context(), lab, "experiment"))
 	commitVersions(t, lab, "later")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	corruptVersion(servers, "lost", 0, 1)
 
 	acceptLoss(servers)
-	ExpectRevision(t, servers.CloneLazily(), "origin/main", head)
+	ExpectRevision(t, servers.CloneLazily(), "origin/main", parent)
+	ExpectRevision(t, servers.CloneLazily(), "v1", head)
 }
 
 func TestFullCloneAfterTheAcceptedLossOfAnAncestor(t *testing.T) {

@@ -301,15 +301,27 @@ func inferParents(lost *inventoryCommit) []*inventoryCommit {
 
 // listAncestors returns heads and their ancestors, each after its parents. It ends at the lost commits.
 func (v *commitInventory) listAncestors(ctx context.Context, heads []*inventoryCommit) ([]*inventoryCommit, error) {
-	return v.walkAncestors(ctx, heads, false)
+	return v.walkAncestors(ctx, heads, func(*inventoryCommit) []*inventoryCommit { return nil })
 }
 
 // listInferredAncestors is listAncestors, and continues with the inferred parents of a lost commit.
 func (v *commitInventory) listInferredAncestors(ctx context.Context, heads []*inventoryCommit) ([]*inventoryCommit, error) {
-	return v.walkAncestors(ctx, heads, true)
+	return v.walkAncestors(ctx, heads, func(lost *inventoryCommit) []*inventoryCommit { return lost.parents })
 }
 
-func (v *commitInventory) walkAncestors(ctx context.Context, heads []*inventoryCommit, followsLost bool,
+// listNeededAncestors is listAncestors, and crosses the accepted gaps as a clone does.
+func (v *commitInventory) listNeededAncestors(ctx context.Context, heads []*inventoryCommit) ([]*inventoryCommit, error) {
+	return v.walkAncestors(ctx, heads, func(lost *inventoryCommit) (ancestors []*inventoryCommit) {
+		gap, _ := v.step.lossList.FindGap(lost.hash)
+		for _, hash := range gap.Ancestors {
+			ancestors = append(ancestors, v.getCommit(hash))
+		}
+		return ancestors
+	})
+}
+
+func (v *commitInventory) walkAncestors(ctx context.Context, heads []*inventoryCommit,
+	listLostParents func(*inventoryCommit) []*inventoryCommit,
 ) (ancestors []*inventoryCommit, err error) {
 	isListed := map[*inventoryCommit]bool{} // false while the parents of the commit are on the stack
 	for stack := slices.Clone(heads); len(stack) > 0; {
@@ -328,8 +340,12 @@ func (v *commitInventory) walkAncestors(ctx context.Context, heads []*inventoryC
 		if err := v.resolveParents(ctx, commit); err != nil {
 			return nil, err
 		}
-		for _, parent := range commit.parents {
-			if _, isExpanded := isListed[parent]; !isExpanded && (followsLost || !commit.isLost()) {
+		parents := commit.parents
+		if commit.isLost() {
+			parents = listLostParents(commit)
+		}
+		for _, parent := range parents {
+			if _, isExpanded := isListed[parent]; !isExpanded {
 				stack = append(stack, parent)
 			}
 		}

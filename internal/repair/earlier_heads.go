@@ -51,7 +51,7 @@ func (s *step) listEarlierHeads(ctx context.Context, r *replica) (candidates []c
 		}
 	}
 	known, err := s.listKnownHeads(ctx, r)
-	if err == nil && !r.wasStale {
+	if err == nil {
 		known, err = s.rewriteDiscardedHeads(ctx, r, known)
 	}
 	return append(candidates, known...), err
@@ -135,7 +135,7 @@ func (s *step) ignoreDiscardedHeads(ctx context.Context, r *replica) error {
 			return err
 		}
 		for _, head := range r.listLostHeads() {
-			if fates[head] == headDiscarded || (s.lossList.IsDiscarded(head.Name, head.Commit) && !r.isPeerHead(head)) {
+			if fates[head] == headDiscarded || (!s.acceptsLoss && s.lossList.IsDiscarded(head.Name, head.Commit) && !r.isPeerHead(head)) {
 				delete(r.lostHeads, head)
 				s.result.Superseded = append(s.result.Superseded, head)
 			}

@@ -100,7 +100,7 @@ func (v *commitInventory) readParentsFromUpload(ctx context.Context, lost *inven
 ) (parents []*inventoryCommit, witness object.Hash, err error) {
 	members, err := v.readMembers(ctx, upload)
 	isOtherLost := func(commit *inventoryCommit) bool { return commit != lost && commit.isLost() }
-	wasRebuilt := v.step.acceptedLosses[getIncompleteCommitID(lost.hash)] // its links need not be its parents
+	wasRebuilt := v.step.lossList.Contains(loss.Entry{Commit: lost.hash}) // its links need not be its parents
 	if err != nil || wasRebuilt || !slices.Contains(members, lost) || slices.ContainsFunc(members, isOtherLost) {
 		return nil, witness, err
 	}

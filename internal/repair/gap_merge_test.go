@@ -86,7 +86,7 @@ func TestPushOfADiscardedHeadNeedsItsLostValue(t *testing.T) {
 		acceptLoss(servers)
 
 		expected := "earlier"
-		if _, err := lab.Push(ctx, bkv.PushOptions{}); isLazy != errors.Is(err, bkv.ErrCorrupt) {
+		if _, err := reopenClone(servers, lab).Push(ctx, bkv.PushOptions{}); isLazy != errors.Is(err, bkv.ErrCorrupt) {
 			t.Errorf("Push = %v, expected ErrCorrupt only without the lost value", err)
 		} else if isLazy {
 			expected = "intact"

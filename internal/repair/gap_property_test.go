@@ -51,6 +51,9 @@ func expectWorkingLab(t *testing.T, lab *bkv.Repository, branch string) {
 	if _, err := lab.Sync(ctx, bkv.SyncOptions{}); err != nil {
 		t.Fatalf("%s: Sync = %v", branch, err)
 	}
+	if result, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err != nil && !strings.Contains(err.Error(), "only problems are accepted") {
+		t.Errorf("%s: VerifyRemote = %+v, %v", branch, result.Problems, err)
+	}
 	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
 		t.Errorf("%s: the status is not saved, with the lost servers %v", branch, status.LostServers)
 	}

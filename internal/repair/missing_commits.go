@@ -33,15 +33,15 @@ func (s *step) classifyMissing(ctx context.Context, r *replica) error {
 	if err := s.retryMissing(ctx, r); err != nil {
 		return err
 	}
-	ancestors, err := inventory.listAncestors(ctx, inventory.listHeads(r))
-	if err != nil {
-		return err
-	}
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return err
 	}
+	ancestors, err := inventory.listNeededAncestors(ctx, inventory.listHeads(r))
+	if err != nil {
+		return err
+	}
 	ancestors = slices.DeleteFunc(ancestors, func(commit *inventoryCommit) bool {
-		return commit.isLost() && s.acceptedLosses[getLostObjectID(commit.hash)]
+		return commit.isLost() && s.lossList.IsLost(commit.hash)
 	})
 	cursor := &r.scrub
 	if cursor.HasMoreMissing {

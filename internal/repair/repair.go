@@ -118,7 +118,7 @@ func Run(ctx context.Context, session *mirror.Session, options Options) (Result,
 	session.RequireReplayForTruncation()
 	defer beginRepair(session)()
 	s := newStep(session, options.Mode, options.Tracked, 0)
-	s.savedHeads = options.SavedHeads
+	s.savedHeads, s.acceptsLoss = options.SavedHeads, options.AcceptsLoss
 	err := s.runWithRestarts(ctx)
 	if err == nil && len(s.result.Problems) > 0 {
 		err = s.reportLostTargets(ctx)

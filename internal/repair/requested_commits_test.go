@@ -35,6 +35,13 @@ func saveMergeOfLeader(t *testing.T, servers *Remote, winner *bkv.Repository, is
 	return leader
 }
 
+// reopenClone returns a new handle of clone. A handle caches the slices that it has read.
+func reopenClone(servers *Remote, clone *bkv.Repository) *bkv.Repository {
+	reopened := MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(clone)), servers.Options))
+	servers.T.Cleanup(func() { MustSucceed(reopened.Close()) })
+	return reopened
+}
+
 // loseMergeOfLeader restores both servers to before a merge of leader, which the lazy clone lab has pulled and built on.
 // expected has the saved values of main.
 func loseMergeOfLeader(t *testing.T, servers *Remote, isLeaderLazy bool) (operator, lab, leader *bkv.Repository, expected map[string]string) {
@@ -55,12 +62,7 @@ func loseMergeOfLeader(t *testing.T, servers *Remote, isLeaderLazy bool) (operat
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 	expected = ReadAllValues(t, servers.CloneFrom(), "main")
 	restoreBackups()
-	reopenClone := func(clone *bkv.Repository) *bkv.Repository { // a handle caches the slices that it has read
-		reopened := MustReturn(bkv.Open(filepath.Dir(GetStoreDirectory(clone)), servers.Options))
-		t.Cleanup(func() { MustSucceed(reopened.Close()) })
-		return reopened
-	}
-	return operator, reopenClone(lab), reopenClone(leader), expected
+	return operator, reopenClone(servers, lab), reopenClone(servers, leader), expected
 }
 
 // Only the leader has the tree nodes of its merge, and only the other lab has a remote branch that reaches the merge.
@@ -112,4 +114,8 @@ func TestCommitBeforeTheMergeOfALostLeaderIsRestored(t *testing.T) {
 	if failure != nil {
 		t.Error(failure)
 	}
+
+	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+	ExpectValue(t, servers.CloneFrom(), "main", "a/0000-later", "later")
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 }

@@ -183,7 +183,6 @@ func (w *world) repairManually() {
 	if err != nil {
 		w.countEvent("recovery: loss accepted")
 		w.waitForExit(w.startCommand(clones[0], "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
-		w.waitForExit(w.startCommand(clones[0], "maintenance step", runUpkeepStep)) // copies the refs that have moved back
 	}
 	err = w.findDefect(clones[0])
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)

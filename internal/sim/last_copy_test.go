@@ -40,7 +40,7 @@ func runLastCopySchedule(w *world) {
 	if w.drawBool(0.4) {
 		w.checkLostRecordEnd(operator, recordLength)
 	} else {
-		w.checkAcceptedLoss(operator)
+		w.checkClonesAfterAcceptedLoss(labs, w.checkAcceptedLoss(operator))
 	}
 }
 
@@ -116,8 +116,9 @@ func listStoredRecords(d disk) (records []storedRecord) {
 	return records
 }
 
-// checkAcceptedLoss destroys every record of a few objects, and requires that --accept-loss keeps each intact commit.
-func (w *world) checkAcceptedLoss(operator *client) {
+// checkAcceptedLoss destroys every record of a few objects, and requires that --accept-loss keeps each intact commit. It
+// returns those.
+func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 	w.countEvent("fault: objects lost on every server")
 	heads, records := w.servers[0].getDurableRefs(), listStoredRecords(w.servers[0].disk)
 	isLost := map[object.Hash]bool{}
@@ -144,7 +145,7 @@ func (w *world) checkAcceptedLoss(operator *client) {
 	w.stopFaults()
 	p := w.waitForExit(w.startCommand(operator, "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
 	w.require(p.err == nil, "accepted loss: the repair fails: %v", p.err)
-	intact := w.listIntactCommits(heads, isLost)
+	intact = w.listIntactCommits(heads, isLost)
 	for index, s := range w.servers {
 		w.checkSavedBytes(s, saved[index])
 		hasRecord := map[object.Hash]bool{}
@@ -162,6 +163,7 @@ func (w *world) checkAcceptedLoss(operator *client) {
 				"accepted loss: %s on server%d has moved from its intact commit", name, index)
 		}
 	}
+	return intact
 }
 
 // walkCommits returns heads and those of their ancestors to which the commits that isReadable accepts lead.

@@ -2,13 +2,47 @@ package tracking
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
+
+// ListDiscardedHeads returns the heads that keepDiscardedHead has kept. The clone may have values of those that the clone
+// which has accepted their loss lacked.
+func (s *Session) ListDiscardedHeads() ([]remote.Head, error) {
+	state, err := s.Store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(keptHeads.listHeads(state, s.RemoteName), func(head remote.Head) bool {
+		return !s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit)
+	}), nil
+}
+
+// explainDiscardedHeads adds advice to err, the failure of a push of heads, if one of them has built on a discarded commit.
+func (s *Session) explainDiscardedHeads(ctx context.Context, heads []remote.Head, err error) error {
+	if !isObjectLost(err) {
+		return err
+	}
+	entries, _ := s.Store.Graph.GetLosses().ListEntries() // without them, err gets no advice
+	for _, entry := range entries {
+		for _, head := range heads {
+			if entry.Ref != head.Name {
+				continue
+			}
+			if isAncestor, _ := s.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), entry.Commit, head.Commit); isAncestor {
+				return fmt.Errorf("%s includes commit %.12s, which `bkv repair --accept-loss` has discarded; keep it under another name, "+
+					"start it again from its remote branch, and cherry-pick the later commits: %w", head.Name, entry.Commit, err)
+			}
+		}
+	}
+	return err
+}
 
 // keepDiscardedHead moves head, whose loss has been accepted, to keptHeads. The servers may also lack ancestors that only this
 // clone can restore, so each newest complete one becomes a pending recovered branch.
@@ -23,7 +57,8 @@ func (r *recovery) keepDiscardedHead(ctx context.Context, head fetch.MissingHead
 		recovered := remote.Head{Name: remote.GetRecoveredName(remote.Head{Name: head.Name, Commit: tip}), Commit: tip}
 		updates, r.recoveredNames = append(updates, pendingHeads.addHead(r.RemoteName, recovered)), append(r.recoveredNames, recovered.Name)
 	}
-	r.warnOfHead(head, "that loss has been accepted, and this clone keeps it as "+kept.Name)
+	r.warnOfHead(head, "that loss has been accepted, and this clone keeps it as "+kept.Name+
+		"; `bkv repair --accept-loss` in this clone restores what only it has")
 	return r.Store.UpdateRefs(updates)
 }
 

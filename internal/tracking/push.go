@@ -27,6 +27,7 @@ func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, 
 	keepDroppedHeads := s.watchSavedHeads(request.Tracked)
 	result, err := push.Run(ctx, s.Servers, request)
 	keepDroppedHeads()
+	err = s.explainDiscardedHeads(ctx, request.Heads, err)
 	if result.Status == push.Refused || result.Status == push.Unknown {
 		return result, err
 	}

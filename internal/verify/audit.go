@@ -27,6 +27,8 @@ type audit struct {
 	problems    []remote.Problem
 	// unreached are those of problems on which no ref depends.
 	unreached []remote.Problem
+	// accepted are the further problems, which no repair reports, as their loss has been accepted.
+	accepted []remote.Problem
 }
 
 // checkServer checks as much of a server as can be read. It returns the loss or the failure that makes it unusable.

@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/closure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -40,6 +41,9 @@ type contentAudit struct {
 	unheld []remote.Link
 	// causes says why a commit has not passed.
 	causes map[lengthlog.ID][]remote.Problem
+	// losses are the server's accepted losses. lostObjects has those of each commit that has passed only because of them.
+	losses      *loss.Set
+	lostObjects map[lengthlog.ID][]object.Hash
 
 	mutex                   sync.Mutex
 	corrupt                 map[lengthlog.Slice][]remote.Problem
@@ -56,12 +60,16 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 		return err
 	}
 	defer metadata.remove()
+	entries, _, err := a.server.ReadLosses(ctx, 0)
+	if err != nil {
+		return err
+	}
 	a.tables = lengthlog.NewTables()
 	content := &contentAudit{
 		audit: a, metadata: metadata, hasEntry: map[lengthlog.ID]bool{}, isHeld: map[lengthlog.ID]bool{},
 		causes: map[lengthlog.ID][]remote.Problem{}, corrupt: map[lengthlog.Slice][]remote.Problem{},
 		lostHeaders: map[lengthlog.Slice]bool{}, isReplaced: map[lengthlog.Slice]bool{}, isListed: map[lengthlog.Slice]bool{},
-		deltaChecker: fetch.NewDeltaChecker(a.session, metadata),
+		deltaChecker: fetch.NewDeltaChecker(a.session, metadata), losses: loss.NewSet(entries...), lostObjects: map[lengthlog.ID][]object.Hash{},
 	}
 	for {
 		records, err := closure.ReadBatch(ctx, a.server, a.replayed, endOffset, auditBatchSize)
@@ -182,8 +190,13 @@ func (a *contentAudit) checkUploads(ctx context.Context, checks []*closure.Check
 	for _, check := range checks {
 		sliceProblems := a.listSliceProblems(check.Info.ListSlices()...)
 		gapProblems := map[object.Hash][]remote.Problem{}
+		lostObjects := map[object.Hash][]object.Hash{}
 		for _, next := range check.Gaps {
-			gapProblems[next.Commit] = append(gapProblems[next.Commit], next.GetProblem())
+			if a.losses.MayLack(next.Commit, next.Hash) {
+				lostObjects[next.Commit] = append(lostObjects[next.Commit], next.Hash)
+			} else {
+				gapProblems[next.Commit] = append(gapProblems[next.Commit], next.GetProblem())
+			}
 		}
 		for _, commit := range check.Commits {
 			switch id := remote.GetCommitID(commit); {
@@ -191,8 +204,11 @@ func (a *contentAudit) checkUploads(ctx context.Context, checks []*closure.Check
 				a.causes[id] = sliceProblems
 			case len(gapProblems[commit]) > 0:
 				a.causes[id] = gapProblems[commit]
-			default:
+			case len(lostObjects[commit]) == 0:
 				a.isHeld[id] = true
+				delete(a.lostObjects, id)
+			case !a.isHeld[id]:
+				a.isHeld[id], a.lostObjects[id] = true, lostObjects[commit]
 			}
 		}
 	}
@@ -226,6 +242,7 @@ func (a *contentAudit) reportUnheldAncestors(ctx context.Context) error {
 	}
 	isVisited, isReported := map[lengthlog.ID]bool{}, map[remote.Problem]bool{}
 	var problems []remote.Problem
+	var accepted []object.Hash
 	for ; len(queue) > 0; queue = queue[1:] {
 		hash, id := queue[0], remote.GetCommitID(queue[0])
 		if isVisited[id] {
@@ -236,8 +253,12 @@ func (a *contentAudit) reportUnheldAncestors(ctx context.Context) error {
 			queue = append(queue, commit.Parents...)
 		} else if !remote.IsUnavailable(err) {
 			return err
+		} else if gap, isGap := a.losses.FindGap(hash); isGap {
+			queue = append(queue, gap.Ancestors...)
+			accepted = append(accepted, hash)
+			continue
 		}
-		if a.isHeld[id] {
+		if accepted = append(accepted, a.lostObjects[id]...); a.isHeld[id] {
 			continue
 		}
 		if len(a.causes[id]) == 0 {
@@ -251,5 +272,8 @@ func (a *contentAudit) reportUnheldAncestors(ctx context.Context) error {
 		}
 	}
 	a.commitCount, a.problems = int64(len(isVisited)), removeRepeatedObjects(problems)
+	for _, hash := range sliceutil.RemoveDuplicates(accepted) {
+		a.accepted = append(a.accepted, remote.Problem{Object: hash, Message: fmt.Sprintf("object %s is missing, and its loss has been accepted", hash)})
+	}
 	return context.Cause(ctx)
 }

@@ -77,6 +77,7 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 
 	var intact []*remote.Server
 	var unchecked []error
+	var accepted []mirror.Problem
 	for index, loaded := range servers {
 		var loss *remote.LossError
 		switch {
@@ -100,6 +101,9 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 		for _, problem := range audits[index].problems {
 			result.Problems = append(result.Problems, mirror.Problem{URL: loaded.Server.URL, Problem: problem})
 		}
+		for _, problem := range audits[index].accepted {
+			accepted = append(accepted, mirror.Problem{URL: loaded.Server.URL, Problem: problem})
+		}
 	}
 	if len(intact) == len(servers) {
 		result.Comparison, err = compareIntactServers(ctx, intact, options)
@@ -108,9 +112,13 @@ func verifyOnce(ctx context.Context, session *mirror.Session, options Options) (
 			return addLostHeads(result, intact[0].URL, lost)
 		}
 	}
+	result.Problems = append(result.Problems, accepted...)
 	switch {
-	case len(result.Problems) > 0:
+	case len(result.Problems) > len(accepted):
 		return result, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all; run `bkv repair`", len(result.Problems))
+	case len(accepted) > 0:
+		return result, failure.Errorf(failure.ErrCorrupt, "the only problems are accepted losses, %d in all; "+
+			"`bkv repair` in a clone that has those objects restores them", len(accepted))
 	case err != nil || len(intact) == 0:
 		return result, cmp.Or(err, errors.Join(unchecked...))
 	case len(unchecked) > 0:

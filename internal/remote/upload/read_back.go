@@ -177,8 +177,8 @@ func (r ReadBack) CompleteCommits(ctx context.Context, ranges []remote.CommitRan
 		err = r.sendObjects(ctx, unreadable)
 	}
 	if remote.IsUnavailable(err) { // nothing can complete the commits, so an administrator must decide
-		if isAccepted, markerErr := r.Server.HasLossMarker(ctx, remote.AcceptedLossMarker); isAccepted || markerErr != nil {
-			err = markerErr
+		if isAccepted, listErr := r.isLossAccepted(ctx, commits, unreadable); isAccepted || listErr != nil {
+			err = listErr
 		}
 	}
 	if err == nil && !isIntact {
@@ -190,6 +190,23 @@ func (r ReadBack) CompleteCommits(ctx context.Context, ranges []remote.CommitRan
 		r.Server.State.RecordVerified(commits)
 	}
 	return err
+}
+
+// isLossAccepted reports whether the server lists each of unreadable that the clone cannot read either. Without any, the walk
+// of commits has failed, and the server must list one of those.
+func (r ReadBack) isLossAccepted(ctx context.Context, commits, unreadable []object.Hash) (bool, error) {
+	losses := r.Local.Graph.GetLosses()
+	entries, _, err := r.Server.ReadLosses(ctx, 0)
+	if err == nil {
+		err = losses.Add(entries...)
+	}
+	if err != nil || len(unreadable) == 0 {
+		return err == nil && slices.ContainsFunc(commits, losses.IsIncomplete), err
+	}
+	return !slices.ContainsFunc(losses.SelectUnaccepted(unreadable), func(hash object.Hash) bool {
+		_, err := r.Local.Store.AppendRecord(nil, hash)
+		return err != nil
+	}), nil
 }
 
 // sendObjects commits hashes on the server. It fails with failure.ErrCorrupt if the clone cannot get one of them.
