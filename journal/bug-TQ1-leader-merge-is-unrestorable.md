@@ -1,4 +1,4 @@
-# TQ1: no repair restored a leader's merge, or the commits after it (partly open)
+# TQ1: no repair restored a leader's merge, or the commits after it
 
 **Found by** a tester, with a recorded load of racing syncs and restores of both servers.
 
@@ -17,8 +17,8 @@ stale servers or ones in service. The script passes. A variant in which the lead
 
 **Cost.** One more read on each server for each `repair`. The leader's clone must run `repair` after the clone that needs the merge.
 
-**Still open.** Nothing recomputes the merge if the leader's clone is gone. If a third clone then accepts the loss, the lazy clone's commits stay
-in that clone alone, even those before the merge, and its `sync` exits 8.
-`TestKnownIssueCommitBeforeTheMergeOfALostLeaderIsNotRestored` is the expected failure.
+**Without the leader's clone,** nothing recomputes the merge, and its loss must be accepted. If a third clone does that, the lazy clone's next fetch
+pushes its complete commits to a recovered branch, and `repair --accept-loss` there restores the later ones. Its `sync` then works.
+`TestCommitBeforeTheMergeOfALostLeaderIsRestored` was the expected failure.
 
 **Tried.** Requesting only the first commit that fails took another round of repairs for each commit, and a round could end without progress.

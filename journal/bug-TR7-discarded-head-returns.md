@@ -6,6 +6,8 @@
 
 **Cause.** That commit stays on the servers, so any clone can push it back without its objects.
 
-**Fix.** The branch stays at such a head, and repair.md says so. Reading the lost value exits 8 until it is overwritten.
+**Fix.** That of TS7.
 
-**Test.** `TestBranchKeepsAnIncompleteHeadFromWhichAnotherBranchDescends`. The script still exits 1, as it expects the branch to move back.
+**Test.** `TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends`. The script passes.
+
+**Tried.** Leaving the branch at such a head missed the earlier heads (TS7). The test required that, and now requires the move.

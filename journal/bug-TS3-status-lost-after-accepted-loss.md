@@ -10,6 +10,4 @@ exited 8 for ever, and each command tried to push it back.
 **Fix.** A download that finds only corrupt copies, although every server has answered, returns `fetch.ErrNoIntactCopy`. The clone treats that
 like a missing object, and keeps the head under `kept/`. A corrupt local object and an unreachable server still leave it pending.
 
-**Test.** `TestRepairInALazyCloneEndsTheReportOfADiscardedCorruptHead` failed before the fix, and the script now passes.
-
-**Cost.** The first fetch that finds the loss exits 8, as it does for a missing object.
+**Test.** `TestFetchInALazyCloneEndsTheReportOfADiscardedCorruptHead` failed before the fix, and the script now passes.

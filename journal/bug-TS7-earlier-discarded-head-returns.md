@@ -1,20 +1,18 @@
-# TS7: a lab's `sync` moves `main` to a discarded head with a lost value (open)
+# TS7: a lab's `sync` moves `main` to a discarded head with a lost value
 
-**Found by** the second tester of the repair fixes. It is a case that the fix of TR7 misses. A `sync` of 0.3 pushes back no other branch, so this
-is a regression of the fix of O18. No further data is lost.
+**Found by** the second tester of the repair fixes.
 
-**Steps.**
+**How it showed.** `--accept-loss` moved `main` back past two heads. A lab whose branch descended from the earlier one pushed that back to `main`,
+where `get` then exited 8. A `repair` in that lab did the same.
 
-1. Save two commits on `main`, I and then J, that each replace the key `gain`. Between them, make a lazy clone, and sync a branch of it that overwrites `gain`.
-2. Corrupt the values of I and J on both servers, and run `repair --accept-loss` in a new lazy clone. `main` moves to before I, and `get gain` works.
-3. Sync the lab's branch again.
+**Cause.** The lab's branch keeps the commit on the servers, so moving `main` there needed no object.
 
-**How it showed.** The sync exits 0, and says that it has pushed I back. `get gain` on `main` then exits 8, in 3 of 3 runs. Another `--accept-loss` leaves that
-so. If the operator's `origin/main` is I, the first `--accept-loss` pushes it back itself.
+**Fix.** The list of accepted losses (KB12) names the commits that each ref has discarded. A push or a repair sends such a commit whole, whichever
+ref keeps it. A clone that lacks the lost objects keeps the head under `kept/`, with a warning.
 
-**Cause.** The lab's branch keeps I on the servers, so pushing it back needs no object. `chooseHeads` keeps a branch at such a commit only if that is its current
-head, and `RestoreLostHeads` does not ask the length record whether a head was discarded.
+**Test.** `TestSyncDoesNotPushBackAnEarlierDiscardedHead` was the expected failure. `TestPushOfADiscardedHeadNeedsItsLostValue` and
+`TestRepairDoesNotRestoreAnEarlierDiscardedHead` cover the other ways. The script passes.
 
-**Fix.** None was attempted, for lack of time. A fetch could keep a discarded head under `kept/`. Meanwhile, commit the lost keys again on `main`.
+**Changed tests.** The test of TS3 required exit 8 from the first fetch, and a `repair`. It now requires that the fetch alone keeps the head and ends the report.
 
-**Test.** `TestKnownIssueSyncPushesBackAnEarlierDiscardedHead` is the expected failure.
+**Cost.** A lazy clone whose own branch includes a discarded commit must start that branch again.

@@ -1,12 +1,11 @@
-# TY1: TS2 remains after an earlier restore of both servers (open)
+# TY1: TS2 remains after an earlier restore of both servers
 
 **Found by** the third tester of repair.
 
-**How it showed.** Each `sync` of an intact branch exited 8, although its commits arrived. `repair --accept-loss` in that clone ends it.
-Release 0.3 exits 0.
+**How it showed.** Each `sync` of an intact branch exited 8, although its commits arrived.
 
-**Cause.** No length record has the clone's head of `main`, and the recovered branch that retains it is named after another ref.
+**Cause.** No length record had the clone's head of `main`, and the recovered branch that retained it was named after another ref.
 
-**Fix.** None was attempted.
+**Fix.** That of KB12, which needs neither.
 
-**Test.** `TestKnownIssueSyncFailsAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor` is the expected failure.
+**Test.** `TestSyncAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor` was the expected failure. The script passes.

@@ -1,11 +1,11 @@
-# TY3: `status` reports an intact branch as not saved after an accepted loss (open)
+# TY3: `status` reports an intact branch as not saved after an accepted loss
 
 **Found by** the third tester of repair.
 
-**How it showed.** After one `fetch` in a full clone, `status` said that data was lost, until a `repair`. Release 0.3 does not.
+**How it showed.** After one `fetch` in a full clone, `status` said that data was lost, until a `repair`.
 
-**Cause.** By reading, `checkRepaired` consults the accepted losses only for a finding of an earlier epoch.
+**Cause.** The failed download was stored as a finding of the current epoch, which only a later epoch could clear.
 
-**Fix.** None was attempted.
+**Fix.** That of KB12. Neither a download nor `verify` stores a finding for a listed object.
 
-**Test.** `TestKnownIssueStatusReportsAnAcceptedLossOfAnotherBranchAsUnsaved` is the expected failure.
+**Test.** `TestStatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor` was the expected failure. The script passes.

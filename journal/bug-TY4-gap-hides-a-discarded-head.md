@@ -9,6 +9,3 @@
 **Fix.** That guess is deleted.
 
 **Test.** `TestLostCommitOfTheOtherParentHidesNoDiscardedHead` was an expected failure before the fix. The tester's script passes.
-
-**Cost.** TS2 remains if the accepted loss also moved the branch back, and created no recovered branch. Two cases of its test became
-expected failures.

@@ -1,11 +1,12 @@
-# TY5: an older clone cannot push a new branch after an accepted loss (open)
+# TY5: an older clone cannot push a new branch after an accepted loss
 
 **Found by** the third tester of repair.
 
-**How it showed.** `push` exited 8 until a `fetch`. Release 0.3 fails after that too.
+**How it showed.** `push` exited 8 until a `fetch`.
 
-**Cause.** By reading, `replaceClosureSlices` compares the known ref of `main` with its head, and returns the error at the lost commit.
+**Cause.** The push compared its known head of `main` with the server's, and failed at the lost commit or at a link to its slice.
 
-**Fix.** None was attempted. The plan could drop that known ref, and send more.
+**Fix.** That of KB12. The comparison also ignores a corrupt slice whose commits it does not need.
 
-**Test.** `TestKnownIssueNewBranchCannotBePushedAfterTheAcceptedLossOfAnotherBranchsAncestor` is the expected failure.
+**Test.** `TestNewBranchIsPushedAfterTheAcceptedLossOfAnotherBranchsAncestor` was the expected failure.
+`TestNewBranchIsPushedAfterTheAcceptedLossOfAPack` has the script's case. The script passes.
