@@ -94,7 +94,7 @@ func (r *Repository) prepareRef(ctx context.Context, namespace, name, revision s
 	if err := r.checkNameUnused(namespace, name); err != nil {
 		return Ref{}, err
 	}
-	commit, err := r.Resolve(ctx, revision)
+	commit, err := r.resolveRevision(ctx, revision, true)
 	return Ref{Name: name, Commit: commit}, err
 }
 

@@ -30,11 +30,13 @@ type Change struct {
 // Diff yields the keys that start with prefix and differ between two revisions, in byte order.
 // Either revision may be Staged. The cost follows the size of the difference. An error ends the sequence.
 func (r *Repository) Diff(ctx context.Context, oldRevision, newRevision, prefix string) iter.Seq2[Change, error] {
-	roots, err := r.readRoots(ctx, oldRevision, newRevision)
-	if err != nil {
-		return pipeline.Fail[Change](err)
-	}
-	return r.diffTrees(ctx, roots[0], roots[1], prefix)
+	return listAtRevision(ctx, func(ctx context.Context) iter.Seq2[Change, error] {
+		roots, err := r.readRoots(ctx, oldRevision, newRevision)
+		if err != nil {
+			return pipeline.Fail[Change](err)
+		}
+		return r.diffTrees(ctx, roots[0], roots[1], prefix)
+	})
 }
 
 // DiffCommit is Diff from the first parent of commit, or from no keys if it has no parent, to commit.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cuvela/bkv/internal/knownissue"
@@ -62,6 +63,15 @@ func TestPrivateInputFileClosesRepository(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFileWithOnlyAWritableMappingIsUnfinished(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "0.9"})}
+	file := mustReturn(os.OpenFile(filepath.Join(w.path, "gain"), os.O_RDWR, 0))
+	mapping := mustReturn(syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_WRITE, syscall.MAP_SHARED))
+	mustSucceed(file.Close())
+	w.importFiles(ImportOptions{}, "gain:changing")
+	mustSucceed(syscall.Munmap(mapping))
 }
 
 // A program that deletes a table, and pauses while it writes it again, leaves the same file. Its first lines must not replace

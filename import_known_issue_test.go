@@ -26,3 +26,29 @@ func TestFileOfPausedWriterThatClosedItIsSkipped(t *testing.T) {
 		w.expectValue("paused", "0.97")
 	})
 }
+
+// The first clone and the directory have the same bytes as if the file had been edited and never imported, so it must be staged.
+// A rollback of the first clone that keeps its inodes has the same effect as the second clone.
+func TestKnownIssueImportOfAnotherCloneIsUnseen(t *testing.T) {
+	urls, ctx := mustInitRemote(t), t.Context()
+	first := &workingDirectory{t, mustClone(t, urls), createDirectory(t, map[string]string{"gain": "1.00"})}
+	first.importFiles(ImportOptions{})
+	first.commitStaged()
+	mustReturn(first.repository.Push(ctx, PushOptions{}))
+	second := &workingDirectory{t, mustClone(t, urls), first.path}
+	second.importFiles(ImportOptions{})
+	second.writeFile("gain", "9.80")
+	second.importFiles(ImportOptions{})
+	second.commitStaged()
+	mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
+	mustReturn(second.repository.Push(ctx, PushOptions{}))
+	knownissue.ExpectFailure(t, "KB18", "staged the outdated", first.checkImportOmits("gain", "9.80"))
+}
+
+func TestKnownIssueKeyThatWasDeletedBeforeTheFirstImportReturns(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"result": "withdrawn"})}
+	w.commitValue("result", "withdrawn")
+	mustSucceed(w.repository.Delete(t.Context(), "result"))
+	w.commitStaged()
+	knownissue.ExpectFailure(t, "KB18", "staged the outdated", w.checkImportOmits("result", "withdrawn"))
+}

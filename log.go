@@ -19,11 +19,13 @@ import (
 // be a pattern such as "origin/*". "^A" leaves out A and its ancestors, and "A..B" is "^A" with "B".
 // An error ends the sequence.
 func (r *Repository) Log(ctx context.Context, revisions ...string) iter.Seq2[Commit, error] {
-	return func(yield func(Commit, error) bool) {
-		if err := r.walkHistory(ctx, revisions, func(commit Commit) bool { return yield(commit, nil) }); err != nil {
-			yield(Commit{}, err)
+	return listAtRevision(ctx, func(ctx context.Context) iter.Seq2[Commit, error] {
+		return func(yield func(Commit, error) bool) {
+			if err := r.walkHistory(ctx, revisions, func(commit Commit) bool { return yield(commit, nil) }); err != nil {
+				yield(Commit{}, err)
+			}
 		}
-	}
+	})
 }
 
 // walkHistory calls visit in the order of Log until it returns false. It holds only the frontier of the walk.
@@ -127,7 +129,12 @@ type LogFilter struct {
 
 // LogFiltered is Log limited to the commits that filter selects.
 func (r *Repository) LogFiltered(ctx context.Context, filter LogFilter, revisions ...string) iter.Seq2[Commit, error] {
-	commits := r.Log(ctx, revisions...)
+	return listAtRevision(ctx, func(ctx context.Context) iter.Seq2[Commit, error] {
+		return r.filterLog(ctx, filter, r.Log(ctx, revisions...))
+	})
+}
+
+func (r *Repository) filterLog(ctx context.Context, filter LogFilter, commits iter.Seq2[Commit, error]) iter.Seq2[Commit, error] {
 	if !filter.Since.IsZero() || !filter.Until.IsZero() {
 		commits = r.filterByTime(ctx, commits, filter.Since, filter.Until)
 	}
@@ -233,16 +240,18 @@ func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit
 // FindMergeBases returns the best common ancestors of two revisions: those that are not ancestors of
 // another common ancestor. Unrelated histories have none.
 func (r *Repository) FindMergeBases(ctx context.Context, leftRevision, rightRevision string) ([]Hash, error) {
-	left, err := r.Resolve(ctx, leftRevision)
-	if err != nil {
-		return nil, err
-	}
-	right, err := r.Resolve(ctx, rightRevision)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.objects.EnsureMergeHistory(ctx, left, right); err != nil {
-		return nil, err
-	}
-	return r.graph.FindMergeBases(ctx, left, right)
+	return readAtRevision(ctx, func(ctx context.Context) ([]Hash, error) {
+		left, err := r.Resolve(ctx, leftRevision)
+		if err != nil {
+			return nil, err
+		}
+		right, err := r.Resolve(ctx, rightRevision)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.objects.EnsureMergeHistory(ctx, left, right); err != nil {
+			return nil, err
+		}
+		return r.graph.FindMergeBases(ctx, left, right)
+	})
 }

@@ -56,6 +56,12 @@ type ContentOptions struct {
 
 // DiffContents is Diff that also compares values by cell, field or line.
 func (r *Repository) DiffContents(ctx context.Context, oldRevision, newRevision, prefix string, options ContentOptions) iter.Seq2[ContentChange, error] {
+	return listAtRevision(ctx, func(ctx context.Context) iter.Seq2[ContentChange, error] {
+		return r.diffContents(ctx, oldRevision, newRevision, prefix, options)
+	})
+}
+
+func (r *Repository) diffContents(ctx context.Context, oldRevision, newRevision, prefix string, options ContentOptions) iter.Seq2[ContentChange, error] {
 	if options.AvoidDownloads && r.objects.IsLazy() {
 		return pipeline.Convert(r.Diff(ctx, oldRevision, newRevision, prefix), func(change Change) ContentChange { return ContentChange{Change: change} })
 	}

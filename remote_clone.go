@@ -35,7 +35,7 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	}
 	fileSystem := options.getFileSystem()
 	_, statErr := fileSystem.Stat(directory)
-	r, isResumed, err := openForClone(directory, options.Options)
+	r, isResumed, err := openForClone(directory, urls, options.Options)
 	if err != nil {
 		return nil, FetchResult{}, err
 	}
@@ -83,8 +83,9 @@ func (r *Repository) isEmpty() (bool, error) {
 	return len(refs) == 0 && head.stagedTree.IsZero(), errors.Join(refsErr, headErr)
 }
 
-// openForClone creates a repository, or opens one that an interrupted Clone left.
-func openForClone(directory string, options Options) (r *Repository, isResumed bool, err error) {
+// openForClone creates a repository, or opens one that an interrupted Clone left. Once that has a branch or a staged
+// change, only its own urls continue it.
+func openForClone(directory string, urls []string, options Options) (r *Repository, isResumed bool, err error) {
 	r, initErr := Init(directory, options)
 	if initErr == nil {
 		return r, false, nil
@@ -95,7 +96,11 @@ func openForClone(directory string, options Options) (r *Repository, isResumed b
 	config, configErr := r.readConfig()
 	isEmpty, stateErr := r.isEmpty()
 	isUnused := len(config.Remotes) == 0 && isEmpty
-	if errors.Join(configErr, stateErr) != nil || (!config.IsCloning && !isUnused) {
+	branches, branchesErr := r.store.ListRefs(branchNamespace)
+	head, headErr := r.readHeadRef()
+	index := config.findIndex(DefaultRemote)
+	canContinue := config.IsCloning && (len(branches) == 0 && head.stagedTree.IsZero() || index >= 0 && slices.Equal(config.Remotes[index].URLs, urls))
+	if errors.Join(configErr, stateErr, branchesErr, headErr) != nil || (!canContinue && !isUnused) {
 		return nil, false, errors.Join(initErr, r.Close())
 	}
 	return r, true, nil
@@ -115,8 +120,9 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 		var previousURLs []string
 		if index := config.findIndex(origin.Name); index >= 0 {
 			previousURLs = config.Remotes[index].URLs // of an interrupted clone
+			config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		}
-		*config = remoteConfig{Remotes: []Remote{origin}, IsLazy: isLazy, IsCloning: true}
+		*config = remoteConfig{Remotes: append([]Remote{origin}, config.Remotes...), IsLazy: isLazy, IsCloning: true}
 		return tracking.ChangeURLs(r.store, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {

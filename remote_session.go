@@ -39,7 +39,9 @@ type RemoteOptions struct {
 	// It has no effect on a push.
 	AllowPartial bool
 	// OnPartialRevision, if not nil, receives the ErrPartial of a "BRANCH@{DATE}" that was resolved on only one
-	// server of a pair, and the method that was given the revision continues. By default that method fails.
+	// server of a pair, and the method that was given the revision continues. By default a read returns its result
+	// with that error, and a sequence does so for each item, or once with a zero item if it is empty. Any other method
+	// returns the error and changes nothing.
 	OnPartialRevision func(err error)
 
 	// OnProgress, if not nil, is called concurrently with the bytes that an operation has transferred,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 // syncMerger makes the local merges of one call of Sync.
@@ -19,6 +20,8 @@ type syncMerger struct {
 	// The merges since the last commit of another writer have moved the local branch from unmergedHead
 	// to mergedHead.
 	unmergedHead, mergedHead Hash
+	// hasKeptMerge is set if a round was refused, and the merges of the earlier ones could not be undone.
+	hasKeptMerge bool
 }
 
 // fetchBranch is branchsync.Request.Fetch.
@@ -49,6 +52,7 @@ func (s *syncMerger) mergeOrRestore(ctx context.Context, listing RemoteListing) 
 		return err
 	}
 	if restoreErr := s.restoreBranch(ctx); restoreErr != nil {
+		s.hasKeptMerge = true
 		return fmt.Errorf("branch %s keeps commit %.12s of an earlier round (%s); in the last round %w",
 			s.branch, s.mergedHead, restoreErr.Error(), err)
 	}
@@ -82,8 +86,11 @@ func (s *syncMerger) restoreBranch(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	if head.Branch != s.branch || head.Commit != s.mergedHead {
-		return errors.New("another command has since committed or switched branches")
+	if head.Branch != s.branch {
+		return s.repository.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + s.branch, Old: &s.mergedHead, New: s.unmergedHead}})
+	}
+	if head.Commit != s.mergedHead {
+		return errors.New("another command has since committed")
 	}
 	return s.repository.moveHead(ctx, head, s.branch, s.unmergedHead)
 }

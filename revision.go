@@ -39,7 +39,7 @@ const (
 
 // Resolve returns the commit that revision names, or ErrRevisionNotFound. The package comment describes revisions.
 func (r *Repository) Resolve(ctx context.Context, revision string) (Hash, error) {
-	return r.resolveRevision(ctx, revision, true)
+	return readAtRevision(ctx, func(ctx context.Context) (Hash, error) { return r.resolveRevision(ctx, revision, true) })
 }
 
 // readSourceCommit is ReadCommit for a revision from which data is copied or undone. It returns ErrInvalid if
@@ -243,7 +243,7 @@ func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([
 	var expanded []Ref
 	for _, revision := range revisions {
 		if !refname.IsPattern(revision) {
-			commit, err := r.Resolve(ctx, revision)
+			commit, err := r.resolveRevision(ctx, revision, true)
 			if err != nil {
 				return nil, err
 			}

@@ -80,10 +80,9 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 		return Hash{}, err
 	}
 	if err := session.CheckReadComplete(); err != nil {
-		if r.options.Remote.OnPartialRevision == nil {
+		if err := r.reportPartialRevision(ctx, err); err != nil {
 			return Hash{}, err
 		}
-		r.options.Remote.OnPartialRevision(err)
 	}
 	if head.IsZero() {
 		return Hash{}, failure.Errorf(ErrRevisionNotFound, "remote %s has no record of branch %s at %q; "+

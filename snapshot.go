@@ -41,18 +41,20 @@ type Entry struct {
 
 // OpenSnapshot returns the keys and values at revision, which may be Staged.
 func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapshot, error) {
-	if revision == Staged {
-		head, err := r.readHead(ctx)
+	return readAtRevision(ctx, func(ctx context.Context) (*Snapshot, error) {
+		if revision == Staged {
+			head, err := r.readHead(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return r.newStagedSnapshot(head), nil
+		}
+		commit, err := r.ReadCommit(ctx, revision)
 		if err != nil {
 			return nil, err
 		}
-		return r.newStagedSnapshot(head), nil
-	}
-	commit, err := r.ReadCommit(ctx, revision)
-	if err != nil {
-		return nil, err
-	}
-	return &Snapshot{repository: r, root: commit.Tree, commit: commit.Hash, name: "at " + revision}, nil
+		return &Snapshot{repository: r, root: commit.Tree, commit: commit.Hash, name: "at " + revision}, nil
+	})
 }
 
 func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
@@ -62,11 +64,13 @@ func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns
 // ErrKeyNotFound. For many reads, open a Snapshot.
 func (r *Repository) Get(ctx context.Context, revision, key string) ([]byte, error) {
-	snapshot, err := r.OpenSnapshot(ctx, revision)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.Get(ctx, key)
+	return readAtRevision(ctx, func(ctx context.Context) ([]byte, error) {
+		snapshot, err := r.OpenSnapshot(ctx, revision)
+		if err != nil {
+			return nil, err
+		}
+		return snapshot.Get(ctx, key)
+	})
 }
 
 func (s *Snapshot) findValue(ctx context.Context, key string) (value.Ref, error) {

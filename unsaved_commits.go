@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 var unknownCommitTime = time.Unix(0, 0).UTC()
 
 // listUnsavedCommits returns the ancestors of head, inclusive, that none of state.SeenHeads contains. isComplete is false if a
-// lazy clone lacks some of them.
+// lazy clone may lack some of them.
 func (r *Repository) listUnsavedCommits(
 	ctx context.Context, head Hash, state tracking.SavedState,
 ) (unsaved []Hash, isComplete bool, err error) {
@@ -32,13 +33,13 @@ func (r *Repository) listUnsavedCommits(
 }
 
 // listLocalUnsavedCommits is listUnsavedCommits for a deferred history. It visits the local commits in descending order
-// of generation. An absent commit is in the history of a fetched head, so it counts as saved if anything is.
+// of generation. isComplete is false if an unsaved one has an absent parent that is not known to be saved.
 func (r *Repository) listLocalUnsavedCommits(
 	ctx context.Context, head Hash, saved []Hash, deferredAncestors map[Hash]Hash,
 ) (unsaved []Hash, isComplete bool, err error) {
 	var queue []Commit
 	isSaved, unsavedCount := map[Hash]bool{}, 0
-	isComplete = true
+	isAbsentSaved := map[Hash]bool{}
 	enqueueCommits := func(hashes []Hash, areSaved bool) error {
 		for _, hash := range hashes {
 			wasSaved, isQueued := isSaved[hash]
@@ -50,7 +51,7 @@ func (r *Repository) listLocalUnsavedCommits(
 			}
 			commit, err := r.loadCommit(ctx, hash)
 			if errors.Is(err, object.ErrMissing) {
-				isComplete = len(saved) > 0
+				isAbsentSaved[hash] = isAbsentSaved[hash] || areSaved
 				continue
 			} else if err != nil {
 				return err
@@ -73,7 +74,24 @@ func (r *Repository) listLocalUnsavedCommits(
 		}
 		err = enqueueCommits(commit.Parents, isSaved[commit.Hash])
 	}
-	return unsaved, isComplete, err
+	return unsaved, !slices.Contains(slices.Collect(maps.Values(isAbsentSaved)), false), err
+}
+
+// countDeferredUnsaved returns a lower bound on the number of ancestors of head, inclusive, that none of saved contains. head has
+// an ancestor of every lower generation, so the bound is exact for a linear history.
+func (r *Repository) countDeferredUnsaved(ctx context.Context, head Hash, saved []Hash) (int, error) {
+	commit, err := r.loadCommit(ctx, head)
+	count := commit.Generation
+	for _, hash := range saved {
+		savedCommit, err := r.loadCommit(ctx, hash)
+		if errors.Is(err, object.ErrMissing) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		count = min(count, commit.Generation-savedCommit.Generation)
+	}
+	return int(count), err
 }
 
 // findOldestTime returns the earliest time at which one of commits can have been made, or zero if there is none.

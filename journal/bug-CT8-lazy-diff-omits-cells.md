@@ -1,12 +1,13 @@
-# CT8: the `diff` of a lazy clone omits cells (open)
+# CT8: the `diff` of a lazy clone omits cells
 
 **Found by** the reader of the promises, as a contradiction between two pages.
 
 **How it showed.** lazy-clones.md promises the answer of a full clone. `diff` lists only the keys whose values the clone lacks.
 
-**Cause.** `printDiff` avoids downloads unless `--cells` or `--rules` is given, as rules.md says.
+**Cause.** `printDiff` avoided downloads unless `--cells` or `--rules` was given.
 
-**Fix.** None was attempted. Downloading would make a day's `diff` read every changed table, and fail offline. It could instead say what it
-has omitted.
+**Fix.** That exception is deleted.
 
-**Test.** `TestDiffOfALazyCloneListsTheCellsOfAFullClone` is the expected failure.
+**Test.** `TestDiffOfALazyCloneListsTheCellsOfAFullClone` was the expected failure.
+
+**Cost.** A lazy `diff` downloads both versions of each changed table, and exits 6 offline if it lacks one. `--name-status` and `--json` read no value.

@@ -8,8 +8,8 @@
 the same and later appends `7`. Bytes, times and open descriptors are equal, yet the first must be staged and the second skipped. The
 same holds for a writer on another machine.
 
-**Fix.** None is possible for that case. The lease of LB8 should now show another user's writer, if the importer owns the file or is
-root, and a shared memory map; neither was tested. A writer that pauses at the end of a line or in binary data is still not held back,
+**Fix.** None is possible for that case. The lease of LB8 shows a shared memory map (`TestFileWithOnlyAWritableMappingIsUnfinished`). It should also show
+another user's writer, if the importer owns the file or is root; that was not tested. A writer that pauses at the end of a line or in binary data is still not held back,
 because programs keep complete files open for days. The next import stages the rest.
 
 **Test.** `TestFileOfPausedWriterThatClosedItIsSkipped` is an expected failure.

@@ -9,7 +9,7 @@ before each import, and is open inside a line, is skipped each time.
 and its first lines must not replace the complete value.
 
 **Fix.** (a) The ID goes with the last recorded file. (b) is open: the import refuses, names the file and loses nothing. The rotated
-files, or a second import, save the lines.
+file is no evidence either, since a program may rename a table to a backup before it writes it again. The rotated files, or a second import, save the lines.
 
 **Test.** `TestSubdirectoryWhoseDeletionWasImportedCanReturn` fails on the first fix. `TestRotatedLogWithOpenWriterIsImportedAtOnce` is
 an expected failure. The script passes (a) and fails (b).

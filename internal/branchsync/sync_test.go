@@ -95,8 +95,11 @@ func TestConflictedSyncKeepsCommitMadeOnItsMerge(t *testing.T) {
 		MustReturn(writer.Push(t.Context(), bkv.PushOptions{}))
 	})
 	_, err := clone.Sync(t.Context(), bkv.SyncOptions{})
-	if !errors.Is(err, bkv.ErrConflict) || !strings.Contains(err.Error(), "of an earlier round") {
-		t.Errorf("error = %v, expected a conflict that mentions the earlier merge", err)
+	if err == nil || errors.Is(err, bkv.ErrConflict) || !strings.Contains(err.Error(), "of an earlier round") {
+		t.Errorf("error = %v, expected one of no class that mentions the earlier merge", err)
+	}
+	if _, err := clone.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrConflict) {
+		t.Errorf("the next sync returned %v, expected ErrConflict", err)
 	}
 	if head := MustReturn(clone.Resolve(t.Context(), "main")); head != expected {
 		t.Errorf("main = %s, expected %s", head, expected)

@@ -24,7 +24,7 @@ type contentFlags struct {
 
 func addContentFlags(command *cobra.Command) *contentFlags {
 	flags := &contentFlags{}
-	command.Flags().BoolVar(&flags.showsAll, "cells", false, "list every changed cell, field and line, also with --json or in a lazy clone")
+	command.Flags().BoolVar(&flags.showsAll, "cells", false, "list every changed cell, field and line, also with --json")
 	command.Flags().BoolVar(&flags.showsKeysOnly, "name-status", false, "list only the keys, and read no value")
 	command.Flags().BoolVar(&flags.omitsStatus, "name-only", false, "as --name-status, without the kind of change")
 	addRulesFlag(command, &flags.rulesPath)
@@ -40,8 +40,7 @@ func (f *contentFlags) getKeyPrinter(a *app) func(bkv.Change) {
 	return func(change bkv.Change) { a.printText(a.formatKey(change.Key) + "\n") }
 }
 
-// printDiff lists the changes between two revisions. Unless asked to, it reads values only for a
-// person, and only if that needs no download.
+// printDiff lists the changes between two revisions. Unless asked to, it reads values only for a person.
 func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *contentFlags, oldRevision, newRevision, prefix string) error {
 	rules, err := readRules(flags.rulesPath)
 	if err != nil {
@@ -51,7 +50,7 @@ func (a *app) printDiff(ctx context.Context, repository *bkv.Repository, flags *
 	if flags.showsKeysOnly || flags.omitsStatus || a.json && !isRequested {
 		return printList(a, repository.Diff(ctx, oldRevision, newRevision, prefix), flags.getKeyPrinter(a))
 	}
-	return printList(a, repository.DiffContents(ctx, oldRevision, newRevision, prefix, bkv.ContentOptions{Rules: rules, AvoidDownloads: !isRequested}), func(change bkv.ContentChange) {
+	return printList(a, repository.DiffContents(ctx, oldRevision, newRevision, prefix, bkv.ContentOptions{Rules: rules}), func(change bkv.ContentChange) {
 		a.printChange(change.Change)
 		if change.Note != "" && isRequested {
 			a.printf("    not compared: %s\n", change.Note)

@@ -2,12 +2,7 @@
 
 package cli
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
-)
+import "testing"
 
 func TestDiffOfALazyCloneListsTheCellsOfAFullClone(t *testing.T) {
 	shell := newTestShell(t)
@@ -15,9 +10,7 @@ func TestDiffOfALazyCloneListsTheCellsOfAFullClone(t *testing.T) {
 		bkv remote init "$PWD/server"; bkv clone "$PWD/server" full
 		for gain in 1 2; do printf 'id,gain\nprobe,%s\n' $gain | bkv -C full put gains.csv; bkv -C full commit -m $gain; done
 		bkv -C full push; bkv clone --lazy "$PWD/server" lazy`)
-	var failure error
 	if actual, expected := shell.runScript("bkv -C lazy diff main~1 main"), shell.runScript("bkv -C full diff main~1 main"); actual != expected {
-		failure = fmt.Errorf("the lazy clone prints %q, expected %q", actual, expected)
+		t.Errorf("the lazy clone prints %q, expected %q", actual, expected)
 	}
-	knownissue.ExpectFailure(t, "CT8", `gains.csv\n", expected`, failure)
 }
