@@ -7,80 +7,104 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/object"
 )
 
-// unknownBranch is the first branch of a commit if the servers' records do not determine one. It is no valid branch name.
+// unknownBranch stands for any branch among the possible owners of a commit. It is no valid branch name.
 const unknownBranch = "an unknown branch"
 
-// readFirstBranches returns the remote branch that first contained each pushed commit that heads contain and
-// acceptedHeads lack. It is empty if there is no remote of that name, and fails unless it reads every server.
-func (r *Repository) readFirstBranches(ctx context.Context, remoteName string, heads, acceptedHeads []Hash) (map[Hash]string, error) {
+// commitOwners has, for each pushed commit, the remote branches that may have contained it first.
+type commitOwners map[Hash][]string
+
+// getOwner returns the only possible owner of commit, unknownBranch if it has several, or "" if it was not pushed.
+func (o commitOwners) getOwner(commit Hash) string {
+	switch len(o[commit]) {
+	case 0:
+		return ""
+	case 1:
+		return o[commit][0]
+	}
+	return unknownBranch
+}
+
+// mayBelongTo reports whether no other branch than branch is known to own commit.
+func (o commitOwners) mayBelongTo(commit Hash, branch string) bool {
+	return len(o[commit]) == 0 || slices.Contains(o[commit], branch) || slices.Contains(o[commit], unknownBranch)
+}
+
+// readCommitOwners returns the owners of the commits that heads contain and acceptedHeads lack. It is empty if there
+// is no remote of that name, and fails unless it reads every server.
+func (r *Repository) readCommitOwners(ctx context.Context, remoteName string, heads, acceptedHeads []Hash) (commitOwners, error) {
 	if _, err := r.GetRemote(remoteName); err != nil {
 		return nil, nil //nolint:nilerr // Without a remote, nothing was pushed.
-	}
-	newCommits, _, err := r.graph.ListNew(ctx, heads, acceptedHeads)
-	if err != nil {
-		return nil, err
-	}
-	isNew := make(map[Hash]bool, len(newCommits))
-	for _, commit := range newCommits {
-		isNew[commit] = true
 	}
 	session, err := r.openReadOnlySession(remoteName)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Close()
-	lists, _, err := fetch.ListMovesByServer(ctx, session, fetch.Patterns{branchNamespace + "*", tagNamespace + "*"})
+	arrivals, err := fetch.ListArrivals(ctx, session, heads, acceptedHeads)
 	if err = cmp.Or(err, session.CheckReadComplete()); err != nil {
 		return nil, err
 	}
-	firstBranches := map[Hash]string{}
-	for _, moves := range lists {
-		moves = slices.DeleteFunc(moves, func(move fetch.ServerRefMove) bool { return !isNew[move.Commit] })
-		serverBranches, err := r.findFirstBranches(ctx, moves, acceptedHeads)
-		if err != nil {
-			return nil, err
-		}
-		for commit, branch := range serverBranches {
-			if other, found := firstBranches[commit]; found && other != branch {
-				branch = unknownBranch
+	owners := commitOwners{}
+	for hash, byServer := range arrivals {
+		var author string
+		if hasLostRecord(byServer) {
+			commit, err := object.ReadCommit(ctx, r.objects, hash)
+			if err != nil {
+				return nil, err
 			}
-			firstBranches[commit] = branch
+			author = r.options.Remote.getEnvironment(commit.Author, nil).Author // as in an entry
 		}
+		owners[hash] = listPossibleOwners(byServer, author)
 	}
-	return firstBranches, nil
+	return owners, nil
 }
 
-// findFirstBranches is readFirstBranches for the moves of one server, oldest first. A commit has no known branch if
-// it first arrived with a tag alone, after a gap in the record, or with two branches at once, or if
-// another branch got it without the head with which it first arrived.
-func (r *Repository) findFirstBranches(ctx context.Context, moves []fetch.ServerRefMove, acceptedHeads []Hash) (map[Hash]string, error) {
-	firstBranches, firstMoves := map[Hash]string{}, map[Hash]*fetch.ServerRefMove{}
-	for index := range moves {
-		move := &moves[index]
-		added, _, err := r.graph.ListNew(ctx, []Hash{move.Commit}, append(slices.Clone(acceptedHeads), move.Previous))
-		if err != nil {
-			return nil, err
+// hasLostRecord reports whether a server may have lost its first entries about a commit. If both have, only a gap
+// on each shows it.
+func hasLostRecord(byServer [][]fetch.Arrival) bool {
+	return slices.ContainsFunc(byServer, func(arrivals []fetch.Arrival) bool { return len(arrivals) > 0 && arrivals[0].FollowsLoss }) ||
+		!slices.ContainsFunc(byServer, func(arrivals []fetch.Arrival) bool { return len(arrivals) > 0 && !arrivals[0].FollowsGap })
+}
+
+// listPossibleOwners returns the branches that may have been the first to contain a commit.
+//
+// The first push of a commit is the first arrival on the server that it reached first. If that entry is lost, the
+// branch has only copies left, or no arrival at all. In the last case only the commit's author, if not empty, can
+// show that the first remaining push came from the branch that made the commit.
+func listPossibleOwners(byServer [][]fetch.Arrival, author string) (owners []string) {
+	originals, hasCopy, isLost := map[string]*fetch.ServerRefMove{}, false, hasLostRecord(byServer)
+	for _, arrivals := range byServer {
+		for _, arrival := range arrivals {
+			if !arrival.IsCopy && !arrival.FollowsGap {
+				originals[arrival.Name] = arrival.ServerRefMove
+			}
 		}
-		branch, isBranch := strings.CutPrefix(move.Name, branchNamespace)
-		if !isBranch || move.FollowsGap {
-			branch = unknownBranch
-		}
-		isAdded := make(map[Hash]bool, len(added))
-		for _, commit := range added {
-			isAdded[commit] = true
-		}
-		for _, commit := range added {
-			switch first := firstMoves[commit]; {
-			case first == nil || first.EntryID == move.EntryID && !strings.HasPrefix(first.Name, branchNamespace):
-				firstBranches[commit], firstMoves[commit] = branch, move
+		hasCopy = hasCopy || len(arrivals) == 0 || arrivals[0].IsCopy || isLost
+	}
+	for _, arrivals := range byServer {
+		hasFirstBranch := slices.ContainsFunc(arrivals, func(arrival fetch.Arrival) bool {
+			return arrival.EntryID == arrivals[0].EntryID && strings.HasPrefix(arrival.Name, branchNamespace)
+		})
+		for _, arrival := range arrivals {
+			first, original := arrivals[0], originals[arrival.Name]
+			branch, isBranch := strings.CutPrefix(arrival.Name, branchNamespace)
+			isFirst := arrival.EntryID == first.EntryID
+			hasOtherAuthor := author != "" && (author != arrival.Author || arrival.HasSharedAuthor)
+			switch {
+			case arrival.IsCopy && original != nil && (original.Commit != arrival.Commit || original.Time < arrival.Time):
+				// An earlier push brought the commit to this ref, and the other server has its position.
+			case isFirst && !hasFirstBranch, isFirst && hasOtherAuthor && (!arrival.IsCopy || original == nil):
+				owners = append(owners, unknownBranch)
 			case !isBranch:
-			case first.EntryID == move.EntryID, !isAdded[first.Commit], move.Time < first.Time:
-				// This branch need not have pulled the commit. Its own push may have reached this server late.
-				firstBranches[commit] = unknownBranch
+			case isFirst, hasCopy && original == nil, isLost && (!arrival.HasFirstHead || arrival.Time < first.Time):
+				// Neither a delayed entry nor one of release 0.1 or 0.2 is marked as a copy.
+				owners = append(owners, branch)
 			}
 		}
 	}
-	return firstBranches, nil
+	slices.Sort(owners)
+	return slices.Compact(owners)
 }

@@ -2,10 +2,7 @@ package bkv
 
 import (
 	"errors"
-	"fmt"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // lab/18 starts from a commit below the head of lab/17, and the analyst fetches only lab/18.
@@ -23,10 +20,8 @@ func TestRevertedRangeLeavesTheCommitsOfAnUnfetchedBranch(t *testing.T) {
 	}
 	mustReturn(analyst.Pull(ctx, PullOptions{Branch: "lab/18"}))
 
-	var failure error
 	if _, err := analyst.Revert(ctx, "origin/main..origin/lab/18", PickOptions{}); !errors.Is(err, ErrInvalid) {
 		mustSucceed(err)
-		failure = fmt.Errorf("the revert undid a commit of lab/17, and left %v", readAllValues(t, analyst, "HEAD"))
+		t.Errorf("the revert undid a commit of lab/17, and left %v", readAllValues(t, analyst, "HEAD"))
 	}
-	knownissue.ExpectFailure(t, "MG19", "undid a commit of lab/17, and left map[base:1]", failure)
 }

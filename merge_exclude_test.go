@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -28,11 +27,9 @@ func TestExclusionKnowsTheOwnerAfterAnOutageAndAReplacement(t *testing.T) {
 	MustSucceed(os.Mkdir(servers.Roots[1], 0o777))
 	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
 
-	var failure error
 	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
 	if _, err := analyst.Pull(ctx, options); !errors.Is(err, bkv.ErrInvalid) {
 		MustSucceed(err)
-		failure = errors.New("the excluded commit was merged")
+		t.Error("the excluded commit was merged")
 	}
-	knownissue.ExpectFailure(t, "TN5", "the excluded commit was merged", failure)
 }

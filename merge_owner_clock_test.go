@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -27,5 +26,5 @@ func TestExclusionKnowsTheOwnerAlthoughAClockIsBehind(t *testing.T) {
 	ExpectPush(t, lab18, bkv.PushSaved, nil)
 
 	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/18"}}})
-	knownissue.ExpectFailure(t, "TV7", "would arrive through origin/lab/17", err)
+	MustSucceed(err)
 }

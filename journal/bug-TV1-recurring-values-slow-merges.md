@@ -20,3 +20,5 @@ concurrent writes. TN2's test fails with no older write checked, and passes from
 **Cost.** The commits of six more writes are read. With two values, `BenchmarkDailyMerges` takes about twice as long as with a new value each day.
 
 **Not built.** A stored result for each fold leaves the first merge of each new clone to fold the whole history.
+
+With `-two-value-histories 1800`, 6 of 10,192 merges differed from the full recursion with no older write checked, and none with two or six.

@@ -1,0 +1,110 @@
+package bkv_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// cloneLab returns a clone on a new branch, whose commits and pushes have the branch's name as their author.
+func cloneLab(t *testing.T, servers *Remote, branch string) *bkv.Repository {
+	lab := servers.CloneFrom()
+	GetOptions(lab).Author = branch
+	MustSucceed(SwitchTo(t.Context(), lab, branch))
+	return lab
+}
+
+func revertLab(t *testing.T, analyst *bkv.Repository, branch string) error {
+	_, err := analyst.Revert(t.Context(), "origin/main..origin/"+branch, bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}})
+	return err
+}
+
+// lab/18 pulls lab/17 during the outage, and is the first to push afterwards.
+func TestOwnerIsKnownAfterAnOutage(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	_, err := lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"})
+	expectOutageError(t, err)
+	PushPartially(t, lab18, "first run")
+	servers.Servers[0].IsDown.Store(false)
+	SaveNewCommit(t, lab18, "second run")
+	SaveNewCommit(t, lab17, "later")
+
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/18"}}}))
+	MustSucceed(revertLab(t, analyst, "lab/17"))
+	if err := revertLab(t, analyst, "lab/18"); !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("the revert of lab/18 returned %v, expected ErrInvalid", err)
+	}
+}
+
+// The only push of lab/17 is lost with the second server's disk.
+func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
+	for _, author := range []string{"lab/18", "lab/17"} {
+		t.Run("the second lab's author is "+author, func(t *testing.T) {
+			analyst := losePulledPush(t, author)
+			MustReturn(analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*"}))
+			MustSucceed(revertLab(t, analyst, "lab/19"))
+			if err := revertLab(t, analyst, "lab/18"); !errors.Is(err, bkv.ErrInvalid) {
+				t.Errorf("the revert of lab/18 returned %v, expected ErrInvalid", err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueExclusionMergesACommitWhosePushIsLost(t *testing.T) {
+	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
+	_, err := losePulledPush(t, "lab/18").Pull(t.Context(), options)
+	if errors.Is(err, bkv.ErrInvalid) {
+		err = nil
+	} else if err == nil {
+		err = errors.New("the commit of lab/17 was merged")
+	}
+	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
+}
+
+// losePulledPush loses a push of lab/17 that lab/18, with author, has pulled. It returns an analyst's clone.
+func losePulledPush(t *testing.T, author string) *bkv.Repository {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18, lab19 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18"), cloneLab(t, servers, "lab/19")
+	GetOptions(lab18).Author = author
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	SaveNewCommit(t, lab19, "unshared")
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	servers.Servers[0].IsDown.Store(false)
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, lab18, "run")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	return analyst
+}
+
+func TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	SaveNewCommit(t, lab17, "kept")
+	lost := SaveNewCommit(t, lab17, "lost")
+	for index := range servers.Servers {
+		for _, stored := range servers.ListRecords(index) {
+			if stored.Hash == lost {
+				stored.EditBytes(func(record []byte) { record[len(record)/2] ^= 1 })
+			}
+		}
+	}
+	ExpectRepair(t, analyst, bkv.RepairOptions{AcceptLoss: true}, nil)
+	SaveNewCommit(t, lab18, "run")
+
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/18"}))
+	MustSucceed(revertLab(t, analyst, "lab/18"))
+}
