@@ -1,0 +1,136 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A diff can match a line with an equal line of another record. This file infers records from the base, in any format,
+// and refuses a result in which a field has changed its record. What it infers only raises a conflict.
+
+// fieldLayout describes records that each start with a line of their own, and have fields with the same names.
+type fieldLayout struct {
+	isStart func(text string) bool
+	// isRepeated has the results of getLeadingWord that occur twice in one record. Every other line is a field.
+	isRepeated map[string]bool
+}
+
+// getLeadingWord returns the marker of line and its first word, without digits.
+func getLeadingWord(line string) string {
+	marker := getLineMarker(line)
+	end := strings.IndexFunc(line[len(marker):], func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(":=>", character)
+	})
+	if end >= 0 {
+		line = line[:len(marker)+end]
+	}
+	return removeDigits(line)
+}
+
+// findFieldLayout takes for the starts the earliest kind of line that never repeats, and that has fields below it. No kind
+// qualifies that first occurs below an unrepeated heading or "name:" line.
+func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayout, isFound bool) {
+	sample := m.lines[baseIndex].texts[:min(sampleLineCount, len(m.lines[baseIndex].texts))]
+	words, markers, isTried := mapSlice(sample, getLeadingWord), mapSlice(sample, getLineMarker), map[string]bool{}
+	for index, text := range sample {
+		for _, kind := range []struct {
+			get    func(string) string
+			values []string
+		}{{getLeadingWord, words}, {getLineMarker, markers}} {
+			start := kind.values[index]
+			if strings.TrimSpace(start) == "" || isTried[start] {
+				continue
+			}
+			isTried[start] = true
+			if isRepeated, hasFields := m.findFields(sample, words, func(index int) bool { return kind.values[index] == start }); hasFields {
+				return fieldLayout{func(text string) bool { return kind.get(text) == start }, isRepeated}, true
+			}
+		}
+		if m.isUnique(text) && (isHeading(text) || strings.HasSuffix(text, ":")) {
+			break
+		}
+	}
+	return fieldLayout{}, false
+}
+
+// findFields returns fieldLayout.isRepeated for lines, whose leading words are words. hasFields is set if no start repeats,
+// and several records have one field.
+func (m *unionMerger) findFields(lines, words []string, isStart func(index int) bool) (isRepeated map[string]bool, hasFields bool) {
+	recordCount, lastRecord := 0, map[string]int{}
+	var commonWords []string
+	isRepeated = map[string]bool{}
+	for index, word := range words {
+		switch {
+		case isStart(index) && !m.isUnique(lines[index]):
+			return nil, false
+		case isStart(index):
+			recordCount++
+		case recordCount == 0:
+		case lastRecord[word] == recordCount:
+			isRepeated[word] = true
+		default:
+			if lastRecord[word] > 0 && strings.TrimSpace(word) != "" {
+				commonWords = append(commonWords, word)
+			}
+			lastRecord[word] = recordCount
+		}
+	}
+	return isRepeated, slices.ContainsFunc(commonWords, func(word string) bool { return !isRepeated[word] })
+}
+
+// checkRecords refuses a result in which the count of a field in its record does not follow from the three versions.
+func (m *unionMerger) checkRecords() error {
+	layout, isFound := m.findFieldLayout(findSections([][]string{m.lines[baseIndex].texts, m.writtenTexts}))
+	if !isFound {
+		return nil
+	}
+	const resultIndex = len(m.lines)
+	lists := [...][]string{m.lines[baseIndex].texts, m.lines[leftIndex].texts, m.lines[rightIndex].texts, m.writtenTexts}
+	const startWord = "\n"
+	wordLists := mapSlice(lists[:], func(list []string) []string {
+		return mapSlice(list, func(text string) string {
+			if layout.isStart(text) {
+				return startWord
+			}
+			return getLeadingWord(text)
+		})
+	})
+	// The fields that precede every start belong to its record. Blank ones at the end of the text belong to none.
+	opening := findRecordOpening(wordLists[:resultIndex], func(word string) bool { return word == startWord })
+	var fields []sectionLine
+	counts := map[sectionLine][len(lists)]int32{}
+	for index, list := range lists {
+		start := ""
+		for position, text := range list {
+			if next := position + len(opening); next < len(list) && wordLists[index][next] == startWord {
+				start = list[next]
+			} else if rest := list[position:]; slices.Equal(rest, opening) && strings.Join(rest, "") == "" {
+				break
+			}
+			if word := wordLists[index][position]; word != startWord && !layout.isRepeated[word] {
+				for _, field := range []sectionLine{{heading: start, text: text}, {heading: start, text: word, isName: true}} {
+					count, isKnown := counts[field]
+					if count[index]++; !isKnown {
+						fields = append(fields, field)
+					}
+					counts[field] = count
+				}
+			}
+		}
+	}
+	isMoved := func(field sectionLine) bool {
+		return min(counts[field][leftIndex], counts[field][rightIndex]) < counts[field][baseIndex]
+	}
+	if m.isList && m.hasOnlyAdditions() && slices.ContainsFunc(fields, isMoved) {
+		return nil // a side has sorted the lines, so they are no records
+	}
+	if index := slices.IndexFunc(fields, func(field sectionLine) bool {
+		count := counts[field]
+		return !isCountConserved(versions[int32](count[:resultIndex]), count[resultIndex])
+	}); index >= 0 {
+		return fmt.Errorf("%.40q would be lost from the record %.40q, or would come from another record", fields[index].text, fields[index].heading)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// recordFormat formats a log whose records start with a line that has their ID, possibly after an opening.
+type recordFormat struct{ start, field, end string }
+
+var recordFormats = []recordFormat{
+	{"Run %d started\n", "  %s %d\n", ""},
+	{"# Run %d\n", "- %s %d\n", "\n"},
+	{"[[run]]\nid = %d\n", "%s = %d\n", "\n"},
+	{"<run id=%d>\n", "<%s %d/>\n", "</run>\n"},
+}
+
+func (f recordFormat) formatLog(log settingsFile) (text string) {
+	for _, id := range log.order {
+		text += fmt.Sprintf(f.start, id)
+		for _, name := range slices.Sorted(maps.Keys(log.sections[id])) {
+			text += fmt.Sprintf(f.field, string(rune('a'+name)), log.sections[id][name])
+		}
+		text += f.end
+	}
+	return text
+}
+
+// convertToSettings returns text as an INI file, in which each line that f does not format stays as it is.
+func (f recordFormat) convertToSettings(text string) (converted string) {
+	for text != "" {
+		var id, value int
+		var name string
+		if _, err := fmt.Sscanf(text, f.start, &id); err != nil || !strings.HasPrefix(text, fmt.Sprintf(f.start, id)) {
+			return converted + text
+		}
+		converted, text = converted+fmt.Sprintf("[s%d]\n", id), strings.TrimPrefix(text, fmt.Sprintf(f.start, id))
+		for {
+			if _, err := fmt.Sscanf(text, f.field, &name, &value); err != nil || !strings.HasPrefix(text, fmt.Sprintf(f.field, name, value)) {
+				break
+			}
+			converted, text = converted+fmt.Sprintf("%s = %d\n", name, value), strings.TrimPrefix(text, fmt.Sprintf(f.field, name, value))
+		}
+		var hasEnd bool
+		if text, hasEnd = strings.CutPrefix(text, f.end); !hasEnd {
+			return converted + "unclosed\n" + text
+		}
+	}
+	return converted
+}
+
+func TestUnionKeepsTheIdentityOfRecordsInAnyFormat(t *testing.T) {
+	const seedCount = 6000
+	cleanCount := 0
+	for seed := range uint64(seedCount) {
+		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{1, 2, 9}[seed%3]
+		format, base := recordFormats[seed/3%4], settingsFile{sections: map[int]map[int]int{}}
+		for id := range 3 + random.IntN(4) {
+			base.order, base.sections[id] = append(base.order, id), generateSettings(random, valueCount)
+		}
+		heads := []settingsFile{base.editSettings(random, valueCount, 10), base.editSettings(random, valueCount, 20)}
+		expected, isClean := mergeSettingsByIdentity(base, heads)
+		texts := mapSlice(heads, format.formatLog)
+		outcome, err := mergeTexts(&Rule{Strategy: Union}, format.formatLog(base), texts, Resolution{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if outcome.ConflictCount > 0 {
+			continue
+		}
+		cleanCount++
+		if !isClean || !slices.Equal(slices.Compact(listSettings(format.convertToSettings(string(outcome.Value)))), expected) {
+			t.Fatalf("seed %d: %q and %q merged to %q", seed, format.formatLog(base), texts, outcome.Value)
+		}
+	}
+	if cleanCount < seedCount*85/100 {
+		t.Errorf("only %d of %d merges were clean", cleanCount, seedCount)
+	}
+}
+
+func TestUnionMergesAnAppendWithARotationInAnyFormat(t *testing.T) {
+	for _, format := range []string{"Run %[1]d started\n  result %[2]s\n", "result: %[2]s\nrun: %[1]d\n", "---\nrun: %[1]d\nresult: %[2]s\n\n"} {
+		formatLog := func(ids ...int) (log []byte) {
+			for _, id := range ids {
+				log = fmt.Appendf(log, format, id, []string{"PASS", "FAIL", "SKIP"}[id%3])
+			}
+			return log
+		}
+		merged, err := (&Rule{Strategy: Union}).Merge(formatLog(1, 2, 3, 4), formatLog(2, 3, 4, 5), formatLog(1, 2, 3, 4, 6))
+		if string(merged) != string(formatLog(2, 3, 4, 5, 6)) && string(merged) != string(formatLog(2, 3, 4, 6, 5)) {
+			t.Errorf("%q: Merge = %q, %v; expected the records 2 to 6", format, merged, err)
+		}
+	}
+}
