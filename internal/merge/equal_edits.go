@@ -46,12 +46,17 @@ func (c *editChecker) hasReplacedEdit(ctx context.Context, folded *fold, result 
 	if err := c.readVersions(ctx, folded); err != nil {
 		return false, err
 	}
+	if slices.ContainsFunc(c.versions, func(version change) bool { return max(version.base.Size, version.value.Size) > rules.MaxValueSize }) {
+		return true, nil
+	}
+	for _, version := range c.versions[1:] {
+		if isReplaced, err := c.replacesFirstHeadsEdit(ctx, folded, version); err != nil || isReplaced {
+			return isReplaced, err
+		}
+	}
 	// A step can replace an earlier step's edit only if it has another base.
 	if len(c.versions) < 3 || !slices.ContainsFunc(c.versions[2:], func(version change) bool { return version.base != c.versions[1].base }) {
 		return false, nil
-	}
-	if slices.ContainsFunc(c.versions, func(version change) bool { return max(version.base.Size, version.value.Size) > rules.MaxValueSize }) {
-		return true, nil
 	}
 	merged, err := c.readValue(ctx, result)
 	if err != nil {
@@ -92,6 +97,29 @@ func (c *editChecker) readVersions(ctx context.Context, folded *fold) error {
 		}
 	}
 	return nil
+}
+
+// replacesFirstHeadsEdit is replacesEditOf for the first head, whose edits no step shows. It needs no merge of bases if
+// later keeps every edit that its step's base has made since one of them.
+func (c *editChecker) replacesFirstHeadsEdit(ctx context.Context, folded *fold, later change) (bool, error) {
+	roots, err := c.merger.findSharedTrees(ctx, folded, later.head, c.versions[0].head)
+	if err != nil || len(roots) == 0 {
+		return false, err
+	}
+	refs, err := tree.GetInTrees(ctx, c.merger.objects, roots, []byte(c.key))
+	if err != nil || slices.Contains(refs, later.base) || slices.Contains(refs, c.versions[0].value) {
+		return false, err
+	}
+	stepBase, laterValue, err := c.readChange(ctx, later)
+	if err != nil {
+		return false, err
+	}
+	for _, ref := range slices.DeleteFunc(refs, func(ref value.Ref) bool { return ref.Size > rules.MaxValueSize }) {
+		if sharedBase, err := c.readValue(ctx, ref); err != nil || !c.rule.MayReplaceEdit(sharedBase, stepBase, laterValue) {
+			return false, err
+		}
+	}
+	return c.replacesEditOf(ctx, later, c.versions[0])
 }
 
 // replacesEditOf reports whether the step of later may replace an edit of earlier that the head of later lacks.

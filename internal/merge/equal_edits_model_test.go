@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -60,21 +61,31 @@ func (f *fixture) addFieldCommit(random *rand.Rand, parents ...object.Hash) obje
 }
 
 // findReplacedFields returns the values that a step replaces although an earlier head has set them independently of
-// the step's head.
-func (f *fixture) findReplacedFields(heads []object.Hash) contents {
-	ordered, replaced := f.orderHeads(heads), contents{}
+// the step's head. isOpposed is also set if an earlier step has already replaced such a value.
+func (f *fixture) findReplacedFields(heads []object.Hash) (replaced contents, isOpposed bool) {
+	ordered, replaced, current := f.orderHeads(heads), contents{}, contents{}
 	for index, head := range ordered {
 		base := f.mergeByBruteForce(f.findBases(head, ordered[:index]), nil)
-		for _, earlier := range ordered[:index] {
+		for earlierIndex, earlier := range ordered[:index] {
 			shared := f.mergeByBruteForce(f.findBases(head, []object.Hash{earlier}), nil)
+			earlierBase := f.mergeByBruteForce(f.findBases(earlier, ordered[:earlierIndex]), nil)
 			for field := range documentFieldCount {
-				if key := fmt.Sprint(field); f.contents[head][key] != base[key] && f.contents[earlier][key] == base[key] && shared[key] != base[key] {
-					replaced[key] = base[key]
+				key := fmt.Sprint(field)
+				isSet := f.contents[earlier][key] == base[key] && earlierBase[key] != base[key]
+				if isSet && f.contents[head][key] != base[key] && shared[key] != base[key] {
+					if isOpposed = true; current[key] == base[key] {
+						replaced[key] = base[key]
+					}
 				}
 			}
 		}
+		for key, text := range f.contents[head] {
+			if text != base[key] {
+				current[key] = text
+			}
+		}
 	}
-	return replaced
+	return replaced, isOpposed
 }
 
 // Each history stores its fields as keys, and in one value of each format. A field has two values, so equal edits and
@@ -97,11 +108,13 @@ func TestFieldsOfAValueMergeLikeSeparateKeys(t *testing.T) {
 		f.check(err)
 		conflicts := listKeys(result.Conflicts)
 		commit, _ := f.mergeTakingOurs(options, heads[0], heads[1:]...)
-		folded, replaced, expected := f.mergeByBruteForce(heads, nil), f.findReplacedFields(heads), contents{}
+		replaced, isOpposed := f.findReplacedFields(heads)
+		folded, expected := f.mergeByBruteForce(heads, nil), contents{}
 		for field := range documentFieldCount {
 			key := fmt.Sprint(field)
-			if expected[key] = folded[key]; slices.Contains(conflicts, key) {
-				expected[key] = replaced[key]
+			expected[key] = cmp.Or(replaced[key], folded[key])
+			if actual := f.contents[commit][key]; actual != expected[key] && !slices.Contains(conflicts, key) {
+				t.Errorf("seed %d: key %s merged to %s", seed, key, actual)
 			}
 		}
 		addDocuments(expected)
@@ -109,7 +122,7 @@ func TestFieldsOfAValueMergeLikeSeparateKeys(t *testing.T) {
 			switch actual := f.contents[commit][name]; {
 			case slices.Contains(conflicts, name) && !strings.HasPrefix(result.Conflicts[slices.Index(conflicts, name)].Reason, replacedChangeReason):
 				counts["conflict of the rule"]++
-			case slices.Contains(conflicts, name) && len(replaced) > 0:
+			case slices.Contains(conflicts, name) && isOpposed:
 				counts["necessary conflict"]++
 			case slices.Contains(conflicts, name):
 				counts["other conflict"]++

@@ -75,6 +75,8 @@ type fold struct {
 	isStreamed bool
 	// rulesEntry is nil unless RulesKey is contended.
 	rulesEntry *contendedKey
+	// sharedTrees memoizes findSharedTrees.
+	sharedTrees map[[2]object.Hash][]object.Hash
 	// isBase is set in a merge of bases.
 	isBase bool
 	// rules is nil unless a rule was applied.

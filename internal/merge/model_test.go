@@ -199,6 +199,7 @@ func (f *fixture) mergeHeadsByBruteForce(heads []object.Hash, set rules.Set) con
 			}) {
 				isReplaced = true
 			}
+			isReplaced = isReplaced || result[key] != current && f.isCoincidental(ordered[:index+1], bases, key, func(text string) string { return text })
 			current, changeCount = side, 1
 		}
 		if set.Find(key) != nil && (isReplaced || isContended) {
@@ -230,7 +231,29 @@ func (f *fixture) hasReplacedField(ordered []object.Hash, bases []contents, set 
 			}) {
 				return true
 			}
+			if base != side && f.isCoincidental(ordered[:index+1], bases, key, getField) {
+				return true
+			}
 			wasSet[side] = wasSet[side] || base != side
+		}
+	}
+	return false
+}
+
+// isCoincidental reports whether an earlier step has set the part of key that getPart returns to its value in the last
+// step's base, although no base of their two heads has that value.
+func (f *fixture) isCoincidental(ordered []object.Hash, bases []contents, key string, getPart func(string) string) bool {
+	last := len(ordered) - 1
+	replaced := getPart(bases[last][key])
+	for index, earlier := range ordered[:last] {
+		shared := f.findBases(ordered[last], []object.Hash{earlier})
+		hasValue := func(commit object.Hash) bool { return getPart(f.contents[commit][key]) == replaced }
+		if len(shared) == 0 {
+			shared = []object.Hash{{}}
+		}
+		isSet := index == 0 || getPart(bases[index][key]) != replaced
+		if isSet && hasValue(earlier) && !slices.ContainsFunc(shared, hasValue) && !slices.Equal(shared, f.findBases(ordered[last], ordered[:last])) {
+			return true
 		}
 	}
 	return false

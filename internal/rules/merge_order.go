@@ -84,6 +84,14 @@ func (r *Rule) ListReplacingHeads(headCount int, read HeadReader, merged []byte)
 	return heads, nil
 }
 
+// MayReplaceEdit reports whether the change from second to third may replace an edit of that from first to second.
+func (r *Rule) MayReplaceEdit(first, second, third []byte) bool {
+	values := [][]byte{nil, first, second, third}
+	readHead := func(index int) ([]byte, []byte, error) { return values[index], values[index+1], nil }
+	heads, _ := r.ListReplacingHeads(len(values)-1, readHead, third) // readHead does not fail
+	return len(heads) > 0
+}
+
 // listHeadsReplacingLines returns the heads that delete a line which an earlier one inserts, or the reverse. It returns
 // none if the heads only add lines, and merged has all of those.
 func listHeadsReplacingLines(headCount int, read HeadReader, merged []byte) (heads []int, _ error) {
