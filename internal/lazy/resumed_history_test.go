@@ -30,8 +30,10 @@ func TestKnownIssueKilledDownloadOfDeferredHistoryStartsAgain(t *testing.T) {
 
 		lazy := r.WithLinks(link).OpenClone(true)
 		reopened := r.KillAndReopen(lazy, link, link.ByteCount.Load()+wholeSize*9/10, func(ctx context.Context) {
-			for range lazy.Log(ctx, "HEAD") {
-				continue
+			for _, err := range lazy.Log(ctx, "HEAD") {
+				if err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
 			}
 		})
 		var err error
