@@ -44,12 +44,15 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 		isExcluded[ref.Commit] = true
 	}
 	var frontier []Commit // oldest first
-	areExcluded, isReported := false, map[Hash]bool{}
+	areParents, areExcluded, isReported := false, false, map[Hash]bool{}
 	for heads := slices.Clone(hashes); ; {
 		if err := r.objects.EnsureHistoryIfAbsent(ctx, hashes, heads); err != nil {
 			return err
 		}
-		readable, skipped := r.graph.GetLosses().SkipGaps(hashes)
+		readable, skipped := hashes, []Hash(nil)
+		if areParents { // a lazy clone may have a head that is lost on the remote
+			readable, skipped = r.graph.GetLosses().SkipGaps(hashes)
+		}
 		for _, hash := range skipped {
 			if !isReported[hash] {
 				isReported[hash] = true
@@ -74,6 +77,10 @@ func (r *Repository) walkHistory(ctx context.Context, revisions []string, visit 
 		}
 		newest := frontier[len(frontier)-1]
 		frontier, hashes = frontier[:len(frontier)-1], slices.Clone(newest.Parents)
+		if gap, isGap := r.graph.GetLosses().FindGap(newest.Hash); isGap {
+			hashes = gap.Ancestors
+		}
+		areParents = true
 		if areExcluded = isExcluded[newest.Hash]; areExcluded {
 			delete(isExcluded, newest.Hash)
 		} else if !visit(newest) {

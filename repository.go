@@ -96,7 +96,8 @@ func Open(directory string, options Options) (*Repository, error) {
 	localStore.SetWaitOptions(r.newLock().GetWaitOptions("a write"))
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newLazyStore()
-	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent).WithLosses(loss.OpenSet(localStore))
+	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
+	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.areUnpublished)
 	r.objects.Graph = r.graph
 	return r, nil
 }

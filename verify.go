@@ -176,6 +176,9 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	var bases []Hash
 	expectedGeneration := int64(1)
 	for _, hash := range checked.commit.Parents {
+		if c.repository.graph.GetLosses().IsGap(hash) {
+			continue
+		}
 		if parent, err := object.ReadCommit(ctx, localStore, hash); err == nil { // a corrupt parent has its own report
 			bases, expectedGeneration = append(bases, parent.Tree), max(expectedGeneration, parent.Generation+1)
 		}

@@ -16,6 +16,8 @@ bases with those of a clone that has lost nothing, and the simulation clones, re
 - An old clone pushed a ref to a lost commit, or relied on ancestors that the servers could no longer reach. A push now sends those.
 - A corrupt commit record decoded to a commit with another parent hash, which was then listed in place of the real one.
 - A lazy clone with a deferred history tried to send an incomplete ancestor again.
+- The first scrub after the acceptance reported commits that no ref needs as missing, until the next step.
+- A value whose chunk list is lost could not be overwritten (`TestLostValueCanBeOverwritten`).
 - A branch that stayed at its incomplete head cost an intact commit its recovered branch. Such a branch now moves back.
 
 By reading, a download from both servers cancelled one half when the other met a lost object, so that intact objects could count as lost.

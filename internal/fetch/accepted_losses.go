@@ -46,12 +46,14 @@ func newAcceptedLossError(hash object.Hash) error {
 // DownloadRemaining is DownloadCommit, and skips the objects in losses that have no copy. reader must add to losses
 // when it fails.
 func DownloadRemaining(ctx context.Context, reader object.Reader, losses *loss.Set, commit object.Hash) error {
-	if err := DownloadCommit(ctx, reader, commit); !remote.IsUnavailable(err) || losses.IsEmpty() {
-		return err
-	}
 	decoded, err := object.ReadCommit(ctx, reader, commit)
 	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(decoded.Parents, losses.IsGap) { // the clone may have a gap's commit, but not its objects
+		if err := DownloadCommit(ctx, reader, commit); !remote.IsUnavailable(err) || losses.IsEmpty() {
+			return err
+		}
 	}
 	baseRoot := tree.EmptyRoot
 	if bases, _ := losses.SkipGaps(decoded.Parents); len(bases) > 0 {

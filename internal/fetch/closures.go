@@ -25,21 +25,11 @@ const graphBatchSize = 1 << 17
 // completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
 // and only then makes the commits durable and adds them to the graph (I6a).
 func completeClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) error {
-	commits, err := listUnindexed(ctx, session, heads, downloader)
+	commits, err := downloadClosures(ctx, session, heads, downloader)
 	if err != nil {
 		return err
 	}
 	if !session.Local.IsLazy {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(runtime.GOMAXPROCS(0))
-		for _, commit := range slices.Backward(commits) { // mostly oldest first, so that the base of a delta is stored
-			if ctx.Err() == nil {
-				group.Go(func() error { return DownloadRemaining(ctx, downloader, downloader.losses, commit.hash) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
 		if err := storeHeadsLast(session.Local, heads); err != nil {
 			return err
 		}
@@ -64,6 +54,22 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 	return session.Local.Graph.Add(ctx, heads...)
 }
 
+// downloadClosures returns the result of listUnindexed. A full clone also downloads the objects that those commits add.
+func downloadClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) ([]datedCommit, error) {
+	commits, err := listUnindexed(ctx, session, heads, downloader)
+	if err != nil || session.Local.IsLazy {
+		return commits, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, commit := range slices.Backward(commits) { // mostly oldest first, so that the base of a delta is stored
+		if ctx.Err() == nil {
+			group.Go(func() error { return DownloadRemaining(ctx, downloader, downloader.losses, commit.hash) })
+		}
+	}
+	return commits, group.Wait()
+}
+
 // storeHeadsLast stores each new one of heads again, after its closure. By that order a push recognizes the values
 // that a child of the head has copied.
 func storeHeadsLast(local remote.Local, heads []object.Hash) error {
@@ -83,10 +89,9 @@ type datedCommit struct {
 	time int64
 }
 
-// hasClosure reports whether a fetch can skip commit. The graph may have a commit only as a gap, of which a repair may
-// since have restored a copy.
+// hasClosure reports whether a fetch can skip commit. A ref that names a gap has been pushed since, with that commit.
 func hasClosure(local remote.Local, commit object.Hash) bool {
-	return local.Graph.Contains(commit) && !local.Graph.GetLosses().WasGap(commit)
+	return local.Graph.Contains(commit) && !local.Graph.GetLosses().IsGap(commit)
 }
 
 // listUnindexed returns the ancestors of heads that the graph lacks, except for gaps, and downloads those that are absent.
@@ -100,9 +105,14 @@ func listUnindexed(
 		if _, isSeen := seen[hash]; isSeen || hasClosure(session.Local, hash) {
 			continue
 		}
-		commit, err := object.ReadCommit(ctx, downloader, hash)
-		if gap, isGap := downloader.losses.FindGap(hash); isGap && remote.IsUnavailable(err) && !slices.Contains(heads, hash) {
-			seen[hash], stack = struct{}{}, append(stack, gap.Ancestors...)
+		var commit *object.Commit
+		isSkipped := func() bool { return downloader.losses.IsGap(hash) && !slices.Contains(heads, hash) }
+		if !isSkipped() {
+			commit, err = object.ReadCommit(ctx, downloader, hash) // a failure adds to the losses
+		}
+		if isSkipped() {
+			gap, _ := downloader.losses.FindGap(hash)
+			seen[hash], stack, err = struct{}{}, append(stack, gap.Ancestors...), nil
 			continue
 		} else if err != nil {
 			return nil, err

@@ -238,7 +238,7 @@ type corruptionReport struct {
 func (d *Downloader) reportCorruption(reports []corruptionReport, missing []object.Hash) {
 	isAccepted := map[object.Hash]bool{}
 	for _, hash := range missing {
-		isAccepted[hash] = d.losses.IsLost(hash)
+		isAccepted[hash] = d.losses.IsAccepted(hash)
 	}
 	for _, report := range reports {
 		if hashes := slices.DeleteFunc(report.hashes, func(hash object.Hash) bool { return isAccepted[hash] }); len(hashes) > 0 {

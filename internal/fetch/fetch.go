@@ -66,6 +66,7 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 		}
 		return fetchFrom(ctx, session, m, patterns, refs, downloader)
 	})
+	checkRestoredObjects(ctx, session, refs)
 	if err := excludeCorruptHistories(ctx, session, refs, session.Local.Graph); err != nil {
 		return Result{}, err
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // The log file is a sequence of records: a length-prefixed payload, then a CRC-32 that is seeded
-// with the previous record's. The first record lists the segments, and each later one is a commit of
+// with the previous record's, or with logSeed and the digest of the gaps. The first record lists the segments, and each later one is a commit of
 // the tail. A reader uses the longest valid prefix.
 const (
 	logName       = "commit-graph"
@@ -64,9 +64,9 @@ func (f *files) acquireLock(ctx context.Context) (func(), error) {
 }
 
 // readSnapshot returns the valid part of the index, which may be empty. openSegment returns nil for
-// a segment that is missing or corrupt.
-func (f *files) readSnapshot(openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
-	index, end := f.readLog(openSegment)
+// a segment that is missing or corrupt. gapDigests is loss.Set.ListGapDigests.
+func (f *files) readSnapshot(gapDigests []uint32, openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
+	index, end := f.readLog(gapDigests, openSegment)
 	if index.getCommitCount() == 0 {
 		return index, end
 	}
@@ -82,9 +82,10 @@ func (f *files) readSnapshot(openSegment func(segmentHeader, uint32) *segment) (
 }
 
 // readLog is readSnapshot without the comparison with the store.
-func (f *files) readLog(openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
+func (f *files) readLog(gapDigests []uint32, openSegment func(segmentHeader, uint32) *segment) (*snapshot, logEnd) {
 	data, _ := vfs.ReadFile(f.fsys, f.getPath(logName)) // an unreadable log is an empty index
-	log, checksum := codec.NewDecoder(data), uint32(logSeed)
+	var log *codec.Decoder
+	var checksum uint32
 	readRecord := func() *codec.Decoder {
 		payload := log.ReadBytes()
 		checksum = crc32.Update(checksum, crc32.IEEETable, payload)
@@ -94,7 +95,13 @@ func (f *files) readLog(openSegment func(segmentHeader, uint32) *segment) (*snap
 		return codec.NewDecoder(payload)
 	}
 
-	record := readRecord()
+	var record *codec.Decoder
+	digestIndex := len(gapDigests)
+	for record == nil && digestIndex > 0 {
+		digestIndex--
+		log, checksum = codec.NewDecoder(data), logSeed^gapDigests[digestIndex]
+		record = readRecord()
+	}
 	if record == nil {
 		return newSnapshot(nil, nil), logEnd{}
 	}
@@ -129,6 +136,9 @@ func (f *files) readLog(openSegment func(segmentHeader, uint32) *segment) (*snap
 		}
 		tail = append(tail, commit)
 	}
+	if digestIndex < len(gapDigests)-1 { // this log must not get the later gaps
+		return newSnapshot(segments, tail), logEnd{}
+	}
 	return newSnapshot(segments, tail), logEnd{int64(len(data)), checksum}
 }
 
@@ -158,7 +168,7 @@ func (f *files) extendLog(end logEnd, nodes []node) error {
 
 // replaceLog stores data as the last of segments, starts a log that lists them, and deletes every
 // other segment file.
-func (f *files) replaceLog(segments []*segment, data []byte) error {
+func (f *files) replaceLog(gapDigest uint32, segments []*segment, data []byte) error {
 	if err := vfs.ReplaceFile(f.fsys, f.getPath(getSegmentName(segments[len(segments)-1].segmentHeader)), data, false); err != nil {
 		return err
 	}
@@ -169,7 +179,7 @@ func (f *files) replaceLog(segments []*segment, data []byte) error {
 		payload = codec.AppendInt(codec.AppendInt(payload, segment.commitCount), segment.edgeCount)
 		isListed[getSegmentName(segment.segmentHeader)] = true
 	}
-	record, _ := appendRecord(nil, payload, logSeed)
+	record, _ := appendRecord(nil, payload, logSeed^gapDigest)
 	if err := vfs.ReplaceFile(f.fsys, f.getPath(logName), record, false); err != nil {
 		return err
 	}

@@ -12,10 +12,20 @@ import (
 
 // A gap is a commit whose loss has been accepted. The graph gives it the ancestors of its loss.Entry as parents, and the
 // lowest generation that they permit. Every ancestry that the graph reports is therefore true, but it may miss some.
+//
+// An index is valid only while its gaps are known and open, so their digest is part of its checksums. Without that, a gap would pass for
+// an ordinary commit once its entry is lost, and in a release that knows no gaps.
 
 // WithLosses makes g, which has not been used, cross the gaps in losses. It returns g.
 func (g *Graph) WithLosses(losses *loss.Set) *Graph {
 	g.losses = losses
+	return g
+}
+
+// WithOwnChanges lets merge bases rely on areUnpublished, which reports whether no remote has had the commits that heads add
+// to bases. It returns g, whose forks do not inherit this.
+func (g *Graph) WithOwnChanges(areUnpublished func(ctx context.Context, heads, bases []object.Hash) (bool, error)) *Graph {
+	g.areUnpublished = areUnpublished
 	return g
 }
 
@@ -25,11 +35,6 @@ func (g *Graph) GetLosses() *loss.Set {
 		return nil
 	}
 	return g.losses
-}
-
-func (g *Graph) isGap(hash object.Hash) bool {
-	_, found := g.losses.FindGap(hash)
-	return found
 }
 
 // readCommitOrGap returns a gap with the generation 0. A reader that downloads adds to the losses when it fails.
@@ -115,7 +120,14 @@ func (g *Graph) mayChangeBases(ctx context.Context, gap loss.Entry, heads, other
 		}
 	}
 	count, err := g.countDescendants(ctx, gap.Object, bases)
-	return count == 0 || count < len(bases), err
+	if err != nil || (count > 0 && count == len(bases)) {
+		return false, err
+	}
+	if len(bases) != 1 || g.areUnpublished == nil {
+		return true, nil
+	}
+	areUnpublished, err := g.areUnpublished(ctx, others, bases)
+	return !areUnpublished, err
 }
 
 // countDescendants returns the number of commits for which IsAncestor(ancestor) returns true.

@@ -30,6 +30,11 @@ type Graph struct {
 	writer  chan struct{} // semaphore that serializes Add within the process
 	current atomic.Pointer[snapshot]
 
+	// gapDigest identifies the gaps that current may have.
+	gapDigest atomic.Uint32
+	// areUnpublished is the argument of WithOwnChanges, or nil.
+	areUnpublished func(ctx context.Context, heads, bases []object.Hash) (bool, error)
+
 	// mappings holds a *mapping for each segment file that is mapped.
 	mappings sync.Map
 }
@@ -75,13 +80,20 @@ func (g *Graph) Close() error {
 }
 
 func (g *Graph) getSnapshot() *snapshot {
-	if g.current.Load() == nil {
-		loaded := newSnapshot(nil, nil)
-		if g.files != nil {
-			loaded, _ = g.files.readSnapshot(g.openSegment)
-			g.losses.Invalidate()
+	current := g.current.Load()
+	if g.files == nil {
+		if current == nil {
+			g.current.CompareAndSwap(nil, newSnapshot(nil, nil))
 		}
-		g.current.CompareAndSwap(nil, loaded)
+		return g.current.Load()
+	}
+	digests, previous := g.losses.ListGapDigests(), g.gapDigest.Load()
+	if digest := digests[len(digests)-1]; current == nil || previous != digest {
+		if current == nil || !slices.Contains(digests, previous) {
+			loaded, _ := g.files.readSnapshot(digests, g.openSegment)
+			g.current.CompareAndSwap(current, loaded)
+		}
+		g.gapDigest.Store(digest)
 	}
 	return g.current.Load()
 }
@@ -92,9 +104,10 @@ func (g *Graph) Refresh() {
 	if previous == nil || g.files == nil {
 		return
 	}
+	g.losses.Invalidate()
 	// A shorter index lacks commits that a failed write has left in memory only.
-	if loaded, _ := g.files.readSnapshot(g.openSegment); loaded.getCommitCount() > previous.getCommitCount() {
-		g.losses.Invalidate() // the new commits may include a gap
+	if loaded, _ := g.files.readSnapshot(g.losses.ListGapDigests(), g.openSegment); loaded.getCommitCount() > previous.getCommitCount() {
+		g.getSnapshot() // this updates gapDigest, and replaces previous if that has a closed gap
 		g.current.CompareAndSwap(previous, loaded)
 	}
 }
@@ -190,10 +203,13 @@ func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error
 	if g.files != nil {
 		if unlock, err := g.files.acquireLock(ctx); err == nil {
 			defer unlock()
-			index, end = g.files.readSnapshot(g.openSegment)
+			if g.losses.Invalidate(); g.losses.GetGapDigest() != history.gapDigest {
+				return false, nil
+			}
+			index, end = g.files.readSnapshot(g.losses.ListGapDigests(), g.openSegment)
 			isPersistent = true
-			g.losses.Invalidate()
 			g.current.Store(index)
+			g.gapDigest.Store(history.gapDigest)
 		}
 	}
 
@@ -220,7 +236,7 @@ func (g *Graph) storeHistory(ctx context.Context, history *history) (bool, error
 		return false, nil
 	}
 	if isPersistent {
-		_ = g.files.replaceLog(compacted.segments, data) // see Add
+		_ = g.files.replaceLog(history.gapDigest, compacted.segments, data) // see Add
 	}
 	g.current.Store(compacted)
 	return true, nil

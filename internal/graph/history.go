@@ -42,6 +42,8 @@ type history struct {
 	commits []*unindexedCommit // parents first
 	// frontier lists, once each, the heads and parents at which reading stopped.
 	frontier []object.Hash
+	// gapDigest identifies the gaps with which the commits were read.
+	gapDigest uint32
 }
 
 // readHistory reads the ancestors of heads, level by level, up to the commits that are indexed or in
@@ -73,7 +75,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 	for discover(heads); len(nextLevel) > 0; {
 		level, nextLevel = nextLevel, level[:0]
 		err := prefetcher.prefetch(ctx, g.reader, level, lastGeneration)
-		if err != nil && (!errors.Is(err, failure.ErrCorrupt) || !slices.ContainsFunc(level, g.isGap)) {
+		if err != nil && (!errors.Is(err, failure.ErrCorrupt) || !slices.ContainsFunc(level, g.losses.IsGap)) {
 			return nil, err
 		}
 		for _, hash := range level {
@@ -90,6 +92,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 		}
 	}
 
+	result.gapDigest = g.losses.GetGapDigest()
 	setGapGenerations(gaps, generations)
 	for _, commit := range result.commits {
 		var maximum uint32
@@ -98,7 +101,7 @@ func (g *Graph) readHistory(ctx context.Context, index *snapshot, heads []object
 			generation := generations[parent]
 			maximum, hasUnreadParent = max(maximum, generation), hasUnreadParent || generation == 0
 		}
-		if commit.generation <= maximum || commit.generation != maximum+1 && !hasUnreadParent && !slices.ContainsFunc(commit.parents, g.losses.WasGap) {
+		if commit.generation <= maximum || commit.generation != maximum+1 && !hasUnreadParent && !slices.ContainsFunc(commit.parents, g.losses.IsGap) {
 			return nil, newGenerationError(commit.hash)
 		}
 	}

@@ -80,7 +80,7 @@ func (v *remoteView) findHolder(ctx context.Context, edge Boundary) (holder obje
 	}
 	var localCommits []object.Hash
 	for _, entry := range entries {
-		if entry.IsLocal {
+		if entry.IsLocal && g.Contains(entry.Object) {
 			localCommits = append(localCommits, entry.Object)
 		}
 	}

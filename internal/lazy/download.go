@@ -43,24 +43,10 @@ func (s *Store) DownloadPrefix(ctx context.Context, root object.Hash, prefix str
 	return tree.ReadNeighbors(ctx, s, root, prefix)
 }
 
-// RequireAddedObjects fails unless the store has, or can download, the objects that each of commits adds to its parents.
+// RequireAddedObjects fails unless a lazy clone, or one with accepted losses, has or can download the
+// objects that each of commits adds to its parents.
 func (s *Store) RequireAddedObjects(ctx context.Context, commits []object.Hash) error {
-	if s.IsLazy() {
-		return s.downloadAddedObjects(ctx, commits)
-	}
-	for _, commit := range commits {
-		err := remote.WalkCommit(ctx, s, commit, func(hash object.Hash, _ object.Kind) error {
-			found, err := s.Has(hash)
-			if !found && err == nil {
-				return object.NewMissingError(hash)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.downloadAddedObjects(ctx, commits)
 }
 
 // downloadAddedObjects downloads the objects that each of commits adds to its parents.

@@ -76,6 +76,9 @@ func (s *Store) isProbablyLazy() bool {
 	return s.IsLazy()
 }
 
+// hasLosses reports whether even a full clone may lack objects. It then downloads them on demand, as they may have been restored.
+func (s *Store) hasLosses() bool { return !s.Graph.GetLosses().IsEmpty() }
+
 type offlineKey struct{}
 
 // WithoutDownloads returns a context under which an absent object is object.ErrMissing.
@@ -86,7 +89,7 @@ func WithoutDownloads(ctx context.Context) context.Context {
 // Read implements object.Reader.
 func (s *Store) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
 	kind, body, err := s.Store.Read(ctx, hash)
-	if !errors.Is(err, object.ErrMissing) || !s.IsLazy() {
+	if !errors.Is(err, object.ErrMissing) || (!s.IsLazy() && !s.hasLosses()) {
 		return kind, body, err
 	}
 	if err := s.Prefetch(ctx, []object.Hash{hash}); err != nil {
@@ -97,7 +100,7 @@ func (s *Store) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte
 
 // Prefetch implements object.Reader.
 func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
-	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || !s.isProbablyLazy() {
+	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || (!s.isProbablyLazy() && !s.hasLosses()) {
 		return nil
 	}
 	absent, err := fetch.ListAbsent(s, hashes)

@@ -32,7 +32,8 @@ type Entry struct {
 	// Witness, unless it is zero, is the commit or a descendant. A walk from Witness that follows Ancestors reaches all
 	// parents of the commit.
 	Witness object.Hash `json:"witness,omitzero"`
-	// IsLocal is set, only in a clone, if that had the commit when it read the entry. Its own walks then use the commit.
+	// IsLocal is set, only in a clone, if that had the commit with its history when it read the entry, or if the remote has
+	// the commit again. Its own walks then use the commit.
 	IsLocal bool `json:"is_local,omitzero"`
 }
 

@@ -3,6 +3,7 @@ package loss
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 	"sync"
@@ -15,7 +16,6 @@ const fileName = "accepted-losses"
 
 // Store is the local store of a clone.
 type Store interface {
-	Has(hash object.Hash) (bool, error)
 	ReadFile(name string) ([]byte, error)
 	WriteFile(name string, data []byte, durable bool) error
 }
@@ -23,6 +23,8 @@ type Store interface {
 // Set is a set of entries. It is safe for concurrent use. A nil Set is empty, and stays so.
 type Set struct {
 	store Store // nil if the set is in memory only
+	// isIndexed reports whether the clone has commit with its history.
+	isIndexed func(commit object.Hash) bool
 
 	mutex    sync.Mutex
 	isLoaded bool
@@ -30,19 +32,25 @@ type Set struct {
 	loadErr error
 	entries []Entry
 	indexes map[entryKey]int
+	// isDiscarded has the commits that any ref has discarded.
+	isDiscarded map[object.Hash]bool
+	// gapDigests is the result of ListGapDigests.
+	gapDigests []uint32
 }
 
 // NewSet returns a set of entries that is in memory only.
 func NewSet(entries ...Entry) *Set {
-	s := &Set{isLoaded: true, indexes: map[entryKey]int{}}
-	s.insertLocked(entries)
+	s := &Set{isLoaded: true}
+	s.replaceLocked(entries)
 	return s
 }
 
-// OpenSet returns the set of the clone that has store. It does no I/O.
-func OpenSet(store Store) *Set { return &Set{store: store, indexes: map[entryKey]int{}} }
+// OpenSet returns the set of the clone that has store. isIndexed decides Entry.IsLocal. It does no I/O.
+func OpenSet(store Store, isIndexed func(commit object.Hash) bool) *Set {
+	return &Set{store: store, isIndexed: isIndexed}
+}
 
-// Invalidate makes the next use of s add the entries that other processes have stored.
+// Invalidate makes the next use of s read its file again, which other processes may have changed.
 func (s *Set) Invalidate() {
 	if s != nil && s.store != nil {
 		s.mutex.Lock()
@@ -59,13 +67,26 @@ func (s *Set) loadLocked() {
 	if s.isLoaded, s.loadErr = true, nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.loadErr = fmt.Errorf("read the accepted losses of this clone: %w", err)
 	}
-	s.insertLocked(DecodeEntries(data))
+	s.replaceLocked(DecodeEntries(data))
+}
+
+func (s *Set) replaceLocked(entries []Entry) {
+	s.entries, s.indexes, s.gapDigests = nil, map[entryKey]int{}, []uint32{0}
+	s.isDiscarded = map[object.Hash]bool{}
+	s.insertLocked(entries)
 }
 
 func (s *Set) insertLocked(entries []Entry) {
 	for _, entry := range entries {
 		if _, found := s.indexes[entry.getKey()]; !found {
 			s.indexes[entry.getKey()], s.entries = len(s.entries), append(s.entries, entry)
+			if entry.Ref != "" {
+				s.isDiscarded[entry.Commit] = true
+			}
+			if entry.IsGap() && !entry.IsLocal {
+				previous := s.gapDigests[len(s.gapDigests)-1]
+				s.gapDigests = append(s.gapDigests, crc32.Update(previous, crc32.IEEETable, EncodeEntries([]Entry{entry})))
+			}
 		}
 	}
 }
@@ -76,33 +97,68 @@ func (s *Set) Add(entries ...Entry) error {
 		return nil
 	}
 	s.Invalidate()
+	added := slices.DeleteFunc(slices.Clone(entries), s.Contains)
+	for index, entry := range added {
+		added[index].IsLocal = entry.IsGap() && s.isIndexed != nil && s.isIndexed(entry.Object)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.loadLocked()
-	added := slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool {
-		_, found := s.indexes[entry.getKey()]
-		return found
-	})
-	for index, entry := range added {
-		added[index].IsLocal = entry.IsGap() && s.hasObject(entry.Object)
+	if len(added) == 0 {
+		return nil
 	}
-	if s.store != nil && (len(added) > 0 || s.loadErr != nil) {
-		if err := s.store.WriteFile(fileName, EncodeEntries(slices.Concat(s.entries, added)), true); err != nil {
-			return fmt.Errorf("store the accepted losses: %w", err)
-		}
+	if err := s.writeLocked(s.entries, added); err != nil {
+		return err
 	}
-	s.loadErr = nil
 	s.insertLocked(added)
 	return nil
 }
 
-// hasObject treats an unreadable index as presence: the read that follows reports the error.
-func (s *Set) hasObject(hash object.Hash) bool {
-	if s.store == nil {
-		return false
+// CloseGaps sets IsLocal for the gaps of commits, which the remote has again.
+func (s *Set) CloseGaps(commits []object.Hash) error {
+	s.Invalidate()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.loadLocked()
+	entries := slices.Clone(s.entries)
+	for _, commit := range commits {
+		if index, found := s.indexes[entryKey{object: commit, isGap: true}]; found {
+			entries[index].IsLocal = true
+		}
 	}
-	found, err := s.store.Has(hash)
-	return found || err != nil
+	if err := s.writeLocked(entries, nil); err != nil {
+		return err
+	}
+	s.replaceLocked(entries)
+	return nil
+}
+
+func (s *Set) writeLocked(entries, added []Entry) error {
+	if s.store == nil {
+		return nil
+	}
+	if err := s.store.WriteFile(fileName, EncodeEntries(slices.Concat(entries, added)), true); err != nil {
+		return fmt.Errorf("store the accepted losses: %w", err)
+	}
+	s.loadErr = nil
+	return nil
+}
+
+// ListGapDigests returns a digest of each prefix of the gaps without IsLocal, from 0 for the empty one. It is read-only.
+func (s *Set) ListGapDigests() []uint32 {
+	if s == nil {
+		return []uint32{0}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.loadLocked()
+	return s.gapDigests
+}
+
+// GetGapDigest returns the last result of ListGapDigests.
+func (s *Set) GetGapDigest() uint32 {
+	digests := s.ListGapDigests()
+	return digests[len(digests)-1]
 }
 
 func (s *Set) findEntry(key entryKey) (entry Entry, found bool) {
@@ -136,7 +192,7 @@ func (s *Set) ListEntries() ([]Entry, error) {
 	return slices.Clip(s.entries), s.loadErr
 }
 
-// CountEntries returns the number of entries, which only grows.
+// CountEntries returns the number of entries.
 func (s *Set) CountEntries() int {
 	entries, _ := s.ListEntries()
 	return len(entries)
@@ -159,9 +215,19 @@ func (s *Set) MayLack(commit, hash object.Hash) bool {
 	return s.Contains(Entry{Commit: commit, Object: hash}) || (s.Contains(Entry{Commit: commit}) && s.IsLost(hash))
 }
 
-// SelectUnaccepted returns those of hashes for which IsLost returns false.
+// IsAccepted reports whether the object hash is lost, or is a discarded commit, so that its absence is no new problem.
+func (s *Set) IsAccepted(hash object.Hash) bool {
+	if isLost := s.IsLost(hash); isLost || s == nil {
+		return isLost
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isDiscarded[hash]
+}
+
+// SelectUnaccepted returns those of hashes for which IsAccepted returns false.
 func (s *Set) SelectUnaccepted(hashes []object.Hash) []object.Hash {
-	return slices.DeleteFunc(slices.Clone(hashes), s.IsLost)
+	return slices.DeleteFunc(slices.Clone(hashes), s.IsAccepted)
 }
 
 // IsDiscarded reports whether an accepted loss has moved the ref name back to before commit.
@@ -169,16 +235,17 @@ func (s *Set) IsDiscarded(name string, commit object.Hash) bool {
 	return s.Contains(Entry{Commit: commit, Ref: name})
 }
 
-// WasGap reports whether commit has a gap without IsLocal, even if the clone has since received it.
-func (s *Set) WasGap(commit object.Hash) bool {
-	gap, found := s.findEntry(entryKey{object: commit, isGap: true})
-	return found && !gap.IsLocal
-}
-
-// FindGap returns the gap of commit, unless the clone has that commit.
+// FindGap returns the gap of commit, unless that has IsLocal. A walk must then use it even if it can read the commit, whose
+// parents may be lost without being listed.
 func (s *Set) FindGap(commit object.Hash) (gap Entry, found bool) {
 	gap, found = s.findEntry(entryKey{object: commit, isGap: true})
-	return gap, found && !gap.IsLocal && !s.hasObject(commit)
+	return gap, found && !gap.IsLocal
+}
+
+// IsGap reports whether FindGap finds commit.
+func (s *Set) IsGap(commit object.Hash) bool {
+	_, found := s.FindGap(commit)
+	return found
 }
 
 // SkipGaps returns commits with each gap replaced by its nearest ancestors that are no gaps, and the skipped commits.

@@ -2,13 +2,17 @@ package repair_test
 
 import (
 	"errors"
-	"maps"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 func deleteAndPush(t *testing.T, writer *bkv.Repository, key string) {
@@ -39,12 +43,12 @@ func TestOlderCloneMergesAcrossAGapWithKnownParents(t *testing.T) {
 	})
 }
 
-// A merge with an older base would bring back the key that main has deleted.
-func TestMergeIsRefusedIfAGapMayHideItsBase(t *testing.T) {
-	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
-	lab := servers.CloneFrom()
+// loseMergeOfLab loses the pack in which main has merged the branch lab, whose key a later commit of main deletes. follower is
+// a clone from before that merge, and writer has all objects.
+func loseMergeOfLab(t *testing.T, servers *Remote, isLazy bool) (follower, writer *bkv.Repository) {
+	ctx, lab := t.Context(), servers.CloneFrom()
 	pushVersions(t, lab, "first")
-	follower := servers.CloneFrom()
+	follower = servers.NewClone(t, isLazy)
 	MustSucceed(SwitchTo(ctx, lab, "lab"))
 	CommitKey(t, lab, "deleted", "value")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
@@ -52,23 +56,66 @@ func TestMergeIsRefusedIfAGapMayHideItsBase(t *testing.T) {
 	MustReturn(analyst.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}))
 	pushVersions(t, analyst, "lost")
 	lostPaths := slices.DeleteFunc(servers.GlobFiles(0, "packs/*.*"), func(path string) bool { return slices.Contains(oldPaths, path) })
-	writer := servers.CloneFrom()
+	writer = servers.CloneFrom()
 	MustSucceed(writer.PutBytes(ctx, "scratch", []byte("new")))
-	MustSucceed(writer.PutBytes(ctx, "run/lost", []byte("new")))
 	deleteAndPush(t, writer, "deleted")
 	for _, path := range lostPaths {
 		MustSucceed(os.Remove(path))
 	}
 	acceptLoss(servers)
+	return follower, writer
+}
 
-	MustReturn(follower.Sync(ctx, bkv.SyncOptions{})) // a fast-forward is certain
-	MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
-	if _, err := follower.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-		t.Errorf("Merge = %v, expected ErrCorrupt", err)
-	}
-	if actual, expected := ReadAllValues(t, follower, "main"), ReadAllValues(t, writer, "main"); !maps.Equal(actual, expected) {
-		t.Errorf("main has the keys %q, expected %q", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
-	}
+// A merge with an older base would bring back the key that main has deleted.
+func TestMergeIsRefusedIfAGapMayHideItsBase(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+		follower, _ := loseMergeOfLab(t, servers, isLazy)
+		MustReturn(follower.Sync(ctx, bkv.SyncOptions{})) // a fast-forward is certain
+		MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
+		expectRefusal := func(clone *bkv.Repository) {
+			t.Helper()
+			if _, err := clone.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Errorf("Merge = %v, expected ErrCorrupt", err)
+			}
+		}
+		expectRefusal(follower)
+		MustSucceed(os.Remove(filepath.Join(GetStoreDirectory(follower), "files", "accepted-losses.data")))
+		expectRefusal(reopenClone(servers, follower))
+	})
+}
+
+func TestUnpublishedCommitIsMergedAcrossAGapWithUnknownParents(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		servers := StartWithSmallPacks(t, 1)
+		follower, _ := loseMergeOfLab(t, servers, isLazy)
+		CommitKey(t, follower, "note", "text")
+		MustReturn(follower.Sync(t.Context(), bkv.SyncOptions{}))
+		reader := servers.CloneFrom()
+		ExpectValue(t, reader, "main", "note", "text")
+		ExpectValue(t, reader, "main", "scratch", "new")
+	})
+}
+
+func TestFetchClosesAGapThatARepairHasRestored(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+		follower, writer := loseMergeOfLab(t, servers, isLazy)
+		MustReturn(follower.Sync(ctx, bkv.SyncOptions{}))
+		ExpectRepair(t, writer, bkv.RepairOptions{}, nil)
+
+		MustReturn(follower.Fetch(ctx, bkv.FetchOptions{}))
+		if merged, err := follower.Merge(ctx, []string{"origin/lab"}, bkv.MergeOptions{}); err != nil || merged.Status != bkv.MergeUpToDate {
+			t.Errorf("Merge = %q, %v; expected %q", merged.Status, err, bkv.MergeUpToDate)
+		}
+		if actual, expected := len(CollectItems(follower.Log(ctx, "main"))), len(CollectItems(writer.Log(ctx, "main"))); actual != expected {
+			t.Errorf("the log has %d commits, expected %d", actual, expected)
+		}
+		if !isLazy {
+			servers.Servers[0].Close()
+		}
+		ExpectValue(t, follower, "main", "run/lost", getVersion("run/lost"))
+	})
 }
 
 func TestPushOfADiscardedHeadNeedsItsLostValue(t *testing.T) {
@@ -95,4 +142,32 @@ func TestPushOfADiscardedHeadNeedsItsLostValue(t *testing.T) {
 		ExpectRevision(t, reader, "main", commits[expected])
 		ExpectValue(t, reader, "main", "scratch", getVersion(expected))
 	})
+}
+
+func TestLostValueCanBeOverwritten(t *testing.T) {
+	for _, kind := range []object.Kind{object.KindBlob, object.KindChunkList} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+				ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+				writer := servers.CloneFrom()
+				commit := CommitKey(t, writer, "large", GetRevision(2*value.MaxBlobSize, 1))
+				pushVersions(t, writer, "later")
+				var lost bkv.Hash
+				MustSucceed(remote.WalkCommit(ctx, GetStore(writer), commit, func(hash object.Hash, actual object.Kind) error {
+					if actual == kind {
+						lost = hash
+					}
+					return nil
+				}))
+				corruptObject(servers, lost, 0)
+				acceptLoss(servers)
+
+				lab, expected := servers.NewClone(t, isLazy), GetRevision(2*value.MaxBlobSize, 2)
+				CommitKey(t, lab, "large", expected)
+				MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+				ExpectValue(t, servers.CloneFrom(), "main", "large", expected)
+				expectIdleRepair(servers)
+			})
+		})
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -51,8 +52,25 @@ func expectWorkingLab(t *testing.T, lab *bkv.Repository, branch string) {
 	if _, err := lab.Sync(ctx, bkv.SyncOptions{}); err != nil {
 		t.Fatalf("%s: Sync = %v", branch, err)
 	}
-	if result, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err != nil && !strings.Contains(err.Error(), "only problems are accepted") {
-		t.Errorf("%s: VerifyRemote = %+v, %v", branch, result.Problems, err)
+	listNewProblems := func() []bkv.Problem {
+		result, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{})
+		if !errors.Is(err, bkv.ErrCorrupt) {
+			MustSucceed(err)
+		}
+		return slices.DeleteFunc(result.Problems, func(problem bkv.Problem) bool { return strings.Contains(problem.Message, "has been accepted") })
+	}
+	// The closure check of a commit that lab has pushed may need a lost node of its parent, which only lab has.
+	isOnlyInLab := func(problem bkv.Problem) bool {
+		return GetStore(lab).Graph.GetLosses().IsLost(problem.Object) && MustReturn(GetStore(lab).Has(problem.Object))
+	}
+	problems := listNewProblems()
+	if slices.ContainsFunc(problems, isOnlyInLab) {
+		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+		problems = listNewProblems()
+	}
+	if len(problems) > 0 {
+		t.Errorf("%s: the remote has the problems %+v", branch, problems)
 	}
 	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
 		t.Errorf("%s: the status is not saved, with the lost servers %v", branch, status.LostServers)
@@ -78,6 +96,9 @@ func TestClonesWorkAfterAnAcceptedLoss(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 27))
 			servers := StartWithSmallPacks(t, 1+random.IntN(2))
 			servers.Options.GetTime = func() time.Time { return time.Unix(1, 0) } // the seed then decides the hashes
+			if seed%2 == 1 {                                                      // lazy clones defer every history
+				AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) { environment.Sizes.EagerHistory = 1 })
+			}
 			var labs []*bkv.Repository
 			pushRandomHistory(servers, random, func() {
 				if random.IntN(3) == 0 {

@@ -152,7 +152,7 @@ func (h *headSelector) listUploadedObjects(commit *inventoryCommit) (hashes []ob
 }
 
 // listLostObjects returns the objects without a copy that commit adds. For a lost commit, it returns those of its uploads,
-// except for the known commits.
+// except for the parents of other commits, which would otherwise pass the closure check without a gap.
 func (h *headSelector) listLostObjects(ctx context.Context, commit *inventoryCommit) ([]object.Hash, error) {
 	if !commit.isLost() {
 		added, err := h.readAddedObjects(ctx, commit)
@@ -165,8 +165,11 @@ func (h *headSelector) listLostObjects(ctx context.Context, commit *inventoryCom
 			delete(h.corruptObjects, key)
 		}
 	}
-	isCommit := func(hash object.Hash) bool { return h.commits[remote.GetCommitID(hash)] != nil }
-	_, lost, err := h.step.downloadObjects(ctx, slices.DeleteFunc(hashes, isCommit))
+	isParent := func(hash object.Hash) bool {
+		known := h.commits[remote.GetCommitID(hash)]
+		return known != nil && known.maxGeneration > 0
+	}
+	_, lost, err := h.step.downloadObjects(ctx, slices.DeleteFunc(hashes, isParent))
 	return lost, err
 }
 

@@ -62,9 +62,6 @@ func (s *step) classifyMissing(ctx context.Context, r *replica) error {
 			cursor.Missing[index].Reachability = reachableCommit
 		}
 	}
-	if s.isLossAccepted() {
-		cursor.Missing = cursor.listNeeded()
-	}
 	return r.writeScrubCursor(ctx)
 }
 

@@ -158,6 +158,8 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 			w.require(w.hasWholeTree(commit, func(hash object.Hash) bool { return hasRecord[hash] }),
 				"accepted loss: server%d lacks an object of the intact commit %.8s", index, commit)
 		}
+		w.require(maps.EqualFunc(s.getDurableRefs(), w.servers[0].getDurableRefs(), func(a, b lengthlog.Ref) bool { return a.Head == b.Head }),
+			"accepted loss: the servers have different heads")
 		for name, ref := range heads {
 			w.require(!slices.Contains(intact, ref.Head) || s.getDurableHead(name) == ref.Head,
 				"accepted loss: %s on server%d has moved from its intact commit", name, index)

@@ -2,7 +2,6 @@ package tracking
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lazy"
@@ -74,7 +73,7 @@ func (s *Session) isFastForward(ctx context.Context, ref fetch.Ref, commit objec
 			continue
 		}
 		isAncestor, err := s.Store.Graph.IsAncestor(ctx, head, commit)
-		if errors.Is(err, object.ErrMissing) {
+		if isObjectLost(err) {
 			return false, nil
 		}
 		if err != nil || !isAncestor {

@@ -2,8 +2,10 @@ package value
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -82,7 +84,10 @@ func (w *Walker) Flush(ctx context.Context) error {
 	}
 	shouldRead := func(ref listRef) bool { return insertKnown(w.knownLists, ref) }
 	for list, err := range walkLists(ctx, w.reader, bases, shouldRead) {
-		if err != nil {
+		if errors.Is(err, failure.ErrCorrupt) { // a lost value can be overwritten
+			clear(w.knownLists)
+			break
+		} else if err != nil {
 			return err
 		}
 		for _, known := range list.getChunks() {

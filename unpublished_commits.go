@@ -1,0 +1,64 @@
+package bkv
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/mirror"
+)
+
+// areUnpublished reports whether the commits that heads add to bases are in local branches, and no remote can have had them.
+// No lost commit of a remote then descends from them.
+func (r *Repository) areUnpublished(ctx context.Context, heads, bases []Hash) (bool, error) {
+	own, published, err := r.listOwnAndPublishedHeads()
+	if err != nil {
+		return false, err
+	}
+	commits, _, err := r.graph.ListNew(ctx, heads, bases)
+	if err != nil {
+		return false, err
+	}
+	for _, commit := range commits {
+		if isPublished, err := r.graph.IsAncestorOfAny(ctx, commit, published); isPublished || err != nil {
+			return false, err
+		}
+		if isOwn, err := r.graph.IsAncestorOfAny(ctx, commit, own); !isOwn {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// listOwnAndPublishedHeads returns the heads of the local branches, and the stored commits that this clone has seen on a
+// remote, or for which it has sent an entry.
+func (r *Repository) listOwnAndPublishedHeads() (own, published []Hash, err error) {
+	refs, err := r.store.ListRefs("")
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, ref := range refs {
+		if strings.HasPrefix(ref.Name, lengthlog.BranchPrefix) {
+			own = append(own, ref.Hash)
+		} else if strings.Contains(ref.Name, "/") {
+			published = append(published, ref.Hash)
+		}
+	}
+	remotes, err := r.ListRemotes()
+	for _, source := range remotes {
+		states, err := mirror.ReadStates(r.store, source.Name, source.URLs)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, state := range states {
+			for _, known := range state.Refs {
+				published = append(published, known.Head)
+			}
+			for _, unsaved := range state.UnsavedCommits {
+				published = append(published, unsaved.Head)
+			}
+		}
+	}
+	return own, slices.DeleteFunc(published, r.store.IsAbsent), err
+}
