@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 
@@ -45,9 +46,20 @@ func Read(ctx context.Context, input io.Reader, target staging.Target, prefix st
 	return pipeline.Flatten(pipeline.Map(ctx, splitBlocks(ctx, input, target, prefix), parse))
 }
 
+// strictReader keeps an error that only wraps io.EOF from passing as the end of the input.
+type strictReader struct{ input io.Reader }
+
+func (r strictReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if err != io.EOF && errors.Is(err, io.EOF) { //nolint:errorlint // only io.EOF itself ends an input
+		err = fmt.Errorf("%s: %w", err.Error(), io.ErrUnexpectedEOF)
+	}
+	return count, err
+}
+
 // newTextReader returns input as UTF-8. A byte order mark selects UTF-16, which Windows PowerShell writes.
 func newTextReader(input io.Reader) (*bufio.Reader, error) {
-	reader := bufio.NewReaderSize(input, blockSize)
+	reader := bufio.NewReaderSize(strictReader{input}, blockSize)
 	start, err := reader.Peek(2)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
