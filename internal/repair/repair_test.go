@@ -82,6 +82,7 @@ func TestRepairSurvivesRandomDamageAndFaults(t *testing.T) {
 			for range 2 {
 				index := random.IntN(2)
 				paths := slices.Concat(servers.GlobFiles(index, "packs/*"), servers.GlobFiles(index, "lengths"), servers.GlobFiles(index, "buckets/objects/*"))
+				paths = slices.DeleteFunc(paths, func(path string) bool { return MustReturn(os.Stat(path)).IsDir() })
 				for range 1 + random.IntN(4) {
 					EditFile(paths[random.IntN(len(paths))], func(data []byte) []byte {
 						start := random.IntN(len(data))
