@@ -9,6 +9,7 @@ keys, whole trees are folded.
 
 **Fix.** None. The memo of ST1 folds each set of bases once, but there are new sets each day. The prototype tried batches of keys, and still
 took over 50 s. A result that does not depend on the whole history needs a new merge version, which would give two releases different
-hashes. A cache of virtual bases on disk has not been tried.
+hashes. A cache of virtual bases on disk has not been tried. It would leave the first merge of each new clone as slow, and must store the
+merged values. The chains of TV1 do not apply, since the writes of a shared key are concurrent.
 
-**Test.** `TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory` is an expected failure: 482 reads on day 5, and 1,126 on day 10.
+**Test.** `TestWorkOfDailyMergesOfOneSharedKeyDoesNotGrowWithTheHistory` is an expected failure: the reads double from day 5 to day 10.

@@ -17,7 +17,8 @@ at least seven successive writes, and so is itself wrong. Nothing is stored, so 
 and now about 970 and 1,350. `TestChainsOfRecurringValuesMergeAsByTheFullRecursion` compares with the full recursion, for chains that follow
 concurrent writes. TN2's test fails with no older write checked, and passes from one on.
 
-**Cost.** The commits of six more writes are read. With two values, `BenchmarkDailyMerges` takes about twice as long as with a new value each day.
+**Cost.** The commits of six more writes are read. With two values, `BenchmarkDailyMerges` takes 1.7 s in a new full clone and 2.2 s in a lazy one,
+against 0.7 s and 0.9 s with a new value each day (mean of 3, shared machine).
 
 **Not built.** A stored result for each fold leaves the first merge of each new clone to fold the whole history.
 

@@ -49,6 +49,11 @@ func (c *editChecker) hasReplacedEdit(ctx context.Context, folded *fold, result 
 	if slices.ContainsFunc(c.versions, func(version change) bool { return max(version.base.Size, version.value.Size) > rules.MaxValueSize }) {
 		return true, nil
 	}
+	if c.rule.Strategy == rules.Union {
+		if isReplaced, err := c.hasReplacedMove(ctx, folded); err != nil || isReplaced {
+			return isReplaced, err
+		}
+	}
 	for _, version := range c.versions[1:] {
 		if isReplaced, err := c.replacesFirstHeadsEdit(ctx, folded, version); err != nil || isReplaced {
 			return isReplaced, err

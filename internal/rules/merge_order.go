@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"maps"
+	"slices"
 )
 
 // A merge of several heads writes two equal edits once, so a later head that has replaced one of them replaces both.
@@ -14,13 +15,62 @@ import (
 // merging it first with stepBase, an ancestor of later that descends from sharedBase. earlier wins every conflict of
 // elements. The result is true if either order fails.
 func (r *Rule) DependsOnMergeOrder(sharedBase, earlier, stepBase, later []byte) bool {
+	return r.compareMergeOrders(sharedBase, earlier, stepBase, later, r.HasSameContent)
+}
+
+// DependsOnLineOrder is DependsOnMergeOrder, and also compares the order of the lines that stepBase and later both
+// have. The position of any other line is that of an insertion.
+func (r *Rule) DependsOnLineOrder(sharedBase, earlier, stepBase, later []byte) bool {
+	baseCounts, laterCounts := countElements(splitLines(stepBase)), countElements(splitLines(later))
+	isIgnored := func(text string) bool { return baseCounts[text] == 0 || laterCounts[text] == 0 }
+	return r.compareMergeOrders(sharedBase, earlier, stepBase, later, func(first, second []byte) bool {
+		return slices.Equal(slices.DeleteFunc(splitLines(first), isIgnored), slices.DeleteFunc(splitLines(second), isIgnored))
+	})
+}
+
+// splitLines returns no lines for a value that union cannot read.
+func splitLines(data []byte) []string {
+	text, _, decodeErr := decodeText(data)
+	lines, parseErr := parseLines(text)
+	if decodeErr != nil || parseErr != nil {
+		return nil
+	}
+	return lines.texts
+}
+
+// FindDeletedLines returns the lines that the diff between two values deletes. It is empty if they have no diff.
+func FindDeletedLines(oldData, newData []byte) map[string]bool {
+	differences, _ := (&Rule{Strategy: Union}).Compare(oldData, newData)
+	isDeleted := map[string]bool{}
+	for _, difference := range differences {
+		if difference.Old != nil && *difference.Old != "" {
+			isDeleted[*difference.Old] = true
+		}
+	}
+	return isDeleted
+}
+
+// FindMovedLines is FindDeletedLines without the lines that a section of newData has less often.
+func FindMovedLines(oldData, newData []byte) map[string]bool {
+	isMoved, changes := FindDeletedLines(oldData, newData), sectionCounts{}
+	if len(isMoved) > 0 && changes.addChange(oldData, newData) == nil {
+		for line, change := range changes {
+			if change < 0 {
+				delete(isMoved, line.text)
+			}
+		}
+	}
+	return isMoved
+}
+
+func (r *Rule) compareMergeOrders(sharedBase, earlier, stepBase, later []byte, isEqual func(first, second []byte) bool) (differs bool) {
 	direct, isDirectMerged := r.mergePreferringFirst(sharedBase, earlier, later)
 	intermediate, isIntermediateMerged := r.mergePreferringFirst(sharedBase, earlier, stepBase)
 	if !isDirectMerged || !isIntermediateMerged {
 		return true
 	}
 	indirect, isMerged := r.mergePreferringFirst(stepBase, intermediate, later)
-	return !isMerged || !r.HasSameContent(direct, indirect)
+	return !isMerged || !isEqual(direct, indirect)
 }
 
 func (r *Rule) mergePreferringFirst(base, first, second []byte) (_ []byte, isMerged bool) {
