@@ -17,3 +17,5 @@ sections, and compares its bytes. `TestDailyMergesOfAnAppendedLogDoNotConflict` 
 
 **What failed.** Requiring a move on all three sides, or in one commit, missed a move that is a deletion and a later insertion. Checking only the
 later head's moves missed a deletion that the earlier head's move hides.
+
+If one lab also corrects an old record of such a log, the rule itself conflicts in 38 of 240 merges, and with the checks of TX1 and MR2 in 50.
