@@ -242,17 +242,22 @@ func (x *Index) RemoveSuperseded(ctx context.Context) error {
 // client stops using those runs, so FindGap reports what they leave uncovered.
 func (x *Index) Verify(ctx context.Context) (damagedCount int, err error) {
 	scanned, err := x.scan(ctx)
-	if err == nil {
-		_, err = mapConcurrently(ctx, maxConcurrentRuns, scanned.runs, func(ctx context.Context, r *run) (any, error) {
+	// A corrupt run brings the runs that it has superseded back into use, and those may be corrupt too.
+	var verified []*run
+	for hasCorruptRun := true; err == nil && hasCorruptRun; {
+		unverified := subtractRuns(scanned.runs, verified)
+		verified = append(verified, unverified...)
+		var results []bool
+		results, err = mapConcurrently(ctx, maxConcurrentRuns, unverified, func(ctx context.Context, r *run) (bool, error) {
 			isIntact, err := x.isIntact(ctx, r)
 			if err == nil && !isIntact {
 				x.suspects.Store(r.getName(), nil)
 			}
-			return nil, err
+			return isIntact, err
 		})
-	}
-	if err == nil {
-		scanned, err = x.scan(ctx)
+		if hasCorruptRun = slices.Contains(results, false); err == nil {
+			scanned, err = x.scan(ctx)
+		}
 	}
 	if err != nil {
 		return 0, fmt.Errorf("verify the object index: %w", err)
