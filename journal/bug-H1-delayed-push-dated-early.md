@@ -1,4 +1,4 @@
-# H1: a delayed push is dated too early (partly open)
+# H1: a delayed push is dated too early (open for the entries of earlier releases)
 
 **Found by** the tester of histories.
 
@@ -16,10 +16,18 @@ server time is dated by its neighbours. Dates in between exit 2.
 
 **Rejected.** Distrusting both entries of any disorder above 2 s made an hour around them ambiguous.
 
-**Still open.** Two cases give the early time. Each has an expected failure.
+**Second fix.** A killed writer appends no marker. So a push's token now announces a receipt, which it appends last. An entry without a prompt receipt is in transit
+until a later entry states it as durable, or has such a receipt itself. The delay marker is one such entry. A replayed entry stores that interval.
+`TestDelayOfAKilledPushGivesNoWrongHead` and `TestHealedServerKeepsTheDelayOfAPush` were the expected failures.
 
-- The writer is killed or runs 0.3, and no other entry overtakes it (`TestKnownIssueDelayOfAKilledPushGivesAWrongHead`). The record equals
-  that of a prompt push, but exit 2 is right for both. A fix is thus possible, and costly: each writer would confirm its entry with one more
-  append, and an unconfirmed entry, such as every one of an earlier release, would make the dates up to the next entry ambiguous. It was not built.
-- Healing does not copy the marker, and the healed server is read alone (`TestKnownIssueHealedServerLosesTheDelayOfAPush`). Healing could
-  copy it. That was not attempted.
+**Cost.** One append of 38 bytes on each server: one more fsync on the second, and one more round trip on a single server. After a push that is killed in its last
+round trips, dates exit 2 until the next push.
+
+**Changed fault tests.** `TestFsyncCountOfAPushOverOpenSSH` and `TestRoundTripCounts` expect that append on the second server. No limit on round trips changed.
+`TestLostReplyOnALinkThatStaysDownIsUnknown` loses the reply to each append in turn; for the new one, which follows the verdict, it expects `saved`.
+The mutation "trust the refs of an earlier epoch" was caught by only 2 of 500 report schedules before, and by none of 1,000 once the new append had shifted them.
+It now runs on `runRestoreReportSchedule`, which always builds its situation. The report schedules themselves are unchanged.
+
+**Still open.** An entry of an earlier release has the same bytes whether it was prompt or delayed, and announces no receipt
+(`TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead`). The prompt one needs its head as the answer, since dates in stored histories must keep working,
+and the delayed one needs the previous head or exit 2. Healing by an earlier release also drops the interval.

@@ -1,4 +1,4 @@
-# KB24: a lazy clone cannot push after a killed writer and a lost disk (open)
+# KB24: a lazy clone cannot push after a killed writer and a lost disk
 
 **Found by** the author of lazy clones, by reading.
 
@@ -7,11 +7,11 @@ then loses its disk. The clone's push fails on a missing object until the writer
 
 **Cause.** The first server's record does not show whether a push reached the second. So the clone downloads only the nearest 8 such pushes, up to 256 KiB.
 
-**Test.** `TestKnownIssueLazyCloneCannotPushAfterAKilledWriterAndALostDisk`, an expected failure. It also checks that the writer's next push ends it.
+**Fix.** A push's token announces a receipt, which says that every server has saved the push (see [H1](bug-H1-delayed-push-dated-early.md)). During an outage, a lazy clone
+downloads each push that lacks it, whatever its size.
 
-**Options, none of them built.** A fix is possible, at a cost.
+**Test.** `TestLazyCloneCanPushAfterAKilledWriterAndALostDisk` was the expected failure. Its last two pushes are now up to date, since the lazy clone's has succeeded.
 
-- Without the limits, each lazy clone downloads all data of up to 1,024 saved pushes during any outage.
-- A saved push now appends the second server's position to the first. That entry could name the push, and the clone could download each push that lacks one. But the push ID
-  has no bit left to tell such a writer from one of 0.3, whose pushes would all be downloaded.
-- Refusing the merge during an outage stops every lazy `sync`.
+**Cost.** That of the receipt. A saved push whose writer was killed just before it is downloaded without need.
+
+**Limit.** Earlier releases announce no receipt, so the old limits apply to their pushes.

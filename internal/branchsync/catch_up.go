@@ -72,8 +72,13 @@ func (s *syncRun) startProbe(ctx context.Context) {
 			continue
 		}
 		s.hasProbed = true
+		// A server that has shown its format may have failed only in its writes, so one of those must be answered too.
+		needsWrite := !m.GetFormat().IsZero()
 		s.probe.Start(ctx, func(ctx context.Context) error {
 			_, err := m.Client.Stat(ctx, remote.LengthsPath)
+			if err == nil && needsWrite {
+				err = remote.IgnoreAbsence(m.Client.Append(ctx, rateProbePath, []byte{0}))
+			}
 			s.hasServerReturned.Store(err == nil)
 			return nil
 		})

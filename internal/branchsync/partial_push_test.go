@@ -27,7 +27,7 @@ func TestSyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails(t *testing
 				ExpectPush(t, colleague, bkv.PushPartial, bkv.ErrPartial)
 
 				commit := CommitKey(t, owner, "gain", "9")
-				options := bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: expectedErr == bkv.ErrInvalid}}
+				options := bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: errors.Is(expectedErr, bkv.ErrInvalid)}}
 				result, err := owner.Sync(t.Context(), options)
 				r.ExpectHeads(0, map[string]bkv.Hash{"main": commit})
 				if result.Status != bkv.PushPartial || !errors.Is(err, bkv.ErrPartial) || errors.Is(err, expectedErr) {

@@ -16,8 +16,9 @@ type timelineScan struct {
 	tables  lengthlog.Tables
 	samples sampleList
 	moves   []timeline.Move
-	// moveIndexes has, by its push number, the index in moves of each push's move.
-	moveIndexes map[uint64]int
+	// moveIndexes has, by its token, the index in moves of each move that arrivals watches.
+	moveIndexes map[lengthlog.ID]int
+	arrivals    remote.ArrivalTracker
 	// head is that of the last move.
 	head object.Hash
 
@@ -56,6 +57,7 @@ func readTimeline(
 		return timeline.Record{}, err
 	}
 	scan.samples.addOwn(own)
+	scan.boundMoves(scan.arrivals.ListUnbounded())
 	// Corruption before the checkpoint does not take a server out of service, but hides moves from the scan.
 	if current := state.Refs[name].Head; scan.isGapOpen || current != scan.head {
 		scan.addMove(timeline.Move{Head: current, FollowsGap: true})
@@ -67,14 +69,19 @@ func readTimeline(
 func newTimelineScan(name string, isPair bool) *timelineScan {
 	return &timelineScan{
 		name: name, isPair: isPair,
-		tables: lengthlog.NewTables(), samples: newSampleList(), isRepairing: map[string]bool{}, moveIndexes: map[uint64]int{},
+		tables: lengthlog.NewTables(), samples: newSampleList(), isRepairing: map[string]bool{}, moveIndexes: map[lengthlog.ID]int{},
 	}
 }
 
 func (t *timelineScan) addRecord(record *lengthlog.Record) {
 	outcome, marker := t.tables.Apply(record), remote.GetLossMarker(t.summary, record)
 	t.summary = record.After
+	prompt, bounded := t.arrivals.Observe(record)
+	if !prompt.IsZero() {
+		t.moves[t.moveIndexes[prompt]].DelayIndex = 0
+	}
 	if record.Void || record.Kind == lengthlog.KindBarrier {
+		t.boundMoves(bounded)
 		return
 	}
 	t.trackStaleFlag(record, marker)
@@ -82,9 +89,7 @@ func (t *timelineScan) addRecord(record *lengthlog.Record) {
 		return
 	}
 	t.samples.addRecord(record)
-	if index, found := t.moveIndexes[remote.GetPushNumber(record.Push)]; found && remote.IsDelayMarker(record) {
-		t.moves[index].DelayIndex = t.samples.keepLatest()
-	}
+	t.boundMoves(bounded)
 	if t.isInLoss {
 		t.endLoss()
 	}
@@ -105,6 +110,13 @@ func (t *timelineScan) addRecord(record *lengthlog.Record) {
 	}
 	if origin.HasComparedServers() {
 		t.comparedCount = len(t.moves)
+	}
+}
+
+// boundMoves makes the latest sample the last time at which the moves with tokens can have arrived.
+func (t *timelineScan) boundMoves(tokens []lengthlog.ID) {
+	for _, token := range tokens {
+		t.moves[t.moveIndexes[token]].DelayIndex = t.samples.keepLatest()
 	}
 }
 
@@ -136,11 +148,13 @@ func (t *timelineScan) addUpdates(record *lengthlog.Record, origin remote.Origin
 			move := timeline.Move{Head: update.Head, FollowsGap: origin.FollowsGap()}
 			if origin.IsReplayed && origin.HasClockOffset {
 				original := newEntrySample(origin.Author, origin.Time, origin.Annotation)
-				move.Original = &original.ClockSample
+				move.Original, move.OriginalDelay = &original.ClockSample, origin.MaxDelay
 			} else if origin.IsReplayed || t.isLegacyCopy(record) {
 				move.FollowsGap = true // only the original record could confirm the client's clock
 			}
-			t.moveIndexes[remote.GetPushNumber(record.Push)] = len(t.moves)
+			if t.arrivals.Watch(record) {
+				t.moveIndexes[record.Nonce] = len(t.moves)
+			}
 			t.addMove(move)
 		} else if update.Expected.IsZero() && update.Name == remote.GetRecoveredName(remote.Head{Name: t.name, Commit: update.Head}) {
 			t.addMove(timeline.Move{Head: t.head, LostHead: update.Head})

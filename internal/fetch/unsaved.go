@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A writer that is killed between the two servers leaves no trace of that on the first. So while only one
+	// A writer of an earlier release that is killed between the two servers leaves no trace on the first. So while only one
 	// server is usable, the nearest unconfirmed pushes count as unsaved too, up to these limits.
 	maxUnconfirmedSliceCount = 8
 	maxUnconfirmedSize       = 256 << 10

@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // The writer is killed between its two entries, so the first server shows a push that was sent to both.
-func TestKnownIssueLazyCloneCannotPushAfterAKilledWriterAndALostDisk(t *testing.T) {
+func TestLazyCloneCanPushAfterAKilledWriterAndALostDisk(t *testing.T) {
 	ctx, pair := t.Context(), StartLocal(t, 2)
 	pushContext, kill := context.WithCancel(ctx)
 	defer kill()
@@ -44,9 +43,11 @@ func TestKnownIssueLazyCloneCannotPushAfterAKilledWriterAndALostDisk(t *testing.
 	pair.ReplaceDisk(0, "")
 	ExpectRepair(t, pair.OpenClone(true), bkv.RepairOptions{}, nil)
 	_, err := lazy.Push(ctx, bkv.PushOptions{})
-	knownissue.ExpectFailure(t, "KB24", "missing object", err)
+	if err != nil {
+		t.Fatalf("the lazy clone's push = %v", err)
+	}
 
 	isArmed.Store(false)
-	ExpectPush(t, writer, bkv.PushSaved, nil)
-	ExpectPush(t, lazy, bkv.PushSaved, nil)
+	ExpectPush(t, writer, bkv.PushUpToDate, nil)
+	ExpectPush(t, lazy, bkv.PushUpToDate, nil)
 }

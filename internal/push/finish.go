@@ -61,13 +61,13 @@ func (p *pairPush) abortFailed() {
 // runIgnoringFailures is RunAll for an optional step, which the next push repeats. An error other than a data loss is
 // only a warning, and makes later calls skip that server.
 func (p *pairPush) runIgnoringFailures(ctx context.Context, step func(context.Context, *mirror.Member) error) {
-	remaining := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].skipsCleanUp })
+	remaining := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].cleanUpErr != nil })
 	p.RunOn(ctx, remaining, func(ctx context.Context, m *mirror.Member) error {
 		err := step(ctx, m)
 		if err == nil || remote.IsLoss(err) || errors.Is(err, errLostDuringPush) {
 			return err
 		}
-		p.attempts[m].skipsCleanUp = true
+		p.attempts[m].cleanUpErr = err
 		p.attempts[m].abort()
 		m.Warnf("clean-up is left to the next push: %v", err)
 		return nil
@@ -99,6 +99,18 @@ func (p *pairPush) cleanUp(ctx context.Context) {
 		p.recordMaintenanceNeed(m)
 		if ctx.Err() == nil && p.attempts[m].status != serverPending {
 			m.State.DeleteReadProgress(p.heads)
+		}
+	}
+}
+
+// excludeTimedOut follows cleanUp. If the offer has timed out on one server only, it makes that one unusable, so that the
+// further pushes of the sync do not each wait for it.
+func (p *pairPush) excludeTimedOut() {
+	for _, m := range p.ListUsable() {
+		current, peer := p.attempts[m], p.GetPeer(m)
+		hasTimedOut := current.isWithdrawn && current.mode.isMergeable() && errors.Is(current.cleanUpErr, failure.ErrUnreachable)
+		if hasTimedOut && p.isRefused() && peer != nil && peer.GetError() == nil && p.attempts[peer].cleanUpErr == nil {
+			m.SetError(current.cleanUpErr)
 		}
 	}
 }

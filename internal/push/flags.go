@@ -13,7 +13,10 @@ import (
 // run while the upload to m proceeds.
 func (p *pairPush) recordPreviousRefs(m *mirror.Member) {
 	if current := p.attempts[m]; current.status != serverSaved {
-		current.previousRefs = nil
+		current.previousRefs, current.tokenCounts = nil, map[lengthlog.ID]int{}
+		for _, ref := range m.State.Refs {
+			current.tokenCounts[ref.Token]++
+		}
 		for _, head := range p.heads {
 			current.previousRefs = append(current.previousRefs, m.State.Refs[head.Name])
 		}

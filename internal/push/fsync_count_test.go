@@ -35,9 +35,9 @@ func TestFsyncCountOfAPushOverOpenSSH(t *testing.T) {
 		ExpectPush(t, author, bkv.PushSaved, nil)
 	}
 	log := string(MustReturn(os.ReadFile(logPath)))
-	// The first server also syncs the second one's position, and the directory entry of the length record.
+	// Both sync a receipt. The first server syncs it with the second one's position, and also the directory entry of the length record.
 	for index, root := range roots {
-		expected := []int{5, 3}[index]
+		expected := []int{5, 4}[index]
 		if fsyncCount := strings.Count(log, `fsync "`+root); fsyncCount != expected {
 			t.Errorf("%s had %d fsyncs, expected %d; the log is:\n%s", root, fsyncCount, expected, log)
 		}

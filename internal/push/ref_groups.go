@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -43,17 +42,11 @@ func (p *pairPush) recordPeerHeads(m *mirror.Member) {
 	}
 }
 
-// checkRefGroups returns an error if the other server is unreachable, and the commit on m could give m a part of a push
-// that this clone has seen there.
+// checkRefGroups returns an error if the commit on m could give m a part of a push that this clone has seen on the other
+// server. It may run while a step of that server does.
 func (p *pairPush) checkRefGroups(ctx context.Context, m *mirror.Member) error {
 	peer := p.GetPeer(m)
-	if peer == nil || !errors.Is(peer.GetError(), failure.ErrUnreachable) {
-		return nil
-	}
-	knownCounts, includedCounts, isMoved := map[lengthlog.ID]int{}, map[lengthlog.ID]int{}, map[string]bool{}
-	for _, ref := range peer.State.Refs {
-		knownCounts[ref.Token]++ // the tokens of an earlier release state no size
-	}
+	includedCounts, isMoved := map[lengthlog.ID]int{}, map[string]bool{}
 	for _, update := range p.attempts[m].updates {
 		isMoved[update.Name] = true
 	}
@@ -65,7 +58,7 @@ func (p *pairPush) checkRefGroups(ctx context.Context, m *mirror.Member) error {
 	}
 	for headIndex, head := range p.heads {
 		token := peerRefs[headIndex].Token
-		groupSize := max(remote.GetGroupSize(token), knownCounts[token])
+		groupSize := max(remote.GetGroupSize(token), p.attempts[peer].tokenCounts[token]) // an earlier release states no size
 		if isMoved[head.Name] && groupSize > max(includedCounts[token], 1) && p.lacksPeerHead(ctx, m, headIndex) {
 			return failure.Errorf(failure.ErrUnreachable, "it may lack a push of %q together with other refs, "+
 				"which must arrive whole; push those refs together, or push again once %s is back", head.Name, peer.URL)

@@ -1,8 +1,10 @@
 package push_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -79,4 +81,36 @@ func TestPushDuringAlternatingOutagesContinuesIfItSplitsNoPush(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPushDoesNotSplitAPushOnAStalledServer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		var isStalled atomic.Bool
+		other := servers.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+			return stalledReadTransport{server, &isStalled}
+		}).OpenClone(false, "left")
+		MustSucceed(SwitchTo(t.Context(), other, "left", "origin/left"))
+		CommitKey(t, other, "other", "1")
+		isStalled.Store(true)
+		if result, err := other.Push(t.Context(), bkv.PushOptions{}); result.Status != bkv.PushUnknown {
+			t.Errorf("push = %q, %v; expected no commit", result.Status, err)
+		}
+		if err := f.checkAtomicity(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// stalledReadTransport answers no read while isStalled is set.
+type stalledReadTransport struct {
+	transport.Transport
+	isStalled *atomic.Bool
+}
+
+func (s stalledReadTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	if s.isStalled.Load() {
+		<-ctx.Done()
+	}
+	return s.Transport.Read(ctx, path, offset, length)
 }

@@ -95,10 +95,12 @@ func (p *serverPush) newListingFollowUp() remote.FollowUp {
 // pushes and, if there are few packs, returns a *remote.LossError if any of them is short.
 func (p *serverPush) finish(ctx context.Context, peer lengthlog.Position) error {
 	s := p.server
+	if p.status == serverSaved || p.status == serverUpToDate { // the latter may complete an interrupted push
+		defer s.StartWitness(ctx)()
+	}
 	if p.status != serverSaved {
 		return p.withdraw(ctx, peer)
 	}
-	defer s.StartWitness(ctx)()
 	if p.concurrentCommitCount > 0 {
 		return nil
 	}

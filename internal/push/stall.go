@@ -58,7 +58,7 @@ func (p *pairPush) commitAlone(ctx context.Context, m *mirror.Member) (err error
 		p.recordPreviousRefs(m)
 	}
 	needsFirstServer := m.State.Format.Index > 0 && current.findNewTag() != "" // see withholdTag
-	if current.status != serverPending || needsFirstServer {
+	if current.status != serverPending || needsFirstServer || p.checkRefGroups(ctx, m) != nil {
 		return nil
 	}
 	p.flagCatchUp(ctx, m)

@@ -121,7 +121,7 @@ func (a *recordAppend) sendEntries(
 	// A server enters service by an entry of another kind, whose append makes the directory entry durable.
 	write := transport.Request{
 		Operation: transport.OperationAppend, Path: LengthsPath, Data: encoded.data,
-		HasDurableEntry: a.entries[0].Kind == lengthlog.KindCommit,
+		HasDurableEntry: a.entries[0].Kind == lengthlog.KindCommit || isReceipt(a.entries[0]),
 	}
 	log := a.log
 	if a.isRepeated {
@@ -157,12 +157,12 @@ func (a *recordAppend) sendEntries(
 	return nil, err
 }
 
-// encodeAttempt gives each of entries a new nonce, unless it starts an epoch. An update of a ref that an earlier one of
-// entries moves expects that entry's nonce.
+// encodeAttempt gives each of entries a new nonce, unless it starts an epoch or is a receipt. An update of a ref that an
+// earlier one of entries moves expects that entry's nonce.
 func (s *Server) encodeAttempt(entries []lengthlog.Entry) (result encodedEntries, err error) {
 	tokens := map[string]lengthlog.ID{}
 	for _, entry := range entries {
-		if entry.Kind != lengthlog.KindEpoch {
+		if entry.Kind != lengthlog.KindEpoch && !isReceipt(entry) {
 			entry.Nonce = s.generateNonce(entry.Nonce)
 		}
 		entry.Updates = slices.Clone(entry.Updates)

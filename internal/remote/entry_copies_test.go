@@ -50,7 +50,9 @@ func TestFailedSyncOfAnyAppendLosesNothingIfAnotherEntryPrecedesItsRepetition(t 
 	t.Parallel()
 	separateCopies := func(fault *syncFault) error {
 		barrier := lengthlog.Entry{Kind: lengthlog.KindBarrier, Nonce: lengthlog.ID{1}}
-		EditFile(fault.path, func(data []byte) []byte { return append(data, MustReturn(barrier.Encode())...) })
+		file := MustReturn(os.OpenFile(fault.path, os.O_WRONLY|os.O_APPEND, 0)) // EditFile would race with concurrent reads
+		MustReturn(file.Write(MustReturn(barrier.Encode())))
+		MustSucceed(file.Close())
 		return io.ErrUnexpectedEOF
 	}
 	forEachFailureOfAppend(t, separateCopies, func(t *testing.T, servers *Remote, lab *bkv.Repository, fault *syncFault, err error) {

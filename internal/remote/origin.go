@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -22,6 +23,9 @@ const (
 	GapMarker = lengthlog.CopyAuthor + " (gap)"
 )
 
+// UnknownDelay is the largest Origin.MaxDelay. A replayed entry stores that in place of a push number.
+const UnknownDelay = 1<<(64-pushNumberShift) - 1
+
 // Origin describes the entry in which a move of refs was first recorded.
 type Origin struct {
 	Author string
@@ -29,6 +33,8 @@ type Origin struct {
 	// Annotation has FlagCatchUp if moves may be missing just before this one, and FlagSingleCopy unless the push has
 	// compared both servers.
 	Annotation
+	// MaxDelay bounds the seconds after Time for which a replayed push may have been in transit.
+	MaxDelay int64
 	// IsReplayed is set if that entry was in another record.
 	IsReplayed bool
 }
@@ -41,7 +47,9 @@ func (o Origin) HasComparedServers() bool { return o.Flags&FlagSingleCopy == 0 }
 
 // FormatReplayAuthor returns the Author of a replayed entry with the origin o.
 func (o Origin) FormatReplayAuthor() string {
-	return fmt.Sprintf("%s%s %d %s", replayAuthorPrefix, o.AnnotateID(lengthlog.ID{}), o.Time, o.Author)
+	var id lengthlog.ID
+	binary.BigEndian.PutUint64(id[:], uint64(o.MaxDelay)<<pushNumberShift)
+	return fmt.Sprintf("%s%s %d %s", replayAuthorPrefix, o.AnnotateID(id), o.Time, o.Author)
 }
 
 // GetOrigin returns the origin of record, which is a commit entry.
@@ -78,7 +86,8 @@ func parseReplayAuthor(author string) Origin {
 		return Origin{}
 	}
 	annotation, _ := DecodeAnnotation(lengthlog.ID(id))
-	return Origin{Author: author, Time: int64(seconds), Annotation: annotation, IsReplayed: true}
+	maxDelay := int64(GetPushNumber(lengthlog.ID(id)))
+	return Origin{Author: author, Time: int64(seconds), Annotation: annotation, MaxDelay: maxDelay, IsReplayed: true}
 }
 
 // GetLossMarker returns the loss marker that record is or stands for, or "". before is the state before record.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,8 @@ type syncFault struct {
 	// onFailure returns the error that the client receives.
 	onFailure  func() error
 	start, end int64
+	// appendMutex keeps a concurrent append from changing the size of the file before end is read.
+	appendMutex sync.Mutex
 }
 
 type syncFaultTransport struct {
@@ -34,6 +37,8 @@ type syncFaultTransport struct {
 }
 
 func (s syncFaultTransport) Append(ctx context.Context, path string, data []byte) error {
+	s.fault.appendMutex.Lock()
+	defer s.fault.appendMutex.Unlock()
 	err := s.Transport.Append(ctx, path, data)
 	if err != nil || path != remote.LengthsPath || s.fault.remainingCount.Add(-1) != 0 {
 		return err

@@ -15,10 +15,10 @@ const (
 	maxWitnessSize = 1 << 10
 )
 
-// StartWitness stores the durable position on a server that has no mirror, concurrently with the caller's requests.
-// An old or missing witness only detects less (I7), so a failure is ignored.
+// StartWitness stores the durable position on a server that has no mirror and an older witness, concurrently with the
+// caller's requests. An old or missing witness only detects less (I7), so a failure is ignored.
 func (s *Server) StartWitness(ctx context.Context) (wait func()) {
-	if s.view.format.Count != 1 {
+	if s.view.format.Count != 1 || s.view.witness.Compare(s.view.getDurableSummary().Position) >= 0 {
 		return func() {}
 	}
 	body := s.view.getDurableSummary().Append(nil)

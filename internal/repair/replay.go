@@ -29,6 +29,10 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 	source := target.peer
 	var roots []reference
 	var entries []sourceEntry
+	delays, err := source.server.ReadDelays(ctx, records)
+	if err != nil {
+		return err
+	}
 	isCorrupt := false
 	for index := range records {
 		record := &records[index]
@@ -48,7 +52,7 @@ func (s *step) replicateRecords(ctx context.Context, target *replica, cursor *re
 			}
 		}
 		if len(moves) > 0 {
-			entries = appendSourceEntry(entries, target, record, moves)
+			entries = appendSourceEntry(entries, target, record, moves, delays[record.Nonce])
 		}
 	}
 	copied, err := s.copyClosures(ctx, target, roots)
@@ -69,7 +73,9 @@ func appendLossMarker(entries []sourceEntry, marker string) []sourceEntry {
 }
 
 // appendSourceEntry appends the accepted record, which makes moves, to the entries that target is to replay.
-func appendSourceEntry(entries []sourceEntry, target *replica, record *lengthlog.Record, moves []sourceMove) []sourceEntry {
+// maxDelay is from remote.Server.ReadDelays.
+func appendSourceEntry(entries []sourceEntry, target *replica, record *lengthlog.Record, moves []sourceMove, maxDelay int64,
+) []sourceEntry {
 	switch {
 	case record.Author == replacementAuthor && target.server.IsStale() && target.hasIntactPeer():
 		return append(entries, sourceEntry{replacementAuthor, moves}) // as planDivergedHead would
@@ -84,6 +90,7 @@ func appendSourceEntry(entries []sourceEntry, target *replica, record *lengthlog
 		})
 	}
 	origin := remote.GetOrigin(record)
+	origin.MaxDelay = max(origin.MaxDelay, maxDelay)
 	if target.peer.wasStale && !origin.HasComparedServers() {
 		origin.Flags |= remote.FlagCatchUp // the push may have followed the loss
 	}

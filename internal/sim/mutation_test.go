@@ -91,11 +91,13 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 			{"accepted loss: discard the descendants of an incomplete commit", "^accepted loss: .* intact commit",
 				"internal/repair/head_selector.go", "if r.peer == nil || r.server.IsStale()", "return true, nil"},
 		},
+		firstRestoreReportSeed: {
+			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
+				"internal/mirror/unconfirmed_refs.go", "for name, known := range state.Refs", "return false"},
+		},
 		firstReportSeed: {
 			{"report: let a new epoch excuse a saved head", "^report: .* no server has that",
 				"internal/fetch/known_heads.go", "lost, err := ListLostHeads(", "return nil, nil"},
-			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
-				"internal/mirror/unconfirmed_refs.go", "for name, known := range state.Refs", "return false"},
 			{"report: store no loss in a reading command", "^report: the status .* is saved",
 				"internal/mirror/loss_flag.go", "m.knownLossFlag = fmt.Append(",
 				"if _, isReadOnly := s.config.Files.(ReadOnlyFiles); isReadOnly { return nil }"},

@@ -46,6 +46,34 @@ func runReportSchedule(w *world) {
 	}
 }
 
+// runRestoreReportSchedule checks the reports after a restore of every server, and a repair that lacks most lost heads.
+func runRestoreReportSchedule(w *world) {
+	w.setUpSchedule()
+	for _, c := range w.clients {
+		c.isFirstRelease = false
+	}
+	w.hasOnlyFullClones = false
+	var backups []disk
+	for _, s := range w.servers {
+		backups = append(backups, s.disk.copyFiles())
+	}
+	for _, c := range w.clients {
+		w.runCommand(c, "commit, sync", w.commitKeys(1), syncBranch)
+	}
+	w.runUntilIdle()
+	for index, s := range w.servers {
+		w.restoreServer(s, backups[index])
+	}
+	for _, s := range w.servers {
+		w.runFor(max(s.downUntil-w.getElapsed(), 0))
+	}
+	w.waitForExit(w.startCommand(w.clients[0], "repair", repairRemote(false)))
+	w.runUntilIdle()
+	for _, c := range w.clients {
+		w.checkReports(c)
+	}
+}
+
 // restoreIdleServer removes the last sync of each client from s, without a command that could notice it.
 func (w *world) restoreIdleServer(s *server) {
 	backup := s.disk.copyFiles()

@@ -53,8 +53,8 @@ func TestRoundTripCounts(t *testing.T) {
 		w.killsBackgroundSteps = true
 		expectCounts := func(name string, p *process, roundTripCount, appendCount int) {
 			actual := w.runInLockstep(p, deliverPromptly)
-			// A push ends with an append of the second server's position to the first.
-			appendCounts := [2]int{appendCount + min(appendCount, 1), appendCount}
+			// A push ends with the append of a receipt to each server.
+			appendCounts := [2]int{appendCount + min(appendCount, 1), appendCount + min(appendCount, 1)}
 			if actual.roundTripCount != roundTripCount || actual.appendCounts != appendCounts {
 				t.Errorf("%s: %+v, expected %d round trips and %v appends", name, actual, roundTripCount, appendCounts)
 			}

@@ -126,7 +126,11 @@ func TestLostReplyOnALinkThatStaysDownIsUnknown(t *testing.T) {
 		}
 		w.deliverRequest(held, delivery{isReplyLost: true})
 		reconnect := w.refuseConnections(lab, held.server)
-		w.requireStatus(p, bkv.PushUnknown)
+		if held.path == lengthsPath && !isCommitAppend(held) { // the receipt follows the verdict
+			w.requireStatus(p, bkv.PushSaved)
+		} else {
+			w.requireStatus(p, bkv.PushUnknown)
+		}
 		w.require(w.coverage["protocol: pack file rolled back"] == 0, "a push of unknown outcome was rolled back")
 		reconnect()
 		w.runCommand(lab, "push", pushBranch)

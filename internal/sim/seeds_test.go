@@ -95,6 +95,10 @@ func TestFailedSyncSchedules(t *testing.T) {
 
 func TestReportSchedules(t *testing.T) { runSchedules(t, firstReportSeed, firstReportSeed+200) }
 
+func TestRestoreReportSchedules(t *testing.T) {
+	runSchedules(t, firstRestoreReportSeed, firstRestoreReportSeed+30)
+}
+
 func TestLastCopySchedules(t *testing.T) { runSchedules(t, firstLastCopySeed, firstLastCopySeed+200) }
 
 func runSchedules(t *testing.T, first, end uint64) {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -58,14 +60,16 @@ func checkDateWithinDelay(t *testing.T, reader *bkv.Repository, during, after he
 	return fmt.Errorf("the date gives the unrelated commit %s", head)
 }
 
-func TestKnownIssueDelayOfAKilledPushGivesAWrongHead(t *testing.T) {
+func TestDelayOfAKilledPushGivesNoWrongHead(t *testing.T) {
 	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
 		during, after := d.pushWithDelay(t, true)
-		knownissue.ExpectFailure(t, "H1", "no server had yet", checkDateWithinDelay(t, d.CloneFrom(), during, after))
+		if err := checkDateWithinDelay(t, d.CloneFrom(), during, after); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
-func TestKnownIssueHealedServerLosesTheDelayOfAPush(t *testing.T) {
+func TestHealedServerKeepsTheDelayOfAPush(t *testing.T) {
 	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
 		restoreBackups := d.TakeBackups()
 		during, after := d.pushWithDelay(t, false)
@@ -78,6 +82,42 @@ func TestKnownIssueHealedServerLosesTheDelayOfAPush(t *testing.T) {
 		restoreBackups(1)
 		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 		d.Servers[0].IsDown.Store(true)
-		knownissue.ExpectFailure(t, "H1", "no server had yet", checkDateWithinDelay(t, reader, during, after))
+		if err := checkDateWithinDelay(t, reader, during, after); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestHealedServerKeepsTheUnknownDelayOfAKilledPush(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		restoreBackups := d.TakeBackups()
+		during, after := d.pushWithDelay(t, true)
+		restoreBackups(1)
+		operator := d.CloneFrom()
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		later := d.addSample(after.head)
+		d.Servers[0].IsDown.Store(true)
+		if err := checkDateWithinDelay(t, operator, during, after); err != nil {
+			t.Error(err)
+		}
+		ExpectRevision(t, operator, later.formatAbsolute(), after.head)
+	})
+}
+
+func TestKnownIssueDelayOfAnEarlierReleaseGivesAWrongHead(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		during, after := d.pushWithDelay(t, true)
+		// An earlier release sets the lowest bit of each nonce, and appends no receipt.
+		d.EditFiles(0, remote.LengthsPath, func(data []byte) []byte {
+			var replay lengthlog.Replay
+			replay.Feed(data)
+			delayed := replay.Records[slices.IndexFunc(replay.Records, func(record lengthlog.Record) bool {
+				return len(record.Updates) > 0 && record.Updates[0].Head == after.head
+			})]
+			delayed.Nonce[len(delayed.Nonce)-1] |= 1
+			return append(data[:delayed.Start], MustReturn(delayed.Encode())...)
+		})
+		d.EditFiles(0, "buckets/witness", func([]byte) []byte { return nil })
+		knownissue.ExpectFailure(t, "H1", "no server had yet", checkDateWithinDelay(t, d.CloneFrom(), during, after))
 	})
 }

@@ -23,6 +23,8 @@ type Move struct {
 	DelayIndex int
 	// Original, if not nil, has the times of the push that the move repeats from the other server.
 	Original *ClockSample
+	// OriginalDelay bounds the seconds for which the entry of that push may have been in transit.
+	OriginalDelay int64
 	// FollowsGap is set if the record may lack moves between the previous move and this one.
 	FollowsGap bool
 	// LostHead, if not zero, is an earlier head of the branch that Head does not descend from.
@@ -141,7 +143,7 @@ func (e estimate) hasBetterTime(other estimate, head object.Hash) bool {
 	move, found := e.record.findMove(head)
 	otherMove, isInOther := other.record.findMove(head)
 	if move.Original != nil && otherMove.DelayIndex != 0 {
-		return false // a replayed entry repeats only the earliest time
+		return false // an entry that an earlier release has replayed has only the earliest time
 	}
 	return found && (e.record.Samples[move.SampleIndex].Source != Unknown || !isInOther || otherMove.FollowsGap)
 }
@@ -191,7 +193,11 @@ func (r Record) boundMoveTimes() []Interval {
 		}
 		if move.Original != nil {
 			originalIndex--
-			times[index], nextOriginal = originalTimes[originalIndex], originalTimes[originalIndex]
+			original := originalTimes[originalIndex]
+			if move.OriginalDelay > 0 && original.Latest < times[index].Latest { // the push has arrived before its copy
+				original.Latest += min(move.OriginalDelay, times[index].Latest-original.Latest)
+			}
+			times[index], nextOriginal = original, original
 		} else if move.FollowsGap || move.Head == r.GetHead(index) {
 			// The time of this entry is only an upper bound, and so is that of the next push.
 			times[index] = Interval{min(times[index].Earliest, nextOriginal.Earliest), min(times[index].Latest, nextOriginal.Latest)}

@@ -21,7 +21,7 @@ const (
 // Upload describes a slice, and the push that has committed it.
 type Upload struct {
 	Slice lengthlog.Slice
-	// IsSingleCopy is set if the record shows that the push did not reach the other server of a pair.
+	// IsSingleCopy is set if the record shows that the push did not reach the other server of a pair, or lacks its receipt.
 	IsSingleCopy bool
 	// IsProvisional is set unless some client has reported the push's last entry as durable.
 	IsProvisional bool
@@ -35,9 +35,14 @@ type pushSummary struct {
 	flags remote.PushFlags
 	// A push without an annotation has no flags, so isSingleCopy infers them from the other fields.
 	isAnnotated, isRepair, hasPeerPosition, startsWithDurablePosition bool
+	// isSaved is set by a receipt with remote.ReceiptSaved.
+	expectsReceipt, isSaved bool
 }
 
 func (p *pushSummary) isSingleCopy() bool {
+	if p.expectsReceipt {
+		return !p.isSaved
+	}
 	if p.isAnnotated {
 		return p.flags&remote.FlagSingleCopy != 0
 	}
@@ -56,6 +61,8 @@ type PushHistory struct {
 	pushes        map[pushKey]*pushSummary
 	slicesByPack  map[lengthlog.ID][]scannedSlice
 	mirroredCount int
+	// barriers has the nonces of the scanned barriers, which include the receipts.
+	barriers map[lengthlog.ID]bool
 }
 
 type pushKey struct {
@@ -72,7 +79,7 @@ type scannedSlice struct {
 func NewPushHistory(server *remote.Server) *PushHistory {
 	return &PushHistory{
 		server: server, finder: NewFinder(server), backwardScan: backwardScan{server.GetSummary().Position.Offset, minBackwardWindow},
-		pushes: map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{},
+		pushes: map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{}, barriers: map[lengthlog.ID]bool{},
 	}
 }
 
@@ -179,8 +186,11 @@ func ReadUploadSize(ctx context.Context, server *remote.Server, slice lengthlog.
 func (h *PushHistory) scanWindow(ctx context.Context) error {
 	records, err := h.readWindow(ctx, h.server)
 	for index := len(records) - 1; index >= 0; index-- {
-		if records[index].Kind == lengthlog.KindCommit {
+		switch records[index].Kind {
+		case lengthlog.KindCommit:
 			h.addRecord(&records[index])
+		case lengthlog.KindBarrier:
+			h.barriers[records[index].Nonce] = true
 		}
 	}
 	return err
@@ -197,6 +207,11 @@ func (h *PushHistory) addRecord(record *lengthlog.Record) {
 	stamp, isAnnotated := remote.DecodeAnnotation(record.Push)
 	push.flags |= stamp.Flags
 	push.isAnnotated = isAnnotated
+	if remote.ExpectsReceipt(record.Nonce) {
+		isScanned := func(nonce lengthlog.ID) bool { return h.barriers[nonce] }
+		push.expectsReceipt = true
+		push.isSaved = push.isSaved || slices.ContainsFunc(remote.ListReceiptNonces(record.Nonce, remote.ReceiptSaved), isScanned)
+	}
 	push.isRepair = push.isRepair || remote.HasRepairLabel(record)
 	push.hasPeerPosition = push.hasPeerPosition || record.Peer.Offset > 0
 	push.start, push.startsWithDurablePosition = record.Start, record.Durable.Offset > 0

@@ -33,7 +33,7 @@ func (w *packWriter) readSize(ctx context.Context, path string, mode continuatio
 	deadline := time.Now().Add(w.server.GetRetryTimeout())
 	for previousSize := int64(-1); ; {
 		info, err := w.server.Client.Stat(ctx, path)
-		if err = remote.IgnoreAbsence(err); err != nil || mode == continueAtOnce || info.Size == previousSize || time.Now().After(deadline) {
+		if err = remote.IgnoreAbsence(err); err != nil || mode < continueAtStableSize || info.Size == previousSize || time.Now().After(deadline) {
 			return info.Size, err
 		}
 		previousSize = info.Size
