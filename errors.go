@@ -13,7 +13,7 @@ var (
 	ErrInvalid = failure.ErrInvalid
 	// ErrRefused marks a push that would drop a commit. Nothing was lost.
 	ErrRefused = failure.ErrRefused
-	// ErrConflict marks a merge with unresolved conflicts. Nothing was changed.
+	// ErrConflict marks a merge with unresolved conflicts. Nothing was changed, unless the error also matches ErrPartial.
 	ErrConflict = failure.ErrConflict
 	// ErrPartial marks an operation that completed on only one server of a pair. It can be repeated.
 	// A read that returns it has done all its work, and its results are valid. See PartialError.

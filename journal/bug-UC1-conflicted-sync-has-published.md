@@ -8,5 +8,6 @@ refused it, and the merge then conflicted. The sync said that nothing was change
 **Cause.** The sync forgot the result of a partial push.
 
 **Fix.** After any partial push, a conflict or a refused merge ends the sync as `partial` (exit 5), with both messages. The next sync exits 4 or 2.
+A first version did not match `ErrConflict`, so callers did not resolve the conflict (simulation seeds 800001557 and 800003765). It now matches both.
 
 **Test.** Both cases of `TestSyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails` fail without the fix. The script passes.

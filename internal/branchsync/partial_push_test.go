@@ -30,8 +30,9 @@ func TestSyncThatHasMovedTheBranchOnOneServerIsPartialIfItsMergeFails(t *testing
 				options := bkv.SyncOptions{Merge: bkv.MergeOptions{FastForwardOnly: errors.Is(expectedErr, bkv.ErrInvalid)}}
 				result, err := owner.Sync(t.Context(), options)
 				r.ExpectHeads(0, map[string]bkv.Hash{"main": commit})
-				if result.Status != bkv.PushPartial || !errors.Is(err, bkv.ErrPartial) || errors.Is(err, expectedErr) {
-					t.Errorf("the first sync = %q, %v; expected only ErrPartial", result.Status, err)
+				if result.Status != bkv.PushPartial || !errors.Is(err, bkv.ErrPartial) || errors.Is(err, bkv.ErrInvalid) ||
+					errors.Is(err, bkv.ErrConflict) != errors.Is(expectedErr, bkv.ErrConflict) {
+					t.Errorf("the first sync = %q, %v; expected ErrPartial, with ErrConflict after a conflict", result.Status, err)
 				}
 				if _, err := owner.Sync(t.Context(), options); !errors.Is(err, expectedErr) {
 					t.Errorf("the second sync = %v, expected %v", err, expectedErr)

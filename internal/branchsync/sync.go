@@ -94,6 +94,9 @@ func (s *syncRun) reportEarlierPushes(err error) error {
 	switch {
 	case s.partialErr != nil && (isInvalid || isConflict) && !errors.Is(err, failure.ErrPartial):
 		s.result.Status = push.Partial
+		if isConflict { // the caller can resolve it
+			return fmt.Errorf("%w; in the merge that followed, %w", s.partialErr, err)
+		}
 		return fmt.Errorf("%w; in the merge that followed, %s", s.partialErr, err.Error())
 	case s.uncertainErr != nil && isInvalid:
 		return failure.Errorf(failure.ErrUnreachable, "%s; %s", err.Error(), s.uncertainErr.Error())

@@ -169,7 +169,7 @@ type syncReport struct {
 
 func newSyncReport(result bkv.SyncResult, err error) syncReport {
 	report := syncReport{string(result.Status), result.Merge.Status, result.RoundCount, result.Merge, result.TransferCounters}
-	if errors.Is(err, bkv.ErrConflict) {
+	if getExitCode(err) == exitConflict {
 		report.Status = string(bkv.MergeConflict)
 	} else if getExitCode(err) == exitUnreachable {
 		report.Status = string(bkv.PushUnknown)
