@@ -188,11 +188,18 @@ func (w *world) repairManually() {
 	w.require(err == nil, "liveness: the manual repair has not restored the remote: %v", err)
 }
 
-// repairInClones runs a repair in each of clones, and returns the error of the last.
+// repairInClones runs a repair in each of clones, and returns the error of the last. If that has succeeded, it repeats
+// those that failed, since the manual asks for a successful one in each clone.
 func (w *world) repairInClones(clones []*client) (err error) {
+	var failed []*client
 	for _, c := range clones {
 		c.isFirstRelease = false
-		err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err
+		if err = w.waitForExit(w.startCommand(c, "repair", repairRemote(false))).err; err != nil {
+			failed = append(failed, c)
+		}
+	}
+	if err == nil && len(failed) > 0 {
+		return w.repairInClones(failed)
 	}
 	return err
 }
