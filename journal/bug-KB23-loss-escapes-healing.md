@@ -11,8 +11,15 @@ plausible, so `remote status` reports `ok` until a scrub or `repair` hashes thos
 
 **Options, none of them built.** Reading the size before the append adds a round trip to every push, and only narrows the fault: a restore between that reply and the
 append changes no reply. Never reusing a pack gives two files for each push. A rollback could hash the last committed slices of the pack that it seals. That
-would find this loss one lock timeout later, and is the fix to try. To other clients the state is bit rot: only reading those bytes distinguishes it from an
-abandoned upload to an intact pack.
+would find this loss one lock timeout later, and is the fix to try. It cannot help `remote status` before that:
+
+| history | the right health |
+|---|---|
+| The pack is intact, and a push has appended n bytes and is paused. | `ok` |
+| The pack lacked its last k bytes, and a push has appended n + k bytes and is paused. | `lost` |
+
+Both have the same length record, checkpoints, locks and file sizes, which is all that `remote status` reads. Only committed bytes differ, as after
+bit rot, so an answer would have to hash the last upload of every push in progress.
 
 ## A late end of a repair clears the flag of a backup: does not happen
 

@@ -1,4 +1,4 @@
-# KB27: a transfer never ends if no connection outlasts an object (partly open)
+# KB27: a transfer never ends if no connection outlasts an object
 
 **Found** by the measurements on bad links; 0.3 listed it as a limit.
 
@@ -19,7 +19,9 @@ after a power loss, where the failing command had continued no append. The simul
 
 **Cost.** One download of each continued append.
 
-**Still open.** An index file is written by one atomic replace, which cannot be continued. On such a link, maintenance fails with exit 5 or 6,
-and leaves the index to other clients. Pushes and reads are unaffected. `TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile` is the
-expected failure. A fix needs index files that are appended, or split by the link's limit; neither was built. A later tester found four more
-cases in which a repair or a push fails on such a link: TA2, TA3, TA4 and TA5.
+**Index files.** Each was one atomic replace, so maintenance failed on such a link. After three interruptions, `ReplaceOrExtend` now appends the file
+in pieces of 16 KiB, and it is read back before a manifest names it. Appending all the rest at once made no progress over OpenSSH: the file
+never appeared. `TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile` was the expected failure, and now also zeroes a piece. A checkpoint, a
+manifest and a cursor are still one replace each.
+
+A later tester found four more cases in which a repair or a push failed on such a link: TA2, TA3, TA4 and TA5.

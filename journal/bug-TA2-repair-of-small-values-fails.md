@@ -1,4 +1,4 @@
-# TA2: a repair of many small values fails on short connections (open)
+# TA2: a repair of many small values fails on short connections
 
 **Found by** the tester of short connections. It is a case that the fix of [KB27](bug-KB27-short-connections.md) misses. No data is lost.
 
@@ -11,6 +11,10 @@ a rollback. Four values of 100 KB are repaired on that link.
 **Cause.** `copyBatch.writeIndexes` repeats its append unless that lands at the predicted offset. Four cut attempts precede each continued one,
 which is therefore always displaced.
 
-**Fix.** None was attempted, for lack of time. A repetition could be continued from its first interruption. Meanwhile, run `repair` on a better link.
+**Fix.** Once an append has had to be continued, its repetition is continued from the first interruption, so it starts at the predicted offset. The script then reached the index files of
+[KB27](bug-KB27-short-connections.md).
 
-**Test.** `TestKnownIssueRepairFailsIfNoConnectionOutlastsATable` is the expected failure.
+**Test.** `TestRepairEndsAlthoughNoConnectionOutlastsATable` was the expected failure. The script passes.
+
+**Tried.** Continuing every repetition, in shorter pieces each time, never ended in 2 of 2,500 simulated schedules: each lost reply to a piece
+displaced the append again.

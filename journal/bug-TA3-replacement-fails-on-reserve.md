@@ -1,4 +1,4 @@
-# TA3: the repair of an emptied server fails if no connection outlasts 256 KiB (open)
+# TA3: the repair of an emptied server fails if no connection outlasts 256 KiB
 
 **Found by** the tester of short connections. It is a case that the fix of [KB27](bug-KB27-short-connections.md) misses. No data is lost.
 
@@ -9,6 +9,9 @@ temporary files in its root. With cuts after 300 KB the repair exits 0.
 
 **Cause.** `Server.Create` requires the file `reserve`, which is one atomic replace of 256 KiB. By reading, `remote init` has the same limit.
 
-**Fix.** None was attempted, for lack of time. `Create` could leave that file to maintenance, which restores it. Meanwhile, run `repair` on a better link.
+**Fix.** After three interruptions the file is appended in pieces, like the index files of [KB27](bug-KB27-short-connections.md). Maintenance
+replaces a short one.
 
-**Test.** `TestKnownIssueReplacementFailsIfNoConnectionOutlastsTheReserve` is the expected failure. Its repair then succeeds with cuts after 300 KB.
+**Test.** `TestReplacementEndsAlthoughNoConnectionOutlastsTheReserve` was the expected failure. The script passes.
+
+**Cost.** Over OpenSSH the three interrupted attempts still leave a temporary file each.

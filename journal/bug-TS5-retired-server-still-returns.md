@@ -15,7 +15,7 @@ heal, so an admission makes that a directory, and each maintenance step restores
 **Tests.** `TestRetiredServerStaysOutOfServiceWithoutDerivedFiles`, the model test `TestOnlyTheLastAdmittedDirectorySavesPushes`, and four more in
 `epoch_identity_test.go` fail without the fix. The script passes with both triggers.
 
-**What remains.** Release 0.1 still heals a retired server, and so do 0.2 and 0.3 between a deletion of `buckets/` and the next step of 0.4.
+**What remains.** Releases 0.2 and 0.3 still heal a retired server between a deletion of `buckets/` and the next step of 0.4; 0.1 heals only by `repair`.
 They read nothing else that only healing needs. A required feature in `format` would stop them, but also every push of every such machine after
 each replacement, and an immutable `format` cannot get one.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/remote/download"
 )
 
 // OptionalWriteTimeout bounds a write whose failure does not change the result, such as that of a stale flag.
@@ -73,7 +74,7 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 		}
 	}
 	runOn(ctx, checked, func(ctx context.Context, m *Member) error {
-		return m.CheckPeerSummary(ctx, s.GetPeer(m).Server, peerSummaries[m])
+		return m.CheckPeerSummary(ctx, s.GetPeer(m).Server, peerSummaries[m], download.IncludesCommits)
 	})
 	return nil
 }

@@ -211,11 +211,18 @@ func (s *Server) RenewPendingLoad(ctx context.Context) error {
 func (s *Server) readSizeAndAnchor(
 	ctx context.Context, position lengthlog.Position,
 ) (size int64, hasAnchor bool, err error) {
-	replies, err := s.Client.CompleteRequests(ctx, []transport.Request{
-		transport.NewStatRequest(LengthsPath),
-		transport.NewReadRequest(LengthsPath, position.Offset-lengthlog.AnchorSize, lengthlog.AnchorSize),
-	}, nil)
-	return replies[0].Info.Size, err == nil && position.MatchesAnchor(replies[1].Data), err
+	var group errgroup.Group
+	group.Go(func() error {
+		info, err := s.Client.Stat(ctx, LengthsPath)
+		size = info.Size
+		return IgnoreAbsence(err)
+	})
+	group.Go(func() (err error) {
+		hasAnchor, err = s.readAnchor(ctx, position)
+		return err
+	})
+	err = group.Wait()
+	return size, hasAnchor, err
 }
 
 // MatchesState follows a BeginLoad that has returned recordSize. It reports whether the checkpoint root and the

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 )
 
 // Each length record of a pair stores a durable position of the other server, and the latest epoch in which that server
@@ -63,9 +64,12 @@ func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindPeerStale, PeerEpoch: epoch})
 }
 
+// An AncestryCheck reports whether each key of descendants has, on server, every commit of its value as an ancestor.
+type AncestryCheck func(ctx context.Context, server *Server, descendants map[object.Hash][]object.Hash) (bool, error)
+
 // checkSupersededPosition returns a *LossError if the record lacks peer.Peer, a position of an earlier epoch, and a head of
 // peerServer. The later epoch may have started on a copy of this server, unless peerServer has recorded a loss before it.
-func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server, peer lengthlog.Summary) error {
+func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server, peer lengthlog.Summary, checkAncestry AncestryCheck) error {
 	if peer.Peer.Epoch >= s.GetSummary().Position.Epoch || peer.PeerStaleEpoch >= peer.Peer.Epoch || s.IsStale() {
 		return nil
 	}
@@ -95,7 +99,20 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 		}
 		return nil
 	})
-	if err != nil || (len(peerTables.Refs) == 0 && peer.DamageOffset == 0) {
+	if err != nil {
+		return err
+	}
+	// A later push, or the repair of an earlier release, may have brought a head only as an ancestor.
+	descendants, hasHeads := map[object.Hash][]object.Hash{}, peer.DamageOffset == 0
+	for name, ref := range peerTables.Refs {
+		current, hasRef := ownTables.Refs[name]
+		hasHeads = hasHeads && hasRef && !lengthlog.IsTag(name)
+		descendants[current.Head] = append(descendants[current.Head], ref.Head)
+	}
+	if hasHeads && len(descendants) > 0 {
+		hasHeads, err = checkAncestry(ctx, s, descendants)
+	}
+	if err != nil || hasHeads {
 		return err
 	}
 	return NewLossError("%q lacks heads that the other server had in epoch %d", LengthsPath, peer.Peer.Epoch)

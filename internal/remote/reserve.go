@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -19,12 +18,16 @@ func (s *Server) writeReserve(ctx context.Context) error {
 		id := s.GenerateID()
 		reserve.Write(id[:])
 	}
-	return s.Client.Replace(ctx, ReservePath, reserve.Bytes())
+	isExtended, err := s.Client.ReplaceOrExtend(ctx, ReservePath, reserve.Bytes())
+	if isExtended && errors.Is(err, transport.ErrNoSpace) {
+		return errors.Join(err, s.Client.Delete(ctx, ReservePath)) // it has taken the last free bytes
+	}
+	return err
 }
 
-// RestoreReserve writes the reserve file if a full disk has used it up.
+// RestoreReserve writes the reserve file if a full disk has used it up, or if its writer was interrupted.
 func (s *Server) RestoreReserve(ctx context.Context) error {
-	if _, err := s.Client.Stat(ctx, ReservePath); !errors.Is(err, fs.ErrNotExist) {
+	if info, err := s.Client.Stat(ctx, ReservePath); IgnoreAbsence(err) != nil || info.Size >= int64(s.environment.Sizes.Reserve) {
 		return err
 	}
 	return s.writeReserve(ctx)

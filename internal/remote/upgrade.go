@@ -37,11 +37,7 @@ func (s *Server) BeginUpgrade(ctx context.Context) error {
 	}
 	format := s.view.format.WithVersion(LatestVersion)
 	format.FirstEpoch = s.GetDurableSummary().Position.Epoch + 1
-	if err := s.useReserve(ctx, func() error { return s.Client.Replace(ctx, FormatPath, encodeFormat(format)) }); err != nil {
-		return err
-	}
-	s.view.format = format
-	return nil
+	return s.useReserve(ctx, func() error { return s.replaceFormat(ctx, format) })
 }
 
 // findRecordedVersion returns the lowest format version that the records in the view permit.

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // ReadWindow is the length of one read of the length record.
@@ -153,18 +154,23 @@ func (s *Server) readRecords(
 	}
 }
 
+var badSectorSubstitute = lengthlog.NewSubstitute(reliable.SectorSize)
+
 // ReadLengths reads a range of the length record. No entry contains a zero byte, so a reply with
 // one is accepted only if a second read gives the same bytes, and entry copies then replace the zeros.
-// pipelined may hold a first reply.
+// A bad sector reads as a corrupt entry. pipelined may hold a first reply.
 func (s *Server) ReadLengths(ctx context.Context, offset, length int64, pipelined ...transport.Reply) ([]byte, error) {
 	if len(pipelined) > 0 && bytes.IndexByte(pipelined[0].Data, 0) < 0 {
 		return pipelined[0].Data, nil
 	}
 	var previous []byte
 	for backoff := s.Client.StartBackoff(); ; {
-		data, err := s.Client.Read(ctx, LengthsPath, offset, length)
+		data, badCount, err := s.Client.ReadWithSubstitute(ctx, LengthsPath, offset, length, badSectorSubstitute)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, nil
+		}
+		if badCount > 0 {
+			s.Warnf("the disk cannot read %d sectors of %q, which count as corrupt", badCount, LengthsPath)
 		}
 		lastZero := bytes.LastIndexByte(data, 0)
 		if err != nil || lastZero < 0 {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -18,13 +19,45 @@ type lostHead struct {
 	Slice lengthlog.Slice
 }
 
+// lostHeadsCursor is the content of the file lostHeadsName. It expires once the server returns to service after Position.
+type lostHeadsCursor struct {
+	Position lengthlog.Position
+	Heads    []lostHead
+}
+
 // readLostHeads sets storedLostHeads if r is stale.
 func (r *replica) readLostHeads(ctx context.Context) error {
 	if !r.server.IsStale() {
 		return nil
 	}
-	_, err := r.server.ReadCursor(ctx, lostHeadsName, &r.storedLostHeads)
+	var cursor lostHeadsCursor
+	_, err := r.server.ReadCursor(ctx, lostHeadsName, &cursor)
+	if r.storedLostHeads = cursor.Heads; err != nil || len(cursor.Heads) == 0 || cursor.Position.Offset < lengthlog.AnchorSize {
+		return err
+	}
+	err = r.server.ScanRecords(ctx, cursor.Position, -1, func(record *lengthlog.Record) error {
+		if record.Kind != lengthlog.KindRestored || record.Void || record.After.IsStale() {
+			return nil
+		}
+		r.storedLostHeads = nil
+		return remote.ErrEndOfRange
+	})
+	if errors.Is(err, remote.ErrAnchorMismatch) {
+		return nil // the record has lost more since then
+	}
 	return err
+}
+
+// restoreAddedLostHeads handles the heads that other clients have stored since the step began.
+func (s *step) restoreAddedLostHeads(ctx context.Context, r *replica) error {
+	known := r.storedLostHeads
+	if err := r.readLostHeads(ctx); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.storedLostHeads, func(head lostHead) bool { return !slices.Contains(known, head) }) {
+		return nil
+	}
+	return s.restoreEarlierHeads(ctx, r)
 }
 
 // storeLostHeads updates the file lostHeadsName if r is stale. It also lists a head as a missing commit, which keeps
@@ -56,5 +89,5 @@ func (r *replica) storeLostHeads(ctx context.Context) error {
 		return nil
 	}
 	r.storedLostHeads = heads
-	return r.server.WriteCursor(ctx, lostHeadsName, heads)
+	return r.server.WriteCursor(ctx, lostHeadsName, lostHeadsCursor{r.summary.Position, heads})
 }

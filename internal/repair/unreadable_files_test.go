@@ -2,11 +2,14 @@ package repair_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -75,6 +78,48 @@ func TestUnreadableFileCountsAsCorrupt(t *testing.T) {
 
 func TestUnreadableSectorOfTheLengthRecordIsHealed(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		knownissue.ExpectFailure(t, "KB22", transport.ErrUnreadable.Error(), repairBadSector(t, r, remote.LengthsPath))
+		MustSucceed(repairBadSector(t, r, remote.LengthsPath))
 	})
+}
+
+// badRangeTransport cannot read the length record between start and end.
+type badRangeTransport struct {
+	transport.Transport
+	start, end *atomic.Int64
+}
+
+func (b badRangeTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	data, err := b.Transport.Read(ctx, path, offset, length)
+	if path == remote.LengthsPath && offset < b.end.Load() && offset+int64(len(data)) > b.start.Load() {
+		return nil, transport.ErrUnreadable
+	}
+	return data, err
+}
+
+func TestBadSectorAnywhereInTheLengthRecordGivesNoOldHeadAndIsHealed(t *testing.T) {
+	const sectorSize = 512
+	for _, percent := range []int64{0, 40, 70, 100} {
+		t.Run(fmt.Sprint(percent, " percent"), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				var start, end atomic.Int64
+				r = r.WithLinks(NewFastLink(), NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+					return badRangeTransport{server, &start, &end}
+				})
+				ctx, lab, operator := t.Context(), r.OpenClone(false), r.OpenClone(true)
+				PushCommits(t, lab, "key", 6, 10)
+				size := MustReturn(os.Stat(filepath.Join(r.Roots[0], remote.LengthsPath))).Size()
+				start.Store((size - sectorSize/2) * percent / 100 / sectorSize * sectorSize)
+				end.Store(start.Load() + 2*sectorSize)
+
+				if _, err := bkv.ListRemote(ctx, r.URLs[:1], r.Options.Remote); !errors.Is(err, bkv.ErrCorrupt) {
+					t.Errorf("ListRemote = %v, expected ErrCorrupt", err)
+				}
+				MustReturn(operator.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+				head := SaveNewCommit(t, lab, "later")
+				MustReturn(lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}))
+				MustReturn(operator.Fetch(ctx, bkv.FetchOptions{}))
+				ExpectRevision(t, operator, "origin/main", head)
+			})
+		})
+	}
 }

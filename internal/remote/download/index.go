@@ -1,11 +1,13 @@
 package download
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/remote"
@@ -42,7 +44,7 @@ func newCursorCheck(server *remote.Server) func(context.Context, objectindex.Cur
 	}
 }
 
-// immutableReader continues an interrupted read of a run, whose name determines its content.
+// immutableReader continues an interrupted read or write of a run, whose name determines its content.
 type immutableReader struct{ *reliable.Client }
 
 func (r immutableReader) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
@@ -50,6 +52,29 @@ func (r immutableReader) Read(ctx context.Context, path string, offset, length i
 		return r.ReadReplaceable(ctx, path, offset, length)
 	}
 	return r.ReadImmutable(ctx, path, offset, length)
+}
+
+// maxExtensionCount bounds the attempts to write one run in pieces.
+const maxExtensionCount = 3
+
+// Replace writes a run in pieces if no connection outlasts it. No manifest names the run until it has been read back.
+func (r immutableReader) Replace(ctx context.Context, path string, data []byte) error {
+	if objectindex.IsManifest(path) {
+		return r.Client.Replace(ctx, path, data)
+	}
+	for range maxExtensionCount {
+		if isExtended, err := r.ReplaceOrExtend(ctx, path, data); err != nil || !isExtended {
+			return err
+		}
+		stored, err := r.ReadImmutable(ctx, path, 0, int64(len(data))+1)
+		if err = remote.IgnoreAbsence(err); err != nil || bytes.Equal(stored, data) {
+			return err
+		}
+		if err := r.Delete(ctx, path); err != nil {
+			return err
+		}
+	}
+	return failure.Errorf(failure.ErrUnreachable, "no connection outlasts %q, and other bytes landed between its pieces", path)
 }
 
 // listNamedSlices returns, newest first, the slices that the entries after from name, committed or not.

@@ -1,15 +1,19 @@
 package upload_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -122,12 +126,55 @@ func TestRepairReplacesAnExtentThatNoConnectionOutlasts(t *testing.T) {
 	})
 }
 
+// zeroingTransport appends zeros in place of the next piece of an index file, once isArmed is set.
+type zeroingTransport struct {
+	transport.Transport
+	isArmed *atomic.Bool
+}
+
+func (z zeroingTransport) Append(ctx context.Context, path string, data []byte) error {
+	if strings.HasPrefix(path, "buckets/objects/") && z.isArmed.Swap(false) {
+		data = make([]byte, len(data))
+	}
+	return z.Transport.Append(ctx, path, data)
+}
+
 func TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile(t *testing.T) {
+	for _, zeroesPiece := range []bool{false, true} {
+		t.Run(fmt.Sprint("zeroed piece ", zeroesPiece), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, r *Remote) {
+				var zeroesNextPiece atomic.Bool
+				lab := r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+					return shortConnectionTransport{zeroingTransport{server, &zeroesNextPiece}, 30_000, keepPrefix}
+				}).OpenClone(false)
+				CommitRandomValues(t, lab, "data", 5000, 20)
+				ExpectPush(t, lab, bkv.PushSaved, nil)
+				zeroesNextPiece.Store(zeroesPiece)
+				MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+				var longest []byte
+				for _, path := range r.GlobFiles(0, "buckets/objects/*") {
+					if content := MustReturn(os.ReadFile(path)); len(content) > len(longest) {
+						longest = content
+					}
+				}
+				if len(longest) <= 30_000 || bytes.Contains(longest, make([]byte, 10_000)) {
+					t.Errorf("the longest index file has %d bytes, expected more than 30000 and no zeroed piece", len(longest))
+				}
+				r.ExpectSaved(lab)
+			})
+		})
+	}
+}
+
+func TestReplacementEndsAlthoughNoConnectionOutlastsTheReserve(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		lab := cloneOnShortConnections(r, 30_000, keepPrefix)
-		CommitRandomValues(t, lab, "data", 5000, 20)
-		ExpectPush(t, lab, bkv.PushSaved, nil)
-		_, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
-		knownissue.ExpectFailure(t, "KB27", "connection reset", err)
+		operator := cloneOnShortConnections(r, 200_000, keepPrefix)
+		SaveNewCommit(t, operator, "result")
+		r.ReplaceDisk(0, "")
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		if size := MustReturn(os.Stat(filepath.Join(r.Roots[0], remote.ReservePath))).Size(); size != remote.ReserveSize {
+			t.Errorf("the reserve has %d bytes, expected %d", size, remote.ReserveSize)
+		}
+		r.ExpectSaved(operator)
 	})
 }

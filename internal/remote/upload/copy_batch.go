@@ -197,16 +197,19 @@ func (b *copyBatch) sendExtents(ctx context.Context, writer *packWriter, data []
 // predicted, the links to its slices are wrong, so all are appended again.
 func (b *copyBatch) writeIndexes(ctx context.Context) error {
 	s := b.upload.server
+	var wasContinued atomic.Bool
 	for backoff := s.Client.StartBackoff(); ; {
 		buffers := b.encodeIndexes()
+		policy := appendPolicy{continuesAtOnce: wasContinued.Load()}
 		var isDisplaced atomic.Bool
 		err := remote.ForEach(ctx, b.upload.writers, func(ctx context.Context, writer *packWriter) error {
 			buffer := buffers[writer.id]
-			result, err := writer.appendIndex(ctx, buffer, appendPolicy{})
+			result, err := writer.appendIndex(ctx, buffer, policy)
 			if err != nil {
 				return err
 			}
 			start := result.offset - remote.MarkerSize
+			wasContinued.CompareAndSwap(false, result.isContinued)
 			isDisplaced.CompareAndSwap(false, start != writer.verified.Index)
 			writer.verified.Index = start + int64(len(buffer))
 			return nil

@@ -9,12 +9,11 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-func TestKnownIssueRepairFailsIfNoConnectionOutlastsATable(t *testing.T) {
+func TestRepairEndsAlthoughNoConnectionOutlastsATable(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		lab, content := r.CloneThrough(NewFastLink()), generateValue(1, 1000)
 		MustSucceed(lab.Put(t.Context(), "table", strings.NewReader(content)))
@@ -22,20 +21,8 @@ func TestKnownIssueRepairFailsIfNoConnectionOutlastsATable(t *testing.T) {
 		ExpectPush(t, lab, bkv.PushSaved, nil)
 		operator := cloneOnShortConnections(r, 30_000, keepPrefix)
 		CorruptValue(t, r.GlobFiles(0, "packs/*.data"), content[100:132])
-		_, err := operator.Repair(t.Context(), bkv.RepairOptions{})
-		knownissue.ExpectFailure(t, "TA2", "other bytes landed in or after the append", err)
-	})
-}
-
-func TestKnownIssueReplacementFailsIfNoConnectionOutlastsTheReserve(t *testing.T) {
-	RunOnLinks(t, func(t *testing.T, r *Remote) {
-		operator := cloneOnShortConnections(r, 200_000, keepPrefix)
-		SaveNewCommit(t, operator, "result")
-		control := cloneOnShortConnections(r, 300_000, keepPrefix)
-		r.ReplaceDisk(0, "")
-		_, err := operator.Repair(t.Context(), bkv.RepairOptions{})
-		knownissue.ExpectFailure(t, "TA3", "connection reset", err)
-		ExpectRepair(t, control, bkv.RepairOptions{}, nil) // its connections outlast remote.ReserveSize
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		r.ExpectSaved(lab)
 	})
 }
 

@@ -1,0 +1,72 @@
+package reliable
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// SectorSize is the smallest range that a disk can fail to read.
+const SectorSize = 512
+
+// maxBadSectorCount bounds the search of one ReadWithSubstitute. More of them mean that the disk as a whole has failed.
+const maxBadSectorCount = 64
+
+// ReadWithSubstitute is Read for a file that only grows. Each bad sector reads as substitute, which has SectorSize bytes,
+// and counts in badCount. The result is one reply unless attempts keep failing with transport.ErrUnreadable.
+func (c *Client) ReadWithSubstitute(
+	ctx context.Context, path string, offset, length int64, substitute []byte,
+) (data []byte, badCount int, err error) {
+	data, isUnreadable, err := c.readUnlessUnreadable(ctx, path, offset, length, maxUnreadableCount)
+	if !isUnreadable {
+		return data, 0, err
+	}
+	info, err := c.Stat(ctx, path)
+	if err != nil {
+		return nil, 0, err
+	}
+	// The range of a read halves after a failure, down to the rest of one sector, and doubles after a success.
+	end, sectorCount := min(offset+length, info.Size), int64(1)
+	for start := offset; start < end; start = offset + int64(len(data)) {
+		size := min(end-start, sectorCount*SectorSize-start%SectorSize)
+		next, isUnreadable, err := c.readUnlessUnreadable(ctx, path, start, size, 2)
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case !isUnreadable && int64(len(next)) < size:
+			return append(data, next...), badCount, nil
+		case !isUnreadable:
+			data, sectorCount = append(data, next...), 2*sectorCount
+		case sectorCount > 1:
+			sectorCount /= 2
+		case badCount == maxBadSectorCount:
+			return nil, 0, failure.Errorf(failure.ErrUnreachable, "%w more than %d sectors of %q; replace its disk",
+				transport.ErrUnreadable, maxBadSectorCount, path)
+		default:
+			data, badCount = append(data, substitute[start%SectorSize:][:size]...), badCount+1
+		}
+	}
+	return data, badCount, nil
+}
+
+// readUnlessUnreadable is Read, but sets isUnreadable once attemptCount attempts have failed with transport.ErrUnreadable.
+func (c *Client) readUnlessUnreadable(
+	ctx context.Context, path string, offset, length int64, attemptCount int32,
+) (data []byte, isUnreadable bool, err error) {
+	type reply struct {
+		data         []byte
+		isUnreadable bool
+	}
+	var unreadableCount atomic.Int32
+	result, err := runRead(ctx, c, func(ctx context.Context) (reply, error) {
+		data, err := c.readOnce(ctx, path, offset, length)
+		if errors.Is(err, transport.ErrUnreadable) && unreadableCount.Add(1) >= attemptCount {
+			return reply{isUnreadable: true}, nil
+		}
+		return reply{data: data}, err
+	})
+	return result.data, result.isUnreadable, err
+}
