@@ -2,6 +2,8 @@ package push
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -13,10 +15,8 @@ import (
 // run while the upload to m proceeds.
 func (p *pairPush) recordPreviousRefs(m *mirror.Member) {
 	if current := p.attempts[m]; current.status != serverSaved {
-		current.previousRefs, current.tokenCounts = nil, map[lengthlog.ID]int{}
-		for _, ref := range m.State.Refs {
-			current.tokenCounts[ref.Token]++
-		}
+		current.previousRefs = nil
+		current.knownRefs, current.unsavedRanges = maps.Clone(m.State.Refs), slices.Clone(m.State.UnsavedCommits)
 		for _, head := range p.heads {
 			current.previousRefs = append(current.previousRefs, m.State.Refs[head.Name])
 		}

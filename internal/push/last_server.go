@@ -14,7 +14,7 @@ import (
 func (p *pairPush) findEarlyTimeout() *mirror.Member {
 	for _, m := range p.Members {
 		if peer := p.GetPeer(m); peer != nil && errors.Is(m.GetError(), reliable.ErrEarlyTimeout) &&
-			peer.GetError() != nil && !errors.Is(peer.GetError(), failure.ErrUnreachable) {
+			peer.GetError() != nil && (!errors.Is(peer.GetError(), failure.ErrUnreachable) || errors.Is(peer.GetError(), errSplitGroup)) {
 			return m
 		}
 	}

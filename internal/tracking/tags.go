@@ -30,11 +30,9 @@ func getProvisionalSource(state store.State, name string) string {
 // tagChanges collects the changes that a fetch makes to the local tags.
 type tagChanges struct {
 	*Session
-	state store.State
-	// isComplete is set if the fetch has read every server.
-	isComplete bool
-	updates    []store.RefUpdate
-	options    []store.UpdateOption
+	state   store.State
+	updates []store.RefUpdate
+	options []store.UpdateOption
 	// reusedErr reports the provisional tags whose names the remote has saved for other commits.
 	reusedErr error
 }
@@ -46,7 +44,7 @@ func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reus
 	if err != nil {
 		return nil, err
 	}
-	changes := &tagChanges{Session: s, state: state, isComplete: fetched.IsComplete}
+	changes := &tagChanges{Session: s, state: state}
 	isListed := map[string]bool{}
 	for _, ref := range fetched.Refs {
 		if strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
@@ -79,7 +77,7 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
 	}
 	switch {
-	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero() && c.isComplete:
+	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero():
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
 				"use that hash and name the branches to fetch, or clone again",

@@ -72,3 +72,21 @@ func IterateMoves(
 		}
 	}
 }
+
+// HasSavedReceipt reports whether a receipt says that every server has saved the entry with the nonce token. It follows Load,
+// and reads about maxLength bytes at most.
+func HasSavedReceipt(ctx context.Context, server *remote.Server, token lengthlog.ID, maxLength int64) (_ bool, err error) {
+	records, receipts := server.GetRecords(), remote.ListReceiptNonces(token, remote.ReceiptSaved)
+	scan := backwardScan{server.GetBaseOffset(), minBackwardWindow}
+	for minOffset := max(scan.scannedOffset-maxLength, 0); err == nil; records, err = scan.readWindow(ctx, server) {
+		for _, record := range slices.Backward(records) {
+			if record.Nonce == token || slices.Contains(receipts, record.Nonce) {
+				return record.Nonce != token, nil
+			}
+		}
+		if scan.scannedOffset <= minOffset {
+			break
+		}
+	}
+	return false, err
+}

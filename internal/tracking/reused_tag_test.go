@@ -1,0 +1,30 @@
+package tracking_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestFetchReportsAReusedTagWhileAServerIsOutOfService(t *testing.T) {
+	pair := StartLocal(t, 2)
+	unsavedAuthor, savedAuthor := pair.OpenClone(false), pair.OpenClone(false)
+	backup := pair.BackUp(0)
+	pair.Servers[1].IsDown.Store(true)
+	unsaved := PushTag(t, unsavedAuthor, "unsaved", bkv.ErrPartial)
+	pair.Servers[1].IsDown.Store(false)
+	reader := pair.OpenClone(false)
+	expectTagAfterFetch(t, reader, unsaved)
+
+	pair.ReplaceDisk(0, backup)
+	saved := PushTag(t, savedAuthor, "saved", nil)
+	var failure error
+	if _, err := reader.Fetch(t.Context(), bkv.FetchOptions{}); err == nil && MustReturn(reader.Resolve(t.Context(), "v1")) != saved {
+		failure = errors.New("the fetch succeeds without the saved tag")
+	}
+	if failure != nil {
+		t.Error(failure)
+	}
+}
