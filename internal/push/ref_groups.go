@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -49,6 +50,15 @@ func (p *pairPush) recordPeerHeads(m *mirror.Member) {
 		}
 		p.attempts[peer].peerHeads = heads
 	}
+}
+
+// excludeIfSplitting makes m unusable, and returns true, if the other server has failed and checkRefGroups returns an error.
+// A server that has lost data does not count, as it will never supply the rest of a push.
+func (p *pairPush) excludeIfSplitting(ctx context.Context, m *mirror.Member) bool {
+	if peer := p.GetPeer(m); peer != nil && peer.GetError() != nil && !errors.Is(peer.GetError(), failure.ErrCorrupt) {
+		m.SetError(p.checkRefGroups(ctx, m))
+	}
+	return m.GetError() != nil
 }
 
 // checkRefGroups returns an error if the commit on m could give m a part of a push that this clone has seen on the other

@@ -1,0 +1,45 @@
+package push_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestLeaderSplitsNoPushByMergingAnOffer(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		f.swapOutage()
+		rival := servers.WithLinks(NewFastLink()).OpenClone(false, "right") // it never sees left on the first server
+		refuseConnection := func(transport.Request) error { return transport.ErrNoConnection }
+		GetOptions(rival).Remote = (&Remote{URLs: f.URLs, Options: *GetOptions(rival)}).WithRequestErrors(0, refuseConnection).Options.Remote
+		_, _ = rival.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"left"}}) // it is partial
+		MustSucceed(SwitchTo(t.Context(), rival, "left", "origin/left"))
+		syncRival := func(value string) {
+			CommitKey(t, rival, "rival", value)
+			_, _ = rival.Sync(t.Context(), bkv.SyncOptions{}) // it is partial
+		}
+		syncRival("1")
+
+		var hasRaced atomic.Bool
+		GetOptions(f.lab).Remote = (&Remote{URLs: f.URLs, Options: *GetOptions(f.lab)}).WithAppendHook(1, func(path string, _ []byte) error {
+			if strings.HasSuffix(path, ".data") && !hasRaced.Swap(true) {
+				syncRival("2")
+			}
+			return nil
+		}).Options.Remote
+		_, _ = f.lab.Sync(t.Context(), bkv.SyncOptions{}) // it may be partial or fail
+		syncRival("3")
+
+		syncRival("4") // it pulls the leader's merge
+
+		tables, _ := f.ReplayRecord(1)
+		if ReadAllValues(t, rival, "origin/left")["left"] == "new" && tables.Refs["heads/right"].Head == f.old {
+			t.Error("the server has one branch of a push without the other")
+		}
+	})
+}
