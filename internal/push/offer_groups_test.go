@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -33,6 +34,16 @@ func TestLeaderSplitsNoPushByMergingAnOffer(t *testing.T) {
 			return nil
 		}).Options.Remote
 		_, _ = f.lab.Sync(t.Context(), bkv.SyncOptions{}) // it may be partial or fail
+		// The sync may outlast the age at which the rival ignores its offer, so the record is checked too.
+		offered := MustReturn(f.lab.Resolve(t.Context(), "left"))
+		f.EditFiles(1, "lengths", func(data []byte) []byte {
+			for _, entry := range lengthlog.DecodeEntries(data) {
+				if entry.Mergeable && len(entry.Updates) > 0 && entry.Updates[0].Head == offered {
+					t.Error("the sync has offered a commit of the partial push")
+				}
+			}
+			return data
+		})
 		syncRival("3")
 
 		syncRival("4") // it pulls the leader's merge

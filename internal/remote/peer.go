@@ -27,16 +27,6 @@ func (s *Server) AppendPeerPosition(ctx context.Context, peer lengthlog.Position
 	return s.appendPeerEntry(ctx, lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
 }
 
-// SendPeerPosition is AppendPeerPosition without a read-back, and fails on a full disk. It follows ProbeStorage.
-func (s *Server) SendPeerPosition(ctx context.Context, peer lengthlog.Position) error {
-	entry := s.NewEntry(lengthlog.Entry{Kind: lengthlog.KindSeal, Peer: peer})
-	if err := s.confirmFence(ctx, entry.Epoch); err != nil {
-		return err
-	}
-	_, err := s.appendAttempts(ctx, []lengthlog.Entry{entry})
-	return err
-}
-
 // RecordPeerPosition records position, a durable position of the other server, whose format is peerFormat. It reads
 // this server's state into a view of its own, so it is safe for concurrent use.
 func (s *Server) RecordPeerPosition(ctx context.Context, peerFormat Format, position lengthlog.Position) error {
