@@ -11,15 +11,16 @@ import (
 const storeKey = "store"
 
 // SetStoreID makes every version Unknown if x was written in a store with another ID. This store is then a copy, such as a
-// restored backup, and the original may have imported or exported later versions.
-func (x *Index) SetStoreID(ctx context.Context, id filetree.DirectoryID) error {
+// restored backup, and the original may have imported or exported later versions. Release 0.3 recorded no ID, so for
+// its index isCopy decides.
+func (x *Index) SetStoreID(ctx context.Context, id filetree.DirectoryID, isCopy func() bool) error {
 	var recordedID filetree.DirectoryID
 	found, err := x.readEntry(ctx, storeKey, &recordedID)
 	if err != nil || (found && recordedID != filetree.DirectoryID{} && !id.DiffersFrom(recordedID)) {
 		return err
 	}
 	edited := *x // An error leaves x unchanged.
-	if id.DiffersFrom(recordedID) {
+	if id.DiffersFrom(recordedID) || (!found && isCopy()) {
 		for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
 			if err == nil {
 				err = edited.editRecord(ctx, string(entry.Key[len(recordPrefix):]), tree.EmptyRoot, func(record *Record) error {

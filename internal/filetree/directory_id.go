@@ -1,6 +1,9 @@
 package filetree
 
-import "sync"
+import (
+	"os"
+	"sync"
+)
 
 // DirectoryID distinguishes a directory from another one that is later moved or copied to its path. A field is zero
 // if the file system does not provide a stable value.
@@ -14,6 +17,14 @@ type DirectoryID struct {
 func (id DirectoryID) DiffersFrom(other DirectoryID) bool {
 	return (id.BirthTime != 0 && other.BirthTime != 0 && id.BirthTime != other.BirthTime) ||
 		(id.Inode != 0 && other.Inode != 0 && id.Inode != other.Inode)
+}
+
+// IsCopyWithTimes reports whether the file at path was modified before it was created, as after cp -a, rsync -a or tar.
+// A file system without stable inodes may round the two times differently, so there the result is false.
+func IsCopyWithTimes(path string) bool {
+	id := GetDirectoryID(path)
+	info, err := os.Stat(path)
+	return err == nil && id.Inode != 0 && info.ModTime().UnixNano() < id.BirthTime
 }
 
 // DirectoryLog holds the ID that each directory had before a command first accessed a file in it. It is safe for concurrent use.

@@ -187,6 +187,9 @@ func (s *Store) Close() error {
 // GetPackDirectory returns the path of the directory that holds the packs.
 func (s *Store) GetPackDirectory() string { return s.getPath(packDirectory) }
 
+// GetManifestLockPath returns the path of an empty file that is created with the store, and never written.
+func (s *Store) GetManifestLockPath() string { return s.getLockPath(manifestLock) }
+
 func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 // getNumberedPath returns the path of a pack or an index run.

@@ -1,0 +1,70 @@
+package bkv
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/rules"
+)
+
+// checkImportAfterRestore copies a clone of release 0.3, and imports into that copy an edit that has since been reverted.
+func checkImportAfterRestore(t *testing.T, keepsTimes bool) error {
+	if filetree.GetDirectoryID(t.TempDir()).BirthTime == 0 || filetree.GetDirectoryID(t.TempDir()).Inode == 0 {
+		t.Skip("the file system has no birth times or no stable inodes")
+	}
+	urls := mustInitRemote(t)
+	w := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
+	saveFile := func(content string) {
+		w.writeFile("gain", content)
+		w.importFiles(ImportOptions{})
+		w.commitStaged()
+		mustReturn(w.repository.Push(t.Context(), PushOptions{}))
+	}
+	saveFile("1.00\n")
+	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	backupDirectory := t.TempDir()
+	mustSucceed(os.CopyFS(backupDirectory, os.DirFS(w.repository.Directory())))
+	if keepsTimes {
+		mustSucceed(filepath.WalkDir(backupDirectory, func(path string, _ fs.DirEntry, err error) error {
+			return cmp.Or(err, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		}))
+	}
+	saveFile("9.80\n")
+	analyst := mustClone(t, urls)
+	mustReturn(analyst.Revert(t.Context(), "HEAD", PickOptions{}))
+	mustReturn(analyst.Push(t.Context(), PushOptions{}))
+
+	restored := mustReturn(Open(backupDirectory, Options{}))
+	defer restored.Close()
+	mustReturn(restored.Pull(t.Context(), PullOptions{}))
+	_, _ = restored.ImportDirectory(t.Context(), w.path, ImportOptions{}) // a conflict would be ErrIncomplete
+	if gain := readAllValues(t, restored, Staged)["gain"]; gain != "1.00\n" {
+		return fmt.Errorf("the import staged the reverted value %q", gain)
+	}
+	return nil
+}
+
+func TestRestoredBackupOfRelease03UndoesNoRevert(t *testing.T) {
+	if err := checkImportAfterRestore(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueBackupOfRelease03WithoutItsTimesUndoesARevert(t *testing.T) {
+	knownissue.ExpectFailure(t, "UW2", "staged the reverted value", checkImportAfterRestore(t, false))
+}
+
+// Release 0.3 reads any version that is small enough for a rule, and fails if no such object exists.
+func TestUnknownVersionIsTooLargeForARule(t *testing.T) {
+	if baseline.Unknown.Size <= rules.MaxValueSize {
+		t.Errorf("the size is %d, expected more than %d", baseline.Unknown.Size, rules.MaxValueSize)
+	}
+}
