@@ -6,4 +6,4 @@
 
 **Fix.** While the other server has failed, the check also precedes an offer.
 
-**Test.** `TestLeaderSplitsNoPushByMergingAnOffer` fails without the fix.
+**Test.** `TestLeaderSplitsNoPushByMergingAnOffer` fails without the fix. The tester's script passes, but it already did just before this fix.

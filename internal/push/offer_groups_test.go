@@ -1,9 +1,9 @@
 package push_test
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -18,6 +18,7 @@ func TestLeaderSplitsNoPushByMergingAnOffer(t *testing.T) {
 		rival := servers.WithLinks(NewFastLink()).OpenClone(false, "right") // it never sees left on the first server
 		refuseConnection := func(transport.Request) error { return transport.ErrNoConnection }
 		GetOptions(rival).Remote = (&Remote{URLs: f.URLs, Options: *GetOptions(rival)}).WithRequestErrors(0, refuseConnection).Options.Remote
+		GetOptions(rival).Remote.RetryTimeout = time.Second                           // its sync must end before the paused read of the lab times out
 		_, _ = rival.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"left"}}) // it is partial
 		MustSucceed(SwitchTo(t.Context(), rival, "left", "origin/left"))
 		syncRival := func(value string) {
@@ -26,10 +27,17 @@ func TestLeaderSplitsNoPushByMergingAnOffer(t *testing.T) {
 		}
 		syncRival("1")
 
-		var hasRaced atomic.Bool
-		GetOptions(f.lab).Remote = (&Remote{URLs: f.URLs, Options: *GetOptions(f.lab)}).WithAppendHook(1, func(path string, _ []byte) error {
-			if strings.HasSuffix(path, ".data") && !hasRaced.Swap(true) {
+		var formatReadCount atomic.Int64
+		raced := make(chan struct{})
+		GetOptions(f.lab).Remote = (&Remote{URLs: f.URLs, Options: *GetOptions(f.lab)}).WithReadHook(1, func(path string) error {
+			if path != "format" {
+				return nil
+			}
+			if count := formatReadCount.Add(1); count == 2 { // the push begins
 				syncRival("2")
+				close(raced)
+			} else if count > 2 {
+				<-raced
 			}
 			return nil
 		}).Options.Remote
