@@ -56,12 +56,18 @@ func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayou
 }
 
 // findFields returns fieldLayout.isRepeated for lines, whose leading words are words. hasFields is set if no start repeats,
-// and several records have one field.
+// several records have one field, most have some, and most other lines are fields. A log of one-line entries rarely qualifies.
 func (m *unionMerger) findFields(lines, words []string, isStart func(index int) bool) (isRepeated map[string]bool, hasFields bool) {
 	recordCount, lastRecord := 0, map[string]int{}
-	var commonWords []string
+	var commonWords, otherWords []string
+	emptyCount := 0
 	isRepeated = map[string]bool{}
 	for index, word := range words {
+		if isStart(index) && (index+1 == len(words) || isStart(index+1)) {
+			emptyCount++
+		} else if recordCount > 0 && !isStart(index) {
+			otherWords = append(otherWords, word)
+		}
 		switch {
 		case isStart(index) && !m.isUnique(lines[index]):
 			return nil, false
@@ -77,7 +83,10 @@ func (m *unionMerger) findFields(lines, words []string, isStart func(index int) 
 			lastRecord[word] = recordCount
 		}
 	}
-	return isRepeated, slices.ContainsFunc(commonWords, func(word string) bool { return !isRepeated[word] })
+	isField := func(word string) bool { return !isRepeated[word] }
+	lineCount := len(otherWords)
+	return isRepeated, slices.ContainsFunc(commonWords, isField) && 2*emptyCount < recordCount &&
+		2*len(slices.DeleteFunc(otherWords, isField)) < lineCount
 }
 
 // checkRecords refuses a result in which the count of a field in its record does not follow from the three versions.
@@ -123,8 +132,11 @@ func (m *unionMerger) checkRecords() error {
 	isMoved := func(field sectionLine) bool {
 		return min(counts[field][leftIndex], counts[field][rightIndex]) < counts[field][baseIndex]
 	}
-	if m.isList && m.hasOnlyAdditions() && slices.ContainsFunc(fields, isMoved) {
-		return nil // a side has sorted the lines, so they are no records
+	hasOwnMarker := func(field sectionLine) bool {
+		return field.heading != "" && getLineMarker(field.text) != getLineMarker(field.heading)
+	}
+	if m.isList && m.hasOnlyAdditions() && (slices.ContainsFunc(fields, isMoved) || !slices.ContainsFunc(fields, hasOwnMarker)) {
+		return nil // a side has sorted the lines, or they are entries of one list
 	}
 	if index := slices.IndexFunc(fields, func(field sectionLine) bool {
 		count := counts[field]

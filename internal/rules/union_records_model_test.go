@@ -96,3 +96,29 @@ func TestUnionMergesAnAppendWithARotationInAnyFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestUnionMergesAppendsToALogOfOneLineEntries(t *testing.T) {
+	for seed := range uint64(3000) {
+		random, lineCount := rand.New(rand.NewPCG(seed, 0)), 0
+		format := []string{"%s:root:sample %d\n", "[%s] sample %d\n", "- %s sample %d\n"}[seed%3]
+		drawLines := func(count int) (lines []string) {
+			for range count {
+				lineCount++
+				lines = append(lines, fmt.Sprintf(format, []string{"ERROR", "WARN", "WARN", "INFO"}[min(random.IntN(16), 3)], lineCount))
+			}
+			return lines
+		}
+		base, left, right := drawLines(4+random.IntN(60)), drawLines(1+random.IntN(4)), drawLines(1+random.IntN(4))
+		// If the first level is never adjacent to itself, a line of that level starts a section.
+		base = slices.Insert(base, 0, mapSlice([]int{-4, -3, -2, -1}, func(id int) string { return fmt.Sprintf(format, "INFO", id) })...)
+		kept := base
+		if len(base) > 30 {
+			kept = base[random.IntN(3):] // the left side also drops the oldest lines
+		}
+		joinLines := func(parts ...[]string) []byte { return []byte(strings.Join(slices.Concat(parts...), "")) }
+		merged, err := (&Rule{Strategy: Union}).Merge(joinLines(base), joinLines(kept, left), joinLines(base, right))
+		if string(merged) != string(joinLines(kept, left, right)) && string(merged) != string(joinLines(kept, right, left)) {
+			t.Fatalf("seed %d: the appends %q and %q to %q merge to %q, %v", seed, left, right, base, merged, err)
+		}
+	}
+}
