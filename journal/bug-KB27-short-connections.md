@@ -1,4 +1,4 @@
-# KB27: a transfer never ends if no connection outlasts an object
+# KB27: a transfer never ends if no connection outlasts an object (one case open)
 
 **Found** by the measurements on bad links; 0.3 listed it as a limit.
 
@@ -23,5 +23,9 @@ after a power loss, where the failing command had continued no append. The simul
 in pieces of 16 KiB, and it is read back before a manifest names it. Appending all the rest at once made no progress over OpenSSH: the file
 never appeared. `TestMaintenanceEndsAlthoughNoConnectionOutlastsAnIndexFile` was the expected failure, and now also zeroes a piece. A checkpoint, a
 manifest and a cursor are still one replace each.
+
+**What remains.** `repair` fails as unreachable if no connection outlasts a checkpoint, and succeeds on a better link. The expected failure is
+`TestKnownIssueRepairFailsIfNoConnectionOutlastsACheckpoint`. Clients use these files as soon as they exist, so pieces would need a temporary name.
+No test has a manifest or a cursor of that size.
 
 A later tester found four more cases in which a repair or a push failed on such a link: TA2, TA3, TA4 and TA5.

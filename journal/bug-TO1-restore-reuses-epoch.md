@@ -1,4 +1,4 @@
-# TO1: after a restore and `repair`, the first lab takes the remote out of service
+# TO1: after a restore and `repair`, the first lab takes the remote out of service (one case open)
 
 **Found by** the tester of the operator's tools.
 
@@ -16,3 +16,6 @@ fails without the fix. `TestRestoreWithoutARepairIsALossInAnyEpoch` keeps the st
 **Cost.** One fence for each lost epoch, which restarts the pushes in progress. `verify` and read-only credentials cannot fence, so they exit 8 in
 such a clone until one that can has synced. An epoch of an earlier release has no ID. The lab then flags the servers as before, and records its epoch, so
 one more `repair` ends it (`TestOneRepairSupersedesTheLostEpochsThatALabHasReported`).
+
+**What remains.** That case is the expected failure `TestKnownIssueLabReportsTheLostEpochsOfAnEarlierRelease`. A lab that knows no ID cannot tell a repaired server
+from one that was only restored.

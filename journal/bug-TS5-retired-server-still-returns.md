@@ -1,4 +1,4 @@
-# TS5: a retired server still returns to service
+# TS5: a retired server still returns to service (one case open)
 
 **Found by** the second tester of repair.
 
@@ -18,6 +18,7 @@ heal, so an admission makes that a directory, and each maintenance step restores
 **What remains.** Releases 0.2 and 0.3 still heal a retired server between a deletion of `buckets/` and the next step of 0.4; 0.1 heals only by `repair`.
 They read nothing else that only healing needs. A required feature in `format` would stop them, but also every push of every such machine after
 each replacement, and an immutable `format` cannot get one.
+The expected failure is `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles`. It models their step as that read, and then a repair without markers.
 
 **Cost.** After an admission, 0.2 and 0.3 neither heal that server nor run `repair`. A copy that a clone heals at another URL retires its original
 until a `repair`. A clone lists the markers once in each epoch, and a step once on each server.

@@ -1,4 +1,4 @@
-# TW5: an overwritten import that release 0.3 staged
+# TW5: an overwritten import that release 0.3 staged (one case open)
 
 **Found by** the third tester of files.
 
@@ -16,3 +16,5 @@ failure. `TestTableThatRelease03ImportedIsReplacedOnlyIfItsEditIsCommitted` cove
 
 **Cost.** One lookup in the record for each batch. If a merge cannot be repeated, `export` keeps the file. If release 0.3 has also committed the
 `put`, its record no longer has the file's previous version, and the export replaces the file, as 0.3 does.
+That record equals the one of an import that 0.3 merged, and keeping those files too would bring back [TG8](bug-TG8-committed-import-blocks-export.md). The expected failure is
+`TestKnownIssueExportReplacesImportThatRelease03OverwroteAndCommitted`.

@@ -1,4 +1,4 @@
-# UO7: restoring one server from an old backup takes the intact server out of service too
+# UO7: restoring one server from an old backup takes the intact server out of service too (one case open)
 
 **Found by** the second tester of the operator's tools. It is a regression of O4's fix.
 
@@ -16,3 +16,5 @@ release 0.2, brings a head only as an ancestor.
 
 **Limit.** Both servers are still healed if the backup's record is corrupt, or has a head that the other server really lacks, such as a partial push that
 was lost with its disk. The servers' files then do not show which of them has the saved heads.
+So that refusal is the safe answer, but it is an outage that this history does not need. The expected failure,
+`TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService`, has the lost push, and checks that `repair` ends the outage. No test has the corrupt record.
