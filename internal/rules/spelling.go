@@ -202,6 +202,8 @@ func getTimestampFormat(value string) (format string, isTimestamp bool) {
 			return '0'
 		case unicode.IsLetter(character):
 			return 'a'
+		case character == '+': // the sign of an offset
+			return '-'
 		}
 		return character
 	}, strings.TrimSpace(value)))

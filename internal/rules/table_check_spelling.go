@@ -166,7 +166,10 @@ func (p *tablePair) checkTimestampFormats(other *tablePair) error {
 				continue
 			}
 			inBase := getInBase().timestamps[name]
-			isReplaced := getInSide().timestamps[name][previous].cellCount < inBase[previous].cellCount
+			// A spreadsheet may read only the dates up to the 12th of a month. A single cell among several is an edit.
+			baseCount := inBase[previous].cellCount
+			lostCount := baseCount - getInSide().timestamps[name][previous].cellCount
+			isReplaced := baseCount > 0 && lostCount >= min(baseCount, max(2, baseCount/4))
 			for _, introduced := range slices.Sorted(maps.Keys(written)) {
 				if isReplaced && inBase[introduced].cellCount == 0 {
 					return fmt.Errorf("one side rewrote the dates or times of column %.80q in another format, as in %.40q, "+

@@ -149,3 +149,14 @@ func TestConvertedLineEndingsAreAdopted(t *testing.T) {
 	expectAdopted(newTableRule("id"), quoted, "\r\n", withoutRow)
 	expectAdopted(newTableRule("id"), quoted, "\r\n", strings.Replace(quoted, "\"b\nb\"", "x", 1))
 }
+
+func TestOneTimestampInAnotherFormatIsAnEdit(t *testing.T) {
+	const base = "id,time\n1,2027-01-03T10:00:00.5+01:00\n2,2027-01-03T11:00:00.5+01:00\n3,2027-01-03T12:00:00.5+01:00\n"
+	right := strings.Replace(base, "T12", "T13", 1)
+	for _, edited := range []string{"10:00:00.5-05:00", "10:00:00+01:00"} {
+		left, expected := strings.Replace(base, "10:00:00.5+01:00", edited, 1), strings.Replace(right, "10:00:00.5+01:00", edited, 1)
+		if merged, err := newTableRule("id").Merge([]byte(base), []byte(left), []byte(right)); string(merged) != expected {
+			t.Errorf("Merge = %q, %v; expected %q", merged, err, expected)
+		}
+	}
+}

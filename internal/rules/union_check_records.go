@@ -15,6 +15,8 @@ type fieldLayout struct {
 	isStart func(text string) bool
 	// isRepeated has the results of getLeadingWord that occur twice in one record. Every other line is a field.
 	isRepeated map[string]bool
+	// isTitle reports the lines that end the section of the records. It is nil if the records are in no section.
+	isTitle func(text string) bool
 }
 
 // getLeadingWord returns the marker of line and its first word, without digits.
@@ -29,12 +31,40 @@ func getLeadingWord(line string) string {
 	return removeDigits(line)
 }
 
-// findFieldLayout takes for the starts the earliest kind of line that never repeats, and that has fields below it. No kind
-// qualifies that first occurs below an unrepeated heading or "name:" line.
+func isUnindented(line string) bool {
+	return line != "" && line[0] != ' ' && line[0] != '\t'
+}
+
+// findFieldLayout looks for records that start at or above the first unrepeated heading or "name:" line, and then for
+// records within each section below such a line.
 func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayout, isFound bool) {
 	sample := m.lines[baseIndex].texts[:min(sampleLineCount, len(m.lines[baseIndex].texts))]
-	words, markers, isTried := mapSlice(sample, getLeadingWord), mapSlice(sample, getLineMarker), map[string]bool{}
-	for index, text := range sample {
+	isTitle := func(text string) bool { return m.isUnique(text) && (isHeading(text) || strings.HasSuffix(text, ":")) }
+	findSectionEnd := func() int {
+		if index := slices.IndexFunc(sample, isTitle); index >= 0 {
+			return index + 1
+		}
+		return len(sample)
+	}
+	if layout, isFound := m.findRecordStarts(sample, findSectionEnd()); isFound {
+		return layout, true
+	}
+	for len(sample) > 0 {
+		sample = sample[findSectionEnd():]
+		end := findSectionEnd()
+		if layout, isFound := m.findRecordStarts(sample[:end], end); isFound {
+			layout.isTitle = isTitle
+			return layout, true
+		}
+	}
+	return fieldLayout{}, false
+}
+
+// findRecordStarts takes for the starts the earliest kind of line that never repeats, and that has fields below it.
+// That kind must occur among the first candidateCount lines.
+func (m *unionMerger) findRecordStarts(lines []string, candidateCount int) (_ fieldLayout, isFound bool) {
+	words, markers, isTried := mapSlice(lines, getLeadingWord), mapSlice(lines, getLineMarker), map[string]bool{}
+	for index := range candidateCount {
 		for _, kind := range []struct {
 			get    func(string) string
 			values []string
@@ -44,19 +74,17 @@ func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayou
 				continue
 			}
 			isTried[start] = true
-			if isRepeated, hasFields := m.findFields(sample, words, func(index int) bool { return kind.values[index] == start }); hasFields {
-				return fieldLayout{func(text string) bool { return kind.get(text) == start }, isRepeated}, true
+			if isRepeated, hasFields := m.findFields(lines, words, func(index int) bool { return kind.values[index] == start }); hasFields {
+				return fieldLayout{isStart: func(text string) bool { return kind.get(text) == start }, isRepeated: isRepeated}, true
 			}
-		}
-		if m.isUnique(text) && (isHeading(text) || strings.HasSuffix(text, ":")) {
-			break
 		}
 	}
 	return fieldLayout{}, false
 }
 
 // findFields returns fieldLayout.isRepeated for lines, whose leading words are words. hasFields is set if no start repeats,
-// several records have one field, most have some, and most other lines are fields. A log of one-line entries rarely qualifies.
+// several records have one field or every other line is indented, most records have some field, and most other lines are
+// fields. A log of one-line entries rarely qualifies.
 func (m *unionMerger) findFields(lines, words []string, isStart func(index int) bool) (isRepeated map[string]bool, hasFields bool) {
 	recordCount, lastRecord := 0, map[string]int{}
 	var commonWords, otherWords []string
@@ -85,7 +113,8 @@ func (m *unionMerger) findFields(lines, words []string, isStart func(index int) 
 	}
 	isField := func(word string) bool { return !isRepeated[word] }
 	lineCount := len(otherWords)
-	return isRepeated, slices.ContainsFunc(commonWords, isField) && 2*emptyCount < recordCount &&
+	isNested := recordCount > 1 && !slices.ContainsFunc(otherWords, isUnindented)
+	return isRepeated, (isNested || slices.ContainsFunc(commonWords, isField)) && 2*emptyCount < recordCount &&
 		2*len(slices.DeleteFunc(otherWords, isField)) < lineCount
 }
 
@@ -115,6 +144,8 @@ func (m *unionMerger) checkRecords() error {
 		for position, text := range list {
 			if next := position + len(opening); next < len(list) && wordLists[index][next] == startWord {
 				start = list[next]
+			} else if layout.isTitle != nil && layout.isTitle(text) {
+				start = text
 			} else if rest := list[position:]; slices.Equal(rest, opening) && strings.Join(rest, "") == "" {
 				break
 			}
@@ -135,7 +166,8 @@ func (m *unionMerger) checkRecords() error {
 	hasOwnMarker := func(field sectionLine) bool {
 		return field.heading != "" && getLineMarker(field.text) != getLineMarker(field.heading)
 	}
-	if m.isList && m.hasOnlyAdditions() && (slices.ContainsFunc(fields, isMoved) || !slices.ContainsFunc(fields, hasOwnMarker)) {
+	isSorted := slices.ContainsFunc(fields, func(field sectionLine) bool { return isMoved(field) && isUnindented(field.text) })
+	if m.isList && m.hasOnlyAdditions() && (isSorted || !slices.ContainsFunc(fields, hasOwnMarker)) {
 		return nil // a side has sorted the lines, or they are entries of one list
 	}
 	if index := slices.IndexFunc(fields, func(field sectionLine) bool {

@@ -10,16 +10,23 @@ import (
 )
 
 // recordFormat formats a log whose records start with a line that has their ID, possibly after an opening.
-type recordFormat struct{ start, field, end string }
+type recordFormat struct{ title, start, field, end string }
 
 var recordFormats = []recordFormat{
-	{"Run %d started\n", "  %s %d\n", ""},
-	{"# Run %d\n", "- %s %d\n", "\n"},
-	{"[[run]]\nid = %d\n", "%s = %d\n", "\n"},
-	{"<run id=%d>\n", "<%s %d/>\n", "</run>\n"},
+	{"", "Run %d started\n", "  %s %d\n", ""},
+	{"", "# Run %d\n", "- %s %d\n", "\n"},
+	{"", "[[run]]\nid = %d\n", "%s = %d\n", "\n"},
+	{"", "<run id=%d>\n", "<%s %d/>\n", "</run>\n"},
+}
+
+var titledRecordFormats = []recordFormat{
+	{"runs:\n", "  - id: %d\n", "    %s : %d\n", ""},
+	{"[meta]\nlab = 7\n\n", "[[run]]\nid = %d\n", "%s = %d\n", "\n"},
+	{"## Results\n", "Run %d started\n", "  %s %d\n", ""},
 }
 
 func (f recordFormat) formatLog(log settingsFile) (text string) {
+	text = f.title
 	for _, id := range log.order {
 		text += fmt.Sprintf(f.start, id)
 		for _, name := range slices.Sorted(maps.Keys(log.sections[id])) {
@@ -32,7 +39,7 @@ func (f recordFormat) formatLog(log settingsFile) (text string) {
 
 // convertToSettings returns text as an INI file, in which each line that f does not format stays as it is.
 func (f recordFormat) convertToSettings(text string) (converted string) {
-	for text != "" {
+	for text = strings.TrimPrefix(text, f.title); text != ""; {
 		var id, value int
 		var name string
 		if _, err := fmt.Sscanf(text, f.start, &id); err != nil || !strings.HasPrefix(text, fmt.Sprintf(f.start, id)) {
@@ -54,11 +61,20 @@ func (f recordFormat) convertToSettings(text string) (converted string) {
 }
 
 func TestUnionKeepsTheIdentityOfRecordsInAnyFormat(t *testing.T) {
+	expectRecordIdentity(t, recordFormats)
+}
+
+func TestUnionKeepsTheIdentityOfRecordsBelowATitle(t *testing.T) {
+	expectRecordIdentity(t, titledRecordFormats)
+}
+
+func expectRecordIdentity(t *testing.T, formats []recordFormat) {
+	t.Helper()
 	const seedCount = 6000
 	cleanCount := 0
 	for seed := range uint64(seedCount) {
 		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{1, 2, 9}[seed%3]
-		format, base := recordFormats[seed/3%4], settingsFile{sections: map[int]map[int]int{}}
+		format, base := formats[int(seed/3)%len(formats)], settingsFile{sections: map[int]map[int]int{}}
 		for id := range 3 + random.IntN(4) {
 			base.order, base.sections[id] = append(base.order, id), generateSettings(random, valueCount)
 		}
@@ -119,6 +135,24 @@ func TestUnionMergesAppendsToALogOfOneLineEntries(t *testing.T) {
 		merged, err := (&Rule{Strategy: Union}).Merge(joinLines(base), joinLines(kept, left), joinLines(base, right))
 		if string(merged) != string(joinLines(kept, left, right)) && string(merged) != string(joinLines(kept, right, left)) {
 			t.Fatalf("seed %d: the appends %q and %q to %q merge to %q, %v", seed, left, right, base, merged, err)
+		}
+	}
+}
+
+func TestUnionMovesNoIndentedField(t *testing.T) {
+	const log = "## Results\nRun 0 started\n  c 1\nRun 1 started\n  b 1\n%s  d 1\nRun 2 started\n  a 1\n%s"
+	const run = "Run 10 started\n  a 1\n  b 1\n  c 1\n"
+	const list = "runs:\n  - id: 0\n    b : %d\n%s    d : 8\n  - id: 1\n    b : 5\n    c : 8\n  - id: 2\n    a : 1\n%s"
+	for _, texts := range [][4]string{
+		{fmt.Sprintf(log, "", ""), fmt.Sprintf(log, "  c 1\n", run), fmt.Sprintf(log, "", "  b 1\n"), fmt.Sprintf(log, "  c 1\n", "  b 1\n"+run)},
+		{
+			fmt.Sprintf(list, 6, "", ""), fmt.Sprintf(list, 2, "", "    b : 6\n"),
+			fmt.Sprintf(list, 6, "    c : 9\n", ""), fmt.Sprintf(list, 2, "    c : 9\n", "    b : 6\n"),
+		},
+	} {
+		merged, err := (&Rule{Strategy: Union}).Merge([]byte(texts[baseIndex]), []byte(texts[leftIndex]), []byte(texts[rightIndex]))
+		if expected := texts[3]; err == nil && string(merged) != expected {
+			t.Errorf("Merge = %q; expected %q or a conflict", merged, expected)
 		}
 	}
 }
