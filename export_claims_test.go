@@ -24,14 +24,18 @@ func (w *workingDirectory) checkImportOmits(key, text string) error {
 }
 
 func TestKilledOverlappingExportUndoesNoRevert(t *testing.T) {
-	w := newWorkingDirectory(t)
-	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n")
-	finishSkipping := w.startExport("cal.csv", false)
-	w.startExport("cal.csv", true)
-	w.writeFile("cal.csv", "id,gain\n1,11\n2,0\n3,33\n")
-	finishSkipping()
-	w.commitValue("cal.csv", initialTable)
-	mustSucceed(w.checkImportOmits("cal.csv", "1,11"))
+	for _, isKilled := range []bool{true, false} {
+		w := newWorkingDirectory(t)
+		w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n")
+		finishSkipping := w.startExport("cal.csv", false)
+		if writing := w.startRecorder("cal.csv", true); isKilled {
+			writing.releaseLock()
+		}
+		w.writeFile("cal.csv", "id,gain\n1,11\n2,0\n3,33\n")
+		finishSkipping()
+		w.commitValue("cal.csv", initialTable)
+		mustSucceed(w.checkImportOmits("cal.csv", "1,11"))
+	}
 }
 
 func TestDirectoryReplacedDuringItsFirstExportGetsNoVersions(t *testing.T) {

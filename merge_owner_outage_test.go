@@ -60,10 +60,11 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 
 func TestKnownIssueExclusionMergesACommitWhosePushIsLost(t *testing.T) {
 	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
-	_, err := losePulledPush(t, "lab/18").Pull(t.Context(), options)
+	analyst := losePulledPush(t, "lab/18")
+	_, err := analyst.Pull(t.Context(), options)
 	if errors.Is(err, bkv.ErrInvalid) {
 		err = nil
-	} else if err == nil {
+	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
 		err = errors.New("the commit of lab/17 was merged")
 	}
 	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)

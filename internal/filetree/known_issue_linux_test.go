@@ -45,6 +45,10 @@ func TestKnownIssueSuspendedOpenWritesToTheReplacedFile(t *testing.T) {
 
 func TestKnownIssueRenameBeforeAReplacementWithoutExchangeIsLost(t *testing.T) {
 	directory := createRacedDirectory(t)
-	exportRace{operation: "replace", writer: "by renaming", writeStep: 3}.runExport(t, directory)
+	finishWrite, _, _ := exportRace{operation: "replace", writer: "by renaming", writeStep: 3}.runExport(t, directory)
+	if finishWrite == nil {
+		t.Fatal("the export did not reach writeStep")
+	}
+	finishWrite()
 	knownissue.ExpectFailure(t, "UF5", "no file has the written content", findWrittenContent(t, directory))
 }

@@ -58,3 +58,29 @@ func TestRehearsalOnASpareIsNotPublishedAfterItReplacesAServer(t *testing.T) {
 		t.Errorf("the remote has %+v, expected only main at %s", listing, saved)
 	}
 }
+
+func TestNewTagNeedsTheFirstServerAlthoughItsURLIsTheSecond(t *testing.T) {
+	pair := StartWithSmallPacks(t, 2)
+	lab := pair.CloneFrom(pair.Roots...)
+	SaveNewCommit(t, lab, "result")
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, pair.URLs[1], pair.URLs[0]))
+	pair.Servers[0].Close()
+	MustReturn(lab.CreateTag(t.Context(), "v1", "HEAD"))
+	_, err := lab.Push(t.Context(), bkv.PushOptions{Tags: true})
+	if tables, _ := pair.ReplayRecord(1); err == nil || !tables.Refs["tags/v1"].Head.IsZero() {
+		t.Errorf("push = %v, and the second server has %v; expected an error and no tag", err, tables.Refs["tags/v1"].Head)
+	}
+}
+
+func TestTwoNewURLsOfOneServerSaveNoPush(t *testing.T) {
+	pair := StartWithSmallPacks(t, 2)
+	for _, root := range pair.Roots {
+		lab, alias := pair.CloneFrom(), filepath.Join(t.TempDir(), "alias")
+		MustSucceed(os.Symlink(root, alias))
+		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, root, alias))
+		CommitKey(t, lab, "result", "1")
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("sync with two URLs of %s = %v, expected %v", root, err, bkv.ErrInvalid)
+		}
+	}
+}

@@ -19,10 +19,14 @@ func TestRemovedEntriesStayRemovedIfTheirReadersAreReplaced(t *testing.T) {
 	for _, root := range servers.Roots {
 		sizes = append(sizes, MustReturn(os.Stat(filepath.Join(root, "lengths"))).Size())
 	}
-	lab := servers.CloneFrom()
+	lab, reader := servers.CloneFrom(), servers.CloneFrom()
 	SaveNewCommit(t, servers.CloneFrom(), "unauthorized")
 	MustSucceed(SwitchTo(ctx, lab, "lab"))
 	labHead := SaveNewCommit(t, lab, "lab")
+	MustReturn(reader.Pull(ctx, bkv.PullOptions{}))
+	MustSucceed(SwitchTo(ctx, reader, "reader"))
+	CommitKey(t, reader, "reader/result", "1")
+	ExpectPush(t, reader, bkv.PushSaved, nil)
 	for index, root := range servers.Roots {
 		MustSucceed(os.Truncate(filepath.Join(root, "lengths"), sizes[index]))
 		for _, path := range servers.GlobFiles(index, "buckets/*") {
@@ -34,10 +38,18 @@ func TestRemovedEntriesStayRemovedIfTheirReadersAreReplaced(t *testing.T) {
 	servers.ExpectHeads(0, map[string]bkv.Hash{"main": expected})
 
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-	MustReturn(servers.CloneFrom().Sync(ctx, bkv.SyncOptions{}))
+	directory, replacement := t.TempDir(), servers.CloneFrom()
+	MustReturn(MustReturn(reader.OpenSnapshot(ctx, "reader")).ExportDirectory(ctx, directory, bkv.ExportOptions{Prefix: "reader/"}))
+	MustSucceed(SwitchTo(ctx, replacement, "reader"))
+	MustReturn(replacement.ImportDirectory(ctx, directory, bkv.ImportOptions{Force: true}))
+	MustReturn(replacement.Commit(ctx, "Import the results"))
+	MustReturn(replacement.Sync(ctx, bkv.SyncOptions{}))
 	for index := range servers.Roots {
-		servers.ExpectHeads(index, map[string]bkv.Hash{"main": expected, "lab": labHead})
+		servers.ExpectHeads(index, map[string]bkv.Hash{"main": expected, "lab": labHead, "reader": MustReturn(replacement.Resolve(ctx, "reader"))})
 	}
+	expectedValues := ReadAllValues(t, operator, "main")
+	expectedValues["reader/result"] = "1"
+	expectValues(servers, "origin/reader", expectedValues)
 }
 
 func TestRevertedPushStaysRevertedAfterItsReaderSyncs(t *testing.T) {
