@@ -14,14 +14,16 @@ import (
 //
 // After an accepted loss, the remote may lack commits that known include in this graph. The result also has those: a lost
 // commit, its ancestors that the remote cannot reach, and a commit that the ref has discarded. Another ref can keep the
-// last of these without its lost objects.
+// last of these without its lost objects. It also has a commit that the remote stores without its lost objects, if hasObjects,
+// which may be nil, reports that the clone has all that it adds: the closure check of a child needs the tree nodes of its parents.
 func (g *Graph) ListUnsent(ctx context.Context, name string, head, current object.Hash, known []object.Hash,
+	hasObjects func(ctx context.Context, commit object.Hash) (bool, error),
 ) (commits []object.Hash, boundary []Boundary, err error) {
 	commits, queue, err := g.ListNew(ctx, []object.Hash{head}, known)
 	if err != nil || g.losses.IsEmpty() {
 		return commits, queue, err
 	}
-	view := &remoteView{local: g, name: name, current: current, known: known}
+	view := &remoteView{local: g, name: name, head: head, current: current, known: known, hasObjects: hasObjects}
 	var lacked []*unindexedCommit
 	for isVisited := (map[object.Hash]bool{}); len(queue) > 0; queue = queue[1:] {
 		edge := queue[0]
@@ -50,10 +52,11 @@ func (g *Graph) ListUnsent(ctx context.Context, name string, head, current objec
 
 // remoteView has the arguments of ListUnsent.
 type remoteView struct {
-	local   *Graph
-	name    string
-	current object.Hash
-	known   []object.Hash
+	local         *Graph
+	name          string
+	head, current object.Hash
+	known         []object.Hash
+	hasObjects    func(ctx context.Context, commit object.Hash) (bool, error)
 	// remote is the graph without the lost commits that the clone has. It is nil until it is needed.
 	remote *Graph
 }
@@ -69,10 +72,17 @@ func (v *remoteView) findHolder(ctx context.Context, edge Boundary) (holder obje
 			return holder, err
 		}
 	}
+	switch {
+	case edge.Commit == edge.Known && v.head == v.current: // the ref does not move
+	case g.losses.IsLost(edge.Commit): // even a known head, which a clone may record with the slice of a descendant
+		return holder, nil
+	case g.losses.IsIncomplete(edge.Commit):
+		if canSend, err := v.canComplete(ctx, edge.Commit); canSend || err != nil {
+			return holder, err
+		}
+	}
 	if edge.Commit == edge.Known {
 		return edge.Known, nil
-	} else if g.losses.IsLost(edge.Commit) {
-		return holder, nil
 	}
 	entries, err := g.losses.ListEntries()
 	if err != nil {
@@ -103,4 +113,17 @@ func (v *remoteView) findHolder(ctx context.Context, edge Boundary) (holder obje
 		}
 	}
 	return holder, nil
+}
+
+// canComplete reports whether the clone can send the commit hash with all of its objects. A lost parent would have to be sent
+// too, which may be impossible.
+func (v *remoteView) canComplete(ctx context.Context, hash object.Hash) (bool, error) {
+	if v.hasObjects == nil {
+		return false, nil
+	}
+	if hasObjects, err := v.hasObjects(ctx, hash); !hasObjects {
+		return false, err
+	}
+	commit, err := v.local.readCommit(ctx, hash)
+	return err == nil && !slices.ContainsFunc(commit.parents, v.local.losses.IsLost), err
 }

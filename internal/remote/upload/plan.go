@@ -88,9 +88,10 @@ func buildPlan(ctx context.Context, server *remote.Server, local remote.Local, h
 		}
 	}
 
+	hasObjects := func(ctx context.Context, commit object.Hash) (bool, error) { return hasAddedObjects(ctx, local, commit) }
 	result, isListed := &Plan{lossCount: local.Graph.GetLosses().CountEntries()}, map[*closureSlice]bool{}
 	for _, head := range heads {
-		commits, boundary, err := local.Graph.ListUnsent(ctx, head.Name, head.Commit, server.State.Refs[head.Name].Head, known)
+		commits, boundary, err := local.Graph.ListUnsent(ctx, head.Name, head.Commit, server.State.Refs[head.Name].Head, known, hasObjects)
 		if err != nil {
 			return nil, err
 		}
@@ -112,6 +113,20 @@ func buildPlan(ctx context.Context, server *remote.Server, local remote.Local, h
 		result.steps = append(result.steps, step)
 	}
 	return result, nil
+}
+
+// hasAddedObjects reports whether the clone stores every object that commit adds to its parents. It downloads nothing.
+func hasAddedObjects(ctx context.Context, local remote.Local, commit object.Hash) (bool, error) {
+	err := remote.WalkCommit(ctx, local.Store, commit, func(hash object.Hash, _ object.Kind) error {
+		if !local.Has(hash) {
+			return object.NewMissingError(hash)
+		}
+		return nil
+	})
+	if remote.IsUnavailable(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // getStep returns the step for a ref, or nil.
