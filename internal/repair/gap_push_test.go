@@ -111,3 +111,14 @@ func TestPushOnTopOfALostTreeNodeSendsItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestSyncCrossesAGapAfterARefusedPush(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		servers := StartWithSmallPacks(t, 1)
+		follower, _ := loseMergeOfLab(t, servers, isLazy)
+		CommitKey(t, follower, "note", "text")
+		ExpectPush(t, follower, bkv.PushRefused, bkv.ErrRefused)
+		MustReturn(follower.Sync(t.Context(), bkv.SyncOptions{}))
+		ExpectValue(t, servers.CloneFrom(), "main", "note", "text")
+	})
+}

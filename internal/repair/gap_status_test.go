@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -26,5 +27,28 @@ func TestStatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T)
 	}
 	if failure != nil {
 		t.Error(failure)
+	}
+}
+
+func TestRoutineScrubReportsNoMissingCommitThatNoRefNeeds(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	writer := servers.CloneFrom()
+	commits := pushVersions(t, writer, "intact", "lost", "later")
+	corruptVersion(servers, "lost", 0)
+	corruptVersion(servers, "later", 0)
+	acceptLoss(servers)
+	ExpectRevision(t, servers.CloneLazily(), "main", commits["intact"])
+	cursorPaths := servers.GlobFiles(0, "*/*/scrub*")
+	if len(cursorPaths) == 0 {
+		t.Fatal("the server has no scrub cursor")
+	}
+	for _, path := range cursorPaths { // the next pass finds the discarded commits again
+		MustSucceed(os.Remove(path))
+	}
+
+	servers.RunMaintenanceStep()
+	statuses, err := bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote)
+	if err != nil || statuses[0].MissingCommitCount > 0 || statuses[0].LastScrubTime.IsZero() {
+		t.Errorf("remote status = %+v, %v; expected a complete scrub without missing commits", statuses, err)
 	}
 }

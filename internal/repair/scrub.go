@@ -55,7 +55,10 @@ func (s *step) scrubRoutinely(ctx context.Context, r *replica) error {
 		r.scrub.startPass(r.summary.Position.Epoch)
 		r.scrub.Missing = missing
 	}
-	return s.continuePass(ctx, r, true)
+	if err := s.continuePass(ctx, r, true); err != nil {
+		return err
+	}
+	return s.classifyMissing(ctx, r) // until then, the status also counts the commits that no ref needs
 }
 
 // prepareStalePass begins a pass over a stale server, unless a pass of its current epoch can continue. It accepts the
