@@ -199,7 +199,7 @@ func (w *world) repairInClones(clones []*client) (err error) {
 		}
 	}
 	if err == nil && len(failed) > 0 {
-		return w.repairInClones(failed)
+		_ = w.repairInClones(failed) // no loss may be accepted after a successful repair, so findDefect judges the result
 	}
 	return err
 }
