@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/fileserver"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -244,6 +245,9 @@ func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 	operator := servers.CloneLazily()
 	servers.ReplaceDisk(1, "")
 	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
+	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) {
+		environment.IsSerial = func(string) bool { return true } // the hedge of a slow read would count as a request
+	})
 	var clones []bkv.FetchResult
 	servers.Options.Remote.AllowPartial = true
 	for _, url := range servers.URLs {
