@@ -87,3 +87,59 @@ The bugs' pages and docs/guarantees.md now follow these verdicts.
 Each of the 25 tests of that commit failed for its stated reason in 10 of 10 runs. Only KB25 compares a measurement that varies: 58,783 to 76,554 bytes,
 against a limit of 20,480. The reasons of KB14 and KB15 are only "the remote has problems", so each also ran without its last fault, and then
 had none. TO1 passes without the lost epochs.
+
+## From 82d26e2 to 60a365c
+
+Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
+the product. The other verdicts are by reading. This reviewer's own changes to tests had no second reader.
+
+| test | change | verdict |
+|---|---|---|
+| sim `repairInClones` | Repeats each failed repair. | Needed, but weaker: a failed repetition could lead to `--accept-loss` after a successful repair. It no longer can. Seeds 0:2400 and 822279 pass. |
+| `TestKilledOverlappingExportUndoesNoRevert` | Its export now holds a lock. | Weaker: that export was paused, not killed. It now has both cases. |
+| `TestNewURLsAreAcceptedInEitherOrder` | Accepts swapped URLs (TQ5). | Intended, but it missed a mutant that takes the first URL for the first server, and so publishes a tag on the second. A new test catches that, and another gives two URLs of one server. |
+| The script of UO3 | Two Go tests follow the new steps. | Needed, but weaker: no clone had fetched the forged commit. One now has, and its results move to its replacement. The product still pushes that commit back from a clone that is kept. |
+| The tests of TS6 | Check values, and that the pack is unchanged. | Right, as the lock and the append are gone. Caught: no read of the copy, only its first file, committed bytes from the copy. |
+| The test of TS4 | Requires no copy only on a full disk. | Weaker, with need (TR1): a healed pair still gets a third copy, of up to 1 GiB a run. Caught: no deletion. |
+| `TestLeaderSplitsNoPushByMergingAnOffer` | Reaches the offer. | Stricter. Caught: no check before an offer. |
+| Counts of fsyncs and appends; `TestLostReplyOnALinkThatStaysDownIsUnknown` | Include the receipt (H1). | Right. Each still expects one exact result. The count of fsyncs caught an omitted receipt. |
+| sim mutation "trust the refs of an earlier epoch" | Runs on a directed schedule. | Right. The checker is the same, and CI also runs that schedule without the mutation. |
+| sim `repairManually`, `checkAcceptedLoss` | No maintenance step; more checks. | Stricter. |
+| The brute-force model of merges | One more conflict (MR2). | Right. Caught: that conflict omitted. |
+| `TestConflictedSyncKeepsCommitMadeOnItsMerge` | Exit 1, and then 4 (UF4). | Right. Caught: the old exit code. |
+| Restored manifests, `TestFetchRestoresCommitsThatOnlyTheCommitGraphLists` | Also restore the commit marker. | Right. Two tests cover the old fault, and caught an unchecked marker. |
+| Random damage in `repair_test.go` and `healing_test.go` | Skips directories. | Right. They could never edit one, and every file remains a candidate. |
+| `timeMutex`, `appendMutex`, the warning handler of `timeline` | Remove races of the fixtures. | Right. Workloads and assertions are the same. |
+| Four tests after an accepted loss | A branch moves back, a lost head is kept or recovered, a lost value exits 8. | Right. Each states the exact new result. |
+| Provisional tags (D6) | A fetch fails instead of moving the tag. | Stricter. |
+| `TestFileEditedBetweenOverlappingExportsUndoesNoRevert`, `commit_owners.txtar`, "header completed" | The exact merged value; a named owner; another reason for the conflict. | Right. |
+| Expected failures that became tests | | Right. They keep their workloads, except TA3's control and TS1's manual repair, which are no longer needed. |
+
+### Claims
+
+| claim | verdict | reason |
+|---|---|---|
+| KB6, KB7, KB36 | Holds. | The three tables are equal, and one history is promised a merge. |
+| TF8 | Holds. | The files are equal, and the import takes the safe answer. |
+| UO7 | Holds for a client without earlier state. | Leaving service is the safe answer. No test compares the files of the two histories. |
+| TO1 | Holds for a lab that has stored nothing about markers. | The flag is the safe answer. |
+| UF5 | Holds while an export replaces files atomically, and deletes the old ones. | The exception is macOS, whose exchange is unused. |
+| KB18 | Holds for a second clone until the next pull. | After that pull, and for the deleted key, the history has the evidence: costly, not impossible. |
+| H1 | A choice. | Exit 2 is safe in both histories, but would end most dates of earlier releases. |
+| TW5, UW2 | Costly, not impossible. | Keeping the file, or a conflict, is safe in both histories. Labs would need `--force`. |
+| TN5 | Costly, not impossible. | Refusing is safe in both histories, and `revert` does. |
+| MR4 | Not impossible. | The history differs, and the conflict that was tried reports it. |
+| KB23 | Holds only for `remote status` during the push. | Its page names an untried fix for the time after that. |
+| KB14, TS5 | Costly, not impossible, as their pages say. | |
+| GR1, GR2, UP5, TA6, KB25, KB27, KB33, KB39 | No such claim. | TA6 lacks even a bound on its restarts. |
+
+docs/guarantees.md has not changed.
+
+### Expected failures and timing
+
+Each of the README's 31 tests exists, and failed for its stated reason in 10 of 10 runs with `-cpu 2`. Those of TN5 and of UF5's rename would also
+have passed without a merged commit or a write, and now check that.
+
+The tests that were added outside the simulation passed 6 of 6 runs with `-cpu 2` on a loaded machine. Those that measure time use a simulated clock.
+The older `TestCloneFromARestoredServerCostsNoMore` failed once, on an unrelated mutant, and its message was not kept. It compares counts of requests on the real
+clock, where a read that takes 120 ms is hedged. It now runs without hedges.
