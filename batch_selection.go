@@ -43,7 +43,7 @@ func (r *Repository) updateSelection(ctx context.Context, keys, prefixes []strin
 				result.Changes = append(result.Changes, change)
 			}
 		}
-		return nil
+		return guard.checkUnchangedNames(ctx, r.newStagedSnapshot(batch.after))
 	})
 	if err != nil {
 		return StageResult{Changes: []Change{}}, err
@@ -97,6 +97,27 @@ func (g *prefixGuard) checkKey(key string) error {
 		if prefix.longerNameKey != "" && (prefix.isWholeName || strings.Contains(suffix, "/")) {
 			return failure.Errorf(ErrInvalid, `the prefix must end in "/", because %q also selects the key %q; use %q`,
 				prefix.text, prefix.longerNameKey, prefix.text+"/")
+		}
+	}
+	return nil
+}
+
+// checkUnchangedNames follows checkKey. It refuses a prefix that has selected a longer name, and is a key or a directory in staged.
+func (g *prefixGuard) checkUnchangedNames(ctx context.Context, staged *Snapshot) error {
+	for _, prefix := range g.openPrefixes {
+		if prefix.longerNameKey == "" {
+			continue
+		}
+		for _, name := range []string{prefix.text, prefix.text + "/"} {
+			for entry, err := range staged.scanEntries(ctx, name) {
+				if err == nil && (string(entry.Key) == name || name != prefix.text) {
+					err = g.checkKey(string(entry.Key))
+				}
+				if err != nil {
+					return err
+				}
+				break
+			}
 		}
 	}
 	return nil
