@@ -19,3 +19,8 @@ one more `repair` ends it (`TestOneRepairSupersedesTheLostEpochsThatALabHasRepor
 
 **What remains.** That case is the expected failure `TestKnownIssueLabReportsTheLostEpochsOfAnEarlierRelease`. A lab that knows no ID cannot tell a repaired server
 from one that was only restored.
+
+**Rejected by argument, not built.** Taking a marker that the lab has never seen for proof of a repair. Two histories give a lab that knows epoch 4 and no marker a
+server in epoch 2 with a marker. In the first, 0.3 starts epochs 2 to 4, a backup of epoch 1 is restored, and 0.4 repairs it. In the second, 0.4 starts epoch 2, a backup
+is taken, the disk is lost, 0.3 fills a new one and reaches epoch 4, and that backup is restored without a repair. The second must leave service, or it serves old heads.
+Only `packs/restored` can tell them apart, and a restored snapshot lacks that.

@@ -15,12 +15,18 @@ heal, so an admission makes that a directory, and each maintenance step restores
 **Tests.** `TestRetiredServerStaysOutOfServiceWithoutDerivedFiles`, the model test `TestOnlyTheLastAdmittedDirectorySavesPushes`, and four more in
 `epoch_identity_test.go` fail without the fix. The script passes with both triggers.
 
-**What remains.** Releases 0.2 and 0.3 still heal a retired server between a deletion of `buckets/` and the next step of 0.4; 0.1 heals only by `repair`.
-They read nothing else that only healing needs. A required feature in `format` would stop them, but also every push of every such machine after
-each replacement, and an immutable `format` cannot get one.
-The expected failure is `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles`. It models their step as that read, and then a repair without markers.
+**Second fix.** Releases 0.2 and 0.3 still heal a retired server between a deletion of `buckets/` and the next step of 0.4; 0.1 heals only by `repair`.
+Release 0.4 then saved its pushes there too. Now each clone checks a server's admission once in each epoch, and gives a retired server the stale flag, which
+stops every release. `TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealed` fails without that. With the real 0.3, both releases then exit 5 on the retired
+server, and 0 on the replacement after one step.
 
-**Cost.** After an admission, 0.2 and 0.3 neither heal that server nor run `repair`. A copy that a clone heals at another URL retires its original
-until a `repair`. A clone lists the markers once in each epoch, and a step once on each server.
+**What remains.** Until a clone of 0.4 has pushed or run maintenance, the earlier release's own pushes exit 0 on the retired server. The documented backup
+omits `buckets/`, so its restore also begins that interval. A required feature in `format` would stop those releases, but also every push of every such machine after
+each replacement, and an immutable `format` cannot get one. No other file was found that only their healing needs.
+The expected failure is `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles`. It models their step as the read of that cursor, and then a repair without markers.
+
+**Cost.** After an admission, 0.2 and 0.3 neither heal nor run `repair`. A copy that a clone heals at another URL retires its original
+until a `repair`. A clone lists the markers once in each epoch, and the check adds one round trip for each new epoch of a server. A server that has lost its marker
+leaves service if a clone reaches it by another URL and has never seen that marker.
 
 **Changed fault test.** `TestMaintenanceSurvivesRandomLosses` edits random entries of `buckets/*/*`, and cannot open the new directory. It now skips directories.

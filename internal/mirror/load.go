@@ -76,7 +76,26 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 	runOn(ctx, checked, func(ctx context.Context, m *Member) error {
 		return m.CheckPeerSummary(ctx, s.GetPeer(m).Server, peerSummaries[m], download.IncludesCommits)
 	})
+	for _, m := range s.Members {
+		s.checkAdmission(ctx, m, runOn)
+	}
 	return nil
+}
+
+// checkAdmission sets the error of m if it is retired although both servers are usable. Each server has a step of its
+// own, so that a failed request makes only that server unusable.
+func (s *Session) checkAdmission(ctx context.Context, m *Member, runOn stepRunner) {
+	if len(s.ListUsable()) < 2 || !m.NeedsAdmissionCheck() {
+		return
+	}
+	var admissions remote.Admissions
+	runOn(ctx, []*Member{s.GetPeer(m)}, func(ctx context.Context, peer *Member) (err error) {
+		admissions, err = peer.ReadPeerAdmissions(ctx)
+		return err
+	})
+	if len(s.ListUsable()) == 2 {
+		runOn(ctx, []*Member{m}, func(ctx context.Context, m *Member) error { return m.CheckAdmission(ctx, admissions) })
+	}
 }
 
 // hasShownRecord reports whether the current operation has read the format and the length record of m. Even if m has

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -69,12 +68,17 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 	if isRetired, err := s.IsRetired(ctx, peerServer); err != nil {
 		return err
 	} else if isRetired {
-		return &LossError{Cause: errors.New("another directory has replaced it"), IsVisibleToAll: true}
+		return &LossError{Cause: errRetired, IsVisibleToAll: true}
 	}
 	// If peerServer has been restored to before the repair of this server, that repair has copied all of its heads.
 	peerTables, ownTables := lengthlog.NewTables(), lengthlog.NewTables()
+	mayHideHeads := peer.DamageOffset != 0
 	err := peerServer.ScanRecords(ctx, lengthlog.Position{}, peer.Position.Offset, func(record *lengthlog.Record) error {
 		peerTables.Apply(record)
+		// An entry whose Durable exceeds its own offset was in transit during a restore. It shows no corrupt entry before it.
+		if record.End == peer.DamageOffset && record.Durable.Offset > record.Start {
+			mayHideHeads = false
+		}
 		return nil
 	})
 	if err != nil {
@@ -93,7 +97,7 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 		return err
 	}
 	// A later push, or the repair of an earlier release, may have brought a head only as an ancestor.
-	descendants, hasHeads := map[object.Hash][]object.Hash{}, peer.DamageOffset == 0
+	descendants, hasHeads := map[object.Hash][]object.Hash{}, !mayHideHeads
 	for name, ref := range peerTables.Refs {
 		current, hasRef := ownTables.Refs[name]
 		hasHeads = hasHeads && hasRef && !lengthlog.IsTag(name)

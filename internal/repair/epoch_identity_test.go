@@ -174,3 +174,49 @@ func TestRestoreWithoutARepairIsALossInAnyEpoch(t *testing.T) {
 		})
 	}
 }
+
+// isEarlierHealingBlocked reports whether releases 0.2 and 0.3 fail to heal a server from the one in root.
+func isEarlierHealingBlocked(root string) bool {
+	info, err := os.Stat(filepath.Join(root, "buckets", "cursors", "reserved-epoch"))
+	return err == nil && info.IsDir()
+}
+
+func TestEarlierReleaseCannotHealTheOtherServerFromAReplacement(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab, replacement := servers.CloneFrom(), t.TempDir()
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], replacement))
+	ExpectRepair(t, lab, bkv.RepairOptions{Start: true}, nil)
+	if !isEarlierHealingBlocked(replacement) {
+		t.Error("the admission has not created the healing block on the replacement")
+	}
+	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	MustSucceed(os.RemoveAll(filepath.Join(replacement, "buckets")))
+	MustSucceed(RunMaintenanceStep(t.Context(), lab))
+	if !isEarlierHealingBlocked(replacement) {
+		t.Error("the maintenance step has not restored the healing block on the replacement")
+	}
+}
+
+func TestMaintenanceCopiesTheAdmissionToAServerThatAnEarlierReleaseHasHealed(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab, backup := servers.CloneFrom(), servers.BackUp(0)
+	missed, _ := replaceSecondServer(servers, lab)
+	servers.ReplaceDisk(0, backup)
+	repairAsEarlierRelease(servers, lab)
+	MustSucceed(RunMaintenanceStep(t.Context(), lab))
+	expectRetired(t, missed, lab)
+}
+
+func TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealed(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	missed, _ := replaceSecondServer(servers, lab)
+	repairAsEarlierRelease(servers, createEmptyClone(servers))
+	MustSucceed(SwitchTo(t.Context(), missed, "missed"))
+	PushPartially(t, missed, "second")
+	if _, summary := servers.ReplayRecord(1); !summary.IsStale() {
+		t.Error("the retired server has no stale flag, so earlier releases still save their pushes on it")
+	}
+	MustSucceed(RunMaintenanceStep(t.Context(), lab))
+	SaveNewCommit(t, lab, "last")
+}

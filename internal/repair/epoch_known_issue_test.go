@@ -3,7 +3,6 @@ package repair_test
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,23 +32,20 @@ func repairAsEarlierRelease(servers *Remote, lab *bkv.Repository) {
 }
 
 func TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles(t *testing.T) {
-	// checkRetired returns an error if a push is saved without the replacement. afterDeletion precedes the earlier release's step.
+	// checkRetired returns an error if an earlier release saves pushes without the replacement. afterDeletion precedes its step.
 	checkRetired := func(t *testing.T, afterDeletion func(lab *bkv.Repository)) error {
 		servers := StartWithSmallPacks(t, 2)
 		lab := servers.CloneFrom()
 		missed, _ := replaceSecondServer(servers, lab)
 		MustSucceed(os.RemoveAll(filepath.Join(servers.Roots[0], "buckets")))
 		afterDeletion(lab)
-		// Releases 0.2 and 0.3 heal the other server if this file is readable or absent.
-		_, err := os.ReadFile(filepath.Join(servers.Roots[0], "buckets", "cursors", "reserved-epoch"))
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
+		if !isEarlierHealingBlocked(servers.Roots[0]) {
 			repairAsEarlierRelease(servers, missed)
 		}
-		CommitKey(t, missed, "second", "value")
-		if _, err = missed.Push(t.Context(), bkv.PushOptions{}); err == nil {
-			return errors.New("a push is saved on the retired server")
-		} else if !errors.Is(err, bkv.ErrPartial) {
-			t.Fatalf("push = %v, expected ErrPartial", err)
+		// Releases 0.2 and 0.3 save pushes on a server that is in service and has the position that the other has recorded.
+		_, other := servers.ReplayRecord(0)
+		if _, retired := servers.ReplayRecord(1); !retired.IsStale() && retired.Position.Compare(other.Peer) >= 0 {
+			return errors.New("the pushes of the earlier release are saved on the retired server")
 		}
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -56,4 +57,27 @@ func TestRehearsedRestoreThatLacksAFastForwardDoesNotOutrankTheIntactServer(t *t
 	if health := servers.GetHealth(0); health != bkv.ServerLost {
 		t.Errorf("the health of the restored server is %q, expected %q", health, bkv.ServerLost)
 	}
+}
+
+func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
+	servers := startStrictRemote(t, 2)
+	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil } // it would hold the lease
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "saved")
+	backup := servers.BackUp(0)
+	for index := range servers.Roots {
+		servers.ReplaceDisk(index, "")
+		ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	}
+	_, summary := servers.ReplayRecord(0)
+	lateSeal := lengthlog.Entry{Kind: lengthlog.KindSeal, Nonce: lengthlog.ID{1}, Epoch: summary.Position.Epoch, Durable: summary.Position}
+
+	servers.ReplaceDisk(0, backup)
+	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(lateSeal.Encode())...) })
+	if health := servers.GetHealth(1); health == bkv.ServerLost {
+		t.Fatalf("the health of the intact server is %q", health)
+	}
+	PushPartially(t, lab, "after")
+	servers.RunMaintenanceStep()
+	servers.ExpectIntact(lab)
 }

@@ -1,0 +1,19 @@
+# UI1: a server that release 0.3 heals gets no admission of the other
+
+**Found by** the tester of server identity.
+
+**How it showed.** A server was replaced. The other one was restored from an older backup, and a lab of release 0.3 healed it. A clone of 0.4 that still named the
+retired server then healed that, and its pushes exited 0 without the replacement.
+
+**Cause.** Markers were copied only when 0.4 started an epoch. The [healing block](bug-TS5-retired-server-still-returns.md) was only on the other server, so 0.3 could
+heal that one from the replacement.
+
+**Fix.** Each step copies the other server's latest admission, and both servers get the healing block.
+
+**Tests.** `TestMaintenanceCopiesTheAdmissionToAServerThatAnEarlierReleaseHasHealed` and `TestEarlierReleaseCannotHealTheOtherServerFromAReplacement` fail without the
+fix. With the real 0.3, the push to the retired server exited 0 before and exits 5 now, also if `buckets/` is deleted on the replacement.
+
+**Cost.** Once 0.4 has healed one server, 0.2 and 0.3 heal neither. After the first epoch, a step lists the markers twice on each server.
+
+**Limit.** A clone that names the retired server can still heal it before the restored server has the admission again. Neither of its servers then has a trace of the
+replacement, so the replies are those of a history without one, in which it must heal.
