@@ -1,4 +1,4 @@
-# TW5: an overwritten import that release 0.3 staged (one case open)
+# TW5: an overwritten import that release 0.3 staged
 
 **Found by** the third tester of files.
 
@@ -14,7 +14,10 @@ into that value without changing it. That also covers a `put` of release 0.3, wh
 **Test.** `TestExportKeepsOverwrittenImportOfRelease03` fails without the fix, and `TestExportKeepsImportThatRelease03Overwrote` was the expected
 failure. `TestTableThatRelease03ImportedIsReplacedOnlyIfItsEditIsCommitted` covers both results. The scripts of TW5 and TG8 pass.
 
-**Cost.** One lookup in the record for each batch. If a merge cannot be repeated, `export` keeps the file. If release 0.3 has also committed the
-`put`, its record no longer has the file's previous version, and the export replaces the file, as 0.3 does.
-That record equals the one of an import that 0.3 merged, and keeping those files too would bring back [TG8](bug-TG8-committed-import-blocks-export.md). The expected failure is
-`TestKnownIssueExportReplacesImportThatRelease03OverwroteAndCommitted`.
+**Cost.** One lookup in the record for each batch. If a merge cannot be repeated, `export` keeps the file.
+
+**Second fix.** If release 0.3 had also committed the `put`, its record no longer had the file's previous version, and the export replaced the file. Now a version
+that 0.3 has recorded is replaced or deleted only if the record's commit, one of its 1,000 newest ancestors or the current commit has it.
+`TestExportKeepsImportThatRelease03OverwroteAndCommitted` was the expected failure, and `TestExportReplacesOutdatedFileOfRelease03` covers the ancestors.
+
+**Its cost.** That record equals the one of an import that 0.3 merged and committed, so such a file is kept too, until one `export --force`.
