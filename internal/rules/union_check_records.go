@@ -118,15 +118,16 @@ func (m *unionMerger) findFields(lines, words []string, isStart func(index int) 
 		2*len(slices.DeleteFunc(otherWords, isField)) < lineCount
 }
 
+// startWord replaces the leading word of each start.
+const startWord = "\n"
+
 // checkRecords refuses a result in which the count of a field in its record does not follow from the three versions.
 func (m *unionMerger) checkRecords() error {
 	layout, isFound := m.findFieldLayout(findSections([][]string{m.lines[baseIndex].texts, m.writtenTexts}))
 	if !isFound {
 		return nil
 	}
-	const resultIndex = len(m.lines)
 	lists := [...][]string{m.lines[baseIndex].texts, m.lines[leftIndex].texts, m.lines[rightIndex].texts, m.writtenTexts}
-	const startWord = "\n"
 	wordLists := mapSlice(lists[:], func(list []string) []string {
 		return mapSlice(list, func(text string) string {
 			if layout.isStart(text) {
@@ -135,8 +136,29 @@ func (m *unionMerger) checkRecords() error {
 			return getLeadingWord(text)
 		})
 	})
-	// The fields that precede every start belong to its record. Blank ones at the end of the text belong to none.
-	opening := findRecordOpening(wordLists[:resultIndex], func(word string) bool { return word == startWord })
+	isStart := func(word string) bool { return word == startWord }
+	opening := findRecordOpening(wordLists[:len(m.lines)], isStart)
+	err := m.checkFields(layout, lists, wordLists, opening)
+	if err == nil {
+		return nil
+	}
+	// Lines such as "" or "---" may separate the records, and so precede every start but the first, and do not end the text.
+	separated := findRecordOpening(mapSlice(wordLists[:len(m.lines)], func(words []string) []string {
+		return words[1+slices.Index(words, startWord):]
+	}), isStart)
+	for len(separated) > len(opening) && slices.ContainsFunc(separated[:len(separated)-len(opening)], hasLetterOrDigit) {
+		separated = separated[1:]
+	}
+	if baseWords := wordLists[baseIndex]; len(separated) <= len(opening) || slices.Contains(separated, baseWords[len(baseWords)-1]) {
+		return err
+	}
+	return m.checkFields(layout, lists, wordLists, separated)
+}
+
+// checkFields is checkRecords for the three versions and the result, with their leading words. The lines of opening
+// belong to the record whose start they precede. Blank ones at the end of the text belong to none.
+func (m *unionMerger) checkFields(layout fieldLayout, lists [4][]string, wordLists [][]string, opening []string) error {
+	const resultIndex = len(m.lines)
 	var fields []sectionLine
 	counts := map[sectionLine][len(lists)]int32{}
 	for index, list := range lists {
@@ -144,7 +166,7 @@ func (m *unionMerger) checkRecords() error {
 		for position, text := range list {
 			if next := position + len(opening); next < len(list) && wordLists[index][next] == startWord {
 				start = list[next]
-			} else if layout.isTitle != nil && layout.isTitle(text) {
+			} else if wordLists[index][position] == startWord || layout.isTitle != nil && layout.isTitle(text) {
 				start = text
 			} else if rest := list[position:]; slices.Equal(rest, opening) && strings.Join(rest, "") == "" {
 				break
