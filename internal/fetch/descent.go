@@ -2,9 +2,11 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
@@ -128,7 +130,13 @@ func selectMissing(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, refs map[string]lengthlog.Ref, heads []remote.Head,
 ) (missing []remote.Head, err error) {
 	for _, head := range heads {
-		if isContained, err := containsHead(ctx, session, m, refs[head.Name], head); err != nil {
+		isContained, err := containsHead(ctx, session, m, refs[head.Name], head)
+		if errors.Is(err, failure.ErrCorrupt) { // the corrupt commit may be the clone's copy
+			overlay := NewOverlay(nil)
+			isContained, err = NewDownloader(session, overlay).newGraph().IsAncestor(ctx, head.Commit, refs[head.Name].Head)
+			overlay.Close()
+		}
+		if err != nil {
 			return nil, err
 		} else if !isContained {
 			missing = append(missing, head)

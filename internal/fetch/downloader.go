@@ -213,7 +213,8 @@ func (d *Downloader) download(
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if isAccepted() {
+	// A request can fail after another has supplied the last object.
+	if len(missing) > 0 && isAccepted() {
 		return newAcceptedLossError(missing[0])
 	}
 	// The server that did not answer may have an intact copy.

@@ -41,12 +41,14 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 	result := Result{Status: UpToDate, WasRefused: p.isRefused()}
 	var completed, refusers []*mirror.Member
 	var refusedNames []string
-	isUncertain := false
+	isUncertain, hasFailedAfterWriting := false, false
 	for _, m := range p.Members {
 		current := p.attempts[m]
 		if m.GetError() != nil {
 			isTorn := errors.Is(m.GetError(), remote.ErrLongEntryTorn) && errors.Is(m.GetError(), failure.ErrInvalid)
-			isUncertain = isUncertain || current.hasWritten() && !isTorn
+			if current.hasWritten() && !isTorn {
+				isUncertain, hasFailedAfterWriting = true, true
+			}
 			continue
 		}
 		isUncertain = isUncertain || current.mayHaveBeenAccepted
@@ -77,7 +79,7 @@ func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 	err := p.GetFailure(ctx)
 	if p.withheldTag != "" {
 		err = p.newWithheldTagError()
-	} else if len(refusers) > 0 && len(p.ListUsable()) == len(p.Members) && ctx.Err() == nil {
+	} else if len(refusers) > 0 && !hasFailedAfterWriting && ctx.Err() == nil {
 		err = failure.Errorf(failure.ErrUnreachable, "an append was not acknowledged, so another client may have read it; "+
 			"%s now %s", refusers[0].URL, describeRefusal(refusedNames))
 	}

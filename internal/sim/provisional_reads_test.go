@@ -78,3 +78,20 @@ func TestFetchedTagSurvivesAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// The writer knows nothing about the second server, whose disk is empty.
+func TestUncertainRefusalBesideAnEmptyServerIsUnreachable(t *testing.T) {
+	runDirected(t, 2, func(w *world, _ *client) {
+		w.restoreServer(w.servers[1], newDisk())
+		w.servers[1].downUntil = 0
+		writer, rival := w.addClone(false), w.addClone(false)
+		p := w.startPush(writer, 1)
+		entry := w.holdRequest(p, isCommitAppend)
+		w.landUnsynced(entry)
+		w.pauseProcess(p, w.lockTimeout*5)
+		entry.server.losePower(nil, 0)
+		w.requireStatus(w.startPush(rival, 1), bkv.PushPartial)
+		w.deliverRequest(entry, delivery{isDropped: true})
+		w.require(errors.Is(w.waitForExit(p).err, bkv.ErrUnreachable), "%s ended with %v, expected ErrUnreachable", p.name, p.err)
+	})
+}
