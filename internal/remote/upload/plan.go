@@ -88,7 +88,9 @@ func buildPlan(ctx context.Context, server *remote.Server, local remote.Local, h
 		}
 	}
 
-	hasObjects := func(ctx context.Context, commit object.Hash) (bool, error) { return hasAddedObjects(ctx, local, commit) }
+	hasObjects := func(ctx context.Context, commit object.Hash) (bool, error) {
+		return hasAddedObjects(ctx, local, commit)
+	}
 	result, isListed := &Plan{lossCount: local.Graph.GetLosses().CountEntries()}, map[*closureSlice]bool{}
 	for _, head := range heads {
 		commits, boundary, err := local.Graph.ListUnsent(ctx, head.Name, head.Commit, server.State.Refs[head.Name].Head, known, hasObjects)
