@@ -8,4 +8,4 @@
 
 **Fix.** If those are corrupt, the commits are read from the servers.
 
-**Test.** `TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt`. The seed passes.
+**Test.** `TestRemoteIsVerifiedInACloneWhoseCommitsAreCorrupt` fails without the fix. The seed passes.

@@ -9,4 +9,4 @@
 **Fix.** A `[name]`, a `name:` above indented settings, and the name of a setting below either must stay unique, unless a version already repeats
 one of those.
 
-**Test.** `TestUnionRefusesTwoValuesOfANewSetting` fails without the fix. Different names are its control.
+**Test.** `TestUnionRefusesTwoValuesOfANewSetting` fails without the fix. Different names are its control. The script passes.

@@ -9,7 +9,7 @@
 **Fix.** If the base does not end with the separator, the fields may also be counted with it in the record below. The check of sections ignores
 lines without a letter or digit at a section's end.
 
-**Test.** `TestUnionMergesRecordsThatAreAppendedAfterASeparator` fails without the fix.
+**Test.** `TestUnionMergesRecordsThatAreAppendedAfterASeparator` fails without the fix. The script passes.
 
 **What failed.** Ignoring separators in the check of records let two overlapping deletions drop a blank line.
 

@@ -107,3 +107,27 @@ func TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService(t *test
 	SaveNewCommit(t, lab, "after")
 	servers.ExpectIntact(lab)
 }
+
+func TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab, backup := servers.CloneFrom(), servers.BackUp(0)
+	replaceSecondServer(servers, lab)
+	servers.ReplaceDisk(0, backup)
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+	missed := servers.CloneFrom()
+	CommitKey(t, missed, "second", "value")
+	var failure error
+	if _, err := missed.Push(t.Context(), bkv.PushOptions{}); err == nil {
+		failure = errors.New("a push is saved on the retired server")
+	}
+	knownissue.ExpectFailure(t, "UI1", "saved on the retired server", failure)
+}
+
+func TestKnownIssueLateEntryOnALongerBackupTakesTheOtherServerOutOfService(t *testing.T) {
+	servers, _ := restoreWithLateSeal(t, 1<<16)
+	var failure error
+	if servers.GetHealth(1) == bkv.ServerLost {
+		failure = errors.New("the intact server is out of service")
+	}
+	knownissue.ExpectFailure(t, "SM5", "out of service", failure)
+}

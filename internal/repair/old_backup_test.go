@@ -59,11 +59,20 @@ func TestRehearsedRestoreThatLacksAFastForwardDoesNotOutrankTheIntactServer(t *t
 	}
 }
 
-func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
+// restoreWithLateSeal restores the first server to before both disks were replaced, and appends a seal from before that
+// restore. The backup's record ends with at least barrierByteCount bytes of barriers.
+func restoreWithLateSeal(t *testing.T, barrierByteCount int) (*Remote, *bkv.Repository) {
 	servers := startStrictRemote(t, 2)
 	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil } // it would hold the lease
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "saved")
+	servers.EditFiles(0, "lengths", func(data []byte) []byte {
+		for end := len(data) + barrierByteCount; len(data) < end; {
+			barrier := lengthlog.Entry{Kind: lengthlog.KindBarrier, Nonce: lengthlog.ID{2, byte(len(data)), byte(len(data) >> 8)}}
+			data = append(data, MustReturn(barrier.Encode())...)
+		}
+		return data
+	})
 	backup := servers.BackUp(0)
 	for index := range servers.Roots {
 		servers.ReplaceDisk(index, "")
@@ -74,6 +83,11 @@ func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
 
 	servers.ReplaceDisk(0, backup)
 	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(lateSeal.Encode())...) })
+	return servers, lab
+}
+
+func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
+	servers, lab := restoreWithLateSeal(t, 0)
 	if health := servers.GetHealth(1); health == bkv.ServerLost {
 		t.Fatalf("the health of the intact server is %q", health)
 	}
