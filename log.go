@@ -194,7 +194,8 @@ func (r *Repository) findEarliestTime(ctx context.Context, commit Commit, mergeT
 	if isKnown {
 		return latest, nil
 	}
-	for _, hash := range commit.Parents {
+	parents, _ := r.graph.GetLosses().SkipGaps(commit.Parents)
+	for _, hash := range parents {
 		parent, err := r.loadCommit(ctx, hash)
 		if err != nil {
 			return latest, err

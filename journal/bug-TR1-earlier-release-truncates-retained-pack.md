@@ -10,6 +10,7 @@
 
 **Test.** `TestRepairUndoesTheRollbackOfARetainedPack`. In the script `repair` now exits 0. The script still exits 1, since it also looks
 for the value in `packs/*.data` before that repair.
+The test fails if `ProtectRetainedPacks` does nothing.
 
 **Cost.** Retained bytes are stored twice. There is no copy before the first repair, beyond 1 GiB in one run, or where the server refuses
 the write; the last two give a warning.

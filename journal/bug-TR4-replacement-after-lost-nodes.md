@@ -9,3 +9,4 @@
 **Fix.** The gap of an accepted incomplete commit may name any accepted object.
 
 **Test.** `TestGapOfAnIncompleteCommitMayNameAnyAcceptedNode` checks the rule, as the race is not deterministic. The script passes.
+The test fails if a gap must name its own object.

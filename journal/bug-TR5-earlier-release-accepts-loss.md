@@ -9,3 +9,4 @@
 **Fix.** The head is also listed as a missing commit, which they obey, and the heads have a file that they do not rewrite.
 
 **Test.** The test of TO8 checks that entry. The script passes.
+The test fails if the head is not listed as missing.

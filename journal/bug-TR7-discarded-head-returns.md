@@ -9,5 +9,7 @@
 **Fix.** That of TS7.
 
 **Test.** `TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends`. The script passes.
+That test still passes if `IsDiscarded` always returns false, so it does not show this fix. `TestSyncDoesNotPushBackAnEarlierDiscardedHead` and
+`TestRepairDoesNotRestoreAnEarlierDiscardedHead` then fail.
 
 **Tried.** Leaving the branch at such a head missed the earlier heads (TS7). The test required that, and now requires the move.

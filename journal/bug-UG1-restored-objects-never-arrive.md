@@ -10,5 +10,6 @@
 A full clone with accepted losses also downloads on demand, which covers a restore later in the same epoch.
 
 **Test.** `TestFetchClosesAGapThatARepairHasRestored`. The script failed before, and passes.
+The test fails if `DownloadRestored` does nothing.
 
 **Cost.** One search for the lost objects in each epoch. Closing a gap rebuilds the commit graph.

@@ -9,3 +9,4 @@
 **Fix.** The seed of the graph's checksums includes a digest of the gaps. Without them the graph is invalid, and its rebuild stops at the lost commit.
 
 **Test.** `TestMergeIsRefusedIfAGapMayHideItsBase` deletes the file. The script failed before, and passes.
+The test fails if the checksums omit the digest.

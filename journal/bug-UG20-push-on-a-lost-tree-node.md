@@ -14,3 +14,20 @@
 
 **Open.** A lazy clone that has the node, but not all values of that parent, sends nothing more. `repair` in that clone ends the problem
 (`TestKnownIssuePushOfALazyCloneNeedsALostTreeNode`).
+A full clone has the same problem if its commit replaces a lost node that the parent has only inherited
+(`TestKnownIssuePushReplacesAnInheritedLostTreeNode`). No fix was tried. One is to send every lost node that the comparison with the parents reads.
+
+**Leads.** 300 random histories ran on the real programs: two servers, two full and two lazy clones, a lost value, node, commit or pack,
+`--accept-loss` in an empty clone, 13 more steps and a replacement. Every `--accept-loss` exited 0 within its limit of 40 s, and no lab read a wrong value of its own keys.
+10 histories failed:
+
+- In 4, `verify` had a new problem after later pushes, which looks like this bug.
+- In 2 more, with a lost node, the replacement stayed out of service. The cause was not examined.
+- In 3, the `sync` of a lazy clone exited 8 for a missing object. Two of those clones had a head under `kept/`.
+- In 1, after the loss of a pack, the local `verify` of a new full clone reported two missing objects.
+
+`log --key` exits 8 at a gap, as any comparison with a lost commit does.
+Seed 3000000711919 of the simulation fails with and without this fix: after an accepted loss, a lab pushes back a discarded head and keeps its tag. Its sync
+succeeds, and the `status` step then fails with corrupt data.
+That seed passes on later code, but 3000000721211 fails with the same message. Seed 3000000721881 fails with "server1 lacks an object of the intact
+commit", which may be a loss of data. Neither was examined, and both also fail without the fix of SM9.

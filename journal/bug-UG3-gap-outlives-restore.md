@@ -9,3 +9,4 @@
 **Fix.** Those of UG1 and UG2.
 
 **Test.** `TestFetchClosesAGapThatARepairHasRestored`. The script failed before, and passes.
+The test fails if `DownloadRestored` does nothing.

@@ -9,5 +9,6 @@
 **Fix.** A commit of a local branch that the clone has neither fetched nor sent an entry for cannot be one.
 
 **Test.** `TestUnpublishedCommitIsMergedAcrossAGapWithUnknownParents`. The script failed before, and passes.
+The test fails if every commit counts as published.
 
 **Limits.** A commit for which the clone has sent an entry since the loss is still refused. A clone cannot know that a copy of itself has pushed a commit.

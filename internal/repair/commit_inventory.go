@@ -223,7 +223,7 @@ func (v *commitInventory) isSuspect(upload *inventoryUpload) bool {
 func (v *commitInventory) storeEmbeddedCommits(header *remote.Header) error {
 	for record, rest, _ := pack.SplitRecord(header.Commits); record != nil; record, rest, _ = pack.SplitRecord(rest) {
 		hash, _ := pack.IdentifyRecord(record)
-		if hash.IsZero() || len(v.getCommit(hash).holders) > 0 || v.step.local.Has(hash) {
+		if hash.IsZero() || len(v.getCommit(hash).holders) > 0 {
 			continue
 		}
 		if err := v.step.local.Store.WriteRecord(hash, record); err != nil {

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
@@ -169,5 +171,25 @@ func TestLostValueCanBeOverwritten(t *testing.T) {
 				expectIdleRepair(servers)
 			})
 		})
+	}
+}
+
+func TestLogUntilCrossesTheLostParentOfAMerge(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	lab := servers.CloneFrom()
+	MustSucceed(writer.PutBytes(ctx, "lost", []byte("value")))
+	MustReturn(writer.Commit(ctx, strings.Repeat("This message is too long for a slice header. ", 100)))
+	ExpectPush(t, writer, bkv.PushSaved, nil)
+	CommitKey(t, lab, "note", "text")
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	pushVersions(t, lab, "later")
+	corruptObject(servers, MustReturn(writer.Resolve(ctx, "main")), 0)
+	acceptLoss(servers)
+
+	filter := bkv.LogFilter{Until: time.Now().Add(time.Hour)}
+	if logged := CollectItems(servers.CloneFrom().LogFiltered(ctx, filter, "main")); len(logged) != 4 {
+		t.Errorf("the log has %d commits, expected all 4 readable ones", len(logged))
 	}
 }

@@ -124,7 +124,7 @@ func (h *headSelector) addCheckedSlice(upload *inventoryUpload, checked *downloa
 		if next.Record == nil {
 			continue
 		}
-		if !isIndexed && !h.step.local.Has(next.Hash) {
+		if !isIndexed { // this also replaces a corrupt record
 			if err := h.step.local.Store.WriteRecord(next.Hash, next.Record); err != nil {
 				return nil, err
 			}

@@ -51,7 +51,7 @@ func (s *step) openReplicas(ctx context.Context) error {
 	}
 
 	s.local = s.session.Local
-	s.local.Reader = fetch.NewQuietDownloader(s.session, s.local.Store)
+	s.local.Reader = fetch.NewQuietDownloader(s.session, checkedCache{s.local.Store})
 	if s.mode == Full {
 		s.deltaChecker = fetch.NewDeltaChecker(s.session, s.local.Store)
 		s.deltaChecker.OnLostBase = s.baselessTargets.addTarget

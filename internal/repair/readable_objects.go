@@ -42,16 +42,31 @@ func (h *headSelector) readAddedObjects(ctx context.Context, commit *inventoryCo
 	return added, err
 }
 
-// downloadObjects downloads hashes into the clone, and divides them into those that have a copy and the others.
+// checkedCache takes a corrupt record for an absent one, so that a download replaces it.
+type checkedCache struct{ fetch.Cache }
+
+// Has reports whether the object hash is readable.
+func (c checkedCache) Has(hash object.Hash) (bool, error) {
+	if isStored, err := c.Cache.Has(hash); !isStored || err != nil {
+		return false, err
+	}
+	_, _, err := c.Read(context.Background(), hash)
+	if remote.IsUnavailable(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// downloadObjects downloads hashes into the clone, and divides them into those that have an intact copy and the others.
 func (s *step) downloadObjects(ctx context.Context, hashes []object.Hash) (available, lost []object.Hash, err error) {
 	for batch := range slices.Chunk(sliceutil.RemoveDuplicates(hashes), maxBatchCount) {
 		if err := s.local.Reader.Prefetch(ctx, batch); err != nil && !remote.IsUnavailable(err) {
 			return nil, nil, err
 		}
 		for _, hash := range batch {
-			if isStored, err := s.local.Store.Has(hash); err != nil {
+			if isIntact, err := (checkedCache{s.local.Store}).Has(hash); err != nil {
 				return nil, nil, err
-			} else if isStored {
+			} else if isIntact {
 				available = append(available, hash)
 			} else {
 				lost = append(lost, hash)
