@@ -13,7 +13,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/fileserver"
-	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -245,9 +244,6 @@ func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 	operator := servers.CloneLazily()
 	servers.ReplaceDisk(1, "")
 	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
-	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) {
-		environment.IsSerial = func(string) bool { return true } // the hedge of a slow read would count as a request
-	})
 	var clones []bkv.FetchResult
 	servers.Options.Remote.AllowPartial = true
 	for _, url := range servers.URLs {
@@ -255,7 +251,8 @@ func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 		MustSucceed(errors.Join(err, clone.Close()))
 		clones = append(clones, result)
 	}
-	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount > clones[0].RequestCount {
+	// The hedge of a slow read counts as a request and as a retry.
+	if clones[1].DataBytes != clones[0].DataBytes || clones[1].RequestCount-clones[1].RetryCount > clones[0].RequestCount {
 		t.Errorf("cloning one branch took %+v from the restored server, and %+v from the other", clones[1].TransferCounters, clones[0].TransferCounters)
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 // drawRevision returns a unique value that differs from every other result only in its last line, so that a commit
@@ -104,5 +106,20 @@ func (w *world) addUploadedBases() {
 			}
 			return err == nil
 		})
+	}
+}
+
+// addLocalBase adds base to history.revisions from the store of any client. A periodic commit of lengths can include a
+// delta whose base the upload has not sent yet.
+func (w *world) addLocalBase(base object.Hash) {
+	for _, c := range w.clients {
+		localStore, err := store.Open(c.disk.Clone(), repositoryDirectory+"/"+filetree.RepositoryDirectory)
+		if err != nil {
+			continue // the client has not cloned yet, or has a corrupt file
+		}
+		if kind, body, err := localStore.Read(context.Background(), base); err == nil {
+			_, _ = w.history.revisions.Write(kind, body) // a write to memory cannot fail
+		}
+		_ = localStore.Close() // the disk is a copy
 	}
 }
