@@ -74,10 +74,7 @@ func storeCommits(
 		}
 	}
 	// A walk that stops only at the graph leaves whole histories, which are indexed at once.
-	if err := fetchCommits(ctx, m, session.Local, continued, download.CommitOptions{}); err != nil {
-		return err
-	}
-	if err := completeClosures(ctx, session, GetHeads(continued), downloader); err != nil {
+	if err := fetchWholeHistory(ctx, session, m, continued, downloader, fetchProgressPrefix); err != nil {
 		return err
 	}
 	isComplete, err := fetchOrDefer(ctx, m, session.Local, unfamiliar, nil)
@@ -125,6 +122,10 @@ func fetchCommits(
 	ctx context.Context, m *mirror.Member, local remote.Local, refs []lengthlog.Ref, options download.CommitOptions,
 ) error {
 	err := download.FetchCommits(ctx, m.Server, local, GetLinks(refs), options)
+	if errors.Is(err, failure.ErrCorrupt) && len(options.Progress.Pending) > 0 { // those links may precede a restore of the server
+		options.Progress = download.CommitProgress{}
+		err = download.FetchCommits(ctx, m.Server, local, GetLinks(refs), options)
+	}
 	if errors.Is(err, failure.ErrCorrupt) {
 		m.Warnf("%v; run `bkv repair`", err)
 		return nil
@@ -142,10 +143,7 @@ func CompleteHistory(ctx context.Context, session *mirror.Session, commits []obj
 			return err
 		}
 		session.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, m *mirror.Member) error {
-			if err := fetchCommits(ctx, m, session.Local, refs, download.CommitOptions{}); err != nil {
-				return err
-			}
-			return completeClosures(ctx, session, GetHeads(refs), downloader)
+			return fetchWholeHistory(ctx, session, m, refs, downloader, deferredProgressPrefix)
 		})
 	}
 	if len(session.ListUsable()) == 0 {

@@ -24,6 +24,10 @@ type CommitOptions struct {
 	WholeSliceSize int64
 	// MinGeneration, if above 0, ends the walk at each header that embeds only commits of at most that generation.
 	MinGeneration int64
+	// SaveProgress, if not nil, receives the progress of a long or failed call, and a later call continues from it as Progress.
+	// Both require that no other option is set.
+	SaveProgress func(CommitProgress)
+	Progress     CommitProgress
 }
 
 // GetEagerHistoryLimit returns the CommitOptions.MaxBytes above which a lazy fetch of refCount refs
@@ -53,8 +57,12 @@ func walkCommits(
 	var (
 		mutex              sync.Mutex
 		ranges, rootRanges []remote.FileRange
+		extentSlices       []lengthlog.Slice // by FileRange.Index
 	)
-	walk := sliceWalk{maxBytes: options.MaxBytes, isNeeded: func(link remote.Link) bool { return link.HasCommits && !hasCommit(link) }}
+	isNeeded := func(link remote.Link) bool { return link.HasCommits && !hasCommit(link) }
+	tracker := newCommitTracker(server, local, options, isNeeded)
+	walk := sliceWalk{maxBytes: options.MaxBytes}
+	walk.isNeeded = func(link remote.Link) bool { return isNeeded(link) && !tracker.hasSlice(link.Slice) }
 	walk.visit = func(slice lengthlog.Slice, header *remote.Header) ([]remote.Link, error) {
 		hasKnown, hasNewer := false, false
 		extents, err := storeEmbedded(server, slice, header, func(hash object.Hash, record []byte) error {
@@ -68,20 +76,25 @@ func walkCommits(
 		if slice.DataLength <= options.WholeSliceSize {
 			extents = []remote.FileRange{remote.GetDataRange(slice, slice.DataLength, 0)}
 		}
+		var links []remote.Link
+		if !hasKnown || header.Span <= 1 { // the commits of a longer span form a line
+			links = header.ListHistoryLinks(len(known) == 0)
+		}
+		tracker.recordLinks(slice, links)
 		if len(extents) > 0 {
 			mutex.Lock()
 			defer mutex.Unlock()
+			extents[0].Index, extentSlices = len(extentSlices), append(extentSlices, slice)
 			ranges = append(ranges, extents...)
 			if walk.roundCount == 1 && header.CommitLength <= options.MaxBytes/int64(len(roots)) {
 				rootRanges = append(rootRanges, extents...)
 			}
+		} else if err == nil {
+			err = tracker.recordStored(slice, slice.HeaderLength)
 		}
-		if hasKnown && header.Span > 1 { // those commits form a line
-			return nil, err
-		}
-		return header.ListHistoryLinks(len(known) == 0), err
+		return links, err
 	}
-	err := runWalk(ctx, server, &walk, roots)
+	err := runWalk(ctx, server, &walk, slices.Concat(roots, options.Progress.Pending))
 	for _, extent := range ranges {
 		if err == nil {
 			err = walk.countRead(extent.Length)
@@ -89,10 +102,10 @@ func walkCommits(
 	}
 	if errors.Is(err, ErrWalkLimit) {
 		return cmp.Or(ignoreCorruption(readExtents(ctx, server, rootRanges, store, nil)), err)
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		err = tracker.storeExtents(ctx, server, ranges, extentSlices, store)
 	}
-	return cmp.Or(readExtents(ctx, server, ranges, store, nil), walk.corruption)
+	return cmp.Or(tracker.finishWalk(err), err, walk.corruption)
 }
 
 // storeEmbedded stores the commits that are embedded in header. If there are none, it returns the range of the

@@ -73,7 +73,10 @@ func FetchSlices(ctx context.Context, server *remote.Server, local remote.Local,
 			addSlice(slice) // the extent may be intact although the header is not
 		},
 	}
-	progress := fetchProgress{server: server, local: local, startTime: time.Now(), lastSave: time.Now()}
+	progress := newFetchProgress(server, local, func(stored []lengthlog.ID) error {
+		server.State.Fetched = append(server.State.Fetched, stored...)
+		return local.SaveState(server)
+	})
 	var corruption error
 	for len(roots) > 0 {
 		needed = nil
@@ -118,7 +121,7 @@ func (p *fetchProgress) storeSlices(
 	err = runUnlessSlower(ctx, p.server, totalBytes, func(ctx context.Context) error {
 		return readExtents(ctx, p.server, ranges, p.local.Store.WriteRecord, func(extent remote.FileRange) error {
 			isStored[extent.Index] = true
-			return p.recordStored(needed[extent.Index])
+			return p.recordStored(needed[extent.Index], extent.Length)
 		})
 	})
 	for index, slice := range needed {
@@ -141,11 +144,12 @@ func newCommitFilter(local remote.Local, known []object.Hash) func(remote.Link) 
 	return func(link remote.Link) bool { return isKnown[link.Commit] || local.Graph.ContainsPrefix(link.Commit[:]) }
 }
 
-// fetchProgress records stored slices in ServerState, so that an interrupted fetch can resume. It saves the state
+// fetchProgress passes durably stored slices to save, so that an interrupted fetch can resume. It does so
 // often enough that a killed fetch repeats at most 2% of its bytes, or a few parts.
 type fetchProgress struct {
 	server    *remote.Server
 	local     remote.Local
+	save      func(stored []lengthlog.ID) error
 	startTime time.Time
 	saveMutex sync.Mutex
 
@@ -155,12 +159,16 @@ type fetchProgress struct {
 	lastSave                 time.Time
 }
 
-func (p *fetchProgress) recordStored(slice lengthlog.Slice) error {
+func newFetchProgress(server *remote.Server, local remote.Local, save func([]lengthlog.ID) error) *fetchProgress {
+	return &fetchProgress{server: server, local: local, save: save, startTime: time.Now(), lastSave: time.Now()}
+}
+
+func (p *fetchProgress) recordStored(slice lengthlog.Slice, byteCount int64) error {
 	interval := p.server.GetPartDuration(p.startTime)
 	p.mutex.Lock()
 	p.unsaved = append(p.unsaved, remote.GetSliceID(slice))
-	p.unsavedBytes += slice.DataLength
-	p.totalBytes += slice.DataLength
+	p.unsavedBytes += byteCount
+	p.totalBytes += byteCount
 	isDue := p.unsavedBytes >= max(2*int64(p.server.GetSizes().Part), p.totalBytes/remote.LossDivisor) ||
 		time.Since(p.lastSave) > interval
 	p.mutex.Unlock()
@@ -184,6 +192,5 @@ func (p *fetchProgress) saveSlices() error {
 	if err := p.local.Store.Flush(); err != nil {
 		return err
 	}
-	p.server.State.Fetched = append(p.server.State.Fetched, stored...)
-	return p.local.SaveState(p.server)
+	return p.save(stored)
 }
