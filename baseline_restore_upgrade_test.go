@@ -11,25 +11,36 @@ import (
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
-// checkImportAfterRestore copies a clone of release 0.3, and imports into that copy an edit that has since been reverted.
-func checkImportAfterRestore(t *testing.T, keepsTimes bool) error {
-	if filetree.GetDirectoryID(t.TempDir()).BirthTime == 0 || filetree.GetDirectoryID(t.TempDir()).Inode == 0 {
+func requireBirthTimes(t *testing.T) {
+	if id := filetree.GetDirectoryID(t.TempDir()); id.BirthTime == 0 || id.Inode == 0 {
 		t.Skip("the file system has no birth times or no stable inodes")
 	}
+}
+
+// waitForLaterBirthTime returns once a new file is born after the current time, and after every existing file.
+func waitForLaterBirthTime(t *testing.T) {
+	for startTime := time.Now().UnixNano(); filetree.GetDirectoryID(t.TempDir()).BirthTime <= startTime; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// checkImportAfterRestore copies a clone of release 0.3, and imports into that copy an edit that has since been reverted.
+func checkImportAfterRestore(t *testing.T, keepsTimes bool) error {
+	requireBirthTimes(t)
 	urls := mustInitRemote(t)
 	w := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
 	saveFile := func(content string) {
 		w.writeFile("gain", content)
-		w.importFiles(ImportOptions{})
+		w.importFiles(ImportOptions{Force: true})
 		w.commitStaged()
 		mustReturn(w.repository.Push(t.Context(), PushOptions{}))
 	}
 	saveFile("1.00\n")
 	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	w.removeStoreID()
 	backupDirectory := t.TempDir()
 	mustSucceed(os.CopyFS(backupDirectory, os.DirFS(w.repository.Directory())))
 	if keepsTimes {
@@ -58,8 +69,35 @@ func TestRestoredBackupOfRelease03UndoesNoRevert(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBackupOfRelease03WithoutItsTimesUndoesARevert(t *testing.T) {
-	knownissue.ExpectFailure(t, "UW2", "staged the reverted value", checkImportAfterRestore(t, false))
+func TestBackupOfRelease03WithoutItsTimesUndoesNoRevert(t *testing.T) {
+	if err := checkImportAfterRestore(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOriginalCloneOfRelease03KeepsItsVersions(t *testing.T) {
+	requireBirthTimes(t)
+	for name, test := range map[string]struct {
+		commitAge    time.Duration
+		hasLockFiles bool
+	}{"by the order of its files": {time.Hour, true}, "by the time of its commit": {-time.Hour, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := &workingDirectory{t, mustInit(t), t.TempDir()}
+			w.repository.options.GetTime = func() time.Time { return time.Now().Add(-test.commitAge) }
+			waitForLaterBirthTime(t)
+			w.commitValue("run.log", "monday\n")
+			waitForLaterBirthTime(t)
+			mustReturn(w.exportFiles(ExportOptions{}))
+			w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+			w.removeStoreID()
+			if !test.hasLockFiles {
+				mustSucceed(os.Remove(w.repository.store.GetManifestLockPath()))
+			}
+			w.writeFile("run.log", "monday\ntuesday\n")
+			w.importFiles(ImportOptions{})
+			w.expectValue("run.log", "monday\ntuesday\n")
+		})
+	}
 }
 
 // Release 0.3 reads any version that is small enough for a rule, and fails if no such object exists.

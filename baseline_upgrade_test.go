@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
 
 // convertToRelease03 stores the only record as release 0.3 does. committedFiles, unless it is zero, is Record.Files
-// before the staged imports.
+// before the staged imports. It adds the store's ID, because that of release 0.3 is inferred from file times; see removeStoreID.
 func (w *workingDirectory) convertToRelease03(commit, committedFiles Hash) {
 	ctx, objects, record := w.t.Context(), w.repository.store, w.readRecord()
 	mustSucceed(w.repository.writeBaseline(ctx, func(index *baseline.Index) (err error) {
@@ -25,6 +26,15 @@ func (w *workingDirectory) convertToRelease03(commit, committedFiles Hash) {
 			entries = append(entries, tree.Entry{Key: []byte("uncommitted/" + id), Value: mustReturn(value.WriteBytes(objects, committedFiles[:]))})
 		}
 		index.Root, err = tree.Apply(ctx, objects, tree.EmptyRoot, pipeline.IterateSlice(entries))
+		return errors.Join(err, index.SetStoreID(ctx, filetree.GetDirectoryID(objects.GetPackDirectory()), func(Hash) bool { return false }))
+	}))
+}
+
+// removeStoreID completes convertToRelease03.
+func (w *workingDirectory) removeStoreID() {
+	ctx := w.t.Context()
+	mustSucceed(w.repository.writeBaseline(ctx, func(index *baseline.Index) (err error) {
+		index.Root, err = tree.Apply(ctx, w.repository.store, index.Root, pipeline.IterateSlice([]tree.Entry{{Key: []byte("store")}}))
 		return err
 	}))
 }

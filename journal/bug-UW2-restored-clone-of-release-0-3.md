@@ -1,4 +1,4 @@
-# UW2: a restored backup of a clone of 0.3 undoes a revert (one case open)
+# UW2: a restored backup of a clone of 0.3 undoes a revert
 
 **Found by** the tester of the second fixes of files.
 
@@ -11,5 +11,9 @@ leave that trace.
 
 **Test.** `TestRestoredBackupOfRelease03UndoesNoRevert` fails without the fix, and the script passes with it.
 
-**Still open.** A copy that does not keep the times, such as that of `cp -r`: `TestKnownIssueBackupOfRelease03WithoutItsTimesUndoesARevert`.
-Treating every record of 0.3 as unknown would fix it, but each lab would then need `--force` once for its edited and growing files.
+**Second fix.** A copy that does not keep the times, such as that of `cp -r`, leaves no such trace. A record of 0.3 is now trusted only with evidence that
+it was written in this store: its commit is younger than the store, or another file was born between two lock files that a copy creates
+consecutively. `TestBackupOfRelease03WithoutItsTimesUndoesNoRevert` was the expected failure, and `TestOriginalCloneOfRelease03KeepsItsVersions` covers both kinds of evidence.
+
+**Its cost.** An original clone without either, such as one that has only exported older commits and whose lock files were deleted, counts as a copy.
+A file system without birth times shows no copy, for any release.

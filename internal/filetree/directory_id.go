@@ -1,7 +1,9 @@
 package filetree
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 )
 
@@ -25,6 +27,23 @@ func IsCopyWithTimes(path string) bool {
 	id := GetDirectoryID(path)
 	info, err := os.Stat(path)
 	return err == nil && id.Inode != 0 && info.ModTime().UnixNano() < id.BirthTime
+}
+
+// HasFileBornBetween reports whether a regular file under root was created after the file at firstPath and before the one at
+// lastPath. It ignores the directory of those two.
+func HasFileBornBetween(root, firstPath, lastPath string) (found bool) {
+	firstTime, lastTime := GetDirectoryID(firstPath).BirthTime, GetDirectoryID(lastPath).BirthTime
+	_ = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error { // it returns no error
+		if path == filepath.Dir(firstPath) {
+			return fs.SkipDir
+		}
+		if err == nil && entry.Type().IsRegular() {
+			birthTime := GetDirectoryID(path).BirthTime
+			found = found || (0 < firstTime && firstTime < birthTime && birthTime < lastTime)
+		}
+		return nil
+	})
+	return found
 }
 
 // DirectoryLog holds the ID that each directory had before a command first accessed a file in it. It is safe for concurrent use.

@@ -27,12 +27,12 @@ const nameLockPollInterval = 20 * time.Millisecond
 // called or the process exits. It is not reentrant. The caller then sees every commit of the lock's
 // earlier holders, on any host.
 func (s *Store) Lock(ctx context.Context, name string) (unlock func(), err error) {
-	return s.revalidateUnderLock(s.fsys.Lock(ctx, s.getLockPath(escapeName(name)+".lock")))
+	return s.revalidateUnderLock(s.fsys.Lock(ctx, s.GetNamedLockPath(name)))
 }
 
 // TryLock is like Lock, but returns an error that matches vfs.ErrLocked instead of waiting.
 func (s *Store) TryLock(name string) (unlock func(), err error) {
-	return s.revalidateUnderLock(s.fsys.TryLock(s.getLockPath(escapeName(name) + ".lock")))
+	return s.revalidateUnderLock(s.fsys.TryLock(s.GetNamedLockPath(name)))
 }
 
 // revalidateUnderLock takes the result of acquiring a lock, and releases the lock after an error.
