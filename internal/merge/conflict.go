@@ -174,8 +174,11 @@ func (m *merger) findSides(ctx context.Context, folded *fold, entries []*contend
 	return conflicts, err
 }
 
-func (f *fold) hasHead(head object.Hash) bool {
-	return slices.ContainsFunc(f.steps, func(s step) bool { return s.head == head })
+func (f *fold) hasHead(head object.Hash) bool { return f.findStep(head) >= 0 }
+
+// findStep returns the index of the step of head, or -1.
+func (f *fold) findStep(head object.Hash) int {
+	return slices.IndexFunc(f.steps, func(s step) bool { return s.head == head })
 }
 
 // visitOtherSides visits each head that, since it diverged from ours, gave an entry one of the values

@@ -35,10 +35,14 @@ func (m *merger) refuseReplacedEdits(ctx context.Context, folded *fold, entries 
 
 // editChecker is a cellMerger whose versions are the first head's value and every step's change of it, also before the
 // key was contended.
-type editChecker struct{ cellMerger }
+type editChecker struct {
+	cellMerger
+	// deletedLines caches findDeletedLines.
+	deletedLines map[object.Hash]map[string]bool
+}
 
 func (m *merger) newEditChecker(key string, rule *rules.Rule) *editChecker {
-	return &editChecker{cellMerger{merger: m, key: key, rule: rule, contents: map[value.Ref][]byte{}}}
+	return &editChecker{cellMerger{merger: m, key: key, rule: rule, contents: map[value.Ref][]byte{}}, map[object.Hash]map[string]bool{}}
 }
 
 // hasReplacedEdit checks the steps of folded, which have given the key the value result.
@@ -67,15 +71,13 @@ func (c *editChecker) hasReplacedEdit(ctx context.Context, folded *fold, result 
 	if err != nil {
 		return false, err
 	}
-	indexes, err := c.rule.ListReplacingHeads(len(c.versions), c.newHeadReader(ctx), merged)
+	pairs, err := c.rule.ListReplacements(len(c.versions), c.newHeadReader(ctx), merged)
 	if err != nil {
 		return false, err
 	}
-	for _, index := range indexes {
-		for _, earlier := range c.versions[:index] {
-			if isReplaced, err := c.replacesEditOf(ctx, c.versions[index], earlier); err != nil || isReplaced {
-				return isReplaced, err
-			}
+	for _, pair := range pairs {
+		if isReplaced, err := c.replacesEditOf(ctx, c.versions[pair.Later], c.versions[pair.Earlier]); err != nil || isReplaced {
+			return isReplaced, err
 		}
 	}
 	return false, nil
@@ -118,6 +120,12 @@ func (c *editChecker) replacesFirstHeadsEdit(ctx context.Context, folded *fold, 
 	stepBase, laterValue, err := c.readChange(ctx, later)
 	if err != nil {
 		return false, err
+	}
+	if len(refs) == 1 && refs[0].Size <= rules.MaxValueSize {
+		sharedBase, firstValue, err := c.readChange(ctx, change{base: refs[0], value: c.versions[0].value})
+		if err != nil || !c.rule.SharesEditedElement(sharedBase, firstValue, stepBase, laterValue) {
+			return false, err
+		}
 	}
 	for _, ref := range slices.DeleteFunc(refs, func(ref value.Ref) bool { return ref.Size > rules.MaxValueSize }) {
 		if sharedBase, err := c.readValue(ctx, ref); err != nil || !c.rule.MayReplaceEdit(sharedBase, stepBase, laterValue) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/rules"
@@ -14,7 +15,8 @@ import (
 // The check of equal_edits.go ignores the order of lines, because merges order the records of a log differently on
 // each branch. This file checks the order where a commit, and not a merge, has moved lines.
 
-// hasReplacedMove checks the pairs of versions that include the first one, or one whose step moves lines.
+// hasReplacedMove checks the pairs of versions that include the first one, or one whose step moves lines
+// and has a commit that deletes any.
 func (c *editChecker) hasReplacedMove(ctx context.Context, folded *fold) (bool, error) {
 	isMoving := make([]bool, len(c.versions))
 	for index, later := range c.versions {
@@ -22,7 +24,12 @@ func (c *editChecker) hasReplacedMove(ctx context.Context, folded *fold) (bool, 
 		if err != nil {
 			return false, err
 		}
-		isMoving[index] = len(rules.FindMovedLines(stepBase, laterValue)) > 0
+		if index > 0 && len(rules.FindMovedLines(stepBase, laterValue)) > 0 {
+			bases := folded.steps[folded.findStep(later.head)].bases
+			if isMoving[index], err = c.hasDeletingCommit(ctx, []object.Hash{later.head}, bases, func(string) bool { return true }); err != nil {
+				return false, err
+			}
+		}
 		for earlierIndex, earlier := range c.versions[:index] {
 			if earlierIndex > 0 && !isMoving[earlierIndex] && !isMoving[index] {
 				continue
@@ -72,16 +79,24 @@ func (c *editChecker) findOrderDependentMoves(ctx context.Context, folded *fold,
 
 // hasMovingCommit reports whether just one of two heads has a commit with one parent that deletes a line in isMoved.
 func (c *editChecker) hasMovingCommit(ctx context.Context, head, otherHead object.Hash, isMoved map[string]bool) (bool, error) {
-	m := c.merger
-	history := m.graph.Fork(m.objects)
-	bases, err := history.FindMergeBases(ctx, head, otherHead)
-	if err == nil {
-		err = history.Add(ctx, bases...) // ListNew is exact only for indexed commits
-	}
+	bases, err := c.merger.graph.FindMergeBases(ctx, head, otherHead)
 	if err != nil {
 		return false, err
 	}
-	commits, _, err := history.ListNew(ctx, []object.Hash{head, otherHead}, bases)
+	return c.hasDeletingCommit(ctx, []object.Hash{head, otherHead}, bases, func(text string) bool { return isMoved[text] })
+}
+
+// hasDeletingCommit reports whether heads have, and bases lack, a commit with one parent that deletes a line which
+// isSelected accepts.
+func (c *editChecker) hasDeletingCommit(ctx context.Context, heads, bases []object.Hash, isSelected func(text string) bool) (bool, error) {
+	m := c.merger
+	if m.indexedGraph == nil {
+		m.indexedGraph = m.graph.Fork(m.objects)
+	}
+	if err := m.indexedGraph.Add(ctx, bases...); err != nil { // ListNew is exact only for indexed commits
+		return false, err
+	}
+	commits, _, err := m.indexedGraph.ListNew(ctx, heads, bases)
 	if err == nil {
 		err = m.readCommits(ctx, commits)
 	}
@@ -89,30 +104,46 @@ func (c *editChecker) hasMovingCommit(ctx context.Context, head, otherHead objec
 		return false, err
 	}
 	for _, commit := range commits {
-		parents := m.commits[commit].Parents
-		if len(parents) != 1 {
-			continue
+		isDeleted, err := c.findDeletedLines(ctx, commit)
+		if err != nil || isDeleted == nil {
+			return err == nil, err
 		}
-		var edit change
-		if edit.base, err = m.readKey(ctx, parents[0], c.key); err == nil {
-			edit.value, err = m.readKey(ctx, commit, c.key)
-		}
-		if err != nil {
-			return false, err
-		} else if edit.base == edit.value {
-			continue
-		} else if max(edit.base.Size, edit.value.Size) > rules.MaxValueSize {
-			return true, nil
-		}
-		before, after, err := c.readChange(ctx, edit)
-		if err != nil {
-			return false, err
-		}
-		for text := range rules.FindDeletedLines(before, after) {
-			if isMoved[text] {
+		for text := range isDeleted {
+			if isSelected(text) {
 				return true, nil
 			}
 		}
 	}
 	return false, nil
+}
+
+// findDeletedLines returns the lines that commit deletes, or none if it is a merge. It returns nil if a value exceeds
+// rules.MaxValueSize.
+func (c *editChecker) findDeletedLines(ctx context.Context, commit object.Hash) (isDeleted map[string]bool, err error) {
+	if isDeleted, isCached := c.deletedLines[commit]; isCached {
+		return isDeleted, nil
+	}
+	var edit change
+	if parents := c.merger.commits[commit].Parents; len(parents) == 1 {
+		if edit.base, err = c.merger.readKey(ctx, parents[0], c.key); err == nil {
+			edit.value, err = c.merger.readKey(ctx, commit, c.key)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case edit.base == edit.value:
+		isDeleted = map[string]bool{}
+	case max(edit.base.Size, edit.value.Size) <= rules.MaxValueSize:
+		before, after, err := c.readChange(ctx, edit)
+		if err != nil {
+			return nil, err
+		}
+		isDeleted = map[string]bool{}
+		for text := range rules.FindDeletedLines(before, after) {
+			isDeleted[strings.Clone(text)] = true // a substring would keep the whole value in memory
+		}
+	}
+	c.deletedLines[commit] = isDeleted
+	return isDeleted, nil
 }

@@ -6,6 +6,9 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A merge of several heads writes two equal edits once, so a later head that has replaced one of them replaces both.
@@ -103,84 +106,165 @@ func (r *Rule) HasSameContent(first, second []byte) bool {
 	return err == nil && len(differences) == 0
 }
 
-// ListReplacingHeads returns each head that may have replaced an edit which two earlier heads made equally, in the merge
-// of the heads to merged. It spares the other heads the cost of DependsOnMergeOrder. The later of those two heads has
-// the edit against its own base, so the base of head 0 is not needed.
-func (r *Rule) ListReplacingHeads(headCount int, read HeadReader, merged []byte) (heads []int, _ error) {
+// HeadPair holds the indexes of two heads of a merge.
+type HeadPair struct{ Earlier, Later int }
+
+// ListReplacements returns the pairs in which the later head may have replaced an edit of the earlier one, in the merge
+// of the heads to merged. It spares the other pairs the cost of DependsOnMergeOrder. An edit is that of a head against its
+// own base, so head 0 is in no pair.
+func (r *Rule) ListReplacements(headCount int, read HeadReader, merged []byte) (pairs []HeadPair, _ error) {
 	if r.Strategy == Union {
-		return listHeadsReplacingLines(headCount, read, merged)
+		if isComplete, err := hasAllAddedLines(headCount, read, merged); err != nil || isComplete {
+			return nil, err
+		}
 	}
-	// replacedHeads has, for each distinct base, a head with an edit of that base which merged lacks.
-	replacedHeads := map[[sha256.Size]byte]int{}
+	// replaced has the edits of each head whose change is not all in merged.
+	replaced := newEditIndex()
+	baseHashes := make([][sha256.Size]byte, headCount)
 	for head := 1; head < headCount; head++ {
 		base, value, err := read(head)
 		if err != nil {
 			return nil, err
 		}
-		for _, replacedHead := range replacedHeads {
-			earlierBase, _, err := read(replacedHead)
-			if err != nil {
-				return nil, err
+		baseHashes[head] = sha256.Sum256(base)
+		isReplaced := head < headCount-1 && !r.isChangeMerged(merged, base, value)
+		if !isReplaced && len(replaced.headsAt) == 0 {
+			continue
+		}
+		edits, oppositeEdits := r.listEditPaths(base, value)
+		isKept := map[[sha256.Size]byte]bool{baseHashes[head]: true} // by the earlier head's base
+		for _, earlier := range replaced.findHeads(oppositeEdits) {
+			if _, isKnown := isKept[baseHashes[earlier]]; !isKnown && r.Strategy != Union {
+				earlierBase, _, err := read(earlier)
+				if err != nil {
+					return nil, err
+				}
+				isKept[baseHashes[earlier]] = r.ContainsChange(value, earlierBase, base)
 			}
-			if !bytes.Equal(earlierBase, base) && !r.ContainsChange(value, earlierBase, base) {
-				heads = append(heads, head)
-				break
+			if !isKept[baseHashes[earlier]] {
+				pairs = append(pairs, HeadPair{earlier, head})
 			}
 		}
-		if head < headCount-1 && !r.ContainsChange(merged, base, value) {
-			replacedHeads[sha256.Sum256(base)] = head
+		if isReplaced {
+			replaced.addEdits(head, edits)
 		}
 	}
-	return heads, nil
+	return pairs, nil
+}
+
+// isChangeMerged is ContainsChange, but under union the lines must also be in their positions.
+func (r *Rule) isChangeMerged(merged, base, value []byte) bool {
+	if r.Strategy == Union {
+		if remerged, err := r.Merge(base, merged, value); err != nil || !bytes.Equal(remerged, merged) {
+			return false
+		}
+	}
+	return r.ContainsChange(merged, base, value)
+}
+
+// listEditPaths returns a path for each field, row key or line that differs between base and value, and the paths of the edits
+// that those can replace. The empty path is the whole value, and stands for an element that has no name of its own.
+func (r *Rule) listEditPaths(base, value []byte) (edits, oppositeEdits map[jsontext.Pointer]bool) {
+	differences, err := r.Compare(base, value)
+	if err != nil {
+		differences = []Difference{{}}
+	}
+	edits, oppositeEdits = map[jsontext.Pointer]bool{}, map[jsontext.Pointer]bool{}
+	for _, difference := range differences {
+		var path, oppositePath jsontext.Pointer
+		switch {
+		case err != nil:
+		case r.Strategy == Union:
+			text := *cmp.Or(difference.Old, difference.New)
+			path, oppositePath = appendName("", "+"+text), appendName("", "-"+text)
+			if difference.New == nil {
+				path, oppositePath = oppositePath, path
+			}
+		case difference.Field != nil:
+			path, oppositePath = jsontext.Pointer(*difference.Field), jsontext.Pointer(*difference.Field)
+		case len(difference.Row) > 0 && len(r.KeyColumns) > 0:
+			path = appendName("", strings.Join(mapSlice(difference.Row, getFingerprint), rowKeySeparator))
+			oppositePath = path
+		}
+		edits[path], oppositeEdits[oppositePath] = true, true
+	}
+	return edits, oppositeEdits
+}
+
+// editIndex has, for each path, the heads with an edit at it, and those with an edit below it.
+type editIndex struct{ headsAt, headsBelow map[jsontext.Pointer][]int }
+
+func newEditIndex() editIndex {
+	return editIndex{map[jsontext.Pointer][]int{}, map[jsontext.Pointer][]int{}}
+}
+
+func (x editIndex) addEdits(head int, paths map[jsontext.Pointer]bool) {
+	for path := range paths {
+		x.headsAt[path] = append(x.headsAt[path], head)
+		for path != "" {
+			if path = path.Parent(); !slices.Contains(x.headsBelow[path], head) {
+				x.headsBelow[path] = append(x.headsBelow[path], head)
+			}
+		}
+	}
+}
+
+// findHeads returns, in order, the heads with an edit at, above or below one of paths.
+func (x editIndex) findHeads(paths map[jsontext.Pointer]bool) []int {
+	isFound := map[int]bool{}
+	addHeads := func(heads []int) {
+		for _, head := range heads {
+			isFound[head] = true
+		}
+	}
+	for path := range paths {
+		addHeads(x.headsBelow[path])
+		for addHeads(x.headsAt[path]); path != ""; addHeads(x.headsAt[path]) {
+			path = path.Parent()
+		}
+	}
+	return slices.Sorted(maps.Keys(isFound))
+}
+
+// SharesEditedElement reports whether the change from laterBase to later edits a field, row or line that the change from
+// earlierBase to earlier does.
+func (r *Rule) SharesEditedElement(earlierBase, earlier, laterBase, later []byte) bool {
+	index := newEditIndex()
+	edits, _ := r.listEditPaths(earlierBase, earlier)
+	_, oppositeEdits := r.listEditPaths(laterBase, later)
+	index.addEdits(0, edits)
+	return len(index.findHeads(oppositeEdits)) > 0
 }
 
 // MayReplaceEdit reports whether the change from second to third may replace an edit of that from first to second.
 func (r *Rule) MayReplaceEdit(first, second, third []byte) bool {
 	values := [][]byte{nil, first, second, third}
 	readHead := func(index int) ([]byte, []byte, error) { return values[index], values[index+1], nil }
-	heads, _ := r.ListReplacingHeads(len(values)-1, readHead, third) // readHead does not fail
-	return len(heads) > 0
+	pairs, _ := r.ListReplacements(len(values)-1, readHead, third) // readHead does not fail
+	return len(pairs) > 0
 }
 
-// listHeadsReplacingLines returns the heads that delete a line which an earlier one inserts, or the reverse. It returns
-// none if the heads only add lines, and merged has all of those.
-func listHeadsReplacingLines(headCount int, read HeadReader, merged []byte) (heads []int, _ error) {
-	type lineEdit struct {
-		text        string
-		isInsertion bool
-	}
+// hasAllAddedLines reports whether the heads only add lines, and merged has all of those.
+func hasAllAddedLines(headCount int, read HeadReader, merged []byte) (bool, error) {
 	_, first, err := read(0)
-	if err != nil {
-		return nil, err
+	surplus := sectionCounts{}
+	if err != nil || surplus.addChange(merged, first) != nil {
+		return false, err
 	}
-	surplus, earlierEdits := sectionCounts{}, map[lineEdit]bool{}
-	hasRemoval := surplus.addChange(merged, first) != nil
 	for head := 1; head < headCount; head++ {
 		base, value, err := read(head)
-		if err != nil {
-			return nil, err
-		}
-		differences, compareErr := (&Rule{Strategy: Union}).Compare(base, value)
 		changes := sectionCounts{}
-		hasRemoval = changes.addChange(base, value) != nil || hasRemoval
+		if err != nil || changes.addChange(base, value) != nil {
+			return false, err
+		}
 		for line, change := range changes {
-			hasRemoval = hasRemoval || change < 0
+			if change < 0 {
+				return false, nil
+			}
 			surplus.addCount(line, change)
 		}
-		edits, isReplacing := map[lineEdit]bool{}, compareErr != nil
-		for _, difference := range differences {
-			text, isInsertion := *cmp.Or(difference.Old, difference.New), difference.New != nil
-			edits[lineEdit{text, isInsertion}] = true
-			isReplacing = isReplacing || earlierEdits[lineEdit{text, !isInsertion}]
-		}
-		if maps.Copy(earlierEdits, edits); isReplacing {
-			heads = append(heads, head)
-		}
 	}
-	if len(surplus) == 0 && !hasRemoval {
-		return nil, nil
-	}
-	return heads, nil
+	return len(surplus) == 0, nil
 }
 
 // sectionCounts holds a sum of changes of each line's count in its section or record. It has no zero.
