@@ -117,6 +117,9 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 	if err != nil {
 		return err
 	}
+	if err := m.refuseDroppedMoves(ctx, folded, mergeable); err != nil {
+		return err
+	}
 	return m.refuseReplacedEdits(ctx, folded, mergeable)
 }
 
@@ -237,7 +240,7 @@ func (m *merger) mergeContents(ctx context.Context, entry *contendedKey) error {
 		}
 		return nil
 	}
-	entry.isSettled = true
+	entry.isSettled, entry.droppedOrders = true, outcome.DroppedOrders
 	entry.result, err = value.WriteBytes(m.objects, outcome.Value)
 	return err
 }

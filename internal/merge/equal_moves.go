@@ -15,6 +15,46 @@ import (
 // The check of equal_edits.go ignores the order of lines, because merges order the records of a log differently on
 // each branch. This file checks the order where a commit, and not a merge, has moved lines.
 
+const droppedMoveReason = "one side moved lines, and the other has them in yet another order"
+
+// refuseDroppedMoves turns each of entries into a conflict of the whole value if its rule has dropped an order of
+// lines that a commit has made.
+func (m *merger) refuseDroppedMoves(ctx context.Context, folded *fold, entries []*contendedKey) error {
+	for _, entry := range entries {
+		orders := entry.droppedOrders
+		if entry.droppedOrders = nil; folded.isBase || len(orders) == 0 {
+			continue
+		}
+		checker, versions := m.newEditChecker(entry.key, entry.rule), entry.listVersions()
+		for _, order := range orders {
+			isMove, err := checker.isCommittedOrder(ctx, folded, folded.findStep(versions[order.Head].head), order)
+			if err != nil {
+				return err
+			} else if isMove {
+				entry.isSettled, entry.rule, entry.reason = false, nil, droppedMoveReason
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// isCommittedOrder reports whether a commit since the bases of the step stepIndex may have made order.
+func (c *editChecker) isCommittedOrder(ctx context.Context, folded *fold, stepIndex int, order rules.DroppedOrder) (bool, error) {
+	if c.merger.graph == nil { // ApplyChange has no history
+		return true, nil
+	}
+	steps := folded.steps[stepIndex : stepIndex+1]
+	if order.IsOfEarlierHeads {
+		steps = folded.steps[:stepIndex]
+	}
+	var heads []object.Hash
+	for _, step := range steps {
+		heads = append(heads, step.head)
+	}
+	return c.hasDeletingCommit(ctx, heads, folded.steps[stepIndex].bases, func(text string) bool { return order.Lines[text] })
+}
+
 // hasReplacedMove checks the pairs of versions that include the first one, or one whose step moves lines
 // and has a commit that deletes any.
 func (c *editChecker) hasReplacedMove(ctx context.Context, folded *fold) (bool, error) {

@@ -36,3 +36,34 @@ func TestDailyMergesOfAnAppendedLogDoNotConflict(t *testing.T) {
 		t.Errorf("the log has %d records after %d conflicts", count, history.conflictCount)
 	}
 }
+
+func TestDifferentMovesOfOneLineConflict(t *testing.T) {
+	options := Options{Rules: rules.Set{{Pattern: "k", Strategy: rules.Union}}}
+	for _, format := range []string{"%c\n", "---\nrun: %c\nresult: PASS\n"} {
+		formatList := func(names string) contents {
+			var text strings.Builder
+			for _, name := range names {
+				fmt.Fprintf(&text, format, name)
+			}
+			return contents{"k": text.String()}
+		}
+		f := newFixture(t)
+		root := f.addCommit(formatList("abcdef"))
+		for _, orders := range [][2]string{{"bacdef", "bcdeaf"}, {"bacdefg", "bcdeafh"}, {"fedcba", "bcdeaf"}} {
+			for range 8 { // the hashes decide the order of the steps
+				left, right := f.addCommit(formatList(orders[0]), root), f.addCommit(formatList(orders[1]), root)
+				f.expectConflict(options, "k", "", left, right)
+				f.expectConflict(options, "k", "", left, right, f.addCommit(formatList("abcdefz"), root))
+				if result, err := ApplyChange(t.Context(), f.objects, left, root, Head{Commit: right}, options); err != nil || result.Status != StatusConflict {
+					t.Fatalf("copying the order %q onto %q: %+v, %v; expected a conflict", orders[1], orders[0], result, err)
+				}
+			}
+		}
+		// An equal move drops no order, and the orders that merges have made are no edits.
+		f.mustMerge(options, f.addCommit(formatList("bcdeafg"), root), f.addCommit(formatList("bcdeafh"), root))
+		addMerge := func(names string) object.Hash {
+			return f.addCommit(formatList(names), f.addCommit(nil, root), f.addCommit(nil, root))
+		}
+		f.mustMerge(options, addMerge("bacdefg"), addMerge("bcdeafh"))
+	}
+}

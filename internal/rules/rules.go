@@ -116,7 +116,7 @@ func (r *Rule) mergeVersions(inputs versions[[]byte], resolver *resolver) ([]byt
 	case CSV, TSV:
 		merged, err = r.mergeTables(texts, resolver)
 	case Union:
-		merged, err = mergeUnion(texts)
+		merged, err = mergeUnion(texts, resolver)
 	default:
 		err = fmt.Errorf("strategy %q merges nothing", r.Strategy)
 	}
