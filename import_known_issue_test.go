@@ -44,11 +44,3 @@ func TestKnownIssueImportOfAnotherCloneIsUnseen(t *testing.T) {
 	mustReturn(second.repository.Push(ctx, PushOptions{}))
 	knownissue.ExpectFailure(t, "KB18", "staged the outdated", first.checkImportOmits("gain", "9.80"))
 }
-
-func TestKnownIssueKeyThatWasDeletedBeforeTheFirstImportReturns(t *testing.T) {
-	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"result": "withdrawn"})}
-	w.commitValue("result", "withdrawn")
-	mustSucceed(w.repository.Delete(t.Context(), "result"))
-	w.commitStaged()
-	knownissue.ExpectFailure(t, "KB18", "staged the outdated", w.checkImportOmits("result", "withdrawn"))
-}

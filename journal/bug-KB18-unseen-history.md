@@ -1,4 +1,4 @@
-# KB18: an import undoes a change that its clone never saw with the directory (two cases open)
+# KB18: an import undoes a change that its clone never saw with the directory (one case open)
 
 **Found by** the developers of release 0.3, as a known fault. Its other cases are fixed with [KB2](bug-KB2-copied-directory.md), UL4 and UL5.
 
@@ -7,9 +7,14 @@ clone has the same effect. (b) A new clone imports a directory with a file whose
 
 **Cause.** Versions are recorded in the clone, and `import` writes nothing to the directory.
 
-**Not fixed.** (a) Two histories leave the same clone and the same file until the next pull: in one nobody has imported the edit, which must be staged.
-Only a record in the directory could distinguish them, and instruments' directories are often read-only. (b) Two histories leave the same clone and file: the file
-predates the deletion, or a user has put it back on purpose. A conflict would be safe in both, so this case is costly, not impossible. It needs every new file's key looked up
-in every commit. A lazy clone would download its whole history and a path of each commit, and could not import offline. That was not built.
+**Fix of (b).** The record stores when it was created. The key of an unrecorded file that is older, and of every new file at the first import, is looked up in each
+commit of the branch. If one has it, or the history cannot be read, the file is a conflict. A lab's later files are younger, and cost one `statx` each.
 
-**Test.** `TestKnownIssueImportOfAnotherCloneIsUnseen` and `TestKnownIssueKeyThatWasDeletedBeforeTheFirstImportReturns` are expected to fail.
+**Test.** `TestKeyThatWasDeletedBeforeTheFirstImportStaysDeleted` was the expected failure. `TestNewFileMayReuseADeletedKey` and
+`TestLazyCloneSearchesTheHistoryOnceItIsOnline` cover the limits.
+
+**Cost.** A first import of 1,000 files takes 1.7 s instead of 0.06 s on a branch of 100,000 commits. A lazy clone downloads one path for each commit. Offline, or beyond 10,000 commits, it refuses those files unless they are forced.
+
+**Not fixed: (a).** Two histories leave the same clone and the same file until the next pull: in one nobody has imported the edit, which must be staged.
+Only a record in the directory could distinguish them, and instruments' directories are often read-only. After the pull the history has the evidence, but a search
+for every edited file would make each daily import of a lazy clone depend on the network. `TestKnownIssueImportOfAnotherCloneIsUnseen` is expected to fail.

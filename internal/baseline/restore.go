@@ -2,6 +2,7 @@ package baseline
 
 import (
 	"context"
+	"time"
 
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/object"
@@ -21,6 +22,7 @@ func (x *Index) SetStoreID(ctx context.Context, id filetree.DirectoryID, isCopy 
 		return err
 	}
 	forgetVersions := func(record *Record) error {
+		record.StartTime = time.Now().UnixNano()
 		return record.forgetVersions(ctx, x.Objects, tree.Scan(ctx, x.Objects, record.Files, nil))
 	}
 	edited := *x // An error leaves x unchanged.

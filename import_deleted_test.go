@@ -1,0 +1,106 @@
+package bkv
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (w *workingDirectory) commitDeletion(key string) {
+	mustSucceed(w.repository.Delete(w.t.Context(), key))
+	w.commitStaged()
+}
+
+func TestKeyThatWasDeletedBeforeTheFirstImportStaysDeleted(t *testing.T) {
+	const composedName, decomposedName = "m\u00fcller.csv", "mu\u0308ller.csv"
+	for name, useDirectory := range map[string]func(*workingDirectory){
+		"first import": func(*workingDirectory) {},
+		"export":       func(w *workingDirectory) { mustReturn(w.exportFiles(ExportOptions{Prefix: "later"})) },
+		"excluded": func(w *workingDirectory) {
+			w.importFiles(ImportOptions{Exclude: []string{"*.csv"}}, decomposedName+":excluded")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{decomposedName: "withdrawn", "new": "1"})}
+			mustSucceed(w.repository.Update(t.Context(), func(batch *Batch) (err error) {
+				for index := 0; index < 300 && err == nil; index++ { // the tree has several nodes
+					err = batch.PutBytes(fmt.Sprint("other/", index), nil)
+				}
+				return err
+			}))
+			w.commitValue(composedName, "withdrawn")
+			w.commitDeletion(composedName)
+			w.commitValue("later", "1")
+			useDirectory(w)
+			for range 2 {
+				w.importFiles(ImportOptions{}, decomposedName+":conflict")
+			}
+			w.expectValue("new", "1")
+			mustSucceed(w.repository.PutFile(t.Context(), decomposedName, filepath.Join(w.path, decomposedName), strings.NewReader("withdrawn")))
+			w.importFiles(ImportOptions{})
+		})
+	}
+}
+
+func TestNewFileMayReuseADeletedKey(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "monday\n"})}
+	w.commitValue("result", "withdrawn")
+	w.commitDeletion("result")
+	w.importFiles(ImportOptions{})
+	waitForLaterBirthTime(t)
+	w.writeFile("result", "new")
+	w.importFiles(ImportOptions{})
+	w.expectValue("result", "new")
+}
+
+func TestImportIntoARestoredCloneRestoresNoDeletedKey(t *testing.T) {
+	requireBirthTimes(t)
+	urls := mustInitRemote(t)
+	w := &workingDirectory{t, mustClone(t, urls), createDirectory(t, map[string]string{"run.log": "monday\n"})}
+	saveFiles := func() {
+		w.importFiles(ImportOptions{})
+		w.commitStaged()
+		mustReturn(w.repository.Push(t.Context(), PushOptions{}))
+	}
+	saveFiles()
+	backupDirectory := t.TempDir()
+	mustSucceed(os.CopyFS(backupDirectory, os.DirFS(w.repository.Directory())))
+	waitForLaterBirthTime(t)
+	w.writeFile("result", "withdrawn")
+	saveFiles()
+
+	restored := &workingDirectory{t, mustReturn(Open(backupDirectory, Options{})), w.path}
+	defer restored.repository.Close()
+	mustReturn(restored.repository.Pull(t.Context(), PullOptions{}))
+	restored.importFiles(ImportOptions{Exclude: []string{"result"}}, "result:excluded")
+	restored.commitDeletion("result")
+	restored.importFiles(ImportOptions{}, "result:conflict")
+}
+
+func TestLazyCloneSearchesTheHistoryOnceItIsOnline(t *testing.T) {
+	urls := mustInitRemote(t)
+	first := &workingDirectory{t, mustClone(t, urls), createDirectory(t, map[string]string{"result": "withdrawn", "new": "1"})}
+	first.commitValue("result", "withdrawn")
+	first.commitDeletion("result")
+	mustReturn(first.repository.Push(t.Context(), PushOptions{}))
+	lazyClone, _, err := Clone(t.Context(), urls, t.TempDir(), CloneOptions{Lazy: true})
+	mustSucceed(err)
+	mustSucceed(lazyClone.Close())
+	w := &workingDirectory{t, mustReturn(Open(lazyClone.Directory(), Options{Remote: RemoteOptions{RetryTimeout: 10 * time.Millisecond}})), first.path}
+	for _, url := range urls {
+		mustSucceed(os.Rename(url, url+"-offline"))
+	}
+	w.importFiles(ImportOptions{}, "new:conflict", "result:conflict")
+	mustSucceed(w.repository.Close())
+	for _, url := range urls {
+		mustSucceed(os.Rename(url+"-offline", url))
+	}
+	w.repository = mustReturn(Open(lazyClone.Directory(), Options{}))
+	defer w.repository.Close()
+	w.importFiles(ImportOptions{}, "result:conflict")
+	w.expectValue("new", "1")
+}
