@@ -62,3 +62,22 @@ func TestVerifyAcceptsAPowerLossThatShortensTheLastEntry(t *testing.T) {
 		w.requireSuccess(p)
 	})
 }
+
+func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss(t *testing.T) {
+	runDirected(t, 1, func(w *world, lab *client) {
+		verifier, writer := w.addClone(false), w.startPush(lab, 1)
+		entry := w.holdRequest(writer, isCommitAppend)
+		w.killProcess(writer)
+		w.landUnsynced(entry)
+		p := w.startCommand(verifier, "verify", verifyRemote)
+		isAuditRead := func(r *request) bool { return r.path == lengthsPath && r.offset+r.length == int64(entry.endOffset) }
+		read := w.holdRequest(p, isAuditRead)
+		entry.file.durableLength = entry.endOffset - len(entry.data)
+		entry.server.losePower(nil, 0)
+		w.deliverRequest(read, delivery{})
+		refresh := w.holdRequest(p, func(r *request) bool { return r.path == lengthsPath && !isAuditRead(r) })
+		entry.file.data = append(entry.file.data, entry.data...)
+		w.deliverRequest(refresh, delivery{})
+		w.requireSuccess(p)
+	})
+}

@@ -21,6 +21,8 @@ type audit struct {
 	// replayed is the state after the records read so far, and tables the refs and packs at that position.
 	replayed lengthlog.Summary
 	tables   lengthlog.Tables
+	// wasRecordShort is set if the record has ended before the position that the load had reached.
+	wasRecordShort bool
 
 	objectCount atomic.Int64
 	commitCount int64
@@ -84,12 +86,13 @@ func (a *audit) compareState(summary lengthlog.Summary, tables lengthlog.Tables)
 
 // confirmFindings returns loss. If there is a loss or a problem, it first reads the record again, and returns
 // errRecordChanged if that no longer has position: a power loss has then removed provisional entries that were checked.
+// So has it if a short record has position again, because the author of a removed entry appends the same bytes.
 func (a *audit) confirmFindings(ctx context.Context, position lengthlog.Position, loss error) error {
 	if loss == nil && len(a.problems) == 0 {
 		return nil
 	}
 	isUnchanged, err := a.server.RefreshAndFind(ctx, position)
-	if err == nil && !isUnchanged {
+	if err == nil && (!isUnchanged || a.wasRecordShort) {
 		return errRecordChanged
 	}
 	return cmp.Or(err, loss)

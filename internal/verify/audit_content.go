@@ -73,7 +73,7 @@ func (a *audit) checkContent(ctx context.Context, endOffset int64, temporaryDire
 	}
 	for {
 		records, err := closure.ReadBatch(ctx, a.server, a.replayed, endOffset, auditBatchSize)
-		if err != nil {
+		if a.wasRecordShort = remote.IsLoss(err); err != nil {
 			return err
 		}
 		if len(records) == 0 {
