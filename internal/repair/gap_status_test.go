@@ -1,12 +1,16 @@
 package repair_test
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestStatusIsSavedAfterTheAcceptedLossOfAnotherBranchsAncestor(t *testing.T) {
@@ -50,5 +54,39 @@ func TestRoutineScrubReportsNoMissingCommitThatNoRefNeeds(t *testing.T) {
 	statuses, err := bkv.GetRemoteStatus(t.Context(), servers.URLs, servers.Options.Remote)
 	if err != nil || statuses[0].MissingCommitCount > 0 || statuses[0].LastScrubTime.IsZero() {
 		t.Errorf("remote status = %+v, %v; expected a complete scrub without missing commits", statuses, err)
+	}
+}
+
+// lossMarkerRecorder records the creation of remote.UnrepairedLossMarker, which stays if the step then times out.
+type lossMarkerRecorder struct {
+	transport.Transport
+	isCreated *atomic.Bool
+}
+
+func (r lossMarkerRecorder) Mkdir(ctx context.Context, path string) error {
+	r.isCreated.CompareAndSwap(false, path == string(remote.UnrepairedLossMarker))
+	return r.Transport.Mkdir(ctx, path)
+}
+
+func TestRestoringOneDiscardedCommitMakesNoOtherOneNeeded(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	pushVersions(t, servers.CloneFrom(), "intact")
+	var hasReportedLoss atomic.Bool
+	lab, other := servers.CloneFrom(), servers.CloneFrom()
+	for name, clone := range map[string]*bkv.Repository{"lab": lab, "other": other} {
+		MustSucceed(SwitchTo(ctx, clone, name))
+		pushVersions(t, clone, name+" lost", name+" later")
+		corruptVersion(servers, name+" lost", 0)
+		corruptVersion(servers, name+" later", 0)
+	}
+	acceptLoss(servers)
+
+	lab = reopenClone(servers.WithTransport(0, func(server transport.Transport) transport.Transport {
+		return lossMarkerRecorder{server, &hasReportedLoss}
+	}), lab)
+	sliceCount := len(servers.ListSlices(0))
+	MustReturn(lab.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	if len(servers.ListSlices(0)) == sliceCount || hasReportedLoss.Load() {
+		t.Errorf("hasReportedLoss = %t, expected maintenance to restore a commit without reporting a loss", hasReportedLoss.Load())
 	}
 }

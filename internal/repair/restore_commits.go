@@ -103,10 +103,18 @@ func (s *step) retryMissing(ctx context.Context, r *replica) error {
 		return err
 	}
 	isSameCommit := func(a, b missingCommit) bool { return a.Link.Commit == b.Link.Commit }
-	if slices.EqualFunc(r.scrub.Missing, previous, isSameCommit) {
-		for index := range previous {
-			r.scrub.Missing[index].Reachability = previous[index].Reachability
+	isUnchanged := slices.EqualFunc(r.scrub.Missing, previous, isSameCommit)
+	reachabilities := map[lengthlog.ID]reachability{}
+	for _, missing := range previous {
+		// A restored commit can show that no ref needs another one. It has its closure, so it makes no other one needed.
+		if isUnchanged || missing.Reachability == unreachableCommit {
+			reachabilities[missing.Link.Commit] = missing.Reachability
 		}
+	}
+	for index, missing := range r.scrub.Missing {
+		r.scrub.Missing[index].Reachability = reachabilities[missing.Link.Commit]
+	}
+	if isUnchanged {
 		return nil
 	}
 	if err := s.restoreRefSlices(ctx, r); err != nil {
