@@ -27,7 +27,3 @@ A full clone has the same problem if its commit replaces a lost node that the pa
 - In 1, after the loss of a pack, the local `verify` of a new full clone reported two missing objects.
 
 `log --key` exits 8 at a gap, as any comparison with a lost commit does.
-Seed 3000000711919 of the simulation fails with and without this fix: after an accepted loss, a lab pushes back a discarded head and keeps its tag. Its sync
-succeeds, and the `status` step then fails with corrupt data.
-That seed passes on later code, but 3000000721211 fails with the same message. Seed 3000000721881 fails with "server1 lacks an object of the intact
-commit", which may be a loss of data. Neither was examined, and both also fail without the fix of SM9.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -219,7 +220,7 @@ func syncBranch(p *process, r *bkv.Repository) error {
 
 func fetchEverything(p *process, r *bkv.Repository) error {
 	result, err := r.Fetch(p.ctx, bkv.FetchOptions{})
-	if err := p.acceptPartial(err); err != nil {
+	if err := p.acceptPartial(p.acceptReusedTags(r, err)); err != nil {
 		return err
 	}
 	p.addCheck(func() {
@@ -231,6 +232,33 @@ func fetchEverything(p *process, r *bkv.Repository) error {
 		}
 	})
 	return reportFetched(p, r, "")
+}
+
+// reusedTagPattern matches the line with which a fetch reports that an unsaved tag of its clone has lost its name.
+var reusedTagPattern = regexp.MustCompile(`^the remote has lost the unsaved tag "([^"]+)" at commit `)
+
+// acceptReusedTags returns err, the error of a fetch into r, unless that only reports such tags. It then has each checked:
+// no push may have reported it as saved, and a server that has lost data must have accepted its name for another commit.
+func (p *process) acceptReusedTags(r *bkv.Repository, err error) error {
+	if !errors.Is(err, bkv.ErrRefused) {
+		return err
+	}
+	for line := range strings.Lines(err.Error()) {
+		match := reusedTagPattern.FindStringSubmatch(line)
+		if match == nil {
+			return err
+		}
+		commit, resolveErr := r.Resolve(p.ctx, match[1])
+		if resolveErr != nil {
+			return err
+		}
+		p.addCheck(func() {
+			w, tag := p.world, savedHead{lengthlog.TagPrefix + match[1], commit}
+			isReused := slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasReusedTag(tag) })
+			w.require(isReused && !slices.Contains(w.history.saved, tag), "unexpected error: %s: %v", p.name, err)
+		})
+	}
+	return nil
 }
 
 // pullBranches merges the remote branches whose names begin with prefix into the current branch.

@@ -136,12 +136,10 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 				clear(stored.data)
 			}
 		}
-		for _, stored := range listStoredRecords(contents) { // a base precedes its deltas
-			isLost[stored.Hash] = isLost[stored.Hash] || isLost[stored.Base]
-		}
 		saved, s.hasHadBitRot = append(saved, contents.copyFiles()), true
 		w.restoreServer(s, contents)
 	}
+	addUndecodableObjects(isLost, saved)
 	w.stopFaults()
 	p := w.waitForExit(w.startCommand(operator, "repair --accept-loss", runRepair(bkv.RepairOptions{AcceptLoss: true})))
 	w.require(p.err == nil, "accepted loss: the repair fails: %v", p.err)
@@ -166,6 +164,25 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 		}
 	}
 	return intact
+}
+
+// addUndecodableObjects adds to isLost each object whose only records on disks are deltas against lost objects. The length
+// record can name the part with a delta before the part with its base.
+func addUndecodableObjects(isLost map[object.Hash]bool, disks []disk) {
+	bases := map[object.Hash][]object.Hash{} // a standalone record has the zero base
+	for _, d := range disks {
+		for _, stored := range listStoredRecords(d) {
+			bases[stored.Hash] = append(bases[stored.Hash], stored.Base)
+		}
+	}
+	for hasAdded := true; hasAdded; {
+		hasAdded = false
+		for hash := range bases {
+			if !isLost[hash] && !slices.ContainsFunc(bases[hash], func(base object.Hash) bool { return !isLost[base] }) {
+				isLost[hash], hasAdded = true, true
+			}
+		}
+	}
 }
 
 // walkCommits returns heads and those of their ancestors to which the commits that isReadable accepts lead.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -141,6 +142,9 @@ func (w *world) checkCommits(commit object.Hash) *valueState {
 	model.states[commit] = state
 	subject, _, _ := strings.Cut(decoded.Message, "\n")
 	model.applyEdits(state, model.edits[subject])
+	if original, isSalvage := strings.CutPrefix(subject, salvageSubjectPrefix); isSalvage {
+		w.checkSalvage(state, commit, decoded, original)
+	}
 	if len(decoded.Parents) < 2 {
 		return state
 	}
@@ -155,6 +159,32 @@ func (w *world) checkCommits(commit object.Hash) *valueState {
 	mismatch := model.findMismatch(state, values)
 	w.require(mismatch == "", "promise 5: the merge %.8s has lost an edit or hidden a conflict: %s", commit, mismatch)
 	return state
+}
+
+// salvageSubjectPrefix and the hash of a discarded commit are the message of the commit in which --accept-loss keeps its
+// intact values.
+const salvageSubjectPrefix = "Keep the intact values of commit "
+
+// checkSalvage updates state, the model of the parent of commit, and checks commit against it. Each key that commit changes
+// must have the value that the model predicts for the discarded commit originalName.
+func (w *world) checkSalvage(state *valueState, commit object.Hash, decoded *object.Commit, originalName string) {
+	original, err := object.ParseHash(originalName)
+	w.require(err == nil, "accepted loss: commit %.8s names no discarded commit: %v", commit, err)
+	model, originalState := w.history.values, w.checkCommits(original)
+	values, inherited := w.readStoredValues(decoded.Tree), map[string][]byte{}
+	for _, hash := range decoded.Parents {
+		parent, _ := object.ReadCommit(context.Background(), &w.history.objects, hash) // checkCommits has read it
+		inherited = w.readStoredValues(parent.Tree)
+	}
+	changes := edits{}
+	for target := range model.writeIndexes {
+		if content, found := values[target.key]; found && !bytes.Equal(content, inherited[target.key]) {
+			changes[target] = strings.Join(model.listCurrentValues(originalState, target), "")
+		}
+	}
+	model.applyEdits(state, changes)
+	mismatch := model.findMismatch(state, values)
+	w.require(mismatch == "", "accepted loss: commit %.8s has a wrong value of %.8s: %s", commit, original, mismatch)
 }
 
 // countRuleMerges adds to the coverage each value of a merge that no one of its parents has.
