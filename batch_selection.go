@@ -78,11 +78,9 @@ func newPrefixGuard(keys, prefixes []string) *prefixGuard {
 	return guard
 }
 
-// checkKey is called with each changed key.
+// checkKey is called with each changed key. A named key is selected on purpose, but still shows that a prefix is a whole name.
 func (g *prefixGuard) checkKey(key string) error {
-	if _, isNamed := slices.BinarySearch(g.namedKeys, key); isNamed {
-		return nil
-	}
+	_, isNamed := slices.BinarySearch(g.namedKeys, key)
 	for index := range g.openPrefixes {
 		prefix := &g.openPrefixes[index]
 		suffix, isSelected := strings.CutPrefix(key, prefix.text)
@@ -91,6 +89,8 @@ func (g *prefixGuard) checkKey(key string) error {
 		}
 		if suffix == "" || suffix[0] == '/' {
 			prefix.isWholeName = true
+		} else if isNamed {
+			continue
 		} else {
 			prefix.longerNameKey = key
 		}

@@ -23,3 +23,14 @@ func TestRestoreRefusesAPrefixThatNamesAnUnchangedKey(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreRefusesAPrefixThatNamesTheDirectoryOfANamedKey(t *testing.T) {
+	remotetest.RunOnLinks(t, func(t *testing.T, r *remotetest.Remote) {
+		lab := r.CloneThrough(remotetest.NewFastLink())
+		remotetest.CommitKey(t, lab, "gain/a", "1.00")
+		remotetest.MustSucceed(lab.Put(t.Context(), "gain2", strings.NewReader("2.50")))
+		if _, err := lab.Restore(t.Context(), "HEAD", []string{"gain/a"}, []string{"gain"}); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("Restore = %v, expected ErrInvalid", err)
+		}
+	})
+}

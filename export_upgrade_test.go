@@ -27,3 +27,16 @@ func TestExportReplacesOutdatedFileOfRelease03(t *testing.T) {
 		t.Errorf("the file is %q, expected the pulled value", w.readFile("notes"))
 	}
 }
+
+// Release 0.3 recorded only the commit of its last export, which may precede that of another prefix.
+func TestExportReplacesFileThatRelease03ExportedFromALaterCommit(t *testing.T) {
+	w := newWorkingDirectory(t)
+	oldCommit := mustReturn(w.repository.Resolve(t.Context(), "HEAD"))
+	w.commitValue("notes", "exported")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.convertToRelease03(oldCommit, Hash{})
+	w.commitValue("notes", "pulled")
+	if mustReturn(w.exportFiles(ExportOptions{})); w.readFile("notes") != "pulled" {
+		t.Errorf("the file is %q, expected the pulled value", w.readFile("notes"))
+	}
+}

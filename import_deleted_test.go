@@ -104,3 +104,21 @@ func TestLazyCloneSearchesTheHistoryOnceItIsOnline(t *testing.T) {
 	w.importFiles(ImportOptions{}, "result:conflict")
 	w.expectValue("new", "1")
 }
+
+func TestDiscardedAdditionThatWasExportedIsStagedAgain(t *testing.T) {
+	requireBirthTimes(t)
+	w := newWorkingDirectory(t)
+	waitForLaterBirthTime(t)
+	w.writeFile("new", "1")
+	w.importFiles(ImportOptions{})
+	other := &workingDirectory{t, w.repository, t.TempDir()}
+	mustReturn(other.exportFiles(ExportOptions{}))
+	mustSucceed(w.repository.Reset(t.Context()))
+	w.importFiles(ImportOptions{})
+	w.expectValue("new", "1")
+
+	mustSucceed(w.repository.Reset(t.Context()))
+	w.commitValue("new", "1")
+	w.commitDeletion("new")
+	w.importFiles(ImportOptions{}, "new:conflict")
+}

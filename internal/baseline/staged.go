@@ -204,8 +204,22 @@ func (r *Record) removeStaged(ctx context.Context, objects object.ReadWriter, im
 	return nil
 }
 
+// SelectDiscardedAdditions returns those of keys, which Files lacks, whose files a discarded import had added.
+func (r *Record) SelectDiscardedAdditions(ctx context.Context, objects object.Reader, keys []string) (map[string]bool, error) {
+	origins, err := tree.GetMany(ctx, objects, r.Origins, keys)
+	isDiscarded := map[string]bool{}
+	for key, origin := range origins {
+		isDiscarded[key] = origin == noEntry
+	}
+	return isDiscarded, err
+}
+
 // discardImports undoes the imports in the tree imports, which is a subset of r.Staged.
 func (r *Record) discardImports(ctx context.Context, objects object.ReadWriter, imports object.Hash) (err error) {
+	additions := pipeline.Filter(tree.Scan(ctx, objects, imports, nil), func(previous tree.Entry) bool { return previous.Value == noEntry })
+	if err := setValues(ctx, objects, &r.Origins, additions, noEntry); err != nil {
+		return err
+	}
 	edits := pipeline.Convert(tree.Scan(ctx, objects, imports, nil), func(previous tree.Entry) tree.Entry {
 		if previous.Value == noEntry {
 			previous.Value = value.Ref{}
