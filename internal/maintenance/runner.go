@@ -108,18 +108,19 @@ func (r *Runner) RunInline(ctx context.Context) error {
 
 // RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
 // With ignoresLease it runs a longer repair step instead, since the holder of the lease may be paused or slow.
-func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) error {
+func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) (hasMore bool, err error) {
 	session, err := r.OpenSession()
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer session.Close()
 	if !ignoresLease {
-		_, err = r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
-	} else if err = LoadServers(ctx, session); err == nil {
-		_, err = r.runRepairStep(ctx, session, 10*inlineDuration)
+		return r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
 	}
-	return err
+	if err := LoadServers(ctx, session); err != nil {
+		return false, err
+	}
+	return r.runRepairStep(ctx, session, 10*inlineDuration)
 }
 
 // runExclusively calls run with a new session, unless the repository's lock lockName is held.

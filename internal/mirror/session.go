@@ -37,7 +37,8 @@ type Session struct {
 	// Local is the repository.
 	Local remote.Local
 	// Replicate, if not nil, runs one maintenance step in another session, which copies the pushes that a server has missed.
-	Replicate func(ctx context.Context, ignoresLease bool) error
+	// hasMore is set if the step has reached its deadline with work left.
+	Replicate func(ctx context.Context, ignoresLease bool) (hasMore bool, err error)
 
 	config Config
 	// maintenanceNeed accumulates until TakeMaintenanceNeed.

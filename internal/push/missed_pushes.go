@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,8 +30,8 @@ var errMissedPush = errors.New(
 	"it has not yet received an earlier push of several refs, which must arrive whole; maintenance copies that, or run `bkv maintain`")
 
 // waitForReplication delays the push while its commit on some server would split an earlier push, and runs replication
-// meanwhile. Before the first step it commits on the other server. After the retry timeout it runs one step without the
-// lease, and then excludes the lagging server. It does so at once when the steps have taken maxReplicationDuration.
+// meanwhile. Before the first step it commits on the other server. After the retry timeout it runs steps without the
+// lease. It excludes the lagging server once one of those leaves no work, or the steps have taken maxReplicationDuration.
 func (p *pairPush) waitForReplication(ctx context.Context) {
 	backoff := p.Members[0].Client.StartBackoff()
 	var timeoutErr error
@@ -62,12 +63,14 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 		if attemptCount > 0 && p.Replicate != nil {
 			startTime := time.Now()
 			stepContext, cancel := context.WithTimeout(ctx, remainingDuration)
-			err := p.Replicate(stepContext, timeoutErr != nil)
+			hasMore, err := p.Replicate(stepContext, timeoutErr != nil)
 			cancel()
 			if remainingDuration -= time.Since(startTime); remainingDuration <= 0 {
 				timeoutErr = failure.Errorf(failure.ErrUnreachable, "%w", errMissedPush)
 			} else if err != nil && ctx.Err() == nil {
 				lagging[0].Warnf("cannot copy the pushes that it has missed: %v", err)
+			} else if hasMore {
+				timeoutErr = nil // the next wait of backoff times out again
 			}
 		}
 		p.RunOn(ctx, p.listPending(), p.refreshOn)
@@ -89,9 +92,9 @@ func (p *pairPush) refreshOn(ctx context.Context, m *mirror.Member) (err error) 
 
 // splitsEarlierPush reports whether the commit on m would give it some, but not all, moves of an entry of the other
 // server. A failed request makes its server unusable.
-func (p *pairPush) splitsEarlierPush(ctx context.Context, m *mirror.Member) (isSplit bool) {
+func (p *pairPush) splitsEarlierPush(ctx context.Context, m *mirror.Member) bool {
 	peer := p.GetPeer(m)
-	var others []remote.Head
+	var others, unsearched []remote.Head
 	for headIndex, head := range p.heads {
 		isMoved := slices.ContainsFunc(p.attempts[m].updates, func(update lengthlog.Update) bool { return update.Name == head.Name })
 		if !isMoved || !p.lacksPeerHead(ctx, m, headIndex) {
@@ -100,40 +103,50 @@ func (p *pairPush) splitsEarlierPush(ctx context.Context, m *mirror.Member) (isS
 		p.RunOn(ctx, []*mirror.Member{peer}, func(ctx context.Context, _ *mirror.Member) error {
 			found, err := p.listAccompanyingMoves(ctx, peer, head, p.attempts[m].previousRefs[headIndex])
 			if others = append(others, found...); errors.Is(err, download.ErrScanLimit) {
-				isSplit, err = true, nil
+				unsearched, err = append(unsearched, head), nil
 			}
 			return err
 		})
-		if isSplit || peer.GetError() != nil {
-			return isSplit
+		if peer.GetError() != nil {
+			return false
 		}
 	}
-	if len(others) == 0 {
+	if len(others)+len(unsearched) == 0 {
 		return false
 	}
-	var selection lengthlog.Selection
-	for _, other := range others {
-		selection.Refs = append(selection.Refs, other.Name)
+	var names []string
+	for _, head := range slices.Concat(others, unsearched) {
+		names = append(names, head.Name)
 	}
-	refs := map[*mirror.Member]map[string]lengthlog.Ref{}
-	for _, next := range p.Members {
-		p.RunOn(ctx, []*mirror.Member{next}, func(ctx context.Context, _ *mirror.Member) error {
-			state, err := next.Resolve(ctx, selection)
-			refs[next] = state.Refs
-			return err
-		})
+	peerRefs := p.resolveRefs(ctx, peer, names)
+	// Replication cannot move a ref that has diverged. It gives m a recovered branch with the other server's head instead.
+	getRecoveredName := func(name string) string {
+		return remote.GetRecoveredName(remote.Head{Name: name, Commit: peerRefs[name].Head})
 	}
+	for _, name := range names {
+		names = append(names, getRecoveredName(name))
+	}
+	refs := p.resolveRefs(ctx, m, names)
+	lacksRecoveredBranch := func(head remote.Head) bool { return refs[getRecoveredName(head.Name)].Head.IsZero() }
 	nextHeads := map[string]object.Hash{}
 	for _, update := range p.attempts[m].updates {
 		nextHeads[update.Name] = update.Head
 	}
-	return len(p.ListUsable()) == 2 && slices.ContainsFunc(others, func(other remote.Head) bool {
-		next, isMoved := nextHeads[other.Name]
-		if !isMoved {
-			next = refs[m][other.Name].Head
-		}
-		return next != refs[peer][other.Name].Head && !p.isKnownAncestor(ctx, other.Commit, next)
+	lacksMove := func(other remote.Head) bool {
+		next := cmp.Or(nextHeads[other.Name], refs[other.Name].Head)
+		return next != peerRefs[other.Name].Head && lacksRecoveredBranch(other) && !p.isKnownAncestor(ctx, other.Commit, next)
+	}
+	return len(p.ListUsable()) == 2 && (slices.ContainsFunc(unsearched, lacksRecoveredBranch) || slices.ContainsFunc(others, lacksMove))
+}
+
+// resolveRefs returns the refs of m with names. A failed request makes m unusable.
+func (p *pairPush) resolveRefs(ctx context.Context, m *mirror.Member, names []string) (refs map[string]lengthlog.Ref) {
+	p.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, _ *mirror.Member) error {
+		state, err := m.Resolve(ctx, lengthlog.Selection{Refs: names})
+		refs = state.Refs
+		return err
 	})
+	return refs
 }
 
 // listAccompanyingMoves returns the moves of other refs in those entries of peer that have moved the ref of pushed to a

@@ -1,7 +1,6 @@
 package push_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -134,14 +133,7 @@ func TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether(t *t
 func TestPushOfAnOwnBranchAfterAnOutageDoesNotSearchTheLengthRecord(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, servers *Remote) {
 		f := newPartialPushFixture(t, servers, 1, "left")
-		f.EditFiles(0, remote.LengthsPath, func(data []byte) []byte {
-			for index := range 200_000 { // more than a push searches
-				entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Epoch: 1, Author: "another lab, during a long outage"}
-				binary.BigEndian.PutUint64(entry.Nonce[:], uint64(index+1))
-				data = append(data, MustReturn(entry.Encode())...)
-			}
-			return data
-		})
+		f.EditFiles(0, remote.LengthsPath, appendEmptyEntries)
 		_, _ = f.lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it writes a checkpoint on the first server
 		f.isDown[1].Store(false)
 		MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{}))
@@ -159,17 +151,44 @@ func TestPushReplicatesAMissedPushAlthoughAnIdleClientHoldsTheLease(t *testing.T
 	RunOnLinks(t, func(t *testing.T, servers *Remote) {
 		f := newPartialPushFixture(t, servers, 1, "left", "right")
 		f.isDown[1].Store(false)
-		session := MustReturn(OpenSession(f.lab, "origin"))
-		defer session.Close()
-		held := lease.Lease{Session: session, Server: session.Members[0], Name: "lease", Timeout: time.Minute, MaxRenewalDuration: time.Hour}
-		release, isAcquired := held.Acquire(t.Context(), time.Second)
-		defer release()
-		if _, err := f.lab.Push(t.Context(), bkv.PushOptions{}); err != nil || !isAcquired {
-			t.Errorf("push = %v with isAcquired = %v, expected no error and true", err, isAcquired)
-		}
+		f.holdLease(t)
+		MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{}))
 		if err := f.checkAtomicity(); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+// holdLease holds the maintenance lease until the test ends, and runs no step.
+func (f *partialPushFixture) holdLease(t *testing.T) {
+	session := MustReturn(OpenSession(f.lab, "origin"))
+	t.Cleanup(func() { session.Close() })
+	held := lease.Lease{Session: session, Server: session.Members[0], Name: "lease", Timeout: time.Minute, MaxRenewalDuration: time.Hour}
+	release, isAcquired := held.Acquire(t.Context(), time.Second)
+	t.Cleanup(release)
+	if !isAcquired {
+		t.Fatal("the lease is held by another client")
+	}
+}
+
+// Replication needs about 50 s, which is more than one step without the lease.
+func TestPushContinuesAReplicationThatMakesProgress(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		MustReturn(f.lab.Switch(t.Context(), "right"))
+		for index := range 14 {
+			CommitRandomValues(t, f.lab, fmt.Sprint("large", index), 1, 100_000)
+			ExpectPush(t, f.lab, bkv.PushPartial, bkv.ErrPartial)
+		}
+		f.isDown[1].Store(false)
+		slowLink := NewFastLink()
+		other := servers.CloneThrough(NewFastLink(), slowLink)
+		MustSucceed(SwitchTo(t.Context(), other, "left", "origin/left"))
+		CommitKey(t, other, "other", "1")
+		slowLink.BytesPerSecond = 50_000
+		f.holdLease(t)
+		ExpectPush(t, other, bkv.PushSaved, nil)
+		MustSucceed(f.checkAtomicity())
 	})
 }
 

@@ -1,0 +1,175 @@
+package push_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/remote"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+var groupBranches = []string{"main", "other"}
+
+// sharedGroupFixture is a pair on which several labs push groupBranches together.
+type sharedGroupFixture struct {
+	*Remote
+	// downIndex is the index of the unreachable server, or -1.
+	downIndex atomic.Int32
+	labs      []*bkv.Repository
+	// keys has the committed keys of each branch.
+	keys map[string][]string
+}
+
+func newSharedGroupFixture(t *testing.T, servers *Remote, labCount int) *sharedGroupFixture {
+	f := &sharedGroupFixture{Remote: servers, keys: map[string][]string{}}
+	f.downIndex.Store(-1)
+	for labIndex := range labCount {
+		machine := servers.WithLinks(NewFastLink())
+		for index := range servers.URLs {
+			machine = machine.WithRequestErrors(index, func(transport.Request) error {
+				if int(f.downIndex.Load()) == index {
+					return transport.ErrNoConnection
+				}
+				return nil
+			})
+		}
+		lab := machine.OpenClone(labIndex == 2)
+		if f.labs = append(f.labs, lab); labIndex == 0 {
+			f.commitOn(t, lab, groupBranches...)
+			MustReturn(lab.Push(t.Context(), bkv.PushOptions{Branches: groupBranches}))
+		}
+	}
+	return f
+}
+
+func (f *sharedGroupFixture) commitOn(t *testing.T, lab *bkv.Repository, branches ...string) {
+	for _, branch := range branches {
+		if len(f.keys) > 0 {
+			MustSucceed(SwitchTo(t.Context(), lab, branch))
+		}
+		key := fmt.Sprint(branch, len(f.keys[branch]))
+		CommitKey(t, lab, key, key)
+		f.keys[branch] = append(f.keys[branch], key)
+	}
+}
+
+// pushToOneServer commits on branches in the lab at index, and pushes them to the server at index alone.
+func (f *sharedGroupFixture) pushToOneServer(t *testing.T, index int, branches ...string) {
+	f.commitOn(t, f.labs[index], branches...)
+	f.downIndex.Store(int32(1 - index))
+	defer f.downIndex.Store(-1)
+	if _, err := f.labs[index].Push(t.Context(), bkv.PushOptions{Branches: branches}); !errors.Is(err, bkv.ErrPartial) {
+		t.Fatalf("push = %v, expected ErrPartial", err)
+	}
+}
+
+// expectConvergence checks that each lab can sync each branch, and that each server then has every key.
+func (f *sharedGroupFixture) expectConvergence(t *testing.T) {
+	f.downIndex.Store(-1)
+	for _, branch := range groupBranches {
+		for labIndex, lab := range f.labs {
+			MustSucceed(SwitchTo(t.Context(), lab, branch))
+			if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+				t.Fatalf("sync of %s in lab %d: %v", branch, labIndex, err)
+			}
+		}
+		lastLab := f.labs[len(f.labs)-1]
+		for _, key := range f.keys[branch] {
+			ExpectValue(t, lastLab, branch, key, key)
+		}
+		for index := range f.URLs {
+			tables, _ := f.ReplayRecord(index)
+			ExpectRevision(t, lastLab, branch, tables.Refs[lengthlog.BranchPrefix+branch].Head)
+		}
+	}
+}
+
+func TestSyncMergesBranchesThatHaveDivergedTogether(t *testing.T) {
+	for _, course := range []string{"one push each", "later pushes of one branch", "long outage"} {
+		t.Run(course, func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				f := newSharedGroupFixture(t, servers, 2)
+				for index := range f.labs {
+					f.pushToOneServer(t, index, groupBranches...)
+				}
+				for index := 0; course == "later pushes of one branch" && index < len(f.labs); index++ {
+					f.pushToOneServer(t, index, "other")
+				}
+				if course == "long outage" {
+					f.exceedMoveScanLength(t, 0)
+				}
+				f.expectConvergence(t)
+			})
+		})
+	}
+}
+
+func TestSyncOfADivergedGroupCommitsOnTheServerThatHasReceivedItsPart(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newSharedGroupFixture(t, servers, 2)
+		CommitRandomValues(t, f.labs[0], "large", 1, 6_000_000) // on the branch other
+		for index := range f.labs {
+			f.pushToOneServer(t, index, groupBranches...)
+		}
+		slowLink := NewFastLink()
+		lab := servers.WithLinks(NewFastLink(), slowLink).OpenClone(true)
+		MustSucceed(SwitchTo(t.Context(), lab, "main"))
+		slowLink.BytesPerSecond = 50_000
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); !errors.Is(err, bkv.ErrPartial) {
+			t.Errorf("sync = %v, expected ErrPartial", err)
+		}
+	})
+}
+
+// exceedMoveScanLength makes the record of the server at index longer than a push searches.
+func (f *sharedGroupFixture) exceedMoveScanLength(t *testing.T, index int) {
+	f.EditFiles(index, remote.LengthsPath, appendEmptyEntries)
+	MustReturn(f.labs[index].PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // it writes a checkpoint
+}
+
+// appendEmptyEntries appends more entries to the length record in data than a push searches.
+func appendEmptyEntries(data []byte) []byte {
+	for index := range 200_000 {
+		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Epoch: 1, Author: "another lab, during a long outage"}
+		binary.BigEndian.PutUint64(entry.Nonce[:], uint64(index+1))
+		data = append(data, MustReturn(entry.Encode())...)
+	}
+	return data
+}
+
+func TestLabsThatPushOneGroupThroughRandomOutagesConverge(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				f, random := newSharedGroupFixture(t, servers, 3), rand.New(rand.NewPCG(seed, 0))
+				for range 12 {
+					lab, branches := f.labs[random.IntN(len(f.labs))], groupBranches
+					if random.IntN(3) == 0 {
+						branches = branches[random.IntN(2):][:1]
+					}
+					f.downIndex.Store(-1)
+					f.commitOn(t, lab, branches...)
+					downIndex := []int{0, 0, 1, 1, -1}[random.IntN(5)]
+					f.downIndex.Store(int32(downIndex))
+					var err error
+					if len(branches) == 1 && random.IntN(3) > 0 {
+						_, err = lab.Sync(t.Context(), bkv.SyncOptions{})
+					} else {
+						_, err = lab.Push(t.Context(), bkv.PushOptions{Branches: branches})
+					}
+					if downIndex == -1 && errors.Is(err, bkv.ErrUnreachable) {
+						t.Fatalf("both servers are reachable, but the push of %v fails: %v", branches, err)
+					}
+				}
+				f.expectConvergence(t)
+			})
+		})
+	}
+}
