@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,59 +75,6 @@ func TestKnownIssueTruncateFromBeforeARestoreCutsAPausedPush(t *testing.T) {
 	knownissue.ExpectFailure(t, "KB15", "the remote has problems", err)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	servers.ExpectIntact(lab)
-}
-
-// killingTransport, once isArmed is set, applies one append to a data file. That and every later append to a data
-// file or the length record fail.
-type killingTransport struct {
-	transport.Transport
-	isArmed, isKilled *atomic.Bool
-}
-
-var errKilled = fmt.Errorf("the client has been killed: %w: %w", transport.ErrRejected, fs.ErrPermission)
-
-func (k killingTransport) Append(ctx context.Context, path string, data []byte) error {
-	if !k.isArmed.Load() {
-		return k.Transport.Append(ctx, path, data)
-	}
-	if strings.HasSuffix(path, ".data") && !k.isKilled.Swap(true) {
-		return errors.Join(k.Transport.Append(ctx, path, data), errKilled)
-	}
-	if path == "lengths" || strings.HasSuffix(path, ".data") {
-		return errKilled
-	}
-	return k.Transport.Append(ctx, path, data)
-}
-
-func TestKnownIssueAppendOfAKilledPushHidesAShortPack(t *testing.T) {
-	servers := startStrictRemote(t, 1)
-	var isArmed, isKilled atomic.Bool
-	lab := servers.WithTransport(0, func(server transport.Transport) transport.Transport {
-		return killingTransport{server, &isArmed, &isKilled}
-	}).CloneFrom()
-	SaveNewCommit(t, lab, "first")
-	backup := servers.BackUp(0)
-	SaveNewCommit(t, lab, "second")
-	operator := servers.CloneFrom()
-	servers.RestoreFiles(0, backup, "packs/*.data")
-	shortState := servers.BackUp(0)
-	if health := servers.GetHealth(0); health != bkv.ServerLost {
-		t.Fatalf("the health is %s before the append, expected %s", health, bkv.ServerLost)
-	}
-	servers.ReplaceDisk(0, shortState) // without the stale flag
-	CommitRandomValues(t, lab, "killed", 4, 2000)
-	isArmed.Store(true)
-	if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil || !isKilled.Load() {
-		t.Fatalf("Push = %v, expected it to be killed after its append", err)
-	}
-
-	var failure error
-	if health := servers.GetHealth(0); health != bkv.ServerLost {
-		failure = fmt.Errorf("the health is %s, although a saved push is unreadable", health)
-	}
-	knownissue.ExpectFailure(t, "KB23", "the health is ok", failure)
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-	servers.ExpectIntact(operator)
 }
 
 // The last entry of a repair quotes a durable position that the backup lacks, so it marks the record as corrupt.

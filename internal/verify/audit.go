@@ -44,7 +44,9 @@ func (a *audit) checkServer(ctx context.Context, loaded mirror.LoadedServer, opt
 	if loss == nil {
 		loss = a.server.CheckPackSizes(ctx)
 	}
-	if loss == nil && !options.IsQuick {
+	if loss == nil && options.IsQuick {
+		loss = a.server.CheckPackEnds(ctx)
+	} else if loss == nil {
 		state, loss = a.server.Resolve(ctx, lengthlog.Selection{AllRefs: true, AllPacks: true})
 	}
 	err := loss

@@ -57,7 +57,7 @@ type PushHistory struct {
 	server *remote.Server
 	finder *Finder
 
-	backwardScan
+	remote.BackwardScan
 	pushes        map[pushKey]*pushSummary
 	slicesByPack  map[lengthlog.ID][]scannedSlice
 	mirroredCount int
@@ -78,8 +78,9 @@ type scannedSlice struct {
 // NewPushHistory follows Load. It performs no I/O.
 func NewPushHistory(server *remote.Server) *PushHistory {
 	return &PushHistory{
-		server: server, finder: NewFinder(server), backwardScan: backwardScan{server.GetSummary().Position.Offset, minBackwardWindow},
-		pushes: map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{}, barriers: map[lengthlog.ID]bool{},
+		server: server, finder: NewFinder(server),
+		BackwardScan: remote.BackwardScan{ScannedOffset: server.GetSummary().Position.Offset, Window: minBackwardWindow},
+		pushes:       map[pushKey]*pushSummary{}, slicesByPack: map[lengthlog.ID][]scannedSlice{}, barriers: map[lengthlog.ID]bool{},
 	}
 }
 
@@ -143,12 +144,12 @@ func (h *PushHistory) dropUncommitted(ctx context.Context, locations [][]objecti
 func (h *PushHistory) FindUpload(ctx context.Context, location objectindex.Location) (*Upload, error) {
 	for {
 		slice, push := h.findScannedSlice(location)
-		isScanComplete := h.scannedOffset == 0 || h.mirroredCount >= maxMirroredPushCount
+		isScanComplete := h.ScannedOffset == 0 || h.mirroredCount >= maxMirroredPushCount
 		if push == nil && isScanComplete {
 			return nil, nil
 		}
 		// Without annotations the first entry of the push matters too, and may precede the scanned ones.
-		if push != nil && (isScanComplete || push.isAnnotated || push.start-h.scannedOffset >= minBackwardWindow) {
+		if push != nil && (isScanComplete || push.isAnnotated || push.start-h.ScannedOffset >= minBackwardWindow) {
 			isDurable := h.server.IsReportedDurable(push.last, lengthlog.Position{})
 			return &Upload{Slice: slice, IsSingleCopy: push.isSingleCopy(), IsProvisional: !isDurable}, nil
 		}
@@ -184,7 +185,7 @@ func ReadUploadSize(ctx context.Context, server *remote.Server, slice lengthlog.
 
 // scanWindow adds the commit entries of the next window.
 func (h *PushHistory) scanWindow(ctx context.Context) error {
-	records, err := h.readWindow(ctx, h.server)
+	records, err := h.ReadWindow(ctx, h.server)
 	for index := len(records) - 1; index >= 0; index-- {
 		switch records[index].Kind {
 		case lengthlog.KindCommit:

@@ -1,0 +1,144 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/pack"
+)
+
+// An append can extend a short file beyond its committed length, and its writer may be killed before it notices the loss.
+// The sizes are then plausible, but the last committed bytes are wrong. So those are hashed in each pack with an unfinished
+// push. Packs of earlier epochs are left to the scrub, since a repair restores their content elsewhere and keeps the files.
+
+// CheckPackEnds returns a *LossError if the last committed bytes of a pack with an unfinished push are corrupt.
+func (s *Server) CheckPackEnds(ctx context.Context) error {
+	packInfos, _, err := s.ListPackFiles(ctx, true)
+	if err != nil {
+		return err
+	}
+	return s.checkUnfinishedPacks(ctx, packInfos)
+}
+
+// checkUnfinishedPacks calls hashPackEnds for those of packInfos that have a lock or uncommitted bytes.
+func (s *Server) checkUnfinishedPacks(ctx context.Context, packInfos []*PackFileInfo) error {
+	state, err := s.Resolve(ctx, lengthlog.Selection{AllPacks: true})
+	if err != nil {
+		return err
+	}
+	var ids []lengthlog.ID
+	for _, packInfo := range packInfos {
+		if len(packInfo.Locks) > 0 || !state.Packs[packInfo.Pack].Covers(packInfo.Sizes) {
+			ids = append(ids, packInfo.Pack)
+		}
+	}
+	return s.hashPackEnds(ctx, ids)
+}
+
+// checkSealedPackEnds calls hashPackEnds before a rollback removes the locks or the uncommitted bytes of sealed.
+func (s *Server) checkSealedPackEnds(ctx context.Context, sealed []*sealedPack) error {
+	var ids []lengthlog.ID
+	for _, next := range sealed {
+		if len(next.LockNames) > 0 || next.needsTruncation() {
+			ids = append(ids, next.ID)
+		}
+	}
+	return s.hashPackEnds(ctx, ids)
+}
+
+// hashPackEnds returns a *LossError if the last committed table or record of one of ids is corrupt. A stale server is not
+// checked.
+func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID) error {
+	if len(ids) == 0 || s.IsStale() {
+		return nil
+	}
+	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: ids})
+	if err != nil {
+		return err
+	}
+	committed := PackLengths{}
+	for _, id := range ids {
+		if current := state.Packs[id]; current.Epoch == state.position.Epoch && current.Index > 0 {
+			committed[id] = current.Lengths
+		}
+	}
+	lastSlices, err := s.takeLastSlices(ctx, committed)
+	if err != nil {
+		return err
+	}
+	corruptPaths, err := s.findCorruptEnds(ctx, lastSlices)
+	if err != nil || cmp.Or(corruptPaths...) == "" {
+		return err
+	}
+	// A power loss may have removed a provisional entry, whose slice a rollback has then truncated.
+	if err := s.Refresh(ctx); err != nil {
+		return err
+	}
+	if state, err = s.Resolve(ctx, lengthlog.Selection{Packs: ids}); err != nil {
+		return err
+	}
+	for index, slice := range lastSlices {
+		current := state.Packs[slice.Pack]
+		if corruptPaths[index] != "" && current.Epoch == state.position.Epoch && current.Covers(slice.GetLengths()) {
+			return NewLossError("the last committed bytes of %s are corrupt or have been replaced", corruptPaths[index])
+		}
+	}
+	return nil
+}
+
+// takeLastSlices returns the slices that end at the lengths in packs, and deletes their packs from packs. It reads the
+// length record backwards.
+func (s *Server) takeLastSlices(ctx context.Context, packs PackLengths) (lastSlices []lengthlog.Slice, err error) {
+	const firstWindow = 32 << 10
+	scan := BackwardScan{ScannedOffset: s.GetBaseOffset(), Window: firstWindow}
+	for records := s.GetRecords(); err == nil; records, err = scan.ReadWindow(ctx, s) {
+		for _, record := range slices.Backward(records) {
+			for _, slice := range record.Slices {
+				if lengths, found := packs[slice.Pack]; found && lengths == slice.GetLengths() {
+					lastSlices = append(lastSlices, slice)
+					delete(packs, slice.Pack)
+				}
+			}
+		}
+		if len(packs) == 0 || scan.ScannedOffset == 0 {
+			break
+		}
+	}
+	return lastSlices, err
+}
+
+// findCorruptEnds returns, for each of selected, the path of the file in which its table or its last record is corrupt, or "".
+func (s *Server) findCorruptEnds(ctx context.Context, selected []lengthlog.Slice) ([]string, error) {
+	corruptPaths, lastEntries := make([]string, len(selected)), make([]pack.Entry, len(selected))
+	err := s.VisitTables(ctx, selected, 0, func(index int, table Table, integrity Integrity) error {
+		if integrity == Corrupt {
+			corruptPaths[index] = GetIndexPath(selected[index].Pack)
+		} else if len(table.Entries) > 0 {
+			lastEntries[index] = slices.MaxFunc(table.Entries, func(a, b pack.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	read := VerifiedRead[struct{}]{
+		Decode: func(r FileRange, data []byte) (struct{}, bool) {
+			hash, _ := pack.IdentifyRecord(data)
+			return struct{}{}, hash == lastEntries[r.Index].Hash
+		},
+		Visit: func(r FileRange, _ struct{}, integrity Integrity) error {
+			if integrity == Corrupt {
+				corruptPaths[r.Index] = r.Path
+			}
+			return nil
+		},
+	}
+	for index, entry := range lastEntries {
+		if entry.Length > 0 {
+			read.Ranges = append(read.Ranges, GetDataRange(selected[index], int64(entry.Length), index))
+		}
+	}
+	return corruptPaths, read.Run(ctx, s)
+}

@@ -1,0 +1,118 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// killingTransport, once isArmed is set, applies one append to a data file. That and every later append to a data
+// file or the length record fail.
+type killingTransport struct {
+	transport.Transport
+	isArmed, isKilled *atomic.Bool
+}
+
+var errKilled = fmt.Errorf("the client has been killed: %w: %w", transport.ErrRejected, fs.ErrPermission)
+
+func (k killingTransport) Append(ctx context.Context, path string, data []byte) error {
+	if !k.isArmed.Load() {
+		return k.Transport.Append(ctx, path, data)
+	}
+	if strings.HasSuffix(path, ".data") && !k.isKilled.Swap(true) {
+		return errors.Join(k.Transport.Append(ctx, path, data), errKilled)
+	}
+	if path == "lengths" || strings.HasSuffix(path, ".data") {
+		return errKilled
+	}
+	return k.Transport.Append(ctx, path, data)
+}
+
+func TestAppendOfAKilledPushDoesNotHideAShortPack(t *testing.T) {
+	servers := startStrictRemote(t, 1)
+	var isArmed, isKilled atomic.Bool
+	lab := servers.WithTransport(0, func(server transport.Transport) transport.Transport {
+		return killingTransport{server, &isArmed, &isKilled}
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	backup := servers.BackUp(0)
+	SaveNewCommit(t, lab, "second")
+	operator := servers.CloneFrom()
+	servers.RestoreFiles(0, backup, "packs/*.data")
+	shortState := servers.BackUp(0)
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Fatalf("the health is %s before the append, expected %s", health, bkv.ServerLost)
+	}
+	servers.ReplaceDisk(0, shortState) // without the stale flag
+	CommitRandomValues(t, lab, "killed", 4, 2000)
+	isArmed.Store(true)
+	if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil || !isKilled.Load() {
+		t.Fatalf("Push = %v, expected it to be killed after its append", err)
+	}
+
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Errorf("the health is %s, although a saved push is unreadable", health)
+	}
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	servers.ExpectIntact(operator)
+}
+
+// forEachUnfinishedPack calls check for each file of a pack on the first server of a pair, after an uncommitted append. With
+// isShort, that has followed the loss of the file's last bytes. Neither a ref nor an entry after the checkpoint names the pack.
+func forEachUnfinishedPack(t *testing.T, check func(t *testing.T, servers *Remote, operator *bkv.Repository, isShort bool)) {
+	for _, extension := range []string{"data", "index"} {
+		for _, lostLength := range []int{0, 1, 100} {
+			t.Run(fmt.Sprintf("%s lacks %d bytes", extension, lostLength), func(t *testing.T) {
+				servers := startStrictRemote(t, 2)
+				SaveNewCommit(t, servers.CloneFrom(), "first")
+				path := servers.GlobFiles(0, "packs/*."+extension)[0]
+				operator := servers.CloneFrom()
+				SaveNewCommit(t, operator, "second")
+				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+				EditFile(path, func(data []byte) []byte {
+					return append(data[:len(data)-lostLength], bytes.Repeat([]byte{^data[len(data)-1]}, 1000)...)
+				})
+				check(t, servers, operator, lostLength > 0)
+			})
+		}
+	}
+}
+
+func TestQuickVerifyFindsAShortPackBehindUncommittedBytes(t *testing.T) {
+	forEachUnfinishedPack(t, func(t *testing.T, _ *Remote, operator *bkv.Repository, isShort bool) {
+		var expectedErr error
+		if isShort {
+			expectedErr = bkv.ErrCorrupt
+		}
+		if _, err := operator.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{Quick: true}); !errors.Is(err, expectedErr) {
+			t.Errorf("VerifyRemote = %v, expected %v", err, expectedErr)
+		}
+	})
+}
+
+func TestRollbackFindsAShortPackBehindUncommittedBytes(t *testing.T) {
+	forEachUnfinishedPack(t, func(t *testing.T, servers *Remote, operator *bkv.Repository, isShort bool) {
+		servers.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
+		CommitKey(t, operator, "third", "value")
+		ExpectPush(t, operator, bkv.PushSaved, nil)
+		if _, summary := servers.ReplayRecord(0); summary.IsStale() != isShort {
+			t.Fatalf("IsStale = %t after the rollback, expected %t", summary.IsStale(), isShort)
+		}
+		servers.Servers[0].ClockOffset.Store(0)
+		MustReturn(servers.CloneLazily().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		if health := servers.GetHealth(0); health != bkv.ServerHealthy {
+			t.Errorf("the health is %s after maintenance, expected %s", health, bkv.ServerHealthy)
+		}
+		servers.ExpectIntact(operator)
+	})
+}
