@@ -57,8 +57,8 @@ func (p *pairPush) commitAlone(ctx context.Context, m *mirror.Member) (err error
 		}
 		p.recordPreviousRefs(m)
 	}
-	needsFirstServer := m.State.Format.Index > 0 && current.findNewTag() != "" // see withholdTag
-	if current.status != serverPending || needsFirstServer || p.checkRefGroups(ctx, m) != nil {
+	needsPeer := (m.State.Format.Index > 0 || !p.hasComparedPair) && current.findNewTag() != "" // see withholdTag
+	if current.status != serverPending || needsPeer || p.checkRefGroups(ctx, m) != nil {
 		return nil
 	}
 	p.flagCatchUp(ctx, m)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // CommitRandomValues commits valueCount incompressible values of valueSize bytes under prefix.
@@ -97,6 +98,21 @@ func PushTag(t *testing.T, repository *bkv.Repository, prefix string, expectedEr
 		t.Fatalf("push = %v, expected %v", err, expectedErr)
 	}
 	return commit
+}
+
+// PushUnsavedTag is PushTag, with a second server that answers reads and rejects the upload of this push.
+func (r *Remote) PushUnsavedTag(t *testing.T, repository *bkv.Repository, prefix string) bkv.Hash {
+	t.Helper()
+	options := &GetOptions(repository).Remote
+	original := *options
+	defer func() { *options = original }()
+	*options = r.WithAppendHook(1, func(path string, _ []byte) error {
+		if strings.HasSuffix(path, ".data") {
+			return transport.ErrNoSpace
+		}
+		return nil
+	}).Options.Remote
+	return PushTag(t, repository, prefix, bkv.ErrPartial)
 }
 
 // UnsavedValueSize makes a push of a few values exceed the sizes that a lazy clone downloads as a precaution.

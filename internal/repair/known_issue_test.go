@@ -123,26 +123,6 @@ func restoreFirstServerDuringOutage(t *testing.T, servers *Remote, save func(lab
 	return unaware
 }
 
-func TestKnownIssueRestoredServerAcceptsTheNameOfALostTag(t *testing.T) {
-	servers := startStrictRemote(t, 2)
-	var saved bkv.Hash
-	unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) { saved = PushTag(t, lab, "saved", nil) })
-	unsaved := CommitKeys(t, unaware, "unsaved", 0, 1)
-	MustReturn(unaware.CreateTag(t.Context(), "v1", "HEAD"))
-	result, err := unaware.Push(t.Context(), bkv.PushOptions{Branches: []string{"v1"}})
-	var failure error
-	if tables, _ := servers.ReplayRecord(0); tables.Refs["tags/v1"].Head == unsaved {
-		failure = fmt.Errorf("the saved tag names another commit after a push that is %s: %w", result.Status, err)
-	}
-	knownissue.ExpectFailure(t, "LIM7", "names another commit after a push that is partial", failure)
-
-	servers.Servers[1].IsDown.Store(false)
-	servers.RunMaintenanceStep()
-	reader := servers.CloneFrom()
-	ExpectRevision(t, reader, "v1", saved)
-	ExpectRevision(t, reader, fmt.Sprintf("origin/recovered/v1-%.8s", unsaved), unsaved)
-}
-
 func TestKnownIssueHealingReplacesTheUnsavedHeadOfARestoredServer(t *testing.T) {
 	servers := startStrictRemote(t, 2)
 	var saved bkv.Hash

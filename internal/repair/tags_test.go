@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -12,7 +13,7 @@ func TestSavedTagReplacesAnUnsavedOneFromABackup(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	servers.PushHistory("lab")
 	author, withoutTag := servers.CloneFrom(), servers.BackUp(0)
-	unsaved := PushTag(t, servers.CloneFrom(servers.URLs[0]), "unsaved", bkv.ErrPartial)
+	unsaved := servers.PushUnsavedTag(t, servers.CloneFrom(), "unsaved")
 	withUnsavedTag := servers.BackUp(0)
 	servers.ReplaceDisk(0, withoutTag)
 	ExpectRepair(t, author, bkv.RepairOptions{}, nil)
@@ -48,4 +49,23 @@ func TestSavedTagReplacesAnotherOnAStaleSecondServer(t *testing.T) {
 		t.Errorf("the second server has v1 at %s, expected %s", tables.Refs["tags/v1"].Head, saved)
 	}
 	servers.ExpectHeads(1, map[string]bkv.Hash{fmt.Sprintf("recovered/v1-%.8s", other.Head): other.Head})
+}
+
+func TestRestoredServerDoesNotAcceptTheNameOfALostTag(t *testing.T) {
+	servers := startStrictRemote(t, 2)
+	var saved bkv.Hash
+	unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) { saved = PushTag(t, lab, "saved", nil) })
+	PushTag(t, unaware, "unsaved", bkv.ErrUnreachable)
+	MustSucceed(unaware.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0]))
+	if _, err := unaware.Push(t.Context(), bkv.PushOptions{Tags: true}); !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("the push with one URL returned %v, expected ErrInvalid", err)
+	}
+	if tables, _ := servers.ReplayRecord(0); !tables.Refs["tags/v1"].Head.IsZero() {
+		t.Errorf("the restored server has v1 at %s, expected no tag", tables.Refs["tags/v1"].Head)
+	}
+	ExpectPush(t, unaware, bkv.PushPartial, bkv.ErrPartial)
+
+	servers.Servers[1].IsDown.Store(false)
+	servers.RunMaintenanceStep()
+	ExpectRevision(t, servers.CloneFrom(), "v1", saved)
 }

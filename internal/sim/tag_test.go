@@ -23,6 +23,15 @@ func (w *world) startTagPush(c *client) *process {
 	return w.startCommand(c, "commit, tag, push", w.commitKeys(1), pushTag)
 }
 
+// startPartialTagPush is startTagPush, with an outage of the second server from the entry on the first.
+func (w *world) startPartialTagPush(c *client) *process {
+	p := w.startTagPush(c)
+	entry := w.holdRequest(p, isCommitAppend)
+	w.refuseConnections(c, w.servers[1])
+	w.deliverRequest(entry, delivery{})
+	return p
+}
+
 func (w *world) requireUnsplitTag() {
 	first := w.servers[0].getDurableHead(lengthlog.TagPrefix + disputedTag)
 	second := w.servers[1].getDurableHead(lengthlog.TagPrefix + disputedTag)
@@ -32,9 +41,8 @@ func (w *world) requireUnsplitTag() {
 func TestAlternatingOutagesDoNotSplitATag(t *testing.T) {
 	runDirected(t, 2, func(w *world, first *client) {
 		second := w.addClone(false)
-		w.refuseConnections(first, w.servers[1])
 		w.refuseConnections(second, w.servers[0])
-		w.requireStatus(w.startTagPush(first), bkv.PushPartial)
+		w.requireStatus(w.startPartialTagPush(first), bkv.PushPartial)
 		p := w.waitForExit(w.startTagPush(second))
 		w.require(errors.Is(p.err, bkv.ErrUnreachable), "the push ended with %v, expected ErrUnreachable", p.err)
 		w.requireUnsplitTag()

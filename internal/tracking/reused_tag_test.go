@@ -12,9 +12,7 @@ func TestFetchReportsAReusedTagWhileAServerIsOutOfService(t *testing.T) {
 	pair := StartLocal(t, 2)
 	unsavedAuthor, savedAuthor := pair.OpenClone(false), pair.OpenClone(false)
 	backup := pair.BackUp(0)
-	pair.Servers[1].IsDown.Store(true)
-	unsaved := PushTag(t, unsavedAuthor, "unsaved", bkv.ErrPartial)
-	pair.Servers[1].IsDown.Store(false)
+	unsaved := pair.PushUnsavedTag(t, unsavedAuthor, "unsaved")
 	reader := pair.OpenClone(false)
 	expectTagAfterFetch(t, reader, unsaved)
 

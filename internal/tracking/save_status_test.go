@@ -362,9 +362,7 @@ func TestCloneHasASavedTagThatTheSecondServerHasLost(t *testing.T) {
 func TestTagOfAPartialPushNeverMoves(t *testing.T) {
 	runOnSimulatedClock(t, "pair", 2, func(t *testing.T, servers *Remote) {
 		author, rival := servers.CloneFrom(), servers.CloneFrom()
-		servers.Servers[1].IsDown.Store(true)
-		first := PushTag(t, author, "first", bkv.ErrPartial)
-		servers.Servers[1].IsDown.Store(false)
+		first := servers.PushUnsavedTag(t, author, "first")
 		reader := servers.CloneFrom()
 		servers.ReplaceDisk(0, "")
 		ExpectRepair(t, rival, bkv.RepairOptions{}, nil)

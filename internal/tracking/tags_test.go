@@ -32,9 +32,7 @@ func expectReusedTagError(t *testing.T, repository *bkv.Repository, expected bkv
 func TestProvisionalTagIsSavedByAFetchThatSeesItOnBothServers(t *testing.T) {
 	pair := StartLocal(t, 2)
 	author := pair.OpenClone(false)
-	pair.Servers[1].IsDown.Store(true)
-	tagged := PushTag(t, author, "unsaved", bkv.ErrPartial)
-	pair.Servers[1].IsDown.Store(false)
+	tagged := pair.PushUnsavedTag(t, author, "unsaved")
 	reader := pair.OpenClone(false)
 	for _, expectedSource := range []string{"origin", ""} {
 		expectTagAfterFetch(t, reader, tagged)
@@ -50,9 +48,7 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 		t.Run(fmt.Sprint("lazy ", isLazy), func(t *testing.T) {
 			pair := StartLocal(t, 2)
 			unsavedAuthor, savedAuthor := pair.OpenClone(false), pair.OpenClone(false)
-			pair.Servers[1].IsDown.Store(true)
-			unsaved := PushTag(t, unsavedAuthor, "unsaved", bkv.ErrPartial)
-			pair.Servers[1].IsDown.Store(false)
+			unsaved := pair.PushUnsavedTag(t, unsavedAuthor, "unsaved")
 			reader, earlyReader := pair.OpenClone(isLazy), pair.OpenClone(isLazy)
 			expectTagAfterFetch(t, reader, unsaved)
 
