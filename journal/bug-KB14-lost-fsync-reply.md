@@ -32,4 +32,15 @@ shows once the bytes are evicted, and `repair` recovers from the other server or
 **Why.** Later clients get equal replies whether that fsync failed or not, so none can report the failure, and a server has no operation
 that writes those pages again. Surviving it is costly, not impossible: each push would store an entry copy of every entry of others before its
 own that it has not seen copied. That is one more round trip on each server, and in a storm of n pushes about n²/2 copies. Copies would then
-also replace ordinary corruption, which earlier releases heal differently. It was not built.
+also replace ordinary corruption, which earlier releases heal differently.
+
+**Attempt, not kept.** Before it extended its durable prefix, a client copied each earlier entry that had no receipt, and that no checkpoint or
+quoted position covered.
+
+- With copies only on serial connections the test still failed, as its later writer has another transport. With copies on every transport it passed.
+- A push took 6 round trips instead of 4, even alone, since nothing confirms the last receipt.
+- 300 simultaneous pushes to one server (in one process, 50 ms for each request, one run) all succeeded. They stored 16,773,070 bytes of copies for
+  94,766 bytes of `lengths`. Readers take at most 64 MiB of copies for 16 MiB of the record, so by extrapolation the rule is void after four such storms.
+
+**Leads, not built.** The rollback of the dead writer's lock cannot make the copy: other pushes exit 0 before the lock expires, and its deletion is
+pipelined behind the entry. A writer could store its own entry before it appends it, which is linear. A reader must then find its offset from the running hash.
