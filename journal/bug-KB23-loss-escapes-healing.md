@@ -1,25 +1,20 @@
-# KB23: two ways in which a loss escapes healing (one is open)
+# KB23: two ways in which a loss escapes healing
 
 **Found by** the review of self-healing, by reading.
 
-## A killed push hides a short pack: open
+## A killed push hides a short pack: fixed
 
 **How it shows.** A restore leaves a pack shorter than its committed length. Its owner appends to it, and is killed before its check. The sizes are then
 plausible, so `remote status` reports `ok` until a scrub or `repair` hashes those bytes. Both restore them from the other server or a clone.
 
-**Test.** `TestKnownIssueAppendOfAKilledPushHidesAShortPack`, an expected failure. It also checks that `repair` heals the server.
+**Fix.** `remote status`, `verify --quick` and each rollback hash the last committed table and record of a pack with a lock or uncommitted bytes.
 
-**Options, none of them built.** Reading the size before the append adds a round trip to every push, and only narrows the fault: a restore between that reply and the
-append changes no reply. Never reusing a pack gives two files for each push. A rollback could hash the last committed slices of the pack that it seals. That
-would find this loss one lock timeout later, and is the fix to try. It cannot help `remote status` before that:
+**Tests.** `TestAppendOfAKilledPushDoesNotHideAShortPack`, the former expected failure, and the two tests named `...FindsAShortPackBehindUncommittedBytes`.
 
-| history | the right health |
-|---|---|
-| The pack is intact, and a push has appended n bytes and is paused. | `ok` |
-| The pack lacked its last k bytes, and a push has appended n + k bytes and is paused. | `lost` |
+**Cost.** Two reads for each such pack, and a backward read of `lengths` to its last entry. Bit rot in those bytes now also takes the server out of service,
+even if no ref needs them. A pack of an earlier epoch is still left to the scrub, since a repair keeps its corrupt files.
 
-Both have the same length record, checkpoints, locks and file sizes, which is all that `remote status` reads. Only committed bytes differ, as after
-bit rot, so an answer would have to hash the last upload of every push in progress.
+**Tried.** With a limit on the backward read, uncommitted bytes stayed in 7 of 2,000 schedules. In a full `verify`, the check reported unreferenced slices as a loss.
 
 ## A late end of a repair clears the flag of a backup: does not happen
 

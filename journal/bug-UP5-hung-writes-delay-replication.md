@@ -7,6 +7,8 @@ Nothing is split or lost.
 
 **Cause,** by reading. The replication steps also write leases and cursors to the hung server, and each such write waits for the retry timeout.
 
-**Fix.** None was attempted, for lack of time.
+**Fix.** The push starts replication only once both servers have acknowledged an append. The push in the test took 54.7 s, and takes 19.6 s.
 
-**Test.** `TestKnownIssueHungWritesDelayAPushBehindAMissedGroup` is the expected failure.
+**Still open.** It exits 6 instead of 5, since replication appends a barrier to its source.
+
+**Test.** `TestKnownIssueHungWritesFailAPushBehindAMissedGroup` is the expected failure.
