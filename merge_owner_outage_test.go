@@ -2,10 +2,12 @@ package bkv_test
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -58,16 +60,21 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExclusionMergesACommitWhosePushIsLost(t *testing.T) {
-	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
-	analyst := losePulledPush(t, "lab/18")
-	_, err := analyst.Pull(t.Context(), options)
-	if errors.Is(err, bkv.ErrInvalid) {
-		err = nil
-	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
-		err = errors.New("the commit of lab/17 was merged")
+func TestExclusionRefusesACommitWhosePushIsLost(t *testing.T) {
+	for _, author := range []string{"lab/18", "lab/17"} {
+		t.Run("the second lab's author is "+author, func(t *testing.T) {
+			analyst := losePulledPush(t, author)
+			options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
+			if _, err := analyst.Pull(t.Context(), options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
+				t.Fatalf("the pull returned %v, expected ErrInvalid that names lab/18", err)
+			}
+			options.Merge.Exclude = append(options.Merge.Exclude, "lab/18")
+			MustReturn(analyst.Pull(t.Context(), options))
+			if values := ReadAllValues(t, analyst, "HEAD"); values["calibration/0"] != "" || values["unshared/0"] == "" {
+				t.Errorf("merged %q, expected only the commit of lab/19", slices.Sorted(maps.Keys(values)))
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
 }
 
 // losePulledPush loses a push of lab/17 that lab/18, with author, has pulled. It returns an analyst's clone.

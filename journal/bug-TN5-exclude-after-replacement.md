@@ -1,4 +1,4 @@
-# TN5: `--exclude` mistakes the owner after an outage and a replacement (open in part)
+# TN5: `--exclude` mistakes the owner after an outage and a replacement
 
 **Found by** the second tester of the merge fixes.
 
@@ -15,10 +15,13 @@ first remaining push, and pushes no other branch.
 the push without a trace. `TestRevertedRangesHaveOnlyTheirOwnersCommits` generates outages and replacements: in 200 histories no revert
 undid another lab's commit.
 
-The tester's script passes in two of its three variants. In the third, lab 17's unsaved push is lost and never repeated, so `origin/lab/17`
-does not contain the commit. The revert now refuses. `--exclude origin/lab/17` still exits 0, since no commit of that revision is merged.
-That stays open (`TestKnownIssueExclusionMergesACommitWhosePushIsLost`): no record links the commit to lab 17, and the servers would be the
-same if lab 19 had made it under that author. Refusing would block every exclusion after a replacement.
+In the tester's third variant, lab 17's unsaved push is lost and never repeated, so `origin/lab/17` does not contain the commit, and no record links
+the two. Once a clone has seen a loss, `--exclude` therefore reads the owners of all commits that it would add, and exits 2 if one is unknown
+(`checkLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expected failure.
 
-**Cost.** For a commit from before a loss whose author pushes several branches, `revert A..B` needs `--mainline`. After both servers have been
-replaced, so does one that another branch contains.
+**Cost.** For a commit from before a loss whose author pushes several branches, `revert A..B` needs `--mainline`, and `--exclude` must leave out or
+first merge the branches that contain it. After both servers have been replaced, that applies to each such commit. After any loss, `merge --exclude`
+reads the reflog, and offline waits for the retry timeout.
+
+**Limit.** While a server is unreachable, or after a loss that only an earlier release has repaired, `--exclude` covers just the commits that the
+fetched branch contains. Refusing would block every exclusion during an outage.
