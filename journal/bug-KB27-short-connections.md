@@ -29,3 +29,6 @@ manifest and a cursor are still one replace each.
 No test has a manifest or a cursor of that size.
 
 A later tester found four more cases in which a repair or a push failed on such a link: TA2, TA3, TA4 and TA5.
+
+**Tried for checkpoints.** Appended in pieces like an index file, the test's checkpoint of 55 KB arrived, but `repair` then failed on a replication cursor
+of 63 KB, so that was undone. Cursors cannot be rewritten in place, as one lists lost heads. They would need a pointer to a file that is named by its digest.

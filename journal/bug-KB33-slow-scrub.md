@@ -11,3 +11,6 @@ both.
 
 **Test.** `TestKnownIssueLatencyLowersTheRateOfTheScrub`, an expected failure on a simulated clock: maintenance reads 0.27 MB a second at
 150 ms, and 0.75 at 1 ms.
+
+**Tried.** Starting a routine step of `continuePass` with a batch of 4 MiB makes that test pass. It was not kept, because its effect on slow links and
+on the other tests was not measured.

@@ -1,4 +1,4 @@
-# TA6: a push never ends if replies to its short pieces are lost (open)
+# TA6: a push fails if replies to its short pieces are lost (open)
 
 **Found by** a review of the fix of [TA5](bug-TA5-late-bytes-defeat-continuation.md).
 
@@ -8,7 +8,14 @@ of a value of 250 KB never ends. Each attempt stays in the pack: on a simulated 
 **Cause.** A piece that arrives whole without a reply may have had a failed fsync, so `sendWithContinuation` starts the append again. The retry timeout
 does not end that, because each attempt transfers bytes.
 
-**Why it is open.** Continuing after that piece could commit bytes that are not durable (I3). A fix needs records that can be split into parts. A bound on the
-restarts would at least protect the server's disk, and has not been tried.
+**Partial fix.** After 16 attempts that lose the reply to an fsync, the push fails on that server. The last 8 of them use short pieces, because a link can
+lose that reply at the same byte of each attempt, which also failed a push. `TestPushUsesShortPiecesIfEachAttemptLosesTheReplyToItsSync` fails without that.
 
-**Test.** `TestKnownIssueLostReplyToAShortPieceRestartsTheAppend` is the expected failure. Its link recovers after 200 pieces.
+**Cost.** A push that would have succeeded at a later attempt fails, and has to be repeated.
+
+**Rejected.** Short pieces without an fsync, except for the last 16 bytes, were built, and made the test pass. They weaken I3 in two ways.
+An earlier `bkv-fileserver` syncs them anyway, so a lost reply and a restart can hide a failed fsync. A new operation, which it refuses, would solve that.
+But a late fsync of an earlier attempt can also receive the writeback error of any such piece, where today it can only receive that of an interrupted one
+([TA7](bug-TA7-late-fsync-hides-a-writeback-error.md)). A fix needs a new pack for each attempt, or records that can be split into parts.
+
+**Test.** `TestKnownIssueLostReplyToAShortPieceRestartsTheAppend` is the expected failure. It also requires that the push ends within 200 pieces.

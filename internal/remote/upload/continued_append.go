@@ -3,6 +3,8 @@ package upload
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,15 @@ const (
 	continueInShortPieces
 )
 
-const stableSizeDuration = time.Second
+const (
+	stableSizeDuration = time.Second
+	shortPieceSize     = 16 << 10
+	// maxRestartCount bounds the attempts that end with errLostSyncReply, each of which stays in the pack. The second half
+	// of them uses short pieces, as a link can end the connection at the same byte of each attempt.
+	maxRestartCount = 16
+)
+
+var errLostSyncReply = errors.New("the reply to an fsync was lost")
 
 // readSize returns the size of the file at path, which is 0 if it is absent. It waits for at most the retry timeout.
 func (w *packWriter) readSize(ctx context.Context, path string, mode continuationMode) (int64, error) {
@@ -62,7 +72,7 @@ func (w *packWriter) sendWithContinuation(
 	for arrivedLength, backoff := int64(0), client.StartBackoff(); arrivedLength < int64(len(data)); {
 		request.Data = data[arrivedLength:]
 		if mode == continueInShortPieces {
-			request.Data = request.Data[:min(len(request.Data), max(w.sizer.maxSize/continuedSizeDivisor, 1))]
+			request.Data = request.Data[:min(len(request.Data), shortPieceSize)]
 		}
 		pieceEnd := start + arrivedLength + int64(len(request.Data))
 		expected.Store(start + arrivedLength)
@@ -79,7 +89,9 @@ func (w *packWriter) sendWithContinuation(
 			return err
 		}
 		// Once every byte of a piece has arrived, the lost reply may have been that of a failed fsync, which is never retried.
-		if size < start+arrivedLength || size >= pieceEnd {
+		if size >= pieceEnd {
+			return fmt.Errorf("%w: %w", errLostSyncReply, appendErr)
+		} else if size < start+arrivedLength {
 			return appendErr
 		}
 		if size > start+arrivedLength {

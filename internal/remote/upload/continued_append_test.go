@@ -178,3 +178,24 @@ func TestReplacementEndsAlthoughNoConnectionOutlastsTheReserve(t *testing.T) {
 		r.ExpectSaved(operator)
 	})
 }
+
+// lostSyncReplyTransport loses the reply to each append that is longer than a short piece.
+type lostSyncReplyTransport struct{ transport.Transport }
+
+func (l lostSyncReplyTransport) Append(ctx context.Context, path string, data []byte) error {
+	err := l.Transport.Append(ctx, path, data)
+	if err == nil && len(data) > 16<<10 {
+		return errReset
+	}
+	return err
+}
+
+func TestPushUsesShortPiecesIfEachAttemptLosesTheReplyToItsSync(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		if err := pushLargeValue(t, r, NewFastLink(), 1, func(server transport.Transport) transport.Transport {
+			return lostSyncReplyTransport{shortConnectionTransport{server, 100_000, keepPrefix}}
+		}); err != nil {
+			t.Errorf("push = %v", err)
+		}
+	})
+}

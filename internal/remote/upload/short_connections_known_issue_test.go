@@ -41,18 +41,63 @@ func TestKnownIssueLostReplyToAShortPieceRestartsTheAppend(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, r *Remote) {
 		pushWithLostReplies := func(seed byte, interval int64) error {
 			lateBytes, pieceCount := &sync.Map{}, &atomic.Int64{}
-			MustSucceed(pushLargeValue(t, r, NewFastLink(), seed, func(server transport.Transport) transport.Transport {
+			err := pushLargeValue(t, r, NewFastLink(), seed, func(server transport.Transport) transport.Transport {
 				return lostReplyTransport{lateBytesTransport{server, 10_000, lateBytes}, interval, pieceCount}
-			}))
+			})
 			if pieceCount.Load() > maxLossyPieceCount {
-				return fmt.Errorf("the push ended only when no reply was lost, after %d pieces", pieceCount.Load())
+				t.Fatalf("the push ended only when no reply was lost, after %d pieces", pieceCount.Load())
 			}
-			return nil
+			return err
 		}
 		if err := pushWithLostReplies(1, 20); err != nil {
 			t.Fatalf("push that loses one reply in 20 = %v", err)
 		}
-		knownissue.ExpectFailure(t, "TA6", "ended only when no reply was lost", pushWithLostReplies(2, 10))
+		knownissue.ExpectFailure(t, "TA6", "the reply to an fsync was lost", pushWithLostReplies(2, 10))
+	})
+}
+
+// lateSyncTransport withholds the reply to the first continued append. The fsync of that append runs after the next interrupted
+// piece, and fails. failedStart and failedEnd are the range of that piece, whose writeback error no later handle receives.
+type lateSyncTransport struct {
+	shortConnectionTransport
+	wasInterrupted, isSyncPending *atomic.Bool
+	failedStart, failedEnd        *atomic.Int64
+}
+
+func (l lateSyncTransport) Append(ctx context.Context, path string, data []byte) error {
+	err := l.shortConnectionTransport.Append(ctx, path, data)
+	switch {
+	case !strings.HasSuffix(path, ".data") || l.failedEnd.Load() > 0:
+	case err != nil && l.isSyncPending.Load():
+		l.failedEnd.Store(MustReturn(l.Stat(ctx, path)).Size)
+		l.failedStart.Store(l.failedEnd.Load() - int64(l.maxLength))
+	case err != nil:
+		l.wasInterrupted.Store(true)
+	case l.wasInterrupted.Load():
+		l.isSyncPending.Store(true)
+		return errReset
+	}
+	return err
+}
+
+func TestKnownIssueLateSyncHidesTheWritebackErrorOfTheNextAttempt(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, r *Remote) {
+		var wasInterrupted, isSyncPending atomic.Bool
+		var failedStart, failedEnd atomic.Int64
+		lab := r.WithLinks(NewFastLink()).WithTransport(0, func(server transport.Transport) transport.Transport {
+			return lateSyncTransport{shortConnectionTransport{server, 30_000, keepPrefix}, &wasInterrupted, &isSyncPending, &failedStart, &failedEnd}
+		}).OpenClone(false)
+		CommitKey(t, lab, "table", generateValue(1, 100_000))
+		ExpectPush(t, lab, bkv.PushSaved, nil)
+		r.ExpectSaved(lab)
+		r.EditFiles(0, "packs/*.data", func(data []byte) []byte { // the eviction of the bytes whose writeback has failed
+			if int64(len(data)) >= failedEnd.Load() {
+				clear(data[failedStart.Load():failedEnd.Load()])
+			}
+			return data
+		})
+		_, err := r.CloneThrough(NewFastLink()).VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{})
+		knownissue.ExpectFailure(t, "TA7", "the remote has problems", err)
 	})
 }
 
