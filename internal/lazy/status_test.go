@@ -2,6 +2,7 @@ package lazy_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -100,4 +101,22 @@ func TestForcedImportDownloadsNoEarlierVersion(t *testing.T) {
 	}); requestCount != 0 {
 		t.Errorf("the import made %d requests, expected none", requestCount)
 	}
+}
+
+func TestStatusCountsTheCommitsOfASavedTagAsSaved(t *testing.T) {
+	ForEachServerCount(t, func(t *testing.T, servers *Remote) {
+		source, ctx := servers.CloneFrom(), t.Context()
+		PushLongHistory(t, source)
+		PushTag(t, source, "tagged", nil)
+		PushLongHistory(t, source)
+		clone := servers.CloneLazily()
+		MustReturn(clone.SwitchToNewBranch(ctx, "fix", "v1"))
+		for expectedCount := range 2 {
+			if status := MustReturn(clone.GetStatus(ctx, "")); status.IsSaved || status.UnsavedCommitCount != expectedCount ||
+				status.OldestUnsavedAt.Unix() == 0 || status.OldestUnsavedAt.IsZero() != (expectedCount == 0) {
+				t.Errorf("the status is %+v, expected an unsaved branch with %d unsaved commits and their time", status.SaveStatus, expectedCount)
+			}
+			CommitKey(t, clone, "key", fmt.Sprint(expectedCount))
+		}
+	})
 }

@@ -19,8 +19,8 @@ import (
 type SavedState struct {
 	// Heads has the newest commit of each branch that is known to be durable on every server.
 	Heads map[string]object.Hash
-	// SeenHeads is Heads, except that the entry on the second server of a pair may be provisional. No client of an earlier
-	// release reports that one as durable.
+	// SeenHeads is Heads and the tags, except that the entry on the second server of a pair may be provisional. No client of
+	// an earlier release reports that one as durable.
 	SeenHeads []object.Hash
 	// DeferredAncestors is that field of all remote.ServerState.
 	DeferredAncestors map[object.Hash]object.Hash
@@ -41,12 +41,10 @@ func ReadSavedState(ctx context.Context, local *lazy.Store, remoteName string, u
 	ctx = lazy.WithoutDownloads(ctx)
 	clone := remote.Local{Store: local.Store, Graph: local.Graph, IsLazy: local.IsLazy()}
 	for _, name := range slices.Sorted(maps.Keys(states[0].Refs)) {
-		branch, isBranch := strings.CutPrefix(name, lengthlog.BranchPrefix)
-		if !isBranch {
-			continue
-		}
-		if head := findSavedHead(ctx, clone, states, name, false); !head.IsZero() {
-			saved.Heads[branch] = head
+		if branch, isBranch := strings.CutPrefix(name, lengthlog.BranchPrefix); isBranch {
+			if head := findSavedHead(ctx, clone, states, name, false); !head.IsZero() {
+				saved.Heads[branch] = head
+			}
 		}
 		if head := findSavedHead(ctx, clone, states, name, true); !head.IsZero() {
 			saved.SeenHeads = append(saved.SeenHeads, head)
