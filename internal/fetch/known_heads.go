@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,11 +39,14 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 	}), nil
 }
 
-// ListLostSavedHeads returns the results of ListLostHeads that were saved, and warns of the others.
+// ListLostSavedHeads returns the results of ListLostHeads that were saved, records their loss, and warns of the others.
 func ListLostSavedHeads(ctx context.Context, session *mirror.Session, expected []remote.Head) ([]MissingHead, error) {
 	lost, err := ListLostHeads(ctx, session, expected)
 	warnOfMissingHeads(session, slices.DeleteFunc(slices.Clone(lost), func(head MissingHead) bool { return head.WasDurable }))
-	return slices.DeleteFunc(lost, func(head MissingHead) bool { return !head.WasDurable }), err
+	if lost = slices.DeleteFunc(lost, func(head MissingHead) bool { return !head.WasDurable }); len(lost) > 0 {
+		err = errors.Join(err, session.RecordLostHead())
+	}
+	return lost, err
 }
 
 // recordMissingHeads stores that the servers lack missing, if each was read.

@@ -118,3 +118,23 @@ func TestListingWithACorruptCommitIgnoresOtherPushes(t *testing.T) {
 		t.Errorf("the listing made %d passes, expected 1", count)
 	}
 }
+
+func TestStatusListsTheServersThatHaveLostASavedHead(t *testing.T) {
+	pair := startPairWithoutMaintenance(t)
+	lab, ctx := pair.CloneFrom(), t.Context()
+	SaveNewCommit(t, lab, "first")
+	operator, restoreBackups := pair.CloneFrom(), pair.TakeBackups()
+	SaveNewCommit(t, lab, "second")
+	restoreBackups()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for range 2 { // the second session finds the loss flags of the first
+		health := MustReturn(lab.GetRemoteStatus(ctx, ""))[0].Health
+		if status := MustReturn(lab.GetStatus(ctx, "")); health != bkv.ServerLost || len(status.LostServers) != 2 {
+			t.Errorf("the health is %s and the status %+v, expected two lost servers", health, status.SaveStatus)
+		}
+	}
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
+		t.Errorf("the status after a sync is %+v, expected a saved commit", status.SaveStatus)
+	}
+}

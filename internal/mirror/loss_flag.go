@@ -75,6 +75,15 @@ func (s *Session) setLossFlags() {
 	}
 }
 
+// RecordLostHead sets the loss flag of every server, as none has a saved head. Only a later session clears it.
+func (s *Session) RecordLostHead() (err error) {
+	for _, m := range s.Members {
+		err = errors.Join(err, s.setLossFlag(m))
+		m.knownLossFlag = nil
+	}
+	return err
+}
+
 // saveLossEvidence stores what the last operation has shown against the stored state of m.
 func (s *Session) saveLossEvidence(m *Member) error {
 	files := s.getWritableFiles()
