@@ -8,4 +8,5 @@
 
 **Fix.** The download returns the error of the request.
 
-**Test.** The seed passes.
+**Test.** The seed passes. `TestDownloadReturnsTheErrorOfARequestIfNoRequiredObjectIsMissing` panics without the fix: it fails the request for an
+abbreviated hash, which is optional and so never counts as missing.
