@@ -2,6 +2,7 @@ package bkv_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -38,5 +39,24 @@ func TestCloneDoesNotReconfigureAnInterruptedCloneThatIsInUse(t *testing.T) {
 				t.Errorf("remote %s has the URLs %q (%v), expected %q", name, actual.URLs, err, expected)
 			}
 		}
+	}
+}
+
+func TestInterruptedCloneMergesTheUnrelatedBranchesOfItsOrigin(t *testing.T) {
+	servers, ctx, directory := StartOnHTTP(t, 1), t.Context(), t.TempDir()
+	for index, lab := range []*bkv.Repository{servers.CloneFrom(), servers.CloneFrom()} {
+		MustSucceed(SwitchTo(ctx, lab, fmt.Sprint("lab/", index)))
+		SaveNewCommit(t, lab, fmt.Sprint("key", index))
+	}
+	failing := servers.WithReadHook(0, func(string) error { return transport.ErrRejected })
+	MustSucceed(MustReturn(bkv.Init(directory, servers.Options)).Close())
+	if _, _, err := bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: failing.Options}); err == nil {
+		t.Fatal("the clone succeeded")
+	}
+	used := MustReturn(bkv.Open(directory, servers.Options))
+	defer used.Close()
+	MustReturn(used.Fetch(ctx, bkv.FetchOptions{}))
+	if _, err := used.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{}); err != nil {
+		t.Errorf("merge = %v", err)
 	}
 }

@@ -39,7 +39,7 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 	if err != nil {
 		return nil, FetchResult{}, err
 	}
-	result, err := r.clone(ctx, Remote{Name: DefaultRemote, URLs: urls, Branches: options.Branches}, options.Lazy)
+	result, err := r.clone(ctx, Remote{Name: DefaultRemote, URLs: urls, Branches: options.Branches, IsCloned: true}, options.Lazy)
 	if err == nil || errors.Is(err, ErrPartial) {
 		return r, result, err
 	}
@@ -139,7 +139,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			return err
 		}
 		return r.updateConfig(ctx, func(config *remoteConfig) ([]store.RefUpdate, error) {
-			config.IsCloning, config.Remotes[0].IsCloned = false, true
+			config.IsCloning = false
 			return nil, nil
 		})
 	})
