@@ -12,5 +12,6 @@ both.
 **Test.** `TestKnownIssueLatencyLowersTheRateOfTheScrub`, an expected failure on a simulated clock: maintenance reads 0.27 MB a second at
 150 ms, and 0.75 at 1 ms.
 
-**Tried.** Starting a routine step of `continuePass` with a batch of 4 MiB makes that test pass. It was not kept, because its effect on slow links and
-on the other tests was not measured.
+**Tried.** With a first batch of 1, 2 and 4 MiB in a routine step of `continuePass`, that test reads 0.16, 0.29 and 0.55 MB a second at 150 ms. The last one
+passes, but the test's whole remote is then one batch. None was kept: a batch cannot be interrupted, and 4 MiB take three minutes at 24 KB/s, for
+which the step holds the maintenance lease. A fix has to tell latency from a low bandwidth before the first batch.

@@ -131,7 +131,7 @@ the product. The other verdicts are by reading. This reviewer's own changes to t
 | MR4 | Not impossible. | The history differs, and the conflict that was tried reports it. |
 | KB23 | Holds only for `remote status` during the push. | Its page names an untried fix for the time after that. |
 | KB14, TS5 | Costly, not impossible, as their pages say. | |
-| GR1, GR2, UP5, TA6, KB25, KB27, KB33, KB39 | No such claim. | TA6 lacks even a bound on its restarts. |
+| GR1, GR2, UP5, TA6, KB25, KB27, KB33, KB39 | No such claim. | TA6 has since got a bound on its restarts, and KB39 is fixed. |
 
 docs/guarantees.md has not changed.
 

@@ -76,7 +76,6 @@ Pushes:
 - A leader of 0.3 may ignore the token of KB34. The lenient replay of a corrupt record may accept a refused push.
 - `usesEntryCopies` is decided once for each connection. `Cancel` may return `Confirmed`.
 - Healing of a long entry that is torn over SFTP is untested. Planning `push --tags` is quadratic.
-- A merge leader's `storeHistory` stores commits without their trees in a full clone. Try `get --at` on one before the next fetch.
 - No load has had two labs push the same group of branches.
 
 Merges:
@@ -91,9 +90,8 @@ Merges:
 
 Clones:
 
-- A lazy `status` counts too few commits on a branch that was never pushed. A lazy `diff` exits 8 if both servers' directories are missing.
+- A lazy `diff` exits 8 if both servers' directories are missing.
 - In an offline lazy clone, `import --force` may wait for the retry timeout. A file that `--exclude` skips gets no unknown version in a restored clone.
 - After an import, an export elsewhere and a `reset`, importing the new file again exits 9, against the table in files.md.
 - After `set-url`, `status` counts every commit as unsaved, and `sync` warns of a commit that it then saves.
-- `status --json` omits `lost_servers`, also just after `remote status` has reported a lost server.
-- A clone that is interrupted and then used stays marked as cloning. Importing 2.5 million commits took 1.3 GiB.
+- Importing 2.5 million commits took 1.3 GiB.

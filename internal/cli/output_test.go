@@ -93,3 +93,14 @@ func TestEveryCommandIsConstructedWhenNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusPrintsALowerBoundAsOne(t *testing.T) {
+	for oldestTime, expected := range map[int64]string{0: "At least 21 commits not known", 1: "21 commits not saved"} {
+		var output strings.Builder
+		a := &app{stdout: bufio.NewWriter(&output)}
+		a.printSaveStatus(bkv.SaveStatus{Remote: "origin", UnsavedCommitCount: 21, OldestUnsavedAt: time.Unix(oldestTime, 0)})
+		if err := a.stdout.Flush(); err != nil || !strings.HasPrefix(output.String(), expected) {
+			t.Errorf("the output is %q (%v), expected the prefix %q", &output, err, expected)
+		}
+	}
+}

@@ -55,6 +55,9 @@ func (a *app) printSaveStatus(status bkv.SaveStatus) {
 			strings.Join(status.LostServers, " and "))
 	case status.UnsavedCommitCount == 0:
 		a.printf("The branch is not saved on %s; `bkv push` saves it\n", status.Remote)
+	case status.OldestUnsavedAt.Unix() == 0: // a lazy clone lacks some of them
+		a.printf("At least %s not known to be saved on every server of %s; run `bkv sync`\n",
+			formatCount(status.UnsavedCommitCount, "commit"), status.Remote)
 	default:
 		a.printf("%s not saved on every server of %s; run `bkv sync`\n", formatCount(status.UnsavedCommitCount, "commit"), status.Remote)
 	}
