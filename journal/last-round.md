@@ -41,9 +41,9 @@ These have not been analysed:
 
 | tester of | finds |
 |---|---|
-| the core, with a checker of recorded requests, three in turn | TC1 to TC6 (TC3 is TL2, and TC4 is TL5), UC1 to UC6, VC1 |
-| the clients, three in turn | TL1 to TL15, UL1 to UL9, VL1 to VL7 |
-| the operator's tools, three in turn | TO1 to TO9, UO1 to UO7, VO1 |
+| the core, with a checker of recorded requests, four in turn | TC1 to TC6 (TC3 is TL2, and TC4 is TL5), UC1 to UC6, VC1, WC1 to WC4 |
+| the clients, four in turn | TL1 to TL15, UL1 to UL9, VL1 to VL7, WL1 to WL14 |
+| the operator's tools, four in turn | TO1 to TO9, UO1 to UO7, VO1, WO1 to WO3 |
 | the merge fixes | TM1 to TM9, TN1 to TN7, TV1 to TV8, TX1 to TX5, UM1 to UM4 |
 | the fixes of files | TF1 to TF11, TG1 to TG11, TW1 to TW7, UW1, UW2 |
 | the fixes of pushes and reports | TP1 to TP14, TQ1 to TQ6, UP1 to UP6 |
