@@ -38,14 +38,14 @@ func wasOnPeer(ctx context.Context, session *mirror.Session, m *mirror.Member, h
 	if peer == nil {
 		return m.State.Format.Count == 1
 	}
-	known := peer.State.Refs[head.Name]
-	if known.Epoch == 0 {
+	peerHead := peer.State.GetLastSeenHead(head.Name)
+	if peerHead.IsZero() {
 		return false
 	}
-	if lengthlog.IsTag(head.Name) || !session.Local.Graph.Contains(known.Head) {
-		return known.Head == head.Commit
+	if lengthlog.IsTag(head.Name) || !session.Local.Graph.Contains(peerHead) {
+		return peerHead == head.Commit
 	}
-	isAncestor, err := session.Local.Graph.IsAncestor(ctx, head.Commit, known.Head)
+	isAncestor, err := session.Local.Graph.IsAncestor(ctx, head.Commit, peerHead)
 	return err == nil && isAncestor
 }
 
@@ -88,9 +88,9 @@ func findMissingHeads(
 		for _, head := range m.State.LostHeads {
 			wasDurable[head] = true
 		}
-		for name, known := range m.State.Refs {
-			head := remote.Head{Name: name, Commit: known.Head}
-			if known.Epoch != 0 && !isCurrent(head) && isSelected(name) && wasOnPeer(ctx, session, m, head) {
+		for name, commit := range m.State.ListLastSeenHeads() {
+			head, known := remote.Head{Name: name, Commit: commit}, m.State.Refs[name]
+			if !isCurrent(head) && isSelected(name) && wasOnPeer(ctx, session, m, head) {
 				// The second server of a pair gets a push once that is durable on the first.
 				isDurable := m.State.Format.Count == 2 || known.IsDurable() || known.IsReportedDurable
 				wasSaved[head], wasDurable[head] = true, wasDurable[head] || isDurable

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -34,6 +35,32 @@ func (s *Server) RecordFetchedRef(name string, ref lengthlog.Ref, isReportedDura
 func (m *ServerState) HasSeenHead(head Head) bool {
 	known := m.Refs[head.Name]
 	return known.Head == head.Commit && known.Epoch != 0
+}
+
+// GetLastSeenHead returns the head that the ref name had when it was last seen on the server, or else on the one that its URL has
+// replaced. It is zero if there is none. It shows that a head was saved only together with the state of the other server.
+func (m *ServerState) GetLastSeenHead(name string) object.Hash {
+	if known := m.Refs[name]; known.Epoch != 0 {
+		return known.Head
+	}
+	return m.ReplacedHeads[name]
+}
+
+// ListLastSeenHeads returns each result of GetLastSeenHead, by name.
+func (m *ServerState) ListLastSeenHeads() map[string]object.Hash {
+	heads := map[string]object.Hash{}
+	maps.Copy(heads, m.ReplacedHeads)
+	for name, known := range m.Refs {
+		if known.Epoch != 0 {
+			heads[name] = known.Head
+		}
+	}
+	return heads
+}
+
+// HasLastSeenHead is HasSeenHead by GetLastSeenHead.
+func (m *ServerState) HasLastSeenHead(head Head) bool {
+	return m.GetLastSeenHead(head.Name) == head.Commit
 }
 
 // MayLackKnownHead follows a load. It reports, without a request, whether the server may lack the head of one of

@@ -71,7 +71,7 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 			continue
 		}
 		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.State.Refs[head.Name].Slice})
-		wasSaved := r.peer != nil && r.server.State.HasSeenHead(head) && r.peer.server.State.HasSeenHead(head)
+		wasSaved := r.peer != nil && r.server.State.HasLastSeenHead(head) && r.peer.server.State.HasLastSeenHead(head)
 		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved && !slices.Contains(s.savedHeads, head)
 		candidates = append(candidates, next)
 	}

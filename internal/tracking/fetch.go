@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
@@ -104,7 +105,7 @@ func (c *trackingChanges) addPendingHeads(
 ) (pending []fetch.MissingHead, err error) {
 	for _, head := range missing {
 		if keptHeads.containsHead(c.state, c.RemoteName, head.Head) {
-			c.warnOfKeptHead(head.Head)
+			c.warnOfKeptHead(ctx, head.Head)
 			continue
 		}
 		if isLocal, err := c.Store.Has(head.Commit); err != nil {
@@ -148,10 +149,16 @@ func (s *Session) mayPushBack(ctx context.Context, head remote.Head, expected []
 	return false, nil
 }
 
-func (s *Session) warnOfKeptHead(head remote.Head) {
-	s.Warn(fmt.Sprintf("commit %.12s of %s is missing from %s, and is not pushed back because this clone has not fetched "+
-		"all of it from the current URLs; to save it, merge the revision %s and push",
-		head.Commit, head.Name, s.RemoteName, keptHeads.getRefName(s.RemoteName, head)))
+func (c *trackingChanges) warnOfKeptHead(ctx context.Context, head remote.Head) {
+	keptName := keptHeads.getRefName(c.RemoteName, head)
+	advice := fmt.Sprintf("to save it, merge the revision %s and push", keptName)
+	if localHead, found := c.state.GetRef(head.Name); found && !lengthlog.IsTag(head.Name) {
+		if isAncestor, err := c.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, localHead); isAncestor && err == nil {
+			advice = "it is kept as " + keptName + ", and the local branch contains it, so a push or sync of that branch saves it"
+		}
+	}
+	c.Warn(fmt.Sprintf("commit %.12s of %s is missing from %s, and is not pushed back because this clone has not fetched "+
+		"all of it from the current URLs; %s", head.Commit, head.Name, c.RemoteName, advice))
 }
 
 // trackFetched moves the tracking refs of ref, whose Head is zero if the servers that were read lack it.

@@ -62,7 +62,7 @@ func (s *Session) watchSavedHeads(tracked []remote.Head) (keepDroppedHeads func(
 	}
 	for _, head := range tracked {
 		known := first.State.Refs[head.Name]
-		lacksHead := func(m *mirror.Member) bool { return !m.State.HasSeenHead(head) }
+		lacksHead := func(m *mirror.Member) bool { return !m.State.HasLastSeenHead(head) }
 		isDurable := len(s.Servers.Members) == 2 || known.IsDurable() || known.IsReportedDurable
 		if isDurable && first.State.Format.Count == len(s.Servers.Members) && !slices.ContainsFunc(s.Servers.Members, lacksHead) {
 			saved = append(saved, head)

@@ -1,6 +1,8 @@
 package tracking_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -53,5 +55,76 @@ func TestRepairOfACopyGetsNoTagOfAnEarlierURL(t *testing.T) {
 	ExpectRepair(t, archive, bkv.RepairOptions{}, nil)
 	if tables, _ := copied.ReplayRecord(0); len(tables.Refs) != 1 {
 		t.Errorf("the copy has the refs %v, expected only main", tables.Refs)
+	}
+}
+
+// replaceSecondServer gives clones an empty directory as their second server, and returns the new pair.
+func replaceSecondServer(t *testing.T, servers *Remote, clones ...*bkv.Repository) []string {
+	urls := []string{servers.URLs[0], t.TempDir()}
+	servers.Roots, servers.Servers = append(servers.Roots, urls[1]), append(servers.Servers, &Server{})
+	for _, clone := range clones {
+		MustSucceed(clone.SetRemoteURLs(t.Context(), bkv.DefaultRemote, urls...))
+	}
+	return urls
+}
+
+func TestLazyCloneRestoresItsSavedRefsAfterAChangeOfOneURL(t *testing.T) {
+	servers := StartLocal(t, 2)
+	full := servers.CloneFrom()
+	SaveNewCommit(t, full, "old")
+	operator, backup := servers.CloneLazily(), servers.BackUp(0)
+	CommitRandomValues(t, full, "parent", 1, UnsavedValueSize)
+	MustReturn(full.Push(t.Context(), bkv.PushOptions{}))
+	lab := servers.CloneLazily()
+	MustSucceed(SwitchTo(t.Context(), lab, "run"))
+	saved := PushTag(t, lab, "run", nil)
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{}))
+	servers.ReplaceDisk(0, backup)
+	urls := replaceSecondServer(t, servers, operator, lab, full)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	_, _ = full.Repair(t.Context(), bkv.RepairOptions{}) // it may report the heads that only lab has
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	reader := servers.CloneFrom(urls...)
+	ExpectRevision(t, reader, "origin/run", saved)
+	ExpectRevision(t, reader, "v1", saved)
+}
+
+func TestRepairRestoresTheSavedHeadBeforeAPartialPushToAReplacedURL(t *testing.T) {
+	servers := StartLocal(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "old")
+	operator, backup := servers.CloneLazily(), servers.BackUp(0)
+	saved := SaveNewCommit(t, lab, "saved")
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab, "partial")
+	servers.ReplaceDisk(0, backup)
+	servers.Servers[0].IsDown.Store(false)
+	urls := replaceSecondServer(t, servers, operator, lab)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	if _, err := lab.VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("VerifyRemote = %v, expected ErrCorrupt", err)
+	}
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	ExpectRevision(t, servers.CloneFrom(urls...), "origin/main", saved) // the partial push was seen only at the old URL
+}
+
+func TestCopiesThatReplaceBothURLsInTurnHaveLostNothing(t *testing.T) {
+	servers, copies := StartOnHTTP(t, 2), StartOnHTTP(t, 2)
+	lab := servers.CloneFrom()
+	old := SaveNewCommit(t, lab, "old")
+	for index := range copies.URLs {
+		copies.ReplaceDisk(index, servers.BackUp(index))
+	}
+	SaveNewCommit(t, lab, "new")
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], copies.URLs[1]))
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, copies.URLs...))
+	MustReturn(lab.VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{}))
+	var warnings string
+	GetOptions(lab).Remote.OnWarning = func(message string) { warnings += message }
+	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+	copies.ExpectHeads(0, map[string]bkv.Hash{"main": old})
+	if !strings.Contains(warnings, "the local branch contains it") {
+		t.Errorf("the warnings are %q, expected that the local branch contains the commit", warnings)
 	}
 }
