@@ -2,6 +2,7 @@ package lazy_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -86,4 +87,28 @@ func TestFetchedPrefixOfLongKeysCanBeDeletedOfflineAndHasItsRules(t *testing.T) 
 		})
 		MustSucceed(lazy.Close())
 	}
+}
+
+func TestFetchedPrefixWhoseNameHasOtherFormsIsExportedAgainOffline(t *testing.T) {
+	servers, ctx := StartMetered(t), t.Context()
+	source := servers.OpenClone(false)
+	for _, lab := range []string{"A", "B", "C", "KIT", "X", "Y", "Z"} {
+		CommitKeys(t, source, "Z\u00fcrich/"+lab, 0, 300)
+	}
+	MustReturn(source.Push(ctx, bkv.PushOptions{}))
+	const prefix = "Z\u00fcrich/KIT/"
+	lab, directory := servers.NewClone(t, true), t.TempDir()
+	MustSucceed(os.MkdirAll(GetStoreDirectory(lab), 0o700)) // the store is in memory, but an import checks this mode
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{Prefixes: []string{prefix}}))
+	servers.RunOffline(lab, func(offline *bkv.Repository) {
+		for range 2 {
+			if _, err := MustReturn(offline.OpenSnapshot(ctx, bkv.Staged)).ExportDirectory(ctx, directory, bkv.ExportOptions{Prefix: prefix}); err != nil {
+				t.Fatalf("offline export: %v", err)
+			}
+		}
+		if _, err := offline.ImportDirectory(ctx, directory, bkv.ImportOptions{}); err != nil {
+			t.Errorf("offline import: %v", err)
+		}
+	})
+	MustSucceed(lab.Close())
 }

@@ -67,3 +67,18 @@ func FindKeysInTrees(ctx context.Context, reader object.Reader, roots []object.H
 	}
 	return isFound, nil
 }
+
+// HasPrefix reports whether a key of the tree starts with prefix. It reads only the nodes whose ranges contain all such keys.
+func HasPrefix(ctx context.Context, reader object.Reader, root object.Hash, prefix string) (found bool, err error) {
+	if root == EmptyRoot {
+		return false, nil
+	}
+	_, err = readPath(ctx, reader, root, func(items []item) int {
+		index := findFirstReaching(items, []byte(prefix))
+		if found = index < len(items) && bytes.HasPrefix(items[index].last, []byte(prefix)); found {
+			return -1
+		}
+		return index
+	})
+	return found, err
+}
