@@ -94,10 +94,10 @@ func (m *merger) applyRules(ctx context.Context, folded *fold) error {
 			mergeable, folded.rules = append(mergeable, entry), set
 		case entry.isResolved && entry.rule != nil:
 			entry.reason += "; prefer a side that keeps the key, or take one that deletes it"
-		case entry.isResolved:
-			entry.reason += "; no rule merges it, so take a side instead of preferring one"
 		case rulesProblem != "" && entry.key != RulesKey:
 			entry.reason += "; " + rulesProblem
+		case entry.isResolved:
+			entry.reason += "; no rule merges it, so take a side instead of preferring one"
 		case len(set) > 0 && set.FindFirst(entry.key) == nil && !entry.hasDeletion():
 			entry.reason += "; no rule's pattern matches the key"
 		}

@@ -109,6 +109,7 @@ func (p *tablePair) checkShiftedColumns(other *tablePair) error {
 		distinctValues := slices.Compact(slices.Sorted(slices.Values(baseValues[source])))
 		return (isSourceEdited || isTargetEdited) && len(distinctValues) > 1 && len(rowNames) >= minMoveCount
 	}
+	var suspicion error
 	for index, name := range p.side.columns.names {
 		hasValuesOf := func(baseName string) bool { return isMostlyEqual(baseValues[baseName], sideValues[name]) }
 		hasNewTitle := !p.side.rule.IsHeaderless && !p.base.columns.hasElement(name)
@@ -123,6 +124,12 @@ func (p *tablePair) checkShiftedColumns(other *tablePair) error {
 					"which renames or renumbers the columns", source, name)
 			}
 		}
+		isEditedByOther := func(name string) bool { _, isEdited := other.getColumnEdits()[name]; return isEdited }
+		if p.side.rule.IsHeaderless && len(p.side.columns.names) != len(baseNames) && len(other.side.columns.names) != len(p.side.columns.names) &&
+			suspicion == nil && slices.ContainsFunc(baseNames[min(index, len(baseNames)):], isEditedByOther) {
+			suspicion = fmt.Errorf("one side changed the number of columns and most values of column %.80q, "+
+				"so it may have renumbered the columns that the other side edited", name)
+		}
 	}
-	return nil
+	return suspicion
 }

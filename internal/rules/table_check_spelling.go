@@ -114,9 +114,16 @@ func (p *tablePair) checkDecimalSeparators(other *tablePair, written, otherWritt
 			continue
 		}
 		inBase, inSide, inOther := p.base.findAllNumbers(), p.side.findAllNumbers(), other.side.findAllNumbers()
-		for _, name := range slices.Concat(p.side.columns.names, []string{""}) {
+		// A converted column shows the side's notation, also if a column of text, such as versions, keeps the previous one.
+		converted := ""
+		for _, name := range p.side.columns.names {
+			if inBase[notationKey{name, previous}] != "" && inBase[notationKey{name, introduced}]+inSide[notationKey{name, previous}] == "" {
+				converted = cmp.Or(converted, written.numbers[notationKey{name, introduced}])
+			}
+		}
+		for _, name := range append(listAllNames(&p.side.columns, &other.side.columns), "") {
 			introducedKey, previousKey := notationKey{name, introduced}, notationKey{name, previous}
-			example, otherExample := written.numbers[introducedKey], otherWritten.numbers[previousKey]
+			example, otherExample := cmp.Or(written.numbers[introducedKey], converted), otherWritten.numbers[previousKey]
 			if otherExample == "" || inSide[previousKey]+inOther[introducedKey]+inBase[introducedKey] != "" {
 				continue
 			}
@@ -162,19 +169,23 @@ func (p *tablePair) checkTimestampFormats(other *tablePair) error {
 	for _, name := range p.side.columns.names {
 		written, otherWritten := p.getNotations().timestamps[name], other.getNotations().timestamps[name]
 		for _, previous := range slices.Sorted(maps.Keys(otherWritten)) {
-			if _, isShared := written[previous]; isShared || len(written) == 0 {
+			edit, isEdited := p.getColumnEdits()[name]
+			if _, isShared := written[previous]; isShared || !isEdited {
 				continue
 			}
 			inBase := getInBase().timestamps[name]
 			// A spreadsheet may read only the dates up to the 12th of a month. A single cell among several is an edit.
 			baseCount := inBase[previous].cellCount
 			lostCount := baseCount - getInSide().timestamps[name][previous].cellCount
-			isReplaced := baseCount > 0 && lostCount >= min(baseCount, max(2, baseCount/4))
+			isReplaced := baseCount > 0 && lostCount >= min(baseCount, 2)
+			const format = "one side rewrote the dates or times of column %.80q in another format, as in %.40q, " +
+				"and the other wrote %.40q; save both with the same format"
+			if len(written) == 0 && baseCount > 1 && lostCount == baseCount && strings.ContainsAny(edit.after.text, decimalDigits) {
+				return fmt.Errorf(format, name, edit.after.text, otherWritten[previous].example) // an unknown format
+			}
 			for _, introduced := range slices.Sorted(maps.Keys(written)) {
 				if isReplaced && inBase[introduced].cellCount == 0 {
-					return fmt.Errorf("one side rewrote the dates or times of column %.80q in another format, as in %.40q, "+
-						"and the other wrote %.40q; save both with the same format",
-						name, written[introduced].example, otherWritten[previous].example)
+					return fmt.Errorf(format, name, written[introduced].example, otherWritten[previous].example)
 				}
 			}
 		}

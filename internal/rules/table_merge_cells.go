@@ -11,7 +11,7 @@ import (
 func (m *tableMerger) mergeRecord(
 	location Location, records versions[*record], cells versions[[]string],
 ) (string, error) {
-	if err := m.checkAlignedCells(location, records, cells); err != nil {
+	if err := cmp.Or(m.checkAlignedCells(location, records, cells), m.checkShortAlignedRow(location, records, cells)); err != nil {
 		return "", err
 	}
 	isRowRestored := m.resolver.isRestored(location)

@@ -1,0 +1,129 @@
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// This file refuses a result that has one setting twice, in a text whose versions have each setting once.
+
+var (
+	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
+	getSettingPattern  = compileOnFirstUse(`^\s*(\pL[\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:$|:[^/])`)
+	getTimePattern     = compileOnFirstUse(`[ T]\d\d?:\d$`)
+	getLogLevelPattern = compileOnFirstUse(`^\s*(TRACE|DEBUG|INFO|NOTICE|WARN|WARNING|ERROR|CRITICAL|FATAL):`)
+)
+
+// getSettingName returns "" unless text is "name = value" or "name: value", and no entry of a log.
+func getSettingName(text string) string {
+	if !strings.ContainsAny(text, ":=") || getLogLevelPattern().MatchString(text) {
+		return ""
+	}
+	if match := getSettingPattern().FindStringSubmatch(text); match != nil && !getTimePattern().MatchString(match[0]) {
+		return match[1]
+	}
+	return ""
+}
+
+// settingScope holds the lines directly below one heading, or nested in one line.
+type settingScope struct {
+	title       string
+	indentation int
+	// isSeen has the lines, the names of the settings, and those of the sections.
+	isSeen map[[2]string]bool
+}
+
+// addName reports whether the scope already had name among those of kind.
+func (s *settingScope) addName(kind, name string) (isRepeated bool) {
+	if s.isSeen == nil {
+		s.isSeen = map[[2]string]bool{}
+	}
+	isRepeated, s.isSeen[[2]string{kind, name}] = s.isSeen[[2]string{kind, name}], true
+	return isRepeated
+}
+
+// settingIndex describes the settings of a text. A top-level one is in no section, and nested in no line.
+type settingIndex struct {
+	// repeated is a section, or a setting in one, that occurs twice. repeatedAtTop is such a top-level setting.
+	repeated, repeatedAtTop string
+	topNames                map[string]bool
+	// hasProse is set if a top-level line starts with a letter or digit, and is no setting.
+	hasProse bool
+	// isRepeatedLine has the lines that occur twice in one scope.
+	isRepeatedLine map[string]bool
+}
+
+func indexSettings(texts []string) settingIndex {
+	index := settingIndex{topNames: map[string]bool{}, isRepeatedLine: map[string]bool{}}
+	scopes, headings := []settingScope{{indentation: -1}}, settingScope{}
+	for _, text := range texts {
+		if getHeadingPattern().MatchString(text) {
+			name, _, isBracketed := strings.Cut(text, "]")
+			if isBracketed && text[0] == '[' && text[1] != '[' && headings.addName("section", name) {
+				index.repeated = name + "]"
+			}
+			scopes = []settingScope{{title: text, indentation: -1}}
+			continue
+		}
+		trimmed := strings.TrimLeft(text, paddingCharacters)
+		if trimmed == "" || trimmed[0] == '#' || trimmed[0] == ';' {
+			continue
+		}
+		indentation := len(text) - len(trimmed)
+		for scopes[len(scopes)-1].indentation >= indentation {
+			scopes = scopes[:len(scopes)-1]
+		}
+		scope, name := &scopes[len(scopes)-1], getSettingName(text)
+		if scope.addName("line", text) {
+			index.isRepeatedLine[text] = true
+		}
+		switch {
+		case name == "":
+			index.hasProse = index.hasProse || scope.title == "" && getLineMarker(text) == ""
+		case scope.title == "":
+			if index.topNames[name] {
+				index.repeatedAtTop = name
+			}
+			index.topNames[name] = true
+		case scope.title[0] != '#':
+			// The line above the first setting of a scope starts a section.
+			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
+				scopes[len(scopes)-2].addName("section", scope.title) {
+				index.repeated = strings.TrimSpace(scope.title)
+			}
+			if scope.addName("setting", name) {
+				index.repeated = strings.TrimSpace(scope.title) + " " + name
+			}
+		}
+		scopes = append(scopes, settingScope{title: text, indentation: indentation})
+	}
+	return index
+}
+
+// checkSettings refuses a result that repeats a setting or section although no version repeats any, or that has a top-level
+// setting which a side has deleted. Top-level lines count as settings only if the base has some, and no other text there.
+func (m *unionMerger) checkSettings() error {
+	if !slices.ContainsFunc(m.writtenTexts, func(text string) bool { return strings.ContainsAny(text, "[:=") }) {
+		return nil
+	}
+	indexes := mapVersions(m.lines, func(list *lineList) settingIndex { return indexSettings(list.texts) })
+	base, left, right, result := indexes[baseIndex], indexes[leftIndex], indexes[rightIndex], indexSettings(m.writtenTexts)
+	const repetitionFormat = "both sides added %.80q, and it would be there twice"
+	if result.repeated != "" && base.repeated+left.repeated+right.repeated == "" {
+		return fmt.Errorf(repetitionFormat, result.repeated)
+	}
+	if len(base.topNames) == 0 || base.hasProse || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
+		return nil
+	}
+	if result.repeatedAtTop != "" {
+		return fmt.Errorf(repetitionFormat, result.repeatedAtTop)
+	}
+	for _, name := range slices.Sorted(maps.Keys(base.topNames)) {
+		if result.topNames[name] && (!left.topNames[name] || !right.topNames[name]) {
+			return fmt.Errorf("one side deleted the setting %.40q, and the other moved and changed it", name)
+		}
+	}
+	return nil
+}
