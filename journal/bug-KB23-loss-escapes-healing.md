@@ -14,7 +14,10 @@ plausible, so `remote status` reports `ok` until a scrub or `repair` hashes thos
 **Cost.** Two reads for each such pack, and a backward read of `lengths` to its last entry. Bit rot in those bytes now also takes the server out of service,
 even if no ref needs them. A pack of an earlier epoch is still left to the scrub, since a repair keeps its corrupt files.
 
-**Tried.** With a limit on the backward read, uncommitted bytes stayed in 7 of 2,000 schedules. In a full `verify`, the check reported unreferenced slices as a loss.
+A push or a step reads 4 to 8 MiB back at most, and beyond that seals the pack and leaves its bytes to `maintain`
+(`TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck`). The reads of `remote status` and `verify --quick` have no limit.
+
+**Tried.** With the simulation's small limit for replays on that read, uncommitted bytes stayed in 7 of 2,000 schedules. In a full `verify`, the check reported unreferenced slices as a loss.
 
 ## A late end of a repair clears the flag of a backup: does not happen
 

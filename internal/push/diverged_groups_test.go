@@ -1,7 +1,6 @@
 package push_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -130,18 +128,8 @@ func TestSyncOfADivergedGroupCommitsOnTheServerThatHasReceivedItsPart(t *testing
 
 // exceedMoveScanLength makes the record of the server at index longer than a push searches.
 func (f *sharedGroupFixture) exceedMoveScanLength(t *testing.T, index int) {
-	f.EditFiles(index, remote.LengthsPath, appendEmptyEntries)
+	f.AppendEmptyEntries(index, 200_000) // more than a push searches
 	MustReturn(f.labs[index].PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // it writes a checkpoint
-}
-
-// appendEmptyEntries appends more entries to the length record in data than a push searches.
-func appendEmptyEntries(data []byte) []byte {
-	for index := range 200_000 {
-		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Epoch: 1, Author: "another lab, during a long outage"}
-		binary.BigEndian.PutUint64(entry.Nonce[:], uint64(index+1))
-		data = append(data, MustReturn(entry.Encode())...)
-	}
-	return data
 }
 
 func TestLabsThatPushOneGroupThroughRandomOutagesConverge(t *testing.T) {

@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -12,6 +13,9 @@ import (
 // An append can extend a short file beyond its committed length, and its writer may be killed before it notices the loss.
 // The sizes are then plausible, but the last committed bytes are wrong. So those are hashed in each pack with an unfinished
 // push. Packs of earlier epochs are left to the scrub, since a repair restores their content elsewhere and keeps the files.
+
+// maxRollbackScanLength bounds the search of a push or a step for the last entry of a pack.
+const maxRollbackScanLength = 4 << 20
 
 // CheckPackEnds returns a *LossError if the last committed bytes of a pack with an unfinished push are corrupt.
 func (s *Server) CheckPackEnds(ctx context.Context) error {
@@ -34,10 +38,12 @@ func (s *Server) checkUnfinishedPacks(ctx context.Context, packInfos []*PackFile
 			ids = append(ids, packInfo.Pack)
 		}
 	}
-	return s.hashPackEnds(ctx, ids)
+	_, err = s.hashPackEnds(ctx, ids, math.MaxInt64)
+	return err
 }
 
-// checkSealedPackEnds calls hashPackEnds before a rollback removes the locks or the uncommitted bytes of sealed.
+// checkSealedPackEnds calls hashPackEnds before a rollback removes the locks or the uncommitted bytes of sealed. A pack
+// beyond the search keeps those bytes, so that it is still checked later.
 func (s *Server) checkSealedPackEnds(ctx context.Context, sealed []*sealedPack) error {
 	var ids []lengthlog.ID
 	for _, next := range sealed {
@@ -45,18 +51,28 @@ func (s *Server) checkSealedPackEnds(ctx context.Context, sealed []*sealedPack) 
 			ids = append(ids, next.ID)
 		}
 	}
-	return s.hashPackEnds(ctx, ids)
+	maxScanLength := int64(maxRollbackScanLength)
+	if s.replaysBeforeTruncation {
+		maxScanLength = math.MaxInt64
+	}
+	unchecked, err := s.hashPackEnds(ctx, ids, maxScanLength)
+	for _, next := range sealed {
+		if _, isUnchecked := unchecked[next.ID]; isUnchecked {
+			next.truncations = nil
+		}
+	}
+	return err
 }
 
 // hashPackEnds returns a *LossError if the last committed table or record of one of ids is corrupt. A stale server is not
-// checked.
-func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID) error {
+// checked. The result has the packs whose last entry precedes the checkpoint by more than maxScanLength.
+func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID, maxScanLength int64) (unchecked PackLengths, err error) {
 	if len(ids) == 0 || s.IsStale() {
-		return nil
+		return nil, nil
 	}
 	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: ids})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	committed := PackLengths{}
 	for _, id := range ids {
@@ -64,10 +80,18 @@ func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID) error {
 			committed[id] = current.Lengths
 		}
 	}
-	lastSlices, err := s.takeLastSlices(ctx, committed)
+	lastSlices, err := s.takeLastSlices(ctx, committed, maxScanLength)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if s.GetBaseOffset() > maxScanLength {
+		unchecked = committed
+	}
+	return unchecked, s.checkLastSlices(ctx, lastSlices, ids)
+}
+
+// checkLastSlices returns a *LossError if the end of one of lastSlices, whose packs are among ids, is corrupt.
+func (s *Server) checkLastSlices(ctx context.Context, lastSlices []lengthlog.Slice, ids []lengthlog.ID) error {
 	corruptPaths, err := s.findCorruptEnds(ctx, lastSlices)
 	if err != nil || cmp.Or(corruptPaths...) == "" {
 		return err
@@ -76,7 +100,8 @@ func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID) error {
 	if err := s.Refresh(ctx); err != nil {
 		return err
 	}
-	if state, err = s.Resolve(ctx, lengthlog.Selection{Packs: ids}); err != nil {
+	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: ids})
+	if err != nil {
 		return err
 	}
 	for index, slice := range lastSlices {
@@ -89,9 +114,10 @@ func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID) error {
 }
 
 // takeLastSlices returns the slices that end at the lengths in packs, and deletes their packs from packs. It reads the
-// length record backwards.
-func (s *Server) takeLastSlices(ctx context.Context, packs PackLengths) (lastSlices []lengthlog.Slice, err error) {
+// length record backwards, to about maxScanLength before the checkpoint.
+func (s *Server) takeLastSlices(ctx context.Context, packs PackLengths, maxScanLength int64) (lastSlices []lengthlog.Slice, err error) {
 	const firstWindow = 32 << 10
+	minOffset := max(s.GetBaseOffset()-maxScanLength, 0)
 	scan := BackwardScan{ScannedOffset: s.GetBaseOffset(), Window: firstWindow}
 	for records := s.GetRecords(); err == nil; records, err = scan.ReadWindow(ctx, s) {
 		for _, record := range slices.Backward(records) {
@@ -102,7 +128,7 @@ func (s *Server) takeLastSlices(ctx context.Context, packs PackLengths) (lastSli
 				}
 			}
 		}
-		if len(packs) == 0 || scan.ScannedOffset == 0 {
+		if len(packs) == 0 || scan.ScannedOffset <= minOffset {
 			break
 		}
 	}

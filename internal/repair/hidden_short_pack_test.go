@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -115,4 +117,41 @@ func TestRollbackFindsAShortPackBehindUncommittedBytes(t *testing.T) {
 		}
 		servers.ExpectIntact(operator)
 	})
+}
+
+func TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck(t *testing.T) {
+	servers := startStrictRemote(t, 1)
+	var isArmed, isKilled atomic.Bool
+	lab := servers.WithTransport(0, func(server transport.Transport) transport.Transport {
+		return killingTransport{server, &isArmed, &isKilled}
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	path := servers.GlobFiles(0, "packs/*.data")[0]
+	servers.AppendEmptyEntries(0, 60_000)
+	var readCount atomic.Int64
+	other := servers.WithRequestErrors(0, func(request transport.Request) error {
+		if request.Path == remote.LengthsPath && request.Operation == transport.OperationRead && request.Offset < 1<<20 && isKilled.Load() {
+			readCount.Add(1)
+		}
+		return nil
+	}).CloneFrom()
+	MustReturn(other.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	SaveNewCommit(t, other, "second")
+	MustSucceed(SwitchTo(t.Context(), lab, "killed"))
+	CommitRandomValues(t, lab, "killed", 4, 2000)
+	committedSize := MustReturn(os.Stat(path)).Size()
+	isArmed.Store(true)
+	if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil || MustReturn(os.Stat(path)).Size() == committedSize {
+		t.Fatalf("Push = %v, expected it to be killed after its append to %s", err, path)
+	}
+
+	servers.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
+	SaveNewCommit(t, other, "third")
+	if locks := servers.GlobFiles(0, "locks/*"); readCount.Load() > 0 || len(locks) > 0 {
+		t.Errorf("the push has read the start of the record %d times, and has left the locks %v", readCount.Load(), locks)
+	}
+	EditFile(path, func(data []byte) []byte { data[committedSize-1] ^= 1; return data })
+	if health := servers.GetHealth(0); health != bkv.ServerLost {
+		t.Errorf("the health is %s, expected %s", health, bkv.ServerLost)
+	}
 }
