@@ -8,8 +8,11 @@
 corrupt entry, which may hide a head that the other server lacks.
 
 **Fix.** If the first contradicting entry references a durable position beyond its own offset, the file was shortened before it arrived. The heads are
-then compared as if it had not arrived.
+then compared as if it had not arrived. So they are for any decodable entry if no corrupt one can precede it: all earlier bytes are valid
+entries, or lie before a position whose running hash another entry has quoted. That covers a backup with the longer record.
 
 **Test.** `TestLateEntryOnAnOldBackupLeavesTheOtherServerInService` fails without the fix. Both seeds pass at 2b23c67 with it.
+`TestLateEntryOnALongerBackupLeavesTheOtherServerInService` was the expected failure. `TestLateEntryBehindUnconfirmedZerosTakesTheOtherServerOutOfService`
+fails if the rule ignores the bytes between entries.
 
-**Limit.** If the restored record is longer than that position, the entry still looks like one that follows a corrupt entry, and both servers are healed.
+**Limit.** If the longer backup ends with a torn append that no later entry confirms, its bytes equal those of a corrupt entry. That is UO7's case of a corrupt backup.

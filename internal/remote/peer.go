@@ -56,6 +56,29 @@ func (s *Server) SetPeerStaleFlag(ctx context.Context, epoch int64) error {
 // An AncestryCheck reports whether each key of descendants has, on server, every commit of its value as an ancestor.
 type AncestryCheck func(ctx context.Context, server *Server, descendants map[object.Hash][]object.Hash) (bool, error)
 
+// gapTracker follows the bytes between the entries of a length record. Such a gap is a torn append or a corrupt entry.
+// It is confirmed as the former once an entry quotes a position behind it, with the running hash of this replay.
+type gapTracker struct {
+	endOffset int64
+	// laterPositions has the positions behind the last gap, until that is confirmed.
+	laterPositions map[lengthlog.Position]bool
+}
+
+func (g *gapTracker) hasUnconfirmedGap() bool { return g.laterPositions != nil }
+
+// addRecord must be called for each record from offset 0 on.
+func (g *gapTracker) addRecord(record *lengthlog.Record) {
+	if record.Start != g.endOffset {
+		g.laterPositions = map[lengthlog.Position]bool{}
+	} else if g.laterPositions[record.Durable] {
+		g.laterPositions = nil
+	}
+	if g.hasUnconfirmedGap() {
+		g.laterPositions[record.After.Position] = true
+	}
+	g.endOffset = record.Start + int64(record.CopyCount)*(record.End-record.Start)
+}
+
 // checkSupersededPosition returns a *LossError if the record lacks peer.Peer, a position of an earlier epoch, and a head of
 // peerServer. The later epoch may have started on a copy of this server, unless peerServer has recorded a loss before it.
 func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server, peer lengthlog.Summary, checkAncestry AncestryCheck) error {
@@ -72,11 +95,14 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 	}
 	// If peerServer has been restored to before the repair of this server, that repair has copied all of its heads.
 	peerTables, ownTables := lengthlog.NewTables(), lengthlog.NewTables()
-	mayHideHeads := peer.DamageOffset != 0
+	mayHideHeads, gaps := peer.DamageOffset != 0, gapTracker{}
 	err := peerServer.ScanRecords(ctx, lengthlog.Position{}, peer.Position.Offset, func(record *lengthlog.Record) error {
 		peerTables.Apply(record)
-		// An entry whose Durable exceeds its own offset was in transit during a restore. It shows no corrupt entry before it.
-		if record.End == peer.DamageOffset && record.Durable.Offset > record.Start {
+		gaps.addRecord(record)
+		// An entry was in transit during a restore if its Durable exceeds its own offset, or if no bytes before it can have
+		// been a corrupt entry.
+		isDecoded := record.Epoch > 0
+		if record.End == peer.DamageOffset && (record.Durable.Offset > record.Start || (isDecoded && !gaps.hasUnconfirmedGap())) {
 			mayHideHeads = false
 		}
 		return nil

@@ -122,12 +122,3 @@ func TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer(t *testing
 	}
 	knownissue.ExpectFailure(t, "UI1", "saved on the retired server", failure)
 }
-
-func TestKnownIssueLateEntryOnALongerBackupTakesTheOtherServerOutOfService(t *testing.T) {
-	servers, _ := restoreWithLateSeal(t, 1<<16)
-	var failure error
-	if servers.GetHealth(1) == bkv.ServerLost {
-		failure = errors.New("the intact server is out of service")
-	}
-	knownissue.ExpectFailure(t, "SM5", "out of service", failure)
-}

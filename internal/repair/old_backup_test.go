@@ -86,8 +86,23 @@ func restoreWithLateSeal(t *testing.T, barrierByteCount int) (*Remote, *bkv.Repo
 	return servers, lab
 }
 
-func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) {
-	servers, lab := restoreWithLateSeal(t, 0)
+func TestLateEntryOnAnOldBackupLeavesTheOtherServerInService(t *testing.T) { checkLateEntry(t, 0) }
+
+func TestLateEntryOnALongerBackupLeavesTheOtherServerInService(t *testing.T) {
+	checkLateEntry(t, 1<<16)
+}
+
+// The zeros may have been a push, so the records do not show that the other server has every head.
+func TestLateEntryBehindUnconfirmedZerosTakesTheOtherServerOutOfService(t *testing.T) {
+	servers, _ := restoreWithLateSeal(t, 1<<16)
+	servers.EditFiles(0, "lengths", ZeroMiddle)
+	if health := servers.GetHealth(1); health != bkv.ServerLost {
+		t.Errorf("the health is %q, expected %q", health, bkv.ServerLost)
+	}
+}
+
+func checkLateEntry(t *testing.T, barrierByteCount int) {
+	servers, lab := restoreWithLateSeal(t, barrierByteCount)
 	if health := servers.GetHealth(1); health == bkv.ServerLost {
 		t.Fatalf("the health of the intact server is %q", health)
 	}
