@@ -15,5 +15,11 @@ fix. With the real 0.3, the push to the retired server exited 0 before and exits
 
 **Cost.** Once 0.4 has healed one server, 0.2 and 0.3 heal neither. After the first epoch, a step lists the markers twice on each server.
 
-**Limit.** A clone that names the retired server can still heal it before the restored server has the admission again. Neither of its servers then has a trace of the
-replacement, so the replies are those of a history without one, in which it must heal.
+**Second fix.** A clone that named the retired server could heal it before the restored server had the admission again. Now each step that finds a server retired
+gives it the stale flag and a copy of the admission. That copy counts until a later admission, so the server stays retired whatever the other one loses.
+`TestRetiredServerStaysOutOfServiceAfterTheOtherLosesTheAdmission` fails without it, and `TestServerThatIsAdmittedAgainStaysInServiceAfterTheOtherLosesTheAdmissions`
+checks that a `repair` ends it. It costs one more listing in each check of a lost server.
+
+**Still open.** If no step of 0.4 has reached the retired server between the replacement and the restore, neither of a clone's servers has a trace of the
+replacement. The replies are those of a history without one, in which the push must succeed. The expected failure is
+`TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer`.

@@ -35,13 +35,42 @@ func (s *Server) ReadPeerAdmissions(ctx context.Context) (Admissions, error) {
 }
 
 // IsRetired reports whether peer, the other server, has recorded the admission of another directory than the one at this
-// URL.
+// URL. If peer has lost that admission, the copy of RecordRetirement counts, unless a later one has followed.
 func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
 	admissions, err := peer.ReadPeerAdmissions(ctx)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", peer.URL, err)
 	}
+	names, replacementNames, err := s.listMarkersAndReplacements(ctx)
+	if err != nil {
+		return false, err
+	}
+	index := 1 - peer.getKnownIndex()
+	latestEpoch := max(findLatestEpoch(admissions), findLatestEpoch(selectAdmissions(names, index)))
+	if replacements := selectAdmissions(replacementNames, index); findLatestEpoch(replacements) > latestEpoch {
+		admissions = replacements
+	}
 	return s.isRetiredBy(ctx, admissions)
+}
+
+// replacementPrefix precedes, in epochsDirectory of a retired directory, the name of the admission that has retired it.
+const replacementPrefix = "replaced-by-"
+
+// RecordRetirement follows IsRetired. It copies the admissions that peer has recorded, and sets the stale flag, so that
+// this directory stays retired if peer is restored to before them.
+func (s *Server) RecordRetirement(ctx context.Context, peer *Server) error {
+	admissions, err := peer.ReadPeerAdmissions(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, marker := range admissions {
+		names = append(names, replacementPrefix+marker.String())
+	}
+	if err := s.createEpochMarkers(ctx, names...); err != nil || s.IsStale() {
+		return err
+	}
+	return s.SetStaleFlag(ctx)
 }
 
 // isRetiredBy reports whether admissions are those of another directory. A restore can remove their marker from the
