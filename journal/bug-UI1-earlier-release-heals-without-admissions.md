@@ -18,7 +18,8 @@ fix. With the real 0.3, the push to the retired server exited 0 before and exits
 **Second fix.** A clone that named the retired server could heal it before the restored server had the admission again. Now each step that finds a server retired
 gives it the stale flag and a copy of the admission. That copy counts until a later admission, so the server stays retired whatever the other one loses.
 `TestRetiredServerStaysOutOfServiceAfterTheOtherLosesTheAdmission` fails without it, and `TestServerThatIsAdmittedAgainStaysInServiceAfterTheOtherLosesTheAdmissions`
-checks that a `repair` ends it. It costs one more listing in each check of a lost server.
+checks that a `repair` ends it. With the real 0.2 and 0.3, a lab then still healed both servers. So the retired one also gets the healing block, and the check of each new
+epoch reads the copy (`TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealedWithoutTheAdmission`). That costs a clone one more listing in each epoch.
 
 **Still open.** If no step of 0.4 has reached the retired server between the replacement and the restore, neither of a clone's servers has a trace of the
 replacement. The replies are those of a history without one, in which the push must succeed. The expected failure is

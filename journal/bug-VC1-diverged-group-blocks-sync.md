@@ -16,4 +16,4 @@ a minute, also after `maintain`. Release 0.3 merged them.
 **Tests.** The three cases of `TestSyncMergesBranchesThatHaveDivergedTogether`, and `TestSyncOfADivergedGroupCommitsOnTheServerThatHasReceivedItsPart`,
 fail without the fix. `TestLabsThatPushOneGroupThroughRandomOutagesConverge` runs 12 seeds. Of the first 30, 10 failed before, and the first 300 pass.
 
-**Cost.** The first such sync runs a maintenance step. While one server is unreachable, the diverged branches can still be pushed only together.
+**Cost.** The first such sync runs a maintenance step, and took 21 to 22 s on local file servers. While one server is unreachable, the diverged branches can still be pushed only together.

@@ -35,20 +35,11 @@ func (s *Server) ReadPeerAdmissions(ctx context.Context) (Admissions, error) {
 }
 
 // IsRetired reports whether peer, the other server, has recorded the admission of another directory than the one at this
-// URL. If peer has lost that admission, the copy of RecordRetirement counts, unless a later one has followed.
+// URL, or RecordRetirement has.
 func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
 	admissions, err := peer.ReadPeerAdmissions(ctx)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", peer.URL, err)
-	}
-	names, replacementNames, err := s.listMarkersAndReplacements(ctx)
-	if err != nil {
-		return false, err
-	}
-	index := 1 - peer.getKnownIndex()
-	latestEpoch := max(findLatestEpoch(admissions), findLatestEpoch(selectAdmissions(names, index)))
-	if replacements := selectAdmissions(replacementNames, index); findLatestEpoch(replacements) > latestEpoch {
-		admissions = replacements
 	}
 	return s.isRetiredBy(ctx, admissions)
 }
@@ -67,24 +58,37 @@ func (s *Server) RecordRetirement(ctx context.Context, peer *Server) error {
 	for _, marker := range admissions {
 		names = append(names, replacementPrefix+marker.String())
 	}
-	if err := s.createEpochMarkers(ctx, names...); err != nil || s.IsStale() {
+	if err := s.createEpochMarkers(ctx, names...); err != nil {
 		return err
 	}
-	return s.SetStaleFlag(ctx)
+	if err := s.SetStaleFlag(ctx); err != nil {
+		return err
+	}
+	return s.blockEarlierHealing(ctx)
 }
 
 // isRetiredBy reports whether admissions are those of another directory. A restore can remove their marker from the
 // admitted directory, so it also suffices that the URL has led there: it is that of the admission, or this clone has seen
 // the marker at it.
+// The copy of RecordRetirement replaces admissions if it is later than those, and than this directory's own.
 func (s *Server) isRetiredBy(ctx context.Context, admissions Admissions) (bool, error) {
+	names, replacementNames, err := s.listMarkersAndReplacements(ctx)
+	if err != nil {
+		return false, err
+	}
+	for index := range 2 {
+		latestEpoch := max(findLatestEpoch(admissions), findLatestEpoch(selectAdmissions(names, index)))
+		if replacements := selectAdmissions(replacementNames, index); findLatestEpoch(replacements) > latestEpoch {
+			admissions = replacements
+		}
+	}
 	isKnown := func(m epochMarker) bool {
 		return m.urlDigest == s.getURLDigest() || slices.Contains(s.State.EpochMarkers, m.String())
 	}
 	if len(admissions) == 0 || slices.ContainsFunc(admissions, isKnown) {
 		return false, nil
 	}
-	names, err := s.listEpochMarkers(ctx)
-	return err == nil && !hasCommonMarker(admissions, parseEpochMarkers(names, admissions[0].index)), err
+	return !hasCommonMarker(admissions, parseEpochMarkers(names, admissions[0].index)), nil
 }
 
 var errRetired = errors.New("another directory has replaced it")

@@ -30,6 +30,21 @@ func TestRetiredServerStaysOutOfServiceAfterTheOtherLosesTheAdmission(t *testing
 	SaveNewCommit(t, lab, "after")
 }
 
+func TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealedWithoutTheAdmission(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab, backup := servers.CloneFrom(), servers.BackUp(0)
+	missed, _ := replaceSecondServer(servers, lab)
+	expectRetired(t, missed, lab)
+	if !isEarlierHealingBlocked(servers.Roots[1]) {
+		t.Error("an earlier release can heal the other server from the retired one")
+	}
+
+	servers.ReplaceDisk(0, backup)
+	repairAsEarlierRelease(servers, createEmptyClone(servers))
+	unaware := servers.CloneLazily()
+	PushPartially(t, unaware, "after")
+}
+
 func TestServerThatIsAdmittedAgainStaysInServiceAfterTheOtherLosesTheAdmissions(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab, backup := servers.CloneFrom(), servers.BackUp(0)
