@@ -128,7 +128,7 @@ func TestSyncOfADivergedGroupCommitsOnTheServerThatHasReceivedItsPart(t *testing
 
 // exceedMoveScanLength makes the record of the server at index longer than a push searches.
 func (f *sharedGroupFixture) exceedMoveScanLength(t *testing.T, index int) {
-	f.AppendEmptyEntries(index, 100_000) // more than a push searches
+	f.AppendEmptyEntries(index, 200_000)                                                // more than a push searches
 	MustReturn(f.labs[index].PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // it writes a checkpoint
 }
 

@@ -133,7 +133,7 @@ func TestPushWithoutTheServerThatHasAPushOfSeveralBranchesKeepsThemTogether(t *t
 func TestPushOfAnOwnBranchAfterAnOutageDoesNotSearchTheLengthRecord(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, servers *Remote) {
 		f := newPartialPushFixture(t, servers, 1, "left")
-		f.AppendEmptyEntries(0, 200_000) // more than a push searches
+		f.AppendEmptyEntries(0, 200_000)                                       // more than a push searches
 		_, _ = f.lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it writes a checkpoint on the first server
 		f.isDown[1].Store(false)
 		MustReturn(f.lab.Push(t.Context(), bkv.PushOptions{}))
