@@ -119,3 +119,25 @@ func TestDeletedLineThatWasMovedAndEditedConflicts(t *testing.T) {
 	failure := expectCleanMerge(t, &Rule{Strategy: Union}, "run 1 passed\nheat\ndry\n", "heat\ndry\n", "heat\ndry\nrun 7 passed\n", "heat\ndry\nrun 7 passed\n")
 	knownissue.ExpectFailure(t, "MR8", "without a conflict", failure)
 }
+
+func TestUnionLeavesNoClosingLineOfADeletedSection(t *testing.T) {
+	formatSections := func(sections ...string) (text string) {
+		for _, section := range sections {
+			name, lines, _ := strings.Cut(section, " ")
+			text += "## " + name + "\n```\n" + lines + "\n```\n"
+		}
+		return text
+	}
+	const first, kept, last = "s2 b = 2\nc = 1\nd = 2", "s4 a = 1\nb = 1\nc = 2\nd = 1", "s5 b = 2"
+	base, left, right := formatSections(first, "s3 a = 2\nd = 2", kept, last), formatSections(first, "s3 a = 2", last), formatSections(first, kept, last)
+	if merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, left, right); err == nil && merged != formatSections(first, last) {
+		t.Errorf("merged to %q", merged)
+	}
+}
+
+func TestUnionMergesAppendedBlocksWithDistinctNames(t *testing.T) {
+	const base, left, right = "a {\n  gain 1\n}\nb {\n  gain 2\n}\n", "c {\n  gain 3\n}\n", "d {\n  gain 4\n}\n"
+	if merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, base+left, base+right); merged != base+left+right {
+		t.Errorf("merged to %q, %v", merged, err)
+	}
+}

@@ -73,13 +73,21 @@ func (m *unionMerger) findRecordStarts(lines []string, candidateCount int) (_ fi
 			if strings.TrimSpace(start) == "" || isTried[start] {
 				continue
 			}
-			isTried[start] = true
+			if isTried[start] = true; !isUnindented(lines[index]) && hasOuterLine(lines[index:], kind.values[index:]) {
+				continue
+			}
 			if isRepeated, hasFields := m.findFields(lines, words, func(index int) bool { return kind.values[index] == start }); hasFields {
 				return fieldLayout{isStart: func(text string) bool { return kind.get(text) == start }, isRepeated: isRepeated}, true
 			}
 		}
 	}
 	return fieldLayout{}, false
+}
+
+// hasOuterLine reports whether an unindented line with a letter or digit precedes the second of lines whose kind is kinds[0].
+// An indented line of that kind is then a field of such outer lines, and no start.
+func hasOuterLine(lines, kinds []string) bool {
+	return slices.ContainsFunc(lines[:1+slices.Index(kinds[1:], kinds[0])], func(text string) bool { return isUnindented(text) && hasLetterOrDigit(text) })
 }
 
 // findFields returns fieldLayout.isRepeated for lines, whose leading words are words. hasFields is set if no start repeats,
