@@ -14,5 +14,6 @@ key or line (`ListReplacements`). A step counts as moving lines only if one of i
 **Test.** `TestWorkOfADailyMergeIsLinearInTheHeads` counts allocations, and fails without the fix. `TestFieldsOfAValueMergeLikeSeparateKeys` finds no
 lost edit in 1,500 histories. The testers' scripts were not rerun, since they no longer exist.
 
-**Cost.** Heads with different bases still take several times the work of heads with one base: 5 to 8 times in that test. Pairs remain where many heads
+**Cost.** Heads with different bases still take several times the work of heads with one base: 5 to 8 times in that test. With the real program, on a
+loaded machine, 100 labs took 1.5 and 2.8 s on two days, and 600 labs 17 and 16 s, against 0.5 and 2.7 s at most in 0.3, with the same hashes. Pairs remain where many heads
 replace each other's edits of one row, or each commits a move of lines.

@@ -83,9 +83,7 @@ Merges:
 - After ordinary outages, `--exclude` and `revert A..B` refused in three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
 - `union` conflicts on appended `Run N started`, `gain:`, `result:` records in 251 of 320 histories, as in 0.3.
-- A deleted line or positional row returns if the other side both moved and edited it.
-- In a table without a header, one side inserts a column and edits a value, and the other side's new row lands in the wrong column.
-- `prefer` cannot settle a conflict of equal edits. The comparison of numbers takes `1,1` and `1,10` for equal.
+- `prefer` cannot settle a conflict of equal edits.
 - The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
 
 Clones:
