@@ -336,9 +336,14 @@ func TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends(t *testing.T
 	MustSucceed(SwitchTo(t.Context(), lab, "experiment"))
 	commitVersions(t, lab, "later")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
+	operator := servers.CloneLazily() // it tracks head, and lacks the lost value
 	corruptVersion(servers, "lost", 0, 1)
 
 	acceptLoss(servers)
+	ExpectRevision(t, servers.CloneLazily(), "origin/main", parent)
+	operator = reopenClone(servers, operator)
+	ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+	MustReturn(operator.Fetch(t.Context(), bkv.FetchOptions{}))
 	ExpectRevision(t, servers.CloneLazily(), "origin/main", parent)
 	ExpectRevision(t, servers.CloneLazily(), "v1", head)
 }
