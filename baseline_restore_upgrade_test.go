@@ -32,6 +32,9 @@ func checkImportAfterRestore(t *testing.T, keepsTimes bool) error {
 	requireBirthTimes(t)
 	urls := mustInitRemote(t)
 	w := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
+	if keepsTimes { // the commits are dated after the copy, so only the file times reveal it
+		w.repository.options.GetTime = func() time.Time { return time.Now().Add(time.Hour) }
+	}
 	saveFile := func(content string) {
 		w.writeFile("gain", content)
 		w.importFiles(ImportOptions{Force: true})
