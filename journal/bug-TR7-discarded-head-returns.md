@@ -9,7 +9,6 @@
 **Fix.** That of TS7.
 
 **Test.** `TestBranchLeavesAnIncompleteHeadFromWhichAnotherBranchDescends`. The script passes.
-That test still passes if `IsDiscarded` always returns false, so it does not show this fix. `TestSyncDoesNotPushBackAnEarlierDiscardedHead` and
-`TestRepairDoesNotRestoreAnEarlierDiscardedHead` then fail.
+It fails if `IsDiscarded` always returns false, since a clone that tracks the discarded head repeats the command and fetches.
 
 **Tried.** Leaving the branch at such a head missed the earlier heads (TS7). The test required that, and now requires the move.

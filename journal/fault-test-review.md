@@ -143,3 +143,29 @@ have passed without a merged commit or a write, and now check that.
 The tests that were added outside the simulation passed 6 of 6 runs with `-cpu 2` on a loaded machine. Those that measure time use a simulated clock.
 The older `TestCloneFromARestoredServerCostsNoMore` failed once, on an unrelated mutant, and its message was not kept. It compares counts of requests on the real
 clock, where a read that takes 120 ms is hedged. It now runs without hedges.
+
+## From 60a365c to b8581cf
+
+Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
+the product. The other verdicts are by reading. This reviewer's own changes only add to three tests, and had no second reader.
+
+| test | change | verdict |
+|---|---|---|
+| sim `checkAcceptedLoss` | Follows chains of deltas in any order. | Right. Seed 3000000721881 is no loss by the product. At b68a56b, a separate search decoded records at every offset of every data file before the repair. The one missing object was already undecodable: three deltas lead from it to a destroyed record. |
+| sim `checkSalvage` | Models the commits of `--accept-loss`. | Right. The old model expected the parent's values. Each changed key now has one expected value. It does not require that every intact value is kept. |
+| sim `acceptReusedTags` | Accepts one exit 3 of a fetch. | Weaker, with need: the manual promises it. A saved tag, or any other line in the error, still fails. |
+| sim auditor | Takes a delta's base from a client. | Right. Every committed delta is still hashed, and a ref still needs the base on its server. |
+| sim `repairInClones` (89c88b9), and the tests of f50ad53 | The previous reviewer's changes. | Stricter. |
+| `TestCloneFromARestoredServerCostsNoMore` | Discounts retries. | Weaker, with need: a hedge depends on the real clock. The bytes must still be equal. |
+| Six tests with a partial tag (LIM7) | The second server fails after the comparison. | Needed, as the old fault now creates no tag. The assertions are the same. Caught: a tag on the second server alone. |
+| The tests of UP5 and TA6 | The limit on time or pieces must hold. | Stricter. Only the exit code is still an expected failure. |
+| The expected failure of TS5 | Reads the records instead of pushing. | Right. This release now refuses that push, which has its own test. The condition is a model of the earlier releases. |
+| `TestRestoredBackupOfRelease03UndoesNoRevert` | Shares its fixture with UW2. | Weaker: it passed without the check of file times. It now dates its commits after the copy, and catches that. |
+| `convertToRelease03` | Adds the store's ID. | Needed, as the result would depend on birth times. Three tests remove that ID. |
+| The tests of KB18, KB23, KB39, MR4, SM5, TN5, TW5 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. MR4's moved from the rule to the merge, which has the history. |
+| `gap_status_test.go` | Two more tests. | The existing one is unchanged. |
+| The test of TR7 | | It passed without its fix, since no clone had seen the discarded head. One now has. Caught: `IsDiscarded` always false. |
+| "sync of a child" (UG5) | | It passed without its fix, since the sync replaced the recorded head. A second branch now keeps that. Caught: a recorded head is trusted. |
+
+An import compares birth times with the clock (KB18). With an hour added to that comparison, only the test that waits for a later birth time fails
+among the scripts and the API's tests of files.
