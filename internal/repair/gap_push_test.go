@@ -23,16 +23,25 @@ func loseHeadOfLab(t *testing.T, servers *Remote, isLazy bool) *bkv.Repository {
 	pushVersions(t, servers.CloneFrom(), "first")
 	oldPaths, lab := listPackPaths(), servers.NewClone(t, isLazy)
 	pushVersions(t, lab, "lost")
+	pushCopyOfMain(t, lab) // a sync of main does not fetch that branch, so the lost commit stays a recorded head
 	lostPaths := slices.DeleteFunc(listPackPaths(), func(path string) bool { return slices.Contains(oldPaths, path) })
 	writer := servers.CloneFrom()
 	MustSucceed(writer.PutBytes(t.Context(), "note", []byte("text")))
 	MustReturn(writer.Commit(t.Context(), "Add a note"))
 	ExpectPush(t, writer, bkv.PushSaved, nil)
+	pushCopyOfMain(t, writer)
 	for _, path := range lostPaths {
 		MustSucceed(os.Remove(path))
 	}
 	acceptLoss(servers)
 	return reopenClone(servers, lab)
+}
+
+func pushCopyOfMain(t *testing.T, clone *bkv.Repository) {
+	MustSucceed(SwitchTo(t.Context(), clone, "copy", "main"))
+	MustReturn(clone.Merge(t.Context(), []string{"main"}, bkv.MergeOptions{}))
+	MustReturn(clone.Push(t.Context(), bkv.PushOptions{}))
+	MustReturn(clone.Switch(t.Context(), "main"))
 }
 
 func TestPushSendsTheLostCommitThatItsCloneHasSeenAsTheHead(t *testing.T) {
