@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -50,7 +51,7 @@ func TestOwnerIsKnownAfterAnOutage(t *testing.T) {
 func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 	for _, author := range []string{"lab/18", "lab/17"} {
 		t.Run("the second lab's author is "+author, func(t *testing.T) {
-			analyst := losePulledPush(t, author)
+			analyst := losePulledPush(t, author, nil)
 			MustReturn(analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*"}))
 			MustSucceed(revertLab(t, analyst, "lab/19"))
 			if err := revertLab(t, analyst, "lab/18"); !errors.Is(err, bkv.ErrInvalid) {
@@ -61,9 +62,13 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 }
 
 func TestExclusionRefusesACommitWhosePushIsLost(t *testing.T) {
-	for _, author := range []string{"lab/18", "lab/17"} {
-		t.Run("the second lab's author is "+author, func(t *testing.T) {
-			analyst := losePulledPush(t, author)
+	for name, afterRepair := range map[string]func(*bkv.Repository){
+		"push before the loss":  nil,
+		"push after the repair": func(lab *bkv.Repository) { SaveNewCommit(t, lab, "run") },
+		"sync after the repair": func(lab *bkv.Repository) { MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			analyst := losePulledPush(t, "lab/18", afterRepair)
 			options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
 			if _, err := analyst.Pull(t.Context(), options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
 				t.Fatalf("the pull returned %v, expected ErrInvalid that names lab/18", err)
@@ -77,8 +82,38 @@ func TestExclusionRefusesACommitWhosePushIsLost(t *testing.T) {
 	}
 }
 
+func TestKnownIssueExclusionMergesALostPushOfASharedAuthor(t *testing.T) {
+	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
+	analyst := losePulledPush(t, "lab/17", nil)
+	_, err := analyst.Pull(t.Context(), options)
+	if errors.Is(err, bkv.ErrInvalid) {
+		err = nil
+	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
+		err = errors.New("the commit of lab/17 was merged")
+	}
+	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
+}
+
+func TestExclusionAfterAReplacementAcceptsLabsWithOneAuthor(t *testing.T) {
+	servers := StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	for _, branch := range []string{"lab/17", "lab/18"} {
+		lab := cloneLab(t, servers, branch)
+		GetOptions(lab).Author = "shared"
+		SaveNewCommit(t, lab, branch)
+	}
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	MustReturn(analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}))
+	if values := ReadAllValues(t, analyst, "HEAD"); values["lab/17/0"] != "" || values["lab/18/0"] == "" {
+		t.Errorf("merged %q, expected only the commit of lab/18", slices.Sorted(maps.Keys(values)))
+	}
+}
+
 // losePulledPush loses a push of lab/17 that lab/18, with author, has pulled. It returns an analyst's clone.
-func losePulledPush(t *testing.T, author string) *bkv.Repository {
+// lab/18 pushes before the loss if afterRepair is nil.
+func losePulledPush(t *testing.T, author string, afterRepair func(lab18 *bkv.Repository)) *bkv.Repository {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
@@ -90,9 +125,14 @@ func losePulledPush(t *testing.T, author string) *bkv.Repository {
 	PushPartially(t, lab17, "calibration")
 	servers.Servers[0].IsDown.Store(false)
 	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
-	SaveNewCommit(t, lab18, "run")
+	if afterRepair == nil {
+		SaveNewCommit(t, lab18, "run")
+	}
 	servers.ReplaceDisk(1, "")
 	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	if afterRepair != nil {
+		afterRepair(lab18)
+	}
 	return analyst
 }
 

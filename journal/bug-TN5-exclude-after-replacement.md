@@ -1,4 +1,4 @@
-# TN5: `--exclude` mistakes the owner after an outage and a replacement
+# TN5: `--exclude` mistakes the owner after an outage and a replacement (open in part)
 
 **Found by** the second tester of the merge fixes.
 
@@ -16,12 +16,14 @@ the push without a trace. `TestRevertedRangesHaveOnlyTheirOwnersCommits` generat
 undid another lab's commit.
 
 In the tester's third variant, lab 17's unsaved push is lost and never repeated, so `origin/lab/17` does not contain the commit, and no record links
-the two. Once a clone has seen a loss, `--exclude` therefore reads the owners of all commits that it would add, and exits 2 if one is unknown
-(`checkLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expected failure.
+the two. Once a clone has seen a loss, `--exclude` therefore exits 2 for a commit whose author pushes an excluded branch, and no other that contains
+it (`checkLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expected failure.
 
-**Cost.** For a commit from before a loss whose author pushes several branches, `revert A..B` needs `--mainline`, and `--exclude` must leave out or
-first merge the branches that contain it. After both servers have been replaced, that applies to each such commit. After any loss, `merge --exclude`
-reads the reflog, and offline waits for the retry timeout.
+**Cost.** For a commit from before a loss whose author pushes several branches, `revert A..B` needs `--mainline`. After both servers have been
+replaced, so does one that another branch contains. After any loss, `merge --exclude` reads the reflog, and offline waits for the retry timeout.
 
-**Limit.** While a server is unreachable, or after a loss that only an earlier release has repaired, `--exclude` covers just the commits that the
-fetched branch contains. Refusing would block every exclusion during an outage.
+**What stays open.** The author proves nothing if the labs share one (`TestKnownIssueExclusionMergesALostPushOfASharedAuthor`), or commit and push under
+different ones. The check is also skipped offline, and until 0.4 has repaired the loss. The advice after a conflict does not include it.
+
+**What failed.** Refusing every commit with an unknown owner blocked all exclusions of such labs after an ordinary replacement
+([WG2](bug-WG2-exclusion-refused-after-a-replacement.md)), and missed a push after the repair ([WG5](bug-WG5-lost-push-arrives-after-the-repair.md)).
