@@ -15,6 +15,7 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
@@ -167,7 +168,10 @@ type transfer struct {
 }
 
 func (r *Repository) newTracker(session *mirror.Session, remoteName string) *tracking.Session {
-	return &tracking.Session{Servers: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn}
+	return &tracking.Session{
+		Servers: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn,
+		RestoreFoundCommits: repair.RestoreFoundCommits,
+	}
 }
 
 // lockRemote waits until the other transfers with the named remote have ended.

@@ -6,24 +6,22 @@
 
 **Cause.** The closure check of a commit compares its tree with those of its parents, so it needs their nodes.
 
-**Fix.** The push sends such a parent again, if its clone has every object that the parent adds.
+**Fix.** The push sends such a parent again, if its clone has every object that the parent adds. That missed lazy clones, and nodes that the parent
+has inherited. So an upload also records each lost node and chunk list that its comparison reads, and reads it back from the server.
 
-**Test.** `TestPushOnTopOfALostTreeNodeSendsItsCommit` fails without the fix.
+- Without the chunk list, it sends the new value whole.
+- Without the node, it restores the lost and incomplete commits from the clone and the servers, and pushes again. If the node is still lost, it exits 8.
 
-**Cost.** Each push of a child of that commit sends it again.
+Sending the node alone was rejected: it can lead to lost values that no list names, and every full clone would then fail.
 
-**Open.** A lazy clone that has the node, but not all values of that parent, sends nothing more. `repair` in that clone ends the problem
-(`TestKnownIssuePushOfALazyCloneNeedsALostTreeNode`).
-A full clone has the same problem if its commit replaces a lost node that the parent has only inherited
-(`TestKnownIssuePushReplacesAnInheritedLostTreeNode`). No fix was tried. One is to send every lost node that the comparison with the parents reads.
+A repair made the same mistake. In a lazy clone with only a lost node or commit object, it took an accepted commit for one that must be restored, and
+reported a new loss. Its closure check now ignores the clone's copies of lost objects, and requires a restoration only if that would pass the check.
 
-**Leads.** 300 random histories ran on the real programs: two servers, two full and two lazy clones, a lost value, node, commit or pack,
-`--accept-loss` in an empty clone, 13 more steps and a replacement. Every `--accept-loss` exited 0 within its limit of 40 s, and no lab read a wrong value of its own keys.
-10 histories failed:
+**Test.** `TestPushOnTopOfALostTreeNodeSendsItsCommit`, `TestPushOfALazyCloneRestoresALostTreeNode`, `TestPushReplacesAnInheritedLostTreeNode`,
+`TestLazyCloneWithALostChunkListReplacesItsValue` and `TestPushOnALostTreeNodeThatHidesALostValueIsRefused`. The simulation now also destroys runs of
+records, lets the labs continue their earlier branches, and then verifies the remote and replaces a server.
 
-- In 4, `verify` had a new problem after later pushes, which looks like this bug.
-- In 2 more, with a lost node, the replacement stayed out of service. The cause was not examined.
-- In 3, the `sync` of a lazy clone exited 8 for a missing object. Two of those clones had a head under `kept/`.
-- In 1, after the loss of a pack, the local `verify` of a new full clone reported two missing objects.
+**Cost.** Such a push runs twice, and a lazy clone downloads what the restored commits add. A push that used to exit 0 and leave a problem can exit 8.
 
-`log --key` exits 8 at a gap, as any comparison with a lost commit does.
+**Limits.** A push of an earlier release still leaves the problem, until `repair` runs in its clone. `log --key` exits 8 at a gap, as any comparison with
+a lost commit does. Of 300 random histories on the real programs before this fix, 10 failed, and they were not run again.

@@ -40,13 +40,11 @@ func DownloadRestored(ctx context.Context, session *mirror.Session, heads ...obj
 	if err != nil {
 		return err
 	}
-	var gaps, objects, incomplete []object.Hash
+	var gaps, incomplete []object.Hash
 	for _, entry := range entries {
 		switch {
 		case entry.IsGap() && !entry.IsLocal:
 			gaps = append(gaps, entry.Object)
-		case entry.Commit.IsZero() && !entry.IsGap():
-			objects = append(objects, entry.Object)
 		case entry.Object.IsZero() && entry.Ref == "" && local.Graph.Contains(entry.Commit):
 			incomplete = append(incomplete, entry.Commit)
 		}
@@ -55,7 +53,7 @@ func DownloadRestored(ctx context.Context, session *mirror.Session, heads ...obj
 		return err
 	}
 	if !local.IsLazy {
-		if err := downloader.Prefetch(ctx, objects); err != nil && !remote.IsUnavailable(err) {
+		if err := downloader.Prefetch(ctx, downloader.losses.ListLostObjects()); err != nil && !remote.IsUnavailable(err) {
 			return err
 		}
 		for _, commit := range incomplete { // a restored node or chunk list leads to further objects

@@ -204,6 +204,30 @@ func (s *Set) IsEmpty() bool { return s.CountEntries() == 0 }
 // IsLost reports whether the loss of the object hash has been accepted. A copy of it may have been found since.
 func (s *Set) IsLost(hash object.Hash) bool { return s.Contains(Entry{Object: hash}) }
 
+// ListLostObjects returns the objects for which IsLost returns true, in the order of their addition.
+func (s *Set) ListLostObjects() (hashes []object.Hash) {
+	entries, _ := s.ListEntries() // IsLost then finds none either
+	for _, entry := range entries {
+		if entry.Commit.IsZero() && !entry.IsGap() {
+			hashes = append(hashes, entry.Object)
+		}
+	}
+	return hashes
+}
+
+// ListIncompleteCommits returns the gaps, and the commits that are stored without their lost objects.
+func (s *Set) ListIncompleteCommits() (commits []object.Hash) {
+	entries, _ := s.ListEntries() // IsIncomplete then finds none either
+	for _, entry := range entries {
+		if entry.IsGap() {
+			commits = append(commits, entry.Object)
+		} else if entry.Object.IsZero() && entry.Ref == "" {
+			commits = append(commits, entry.Commit)
+		}
+	}
+	return commits
+}
+
 // IsIncomplete reports whether commit is lost, or is stored without its lost objects.
 func (s *Set) IsIncomplete(commit object.Hash) bool {
 	return s.IsLost(commit) || s.Contains(Entry{Commit: commit})

@@ -28,7 +28,7 @@ func newReadBack(session *mirror.Session, m *mirror.Member, heads []remote.Head)
 
 // completeUnsavedCommits is the last check before exit code 0, once every server of session has heads. Earlier sessions
 // may have uploaded some of their commits without saving them, and any byte may have changed since. It reads those back
-// from each server, sends what is unreadable, and makes a server unusable if that fails.
+// from each server, sends what is unreadable, and makes a server unusable if that fails. It also calls restoreFoundValues.
 func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads []remote.Head) {
 	unsaved := map[*mirror.Member][]remote.UnsavedRange{}
 	for _, m := range session.Members {
@@ -47,7 +47,11 @@ func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads 
 		for _, next := range append(earlier, unsaved[m]...) {
 			ranges = append(ranges, next.CommitRange)
 		}
-		err := newReadBack(session, m, heads).CompleteCommits(ctx, ranges)
+		readBack := newReadBack(session, m, heads)
+		err := readBack.CompleteCommits(ctx, ranges)
+		if err == nil {
+			err = restoreFoundValues(ctx, readBack)
+		}
 		if errors.Is(err, remote.ErrPackSealed) {
 			return errLostDuringPush
 		}

@@ -119,6 +119,12 @@ func newCopyPlan(ctx context.Context, target *replica, roots []reference) (*copy
 		isListed[next.Commit] = true
 		return wasListed || p.nodes[next.Commit] != nil
 	})
+	if len(p.unavailable) > 0 {
+		// A label has only a prefix, and every client rebuilds such a commit once the servers have its lost objects again.
+		for _, hash := range target.step.lossList.ListIncompleteCommits() {
+			hashes[remote.GetCommitID(hash)] = hash
+		}
+	}
 	for index := range p.unavailable {
 		p.unavailable[index].hash = hashes[p.unavailable[index].Commit]
 	}

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -10,28 +9,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
-
-func TestKnownIssuePushOfALazyCloneNeedsALostTreeNode(t *testing.T) {
-	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
-	commits := pushVersions(t, servers.CloneFrom(), "first", "incomplete")
-	lab := servers.CloneLazily()
-	MustSucceed(SwitchTo(ctx, lab, "lab"))
-	CommitKey(t, lab, "later", "value") // this downloads the root node, but no value
-	lab = loseRootNode(t, servers, lab, commits["incomplete"])
-	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-
-	expectProblemOfLostNode(t, servers)
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	expectIdleRepair(servers)
-}
-
-func expectProblemOfLostNode(t *testing.T, servers *Remote) {
-	var failure error
-	if problems := listUnacceptedProblems(servers); len(problems) > 0 {
-		failure = fmt.Errorf("the remote has the problems %+v", problems)
-	}
-	knownissue.ExpectFailure(t, "UG20", "missing object", failure)
-}
 
 // loseInheritedLeaf accepts the loss of a leaf that the head has from its parent. It returns a full clone that has the leaf.
 func loseInheritedLeaf(t *testing.T, servers *Remote) *bkv.Repository {
@@ -45,7 +22,7 @@ func loseInheritedLeaf(t *testing.T, servers *Remote) *bkv.Repository {
 		}
 		return nil
 	}))
-	corruptObject(servers, nodes[len(nodes)/2], 0) // a leaf that the later commit keeps
+	corruptObject(servers, nodes[len(nodes)/2], []int{0, 1}[:len(servers.URLs)]...) // a leaf that the later commit keeps
 	acceptLoss(servers)
 	return reopenClone(servers, writer)
 }
@@ -62,14 +39,6 @@ func overwriteArchive(t *testing.T, lab *bkv.Repository) error {
 		_, err = lab.Commit(ctx, "Write every key again")
 	}
 	return err
-}
-
-func TestKnownIssuePushReplacesAnInheritedLostTreeNode(t *testing.T) {
-	servers := StartWithSmallPacks(t, 1)
-	lab := loseInheritedLeaf(t, servers)
-	MustSucceed(overwriteArchive(t, lab))
-	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
-	expectProblemOfLostNode(t, servers)
 }
 
 func TestKnownIssueKeyInALostTreeNodeCannotBeWritten(t *testing.T) {

@@ -151,13 +151,18 @@ func (h *headSelector) listUploadedObjects(commit *inventoryCommit) (hashes []ob
 	return hashes
 }
 
-// listLostObjects returns the objects without a copy that commit adds. For a lost commit, it returns those of its uploads,
-// except for the parents of other commits, which would otherwise pass the closure check without a gap.
+// listLostObjects returns the objects without a copy that commit adds. For a lost commit, it returns listLostUploadedObjects.
 func (h *headSelector) listLostObjects(ctx context.Context, commit *inventoryCommit) ([]object.Hash, error) {
 	if !commit.isLost() {
 		added, err := h.readAddedObjects(ctx, commit)
 		return added.lost, err
 	}
+	return h.listLostUploadedObjects(ctx, commit)
+}
+
+// listLostUploadedObjects returns the objects without a copy in the uploads of commit that no earlier call has returned, except
+// for the parents of other commits, which would otherwise pass the closure check without a gap.
+func (h *headSelector) listLostUploadedObjects(ctx context.Context, commit *inventoryCommit) ([]object.Hash, error) {
 	var hashes []object.Hash
 	for _, upload := range commit.uploads {
 		for _, key := range upload.listSlices() {

@@ -61,6 +61,9 @@ func (r *replica) checkLargeUpload(ctx context.Context, check *closure.Check, pa
 	if err != nil {
 		return false, err
 	}
+	if r.step.mode == foundCommitsMode && slices.ContainsFunc(check.Commits, r.step.lossList.IsIncomplete) {
+		isValid = false // the upload may have passed in a clone that could not restore its commit
+	}
 	if epoch := r.summary.Position.Epoch; !isValid || c.cursor.Epoch != epoch {
 		c.cursor = checkCursor{Epoch: epoch}
 	}

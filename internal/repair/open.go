@@ -68,7 +68,8 @@ func (s *step) openReplicas(ctx context.Context) error {
 	if len(s.replicas) == 2 {
 		s.replicas[0].peer, s.replicas[1].peer = s.replicas[1], s.replicas[0]
 	}
-	s.metadata, s.acceptedLosses = newMetadataReader(s.local.Store, s.replicas), nil
+	// The closure check must give the same result in every clone. A lost tree node can hide objects whose loss nobody has listed.
+	s.metadata, s.acceptedLosses = newMetadataReader(filteredReader{s.local.Store, s.local.Graph.GetLosses().IsLost}, s.replicas), nil
 	// Set the peer stale flag on the intact server. A push that reached only the lost disk can then no longer end as
 	// saved, so the intact server's heads, read after this entry, include every saved head.
 	for _, r := range s.replicas {

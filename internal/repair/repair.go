@@ -41,9 +41,10 @@ const (
 	Quick
 	// Start only admits an empty server, and leaves the copying to maintenance.
 	Start
-	// maintenanceMode is the mode of RunStep, and upgradeMode that of Upgrade.
+	// maintenanceMode is the mode of RunStep, upgradeMode that of Upgrade, and foundCommitsMode that of RestoreFoundCommits.
 	maintenanceMode
 	upgradeMode
+	foundCommitsMode
 )
 
 // isCommand reports whether an administrator has requested the repair.
@@ -98,17 +99,21 @@ func (r *Result) getReport(url string) *ServerRepair {
 func RunStep(
 	ctx context.Context, session *mirror.Session, tracked []remote.Head, duration time.Duration,
 ) (hasMore bool, err error) {
-	defer beginRepair(session)()
-	for _, server := range session.ListServers() {
-		server.RefuseEmptyDirectory(true)
-		defer server.RefuseEmptyDirectory(false)
-	}
-	s := newStep(session, maintenanceMode, tracked, duration)
-	err = s.runWithRestarts(ctx)
+	err = runUnattended(ctx, newStep(session, maintenanceMode, tracked, duration))
 	if errors.Is(err, errStepTimeout) {
 		return true, nil
 	}
 	return false, err
+}
+
+// runUnattended runs s, which no administrator has requested.
+func runUnattended(ctx context.Context, s *step) error {
+	defer beginRepair(s.session)()
+	for _, server := range s.session.ListServers() {
+		server.RefuseEmptyDirectory(true)
+		defer server.RefuseEmptyDirectory(false)
+	}
+	return s.runWithRestarts(ctx)
 }
 
 // Run is the repair command: a step without a time limit, which also admits an empty directory, starts an

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
@@ -37,6 +38,37 @@ func (w *world) checkClonesAfterAcceptedLoss(labs []*client, intact []object.Has
 		c.isLazy = isLazy
 		w.runCommand(c, "clone, read, verify", readCommits(intact), verifyClone)
 	}
+}
+
+// checkWorkOnIncompleteCommits lets labs continue the branches that they had before the loss. That may fail for a lost object,
+// but must give the remote no further problem, also for a new full clone and for the replacement of a server.
+func (w *world) checkWorkOnIncompleteCommits(labs []*client, intact []object.Hash) {
+	for _, c := range labs {
+		steps := []step{switchTo(drawElement(w, sharedBranch, c.branch)), w.commitKeys(drawElement(w, 1, 6)), syncBranch}
+		err := w.waitForExit(w.startCommand(c, "commit, sync", steps...)).err
+		w.countEvent(fmt.Sprintf("recovery: earlier branch synced after an accepted loss (failed: %t)", err != nil))
+		if w.drawBool(0.3) {
+			w.runCommand(c, "maintain", runCompleteUpkeep)
+		}
+	}
+	w.runUntilIdle()
+	operator := w.addClone(true)
+	w.runCommand(operator, "verify, status", requireOnlyAcceptedLosses, requireHealthyRemote)
+	if len(w.servers) == 2 {
+		s := drawElement(w, w.servers...)
+		w.restoreServer(s, newDisk())
+		w.stopFaults()
+		w.runCommand(operator, "repair, verify", repairRemote(true), requireOnlyAcceptedLosses)
+	}
+	w.runCommand(w.addClient(), "clone, read, verify", readCommits(intact), verifyClone)
+}
+
+func requireOnlyAcceptedLosses(p *process, r *bkv.Repository) error {
+	result, err := r.VerifyRemote(p.ctx, "", bkv.VerifyRemoteOptions{})
+	if err != nil && !strings.Contains(err.Error(), "the only problems are accepted losses") {
+		return fmt.Errorf("%w: %+v", err, result.Problems)
+	}
+	return nil
 }
 
 // readCommits reads every value of commits.

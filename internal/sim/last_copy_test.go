@@ -40,7 +40,9 @@ func runLastCopySchedule(w *world) {
 	if w.drawBool(0.4) {
 		w.checkLostRecordEnd(operator, recordLength)
 	} else {
-		w.checkClonesAfterAcceptedLoss(labs, w.checkAcceptedLoss(operator))
+		intact := w.checkAcceptedLoss(operator)
+		w.checkClonesAfterAcceptedLoss(labs, intact)
+		w.checkWorkOnIncompleteCommits(labs, intact)
 	}
 }
 
@@ -124,6 +126,12 @@ func (w *world) checkAcceptedLoss(operator *client) (intact []object.Hash) {
 	isLost := map[object.Hash]bool{}
 	for range 1 + w.random.IntN(3) {
 		isLost[drawElement(w, records...).Hash] = true
+	}
+	if w.drawBool(0.3) { // as the loss of a pack does
+		start := w.random.IntN(len(records))
+		for _, stored := range records[start:min(start+2+w.random.IntN(10), len(records))] {
+			isLost[stored.Hash] = true
+		}
 	}
 	var saved []disk
 	for _, s := range w.servers {

@@ -25,7 +25,7 @@ func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, 
 	}
 	request.Tracked = listTrackingHeads(state, s.RemoteName)
 	keepDroppedHeads := s.watchSavedHeads(request.Tracked)
-	result, err := push.Run(ctx, s.Servers, request)
+	result, err := s.runPush(ctx, request)
 	keepDroppedHeads()
 	err = s.explainDiscardedHeads(ctx, request.Heads, err)
 	if result.Status == push.Refused || result.Status == push.Unknown {

@@ -18,6 +18,8 @@ type Session struct {
 	Store      *lazy.Store
 	// Warn receives the problems that do not make an operation fail.
 	Warn func(message string)
+	// RestoreFoundCommits is repair.RestoreFoundCommits.
+	RestoreFoundCommits func(context.Context, *mirror.Session) error
 }
 
 // trackingChanges collects the changes that a fetch or a push makes to the tracking refs.

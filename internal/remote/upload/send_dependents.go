@@ -126,20 +126,25 @@ func (q *dependentQueue) checkPaths(ctx context.Context, commits []object.Hash) 
 }
 
 // listUnreadable is objectCheck.listUnreadable. It waits for the permit unless hashes is empty.
-func (s *sender) listUnreadable(ctx context.Context, hashes []object.Hash) (_ []object.Hash, err error) {
+func (s *sender) listUnreadable(ctx context.Context, hashes []object.Hash) ([]object.Hash, error) {
 	if len(hashes) == 0 {
 		return nil, nil
 	}
-	if s.check == nil {
-		err = s.upload.runWithSession(ctx, func() (err error) {
-			s.check, err = s.readBack.newObjectCheck(ctx, s.upload.runWithSession)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	if err := s.ensureCheck(ctx); err != nil {
+		return nil, err
 	}
 	return s.check.listUnreadable(ctx, sliceutil.RemoveDuplicates(hashes), nil)
+}
+
+// ensureCheck sets s.check if that is nil.
+func (s *sender) ensureCheck(ctx context.Context) error {
+	if s.check != nil {
+		return nil
+	}
+	return s.upload.runWithSession(ctx, func() (err error) {
+		s.check, err = s.readBack.newObjectCheck(ctx, s.upload.runWithSession)
+		return err
+	})
 }
 
 // coveredSet holds objects that the server can return once the transfer is committed. It forgets them at maxSentCount.

@@ -40,7 +40,7 @@ func (s *sender) startCount(ctx context.Context, steps []*planStep) (stop func()
 		covered := coveredSet{}
 		for _, step := range steps {
 			// The upload makes the same walk, and reports any error.
-			_ = s.walkUnsent(ctx, step.commits, map[int32]bool{}, s.newReuseSelector(), covered, func(next unsentObject) error {
+			_ = s.walkUnsent(ctx, u.local.Reader, step.commits, map[int32]bool{}, s.newReuseSelector(), covered, func(next unsentObject) error {
 				if next.deltaRecord != nil || !next.required.IsZero() {
 					report(int64(len(next.deltaRecord)))
 				} else if size, err := store.GetRecordSize(next.hash); err == nil { // a lazy clone may lack the object
