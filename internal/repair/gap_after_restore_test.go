@@ -33,3 +33,26 @@ func TestSyncAfterARestoreAndTheAcceptedLossOfAnotherBranchsAncestor(t *testing.
 		t.Error(err)
 	}
 }
+
+func TestAcceptLossKeepsSavedCommitsAfterTheRepairOfARestoredPair(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
+	writer := servers.CloneFrom()
+	pushVersions(t, writer, "first")
+	restoreBackups := servers.TakeBackups()
+	CommitKey(t, writer, "scratch", getVersion("lost"))
+	ExpectPush(t, writer, bkv.PushSaved, nil)
+	lab := servers.CloneLazily()
+	commits := pushVersions(t, lab, "second", "third")
+	MustReturn(lab.CreateTag(ctx, "release", commits["second"].String()))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	restoreBackups()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+
+	lab = reopenClone(servers, lab)
+	ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: true}, nil)
+	reader := servers.CloneFrom()
+	ExpectRevision(t, reader, "main", commits["third"])
+	ExpectRevision(t, reader, "release", commits["second"])
+	expectIdleRepair(servers)
+}

@@ -62,7 +62,8 @@ func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) 
 		if err != nil {
 			return nil, err
 		}
-		h.omitsIncomplete = h.omitsIncomplete || hasAllSaved
+		// A saved head that every server lacks shows that each has lost data, even if a repair has returned it to service.
+		h.omitsIncomplete = h.omitsIncomplete || (hasAllSaved && len(earlierHeads) == 0)
 	}
 	ancestors, err := h.listInferredAncestors(ctx, heads)
 	for index := 0; err == nil && h.omitsIncomplete && index < len(ancestors); index++ {
