@@ -56,3 +56,31 @@ func TestAcceptLossKeepsSavedCommitsAfterTheRepairOfARestoredPair(t *testing.T) 
 	ExpectRevision(t, reader, "release", commits["second"])
 	expectIdleRepair(servers)
 }
+
+func TestRefsThatNoServerHasGetACommitWithoutKeys(t *testing.T) {
+	ForEachServerCount(t, func(t *testing.T, servers *Remote) {
+		ctx, writer := t.Context(), servers.CloneFrom()
+		commit := pushVersions(t, writer, "lost")["lost"]
+		MustReturn(writer.CreateTag(ctx, "release", commit.String()))
+		MustReturn(writer.Push(ctx, bkv.PushOptions{Tags: true}))
+		operator := servers.CloneLazily()
+		for index := range servers.URLs {
+			servers.ReplaceDisk(index, "")
+		}
+		operator = reopenClone(servers, operator)
+		ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+		ExpectRepair(t, operator, bkv.RepairOptions{AcceptLoss: true}, nil)
+
+		for _, reader := range cloneEachServer(servers) {
+			for _, revision := range []string{"origin/main", "release"} {
+				if _, err := reader.Resolve(ctx, revision); err != nil {
+					t.Errorf("Resolve(%q) = %v, expected a commit", revision, err)
+				} else if values := ReadAllValues(t, reader, revision); len(values) > 0 {
+					t.Errorf("%s has %d keys, expected none", revision, len(values))
+				}
+			}
+		}
+		MustReturn(writer.Fetch(ctx, bkv.FetchOptions{}))
+		ExpectValue(t, servers.CloneFrom(), commit.String(), "scratch", getVersion("lost"))
+	})
+}
