@@ -101,7 +101,7 @@ func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest
 		isListed[hash] = true
 	}
 	for _, hash := range commits {
-		commit, err := r.loadCommit(ctx, hash)
+		commit, err := r.loadCommitOrGap(ctx, hash)
 		if err == nil && commit.Time.IsZero() {
 			if slices.ContainsFunc(commit.Parents, func(parent Hash) bool { return isListed[parent] }) {
 				continue
@@ -118,6 +118,14 @@ func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest
 	return oldest, nil
 }
 
+// loadCommitOrGap is loadCommit. For a commit whose loss has been accepted, it returns no time, and its known ancestors as parents.
+func (r *Repository) loadCommitOrGap(ctx context.Context, hash Hash) (Commit, error) {
+	if gap, isGap := r.graph.GetLosses().FindGap(hash); isGap {
+		return Commit{Hash: hash, Parents: gap.Ancestors}, nil
+	}
+	return r.loadCommit(ctx, hash)
+}
+
 // findNewestTime returns the latest time among parents. For a merge, which has no time, it uses that merge's parents.
 func (r *Repository) findNewestTime(ctx context.Context, parents []Hash) (time.Time, error) {
 	newest, isVisited := unknownCommitTime, map[Hash]bool{}
@@ -126,7 +134,7 @@ func (r *Repository) findNewestTime(ctx context.Context, parents []Hash) (time.T
 			continue
 		}
 		isVisited[queue[0]] = true
-		switch commit, err := r.loadCommit(ctx, queue[0]); {
+		switch commit, err := r.loadCommitOrGap(ctx, queue[0]); {
 		case err != nil && !errors.Is(err, object.ErrMissing):
 			return newest, err
 		case commit.Time.IsZero():

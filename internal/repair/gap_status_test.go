@@ -90,3 +90,18 @@ func TestRestoringOneDiscardedCommitMakesNoOtherOneNeeded(t *testing.T) {
 		t.Errorf("hasReportedLoss = %t, expected maintenance to restore a commit without reporting a loss", hasReportedLoss.Load())
 	}
 }
+
+func TestStatusOfAnUnsavedHistoryCrossesAGap(t *testing.T) {
+	ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
+		ctx, servers := t.Context(), StartWithSmallPacks(t, 2)
+		writer := servers.CloneFrom()
+		corruptObject(servers, pushVersions(t, writer, "first", "lost", "third")["lost"], 0, 1)
+		acceptLoss(servers)
+		lab := servers.NewClone(t, isLazy)
+		oldest := CollectItems(lab.Log(ctx, "main"))[1].Time
+		MustSucceed(lab.AddRemote(ctx, "other", t.TempDir()))
+		if status, err := lab.GetStatus(ctx, "other"); err != nil || status.IsSaved || !status.OldestUnsavedAt.Equal(oldest) {
+			t.Errorf("status = %+v, %v; expected an unsaved history since %v", status.SaveStatus, err, oldest)
+		}
+	})
+}
