@@ -35,6 +35,10 @@ type UnsavedRange struct {
 	HasSiblings bool `json:",omitzero"`
 	// IsNew is set if this session has uploaded all of the range.
 	IsNew bool `json:"-"`
+	// SavedHeads are commits of the range that pushes of other refs have saved, with their ancestors.
+	SavedHeads []object.Hash `json:",omitempty"`
+	// wholeHead is set in a part of a stored range, to the Head of that range.
+	wholeHead object.Hash
 }
 
 // AddUnsavedRange adds the commits of a push of the ref name to m.UnsavedCommits. Consecutive pushes share an element.
@@ -71,18 +75,73 @@ func (m *ServerState) HasPushedAlone(name string, base, head object.Hash) bool {
 	})
 }
 
-// ListUnsavedRangesOf returns the elements of m.UnsavedCommits whose heads are among commits or their ancestors.
-func (m *ServerState) ListUnsavedRangesOf(ctx context.Context, local Local, commits []object.Hash) ([]UnsavedRange, error) {
+// ListWholeUnsavedRangesOf returns the elements of m.UnsavedCommits whose heads are among commits or their ancestors.
+func (m *ServerState) ListWholeUnsavedRangesOf(ctx context.Context, local Local, commits []object.Hash) ([]UnsavedRange, error) {
 	return selectAncestors(ctx, local, m.UnsavedCommits, func(r UnsavedRange) object.Hash { return r.Head }, commits)
 }
 
-// DeleteUnsavedRanges deletes the elements of m.UnsavedCommits that have the head of one of ranges.
+// ListUnsavedRangesOf is ListWholeUnsavedRangesOf, with the parts of the other elements that are in the history of commits.
+func (m *ServerState) ListUnsavedRangesOf(ctx context.Context, local Local, commits []object.Hash) ([]UnsavedRange, error) {
+	ranges, err := m.ListWholeUnsavedRangesOf(ctx, local, commits)
+	if err != nil {
+		return nil, err
+	}
+	isWhole := map[object.Hash]bool{}
+	for _, whole := range ranges {
+		isWhole[whole.Head] = true
+	}
+	for _, stored := range m.UnsavedCommits {
+		if !isWhole[stored.Head] && stored.Bases != nil && local.HasHistory(stored.Head) {
+			parts, err := stored.listSharedParts(ctx, local, commits)
+			if err != nil {
+				return nil, err
+			}
+			ranges = append(ranges, parts...)
+		}
+	}
+	return ranges, nil
+}
+
+// listSharedParts returns ranges that cover those commits of r that are in the history of commits, and not in that of r.SavedHeads.
+func (r UnsavedRange) listSharedParts(ctx context.Context, local Local, commits []object.Hash) (parts []UnsavedRange, err error) {
+	r.Bases = append(slices.Clip(r.Bases), r.SavedHeads...)
+	shared, err := r.ListCommits(ctx, local)
+	if err == nil {
+		shared, err = selectAncestors(ctx, local, shared, func(commit object.Hash) object.Hash { return commit }, commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isParent := map[object.Hash]bool{}
+	for _, hash := range shared {
+		commit, err := object.ReadCommit(ctx, local.Store, hash)
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range commit.Parents {
+			isParent[parent] = true
+		}
+	}
+	for _, hash := range shared {
+		if !isParent[hash] {
+			parts = append(parts, UnsavedRange{CommitRange: CommitRange{Head: hash, Bases: r.Bases}, Name: r.Name, IsNew: r.IsNew, wholeHead: r.Head})
+		}
+	}
+	return parts, nil
+}
+
+// DeleteUnsavedRanges deletes the elements of m.UnsavedCommits that have the head of one of ranges. It adds the head of a part to
+// the SavedHeads of its element.
 func (m *ServerState) DeleteUnsavedRanges(ranges []UnsavedRange) {
-	isDeleted := map[object.Hash]bool{}
+	isDeleted, savedHeads := map[object.Hash]bool{}, map[object.Hash][]object.Hash{}
 	for _, next := range ranges {
-		isDeleted[next.Head] = true
+		isDeleted[next.Head], savedHeads[next.wholeHead] = true, append(savedHeads[next.wholeHead], next.Head)
 	}
 	m.UnsavedCommits = slices.DeleteFunc(m.UnsavedCommits, func(stored UnsavedRange) bool { return isDeleted[stored.Head] })
+	for index := range m.UnsavedCommits {
+		stored := &m.UnsavedCommits[index]
+		stored.SavedHeads = append(slices.Clip(stored.SavedHeads), savedHeads[stored.Head]...)
+	}
 }
 
 // RecordVerified records that this session has committed on the server, or has read back from it, every byte of commits

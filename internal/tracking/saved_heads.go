@@ -82,7 +82,7 @@ func findSavedHead(
 func findConfirmedHead(ctx context.Context, clone remote.Local, state *remote.ServerState, known remote.KnownRef) object.Hash {
 	isChecked := func(head object.Hash) bool {
 		uploads, err := state.ListUploadsOf(ctx, clone, []object.Hash{head})
-		ranges, rangeErr := state.ListUnsavedRangesOf(ctx, clone, []object.Hash{head})
+		ranges, rangeErr := state.ListWholeUnsavedRangesOf(ctx, clone, []object.Hash{head})
 		return err == nil && rangeErr == nil && len(uploads) == 0 && len(ranges) == 0
 	}
 	if known.IsConfirmed() && isChecked(known.Head) {
