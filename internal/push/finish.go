@@ -27,13 +27,21 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	holders := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return !p.attempts[m].hasHeads() })
 	p.RunOn(ctx, holders, func(ctx context.Context, m *mirror.Member) error { return p.attempts[m].confirm(ctx) })
 	p.RunOn(ctx, slices.DeleteFunc(slices.Clone(holders), func(m *mirror.Member) bool { return m.GetError() != nil }), p.rewriteCorruptObjects)
-	if p.IsEveryServerUsable() && len(holders) == len(p.Members) {
+	isSaved := func() bool { return p.IsEveryServerUsable() && len(holders) == len(p.Members) }
+	if isSaved() {
 		completeUnsavedCommits(ctx, p.Session, p.heads)
 	}
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
 		current := p.attempts[m]
 		return cmp.Or(current.finish(ctx, current.peer), current.deleteSavedUploads(ctx))
 	})
+	if isSaved() { // finish has added the range of an upload to a server that already had its head
+		p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
+			ranges, err := m.State.ListWholeUnsavedRangesOf(ctx, p.Local, listCommits(p.heads))
+			m.State.DeleteUnsavedRanges(ranges)
+			return err
+		})
+	}
 }
 
 // excludeStale fails a server that lost data after it had the heads. A repair sets the peer stale flag on the intact
