@@ -1,0 +1,16 @@
+# WC3: a fetch puts back the branch of a lost partial push without its tag (open)
+
+**Found by** the fourth tester of the core.
+
+**Steps.** A push of a branch and a new tag reaches only the first server, which is then restored and repaired. A full clone that has both refs fetches.
+Since a new tag needs both servers to answer, the second one has to fail during that push.
+
+**Effect.** The branch returns, and the tag does not. The push was never saved, the clone keeps the tag, and `push --tags` restores it.
+
+**Cause.** A fetch expects a tag only if it has seen it on every server.
+
+**Tried.** Expecting every tag that a full clone has seen on one server. Any reader then pushes back a tag that was never saved, and can take its name from
+another lab, so `TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers` failed. A fix has to store which tags came with
+a lost branch's entry, and keep that across failed recoveries. That was not built.
+
+**Test.** `TestKnownIssueLostPartialPushReturnsWithoutItsTag` is the expected failure.
