@@ -7,8 +7,7 @@ Nothing is split or lost.
 
 **Cause,** by reading. The replication steps also write leases and cursors to the hung server, and each such write waits for the retry timeout.
 
-**Fix.** The push starts replication only once both servers have acknowledged an append. The push in the test took 54.7 s, and takes 19.6 s.
+**Attempt, undone.** The push started replication only once both servers had acknowledged an append. The push in the test took 19.6 s instead of 54.7 s, and
+still exited 6. That caused [WP5](bug-WP5-barrier-splits-a-push.md), which was worse.
 
-**Still open.** It exits 6 instead of 5, since replication appends a barrier to its source.
-
-**Test.** `TestKnownIssueHungWritesFailAPushBehindAMissedGroup` is the expected failure.
+**Test.** `TestKnownIssueHungWritesDelayAPushBehindAMissedGroup` is the expected failure.

@@ -31,7 +31,7 @@ func (hungWriteTransport) Delete(ctx context.Context, _ string) error {
 	return waitForCancellation(ctx)
 }
 
-func TestKnownIssueHungWritesFailAPushBehindAMissedGroup(t *testing.T) {
+func TestKnownIssueHungWritesDelayAPushBehindAMissedGroup(t *testing.T) {
 	RunOnLinks(t, func(t *testing.T, servers *Remote) {
 		const retryTimeout = 10 * time.Second
 		f := newPartialPushFixture(t, servers, 1, "left", "right")
@@ -43,13 +43,10 @@ func TestKnownIssueHungWritesFailAPushBehindAMissedGroup(t *testing.T) {
 		startTime := time.Now()
 		result, err := f.lab.Push(t.Context(), bkv.PushOptions{})
 		MustSucceed(f.checkAtomicity())
-		if duration := time.Since(startTime); duration > 5*retryTimeout/2 {
-			t.Errorf("the push takes %s with a retry timeout of %s", duration, retryTimeout)
-		}
 		var failure error
-		if result.Status != bkv.PushPartial {
-			failure = fmt.Errorf("the push is %s: %w", result.Status, err)
+		if duration := time.Since(startTime); result.Status != bkv.PushPartial || duration > 5*retryTimeout/2 {
+			failure = fmt.Errorf("the push takes %s with a retry timeout of %s, and is %s: %w", duration, retryTimeout, result.Status, err)
 		}
-		knownissue.ExpectFailure(t, "UP5", "must arrive whole", failure)
+		knownissue.ExpectFailure(t, "UP5", "the push takes", failure)
 	})
 }

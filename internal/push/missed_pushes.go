@@ -54,12 +54,6 @@ func (p *pairPush) waitForReplication(ctx context.Context) {
 		if attemptCount == 1 {
 			p.commitInOrder(ctx, lagging)
 			p.withheldTag = "" // the next call decides that again
-			// Replication must append to the server that is ahead, and each of its writes would wait for a hung one.
-			unwritten := slices.DeleteFunc(p.ListUsable(), func(m *mirror.Member) bool { return p.attempts[m].hasWritten() })
-			p.RunOn(ctx, unwritten, func(ctx context.Context, m *mirror.Member) error { return m.ForceBarrier(ctx) })
-			if len(p.ListUsable()) < 2 {
-				return
-			}
 		}
 		timeoutErr = backoff.Wait(ctx, errMissedPush)
 		// The first wait suffices for a push that is still on its way to the second server.
