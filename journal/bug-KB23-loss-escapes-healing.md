@@ -9,10 +9,11 @@ plausible, so `remote status` reports `ok` until a scrub or `repair` hashes thos
 
 **Fix.** `remote status`, `verify --quick` and each rollback hash the last committed table and record of a pack with a lock or uncommitted bytes.
 
-**Tests.** `TestAppendOfAKilledPushDoesNotHideAShortPack`, the former expected failure, and the two tests named `...FindsAShortPackBehindUncommittedBytes`.
+**Tests.** `TestAppendOfAKilledPushDoesNotHideAShortPack`, the former expected failure, `TestQuickVerifyFindsAShortPackBehindUncommittedBytes` and
+`TestRollbackKeepsTheUncommittedBytesBehindAShortPack`.
 
-**Cost.** Two reads for each such pack, and a backward read of `lengths` to its last entry. Bit rot in those bytes now also takes the server out of service,
-even if no ref needs them. A pack of an earlier epoch is still left to the scrub, since a repair keeps its corrupt files.
+**Cost.** Two reads for each such pack, and a backward read of `lengths` to its last entry. Bit rot in those bytes is reported as a loss too,
+and sets no stale flag ([WP2](bug-WP2-bit-rot-flags-the-server.md)). A pack of an earlier epoch is still left to the scrub, since a repair keeps its corrupt files.
 
 A push or a step reads 4 to 8 MiB back at most, and beyond that seals the pack and leaves its bytes to `maintain`
 (`TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck`). The reads of `remote status` and `verify --quick` have no limit.

@@ -3,6 +3,8 @@ package remote
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -38,16 +40,21 @@ func (s *Server) checkUnfinishedPacks(ctx context.Context, packInfos []*PackFile
 			ids = append(ids, packInfo.Pack)
 		}
 	}
-	_, err = s.hashPackEnds(ctx, ids, math.MaxInt64)
+	corruptPaths, _, err := s.hashPackEnds(ctx, ids, math.MaxInt64)
+	if len(corruptPaths) > 0 {
+		return newPackEndError(slices.Min(slices.Collect(maps.Values(corruptPaths))))
+	}
 	return err
 }
 
 // checkSealedPackEnds calls hashPackEnds before a rollback removes the locks or the uncommitted bytes of sealed. A pack
-// beyond the search keeps those bytes, so that it is still checked later.
+// that is corrupt, or beyond the search, keeps those bytes, so that it is still checked later.
 func (s *Server) checkSealedPackEnds(ctx context.Context, sealed []*sealedPack) error {
 	var ids []lengthlog.ID
 	for _, next := range sealed {
-		if len(next.LockNames) > 0 || next.needsTruncation() {
+		// Without a permitted replay the uncommitted bytes stay.
+		mayReplay := s.mayReplayFrom(next.stored.RecordOffset) || s.mayReplayFrom(0)
+		if next.needsTruncation() || (len(next.LockNames) > 0 && mayReplay) {
 			ids = append(ids, next.ID)
 		}
 	}
@@ -55,24 +62,35 @@ func (s *Server) checkSealedPackEnds(ctx context.Context, sealed []*sealedPack) 
 	if s.replaysBeforeTruncation {
 		maxScanLength = math.MaxInt64
 	}
-	unchecked, err := s.hashPackEnds(ctx, ids, maxScanLength)
+	corruptPaths, unchecked, err := s.hashPackEnds(ctx, ids, maxScanLength)
 	for _, next := range sealed {
-		if _, isUnchecked := unchecked[next.ID]; isUnchecked {
+		path, isCorrupt := corruptPaths[next.ID]
+		if isCorrupt {
+			s.Warnf("%v", newPackEndError(path))
+		}
+		if _, isUnchecked := unchecked[next.ID]; isUnchecked || isCorrupt {
 			next.truncations = nil
 		}
 	}
 	return err
 }
 
-// hashPackEnds returns a *LossError if the last committed table or record of one of ids is corrupt. A stale server is not
-// checked. The result has the packs whose last entry precedes the checkpoint by more than maxScanLength.
-func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID, maxScanLength int64) (unchecked PackLengths, err error) {
+// newPackEndError returns a loss that sets no stale flag, since bit rot gives the same bytes, and a scrub restores them.
+func newPackEndError(path string) error {
+	return &LossError{Cause: fmt.Errorf("the last committed bytes of %s are corrupt or have been replaced", path), IsVisibleToAll: true}
+}
+
+// hashPackEnds returns, for those of ids whose last committed table or record is corrupt, the path of that file. unchecked
+// has the packs whose last entry precedes the checkpoint by more than maxScanLength. A stale server is not checked.
+func (s *Server) hashPackEnds(
+	ctx context.Context, ids []lengthlog.ID, maxScanLength int64,
+) (corruptPaths map[lengthlog.ID]string, unchecked PackLengths, err error) {
 	if len(ids) == 0 || s.IsStale() {
-		return nil, nil
+		return nil, nil, nil
 	}
 	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: ids})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	committed := PackLengths{}
 	for _, id := range ids {
@@ -82,35 +100,37 @@ func (s *Server) hashPackEnds(ctx context.Context, ids []lengthlog.ID, maxScanLe
 	}
 	lastSlices, err := s.takeLastSlices(ctx, committed, maxScanLength)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if s.GetBaseOffset() > maxScanLength {
 		unchecked = committed
 	}
-	return unchecked, s.checkLastSlices(ctx, lastSlices, ids)
+	corruptPaths, err = s.checkLastSlices(ctx, lastSlices, ids)
+	return corruptPaths, unchecked, err
 }
 
-// checkLastSlices returns a *LossError if the end of one of lastSlices, whose packs are among ids, is corrupt.
-func (s *Server) checkLastSlices(ctx context.Context, lastSlices []lengthlog.Slice, ids []lengthlog.ID) error {
-	corruptPaths, err := s.findCorruptEnds(ctx, lastSlices)
-	if err != nil || cmp.Or(corruptPaths...) == "" {
-		return err
+// checkLastSlices is findCorruptEnds by pack, for those of lastSlices that are still committed. ids includes their packs.
+func (s *Server) checkLastSlices(ctx context.Context, lastSlices []lengthlog.Slice, ids []lengthlog.ID) (map[lengthlog.ID]string, error) {
+	paths, err := s.findCorruptEnds(ctx, lastSlices)
+	if err != nil || cmp.Or(paths...) == "" {
+		return nil, err
 	}
 	// A power loss may have removed a provisional entry, whose slice a rollback has then truncated.
 	if err := s.Refresh(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	state, err := s.Resolve(ctx, lengthlog.Selection{Packs: ids})
 	if err != nil {
-		return err
+		return nil, err
 	}
+	corruptPaths := map[lengthlog.ID]string{}
 	for index, slice := range lastSlices {
 		current := state.Packs[slice.Pack]
-		if corruptPaths[index] != "" && current.Epoch == state.position.Epoch && current.Covers(slice.GetLengths()) {
-			return NewLossError("the last committed bytes of %s are corrupt or have been replaced", corruptPaths[index])
+		if paths[index] != "" && current.Epoch == state.position.Epoch && current.Covers(slice.GetLengths()) {
+			corruptPaths[slice.Pack] = paths[index]
 		}
 	}
-	return nil
+	return corruptPaths, nil
 }
 
 // takeLastSlices returns the slices that end at the lengths in packs, and deletes their packs from packs. It reads the

@@ -102,18 +102,20 @@ func TestQuickVerifyFindsAShortPackBehindUncommittedBytes(t *testing.T) {
 	})
 }
 
-func TestRollbackFindsAShortPackBehindUncommittedBytes(t *testing.T) {
+func TestRollbackKeepsTheUncommittedBytesBehindAShortPack(t *testing.T) {
 	forEachUnfinishedPack(t, func(t *testing.T, servers *Remote, operator *bkv.Repository, isShort bool) {
 		servers.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
 		CommitKey(t, operator, "third", "value")
 		ExpectPush(t, operator, bkv.PushSaved, nil)
-		if _, summary := servers.ReplayRecord(0); summary.IsStale() != isShort {
-			t.Fatalf("IsStale = %t after the rollback, expected %t", summary.IsStale(), isShort)
-		}
 		servers.Servers[0].ClockOffset.Store(0)
-		MustReturn(servers.CloneLazily().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		if health := servers.GetHealth(0); (health == bkv.ServerLost) != isShort {
+			t.Errorf("the health is %s after the rollback, with isShort = %t", health, isShort)
+		}
+		// Bit rot gives the same bytes, so the server stays in service.
+		SaveNewCommit(t, operator, "fourth")
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
 		if health := servers.GetHealth(0); health != bkv.ServerHealthy {
-			t.Errorf("the health is %s after maintenance, expected %s", health, bkv.ServerHealthy)
+			t.Errorf("the health is %s after the repair, expected %s", health, bkv.ServerHealthy)
 		}
 		servers.ExpectIntact(operator)
 	})
@@ -130,7 +132,7 @@ func TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck(t *testing.T) {
 	servers.AppendEmptyEntries(0, 60_000)
 	var readCount atomic.Int64
 	other := servers.WithRequestErrors(0, func(request transport.Request) error {
-		if request.Path == remote.LengthsPath && request.Operation == transport.OperationRead && request.Offset < 1<<20 && isKilled.Load() {
+		if request.Path == remote.LengthsPath && request.Operation == transport.OperationRead && request.Offset < 9<<20 && isKilled.Load() {
 			readCount.Add(1)
 		}
 		return nil
@@ -148,7 +150,7 @@ func TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck(t *testing.T) {
 	servers.Servers[0].ClockOffset.Store(int64(24 * time.Hour))
 	SaveNewCommit(t, other, "third")
 	if locks := servers.GlobFiles(0, "locks/*"); readCount.Load() > 0 || len(locks) > 0 {
-		t.Errorf("the push has read the start of the record %d times, and has left the locks %v", readCount.Load(), locks)
+		t.Errorf("the push has read old entries %d times, and has left the locks %v", readCount.Load(), locks)
 	}
 	EditFile(path, func(data []byte) []byte { data[committedSize-1] ^= 1; return data })
 	if health := servers.GetHealth(0); health != bkv.ServerLost {
