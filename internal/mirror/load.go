@@ -109,6 +109,9 @@ func (m *Member) hasShownRecord() bool {
 	return remote.IsLoss(err) && hasFormat && m.GetSummary().Position.Epoch > 0
 }
 
+// MayHideRefs reports whether the current operation has compared the other server without the length record of m.
+func (m *Member) MayHideRefs() bool { return !m.hasShownRecord() }
+
 // CompareServers checks freshly loaded servers against each other, and flags those that lost data.
 func (s *Session) CompareServers(ctx context.Context, runOn stepRunner) error {
 	if err := s.checkPeers(ctx, runOn); err != nil {

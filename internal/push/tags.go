@@ -6,7 +6,6 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // withholdTag reports whether the push must not commit on m, and records the cause in p.withheldTag. The first server
@@ -28,11 +27,6 @@ func (p *pairPush) withholdTag(m *mirror.Member) bool {
 	return p.withheldTag != ""
 }
 
-// mayHideTags reports whether m may have tags that the push could not see. An empty directory may be an unmounted volume.
-func mayHideTags(m *mirror.Member) bool {
-	return !m.HasAnswered() || remote.IsEmptyDirectory(m.GetError())
-}
-
 // newWithheldTagError returns the error of a push that withholdTag has stopped.
 func (p *pairPush) newWithheldTagError() error {
 	cause := failure.Errorf(failure.ErrInvalid, "this clone has only one of their URLs; give it both with `bkv remote set-url`")
@@ -40,5 +34,5 @@ func (p *pairPush) newWithheldTagError() error {
 		cause = cmp.Or(m.GetError(), cause)
 	}
 	return fmt.Errorf("tag %q can be created only while both servers of the pair answer and the first is usable, "+
-		"so push the branches without it for now: %w", p.withheldTag, cause)
+		"so push it again then; a branch that was never pushed with it can be pushed alone now: %w", p.withheldTag, cause)
 }

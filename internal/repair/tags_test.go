@@ -3,6 +3,8 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -68,4 +70,19 @@ func TestRestoredServerDoesNotAcceptTheNameOfALostTag(t *testing.T) {
 	servers.Servers[1].IsDown.Store(false)
 	servers.RunMaintenanceStep()
 	ExpectRevision(t, servers.CloneFrom(), "v1", saved)
+}
+
+func TestRestoredServerAcceptsNoTagBesideAnUnreadableServer(t *testing.T) {
+	for _, path := range []string{"format", "lengths"} {
+		t.Run(path, func(t *testing.T) {
+			servers := startStrictRemote(t, 2)
+			unaware := restoreFirstServerDuringOutage(t, servers, func(lab *bkv.Repository) { PushTag(t, lab, "saved", nil) })
+			servers.Servers[1].IsDown.Store(false)
+			MustSucceed(os.Remove(filepath.Join(servers.Roots[1], path)))
+			PushTag(t, unaware, "unsaved", bkv.ErrCorrupt)
+			if tables, _ := servers.ReplayRecord(0); !tables.Refs["tags/v1"].Head.IsZero() {
+				t.Errorf("the restored server has v1 at %s, expected no tag", tables.Refs["tags/v1"].Head)
+			}
+		})
+	}
 }
