@@ -101,7 +101,7 @@ func TestSyncMergesBranchesThatHaveDivergedTogether(t *testing.T) {
 					f.pushToOneServer(t, index, "other")
 				}
 				if course == "long outage" {
-					f.exceedMoveScanLength(t, 0)
+					f.exceedMoveScanLength(t)
 				}
 				f.expectConvergence(t)
 			})
@@ -126,10 +126,12 @@ func TestSyncOfADivergedGroupCommitsOnTheServerThatHasReceivedItsPart(t *testing
 	})
 }
 
-// exceedMoveScanLength makes the record of the server at index longer than a push searches.
-func (f *sharedGroupFixture) exceedMoveScanLength(t *testing.T, index int) {
-	f.AppendEmptyEntries(index, 200_000)                                                // more than a push searches
-	MustReturn(f.labs[index].PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // it writes a checkpoint
+// exceedMoveScanLength makes the record of each server longer than a push searches.
+func (f *sharedGroupFixture) exceedMoveScanLength(t *testing.T) {
+	for index := range f.URLs {
+		f.AppendEmptyEntries(index, 100_000)
+	}
+	MustReturn(f.labs[0].PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // it writes the checkpoints
 }
 
 func TestLabsThatPushOneGroupThroughRandomOutagesConverge(t *testing.T) {

@@ -21,7 +21,8 @@ const (
 // Upload describes a slice, and the push that has committed it.
 type Upload struct {
 	Slice lengthlog.Slice
-	// IsSingleCopy is set if the record shows that the push did not reach the other server of a pair, or lacks its receipt.
+	// IsSingleCopy is set if the record shows that the push did not reach the other server of a pair, or if the push lacks
+	// its receipt or any update.
 	IsSingleCopy bool
 	// IsProvisional is set unless some client has reported the push's last entry as durable.
 	IsProvisional bool
@@ -37,6 +38,9 @@ type pushSummary struct {
 	isAnnotated, isRepair, hasPeerPosition, startsWithDurablePosition bool
 	// isSaved is set by a receipt with remote.ReceiptSaved.
 	expectsReceipt, isSaved bool
+	// isUploadOnly is set if no entry of the push has an update, as after a refusal or a kill. Such a push need not have
+	// learned whether the other server has its slices.
+	isUploadOnly bool
 }
 
 func (p *pushSummary) isSingleCopy() bool {
@@ -44,7 +48,7 @@ func (p *pushSummary) isSingleCopy() bool {
 		return !p.isSaved
 	}
 	if p.isAnnotated {
-		return p.flags&remote.FlagSingleCopy != 0
+		return p.flags&remote.FlagSingleCopy != 0 || p.isUploadOnly
 	}
 	// A push that has reached the other server records a peer position, unless it knows no durable position at all.
 	// That is the case for a clone's first push to a remote without a checkpoint.
@@ -202,12 +206,12 @@ func (h *PushHistory) addRecord(record *lengthlog.Record) {
 	key := pushKey{remote.GetPushNumber(record.Push), record.Author}
 	push, isKnown := h.pushes[key]
 	if !isKnown {
-		push = &pushSummary{last: record.GetRef(lengthlog.Update{})}
+		push = &pushSummary{last: record.GetRef(lengthlog.Update{}), isUploadOnly: !remote.IsCopyAuthor(record.Author)}
 		h.pushes[key] = push
 	}
 	stamp, isAnnotated := remote.DecodeAnnotation(record.Push)
 	push.flags |= stamp.Flags
-	push.isAnnotated = isAnnotated
+	push.isAnnotated, push.isUploadOnly = isAnnotated, push.isUploadOnly && len(record.Updates) == 0
 	if remote.ExpectsReceipt(record.Nonce) {
 		isScanned := func(nonce lengthlog.ID) bool { return h.barriers[nonce] }
 		push.expectsReceipt = true
