@@ -8,4 +8,5 @@
 
 **Fix.** The attempt is undone.
 
-**Test.** `TestPushCopiesAMissedPushFromAFullServer` fails with the barrier. The tester's script passes with both writers and both faults.
+**Test.** `TestWaitForReplicationKeepsUsingAFullServerThatIsAhead` fails with the barrier, which drops that server. The split itself needs a writer of 0.3.
+The tester's script passes with both writers and both faults.
