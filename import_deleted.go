@@ -51,7 +51,7 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	mayPredate := d.source.NewAgeFilter(ctx, d.record.StartTime)
 	for index, outcome := range outcomes {
 		path := d.getPath(outcome.file.Key)
-		if outcome.isNew && (outcome.isRecordedElsewhere || d.record.Files == tree.EmptyRoot || mayPredate(path)) {
+		if outcome.isNew && (outcome.isRecordedElsewhere || !d.hasRecord || mayPredate(path)) {
 			for _, form := range filetree.ListNormalForms(path) {
 				keysByIndex[index] = append(keysByIndex[index], d.options.Prefix+form)
 			}

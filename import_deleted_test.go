@@ -122,3 +122,37 @@ func TestDiscardedAdditionThatWasExportedIsStagedAgain(t *testing.T) {
 	w.commitDeletion("new")
 	w.importFiles(ImportOptions{}, "new:conflict")
 }
+
+func TestFileThatFollowsTheUseOfAnEmptyDirectoryNeedsNoSearch(t *testing.T) {
+	requireBirthTimes(t)
+	for name, useDirectory := range map[string]func(*workingDirectory){
+		"import": func(w *workingDirectory) { w.importFiles(ImportOptions{}) },
+		"export": func(w *workingDirectory) { mustReturn(w.exportFiles(ExportOptions{})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &workingDirectory{t, mustInit(t), t.TempDir()}
+			w.commitValue("result", "withdrawn") // a search would find it
+			w.commitDeletion("result")
+			useDirectory(w)
+			waitForLaterBirthTime(t)
+			w.writeFile("result", "new")
+			w.importFiles(ImportOptions{})
+			w.expectValue("result", "new")
+		})
+	}
+}
+
+// A copy over an earlier one keeps the birth times, and rewrites every file.
+func TestRefreshedBackupOfRelease03HasNoVersions(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	commitTime := time.Now().Add(time.Hour)
+	w.repository.options.GetTime = func() time.Time { return commitTime }
+	w.commitValue("gain", "1.00")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	w.removeStoreID()
+	mustSucceed(os.Chtimes(w.repository.store.GetManifestLockPath(), time.Time{}, commitTime.Add(time.Hour)))
+	w.writeFile("gain", "9.80")
+	w.importFiles(ImportOptions{}, "gain:conflict")
+}

@@ -29,10 +29,19 @@ func IsCopyWithTimes(path string) bool {
 	return err == nil && id.Inode != 0 && info.ModTime().UnixNano() < id.BirthTime
 }
 
-// HasFileBornBetween reports whether a regular file under root was created after the file at firstPath and before the one at
+// GetLastWriteTime returns the later of the birth and modification times of the file at path, in nanoseconds since the Unix epoch, or 0.
+func GetLastWriteTime(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return max(GetDirectoryID(path).BirthTime, info.ModTime().UnixNano())
+}
+
+// HasFileBornBetween reports whether a regular file under root was created after the last write of the file at firstPath, and before the one at
 // lastPath. It ignores the directory of those two.
 func HasFileBornBetween(root, firstPath, lastPath string) (found bool) {
-	firstTime, lastTime := GetDirectoryID(firstPath).BirthTime, GetDirectoryID(lastPath).BirthTime
+	firstTime, lastTime := GetLastWriteTime(firstPath), GetDirectoryID(lastPath).BirthTime
 	_ = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error { // it returns no error
 		if path == filepath.Dir(firstPath) {
 			return fs.SkipDir
