@@ -87,6 +87,9 @@ func findMissingHeads(
 	for _, m := range session.Members {
 		for _, head := range m.State.LostHeads {
 			wasDurable[head] = true
+			if _, isTracked := wasSaved[head]; isTracked { // a push has replaced the known refs that showed it
+				wasSaved[head] = true
+			}
 		}
 		for name, commit := range m.State.ListLastSeenHeads() {
 			head, known := remote.Head{Name: name, Commit: commit}, m.State.Refs[name]

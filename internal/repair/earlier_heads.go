@@ -71,7 +71,8 @@ func (s *step) listKnownHeads(ctx context.Context, r *replica) ([]candidate, err
 			continue
 		}
 		next := newCandidate(r, head.Name, lengthlog.Ref{Head: head.Commit, Slice: r.server.State.Refs[head.Name].Slice})
-		wasSaved := r.peer != nil && r.server.State.HasLastSeenHead(head) && r.peer.server.State.HasLastSeenHead(head)
+		wasSaved := r.peer != nil && (r.server.State.HasLastSeenHead(head) && r.peer.server.State.HasLastSeenHead(head) ||
+			slices.Contains(r.server.State.LostHeads, head) || slices.Contains(r.peer.server.State.LostHeads, head))
 		next.isOptional = s.hadIntactServer && r.server.GetFormat().Count == 2 && !wasSaved && !slices.Contains(s.savedHeads, head)
 		candidates = append(candidates, next)
 	}

@@ -1,6 +1,7 @@
 package tracking_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -30,6 +31,35 @@ func TestSyncPushesBackALostHeadWhoseKnownRefAPushHasReplaced(t *testing.T) {
 			if err := verifyRemote(t, lab); err != nil {
 				t.Errorf("verify: %v", err)
 			}
+		})
+	}
+}
+
+func TestLazyCloneRestoresASavedHeadAfterItsPushHasFailed(t *testing.T) {
+	for _, fetchesFirst := range []bool{false, true} {
+		runOnSimulatedClock(t, fmt.Sprint("fetchesFirst=", fetchesFirst), 2, func(t *testing.T, servers *Remote) {
+			full := servers.CloneFrom()
+			SaveNewCommit(t, full, "old")
+			operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()
+			CommitRandomValues(t, full, "parent", 1, UnsavedValueSize)
+			MustReturn(full.Push(t.Context(), bkv.PushOptions{}))
+			lab := servers.CloneLazily()
+			saved := SaveNewCommit(t, lab, "saved")
+			restoreBackups()
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			CommitKey(t, lab, "next", "value")
+			if _, err := lab.Push(t.Context(), bkv.PushOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Fatalf("Push = %v, expected ErrCorrupt", err)
+			}
+			if fetchesFirst {
+				if _, err := lab.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+					t.Errorf("Fetch = %v, expected ErrCorrupt", err)
+				}
+			}
+			ExpectRepair(t, lab, bkv.RepairOptions{}, bkv.ErrCorrupt)
+			ExpectRepair(t, full, bkv.RepairOptions{}, nil)
+			ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+			ExpectRevision(t, servers.CloneFrom(), "origin/main", saved)
 		})
 	}
 }
