@@ -234,10 +234,12 @@ func TestCloneFromARestoredServerCostsNoMore(t *testing.T) {
 	CommitRandomValues(t, lab, "base", 1, 10)
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	const pushCount = 30
+	valueSizes := map[string]int{"small": 10, "large": 4000}
 	for index := range pushCount {
-		for branch, valueSize := range map[string]int{"small": 10, "large": 4000} {
+		// No two pushes of small are adjacent. One request would read both, unless the repair has copied them to different packs.
+		for _, branch := range []string{"large", "small"} {
 			MustSucceed(SwitchTo(ctx, lab, branch, "main"))
-			CommitRandomValues(t, lab, fmt.Sprint(branch, index%3, strings.Repeat("/", index/3)), 1, valueSize)
+			CommitRandomValues(t, lab, fmt.Sprint(branch, index%3, strings.Repeat("/", index/3)), 1, valueSizes[branch])
 			ExpectPush(t, lab, bkv.PushSaved, nil)
 		}
 	}
