@@ -10,8 +10,9 @@ without a conflict. No line was lost.
 **Fix.** The rule reports the lines whose order it has dropped. The key conflicts if a commit with one parent on that side has deleted one of
 them (`refuseDroppedMoves`). An order that merges have made is no edit, so logs still merge.
 
-**Test.** `TestDifferentMovesOfOneLineConflict` was an expected failure, and now has a history.
+**Test.** `TestDifferentMovesOfOneLineConflict` was an expected failure, and now has a history. Its reviewer found that an import still
+dropped the move; `TestImportOfAnotherMoveOfOneLineConflicts` covers that.
 
-**Cost.** `revert` and `cherry-pick` read no history, and conflict whenever an order is dropped.
+**Cost.** `import`, `revert` and `cherry-pick` read no history, and conflict whenever an order is dropped.
 
 **What failed.** A conflict wherever the three orders all differ, which also refuses logs whose older records are in different orders.

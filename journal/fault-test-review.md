@@ -147,7 +147,7 @@ clock, where a read that takes 120 ms is hedged. It now runs without hedges.
 ## From 60a365c to b8581cf
 
 Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
-the product. The other verdicts are by reading. This reviewer's own changes only add to three tests, and had no second reader.
+the product. The other verdicts are by reading. This reviewer's own changes had no second reader.
 
 | test | change | verdict |
 |---|---|---|
@@ -156,16 +156,21 @@ the product. The other verdicts are by reading. This reviewer's own changes only
 | sim `acceptReusedTags` | Accepts one exit 3 of a fetch. | Weaker, with need: the manual promises it. A saved tag, or any other line in the error, still fails. |
 | sim auditor | Takes a delta's base from a client. | Right. Every committed delta is still hashed, and a ref still needs the base on its server. |
 | sim `repairInClones` (89c88b9), and the tests of f50ad53 | The previous reviewer's changes. | Stricter. |
-| `TestCloneFromARestoredServerCostsNoMore` | Discounts retries. | Weaker, with need: a hedge depends on the real clock. The bytes must still be equal. |
+| `TestCloneFromARestoredServerCostsNoMore` | Discounts retries. | Needed, as a hedge depends on the real clock. But it still failed in 1 of 15 runs; see below. |
 | Six tests with a partial tag (LIM7) | The second server fails after the comparison. | Needed, as the old fault now creates no tag. The assertions are the same. Caught: a tag on the second server alone. |
 | The tests of UP5 and TA6 | The limit on time or pieces must hold. | Stricter. Only the exit code is still an expected failure. |
 | The expected failure of TS5 | Reads the records instead of pushing. | Right. This release now refuses that push, which has its own test. The condition is a model of the earlier releases. |
 | `TestRestoredBackupOfRelease03UndoesNoRevert` | Shares its fixture with UW2. | Weaker: it passed without the check of file times. It now dates its commits after the copy, and catches that. |
 | `convertToRelease03` | Adds the store's ID. | Needed, as the result would depend on birth times. Three tests remove that ID. |
-| The tests of KB18, KB23, KB39, MR4, SM5, TN5, TW5 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. MR4's moved from the rule to the merge, which has the history. |
+| The tests of KB18, KB23, KB39, SM5, TN5, TW5 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. |
+| The test of MR4 | Moved from the rule to the merge. | Weaker: an import uses the rule alone, and still dropped the move. That is fixed, with a test. |
 | `gap_status_test.go` | Two more tests. | The existing one is unchanged. |
 | The test of TR7 | | It passed without its fix, since no clone had seen the discarded head. One now has. Caught: `IsDiscarded` always false. |
 | "sync of a child" (UG5) | | It passed without its fix, since the sync replaced the recorded head. A second branch now keeps that. Caught: a recorded head is trusted. |
+
+`TestCloneFromARestoredServerCostsNoMore` took the order of its pushes from the iteration of a map. One request reads two adjacent pushes, unless a repair has
+copied them to different packs, so a restored server can cost one more request: 55 against 54 in 12 of 40 runs with the worst order tried. No promise covers that. The order
+is now fixed, with no adjacent pushes of the cloned branch. The assertion is the same, and had no margin in 18 of 40 runs.
 
 An import compares birth times with the clock (KB18). With an hour added to that comparison, only the test that waits for a later birth time fails
 among the scripts and the API's tests of files.

@@ -15,8 +15,6 @@ import (
 // The check of equal_edits.go ignores the order of lines, because merges order the records of a log differently on
 // each branch. This file checks the order where a commit, and not a merge, has moved lines.
 
-const droppedMoveReason = "one side moved lines, and the other has them in yet another order"
-
 // refuseDroppedMoves turns each of entries into a conflict of the whole value if its rule has dropped an order of
 // lines that a commit has made.
 func (m *merger) refuseDroppedMoves(ctx context.Context, folded *fold, entries []*contendedKey) error {
@@ -31,7 +29,7 @@ func (m *merger) refuseDroppedMoves(ctx context.Context, folded *fold, entries [
 			if err != nil {
 				return err
 			} else if isMove {
-				entry.isSettled, entry.rule, entry.reason = false, nil, droppedMoveReason
+				entry.isSettled, entry.rule, entry.reason = false, nil, rules.DroppedMoveReason
 				break
 			}
 		}

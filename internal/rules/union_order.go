@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// DroppedMoveReason is the reason of the conflict for a DroppedOrder.
+const DroppedMoveReason = "one side moved lines, and the other has them in yet another order"
+
 // DroppedOrder is a step of a union in which both sides had reordered lines, and the result has the order of one.
 // That drops an edit if a commit made the other order, and none if earlier merges did, which only the history tells.
 type DroppedOrder struct {
