@@ -144,7 +144,7 @@ The tests that were added outside the simulation passed 6 of 6 runs with `-cpu 2
 The older `TestCloneFromARestoredServerCostsNoMore` failed once, on an unrelated mutant, and its message was not kept. It compares counts of requests on the real
 clock, where a read that takes 120 ms is hedged. It now runs without hedges.
 
-## From 60a365c to b8581cf
+## From 60a365c to a1f1b67
 
 Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
 the product. The other verdicts are by reading. This reviewer's own changes had no second reader.
@@ -158,11 +158,15 @@ the product. The other verdicts are by reading. This reviewer's own changes had 
 | sim `repairInClones` (89c88b9), and the tests of f50ad53 | The previous reviewer's changes. | Stricter. |
 | `TestCloneFromARestoredServerCostsNoMore` | Discounts retries. | Needed, as a hedge depends on the real clock. But it still failed in 1 of 15 runs; see below. |
 | Six tests with a partial tag (LIM7) | The second server fails after the comparison. | Needed, as the old fault now creates no tag. The assertions are the same. Caught: a tag on the second server alone. |
-| The tests of UP5 and TA6 | The limit on time or pieces must hold. | Stricter. Only the exit code is still an expected failure. |
+| The test of TA6 | The limit on pieces must hold. | Stricter. Only the push's error is still an expected failure. |
+| The tests of UP5, and of TN5 with a shared author | Their fixes were undone. | Each is an expected failure again, with the same fault. |
+| `TestRollbackKeepsTheUncommittedBytesBehindAShortPack` | Requires the report of the loss instead of the flag (WP2). | Needed, but it also replaced maintenance by a `repair`, without need. Maintenance alone must heal again. |
+| sim `checkAcceptedLoss`, `checkWorkOnIncompleteCommits` | Also destroys adjacent records, and continues old branches. | Stricter, but the new random draw changes each seed's later events. CI's 200 seeds also pass without that draw. |
+| The long outage in `diverged_groups_test.go` | Two records of 17 MB instead of one of 35 MB. | Right. Each exceeds the search of 8 MiB. |
 | The expected failure of TS5 | Reads the records instead of pushing. | Right. This release now refuses that push, which has its own test. The condition is a model of the earlier releases. |
 | `TestRestoredBackupOfRelease03UndoesNoRevert` | Shares its fixture with UW2. | Weaker: it passed without the check of file times. It now dates its commits after the copy, and catches that. |
 | `convertToRelease03` | Adds the store's ID. | Needed, as the result would depend on birth times. Three tests remove that ID. |
-| The tests of KB18, KB23, KB39, SM5, TN5, TW5 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. |
+| The tests of KB18, KB23, KB39, SM5, TW5, UG20 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. |
 | The test of MR4 | Moved from the rule to the merge. | Weaker: an import uses the rule alone, and still dropped the move. That is fixed, with a test. |
 | `gap_status_test.go` | Two more tests. | The existing one is unchanged. |
 | The test of TR7 | | It passed without its fix, since no clone had seen the discarded head. One now has. Caught: `IsDiscarded` always false. |

@@ -113,9 +113,9 @@ func TestRollbackKeepsTheUncommittedBytesBehindAShortPack(t *testing.T) {
 		}
 		// Bit rot gives the same bytes, so the server stays in service.
 		SaveNewCommit(t, operator, "fourth")
-		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		MustReturn(servers.CloneLazily().PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
 		if health := servers.GetHealth(0); health != bkv.ServerHealthy {
-			t.Errorf("the health is %s after the repair, expected %s", health, bkv.ServerHealthy)
+			t.Errorf("the health is %s after maintenance, expected %s", health, bkv.ServerHealthy)
 		}
 		servers.ExpectIntact(operator)
 	})
