@@ -8,21 +8,51 @@ import (
 
 // This file finds new or rewritten rows that would mean something else in the result than on their side.
 
-// checkAddedHeaders refuses a side that added a header with other columns, if the other side added rows. Those could
-// be written below it.
+// checkAddedHeaders refuses a side that added a header with other columns, if the other side added or moved rows. Those
+// could be written below it.
 func (p *tablePair) checkAddedHeaders(other *tablePair) error {
-	isOwn := func(name string) bool { return !p.side.rows.hasElement(name) }
-	if !p.side.rule.namesKeyColumns() || !slices.ContainsFunc(listUnshared(&other.side.rows, &p.base.rows), isOwn) {
+	if p.side.header == nil || p.side.rule.IsHeaderless {
+		return nil
+	}
+	titles, rule := mapSlice(p.side.splitHeader(), decodeName), p.side.rule
+	if rule.HasKeyNumbers {
+		rule = &Rule{KeyColumns: mapSlice(p.side.keyIndexes, func(index int) string { return getCell(titles, index) })}
+		if strings.ContainsAny(strings.Join(rule.KeyColumns, ""), decimalDigits) {
+			return nil // the inferred header may be a row
+		}
+	}
+	if !rule.namesKeyColumns() {
 		return nil
 	}
 	for _, name := range listUnshared(&p.side.rows, &p.base.rows) {
 		row := p.side.rows.elements[name]
-		_, isHeader := p.side.rule.findKeyIndexes(mapSlice(p.side.splitCells(row), decodeName))
-		if isHeader && !other.side.rows.hasElement(name) && p.side.getLineFingerprint(row.text) != p.side.getLineFingerprint(p.side.header.text) {
-			return fmt.Errorf("one side added the header %.80q with other columns, and the other added rows", row.text)
+		cells := mapSlice(p.side.splitCells(row), decodeName)
+		keyIndexes, hasKeyTitles := rule.findKeyIndexes(cells)
+		if !hasKeyTitles || other.side.rows.hasElement(name) || p.side.getLineFingerprint(row.text) == p.side.getLineFingerprint(p.side.header.text) {
+			continue
 		}
+		// A cell of another column may equal the key's title.
+		hasOtherTitle := slices.ContainsFunc(titles, func(title string) bool {
+			index := slices.Index(cells, title)
+			return title != "" && index >= 0 && !slices.Contains(keyIndexes, index)
+		})
+		hasOtherShape := len(cells) != len(titles) && !strings.ContainsAny(row.text, decimalDigits)
+		if !slices.Equal(keyIndexes, p.side.keyIndexes) && !hasOtherTitle && !hasOtherShape {
+			continue
+		}
+		isOwn := func(name string) bool { return !p.side.rows.hasElement(name) }
+		if !slices.ContainsFunc(listUnshared(&other.side.rows, &p.base.rows), isOwn) &&
+			slices.Equal(listSharedRows(other.side, p.base), listSharedRows(p.base, other.side)) {
+			return nil
+		}
+		return fmt.Errorf("one side added the header %.80q with other columns, and the other added or moved rows", row.text)
 	}
 	return nil
+}
+
+// listSharedRows returns the names of the rows that both tables have, in the order of from.
+func listSharedRows(from, other *table) []string {
+	return slices.DeleteFunc(slices.Clone(from.rows.names), func(name string) bool { return !other.rows.hasElement(name) })
 }
 
 // checkReturningRows refuses a new row without a unique key that may be a moved and edited one which the other side
@@ -39,6 +69,7 @@ func (p *tablePair) checkReturningRows(other *tablePair) error {
 		value string
 	}
 	base, side := p.newRowReaders(normalizeCell)
+	_, otherSide := other.newRowReaders(normalizeCell)
 	ownerNames := map[cell]string{} // empty if several rows, or a kept one, have the value
 	for _, name := range deletedNames {
 		for index, value := range base.readValues(name) {
@@ -54,6 +85,9 @@ func (p *tablePair) checkReturningRows(other *tablePair) error {
 	}
 	for _, name := range listUnshared(&p.side.rows, &p.base.rows) {
 		values := side.readValues(name)
+		if other.side.rows.hasElement(name) && slices.Equal(values, otherSide.readValues(name)) {
+			continue
+		}
 		for index, value := range values {
 			owner, isOwned := strings.CutSuffix(ownerNames[cell{index, value}], "\n")
 			if isOwned && value != "" && len(values) > 1 && getRowKey(owner) == p.side.getKey(name) &&
@@ -78,14 +112,65 @@ func (m *tableMerger) checkFilledRows(name string, rows versions[*record]) error
 	return nil
 }
 
+func isCommentRow(text string, delimiter byte) bool {
+	return (sourceLine{text: text}).isComment() && text[0] != delimiter
+}
+
+// checkCommentMarker refuses text, the merge of rows, if it turns a side's comment into a row, or the reverse.
+func (m *tableMerger) checkCommentMarker(rows versions[*record], text string) error {
+	isComment := isCommentRow(text, m.delimiter)
+	isSameKind := func(index int) bool {
+		return rows[index] != nil && isCommentRow(rows[index].text, m.tables[index].delimiter) == isComment
+	}
+	for _, side := range sideIndexes {
+		if rows[side] == nil || isSameKind(side) || isSameKind(getOtherSide(side)) && !isSameKind(baseIndex) {
+			continue
+		}
+		if m.hasMarkersInData = m.hasMarkersInData || m.hasMovedCommentMarker(); !m.hasMarkersInData {
+			return fmt.Errorf("one side changed the columns, which would turn the other side's line %.80q "+
+				"from a comment into a row, or the reverse", rows[side].text)
+		}
+	}
+	return nil
+}
+
+// hasMovedCommentMarker reports whether a side moved a cell of the base such as "#N/A" from or to the first column.
+func (m *tableMerger) hasMovedCommentMarker() bool {
+	base := m.tables[baseIndex]
+	for _, side := range m.tables[leftIndex:] {
+		for _, name := range listSharedRows(base, side) {
+			cells, sideCells := base.splitCells(base.rows.elements[name]), side.splitCells(side.rows.elements[name])
+			isMoved := func(from, to []string) bool {
+				return len(from) > 1 && len(to) > 1 && (sourceLine{text: from[0]}).isComment() && slices.Index(to, from[0]) > 0
+			}
+			if isMoved(cells, sideCells) || isMoved(sideCells, cells) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasShiftedCell reports whether the padding of one of cells, a row of aligned columns, may skip a column of the header.
+func (t *table) hasShiftedCell(cells []string) bool {
+	titles, cellEnd, titleEnd := t.splitHeader(), 0, 0
+	measurePadding := func(text string) int { return len(text) - len(strings.TrimLeft(text, paddingCharacters)) }
+	for index, cell := range cells {
+		cellEnd, titleEnd = cellEnd+len(cell), titleEnd+len(getCell(titles, index))
+		if measurePadding(cell) > 1 && (strings.Contains(cell, "\t") || cellEnd > titleEnd+measurePadding(getCell(titles, index+1))) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkMergedRow refuses text, the merge of rows cell by cell, if those were comments or single numbers.
 func (m *tableMerger) checkMergedRow(rows versions[*record], text string) error {
-	isData := func(row *record) bool { return row != nil && !(sourceLine{text: row.text}).isComment() }
-	if kept := rows[findKeepingSide(rows)]; !slices.ContainsFunc(rows[leftIndex:], isData) && isData(&record{text: text}) {
-		return fmt.Errorf("one side changed the columns, which would turn the other side's comment %.80q into a row", kept.text)
+	if err := m.checkCommentMarker(rows, text); err != nil {
+		return err
 	}
 	isNumber := func(row *record) bool {
-		_, isNumber := parseNumber(row.getContent().text, ',')
+		_, isNumber := parseNumber(strings.TrimRight(row.getContent().text, "% "), ',')
 		return isNumber
 	}
 	header := m.tables[baseIndex].header
@@ -112,7 +197,8 @@ func (m *tableMerger) checkShortAlignedRow(location Location, records versions[*
 		isAmbiguous := !slices.Equal(names, otherNames) && !slices.Equal(baseNames, otherNames[:min(len(baseNames), len(otherNames))])
 		for index := max(len(cells[baseIndex]), 1); index < min(len(cells[side]), len(cells[other])); index++ {
 			text, otherText := cells[side][index], cells[other][index]
-			isAmbiguous = isAmbiguous || text != otherText && decodeName(text) == decodeName(otherText)
+			isAmbiguous = isAmbiguous || text != otherText && decodeName(text) == decodeName(otherText) &&
+				(m.tables[side].hasShiftedCell(cells[side]) || m.tables[other].hasShiftedCell(cells[other]))
 		}
 		if isAmbiguous {
 			return versionError{fmt.Errorf("one side wrote the short row %.80q, and columns separated by white space "+

@@ -166,10 +166,10 @@ func (p *tablePair) checkDates(written, otherWritten notations) error {
 // side wrote the old format. It compares whole columns, because a key that has lost its seconds matches no row of the base.
 func (p *tablePair) checkTimestampFormats(other *tablePair) error {
 	getInBase, getInSide := sync.OnceValue(p.base.findAllNotations), sync.OnceValue(p.side.findAllNotations)
-	for _, name := range p.side.columns.names {
+	for index, name := range p.side.columns.names {
 		written, otherWritten := p.getNotations().timestamps[name], other.getNotations().timestamps[name]
 		for _, previous := range slices.Sorted(maps.Keys(otherWritten)) {
-			edit, isEdited := p.getColumnEdits()[name]
+			_, isEdited := p.getColumnEdits()[name]
 			if _, isShared := written[previous]; isShared || !isEdited {
 				continue
 			}
@@ -177,14 +177,20 @@ func (p *tablePair) checkTimestampFormats(other *tablePair) error {
 			// A spreadsheet may read only the dates up to the 12th of a month. A single cell among several is an edit.
 			baseCount := inBase[previous].cellCount
 			lostCount := baseCount - getInSide().timestamps[name][previous].cellCount
-			isReplaced := baseCount > 0 && lostCount >= min(baseCount, 2)
+			isReplaced := baseCount > 0 && lostCount >= min(baseCount, max(2, baseCount/4))
 			const format = "one side rewrote the dates or times of column %.80q in another format, as in %.40q, " +
 				"and the other wrote %.40q; save both with the same format"
-			if len(written) == 0 && baseCount > 1 && lostCount == baseCount && strings.ContainsAny(edit.after.text, decimalDigits) {
-				return fmt.Errorf(format, name, edit.after.text, otherWritten[previous].example) // an unknown format
+			if len(written) == 0 && baseCount > 1 && lostCount == baseCount {
+				for change := range p.iterateChanges(p.side.rows.names...) {
+					if change.columnName == name && strings.ContainsAny(change.after.text, decimalDigits) {
+						return fmt.Errorf(format, name, change.after.text, otherWritten[previous].example) // an unknown format
+					}
+				}
 			}
 			for _, introduced := range slices.Sorted(maps.Keys(written)) {
-				if isReplaced && inBase[introduced].cellCount == 0 {
+				// checkDates cannot compare a rewritten key with the base's.
+				hasRewrittenKeys := slices.Contains(p.side.keyIndexes, index) && min(lostCount, written[introduced].cellCount) > 1
+				if (isReplaced || hasRewrittenKeys) && inBase[introduced].cellCount == 0 {
 					return fmt.Errorf(format, name, written[introduced].example, otherWritten[previous].example)
 				}
 			}

@@ -11,14 +11,17 @@ import (
 
 var (
 	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
-	getSettingPattern  = compileOnFirstUse(`^\s*(\pL[\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:$|:[^/])`)
-	getTimePattern     = compileOnFirstUse(`[ T]\d\d?:\d$`)
-	getLogLevelPattern = compileOnFirstUse(`^\s*(TRACE|DEBUG|INFO|NOTICE|WARN|WARNING|ERROR|CRITICAL|FATAL):`)
+	getSettingPattern = compileOnFirstUse(`^\s*([\pL_][\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:/?$|:/?[^/])`)
+	getTimePattern    = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
+	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
+	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)
+	getLogLevelPattern     = compileOnFirstUse(`(?i)^(trace|debug|info|notice|warn|warning|error|critical|fatal)$`)
+	getScalarPattern       = compileOnFirstUse(`(?i)^[^:=]*(=|:\s*["']?(true|false|yes|no|on|off|[\d.+-]*)["']?\s*(\s#.*)?$)`)
 )
 
-// getSettingName returns "" unless text is "name = value" or "name: value", and no entry of a log.
+// getSettingName returns "" unless text is "name = value" or "name: value".
 func getSettingName(text string) string {
-	if !strings.ContainsAny(text, ":=") || getLogLevelPattern().MatchString(text) {
+	if !strings.ContainsAny(text, ":=") {
 		return ""
 	}
 	if match := getSettingPattern().FindStringSubmatch(text); match != nil && !getTimePattern().MatchString(match[0]) {
@@ -27,10 +30,24 @@ func getSettingName(text string) string {
 	return ""
 }
 
+// isLogMessage reports whether name, the setting name of text, is a log level, and is followed by no number or boolean.
+func isLogMessage(name, text string) bool {
+	return getLogLevelPattern().MatchString(name) && !getScalarPattern().MatchString(text)
+}
+
+// isMappingStart reports whether the lines that are nested in text are settings, and no details of a log entry.
+func isMappingStart(text string) bool {
+	return strings.HasSuffix(text, ":") || strings.HasSuffix(text, "{") || getSettingName(strings.TrimLeft(text, paddingCharacters+"-")) != ""
+}
+
 // settingScope holds the lines directly below one heading, or nested in one line.
 type settingScope struct {
 	title       string
 	indentation int
+	// isLogEntry is set if title is an entry of a log. hasSetting is set if the scope has a setting that is no log message.
+	isLogEntry, hasSetting bool
+	// repeatedLevel is the level of two log messages. It is a repeated setting if hasSetting is set.
+	repeatedLevel string
 	// isSeen has the lines, the names of the settings, and those of the sections.
 	isSeen map[[2]string]bool
 }
@@ -49,17 +66,18 @@ type settingIndex struct {
 	// repeated is a section, or a setting in one, that occurs twice. repeatedAtTop is such a top-level setting.
 	repeated, repeatedAtTop string
 	topNames                map[string]bool
-	// hasProse is set if a top-level line starts with a letter or digit, and is no setting.
-	hasProse bool
+	// hasProse is set if a top-level line has a letter or digit, and is no setting, comment or item of a sequence.
+	// hasShortSetting is set if one matches getShortSettingPattern.
+	hasProse, hasShortSetting bool
 	// isRepeatedLine has the lines that occur twice in one scope.
 	isRepeatedLine map[string]bool
 }
 
-func indexSettings(texts []string) settingIndex {
+func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
 	index := settingIndex{topNames: map[string]bool{}, isRepeatedLine: map[string]bool{}}
 	scopes, headings := []settingScope{{indentation: -1}}, settingScope{}
 	for _, text := range texts {
-		if getHeadingPattern().MatchString(text) {
+		if isHeading(text) {
 			name, _, isBracketed := strings.Cut(text, "]")
 			if isBracketed && text[0] == '[' && text[1] != '[' && headings.addName("section", name) {
 				index.repeated = name + "]"
@@ -80,24 +98,36 @@ func indexSettings(texts []string) settingIndex {
 			index.isRepeatedLine[text] = true
 		}
 		switch {
-		case name == "":
-			index.hasProse = index.hasProse || scope.title == "" && getLineMarker(text) == ""
+		case name == "" || scope.title == "" && isLogMessage(name, text):
+			index.hasProse = index.hasProse || scope.title == "" && hasLetterOrDigit(text) && !strings.ContainsAny(trimmed[:1], `-/!%"'`)
 		case scope.title == "":
+			index.hasShortSetting = index.hasShortSetting || getShortSettingPattern().MatchString(text)
 			if index.topNames[name] {
 				index.repeatedAtTop = name
 			}
 			index.topNames[name] = true
-		case scope.title[0] != '#':
+		case scope.title[0] != '#' && !scope.isLogEntry:
 			// The line above the first setting of a scope starts a section.
 			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
 				scopes[len(scopes)-2].addName("section", scope.title) {
 				index.repeated = strings.TrimSpace(scope.title)
 			}
-			if scope.addName("setting", name) {
+			isMessage := name == strings.ToUpper(name) && isLogMessage(name, text)
+			scope.hasSetting = scope.hasSetting || !isMessage
+			if isRepeated := scope.addName("setting", name); isRepeated && isMessage {
+				scope.repeatedLevel = name
+			} else if isRepeated {
 				index.repeated = strings.TrimSpace(scope.title) + " " + name
 			}
+			if scope.hasSetting && scope.repeatedLevel != "" {
+				index.repeated = strings.TrimSpace(scope.title) + " " + scope.repeatedLevel
+			}
 		}
-		scopes = append(scopes, settingScope{title: text, indentation: indentation})
+		// In an INI section, indentation does not nest a setting in another one that has a value.
+		isInSection := strings.HasPrefix(scopes[0].title, "[")
+		if !isInSection || name == "" || strings.HasSuffix(text, ":") || strings.HasSuffix(text, "{") {
+			scopes = append(scopes, settingScope{title: text, indentation: indentation, isLogEntry: !isInSection && !isMappingStart(text)})
+		}
 	}
 	return index
 }
@@ -108,13 +138,14 @@ func (m *unionMerger) checkSettings() error {
 	if !slices.ContainsFunc(m.writtenTexts, func(text string) bool { return strings.ContainsAny(text, "[:=") }) {
 		return nil
 	}
-	indexes := mapVersions(m.lines, func(list *lineList) settingIndex { return indexSettings(list.texts) })
-	base, left, right, result := indexes[baseIndex], indexes[leftIndex], indexes[rightIndex], indexSettings(m.writtenTexts)
+	isHeading := selectHeadingPredicate(m.lines[baseIndex].texts, m.writtenTexts)
+	indexes := mapVersions(m.lines, func(list *lineList) settingIndex { return indexSettings(list.texts, isHeading) })
+	base, left, right, result := indexes[baseIndex], indexes[leftIndex], indexes[rightIndex], indexSettings(m.writtenTexts, isHeading)
 	const repetitionFormat = "both sides added %.80q, and it would be there twice"
 	if result.repeated != "" && base.repeated+left.repeated+right.repeated == "" {
 		return fmt.Errorf(repetitionFormat, result.repeated)
 	}
-	if len(base.topNames) == 0 || base.hasProse || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
+	if !base.hasShortSetting || base.hasProse || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
 		return nil
 	}
 	if result.repeatedAtTop != "" {
