@@ -123,7 +123,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		}
 		*config = remoteConfig{Remotes: append([]Remote{origin}, config.Remotes...), IsLazy: isLazy, IsCloning: true}
-		return tracking.ChangeURLs(r.store, origin.Name, previousURLs, origin.URLs)
+		return tracking.ChangeURLs(ctx, r.objects, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {
 		return result, err

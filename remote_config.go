@@ -157,7 +157,7 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 			return nil, failure.Errorf(ErrExists, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
-		return tracking.ChangeURLs(r.store, name, nil, urls)
+		return tracking.ChangeURLs(ctx, r.objects, name, nil, urls)
 	})
 }
 
@@ -171,7 +171,7 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
 		previous := config.Remotes[index].URLs
 		config.Remotes[index].URLs = urls
-		return tracking.ChangeURLs(r.store, name, previous, urls)
+		return tracking.ChangeURLs(ctx, r.objects, name, previous, urls)
 	})
 }
 

@@ -91,17 +91,30 @@ func TestLazyCloneRestoresItsSavedRefsAfterAChangeOfOneURL(t *testing.T) {
 }
 
 func TestRepairRestoresTheSavedHeadBeforeAPartialPushToAReplacedURL(t *testing.T) {
+	for _, variant := range []string{"plain", "push of another branch", "two changes"} {
+		t.Run(variant, func(t *testing.T) { checkSavedHeadBeforeAPartialPush(t, variant) })
+	}
+}
+
+func checkSavedHeadBeforeAPartialPush(t *testing.T, variant string) {
 	servers := StartLocal(t, 2)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "old")
+	MustReturn(lab.CreateBranch(t.Context(), "side", "HEAD"))
 	operator, backup := servers.CloneLazily(), servers.BackUp(0)
 	saved := SaveNewCommit(t, lab, "saved")
 	servers.Servers[0].IsDown.Store(true)
 	PushPartially(t, lab, "partial")
 	servers.ReplaceDisk(0, backup)
 	servers.Servers[0].IsDown.Store(false)
+	if variant == "two changes" {
+		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0]))
+	}
 	urls := replaceSecondServer(t, servers, operator, lab)
 	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	if variant == "push of another branch" {
+		MustReturn(lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"side"}}))
+	}
 	if _, err := lab.VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
 		t.Errorf("VerifyRemote = %v, expected ErrCorrupt", err)
 	}
