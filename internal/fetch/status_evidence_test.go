@@ -7,17 +7,22 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // startPairWithoutMaintenance returns a local pair whose reads need both servers.
 func startPairWithoutMaintenance(t *testing.T) *Remote {
-	pair := StartLocal(t, 2)
+	t.Parallel()
+	return newPairWithoutMaintenance(t)
+}
+
+func newPairWithoutMaintenance(t *testing.T) *Remote {
+	pair := NewLocal(t, 2)
 	pair.Options.Remote.AllowPartial, pair.Options.Remote.RetryTimeout = false, time.Second
 	pair.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	return pair
@@ -86,9 +91,15 @@ func TestStatusAndMaintenanceOfHalfAPairArePartial(t *testing.T) {
 	}
 }
 
+// The clock is simulated, since a push delays the reply to the hooked read, whose repetition would count as a pass.
 func TestListingWithACorruptCommitIgnoresOtherPushes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, checkListingWithACorruptCommit)
+}
+
+func checkListingWithACorruptCommit(t *testing.T) {
 	const message, maxPushCount = "Zq7xK2vW9pL4", 20
-	pair := startPairWithoutMaintenance(t)
+	pair := newPairWithoutMaintenance(t)
 	lab := pair.CloneFrom()
 	SaveNewCommit(t, lab, "first")
 	neighbor := pair.CloneFrom()
@@ -109,9 +120,6 @@ func TestListingWithACorruptCommitIgnoresOtherPushes(t *testing.T) {
 			_, _ = neighbor.Push(t.Context(), bkv.PushOptions{})
 		}
 		return nil
-	})
-	AdjustEnvironment(&busy.Options.Remote, func(environment *remote.Environment) {
-		environment.IsSerial = func(string) bool { return true } // a hedge of the read would count as a pass
 	})
 	_, _ = bkv.ListRemote(t.Context(), pair.URLs, busy.Options.Remote)
 	if count := passCount.Load(); count != 1 {

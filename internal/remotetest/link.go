@@ -3,7 +3,9 @@ package remotetest
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,7 +47,7 @@ func (r *Remote) WithLinks(links ...*Link) *Remote {
 		environment.GetProbe = nil
 		environment.Dial = func(root string, onReceive func(int)) (transport.Transport, error) {
 			link := links[slices.Index(r.Roots, root)%len(links)]
-			return linkTransport{local.NewUnsynced(root, transport.Options{}), link, onReceive}, nil
+			return linkTransport{local.NewUnsynced(root, transport.Options{}), link, onReceive, root, r.claimTimes}, nil
 		}
 	})
 	return &linked
@@ -104,8 +106,21 @@ func (l *Link) transferBytes(ctx context.Context, size int, onPacket func(start,
 
 type linkTransport struct {
 	transport.Transport
-	link      *Link
-	onReceive func(int)
+	link       *Link
+	onReceive  func(int)
+	root       string
+	claimTimes *sync.Map
+}
+
+// List dates claims by the simulated clock. The file system's clock would expire them while the test waits for a processor.
+func (l linkTransport) List(ctx context.Context, path string) ([]transport.FileInfo, error) {
+	entries, err := l.Transport.List(ctx, path)
+	for index, entry := range entries {
+		if renewalTime, found := l.claimTimes.Load(filepath.Join(l.root, path, entry.Name)); found {
+			entries[index].ModTime = renewalTime.(time.Time)
+		}
+	}
+	return entries, err
 }
 
 func (l linkTransport) Stat(ctx context.Context, path string) (transport.FileInfo, error) {
@@ -141,6 +156,9 @@ func (l linkTransport) Replace(ctx context.Context, path string, data []byte) er
 	})
 	if err != nil {
 		return err
+	}
+	if strings.Contains(path, "catch-up-") {
+		l.claimTimes.Store(filepath.Join(l.root, path), time.Now())
 	}
 	return l.Transport.Replace(ctx, path, data)
 }

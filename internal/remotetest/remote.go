@@ -31,6 +31,8 @@ type Remote struct {
 	StripsAnnotations *atomic.Bool
 
 	meter *readMeter
+	// claimTimes maps the path of each claim of a catch-up lease to the simulated time of its last renewal through a Link.
+	claimTimes *sync.Map
 }
 
 // Server is one server of a Remote.
@@ -53,7 +55,7 @@ type Server struct {
 func (s *Server) Close() { s.fileServer.Close() }
 
 func newRemote(t *testing.T, serverCount int) *Remote {
-	r := &Remote{T: t, StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}}
+	r := &Remote{T: t, StripsAnnotations: &atomic.Bool{}, meter: &readMeter{}, claimTimes: &sync.Map{}}
 	for range serverCount {
 		r.Roots = append(r.Roots, t.TempDir())
 		r.Servers = append(r.Servers, &Server{})
