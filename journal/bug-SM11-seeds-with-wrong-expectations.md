@@ -9,3 +9,16 @@
 | 900351090 at e146d16 | A fetch exits 3 after the recovery. | An unsaved tag of that clone had lost its name, for which the manual promises exit 3. | That error passes only if the tag was never saved, and a server that has lost data has accepted the name for another commit. The rest of the read is checked as before. |
 
 Three more seeds were bugs: [GP1](bug-GP1-status-after-a-restored-discarded-head.md) and [GP2](bug-GP2-verify-during-a-power-loss.md).
+Seed 900317424 at ff6d2b0 passes with the fix of [SM9](bug-SM9-corrupt-local-copy-blocks-accept-loss.md).
+
+## Not fixed
+
+None of these has a directed test. Each ends with an error, and none has shown a loss or a wrong value.
+
+| Seed and commit | How it showed |
+|---|---|
+| 900318264 at ff6d2b0 | `verify` exits 8 for a missing commit. A power loss had removed its unsynced entry, and a repair had rolled its pack back, while `verify` ran. |
+| 900301946 at ff6d2b0 | A push is partial, because a seal or an epoch has voided its entry for corrupt objects. |
+| 900250939 at fb5325c | Maintenance by release 0.1 fails on a stale server. |
+| 900283728 at fb5325c, 900212065 at f50ad53 | Both servers leave service, although one is intact. The second has the message of [SM5](bug-SM5-late-entry-flags-the-intact-server.md). |
+| 3000000801804, during the fix of UG20 | `--accept-loss` exceeds the simulated hour. One lost value is in many commits, and it was still accepting one about every 73 s. |

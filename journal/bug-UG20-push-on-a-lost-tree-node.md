@@ -17,7 +17,10 @@ Sending the node alone was rejected: it can lead to lost values that no list nam
 A repair made the same mistake. In a lazy clone with only a lost node or commit object, it took an accepted commit for one that must be restored, and
 reported a new loss. Its closure check now ignores the clone's copies of lost objects, and requires a restoration only if that would pass the check.
 
-**Test.** `TestPushOnTopOfALostTreeNodeSendsItsCommit`, `TestPushOfALazyCloneRestoresALostTreeNode`, `TestPushReplacesAnInheritedLostTreeNode`,
+That at first made `--accept-loss` fail in a clone with such a node (seeds 3000000900575 and 3000000902694 at 3ce44fb), so its rebuilds now apply the same rule.
+
+**Test.** `TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent`,
+`TestPushOnTopOfALostTreeNodeSendsItsCommit`, `TestPushOfALazyCloneRestoresALostTreeNode`, `TestPushReplacesAnInheritedLostTreeNode`,
 `TestLazyCloneWithALostChunkListReplacesItsValue` and `TestPushOnALostTreeNodeThatHidesALostValueIsRefused`. The simulation now also destroys runs of
 records, lets the labs continue their earlier branches, and then verifies the remote and replaces a server.
 

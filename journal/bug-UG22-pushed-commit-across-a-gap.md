@@ -8,3 +8,6 @@
 
 **Open.** `TestKnownIssueCommitThatWasPushedAfterALossIsNotMergedAcrossItsGap`. A refused push does not have that effect
 (`TestSyncCrossesAGapAfterARefusedPush`).
+
+**Considered.** A clone could record which commits were unpublished when it first read the gap. That misses the commits that it makes later, and those cannot be told
+from fetched ancestors of the gap without a record of which commits the clone has made. A wrong guess would merge with too old a base, and bring deleted keys back.

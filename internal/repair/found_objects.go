@@ -34,7 +34,7 @@ func (s *step) restoreFoundCommits(ctx context.Context, r *replica) error {
 	return err
 }
 
-// isRestorable reports whether the commit hash, which is lost or incomplete, would pass the closure check once it is rebuilt
+// isRestorable reports whether the commit hash would pass the closure check once it is rebuilt
 // with the lost commits before it. A lazy clone often has only a commit object and some tree nodes.
 func (s *step) isRestorable(ctx context.Context, hash object.Hash) (_ bool, err error) {
 	commits, isRebuilt := []object.Hash{hash}, map[object.Hash]bool{hash: true}

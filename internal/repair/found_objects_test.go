@@ -3,10 +3,12 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -178,4 +180,24 @@ func TestLostDeltaBaseBehindALostTreeNodeIsNoNewLoss(t *testing.T) {
 	if status := MustReturn(lab.GetStatus(ctx, "")); !status.IsSaved {
 		t.Errorf("status = %+v, expected a saved branch", status.SaveStatus)
 	}
+}
+
+func TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	commit := pushVersions(t, servers.CloneFrom(), "first", "incomplete")["incomplete"]
+	lab := servers.CloneLazily()
+	CommitKey(t, lab, "note", "text") // this downloads the root node, but no value
+	child := pushVersions(t, servers.CloneFrom(), "child")["child"]
+	corruptVersion(servers, "incomplete", 0)
+	corruptObject(servers, MustReturn(object.ReadCommit(ctx, GetStore(lab), commit)).Tree, 0)
+	acceptLoss(servers)
+	// The child is then like one that an earlier release has pushed since.
+	servers.EditFiles(0, remote.LossListPath, func(data []byte) []byte {
+		return loss.EncodeEntries(slices.DeleteFunc(loss.DecodeEntries(data), func(entry loss.Entry) bool { return entry.Commit == child }))
+	})
+	servers.EditFiles(0, "buckets/cursors/accepted-losses", func([]byte) []byte { return nil })
+
+	ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectIdleRepair(servers)
+	ExpectValue(t, servers.CloneFrom(), "main", "scratch", getVersion("child"))
 }
