@@ -104,7 +104,7 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 			{"report: take a provisional head as saved", "^report: the status .* is saved",
 				"internal/remote/confirmed_refs.go", "return (r.IsDurable() || r.IsReportedDurable)", "r.IsReportedDurable = true"},
 			{"report: never clear a loss", "^report: after a sync",
-				"internal/mirror/loss_flag.go", "m.knownLossFlag = nil", "return nil"},
+				"internal/mirror/loss_flag.go", "return files.WriteFile(m.fileName+lossFlagSuffix, nil, true)", "return nil"},
 		},
 	}
 }
