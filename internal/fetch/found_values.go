@@ -12,8 +12,8 @@ import (
 
 // ListFoundValues returns the lost blobs and chunk lists in losses of which local stores an intact copy. It includes a list
 // only with all of its chunks, which precede it, and which it gets from local.Reader. It omits tree nodes, since a lost one
-// may hide the loss of other objects.
-func ListFoundValues(ctx context.Context, local remote.Local, losses *loss.Set) (found []object.Hash, err error) {
+// may hide the loss of other objects. lacksChunks is set if it has omitted a list.
+func ListFoundValues(ctx context.Context, local remote.Local, losses *loss.Set) (found []object.Hash, lacksChunks bool, err error) {
 	for _, hash := range slices.DeleteFunc(losses.ListLostObjects(), func(hash object.Hash) bool { return !local.Has(hash) }) {
 		kind, _, err := local.Store.Read(ctx, hash)
 		var hashes []object.Hash
@@ -24,12 +24,14 @@ func ListFoundValues(ctx context.Context, local remote.Local, losses *loss.Set) 
 			err = local.Reader.Prefetch(ctx, hashes)
 		}
 		if err != nil && !remote.IsUnavailable(err) {
-			return nil, err
+			return nil, false, err
 		}
 		if !slices.ContainsFunc(hashes, func(hash object.Hash) bool { return !local.Has(hash) }) {
 			slices.Reverse(hashes)
 			found = append(found, hashes...)
+		} else {
+			lacksChunks = true
 		}
 	}
-	return sliceutil.RemoveDuplicates(found), nil
+	return sliceutil.RemoveDuplicates(found), lacksChunks, nil
 }

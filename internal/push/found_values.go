@@ -33,11 +33,11 @@ func restoreFoundValues(ctx context.Context, readBack upload.ReadBack) error {
 	}
 	losses := loss.NewSet(entries...)
 	local.Reader = local.Store // a push downloads no value for this
-	found, err := fetch.ListFoundValues(ctx, local, losses)
+	found, lacksChunks, err := fetch.ListFoundValues(ctx, local, losses)
 	if err == nil {
 		err = readBack.RestoreValues(ctx, found, losses)
 	}
-	if err == nil {
+	if err == nil && !lacksChunks { // the digest does not change when the clone gets those
 		server.State.FoundValuesDigest = digest
 	}
 	return err

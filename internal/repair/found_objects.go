@@ -97,7 +97,7 @@ func (s *step) restoreFoundValues(ctx context.Context, r *replica) error {
 	if _, _, err := s.downloadObjects(ctx, s.lossList.ListLostObjects()); err != nil {
 		return err
 	}
-	found, err := fetch.ListFoundValues(ctx, s.local, s.lossList)
+	found, _, err := fetch.ListFoundValues(ctx, s.local, s.lossList)
 	if err != nil || len(found) == 0 {
 		return err
 	}

@@ -3,6 +3,8 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -200,4 +202,36 @@ func TestAcceptLossInACloneThatAloneHasTheLostNodeOfAParent(t *testing.T) {
 	ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
 	expectIdleRepair(servers)
 	ExpectValue(t, servers.CloneFrom(), "main", "scratch", getVersion("child"))
+}
+
+func TestLazyImportRestoresALostValue(t *testing.T) {
+	for _, name := range []string{"lost", "renamed"} {
+		t.Run(name, func(t *testing.T) {
+			ctx, servers, content := t.Context(), StartWithSmallPacks(t, 2), GetRevision(2*value.MaxBlobSize, 1)
+			loseValue(t, servers, content, false)
+			lab, directory := servers.CloneLazily(), t.TempDir()
+			ExpectPush(t, lab, bkv.PushUpToDate, nil)
+			MustSucceed(os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+			MustReturn(lab.ImportDirectory(ctx, directory, bkv.ImportOptions{Force: true, DeleteMissing: name != "lost"}))
+			CommitKey(t, lab, "note", "text")
+			MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+			ExpectValue(t, servers.CloneFrom(), "main", name, content)
+		})
+	}
+}
+
+func TestPushRestoresALostValueWhoseChunkListItsCloneAlreadyHad(t *testing.T) {
+	ctx, servers, content := t.Context(), StartWithSmallPacks(t, 1), GetRevision(2*value.MaxBlobSize, 1)
+	writer := servers.CloneFrom()
+	commit := CommitKey(t, writer, "large", content)
+	pushVersions(t, writer, "later")
+	lab, list := servers.CloneLazily(), listAddedObjects(t, writer, commit, object.KindChunkList)[0]
+	MustSucceed(GetStore(lab).Prefetch(ctx, []bkv.Hash{list}))
+	corruptObject(servers, list, 0)
+	acceptLoss(servers)
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+
+	MustSucceed(lab.PutBytes(ctx, "large", []byte(content)))
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	ExpectValue(t, servers.CloneFrom(), "main", "large", content)
 }

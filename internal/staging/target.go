@@ -3,7 +3,9 @@ package staging
 import (
 	"context"
 	"io"
+	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
@@ -17,6 +19,8 @@ type Target struct {
 	Root object.Hash
 	// IsLazy is set if values under Root may be on a server only.
 	IsLazy bool
+	// Losses, which may be nil, has the objects under Root that no server may have.
+	Losses *loss.Set
 	// StoreDirectory holds Objects, and has room for a temporary copy of a value.
 	StoreDirectory string
 
@@ -53,17 +57,34 @@ func (t Target) GetKnownValues(ctx context.Context, keys []string) (map[string]v
 	return tree.GetMany(ctx, t.Objects, t.Root, keys)
 }
 
-// StoreUnlessKnown stores content as a value, unless it equals knownValue, which may be zero, or a movable value.
+// StoreUnlessKnown stores content as a value, unless it equals knownValue, which may be zero, or a movable value, and has no lost object.
 // If content does not have size bytes, the result's Size differs from size.
 func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, content io.ReaderAt,
 	size int64) (value.Ref, error) {
 	openContent := func() io.Reader { return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1)) }
 	if t.movableSizes[size] || (!knownValue.IsZero() && knownValue.Size == size) {
-		if ref, err := value.Write(Hasher{}, openContent()); err != nil || ref == knownValue || t.movableValues[ref] {
+		hasher := &lossDetector{losses: t.Losses}
+		ref, err := value.Write(hasher, openContent())
+		if err != nil || ((ref == knownValue || t.movableValues[ref]) && !hasher.hasLostObject.Load()) {
 			return ref, err
 		}
 	}
 	return value.Write(t.Objects, openContent())
+}
+
+// lossDetector is a Hasher that records whether an object is in losses.
+type lossDetector struct {
+	losses        *loss.Set
+	hasLostObject atomic.Bool
+}
+
+// Write implements object.Writer.
+func (d *lossDetector) Write(kind object.Kind, body []byte) (object.Hash, error) {
+	hash := object.ComputeHash(kind, body)
+	if d.losses.IsLost(hash) {
+		d.hasLostObject.Store(true)
+	}
+	return hash, nil
 }
 
 // Hasher is the object.Writer that computes hashes and stores nothing.
