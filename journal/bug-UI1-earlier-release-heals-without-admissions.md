@@ -15,12 +15,9 @@ fix. With the real 0.3, the push to the retired server exited 0 before and exits
 
 **Cost.** Once 0.4 has healed one server, 0.2 and 0.3 heal neither. After the first epoch, a step lists the markers twice on each server.
 
-**Second fix.** A clone that named the retired server could heal it before the restored server had the admission again. Now each step that finds a server retired
-gives it the stale flag and a copy of the admission. That copy counts until a later admission, so the server stays retired whatever the other one loses.
-`TestRetiredServerStaysOutOfServiceAfterTheOtherLosesTheAdmission` fails without it, and `TestServerThatIsAdmittedAgainStaysInServiceAfterTheOtherLosesTheAdmissions`
-checks that a `repair` ends it. With the real 0.2 and 0.3, a lab then still healed both servers. So the retired one also gets the healing block, and the check of each new
-epoch reads the copy (`TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealedWithoutTheAdmission`). That costs a clone one more listing in each epoch.
+**Limit.** A clone that names the retired server can still heal it before the restored server has the admission again. Neither of its servers then has a trace of the
+replacement, so the replies are those of a history without one, in which it must heal.
+The expected failure is `TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer`.
 
-**Still open.** If no step of 0.4 has reached the retired server between the replacement and the restore, neither of a clone's servers has a trace of the
-replacement. The replies are those of a history without one, in which the push must succeed. The expected failure is
-`TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer`.
+**Attempt, undone.** A step that found a server retired stored the admission and the healing block in that directory. It then stayed out of service after the other
+server's restore, also beside the real 0.3, provided that 0.4 had reached it before. That caused [WR1](bug-WR1-test-copy-retires-a-server.md).

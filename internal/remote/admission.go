@@ -35,7 +35,7 @@ func (s *Server) ReadPeerAdmissions(ctx context.Context) (Admissions, error) {
 }
 
 // IsRetired reports whether peer, the other server, has recorded the admission of another directory than the one at this
-// URL, or RecordRetirement has.
+// URL.
 func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
 	admissions, err := peer.ReadPeerAdmissions(ctx)
 	if err != nil {
@@ -44,51 +44,18 @@ func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
 	return s.isRetiredBy(ctx, admissions)
 }
 
-// replacementPrefix precedes, in epochsDirectory of a retired directory, the name of the admission that has retired it.
-const replacementPrefix = "replaced-by-"
-
-// RecordRetirement follows IsRetired. It copies the admissions that peer has recorded, and sets the stale flag, so that
-// this directory stays retired if peer is restored to before them.
-func (s *Server) RecordRetirement(ctx context.Context, peer *Server) error {
-	admissions, err := peer.ReadPeerAdmissions(ctx)
-	if err != nil {
-		return err
-	}
-	var names []string
-	for _, marker := range admissions {
-		names = append(names, replacementPrefix+marker.String())
-	}
-	if err := s.createEpochMarkers(ctx, names...); err != nil {
-		return err
-	}
-	if err := s.SetStaleFlag(ctx); err != nil {
-		return err
-	}
-	return s.blockEarlierHealing(ctx)
-}
-
 // isRetiredBy reports whether admissions are those of another directory. A restore can remove their marker from the
 // admitted directory, so it also suffices that the URL has led there: it is that of the admission, or this clone has seen
 // the marker at it.
-// The copy of RecordRetirement replaces admissions if it is later than those, and than this directory's own.
 func (s *Server) isRetiredBy(ctx context.Context, admissions Admissions) (bool, error) {
-	names, replacementNames, err := s.listMarkersAndReplacements(ctx)
-	if err != nil {
-		return false, err
-	}
-	for index := range 2 {
-		latestEpoch := max(findLatestEpoch(admissions), findLatestEpoch(selectAdmissions(names, index)))
-		if replacements := selectAdmissions(replacementNames, index); findLatestEpoch(replacements) > latestEpoch {
-			admissions = replacements
-		}
-	}
 	isKnown := func(m epochMarker) bool {
 		return m.urlDigest == s.getURLDigest() || slices.Contains(s.State.EpochMarkers, m.String())
 	}
 	if len(admissions) == 0 || slices.ContainsFunc(admissions, isKnown) {
 		return false, nil
 	}
-	return !hasCommonMarker(admissions, parseEpochMarkers(names, admissions[0].index)), nil
+	names, err := s.listEpochMarkers(ctx)
+	return err == nil && !hasCommonMarker(admissions, parseEpochMarkers(names, admissions[0].index)), err
 }
 
 var errRetired = errors.New("another directory has replaced it")

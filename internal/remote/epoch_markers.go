@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
@@ -65,24 +64,13 @@ func hasCommonMarker(first, second []epochMarker) bool {
 
 // listEpochMarkers returns the names of the valid markers of both servers. It is safe for concurrent use.
 func (s *Server) listEpochMarkers(ctx context.Context) (names []string, err error) {
-	names, _, err = s.listMarkersAndReplacements(ctx)
-	return names, err
-}
-
-// listMarkersAndReplacements is listEpochMarkers, and also returns the markers that RecordRetirement has stored.
-func (s *Server) listMarkersAndReplacements(ctx context.Context) (names, replacements []string, err error) {
 	entries, err := s.Client.List(ctx, epochsDirectory)
 	for _, entry := range entries {
-		name, isReplacement := strings.CutPrefix(entry.Name, replacementPrefix)
-		switch {
-		case parseEpochMarkers([]string{name}, 0) == nil && parseEpochMarkers([]string{name}, 1) == nil:
-		case isReplacement:
-			replacements = append(replacements, name)
-		default:
-			names = append(names, name)
+		if name := []string{entry.Name}; parseEpochMarkers(name, 0) != nil || parseEpochMarkers(name, 1) != nil {
+			names = append(names, entry.Name)
 		}
 	}
-	return names, replacements, IgnoreAbsence(err)
+	return names, IgnoreAbsence(err)
 }
 
 // createEpochMarkers creates the named markers, and deletes the reserve file if the disk is full.

@@ -25,9 +25,6 @@ func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.Loade
 		if isRetired && s.mode.isCommand() {
 			servers[index].Err = remote.NewLossError("a repair has begun to replace it by another directory")
 		} else if isRetired {
-			recordContext, cancel := context.WithTimeout(ctx, mirror.OptionalWriteTimeout)
-			_ = loaded.Server.RecordRetirement(recordContext, peer.Server) // the next step tries again
-			cancel()
 			servers[index].Err = failure.Errorf(failure.ErrCorrupt, "a repair has replaced this server under another URL; "+
 				"run `bkv remote set-url`, or `bkv repair` if the URL is right")
 			loaded.Server.Warnf("%v", servers[index].Err)

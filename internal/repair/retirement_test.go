@@ -11,54 +11,18 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-func TestRetiredServerStaysOutOfServiceAfterTheOtherLosesTheAdmission(t *testing.T) {
+func TestMaintenanceWithATestCopyDoesNotRetireTheRealServer(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
-	lab, backup := servers.CloneFrom(), servers.BackUp(0)
-	missed, _ := replaceSecondServer(servers, lab)
-	expectRetired(t, missed, lab)
+	lab, tester := servers.CloneFrom(), servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	testCopy := servers.BackUp(0)
+	MustSucceed(tester.SetRemoteURLs(t.Context(), bkv.DefaultRemote, testCopy, t.TempDir()))
+	ExpectRepair(t, tester, bkv.RepairOptions{}, nil)
+	MustSucceed(tester.SetRemoteURLs(t.Context(), bkv.DefaultRemote, testCopy, servers.URLs[1]))
+	_, _ = tester.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it takes the real server for a retired one
 
-	servers.ReplaceDisk(0, backup)
-	unaware := createEmptyClone(servers)
-	for range 2 {
-		_, _ = unaware.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it reports the retired server
-	}
-	CommitKey(t, missed, "second", "value")
-	if _, err := missed.Push(t.Context(), bkv.PushOptions{}); err == nil {
-		t.Fatal("a push is saved on the retired server")
-	}
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
-	SaveNewCommit(t, lab, "after")
-}
-
-func TestPushFlagsARetiredServerThatAnEarlierReleaseHasHealedWithoutTheAdmission(t *testing.T) {
-	servers := StartWithSmallPacks(t, 2)
-	lab, backup := servers.CloneFrom(), servers.BackUp(0)
-	missed, _ := replaceSecondServer(servers, lab)
-	expectRetired(t, missed, lab)
-	if !isEarlierHealingBlocked(servers.Roots[1]) {
-		t.Error("an earlier release can heal the other server from the retired one")
-	}
-
-	servers.ReplaceDisk(0, backup)
-	repairAsEarlierRelease(servers, createEmptyClone(servers))
-	unaware := servers.CloneLazily()
-	PushPartially(t, unaware, "after")
-}
-
-func TestServerThatIsAdmittedAgainStaysInServiceAfterTheOtherLosesTheAdmissions(t *testing.T) {
-	servers := StartWithSmallPacks(t, 2)
-	lab, backup := servers.CloneFrom(), servers.BackUp(0)
-	missed, _ := replaceSecondServer(servers, lab)
-	expectRetired(t, missed, lab)
-	ExpectRepair(t, missed, bkv.RepairOptions{}, nil)
-
-	servers.ReplaceDisk(0, backup)
-	for _, report := range ExpectRepair(t, missed, bkv.RepairOptions{}, nil).Servers {
-		if report.URL == servers.URLs[1] && report.Loss != "" {
-			t.Errorf("the intact server is reported as lost: %s", report.Loss)
-		}
-	}
-	SaveNewCommit(t, missed, "after")
+	MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	SaveNewCommit(t, lab, "second")
 }
 
 func TestRepairOfTheOriginalServerSupersedesAnInterruptedAdmission(t *testing.T) {
