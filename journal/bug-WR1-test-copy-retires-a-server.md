@@ -9,3 +9,5 @@
 **Fix.** The attempt is undone. A repaired copy is intact and continues the original's record, so no simple rule tells the two apart.
 
 **Test.** `TestMaintenanceWithATestCopyDoesNotRetireTheRealServer` fails with the attempt. The tester's script passes.
+
+The same step wrote its marker into another remote's directory without `format` (WR4). That script passes too.

@@ -8,7 +8,7 @@ models that wrote none of the code under test.
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
 1. **The failing seeds** [below](#the-simulation).
-2. **Lost data or wrong answers with a fix left to try,** by [the review](fault-test-review.md): KB14, KB23, TS5, UW2, TN5, MR4, and the deleted key of KB18.
+2. **Lost data or wrong answers with a fix left to try,** by [the review](fault-test-review.md): KB14, TS5, UW2, TN5, MR4, and the deleted key of KB18.
    A refusal is safe for the last four.
 3. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, KB33, TO1 or the rest of UO7.
 

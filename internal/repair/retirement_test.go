@@ -3,9 +3,14 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -53,4 +58,47 @@ func (f fullDiskTransport) Append(ctx context.Context, path string, data []byte)
 		return transport.ErrNoSpace
 	}
 	return f.Transport.Append(ctx, path, data)
+}
+
+// delayedMarkerTransport stores the path of an epoch marker of the second server, and fails that request.
+type delayedMarkerTransport struct {
+	transport.Transport
+	path *atomic.Pointer[string]
+}
+
+func (d delayedMarkerTransport) Mkdir(ctx context.Context, path string) error {
+	if strings.HasPrefix(path, "packs/epochs/1-") {
+		d.path.Store(&path)
+		return transport.ErrRejected
+	}
+	return d.Transport.Mkdir(ctx, path)
+}
+
+func TestKnownIssueLateAdmissionReturnsTheReplacedServer(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	operator, missed := servers.CloneFrom(), servers.CloneFrom()
+	SaveNewCommit(t, missed, "first")
+	MustReturn(operator.Sync(t.Context(), bkv.SyncOptions{}))
+	servers.EditFiles(1, remote.LengthsPath, func([]byte) []byte { return nil })
+	var markerPath atomic.Pointer[string]
+	options := &GetOptions(missed).Remote
+	original := *options
+	WrapTransport(options, servers.URLs[0], func(server transport.Transport) transport.Transport {
+		return delayedMarkerTransport{server, &markerPath}
+	})
+	if _, err := missed.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); markerPath.Load() == nil {
+		t.Fatalf("maintenance = %v, expected it to begin an admission", err)
+	}
+	*options = original
+
+	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], t.TempDir()))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	MustSucceed(os.Mkdir(filepath.Join(servers.Roots[0], *markerPath.Load()), 0o755))
+	_, _ = missed.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should report the retired server
+	CommitKey(t, missed, "second", "value")
+	var failure error
+	if _, err := missed.Push(t.Context(), bkv.PushOptions{}); err == nil {
+		failure = errors.New("a push is saved on the replaced server")
+	}
+	knownissue.ExpectFailure(t, "WR3", "saved on the replaced server", failure)
 }
