@@ -164,7 +164,8 @@ func TestLazyCloneWithALostChunkListReplacesItsValue(t *testing.T) {
 }
 
 func TestLostDeltaBaseBehindALostTreeNodeIsNoNewLoss(t *testing.T) {
-	ctx, servers := t.Context(), StartWithSmallPacks(t, 2).SetReadBackSize(1)
+	t.Parallel()
+	ctx, servers := t.Context(), StartWithFormat(t, 2, 2).UseSmallPacks() // format 1 has no deltas
 	writer, base := servers.CloneFrom(), GetRevision(20_000, 1)
 	commit := CommitKey(t, writer, "table", base)
 	ExpectPush(t, writer, bkv.PushSaved, nil)
