@@ -12,3 +12,5 @@ In an INI section, a setting with a value nests nothing.
 **Test.** `TestUnionRefusesTwoValuesOfASettingThatResemblesALogEntry` fails without the fix.
 
 **Cost.** Any repeated name in a section still turns the check off, as documented. Names such as `range (V)`, and settings after a `## comment`, are not checked.
+
+**Open.** `TestKnownIssueSettingAfterADoubleCommentMarkerIsKeptTwice` shows what remains. The same bytes can be a correct merge of another format.

@@ -11,3 +11,5 @@
 **Test.** `TestUnionAdoptsAConversionOfMixedLineEndings` fails without the fix.
 
 **Cost.** A version without any line feed still counts as a conversion, even if it is only a progress bar.
+
+**Open.** `TestKnownIssueProgressBarWithoutALineFeedConvertsLineEndings` shows what remains. The same bytes can be a correct merge of another format.

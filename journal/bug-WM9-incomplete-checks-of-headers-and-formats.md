@@ -11,3 +11,5 @@
 **Test.** `TestEditsThatChangeTheMeaningOfARowConflict` fails without the fix.
 
 **Cost.** With `header = false` or a comma in the title, one column of decimal commas still needs `delimiter`.
+
+**Open.** `TestKnownIssueDecimalCommasWithoutAHeaderMergeAsTwoCells` shows what remains. The same bytes can be a correct merge of another format.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 func TestUnionRefusesTwoValuesOfASettingThatResemblesALogEntry(t *testing.T) {
@@ -104,4 +106,47 @@ func TestEditsThatChangeTheMeaningOfARowConflict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test.expectConflict(t, test.rule) })
 	}
+}
+
+func TestUnionKeepsANewFieldInItsNestedRecord(t *testing.T) {
+	const mapping, list, tables = "lab:\n  ch1:\n    gain: 2\n", "runs:\n  - id: 94\n    gain: 1\n", "[[run]]\nid = 48\ngain = 1\n"
+	for name, test := range map[string]ambiguousEdit{
+		"mapping": {mapping, mapping + "    mode: 1\n", mapping + "    lim: 2\n  ch2:\n    gain: 0\n    rate: 1\n", strings.Replace(mapping, "ch1", "ch2", 1)},
+		"list": {
+			list, "runs:\n  - id: 94\n    gain: 2\n    mode: 0\n", list + "  - id: 61\n    gain: 0\n    rate: 1\n", "runs:\n  - id: 61\n    gain: 0\n  - id: 94\n    gain: 1\n",
+		},
+		"tables": {
+			tables + "\n", "[[run]]\nid = 48\ngain = 2\n\n[[run]]\nid = 17\ngain = 1\nmode = 1\n\n",
+			tables + "lim = 2\n\n[[run]]\nid = 70\ngain = 2\n\n", "title = 1\n" + tables + "\n",
+		},
+	} {
+		t.Run(name, func(t *testing.T) { test.expectConflict(t, &Rule{Strategy: Union}) })
+	}
+}
+
+func TestKnownIssueFieldMovesBelowANewLineOfProse(t *testing.T) {
+	const base, edited, appended = "Run 100 started\n  mode: 0\n", "Run 100 started\n  mode: 6\n", "Run 206 started\n  rate: 0\n  gain: 2\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, edited+"  off: 2\n", base+appended, edited+appended+"  off: 2\n")
+	knownissue.ExpectFailure(t, "WM10", "without a conflict", failure)
+}
+
+func TestKnownIssueSettingAfterADoubleCommentMarkerIsKeptTwice(t *testing.T) {
+	const base = "[a]\n## comment\nx=1\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+"y=1\n", base+"y=2\n", base+"y=1\ny=2\n")
+	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
+}
+
+func TestKnownIssueProgressBarWithoutALineFeedConvertsLineEndings(t *testing.T) {
+	var failure error
+	if merged, _ := mergeSymmetrically(t, &Rule{Strategy: Union}, "run 0\n", "1%\r2%\r", "run 0\nrun 1\n"); strings.Contains(merged, "run 1\r") {
+		failure = fmt.Errorf("%q has converted line endings", merged)
+	}
+	knownissue.ExpectFailure(t, "WM6", "converted line endings", failure)
+}
+
+func TestKnownIssueDecimalCommasWithoutAHeaderMergeAsTwoCells(t *testing.T) {
+	rule := newTableRule()
+	rule.IsHeaderless = true
+	failure := expectCleanMerge(t, rule, "1,25\n2,5\n3,5\n", "1,25\n4,5\n3,5\n", "1,25\n2,75\n3,5\n", "1,25\n4,75\n3,5\n")
+	knownissue.ExpectFailure(t, "WM9", "without a conflict", failure)
 }

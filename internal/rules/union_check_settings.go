@@ -21,7 +21,7 @@ var (
 
 // getSettingName returns "" unless text is "name = value" or "name: value".
 func getSettingName(text string) string {
-	if !strings.ContainsAny(text, ":=") {
+	if !strings.ContainsAny(text, ":=") || text[0] == '[' {
 		return ""
 	}
 	if match := getSettingPattern().FindStringSubmatch(text); match != nil && !getTimePattern().MatchString(match[0]) {
@@ -106,7 +106,7 @@ func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
 				index.repeatedAtTop = name
 			}
 			index.topNames[name] = true
-		case scope.title[0] != '#' && !scope.isLogEntry:
+		case scope.title[0] != '#' && (!scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '='):
 			// The line above the first setting of a scope starts a section.
 			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
 				scopes[len(scopes)-2].addName("section", scope.title) {
