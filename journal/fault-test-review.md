@@ -144,10 +144,11 @@ The tests that were added outside the simulation passed 6 of 6 runs with `-cpu 2
 The older `TestCloneFromARestoredServerCostsNoMore` failed once, on an unrelated mutant, and its message was not kept. It compares counts of requests on the real
 clock, where a read that takes 120 ms is hedged. It now runs without hedges.
 
-## From 60a365c to a1f1b67
+## From 60a365c to e60b91f
 
 Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
-the product. The other verdicts are by reading. This reviewer's own changes had no second reader.
+the product. The other verdicts are by reading. A third model read this reviewer's changes to the comparison of two clones, to imports and to the test of a short pack.
+The others only add to tests, and had no second reader.
 
 | test | change | verdict |
 |---|---|---|
@@ -168,6 +169,9 @@ the product. The other verdicts are by reading. This reviewer's own changes had 
 | `convertToRelease03` | Adds the store's ID. | Needed, as the result would depend on birth times. Three tests remove that ID. |
 | The tests of KB18, KB23, KB39, SM5, TW5, UG20 and UW2 | Expected failures became tests. | Right. They keep their cases or add some. |
 | The test of MR4 | Moved from the rule to the merge. | Weaker: an import uses the rule alone, and still dropped the move. That is fixed, with a test. |
+| `TestListingWithACorruptCommitIgnoresOtherPushes` | A simulated clock, with hedges again. | Right. Caught: a repetition without a lost entry, with 10 passes. |
+| `linkTransport` | Dates the claims of the catch-up lease by the simulated clock. | Right. The same three tests as before catch a lease that always expires. |
+| sim mutation "never clear a loss" | A unique anchor. | Right. Its second seed catches it. |
 | `gap_status_test.go` | Two more tests. | The existing one is unchanged. |
 | The test of TR7 | | It passed without its fix, since no clone had seen the discarded head. One now has. Caught: `IsDiscarded` always false. |
 | "sync of a child" (UG5) | | It passed without its fix, since the sync replaced the recorded head. A second branch now keeps that. Caught: a recorded head is trusted. |
