@@ -22,4 +22,3 @@ None of these has a directed test. Each ends with an error, and none has shown a
 | 900250939 at fb5325c | Maintenance by release 0.1 fails on a stale server. |
 | 900283728 at fb5325c, 900212065 at f50ad53 | Both servers leave service, although one is intact. The second has the message of [SM5](bug-SM5-late-entry-flags-the-intact-server.md). |
 | 3000000801804, during the fix of UG20 | `--accept-loss` exceeds the simulated hour. One lost value is in many commits, and it was still accepting one about every 73 s. |
-| 3000001000345, during the fix of UG20 | `--accept-loss` exits 8 and moves no ref: the child of a lost commit cannot be stored on the emptied server. The cause is unknown. |

@@ -128,7 +128,9 @@ func listSourceSlices(sources []sourceSlice) (selected []lengthlog.Slice) {
 
 func (v *commitInventory) getCommit(hash object.Hash) *inventoryCommit {
 	commit := v.getCommitByID(remote.GetCommitID(hash))
-	commit.hash = hash
+	if (&inventoryCommit{hash: hash}).hasFullHash() { // the head of a label is only a prefix
+		commit.hash = hash
+	}
 	return commit
 }
 
@@ -176,7 +178,8 @@ func (v *commitInventory) addRecord(ctx context.Context, r *replica) error {
 				continue
 			}
 			head, upload := v.addLink(r, remote.NewLink(update.Slice, update.Head)), v.getUpload(r, update.Slice)
-			head.hash, upload.updates = update.Head, append(upload.updates, update)
+			v.getCommit(update.Head)
+			upload.updates = append(upload.updates, update)
 			if previous := previousHeads[index]; isFastForward && !previous.IsZero() && previous != update.Head {
 				head.previousHeads = append(head.previousHeads, v.getCommit(previous))
 				upload.previousHeads = append(upload.previousHeads, v.getCommit(previous))
