@@ -1,7 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -58,13 +61,7 @@ func (s *step) isRestorable(ctx context.Context, hash object.Hash) (_ bool, err 
 		})
 	}
 	// The check also reads tree nodes of the parents, which only the clone may have.
-	reader := filteredReader{s.local.Reader, func(hash object.Hash) bool {
-		if !s.lossList.IsLost(hash) || isRebuilt[hash] {
-			return false
-		}
-		_, _, err := s.metadata.Read(ctx, hash)
-		return err != nil
-	}}
+	reader := filteredReader{s.local.Reader, func(hash object.Hash) bool { return !isRebuilt[hash] && s.isLostOnServers(ctx, hash) }}
 	for index := 0; err == nil && index < len(commits); index++ {
 		err = remote.WalkCommit(ctx, reader, commits[index], func(object.Hash, object.Kind) error { return nil })
 	}
@@ -72,6 +69,38 @@ func (s *step) isRestorable(ctx context.Context, hash object.Hash) (_ bool, err 
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// isLostOnServers reports whether the loss of the commit, tree node or chunk list hash is accepted, and no server has it again.
+func (s *step) isLostOnServers(ctx context.Context, hash object.Hash) bool {
+	if !s.lossList.IsLost(hash) {
+		return false
+	}
+	_, _, err := s.metadata.Read(ctx, hash)
+	return err != nil
+}
+
+// addObjectsOfHiddenNodes extends added, the result for commit, by what it inherits from tree nodes of its first parent that
+// only the clone has. Other clones take those objects for added ones, so each must be stored or listed as lost.
+func (s *step) addObjectsOfHiddenNodes(ctx context.Context, commit *inventoryCommit, added *addedObjects) error {
+	root, _, rootErr := s.readRoot(ctx, commit)
+	base, _, baseErr := s.readRoot(ctx, commit.parents[0])
+	if err := cmp.Or(rootErr, baseErr); err != nil || commit.parents[0].isLost() {
+		return err
+	}
+	var hasHiddenNode atomic.Bool
+	hashes, err := fetch.ListReadableObjects(ctx, filteredReader{s.local.Reader, func(hash object.Hash) bool {
+		isHidden := s.isLostOnServers(ctx, hash) && s.local.Has(hash) && !slices.Contains(added.available, hash)
+		hasHiddenNode.CompareAndSwap(false, isHidden)
+		return isHidden
+	}}, root, base)
+	if err != nil || !hasHiddenNode.Load() {
+		return err
+	}
+	// A hidden node that commit keeps stays lost, since it could lead to further lost objects.
+	hashes = slices.DeleteFunc(hashes, s.lossList.IsLost)
+	added.available, added.lost, err = s.downloadObjects(ctx, slices.Concat(added.available, added.lost, hashes))
+	return err
 }
 
 // filteredReader reports the objects that isHidden selects as missing.

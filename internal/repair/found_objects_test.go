@@ -236,3 +236,25 @@ func TestPushRestoresALostValueWhoseChunkListItsCloneAlreadyHad(t *testing.T) {
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 	ExpectValue(t, servers.CloneFrom(), "main", "large", content)
 }
+
+func TestSecondLazyCloneRestoresItsCommitOnALostLeaf(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	failed := servers.CloneFrom()
+	CommitKeys(t, failed, "archive", 0, 600)
+	ExpectPush(t, failed, bkv.PushSaved, nil)
+	restoreBackups := servers.TakeBackups()
+	CommitKey(t, failed, GetTestKey("archive", 0), GetRevision(50_000, 1))
+	ExpectPush(t, failed, bkv.PushSaved, nil)
+	var labs []*bkv.Repository
+	for _, index := range []int{599, 1} { // only the second lab gets the leaf of the lost value
+		labs = append(labs, servers.CloneLazily())
+		CommitKey(t, labs[len(labs)-1], GetTestKey("archive", index), "new")
+		MustReturn(labs[len(labs)-1].Sync(ctx, bkv.SyncOptions{}))
+	}
+	restoreBackups()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	for _, lab := range labs {
+		ExpectRepair(t, reopenClone(servers, lab), bkv.RepairOptions{AcceptLoss: true}, nil)
+	}
+	expectValueAfterReplacements(t, servers, "main", GetTestKey("archive", 1), "new")
+}
