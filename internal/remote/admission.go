@@ -37,11 +37,15 @@ func (s *Server) ReadPeerAdmissions(ctx context.Context) (Admissions, error) {
 // IsRetired reports whether peer, the other server, has recorded the admission of another directory than the one at this
 // URL.
 func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
-	admissions, err := peer.ReadPeerAdmissions(ctx)
+	names, err := peer.listEpochMarkers(ctx)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", peer.URL, err)
 	}
-	return s.isRetiredBy(ctx, admissions)
+	index := 1 - peer.getKnownIndex()
+	if peer.view.format.IsZero() && peer.State.Format.IsZero() { // as on a new disk, which may have the marker of its own admission
+		index = s.getKnownIndex()
+	}
+	return s.isRetiredBy(ctx, selectAdmissions(names, index))
 }
 
 // isRetiredBy reports whether admissions are those of another directory. A restore can remove their marker from the

@@ -50,6 +50,20 @@ func TestRepairOfTheOriginalServerSupersedesAnInterruptedAdmission(t *testing.T)
 	SaveNewCommit(t, servers.CloneFrom(), "third")
 }
 
+func TestInterruptedAdmissionOfAnEmptyDiskDoesNotRetireTheOtherServer(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	servers.ReplaceDisk(1, "")
+	// A repair was killed after its first write. A new clone cannot know the index of that disk.
+	MustSucceed(os.MkdirAll(filepath.Join(servers.Roots[1], "packs", "epochs", "1-2-58f07fab596afee6-9851c446a03cf231"), 0o755))
+	servers.Options.Remote.AllowPartial = true
+	ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Start: true}, nil)
+	if health := servers.GetHealth(0); health != bkv.ServerHealthy {
+		t.Errorf("the health of the intact server is %s, expected %s", health, bkv.ServerHealthy)
+	}
+}
+
 // fullDiskTransport rejects the appends to the length record.
 type fullDiskTransport struct{ transport.Transport }
 
