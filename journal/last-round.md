@@ -7,17 +7,17 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
-1. **The failing seeds** [below](#the-simulation).
-2. **Lost data or wrong answers with a fix left to try,** by [the review](fault-test-review.md): KB14, TS5, UW2, TN5, MR4, and the deleted key of KB18.
-   A refusal is safe for the last four.
-3. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, KB33, TO1 or the rest of UO7.
+1. **Lost data or wrong answers with a fix left to try:** WR3 (no attempt), WC3, TA7, KB14, TS5, UI1, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
+2. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, TO1 or the rest of UO7.
+3. **The failing seed** [below](#the-simulation), and the [leads](#leads).
 
 Not done:
 
-- The latest testers still found new bugs, and half of them came from earlier fixes. The operator's tools had thin coverage: no load, SFTP or kills.
+- The latest testers still found new bugs: 21 in the product, and 28 in the newest fixes, of which 16 were regressions. The fixes of UP5 and UI1 were undone for that.
+- No tester has tried the fixes of those 28 (WG, WM, WP, WR and WS), of WC2, or of SM12.
 - No allowance of the simulation or of the history checker has been removed.
-- The storms have not been repeated since pushes append receipts. `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
-- The scripts of 0.1 and 0.2, `make install`, `make demo` and the tests on 2 cores have not been repeated on the newest code.
+- The storm of syncs has not been repeated since pushes append receipts. `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
+- The million schedules are not complete, and 200,000 have not followed the last change of the protocol. The whole suite has not been repeated on 2 cores.
 
 ## Done
 
@@ -26,16 +26,17 @@ Every bug that was known in 0.3 is fixed with a test that failed before, or is a
 
 Recorded loads with kills, pauses, partitions and disk faults showed no lost save: 96,299 commands with 9,775 faults, and at 5c5f486 16,382 with 619,
 also with emulated power loss. The last checker omits the promises of the groups S, V, U, G and E, and most of I and R.
+Nor did 50,694 commands over HTTP at d8cada5, or 11,532 over OpenSSH with 533 faults at de45bce, beside two runs with emulated power loss.
+The 30 scripts of 0.1 and 0.2 pass at d8cada5.
 
 ## The simulation
 
-About 1 schedule in 15,000 failed among the seeds from 900000000 up. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
-These have not been analysed:
+The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
+From 900550000 to 900750000, seven failed: five as SM12, one by a timeout before the fix of SM8 (900607088 at ea0f47e, not analysed), and this one.
 
 | seed | commit | failure |
 |---|---|---|
-| 900352414, 900382788 | e146d16, 096caf7 | a value that the model does not expect, like that of 900255089 at fb5325c, whose commit `--accept-loss` created |
-| 900351090 | e146d16 | a command of the recovery fails on a lost, unsaved tag |
+| 900639194 | cb058cb | both servers are out of service after the first is restored to a corrupt backup of an earlier epoch; probably UO7 |
 
 ## The testers' finds
 
@@ -44,11 +45,11 @@ These have not been analysed:
 | the core, with a checker of recorded requests, four in turn | TC1 to TC6 (TC3 is TL2, and TC4 is TL5), UC1 to UC6, VC1, WC1 to WC4 |
 | the clients, four in turn | TL1 to TL15, UL1 to UL9, VL1 to VL7, WL1 to WL14 |
 | the operator's tools, four in turn | TO1 to TO9, UO1 to UO7, VO1, WO1 to WO3 |
-| the merge fixes | TM1 to TM9, TN1 to TN7, TV1 to TV8, TX1 to TX5, UM1 to UM4 |
-| the fixes of files | TF1 to TF11, TG1 to TG11, TW1 to TW7, UW1, UW2 |
-| the fixes of pushes and reports | TP1 to TP14, TQ1 to TQ6, UP1 to UP6 |
-| the repair fixes, and accepted losses | TR1 to TR7, TS1 to TS7, TY1 to TY5, UG1 to UG6 |
-| server identity | UI1 |
+| the merge fixes | TM1 to TM9, TN1 to TN7, TV1 to TV8, TX1 to TX5, UM1 to UM4, WG2, WG5, WM1 to WM11 |
+| the fixes of files | TF1 to TF11, TG1 to TG11, TW1 to TW7, UW1, UW2, WG1, WG3, WG4 |
+| the fixes of pushes and reports | TP1 to TP14, TQ1 to TQ6, UP1 to UP6, WP1 to WP5 |
+| the repair fixes, and accepted losses | TR1 to TR7, TS1 to TS7, TY1 to TY5, UG1 to UG6, WS1 to WS3 |
+| server identity | UI1, WR1 to WR4 |
 | the fixes of hangs | TH1 to TH5 |
 | continued appends | TA1 to TA5 |
 
@@ -68,6 +69,9 @@ Repair:
 - An interrupted full repair hashes from the start again. On an append-only server, a corrupt `format` makes `repair` exit 1, and an abandoned pack
   does that to `maintain` of earlier releases.
 - Each failed `maintain` or `repair` on a nearly full server starts a new pack.
+- A killed repair's late write of the scrub cursor can make `remote status` exit 8 after a successful `--accept-loss`.
+- A `maintain` that named a retired peer once marked the healthy server as stale, after both were restored.
+- After a discarded head's ancestors return, plain `repair` in its lazy author exits 0 without restoring it. `--accept-loss` does restore it.
 - Untested: a killed `repair` or `remote upgrade` beside watchers of earlier releases; a full disk during `--accept-loss`; the append-only procedure over SFTP.
 
 Pushes:
@@ -76,20 +80,23 @@ Pushes:
 - A leader of 0.3 may ignore the token of KB34. The lenient replay of a corrupt record may accept a refused push.
 - `usesEntryCopies` is decided once for each connection. `Cancel` may return `Confirmed`.
 - Healing of a long entry that is torn over SFTP is untested. Planning `push --tags` is quadratic.
-- No load has had two labs push the same group of branches.
+- While the only server with a push of several refs is stale, a push of some of them splits it on the other. `excludeIfSplitting` exempts that case.
+- If a server starts an epoch around a push, `status` can say `saved: false` after exit 0, until the next push.
+- `remote status` and `verify --quick` search `lengths` without a bound for the last entry of a pack with an unfinished push.
+- `Sync` of the Go API returned `ErrRefused`, probably after a cancellation.
 
 Merges:
 
 - After ordinary outages, `--exclude` and `revert A..B` refused in three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
 - `union` conflicts on appended `Run N started`, `gain:`, `result:` records in 251 of 320 histories, as in 0.3.
+- Under `union`, one line that two heads add at different positions was kept twice in one history, and once in another.
+- A whole-value `take` on a lab's own branch dropped that lab's later edit with exit 0, where the same merge on `main` did not succeed.
 - `prefer` cannot settle a conflict of equal edits.
 - The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
 
 Clones:
 
 - A lazy `diff` exits 8 if both servers' directories are missing.
-- In an offline lazy clone, `import --force` may wait for the retry timeout. A file that `--exclude` skips gets no unknown version in a restored clone.
-- After an import, an export elsewhere and a `reset`, importing the new file again exits 9, against the table in files.md.
-- After `set-url`, `status` counts every commit as unsaved, and `sync` warns of a commit that it then saves.
+- A commit that is dated in the future may make the monitoring check pass. A `set-url` by an earlier release keeps no evidence of saved heads.
 - Importing 2.5 million commits took 1.3 GiB.
