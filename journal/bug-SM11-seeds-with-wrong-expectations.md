@@ -13,7 +13,7 @@ Seed 900317424 at ff6d2b0 passes with the fix of [SM9](bug-SM9-corrupt-local-cop
 
 ## Not fixed
 
-None of these has a directed test. The last one may be a loss, and each other one ends with an error.
+None of these has a directed test. Each ends with an error.
 
 | Seed and commit | How it showed |
 |---|---|
@@ -23,4 +23,3 @@ None of these has a directed test. The last one may be a loss, and each other on
 | 900283728 at fb5325c, 900212065 at f50ad53 | Both servers leave service, although one is intact. The second has the message of [SM5](bug-SM5-late-entry-flags-the-intact-server.md). |
 | 3000000801804, during the fix of UG20 | `--accept-loss` exceeds the simulated hour. One lost value is in many commits, and it was still accepting one about every 73 s. |
 | 3000001100128 at 376afd3 | After an accepted loss and a sync, `remote status` in a lab exits 8 for a head that the lab has not pushed back. |
-| 3000001100029 at 376afd3 | After `--accept-loss`, no ref reaches an intact commit. |

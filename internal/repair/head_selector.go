@@ -49,7 +49,7 @@ func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) 
 	if h.commitInventory, err = s.readInventory(ctx); err != nil {
 		return nil, err
 	}
-	var heads []*inventoryCommit
+	var heads, intactHeads []*inventoryCommit
 	for _, head := range earlierHeads {
 		heads = append(heads, h.getCommit(head.Commit))
 	}
@@ -64,10 +64,18 @@ func (s *step) newHeadSelector(ctx context.Context, earlierHeads []remote.Head) 
 		}
 		// A saved head that every server lacks shows that each has lost data, even if a repair has returned it to service.
 		h.omitsIncomplete = h.omitsIncomplete || (hasAllSaved && len(earlierHeads) == 0)
+		if hasAllSaved {
+			intactHeads = append(intactHeads, h.listHeads(r)...)
+		}
 	}
 	ancestors, err := h.listInferredAncestors(ctx, heads)
 	for index := 0; err == nil && h.omitsIncomplete && index < len(ancestors); index++ {
 		h.isOmitted[ancestors[index]], err = h.lacksClosure(ctx, ancestors[index])
+	}
+	// A server whose own head lacks its closure has lost data too, although its scrub has listed no needed commit.
+	if slices.ContainsFunc(intactHeads, func(head *inventoryCommit) bool { return h.isOmitted[head] }) {
+		h.omitsIncomplete = false
+		clear(h.isOmitted)
 	}
 	return h, err
 }
