@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
@@ -108,4 +110,22 @@ func TestUnknownVersionIsTooLargeForARule(t *testing.T) {
 	if baseline.Unknown.Size <= rules.MaxValueSize {
 		t.Errorf("the size is %d, expected more than %d", baseline.Unknown.Size, rules.MaxValueSize)
 	}
+}
+
+// A backup that `rsync -a` has refreshed has the same files and times, and there the import must conflict.
+func TestKnownIssueMovedCloneOfRelease03LosesItsVersions(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	w.repository.options.GetTime = func() time.Time { return time.Now().Add(time.Hour) } // the commit follows the move
+	w.commitValue("run.log", "monday\n")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	w.removeStoreID()
+	mustSucceed(os.Chtimes(w.repository.store.GetManifestLockPath(), time.Time{}, time.Now().Add(-time.Hour)))
+	w.writeFile("run.log", "monday\ntuesday\n")
+	result, err := w.repository.ImportDirectory(t.Context(), w.path, ImportOptions{})
+	if errors.Is(err, ErrIncomplete) && len(result.Skipped) == 1 {
+		err = fmt.Errorf("the growing log is skipped as a %s", result.Skipped[0].Cause)
+	}
+	knownissue.ExpectFailure(t, "WG4", "skipped as a conflict", err)
 }
