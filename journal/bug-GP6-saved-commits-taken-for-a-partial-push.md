@@ -8,6 +8,7 @@
 
 **Fix.** A server does not count as that if one of its own heads would be discarded.
 
-**Test.** The seed passes at its commit with the fix. There is no directed test.
+**Test.** `TestAcceptedLossKeepsTheCommitsOfAServerThatSeemsIntact` runs that seed, and fails without the fix. It is no directed test, so a later change
+of the requests can take its fault away.
 
 **Cost.** None.

@@ -101,6 +101,12 @@ func TestRestoreReportSchedules(t *testing.T) {
 
 func TestLastCopySchedules(t *testing.T) { runSchedules(t, firstLastCopySeed, firstLastCopySeed+200) }
 
+// In this schedule a server seems to have every saved commit, although its heads lack an object.
+func TestAcceptedLossKeepsTheCommitsOfAServerThatSeemsIntact(t *testing.T) {
+	const seed = firstLastCopySeed + 1_100_029
+	runSchedules(t, seed, seed+1)
+}
+
 func runSchedules(t *testing.T, first, end uint64) {
 	var (
 		workers        errgroup.Group
