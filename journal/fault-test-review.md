@@ -144,7 +144,7 @@ The tests that were added outside the simulation passed 6 of 6 runs with `-cpu 2
 The older `TestCloneFromARestoredServerCostsNoMore` failed once, on an unrelated mutant, and its message was not kept. It compares counts of requests on the real
 clock, where a read that takes 120 ms is hedged. It now runs without hedges.
 
-## From 60a365c to e60b91f
+## From 60a365c to a6c8294
 
 Another model, which wrote none of these changes, read the diff of every existing test. "Caught" means that the test fails on that mutant of
 the product. The other verdicts are by reading. A third model read this reviewer's changes to the comparison of two clones, to imports and to the test of a short pack.
