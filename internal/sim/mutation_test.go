@@ -89,7 +89,7 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 			{"last copy: roll back after a loss", "^last copy: a command has removed",
 				"internal/remote/retained_packs.go", "packInfos, _, err := s.ListPackFiles(", "return nil"},
 			{"accepted loss: discard the descendants of an incomplete commit", "^accepted loss: .* intact commit",
-				"internal/repair/head_selector.go", "if r.peer == nil || r.server.IsStale()", "return true, nil"},
+				"internal/repair/head_selector.go", "ancestors, err := h.listInferredAncestors(ctx, heads)", "h.omitsIncomplete, intactHeads = true, nil"},
 		},
 		firstRestoreReportSeed: {
 			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
