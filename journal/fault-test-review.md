@@ -182,3 +182,6 @@ is now fixed, with no adjacent pushes of the cloned branch. The assertion is the
 
 An import compares birth times with the clock (KB18). With an hour added to that comparison, only the test that waits for a later birth time fails
 among the scripts and the API's tests of files.
+
+A second reader accepted this reviewer's changes to the tests of TR7, UG5 and the restored backup of 0.3, which only add to them, and to that of a lost delta base,
+which needs format 2. That reader also accepted the new anchor of the mutation "accepted loss: discard the descendants", whose effect the fix of GP6 had undone.

@@ -9,12 +9,13 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 1. **Lost data or wrong answers with a fix left to try:** WR3 (no attempt), WC3, TA7, KB14, TS5, UI1, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
 2. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, TO1 or the rest of UO7.
-3. **The failing seed** [below](#the-simulation), and the [leads](#leads).
+3. **The failing seeds** [below](#the-simulation) and in [SM11](bug-SM11-seeds-with-wrong-expectations.md), which have no expected failure, and the [leads](#leads).
+   The cause of GP6 is only partly known.
 
 Not done:
 
 - The latest testers still found new bugs: 21 in the product, and 28 in the newest fixes, of which 16 were regressions. The fixes of UP5 and UI1 were undone for that.
-- No tester has tried the fixes of those 28 (WG, WM, WP, WR and WS), of WC2, or of SM12.
+- No tester has tried the fixes of those 28 (WG, WM, WP, WR and WS), of WC2, GP5, GP6 or SM12.
 - No allowance of the simulation or of the history checker has been removed.
 - The storm of syncs has not been repeated since pushes append receipts. `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
 - The million schedules are not complete, and 200,000 have not followed the last change of the protocol. The whole suite has not been repeated on 2 cores.
@@ -27,12 +28,12 @@ Every bug that was known in 0.3 is fixed with a test that failed before, or is a
 Recorded loads with kills, pauses, partitions and disk faults showed no lost save: 96,299 commands with 9,775 faults, and at 5c5f486 16,382 with 619,
 also with emulated power loss. The last checker omits the promises of the groups S, V, U, G and E, and most of I and R.
 Nor did 50,694 commands over HTTP at d8cada5, or 11,532 over OpenSSH with 533 faults at de45bce, beside two runs with emulated power loss.
-The 30 scripts of 0.1 and 0.2 pass at d8cada5.
+The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at a6c8294.
 
 ## The simulation
 
 The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
-From 900550000 to 900750000, seven failed: five as SM12, one by a timeout before the fix of SM8 (900607088 at ea0f47e, not analysed), and this one.
+From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by a timeout before the fix of SM8 (900607088 at ea0f47e, not analysed), and this one.
 
 | seed | commit | failure |
 |---|---|---|
@@ -70,6 +71,7 @@ Repair:
   does that to `maintain` of earlier releases.
 - Each failed `maintain` or `repair` on a nearly full server starts a new pack.
 - A killed repair's late write of the scrub cursor can make `remote status` exit 8 after a successful `--accept-loss`.
+- `--accept-loss` in a lazy clone once exited 8 on a second lost head of `main`.
 - A `maintain` that named a retired peer once marked the healthy server as stale, after both were restored.
 - After a discarded head's ancestors return, plain `repair` in its lazy author exits 0 without restoring it. `--accept-loss` does restore it.
 - Untested: a killed `repair` or `remote upgrade` beside watchers of earlier releases; a full disk during `--accept-loss`; the append-only procedure over SFTP.
