@@ -2,6 +2,8 @@ package remotetest
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,8 +37,13 @@ func (r *Remote) ReplaceDisk(index int, backup string) {
 	for _, entry := range r.ListFiles(index, ".") {
 		MustSucceed(remote.IgnoreAbsence(os.Rename(filepath.Join(r.Roots[index], entry.Name()), filepath.Join(oldDisk, entry.Name()))))
 	}
-	if backup != "" {
-		MustSucceed(os.CopyFS(r.Roots[index], os.DirFS(backup)))
+	if backup == "" {
+		return
+	}
+	if err := os.CopyFS(r.Roots[index], os.DirFS(backup)); errors.Is(err, fs.ErrExist) {
+		r.ReplaceDisk(index, backup) // such a write has created one of the files
+	} else {
+		MustSucceed(err)
 	}
 }
 
