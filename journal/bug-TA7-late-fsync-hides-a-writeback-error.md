@@ -11,10 +11,17 @@ other server or a clone.
 
 **Cause.** Linux reports a writeback error to the handles that are open at that time, and to later ones only if nobody has received it. The late fsync
 receives it, and its reply is lost. I3 assumes that the attempt's last fsync reports the errors of all its bytes. That holds if one handle writes them all.
-A continued append has one for each piece, and a long append over SFTP has one for each segment, also in release 0.3.
+A continued append has one for each piece. Over SFTP, also in release 0.3, a long append has one for each segment, and the first attempt of an ordinary
+push has one for each window.
 `bkv-fileserver` is affected only if it is restarted without a remount, as it refuses every write after a failed fsync.
 
-**Why it is open.** No reply differs from those of a late fsync that has succeeded, or of one that never ran. A fix has to avoid the file: after an append
+**Partial fix.** Each segment is synced through its own handle. A repeated append has no window, so every byte of it is now covered, unless it is continued.
+`TestFailedSyncOfTheFirstSegmentEndsTheAppend` fails without that.
+
+**Cost.** One fsync for each segment, which takes at least 75 ms to send. An append of up to 2 MiB that has its connection to itself is one segment.
+
+**Why the rest is open.** The interrupted piece of a continued append has no handle left. A first attempt is exposed only to an fsync of an earlier append.
+No reply differs from those of a late fsync that has succeeded, or of one that never ran. A fix has to avoid the file: after an append
 without a reply, each later one with several handles would need a new pack. A slice has its data and its index in one pack, so both would be sent again, and
 each interruption of a large push would cost a pack and its lock. Truncating the doubtful bytes is worse, as a late truncate removes committed ones.
 Neither was built.

@@ -186,5 +186,5 @@ among the scripts and the API's tests of files.
 A second reader accepted this reviewer's changes to the tests of TR7, UG5 and the restored backup of 0.3, which only add to them, and to that of a lost delta base,
 which needs format 2. That reader also accepted the new anchor of the mutation "accepted loss: discard the descendants", whose effect the fix of GP6 had undone.
 
-Two more tests failed once each on a loaded machine. Their corrections had no second reader. `TestWriteBackUsesAPackOfItsOwn` counted one slice twice, because two entries named it, and now counts
+Two more tests failed once each on a loaded machine. A second reader accepted both corrections. `TestWriteBackUsesAPackOfItsOwn` counted one slice twice, because two entries named it, and now counts
 distinct slices. `ReplaceDisk` failed because `reserve` appeared during its copy, presumably by an unfinished write, and now starts again.

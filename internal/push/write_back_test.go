@@ -2,7 +2,6 @@ package push_test
 
 import (
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -30,16 +29,10 @@ func TestWriteBackUsesAPackOfItsOwn(t *testing.T) {
 	reader := servers.CloneLazily()
 	MustReturn(reader.Get(t.Context(), "main", "corrupt/0"))
 
-	known := servers.ListSlices(0)
-	sliceCount := len(known)
+	sliceCount := len(servers.ListDistinctSlices(0))
 	SaveNewCommit(t, reader, "first")
 	SaveNewCommit(t, reader, "second")
-	for _, slice := range servers.ListSlices(0) { // a slow push can name its slice in two entries
-		if !slices.Contains(known, slice) {
-			known = append(known, slice)
-		}
-	}
-	added := known[sliceCount:]
+	added := servers.ListDistinctSlices(0)[sliceCount:]
 	if len(added) != 3 || added[0].Pack != added[2].Pack || added[0].Pack == added[1].Pack {
 		t.Errorf("the new slices are %v, expected two pushes in one pack, and one write-back between them in another", added)
 	}

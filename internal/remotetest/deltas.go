@@ -9,7 +9,6 @@ import (
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // GetRevision returns size incompressible bytes that do not depend on revision, followed by revision.
@@ -36,7 +35,7 @@ func (s StoredRecord) EditBytes(edit func(record []byte)) {
 // ListRecords returns the records of the slices of ListSlices that lie within their pack's committed lengths.
 func (r *Remote) ListRecords(index int) (records []StoredRecord) {
 	tables, _ := r.ReplayRecord(index)
-	for _, slice := range sliceutil.RemoveDuplicates(r.ListSlices(index)) { // each attempt of an entry names its slices
+	for _, slice := range r.ListDistinctSlices(index) {
 		if !tables.Packs[slice.Pack].Covers(slice.GetLengths()) {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // ListFiles returns the entries of a directory of the server at index.
@@ -126,6 +127,11 @@ func (r *Remote) ListSlices(index int) (named []lengthlog.Slice) {
 		named = append(named, record.Slices...)
 	}
 	return named
+}
+
+// ListDistinctSlices is ListSlices without repetitions: each attempt of a hedged entry names its slices.
+func (r *Remote) ListDistinctSlices(index int) []lengthlog.Slice {
+	return sliceutil.RemoveDuplicates(r.ListSlices(index))
 }
 
 // ReplayRecord returns the refs and packs that a server's length record gives, and its summary.

@@ -17,7 +17,7 @@ func TestReadErrorLeavesAGapInTheObjectIndex(t *testing.T) {
 		SaveNewCommit(t, servers.CloneFrom(), fmt.Sprint("push", index))
 	}
 	var isUnreadable atomic.Bool
-	unreadablePack := servers.ListSlices(0)[1].Pack.String()
+	unreadablePack := servers.ListDistinctSlices(0)[1].Pack.String()
 	maintainer := servers.WithReadHook(0, func(path string) error {
 		if isUnreadable.Load() && strings.Contains(path, unreadablePack) {
 			return transport.ErrUnreadable
