@@ -29,7 +29,8 @@ func (s *Snapshot) ExportJSONLinesFile(ctx context.Context, path string, options
 	if err != nil {
 		return ExportResult{}, err
 	}
-	err = filetree.WriteFile(ctx, path, e.isPrivate(), func(output io.Writer) error { return e.writeJSONLines(ctx, output) })
+	writeOptions := filetree.WriteOptions{IsForced: options.Force, IsPrivate: e.isPrivate(), StoreInfo: e.storeInfo}
+	err = filetree.WriteFile(ctx, path, writeOptions, func(output io.Writer) error { return e.writeJSONLines(ctx, output) })
 	if err != nil {
 		return ExportResult{}, err
 	}

@@ -21,6 +21,7 @@ const (
 
 // checkNewFiles turns into a conflict each of outcomes that adds a file which is older than the record of its directory, and whose key
 // the history has had. That file may predate the deletion of its key. A younger one was added since, as a new or restored file.
+// Sibling directories can share a record, so the younger files of one without a recorded file are checked too, if the history is available.
 func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq2[fileOutcome, error]) iter.Seq2[fileOutcome, error] {
 	if d.options.Force || d.batch.after.Commit.IsZero() {
 		return outcomes
@@ -48,10 +49,22 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []fileOutcome, listTrees func() ([]Hash, error)) error {
 	keysByIndex := map[int][]string{}
 	var keys []string
+	isNewSibling := d.options.Prefix != d.mapping.GetPrefix()
+	for _, err := range tree.Scan(ctx, d.repository.store, d.record.Files, []byte(d.options.Prefix)) {
+		if err != nil {
+			return explainCorruptBaseline(err)
+		}
+		isNewSibling = false
+		break
+	}
+	needsSearch := map[int]bool{}
 	mayPredate := d.source.NewAgeFilter(ctx, d.record.StartTime)
 	for index, outcome := range outcomes {
 		path := d.getPath(outcome.file.Key)
 		if outcome.isNew && (outcome.isRecordedElsewhere || !d.hasRecord || mayPredate(path)) {
+			needsSearch[index] = true
+		}
+		if needsSearch[index] || (outcome.isNew && isNewSibling) {
 			for _, form := range filetree.ListNormalForms(path) {
 				keysByIndex[index] = append(keysByIndex[index], d.options.Prefix+form)
 			}
@@ -66,9 +79,12 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	if searchErr == nil {
 		hasExisted, searchErr = tree.FindKeysInTrees(ctx, d.repository.objects, roots, keys)
 	}
+	if searchErr != nil && len(needsSearch) < len(keysByIndex) {
+		d.addWarning(fmt.Sprintf("the history cannot be searched (%v), so a file of this new directory may add a deleted key again", searchErr))
+	}
 	for index, keys := range keysByIndex {
 		file := outcomes[index].file
-		if searchErr != nil { // without a recorded version, the next import searches again
+		if searchErr != nil && needsSearch[index] { // without a recorded version, the next import searches again
 			outcomes[index] = fileOutcome{file: file, skipCause: SkipConflict, skipReason: fmt.Sprintf("it may be older than a deletion of its key, "+
 				"and the history cannot be searched (%v); import it again once that is solved, or add it with %s", searchErr, newFileAdvice)}
 		} else if slices.ContainsFunc(keys, func(key string) bool { return hasExisted[key] }) {

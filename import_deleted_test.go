@@ -1,12 +1,16 @@
 package bkv
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 func (w *workingDirectory) commitDeletion(key string) {
@@ -155,4 +159,52 @@ func TestRefreshedBackupOfRelease03HasNoVersions(t *testing.T) {
 	mustSucceed(os.Chtimes(w.repository.store.GetManifestLockPath(), time.Time{}, commitTime.Add(time.Hour)))
 	w.writeFile("gain", "9.80")
 	w.importFiles(ImportOptions{}, "gain:conflict")
+}
+
+// importSiblingDirectory imports the subdirectory name of w, with that prefix. All such imports share one record.
+func (w *workingDirectory) importSiblingDirectory(name string) ImportResult {
+	waitForLaterBirthTime(w.t)
+	directory := filepath.Join(w.path, name)
+	mustSucceed(os.CopyFS(directory, fstest.MapFS{"result": {Data: []byte("withdrawn")}}))
+	result, _ := w.repository.ImportDirectory(w.t.Context(), directory, ImportOptions{Prefix: name + "/"})
+	return result
+}
+
+func TestFirstImportOfASiblingDirectoryRestoresNoDeletedKey(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	w.commitValue("second/result", "withdrawn")
+	w.commitDeletion("second/result")
+	w.importSiblingDirectory("first")
+	if result := w.importSiblingDirectory("second"); len(result.Skipped) != 1 {
+		t.Errorf("import = %+v, expected a conflict", result)
+	}
+	w.importSiblingDirectory("third")
+	w.expectValue("third/result", "withdrawn")
+}
+
+func TestKnownIssueOfflineImportOfASiblingDirectoryRestoresADeletedKey(t *testing.T) {
+	requireBirthTimes(t)
+	urls := mustInitRemote(t)
+	w := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
+	w.commitValue("second/result", "withdrawn")
+	w.commitDeletion("second/result")
+	mustReturn(w.repository.Push(t.Context(), PushOptions{}))
+	lazyClone, _, err := Clone(t.Context(), urls, t.TempDir(), CloneOptions{Lazy: true})
+	mustSucceed(errors.Join(err, lazyClone.Close()))
+	w.repository = mustReturn(Open(lazyClone.Directory(), Options{Remote: RemoteOptions{RetryTimeout: 10 * time.Millisecond}}))
+	defer w.repository.Close()
+	w.importFiles(ImportOptions{})
+	for _, url := range urls {
+		mustSucceed(os.Rename(url, url+"-offline"))
+	}
+	if result := w.importSiblingDirectory("first"); len(result.Warnings) != 1 {
+		t.Errorf("import = %+v, expected a warning", result)
+	}
+	w.expectValue("first/result", "withdrawn")
+	var failure error
+	if len(w.importSiblingDirectory("second").Skipped) == 0 {
+		failure = errors.New("the deleted key is staged")
+	}
+	knownissue.ExpectFailure(t, "XL1", "the deleted key is staged", failure)
 }

@@ -2,7 +2,9 @@ package bkv
 
 import (
 	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/knownissue"
 )
@@ -43,4 +45,27 @@ func TestKnownIssueImportOfAnotherCloneIsUnseen(t *testing.T) {
 	mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
 	mustReturn(second.repository.Push(ctx, PushOptions{}))
 	knownissue.ExpectFailure(t, "KB18", "staged the outdated", first.checkImportOmits("gain", "9.80"))
+}
+
+// The store was born before the commit of its record, and no copy has rewritten its lock file, as after a second `cp -ru`.
+func TestKnownIssueIncrementalBackupOfRelease03KeepsItsVersions(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustClone(t, mustInitRemote(t)), t.TempDir()}
+	w.repository.options.GetTime = func() time.Time { return time.Now().Add(time.Hour) }
+	w.commitValue("gain", "1.00")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	w.removeStoreID()
+	backupDirectory := t.TempDir()
+	mustSucceed(os.CopyFS(backupDirectory, os.DirFS(w.repository.Directory())))
+	w.writeFile("gain", "9.80")
+	w.importFiles(ImportOptions{})
+	w.commitStaged()
+	mustReturn(w.repository.Revert(t.Context(), "HEAD", PickOptions{}))
+	mustReturn(w.repository.Push(t.Context(), PushOptions{}))
+
+	restored := &workingDirectory{t, mustReturn(Open(backupDirectory, Options{})), w.path}
+	defer restored.repository.Close()
+	mustReturn(restored.repository.Pull(t.Context(), PullOptions{}))
+	knownissue.ExpectFailure(t, "XM6", "staged the outdated", restored.checkImportOmits("gain", "9.80"))
 }

@@ -186,7 +186,7 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 		mustSucceed(t, err)
 		defer parent.Close()
 		scratchDirectory := destination.createTemporaryDirectory(parent)
-		temporary, err := destination.writeTemporary(parent, scratchDirectory, nil, false, func(io.Writer) error { return nil })
+		temporary, err := destination.writeTemporary(parent, scratchDirectory, nil, &WriteOptions{}, func(io.Writer) error { return nil })
 		mustSucceed(t, err)
 		return destination, filepath.Join("runs", temporary.name)
 	}
@@ -209,7 +209,7 @@ func TestWriteDeletesTemporaryFilesOfKilledExportOnly(t *testing.T) {
 func TestFileIsAbsentUntilComplete(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "big.bin")
-	err := WriteFile(t.Context(), path, false, func(output io.Writer) error {
+	err := WriteFile(t.Context(), path, WriteOptions{}, func(output io.Writer) error {
 		_, err := io.WriteString(output, "first half")
 		mustSucceed(t, err)
 		if _, err := os.Stat(path); err == nil {

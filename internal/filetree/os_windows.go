@@ -13,6 +13,8 @@ const (
 
 func copyOwner(*os.File, fs.FileInfo) (hasSameGroup bool) { return true }
 
+func shareWithGroup(*os.File, fs.FileInfo) {}
+
 func haveSameGroup(_, _ fs.FileInfo) bool { return true }
 
 // IsUnlinked returns false, because no Windows shell passes a deleted file as input.

@@ -51,13 +51,13 @@ func (d *Destination) createTemporaryDirectory(parent *os.Root) string {
 }
 
 // writeTemporary creates a file with the output of writeContent in subdirectory, which may be "", of parent.
-// Unless replaced is nil, the file gets its permissions and owner. Otherwise isPrivate gives it ownerOnlyMode.
-func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, replaced fs.FileInfo, isPrivate bool,
+// Unless replaced is nil, the file gets its permissions and owner. Otherwise options.IsPrivate applies.
+func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, replaced fs.FileInfo, options *WriteOptions,
 	writeContent func(io.Writer) error) (temporaryFile, error) {
 	number := d.createdCount.Add(1)
 	temporary := temporaryFile{name: path.Join(subdirectory, d.getTemporaryName(number))}
 	mode := fs.FileMode(0o666)
-	if replaced != nil || isPrivate {
+	if replaced != nil || options.IsPrivate {
 		mode = ownerOnlyMode // nobody else may open it before it has its permissions
 	}
 	file, err := parent.OpenFile(temporary.name, createOpenFlags, mode)
@@ -68,6 +68,8 @@ func (d *Destination) writeTemporary(parent *os.Root, subdirectory string, repla
 	var writeErr error
 	if replaced != nil {
 		writeErr = copyPermissions(file, parent, replaced)
+	} else if options.IsPrivate && options.StoreInfo != nil {
+		shareWithGroup(file, options.StoreInfo)
 	}
 	if writeErr == nil {
 		writeErr = writeContent(file)

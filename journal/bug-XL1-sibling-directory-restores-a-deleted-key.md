@@ -1,0 +1,14 @@
+# XL1: the first import of a sibling directory restores a deleted key (open without the history)
+
+**Found by** the tester of the clients.
+
+**How it showed.** After `import data/calibration --prefix calibration/`, a new copy of old files was imported as `data/results`, with that prefix. A deleted key returned, with exit 0.
+
+**Cause.** Both directories have the record of `data`, and the files were younger than it, so the search of [KB18](bug-KB18-unseen-history.md) was omitted.
+
+**Fix.** The history is also searched if no file under the import's prefix is recorded. `TestFirstImportOfASiblingDirectoryRestoresNoDeletedKey` fails without that, and the script passes with it.
+
+**Cost.** A lab that imports a new directory each day pays for that search each day, and an offline lazy clone waits for its retry timeout.
+
+**Not fixed.** If the search fails, those files are staged with a warning. The clone has the same bytes whether the key was deleted or never existed, and a refusal would stop such a lab
+each day. `TestKnownIssueOfflineImportOfASiblingDirectoryRestoresADeletedKey` is the expected failure.

@@ -1,0 +1,13 @@
+# XL2: a second user's umask makes the owner's writes fail
+
+**Found by** the tester of the clients.
+
+**How it showed.** In a clone that a group shares, an import with umask 022 replaced `manifest`. The owner's `put` then exited 1.
+
+**Cause.** New files had the mode that the umask allows.
+
+**Fix.** A file, directory or lock that is created in a setgid, group-writable directory gives the group its owner's access. A kill between the two steps still leaves one that its creator has to `chmod`.
+
+**Test.** `TestNewFilesOfAGroupCloneAreWritableByTheGroup` fails without the fix, and the script passes with it.
+
+**Cost.** One `stat` for each created file and each lock.

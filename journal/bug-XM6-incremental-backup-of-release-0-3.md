@@ -1,0 +1,12 @@
+# XM6: an incremental backup of a clone of 0.3 undoes a revert (open)
+
+**Found by** the tester of the latest fixes of merges and files.
+
+**How it shows.** As in [WG3](bug-WG3-refreshed-backup-of-release-0-3.md), but `cp -ru` or `rsync -rc` has refreshed the backup, which was then renamed into place.
+
+**Cause.** Those commands skip the lock file whose last write dates a copy.
+
+**Why it is open.** `cp -ru` rewrites exactly the files that the clone has changed, so the backup can have the files, and the order of times, of an original that has stopped there.
+Only distrust of every record of 0.3 would refuse it, and then each lab with a growing log would need `--force` after the upgrade. A clone of 0.4 records its store's ID, and is not affected.
+
+**Test.** `TestKnownIssueIncrementalBackupOfRelease03KeepsItsVersions` is the expected failure.
