@@ -189,6 +189,7 @@ func (r *replica) finishCheck(ctx context.Context, check *closure.Check, parts [
 		if err != nil || len(closureSlices) == 0 {
 			return false, err
 		}
+		r.scrub.addSubstitute(closureSlices[commit])
 	}
 	return true, nil
 }

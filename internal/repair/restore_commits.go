@@ -33,7 +33,7 @@ func (s *step) restoreCommits(ctx context.Context, r *replica, optional, require
 			continue
 		}
 		if substitute, isHeld := result.closureSlices[needed.Commit]; isHeld {
-			r.scrub.SubstitutePacks[substitute.slice.Pack] = true
+			r.scrub.addSubstitute(substitute)
 		} else {
 			r.scrub.addMissing(needed, result.causes[needed.Commit])
 		}

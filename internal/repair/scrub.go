@@ -151,12 +151,17 @@ func (r *replica) updateLossMarker(ctx context.Context) error {
 	return nil
 }
 
-// completePass checks the record itself, and then the slices of the refs.
+// completePass checks the record itself, and then the slices of the refs. It rewinds a pass that has relied on a corrupt
+// substitute. Each repetition knows more CorruptPacks than the last, so they end.
 func (s *step) completePass(ctx context.Context, r *replica) error {
 	if r.failsReplay || r.scrub.Replayed.Position.Hash != r.summary.Position.Hash {
 		if err := s.handleCorruptRecord(ctx, r); err != nil {
 			return err
 		}
+	}
+	if r.scrub.HasCorruptSubstitute {
+		r.scrub.rewindPass()
+		return nil
 	}
 	if err := s.restoreRefSlices(ctx, r); err != nil {
 		return err

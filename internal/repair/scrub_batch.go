@@ -113,6 +113,6 @@ func (r *replica) isOfCurrentEpoch(slice lengthlog.Slice) bool {
 
 // recordCorruption makes this step and later ones hash the pack of slice before they rely on it.
 func (r *replica) recordCorruption(slice lengthlog.Slice) {
-	r.scrub.CorruptPacks[slice.Pack] = true
+	r.scrub.addCorruptPack(slice.Pack)
 	r.completeLinks = recentSet[linkID]{}
 }

@@ -42,6 +42,9 @@ type scrubCursor struct {
 	// SubstitutePacks are the packs of the substitutes that this pass relies on. It may not have hashed them yet, so
 	// the commits in these packs are required when it reaches them.
 	SubstitutePacks map[lengthlog.ID]bool `json:",omitempty"`
+	// HasCorruptSubstitute is set if the pass has found corruption in one of SubstitutePacks after it relied on that pack.
+	// It must then be repeated, since it has not recorded for which commits.
+	HasCorruptSubstitute bool `json:",omitempty"`
 	// The entries after RestoreOffset and before RestoreEpoch followed a restore from a backup. Untrusted
 	// has, for each pack, the first slice that such an entry names.
 	RestoreOffset, RestoreEpoch int64
@@ -98,9 +101,26 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 }
 
 func (c *scrubCursor) startPass(epoch int64) {
-	c.Epoch, c.Replayed, c.IsComplete = epoch, lengthlog.Summary{}, false
+	c.Epoch, c.IsComplete = epoch, false
 	c.Missing, c.HasMoreMissing, c.LostHeadCount = nil, false, 0
+	c.rewindPass()
+}
+
+func (c *scrubCursor) rewindPass() {
+	c.Replayed, c.HasCorruptSubstitute = lengthlog.Summary{}, false
 	clear(c.SubstitutePacks)
+}
+
+// addSubstitute adds the packs of the upload of substitute to SubstitutePacks.
+func (c *scrubCursor) addSubstitute(substitute *closureSlice) {
+	for _, slice := range append(substitute.header.ListParts(), substitute.slice) {
+		c.SubstitutePacks[slice.Pack] = true
+	}
+}
+
+func (c *scrubCursor) addCorruptPack(id lengthlog.ID) {
+	c.HasCorruptSubstitute = c.HasCorruptSubstitute || (c.SubstitutePacks[id] && !c.CorruptPacks[id])
+	c.CorruptPacks[id] = true
 }
 
 // isRoutineStepDue reports whether enough time has passed since the last step to stay within routineScrubRate. Clock
