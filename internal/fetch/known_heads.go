@@ -19,16 +19,7 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 	if !session.IsEveryServerUsable() || (len(expected) == 0 && !slices.ContainsFunc(session.Members, hasKnownRefs)) {
 		return nil, nil
 	}
-	selected := make([]map[string]lengthlog.Ref, len(session.Members))
-	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
-		selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, Patterns{"*"})
-		return err
-	})
-	refs := serverRefs{}
-	for index, m := range session.Members {
-		refs[m] = selected[index]
-	}
-	missing := findMissingHeads(ctx, session, Patterns{"*"}, refs, expected)
+	refs, missing := findMissingHeadsOfAllRefs(ctx, session, expected)
 	if !session.IsEveryServerUsable() {
 		return nil, session.GetFailure(ctx)
 	}
@@ -37,6 +28,32 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 		isRecovered := func(m *mirror.Member) bool { return refs[m][remote.GetRecoveredName(head.Head)].Head == head.Commit }
 		return slices.ContainsFunc(session.Members, isRecovered)
 	}), nil
+}
+
+// findMissingHeadsOfAllRefs returns all refs, and findMissingHeads of them. It starts again if a power loss has removed a
+// provisional head while its history was being read (I4).
+func findMissingHeadsOfAllRefs(ctx context.Context, session *mirror.Session, expected []remote.Head) (serverRefs, []MissingHead) {
+	for passCount := 1; ; passCount++ {
+		selected := make([]map[string]lengthlog.Ref, len(session.Members))
+		session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
+			selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, Patterns{"*"})
+			return err
+		})
+		refs := serverRefs{}
+		for index, m := range session.Members {
+			refs[m] = selected[index]
+		}
+		missing := findMissingHeads(ctx, session, Patterns{"*"}, refs, expected)
+		if !refs.hasCorruptServer() || passCount == maxListingPassCount || !refs.hasLostEntry(ctx) {
+			return refs, missing
+		}
+		for _, m := range session.Members {
+			if hasCorruptObject(m) {
+				m.ClearError()
+			}
+		}
+		session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) error { return m.Refresh(ctx) })
+	}
 }
 
 // ListLostSavedHeads returns the results of ListLostHeads that were saved, records their loss, and warns of the others.

@@ -80,6 +80,9 @@ func (m *Member) SetError(err error) {
 	}
 }
 
+// ClearError makes m usable again. It is safe for concurrent use.
+func (m *Member) ClearError() { m.failure.Store(nil) }
+
 // Open returns a session. It does not contact the servers.
 func Open(config Config) (*Session, error) {
 	if count := len(config.URLs); count < 1 || count > 2 || (count == 2 && config.URLs[0] == config.URLs[1]) {
@@ -198,7 +201,7 @@ func (s *Session) ClearErrors() { s.ClearErrorsExcept(nil) }
 func (s *Session) ClearErrorsExcept(kept error) {
 	for _, m := range s.Members {
 		if !errors.Is(m.GetError(), kept) {
-			m.failure.Store(nil)
+			m.ClearError()
 		}
 		m.wasCompared = false
 	}

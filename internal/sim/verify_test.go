@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
@@ -80,4 +81,27 @@ func TestVerifyAcceptsAnEntryThatIsAppendedAgainAfterAPowerLoss(t *testing.T) {
 		w.deliverRequest(refresh, delivery{})
 		w.requireSuccess(p)
 	})
+}
+
+// After a new epoch, the reader must read the history of the provisional head to find its own head in it.
+func TestSearchForLostHeadsAcceptsAnEntryThatVanishes(t *testing.T) {
+	for name, command := range map[string]step{"verify": verifyRemote, "remote status": requireHealthyRemote} {
+		t.Run(name, func(t *testing.T) {
+			forEachRequest(t, 1, matchRequest(operationRead, "packs/"), func(w *world, lab *client, hold func(*process) *request) {
+				reader, recoverer := w.addClone(false), w.addClone(false)
+				w.runCommand(recoverer, "repair", repairRemote(true))
+				w.pushOwnBranch(lab)
+				w.runCommand(lab, "switch", switchTo(sharedBranch))
+				entry := w.abandonUnsyncedEntry(lab, 3)
+				p := w.startCommand(reader, name, command)
+				if held := hold(p); held != nil {
+					w.pauseProcess(p, time.Second)
+					entry.server.losePower(nil, 0)
+					w.pushOwnBranch(recoverer)
+					w.deliverRequest(held, delivery{})
+				}
+				w.requireSuccess(p)
+			})
+		})
+	}
 }
