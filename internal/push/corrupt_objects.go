@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/fetch"
@@ -13,6 +14,9 @@ import (
 
 // rewriteBatchSize is the number of objects that fit in a fetch.Overlay, with the bases of their deltas.
 const rewriteBatchSize = 96
+
+// maxRewriteAttemptCount bounds the attempts of writeAcrossFences.
+const maxRewriteAttemptCount = 3
 
 // rewriteCorruptObjects commits on m the listed objects that the clone or the other server has. Clients find them by hash.
 // An object stays listed if a read or the write fails, unless no copy of it exists.
@@ -26,7 +30,7 @@ func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) 
 		if len(p.ListUsable()) == len(p.Members) { // the download would wait for a server that is down
 			downloadErr = fetch.NewQuietDownloader(p.Session, overlay).Prefetch(ctx, batch)
 		}
-		unsent, err := upload.WriteLocalObjects(ctx, m.Server, overlay, batch)
+		unsent, err := writeAcrossFences(ctx, m.Server, overlay, batch)
 		if err != nil {
 			return err
 		}
@@ -37,4 +41,18 @@ func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) 
 		p.WriteCorruptObjects(m, slices.Concat(kept, hashes))
 	}
 	return nil
+}
+
+// writeAcrossFences is upload.WriteLocalObjects, repeated after a fence, which a scrub appends if it finds the same corruption.
+// The error stays if the server is stale or has accepted a loss, because a repair may then have moved the pushed refs back.
+func writeAcrossFences(ctx context.Context, server *remote.Server, local remote.Store, hashes []object.Hash) ([]object.Hash, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		unsent, err := upload.WriteLocalObjects(ctx, server, local, hashes)
+		if !errors.Is(err, remote.ErrPackSealed) || attemptCount == maxRewriteAttemptCount || server.IsStale() {
+			return unsent, err
+		}
+		if hasAcceptedLoss, markerErr := server.HasLossMarker(ctx, remote.AcceptedLossMarker); hasAcceptedLoss || markerErr != nil {
+			return unsent, err
+		}
+	}
 }

@@ -1,7 +1,10 @@
 package push_test
 
 import (
+	"bytes"
+	"errors"
 	"maps"
+	"sync"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -36,4 +39,26 @@ func TestWriteBackUsesAPackOfItsOwn(t *testing.T) {
 	if len(added) != 3 || added[0].Pack != added[2].Pack || added[0].Pack == added[1].Pack {
 		t.Errorf("the new slices are %v, expected two pushes in one pack, and one write-back between them in another", added)
 	}
+}
+
+func TestWriteBackIsRepeatedAfterAFence(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	operator, content := servers.CloneFrom(), "a value that the first server loses"
+	CommitKey(t, operator, "key", content)
+	ExpectPush(t, operator, bkv.PushSaved, nil)
+	SaveNewCommit(t, operator, "later")
+	CorruptValue(t, servers.GlobFiles(0, "packs/*.data"), content)
+	var fence sync.Once
+	reader := servers.WithAppendHook(0, func(_ string, data []byte) error {
+		if bytes.Contains(data, []byte(content)) {
+			fence.Do(func() { MustReturn(operator.Repair(t.Context(), bkv.RepairOptions{Quick: true})) })
+		}
+		return nil
+	}).CloneLazily()
+	if _, err := reader.VerifyRemote(t.Context(), "", bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Fatalf("verify = %v, expected ErrCorrupt", err)
+	}
+
+	SaveNewCommit(t, reader, "unrelated")
+	ExpectValue(t, servers.CloneFrom(servers.URLs[0]), "main", "key", content)
 }
