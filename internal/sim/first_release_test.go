@@ -87,3 +87,14 @@ func (w *world) finishEpochs() {
 		w.require(!w.hasUnfinishedEpoch(), "liveness: a push has not cleared the mark of a fence")
 	}
 }
+
+// runCommandAcrossFence is runCommand. If the first release refuses a server because of a fence, its command must succeed
+// once finishEpochs has run.
+func (w *world) runCommandAcrossFence(c *client, description string, steps ...step) {
+	p := w.waitForExit(w.startCommand(c, description, steps...))
+	if p.hasFailedOnFence() {
+		w.finishEpochs()
+		p = w.startCommand(c, description, steps...)
+	}
+	w.requireSuccess(p)
+}
