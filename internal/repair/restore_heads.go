@@ -147,15 +147,22 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 //
 // If next is the other server's head, either head may have been saved, so both get a ref on both servers (I8), and a
 // sync of the branch merges them. The exception is a stale target with an intact peer: the target's head was never
-// saved, so next replaces it.
+// saved, so next replaces it. A tag that an accepted loss has emptied returns to its discarded commit.
 func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, held *closureSlice) error {
 	target, head := plan.target, next.getHead()
-	if !target.isPeerHead(head) {
+	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
+	isReplaced := target.isPeerHead(head) && target.server.IsStale() && target.hasIntactPeer()
+	switch {
+	case own.IsEmptiedTag() && s.lossList.IsDiscarded(head.Name, head.Commit):
+		plan.moveRef(head, held)
+		return nil
+	case head.IsEmptiedTag() && s.lossList.IsDiscarded(own.Name, own.Commit) && !isReplaced:
+		return nil
+	case !target.isPeerHead(head):
 		s.result.Superseded = append(s.result.Superseded, head)
 		plan.addRecoveredBranch(head, held)
 		return nil
 	}
-	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
 	closureSlices, err := target.findClosureSlices(ctx, []lengthlog.ID{remote.GetCommitID(own.Commit)})
 	if err != nil {
 		return err
@@ -165,7 +172,7 @@ func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candida
 		plan.addRecoveredBranch(own, ownClosureSlice)
 	}
 	switch {
-	case !target.server.IsStale() || !target.hasIntactPeer():
+	case !isReplaced:
 		s.result.Splits = sliceutil.RemoveDuplicates(append(s.result.Splits, head.Name))
 		plan.addRecoveredBranch(head, held)
 	case isOwnHeld || lengthlog.IsTag(head.Name):

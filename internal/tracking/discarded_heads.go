@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
@@ -22,6 +23,28 @@ func (s *Session) ListDiscardedHeads() ([]remote.Head, error) {
 	return slices.DeleteFunc(keptHeads.listHeads(state, s.RemoteName), func(head remote.Head) bool {
 		return !s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit)
 	}), nil
+}
+
+// ListDiscardedTags returns the local tags whose commits an accepted loss has discarded.
+func (s *Session) ListDiscardedTags() (tags []remote.Head, err error) {
+	state, err := s.Store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
+		if s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Hash) && s.isTagEmptied(tag.Name) {
+			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
+		}
+	}
+	return tags, nil
+}
+
+// isTagEmptied reports whether the tag with the full name was last seen without keys on a server of s. The clone's list of
+// losses is that of all its remotes.
+func (s *Session) isTagEmptied(name string) bool {
+	return slices.ContainsFunc(s.Servers.ListServers(), func(server *remote.Server) bool {
+		return remote.Head{Name: name, Commit: server.State.Refs[name].Head}.IsEmptiedTag()
+	})
 }
 
 // explainDiscardedHeads adds advice to err, the failure of a push of heads, if one of them has built on a discarded commit.

@@ -1,0 +1,47 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+// emptyTag saves the tag release from the returned clone, and accepts its loss in another. With isRestored the servers lose
+// the whole push, and otherwise one value.
+func emptyTag(t *testing.T, servers *Remote, isRestored bool) (lab *bkv.Repository, commit bkv.Hash) {
+	lab = servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	restoreBackups := servers.TakeBackups()
+	commit = pushVersions(t, lab, "tagged")["tagged"]
+	MustReturn(lab.CreateTag(t.Context(), "release", commit.String()))
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true}))
+	operator := servers.CloneLazily()
+	if indexes := []int{0, 1}[:len(servers.URLs)]; isRestored {
+		restoreBackups(indexes...)
+	} else {
+		corruptVersion(servers, "tagged", indexes...)
+	}
+	ExpectRepair(t, reopenClone(servers, operator), bkv.RepairOptions{AcceptLoss: true}, nil)
+	expectValuesOnEachServer(servers, "release", nil)
+	return reopenClone(servers, lab), commit
+}
+
+func TestRepairReturnsAnEmptiedTagToItsCommit(t *testing.T) {
+	for _, options := range []struct{ isRestored, fetchesFirst bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", options), func(t *testing.T) {
+			ForEachServerCount(t, func(t *testing.T, servers *Remote) {
+				lab, commit := emptyTag(t, servers, options.isRestored)
+				reader := servers.CloneFrom()
+				if options.fetchesFirst {
+					MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+				}
+				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+				ExpectRepair(t, reader, bkv.RepairOptions{}, nil) // it has the emptied tag
+				expectIdleRepair(servers)
+				expectValuesOnEachServer(servers, "release", ReadAllValues(t, lab, commit.String()))
+			})
+		})
+	}
+}
