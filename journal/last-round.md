@@ -93,7 +93,6 @@ Merges:
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
 - `union` conflicts on appended `Run N started`, `gain:`, `result:` records in 251 of 320 histories, as in 0.3.
 - Under `union`, one line that two heads add at different positions was kept twice in one history, and once in another.
-- A whole-value `take` on a lab's own branch dropped that lab's later edit with exit 0, where the same merge on `main` did not succeed.
 - `prefer` cannot settle a conflict of equal edits.
 - The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
 

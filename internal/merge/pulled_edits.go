@@ -1,11 +1,13 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 // A fold has no version of a merged head whose edit another head has pulled and changed further. This file keeps
@@ -79,6 +81,67 @@ func (m *merger) listCleanPulledSides(ctx context.Context, entry *contendedKey) 
 		}
 	}
 	return cleanSides, nil
+}
+
+// listDiscardedHeads names up to maxNamedSideCount heads that are in no conflict, and have an edit since they diverged
+// from the taken side that entry.result lacks. That includes edits which ours has pulled. For a result that no head
+// has, the first conflicting side of conflict counts as the taken one.
+func (m *merger) listDiscardedHeads(ctx context.Context, entry *contendedKey, conflict Conflict) (names []string, _ error) {
+	if len(m.others) < 2 || len(conflict.Theirs) == 0 {
+		return nil, nil
+	}
+	firstConflicting := slices.IndexFunc(conflict.Theirs, func(side Side) bool { return side.IsConflicting })
+	taken := cmp.Or(entry.source, conflict.Theirs[max(firstConflicting, 0)].Commit)
+	for _, head := range m.others {
+		isConflicting := slices.ContainsFunc(conflict.Theirs, func(side Side) bool { return side.Commit == head.Commit && side.IsConflicting })
+		if isConflicting || len(names) == maxNamedSideCount {
+			continue
+		}
+		side, err := m.readChangeSince(ctx, entry.key, head.Commit, taken)
+		if err != nil {
+			return nil, err
+		}
+		if isDiscarded, err := m.isCleanEditDiscarded(ctx, entry, conflict, side); err != nil {
+			return nil, err
+		} else if isDiscarded {
+			names = append(names, m.getName(head.Commit))
+		}
+	}
+	return names, nil
+}
+
+// isCleanEditDiscarded reports whether entry.result lacks the change of side, although side merges with that result
+// and with each head of conflict.
+func (m *merger) isCleanEditDiscarded(ctx context.Context, entry *contendedKey, conflict Conflict, side change) (bool, error) {
+	if isKept, err := m.newCellMerger(entry).containsChange(ctx, entry.result, side); err != nil || isKept {
+		return false, err
+	}
+	if isClean, err := m.canMergeChange(ctx, entry, entry.result, side); err != nil || !isClean {
+		return false, err
+	}
+	for _, other := range append([]Side{{Head: Head{Commit: m.ours}, Value: conflict.Ours}}, conflict.Theirs...) {
+		sinceOther, err := m.readChangeSince(ctx, entry.key, side.head, other.Commit)
+		if err != nil {
+			return false, err
+		}
+		if isClean, err := m.canMergeChange(ctx, entry, other.Value, sinceOther); err != nil || !isClean {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// canMergeChange reports whether the rule of entry merges side into the value ref without a conflict.
+func (m *merger) canMergeChange(ctx context.Context, entry *contendedKey, ref value.Ref, side change) (bool, error) {
+	if ref == side.base || ref == side.value || side.value == side.base {
+		return true, nil
+	}
+	pair := &contendedKey{key: entry.key, initial: ref, changes: []change{side}, rule: entry.rule}
+	if pair.findObstacle(entry.rule) != "" {
+		return false, nil
+	}
+	outcome, err := m.newCellMerger(pair).mergeWithoutReport(ctx, nil)
+	return err == nil && outcome.ConflictCount == 0, err
 }
 
 // checkPulledEdits refuses to keep the deleted element of conflicts[index] if one of partial.pulledSides has edited
