@@ -1,4 +1,4 @@
-# MR8: a deleted line returns if the other side moved and edited it (open)
+# MR8: a deleted line returns if the other side moved and edited it (open in part)
 
 **Found by** a review of the rules, and shown on the real program.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The same three texts result if both sides delete the line, and one inserts a new one.
 
-**Why it is open.** That second history is each rotation of a log, whose new lines resemble the deleted ones, and it must merge.
-Settings are identified by their names ([WL9](bug-WL9-two-values-of-a-setting.md)), and rows by their values ([MR6](bug-MR6-deleted-row-returns.md)). No fix for other lines was built.
+**Fix.** `checkDeletedLines` refuses a merge if neither side has kept a line, and one inserted a line elsewhere that keeps at least half of it.
 
-**Test.** `TestDeletedLineThatWasMovedAndEditedConflicts` is the expected failure.
+**Test.** `TestDeletedLineThatWasMovedAndEditedConflicts` was the expected failure.
+
+**Cost.** Two sides that delete one item from the middle of a list conflict if one of them also adds a similar item.
+
+**Open, and no rule can fix it.** The base is `S1 ok`, `S2 ok`, `S3 ok`. Both sides drop the first line, and one appends `S1 bad`. That is the rotation of
+a log, and must merge. If that side moved and edited the line, the same bytes must conflict. An edit of more than half of a moved line is likewise
+a new line. `TestKnownIssueDeletedLineReturnsAsARotation` is the expected failure.

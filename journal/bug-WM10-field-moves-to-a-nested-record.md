@@ -6,11 +6,18 @@
 
 **Cause.** Sections had only unindented parents, and records were inferred only from several in the base.
 
-**Fix.** `checkNesting` requires that the count of each line below a unique `name:`, `- item` or `[[name]]` follows from the three versions.
+**Fix.** `checkNesting` requires that the count of each line below its parent follows from the three versions. Any line is the parent of the more
+indented ones below it; a first fix knew only `name:`, `- item` and `[[name]]` ([XM1](bug-XM1-field-moves-between-equal-items.md),
+[XM2](bug-XM2-unrecognized-parents.md)). Unindented records are also inferred from a side, if their starts differ in form from all fields.
 
-**Test.** `TestUnionKeepsANewFieldInItsNestedRecord` fails without the fix.
+**Test.** `TestUnionKeepsANewFieldInItsNestedRecord`, `TestUnionMovesNoFieldIntoANewRecord` and `TestUnionMovesNoFieldOfAnEditedRecord` fail without the fix.
 
-**Cost.** One more pass over a text with indented lines.
+**Cost.** More passes over a text with indented lines. A side that edits both a parent and a line in it conflicts with any other edit in that parent.
+Appends to generated logs of up to four lines, of five mixed kinds, conflict in 44 of 1,000 merges, against 32.
 
-**Open.** A field can still move if a side also edited its record's first line, or if that line is prose such as `Run 1 started`, and the base has too few
-records to infer them. Such a line is no parent, since the indentation of a log may be only alignment. `TestKnownIssueFieldMovesBelowANewLineOfProse` shows it.
+**What failed.** A check that followed each inserted line to its parent by index, and took any repeating kind of line for a start, needed no
+pattern. It trusted the diff, so it missed edits between equal headings, and it made up to 29% of appends to such logs conflict.
+
+**Open, and no rule can fix it.** The base is `Loaded sample 1`, `Measured gain 4`. One side appends `Loaded sample 2`, `Measured gain 5`, and the other
+`Measured offset 7`. As a log of single lines, that must merge. If each `Loaded` starts a record, the same bytes must conflict. Padded rows of
+numbers between lines of prose have the same two readings. `TestKnownIssueFieldThatResemblesItsStartMoves` is the expected failure.

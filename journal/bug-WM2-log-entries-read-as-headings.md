@@ -6,8 +6,8 @@
 
 **Cause.** The fix of WL7 accepted digits, trailing spaces and comments in a heading.
 
-**Fix.** A text that has a line with a message after `]` gets the narrower pattern from before WL7.
+**Fix.** A text in which half of the lines in brackets have a message after `]` gets the narrower pattern from before WL7.
 
 **Test.** `TestUnionMergesLogEntriesThatResembleSettingsOrHeadings` fails without the fix.
 
-**Cost.** WL7 remains in an INI file with such a line.
+**Cost.** WL7 remains in an INI file with that many such lines.

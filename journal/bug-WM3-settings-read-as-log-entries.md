@@ -9,8 +9,11 @@
 **Fix.** A level is exempt in a section only if it has a message, and the section has no other names. A time needs a date or a space, and a URL two slashes.
 In an INI section, a setting with a value nests nothing.
 
-**Test.** `TestUnionRefusesTwoValuesOfASettingThatResemblesALogEntry` fails without the fix.
+The text is then read a second time, with any text before `=` as a name, such as `range (V)`, and with `## text` as a comment.
 
-**Cost.** Any repeated name in a section still turns the check off, as documented. Names such as `range (V)`, and settings after a `## comment`, are not checked.
+**Test.** `TestUnionRefusesTwoValuesOfASettingThatResemblesALogEntry` and `TestUnionRefusesTwoValuesOfASettingWithAnyName` fail without the fix.
 
-**Open.** `TestKnownIssueSettingAfterADoubleCommentMarkerIsKeptTwice` shows what remains. The same bytes can be a correct merge of another format.
+**Cost.** A second pass. Any repeated name in a section still turns the check off, as documented.
+
+**Open, and no rule can fix it.** The base is `A: first run`, and the sides append `B: Ann Lee` and `B: Bo Chen`. In a logbook whose lines start with their
+authors, both must stay. As settings, the same bytes must conflict. `TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice` is the expected failure.

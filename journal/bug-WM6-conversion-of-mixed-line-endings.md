@@ -8,8 +8,9 @@
 
 **Fix.** It applies only if no side converted a line of the base.
 
-**Test.** `TestUnionAdoptsAConversionOfMixedLineEndings` fails without the fix.
+A version that has only carriage returns, and has converted no line of the base, is a progress bar or a rewritten file with those line endings. The bytes
+do not tell which, so it conflicts with a version that has line feeds.
 
-**Cost.** A version without any line feed still counts as a conversion, even if it is only a progress bar.
+**Test.** `TestUnionAdoptsAConversionOfMixedLineEndings` and `TestProgressBarWithoutALineFeedConvertsNoLineEndings` fail without the fix.
 
-**Open.** `TestKnownIssueProgressBarWithoutALineFeedConvertsLineEndings` shows what remains. The same bytes can be a correct merge of another format.
+**Cost.** That conflict, also if a side edits every line while it converts the line endings.

@@ -8,8 +8,11 @@
 
 **Fix.** They include moved rows, the title of a numbered key, percentages, and every edit.
 
-**Test.** `TestEditsThatChangeTheMeaningOfARowConflict` fails without the fix.
+A table without a header, or with a title such as `gain, dB`, may also be one column.
 
-**Cost.** With `header = false` or a comma in the title, one column of decimal commas still needs `delimiter`.
+**Test.** `TestEditsThatChangeTheMeaningOfARowConflict` and `TestDecimalCommasOfOneColumnConflict` fail without the fix.
 
-**Open.** `TestKnownIssueDecimalCommasWithoutAHeaderMergeAsTwoCells` shows what remains. The same bytes can be a correct merge of another format.
+**Cost.** Two columns of integers without a key need `delimiter` in those cases, to merge two edits of one row.
+
+**Open, and no rule can fix it.** Below `gain,dB`, the sides change `2,5` to `4,5` and to `2,75`. With two columns, the right result is `4,75`. With one,
+the same bytes must conflict. Only the rule's `delimiter` can tell. `TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells` is the expected failure.

@@ -91,8 +91,6 @@ Merges:
 
 - After ordinary outages, `--exclude` and `revert A..B` refused in three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
-- `union` conflicts on appended `Run N started`, `gain:`, `result:` records in 251 of 320 histories, as in 0.3.
-- Under `union`, one line that two heads add at different positions was kept twice in one history, and once in another.
 - `prefer` cannot settle a conflict of equal edits.
 - The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
 

@@ -124,29 +124,98 @@ func TestUnionKeepsANewFieldInItsNestedRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFieldMovesBelowANewLineOfProse(t *testing.T) {
-	const base, edited, appended = "Run 100 started\n  mode: 0\n", "Run 100 started\n  mode: 6\n", "Run 206 started\n  rate: 0\n  gain: 2\n"
-	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, edited+"  off: 2\n", base+appended, edited+appended+"  off: 2\n")
+// One side appends a record, and the other a field of the last old one.
+func TestUnionMovesNoFieldIntoANewRecord(t *testing.T) {
+	const item, table = "- type: pt100\n  id: %d\n", "[[sensor]]\ntype = 1\nid = %d\n"
+	for name, test := range map[string][3]string{
+		"indented below prose":   {"Run 1 started\n  mode: 0\n", "  a: 1\nRun 2 started\n  rate: 0\n", "  off: 2\n"},
+		"unindented below prose": {"Run 1 started\nmode: 0\n", "Run 2 started\nrate: 0\n", "off: 2\n"},
+		"distinct values":        {"Run 1 started\ngain: 1\nRun 2 started\ngain: 2\n", "Run 3 started\ngain: 3\n", "off: 2\n"},
+		"parent with a comment":  {"ch0:  # probe\n  gain: 4\n", "  a: 3\nch4:  # probe\n  gain: 4\n", "  unit: 1\n"},
+		"block":                  {"ch0 {\n  gain: 4\n", "  a: 3\n}\nch4 {\n  gain: 4\n", "  unit: 1\n"},
+		"nested numbers":         {"a:\n  b: [\n    1,\n", "    2,\n  ]\n  c: [\n    3,\n", "    4,\n"},
+		"equal items":            {fmt.Sprintf("sensors:\n"+item+item, 1, 2), "  a: 1\n" + fmt.Sprintf(item, 3), "  range: 2\n"},
+		"equal tables":           {fmt.Sprintf(table+"\n"+table, 1, 2), fmt.Sprintf("\n"+table, 3), "range = 2\n"},
+		"text after one heading": {"[a] ; first\nx=1\n[b] // old\ny=1\n[c] ; third\nz=1\n", "[d] ; fourth\nq=1\n", "w=2\n"},
+		"row of units":           {"[d]\n[s]\t[V]\n1\t2\n[1]\na=1\n", "[2]\na=2\n", "b=1\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ambiguousEdit{test[0], test[0] + test[1], test[0] + test[2], "# title\n" + test[0]}.expectConflict(t, &Rule{Strategy: Union})
+		})
+	}
+}
+
+func TestUnionMovesNoFieldOfAnEditedRecord(t *testing.T) {
+	const base, appended = "Run 100 started\n  mode: 0\n", "Run 206 started\n  rate: 0\n  gain: 2\n"
+	for _, edited := range []string{"Run 100 started\n  mode: 6\n", "Run 100 stopped\n  mode: 6\n"} {
+		ambiguousEdit{base, base + appended, edited + "  off: 2\n", edited}.expectConflict(t, &Rule{Strategy: Union})
+	}
+}
+
+func TestUnionRefusesTwoValuesOfASettingWithAnyName(t *testing.T) {
+	for _, test := range [][2]string{
+		{"[a]\n## comment\nx=1\n", "y%s=%d\n"}, {"## comment\nx: 1\n", "y%s: %d\n"}, {"## Day 1\nx = 1\n## Day 2\nx = 2\n", "y%s = %d\n"},
+		{"[a]\nx=1\n", "range%s (V) = %d\n"}, {"x = 1\n", "upper limit of the input range%s = %d\n"}, {"[a]\nx=1\n", "\"a%s\" = %d\n"},
+		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"gains:\n  1: 0.5\n", "  3%s: %d\n"},
+	} {
+		addSetting := func(suffix string, value int) string { return test[0] + fmt.Sprintf(test[1], suffix, value) }
+		ambiguousEdit{test[0], addSetting("", 1), addSetting("", 2), addSetting("0", 2)}.expectConflict(t, &Rule{Strategy: Union})
+	}
+}
+
+func TestUnionMergesAppendsThatResembleFieldsOrHeadings(t *testing.T) {
+	const run = "Run %d started\ngain: 1\nresult: PASS\n"
+	for _, test := range [][3]string{
+		{fmt.Sprintf(run+run, 1, 2), fmt.Sprintf(run, 3), fmt.Sprintf(run, 4)},
+		{"", fmt.Sprintf(run, 3), fmt.Sprintf(run+run, 4, 5)},
+		{"Run 1 started\n  gain: 1\n  note: x\n", "Run 2 started\n  gain: 2\n", "Run 3 started\n  gain: 0\n  note: y\n"},
+		{"run 1\n[0.1 0.2]\nrun 2\n[0.2 0.2]\n", "run 3\n[ 3.e-05 -4.e-01]\n", "run 4\n[0.5 nan]\n"},
+		{"Operator: Ann\nInstrument: X1\n", "10:00 start\nNote: a b\n", "11:00 stop\nNote: c d\n"},
+		{"time value\n   1   1.5\n", "   2   2.5\nPAUSE\n1000   0.5\n", "   3   3.5\n"},
+		{"Log\n INFO a\n", " INFO b\nERROR c\n", " WARN d\n"},
+	} {
+		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, test[0], test[0]+test[1], test[0]+test[2])
+		if expected := test[0] + test[1] + test[2]; merged != expected {
+			t.Errorf("merged to %q, %v; expected %q", merged, err, expected)
+		}
+	}
+}
+
+func TestProgressBarWithoutALineFeedConvertsNoLineEndings(t *testing.T) {
+	ambiguousEdit{"run 0\n", "run 0\nrun 1\n", "1%\r2%\r", "run 0\n1%\r2%\r"}.expectConflict(t, &Rule{Strategy: Union})
+}
+
+func TestDecimalCommasOfOneColumnConflict(t *testing.T) {
+	for _, header := range []string{"", "gain, dB\n"} {
+		rule := newTableRule()
+		rule.IsHeaderless = header == ""
+		ambiguousEdit{header + "1,25\n2,5\n", header + "1,25\n4,5\n", header + "1,25\n2,75\n", header + "1,75\n2,5\n"}.expectConflict(t, rule)
+	}
+}
+
+func TestUnionDoublesNoLineThatBothSidesAddedToAList(t *testing.T) {
+	for _, test := range [][3]string{{"pear\nplum\n", "kiwi\n", "lime\n"}, {"# IDs\nS-1\nS-2\n", "S-9\n", "S-8\n"}} {
+		ambiguousEdit{test[0], test[1] + test[0], test[0] + test[1], test[0] + test[2]}.expectConflict(t, &Rule{Strategy: Union})
+	}
+}
+
+// First history: a log of one-line entries. Second: each "Loaded" starts the record of a sample.
+func TestKnownIssueFieldThatResemblesItsStartMoves(t *testing.T) {
+	const base, record, field = "Loaded sample 1\nMeasured gain 4\n", "Loaded sample 2\nMeasured gain 5\n", "Measured offset 7\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+record, base+field, base+record+field)
 	knownissue.ExpectFailure(t, "WM10", "without a conflict", failure)
 }
 
-func TestKnownIssueSettingAfterADoubleCommentMarkerIsKeptTwice(t *testing.T) {
-	const base = "[a]\n## comment\nx=1\n"
-	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+"y=1\n", base+"y=2\n", base+"y=1\ny=2\n")
+// First history: a logbook whose lines start with their authors. Second: settings whose values have several words.
+func TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice(t *testing.T) {
+	const base, left, right = "title: first run\n", "owner: Ann Lee\n", "owner: Bo Chen\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+left, base+right, base+left+right)
 	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
 }
 
-func TestKnownIssueProgressBarWithoutALineFeedConvertsLineEndings(t *testing.T) {
-	var failure error
-	if merged, _ := mergeSymmetrically(t, &Rule{Strategy: Union}, "run 0\n", "1%\r2%\r", "run 0\nrun 1\n"); strings.Contains(merged, "run 1\r") {
-		failure = fmt.Errorf("%q has converted line endings", merged)
-	}
-	knownissue.ExpectFailure(t, "WM6", "converted line endings", failure)
-}
-
-func TestKnownIssueDecimalCommasWithoutAHeaderMergeAsTwoCells(t *testing.T) {
-	rule := newTableRule()
-	rule.IsHeaderless = true
-	failure := expectCleanMerge(t, rule, "1,25\n2,5\n3,5\n", "1,25\n4,5\n3,5\n", "1,25\n2,75\n3,5\n", "1,25\n4,75\n3,5\n")
+// First history: two columns of integers. Second: one column of decimal commas, whose title has a comma.
+func TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells(t *testing.T) {
+	const header = "gain,dB\n1,25\n"
+	failure := expectCleanMerge(t, newTableRule(), header+"2,5\n", header+"4,5\n", header+"2,75\n", header+"4,75\n")
 	knownissue.ExpectFailure(t, "WM9", "without a conflict", failure)
 }

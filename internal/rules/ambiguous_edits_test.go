@@ -114,9 +114,22 @@ func TestProgressBarConvertsNoLineEndings(t *testing.T) {
 	}
 }
 
-// First history: both sides delete a line, and one appends a new one. Second: that side moves and edits the line.
 func TestDeletedLineThatWasMovedAndEditedConflicts(t *testing.T) {
-	failure := expectCleanMerge(t, &Rule{Strategy: Union}, "run 1 passed\nheat\ndry\n", "heat\ndry\n", "heat\ndry\nrun 7 passed\n", "heat\ndry\nrun 7 passed\n")
+	for _, test := range []ambiguousEdit{
+		{"run 1 passed\nheat\ndry\n", "heat\ndry\n", "heat\ndry\nrun 7 passed\n", "heat\ndry\ncool\n"},
+		{"run 1 passed\nheat\ndry\n", "run 1 failed\nheat\ndry\n", "heat\ndry\nrun 7 passed\n", "run 1 failed\nheat\ndry\nrun 7 passed\n"},
+		{"S1 ok\nS2 ok\nS3 ok\n", "S1 ok\nS3 ok\n", "S1 ok\nS3 ok\nS2 bad\n", "S1 ok\nS3 ok\nend\n"},
+		{"S1 ok\nS2 ok\nS3 ok\n", "S2 ok\nS3 ok\n", "S2 ok\nS1 bad\nS3 ok\n", "S2 ok\nS3 ok\nS4 ok\n"},
+		{"log\nS3 ok\nS2 ok\nS1 ok\n", "log\nS3 ok\nS2 ok\n", "log\nS3 ok\nS1 bad\nS2 ok\n", "log\nS4 ok\nS3 ok\nS2 ok\n"},
+	} {
+		test.expectConflict(t, &Rule{Strategy: Union})
+	}
+}
+
+// First history: both sides drop the oldest entry of a log, and one appends a new one. Second: that side moves and edits it.
+func TestKnownIssueDeletedLineReturnsAsARotation(t *testing.T) {
+	const kept = "S2 ok\nS3 ok\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, "S1 ok\n"+kept, kept, kept+"S1 bad\n", kept+"S1 bad\n")
 	knownissue.ExpectFailure(t, "MR8", "without a conflict", failure)
 }
 

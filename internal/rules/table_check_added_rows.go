@@ -173,8 +173,10 @@ func (m *tableMerger) checkMergedRow(rows versions[*record], text string) error 
 		_, isNumber := parseNumber(strings.TrimRight(row.getContent().text, "% "), ',')
 		return isNumber
 	}
+	// The rows have no space after their comma, so one with a space is part of a title.
 	header := m.tables[baseIndex].header
-	if m.rule.Delimiter == 0 && m.delimiter == ',' && header != nil && (isNumber(header) || !strings.Contains(header.text, ",")) &&
+	mayBeOneColumn := header == nil || isNumber(header) || !strings.Contains(strings.ReplaceAll(header.text, ", ", ""), ",")
+	if m.rule.Delimiter == 0 && m.delimiter == ',' && mayBeOneColumn &&
 		isNumber(rows[leftIndex]) && isNumber(rows[rightIndex]) && text != rows[leftIndex].text && text != rows[rightIndex].text {
 		return fmt.Errorf("the sides changed a row to %.40q and %.40q, which may be numbers with a decimal comma; set delimiter in the rule",
 			rows[leftIndex].text, rows[rightIndex].text)

@@ -7,17 +7,22 @@ import (
 	"unicode"
 )
 
-// A diff can match a line with an equal line of another record. This file infers records from the base, in any format,
-// and refuses a result in which a field has changed its record. What it infers only raises a conflict.
+// A diff can match a line with an equal line of another record. This file infers records in any format, from the base or else
+// a side, and refuses a result in which a field has changed its record. What it infers only raises a conflict.
 
 // fieldLayout describes records that each start with a line of their own, and have fields with the same names.
 type fieldLayout struct {
 	isStart func(text string) bool
 	// isRepeated has the results of getLeadingWord that occur twice in one record. Every other line is a field.
 	isRepeated map[string]bool
+	// isRegular is set if no record repeats a field, and hasDistinctStarts is true. The lines are then no entries of one list.
+	isRegular bool
 	// isTitle reports the lines that end the section of the records. It is nil if the records are in no section.
 	isTitle func(text string) bool
 }
+
+// commentCharacters are those of the marker of a comment.
+const commentCharacters = "#;/% "
 
 // getLeadingWord returns the marker of line and its first word, without digits.
 func getLeadingWord(line string) string {
@@ -37,8 +42,8 @@ func isUnindented(line string) bool {
 
 // findFieldLayout looks for records that start at or above the first unrepeated heading or "name:" line, and then for
 // records within each section below such a line.
-func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayout, isFound bool) {
-	sample := m.lines[baseIndex].texts[:min(sampleLineCount, len(m.lines[baseIndex].texts))]
+func (m *unionMerger) findFieldLayout(version int, isHeading func(string) bool) (_ fieldLayout, isFound bool) {
+	sample := m.lines[version].texts[:min(sampleLineCount, len(m.lines[version].texts))]
 	isTitle := func(text string) bool { return m.isUnique(text) && (isHeading(text) || strings.HasSuffix(text, ":")) }
 	findSectionEnd := func() int {
 		if index := slices.IndexFunc(sample, isTitle); index >= 0 {
@@ -46,13 +51,13 @@ func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayou
 		}
 		return len(sample)
 	}
-	if layout, isFound := m.findRecordStarts(sample, findSectionEnd()); isFound {
+	if layout, isFound := m.findRecordStarts(version, sample, findSectionEnd()); isFound {
 		return layout, true
 	}
 	for len(sample) > 0 {
 		sample = sample[findSectionEnd():]
 		end := findSectionEnd()
-		if layout, isFound := m.findRecordStarts(sample[:end], end); isFound {
+		if layout, isFound := m.findRecordStarts(version, sample[:end], end); isFound {
 			layout.isTitle = isTitle
 			return layout, true
 		}
@@ -61,8 +66,8 @@ func (m *unionMerger) findFieldLayout(isHeading func(string) bool) (_ fieldLayou
 }
 
 // findRecordStarts takes for the starts the earliest kind of line that never repeats, and that has fields below it.
-// That kind must occur among the first candidateCount lines.
-func (m *unionMerger) findRecordStarts(lines []string, candidateCount int) (_ fieldLayout, isFound bool) {
+// That kind must occur among the first candidateCount lines. The records of a side must be regular.
+func (m *unionMerger) findRecordStarts(version int, lines []string, candidateCount int) (_ fieldLayout, isFound bool) {
 	words, markers, isTried := mapSlice(lines, getLeadingWord), mapSlice(lines, getLineMarker), map[string]bool{}
 	for index := range candidateCount {
 		for _, kind := range []struct {
@@ -76,12 +81,46 @@ func (m *unionMerger) findRecordStarts(lines []string, candidateCount int) (_ fi
 			if isTried[start] = true; !isUnindented(lines[index]) && hasOuterLine(lines[index:], kind.values[index:]) {
 				continue
 			}
-			if isRepeated, hasFields := m.findFields(lines, words, func(index int) bool { return kind.values[index] == start }); hasFields {
-				return fieldLayout{isStart: func(text string) bool { return kind.get(text) == start }, isRepeated: isRepeated}, true
+			isStart := func(index int) bool { return kind.values[index] == start }
+			isRepeated, hasFields := m.findFields(lines, words, isStart)
+			isRegular := isRepeated != nil && len(isRepeated) == 0 && strings.Trim(start, commentCharacters) != "" && hasDistinctStarts(lines, isStart)
+			if isRegular || hasFields && version == baseIndex {
+				return fieldLayout{isStart: func(text string) bool { return kind.get(text) == start }, isRepeated: isRepeated, isRegular: isRegular}, true
 			}
 		}
 	}
 	return fieldLayout{}, false
+}
+
+// hasDistinctStarts reports whether lines has several starts, each with fields below it. All fields must have one form, and
+// differ from each start in that, or in their number of words.
+func hasDistinctStarts(lines []string, isStart func(index int) bool) bool {
+	type lineForm struct {
+		marker     string
+		isLabelled bool
+	}
+	type lineSize struct {
+		form      lineForm
+		wordCount int
+	}
+	startCount, isEmpty, isStartSize, fieldForms := 0, false, map[lineSize]bool{}, map[lineForm]bool{}
+	for index, text := range lines {
+		form := lineForm{strings.TrimSpace(strings.TrimSuffix(getLineMarker(text), "-")), strings.ContainsAny(text, ":=")} // without a sign
+		switch {
+		case isStart(index):
+			startCount++
+		case startCount == 0 || !hasLetterOrDigit(text):
+			continue
+		default:
+			fieldForms[form] = true
+		}
+		size := lineSize{form, len(strings.Fields(text))}
+		if wasStart, isKnown := isStartSize[size]; isKnown && wasStart != isStart(index) || isEmpty && isStart(index) || len(fieldForms) > 1 {
+			return false
+		}
+		isStartSize[size], isEmpty = isStart(index), isStart(index)
+	}
+	return startCount > 1 && !isEmpty
 }
 
 // hasOuterLine reports whether an unindented line with a letter or digit precedes the second of lines whose kind is kinds[0].
@@ -131,10 +170,16 @@ const startWord = "\n"
 
 // checkRecords refuses a result in which the count of a field in its record does not follow from the three versions.
 func (m *unionMerger) checkRecords() error {
-	layout, isFound := m.findFieldLayout(findSections([][]string{m.lines[baseIndex].texts, m.writtenTexts}))
-	if !isFound {
-		return nil
+	isHeading := findSections([][]string{m.lines[baseIndex].texts, m.writtenTexts})
+	for version := range m.lines {
+		if layout, isFound := m.findFieldLayout(version, isHeading); isFound {
+			return m.checkLayout(layout)
+		}
 	}
+	return nil
+}
+
+func (m *unionMerger) checkLayout(layout fieldLayout) error {
 	lists := [...][]string{m.lines[baseIndex].texts, m.lines[leftIndex].texts, m.lines[rightIndex].texts, m.writtenTexts}
 	wordLists := mapSlice(lists[:], func(list []string) []string {
 		return mapSlice(list, func(text string) string {
@@ -197,7 +242,11 @@ func (m *unionMerger) checkFields(layout fieldLayout, lists [4][]string, wordLis
 		return field.heading != "" && getLineMarker(field.text) != getLineMarker(field.heading)
 	}
 	isSorted := slices.ContainsFunc(fields, func(field sectionLine) bool { return isMoved(field) && isUnindented(field.text) })
-	if m.isList && m.hasOnlyAdditions() && (isSorted || !slices.ContainsFunc(fields, hasOwnMarker)) {
+	isIrregular := func(texts []string) bool {
+		return !layout.isRegular || !hasDistinctStarts(texts, func(index int) bool { return layout.isStart(texts[index]) })
+	}
+	isSorted = isSorted && slices.ContainsFunc(lists[leftIndex:resultIndex], isIrregular)
+	if m.isList && m.hasOnlyAdditions() && (isSorted || !layout.isRegular && !slices.ContainsFunc(fields, hasOwnMarker)) {
 		return nil // a side has sorted the lines, or they are entries of one list
 	}
 	if index := slices.IndexFunc(fields, func(field sectionLine) bool {

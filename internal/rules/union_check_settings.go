@@ -12,7 +12,9 @@ import (
 var (
 	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
 	getSettingPattern = compileOnFirstUse(`^\s*([\pL_][\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:/?$|:/?[^/])`)
-	getTimePattern    = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
+	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A digit starts only a single word.
+	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[^\s,;:=]*)\s*(=|:\s+\S+\s*(\s#.*)?$)`)
+	getTimePattern       = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
 	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
 	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)
 	getLogLevelPattern     = compileOnFirstUse(`(?i)^(trace|debug|info|notice|warn|warning|error|critical|fatal)$`)
@@ -25,6 +27,17 @@ func getSettingName(text string) string {
 		return ""
 	}
 	if match := getSettingPattern().FindStringSubmatch(text); match != nil && !getTimePattern().MatchString(match[0]) {
+		return match[1]
+	}
+	return ""
+}
+
+// getAnySettingName is getSettingName for names with any characters, such as "range (V)" or "3".
+func getAnySettingName(text string) string {
+	if name := getSettingName(text); name != "" || !strings.ContainsAny(text, ":=") {
+		return name
+	}
+	if match := getAnySettingPattern().FindStringSubmatch(text); match != nil && !getLogLevelPattern().MatchString(getLeadingWord(match[1])) {
 		return match[1]
 	}
 	return ""
@@ -73,7 +86,7 @@ type settingIndex struct {
 	isRepeatedLine map[string]bool
 }
 
-func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
+func indexSettings(texts []string, isHeading func(string) bool, getName func(string) string) settingIndex {
 	index := settingIndex{topNames: map[string]bool{}, isRepeatedLine: map[string]bool{}}
 	scopes, headings := []settingScope{{indentation: -1}}, settingScope{}
 	for _, text := range texts {
@@ -93,7 +106,7 @@ func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
 		for scopes[len(scopes)-1].indentation >= indentation {
 			scopes = scopes[:len(scopes)-1]
 		}
-		scope, name := &scopes[len(scopes)-1], getSettingName(text)
+		scope, name := &scopes[len(scopes)-1], getName(text)
 		if scope.addName("line", text) {
 			index.isRepeatedLine[text] = true
 		}
@@ -106,7 +119,7 @@ func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
 				index.repeatedAtTop = name
 			}
 			index.topNames[name] = true
-		case scope.title[0] != '#' && (!scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '='):
+		case scope.title[0] != '#' && !scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '=':
 			// The line above the first setting of a scope starts a section.
 			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
 				scopes[len(scopes)-2].addName("section", scope.title) {
@@ -134,18 +147,34 @@ func indexSettings(texts []string, isHeading func(string) bool) settingIndex {
 
 // checkSettings refuses a result that repeats a setting or section although no version repeats any, or that has a top-level
 // setting which a side has deleted. Top-level lines count as settings only if the base has some, and no other text there.
+//
+// It reads the text in two ways, since a name that repeats under one reading turns off only that one. In the second, a name
+// is any text, and "## name" is a comment if the base has it, or if the text has sections in brackets.
 func (m *unionMerger) checkSettings() error {
 	if !slices.ContainsFunc(m.writtenTexts, func(text string) bool { return strings.ContainsAny(text, "[:=") }) {
 		return nil
 	}
 	isHeading := selectHeadingPredicate(m.lines[baseIndex].texts, m.writtenTexts)
-	indexes := mapVersions(m.lines, func(list *lineList) settingIndex { return indexSettings(list.texts, isHeading) })
-	base, left, right, result := indexes[baseIndex], indexes[leftIndex], indexes[rightIndex], indexSettings(m.writtenTexts, isHeading)
+	if err := m.checkSettingNames(isHeading, getSettingName); err != nil {
+		return err
+	}
+	isBracketed := func(text string) bool { return strings.HasPrefix(text, "[") && isHeading(text) }
+	if slices.ContainsFunc(m.writtenTexts, isBracketed) {
+		return m.checkSettingNames(isBracketed, getAnySettingName)
+	}
+	return m.checkSettingNames(func(text string) bool { return isHeading(text) && m.counts[text][baseIndex] == 0 }, getAnySettingName)
+}
+
+func (m *unionMerger) checkSettingNames(isHeading func(string) bool, getName func(string) string) error {
+	indexes := mapVersions(m.lines, func(list *lineList) settingIndex { return indexSettings(list.texts, isHeading, getName) })
+	base, left, right, result := indexes[baseIndex], indexes[leftIndex], indexes[rightIndex], indexSettings(m.writtenTexts, isHeading, getName)
 	const repetitionFormat = "both sides added %.80q, and it would be there twice"
 	if result.repeated != "" && base.repeated+left.repeated+right.repeated == "" {
 		return fmt.Errorf(repetitionFormat, result.repeated)
 	}
-	if !base.hasShortSetting || base.hasProse || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
+	isLog := base.hasProse || left.hasProse && right.hasProse && // the base is only the header of a log
+		!slices.ContainsFunc(m.lines[baseIndex].texts, func(text string) bool { return strings.Contains(text, "=") })
+	if !base.hasShortSetting || isLog || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
 		return nil
 	}
 	if result.repeatedAtTop != "" {
