@@ -114,6 +114,16 @@ func TestExclusionAfterAReplacementAcceptsLabsWithOneAuthor(t *testing.T) {
 // losePulledPush loses a push of lab/17 that lab/18, with author, has pulled. It returns an analyst's clone.
 // lab/18 pushes before the loss if afterRepair is nil.
 func losePulledPush(t *testing.T, author string, afterRepair func(lab18 *bkv.Repository)) *bkv.Repository {
+	analyst, lab18 := losePulledPushWithoutRepair(t, author, afterRepair == nil)
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	if afterRepair != nil {
+		afterRepair(lab18)
+	}
+	return analyst
+}
+
+// losePulledPushWithoutRepair returns the clones of an analyst and of lab/18.
+func losePulledPushWithoutRepair(t *testing.T, author string, pushesBeforeLoss bool) (_, _ *bkv.Repository) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
@@ -125,15 +135,59 @@ func losePulledPush(t *testing.T, author string, afterRepair func(lab18 *bkv.Rep
 	PushPartially(t, lab17, "calibration")
 	servers.Servers[0].IsDown.Store(false)
 	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
-	if afterRepair == nil {
+	if pushesBeforeLoss {
 		SaveNewCommit(t, lab18, "run")
 	}
 	servers.ReplaceDisk(1, "")
-	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
-	if afterRepair != nil {
-		afterRepair(lab18)
+	return analyst, lab18
+}
+
+func TestExclusionRefusesALostPushBeforeTheRepair(t *testing.T) {
+	analyst, _ := losePulledPushWithoutRepair(t, "lab/18", true)
+	_, err := analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
+		t.Errorf("the pull returned %v, expected ErrInvalid that names lab/18", err)
 	}
-	return analyst
+}
+
+// After the loss, another clone of lab/17 pushes a commit that conflicts.
+func TestAdviceExcludesTheLabThatHasALostPush(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, secondClone, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	servers.Servers[0].IsDown.Store(false)
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, lab18, "run")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, secondClone, "disputed")
+	CommitKey(t, analyst, "disputed/0", "other")
+	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
+	result, err := analyst.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{})
+	if expected := []string{"origin/lab/17", "origin/lab/18"}; !slices.Equal(result.ConflictingBranches, expected) {
+		t.Errorf("ConflictingBranches = %q, %v; expected %q", result.ConflictingBranches, err, expected)
+	}
+}
+
+func TestExclusionAfterALossAcceptsACommitOfAnUnfetchedBranch(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	editor, lab17, lab18 := servers.CloneFrom(), cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	GetOptions(editor).Author = "lab/17"
+	SaveNewCommit(t, lab17, "correction")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, editor, "note")
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "main"}))
+	SaveNewCommit(t, lab18, "run")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}))
+	if values := ReadAllValues(t, analyst, "HEAD"); values["note/0"] == "" || values["correction/0"] != "" {
+		t.Errorf("merged %q, expected the commits of main and lab/18", slices.Sorted(maps.Keys(values)))
+	}
 }
 
 func TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead(t *testing.T) {

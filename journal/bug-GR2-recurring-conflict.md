@@ -10,4 +10,16 @@ ends when the lab stops writing the key for a few days.
 **Fix.** None. The prototype tried to ignore resolutions as writes, which turned 1.4% of conflicts into merges, some to doubtful values. No
 value is lost or wrong.
 
+A second attempt was measured on a model of 8 labs over 12 days. It gave a conflicted key the value of a commit that descends from every other
+commit that wrote the key, unless a concurrent resolution had kept an overwritten value.
+
+| the labs resolve with | conflicts on days 7 to 12 | with that rule |
+|---|---|---|
+| their own value, as in the test | 40 | 40 |
+| the newest value | 36 | 0 |
+
+A lab that keeps its own value rejects the update, so the next update must conflict. In the second row, all 36 are keys on which the merge bases
+conflict. [merging.md](../docs/merging.md#what-a-merge-does) promises that those merge only if the heads agree, and version 1 of the algorithm specifies it.
+The rule therefore needs a new version, and must read every write of the key. It was not adopted.
+
 **Test.** `TestResolvedConflictOfADailyUpdatedKeyDoesNotRecur` is an expected failure.

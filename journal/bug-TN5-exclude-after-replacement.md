@@ -16,14 +16,17 @@ the push without a trace. `TestRevertedRangesHaveOnlyTheirOwnersCommits` generat
 undid another lab's commit.
 
 In the tester's third variant, lab 17's unsaved push is lost and never repeated, so `origin/lab/17` does not contain the commit, and no record links
-the two. Once a clone has seen a loss, `--exclude` therefore exits 2 for a commit whose author pushes an excluded branch, and no other that contains
-it (`checkLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expected failure.
+the two. Once a clone has seen a repaired loss, or a merged head on only one server, `--exclude` therefore exits 2 for a commit whose author pushes an excluded branch, and no other that contains
+it (`findLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expected failure, and `TestExclusionRefusesALostPushBeforeTheRepair` fails without the second condition.
 
 **Cost.** For a commit from before a loss whose author pushes several branches, `revert A..B` needs `--mainline`. After both servers have been
-replaced, so does one that another branch contains. After any loss, `merge --exclude` reads the reflog, and offline waits for the retry timeout.
+replaced, so does one that another branch contains. After any loss, and during an outage, `merge --exclude` reads the reflog, and offline waits for the retry timeout.
 
 **What stays open.** The author proves nothing if the labs share one (`TestKnownIssueExclusionMergesALostPushOfASharedAuthor`), or commit and push under
-different ones. The check is also skipped offline, and until 0.4 has repaired the loss. The advice after a conflict does not include it.
+different ones. Offline, the check is skipped with a warning.
+
+No rule can fix the shared author. In one history, lab 17 commits, its push is lost, and lab 18 has pulled it. In another, lab 18 makes that commit itself.
+The commits and every remaining record are equal, since they name only the author. The first exclusion must be refused, and the second must merge.
 
 **What failed.** Refusing every commit with an unknown owner blocked all exclusions of such labs after an ordinary replacement
 ([WG2](bug-WG2-exclusion-refused-after-a-replacement.md)), and missed a push after the repair ([WG5](bug-WG5-lost-push-arrives-after-the-repair.md)).
