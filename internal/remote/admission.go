@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,9 @@ import (
 
 // An epoch that follows a loss admits one directory as its server, and retires every other one with that Format. If
 // maintenance healed a retired directory, some clients would save their pushes there, and not on its replacement.
+//
+// The marker of an admission can arrive arbitrarily late, with any epoch. Its generation is then at most 1 above the highest
+// one on the other server. The repair command adds 2, in separate requests, so no admission that began before it outranks it.
 
 func (s *Server) getURLDigest() uint64 {
 	digest := lengthlog.ComputeDigest([]byte(s.URL))
@@ -25,7 +29,16 @@ type Admissions []epochMarker
 // selectAdmissions returns the Admissions among names of the server at index.
 func selectAdmissions(names []string, index int) Admissions {
 	admissions := slices.DeleteFunc(parseEpochMarkers(names, index), func(m epochMarker) bool { return !m.isAdmission() })
+	generation := findLatestGeneration(admissions)
+	admissions = slices.DeleteFunc(admissions, func(m epochMarker) bool { return m.generation != generation })
 	return selectEpoch(admissions, findLatestEpoch(admissions))
+}
+
+func findLatestGeneration(markers []epochMarker) (generation uint64) {
+	for _, marker := range markers {
+		generation = max(generation, marker.generation)
+	}
+	return generation
 }
 
 // ReadPeerAdmissions returns the Admissions of the other server that are recorded on this one.
@@ -37,9 +50,9 @@ func (s *Server) ReadPeerAdmissions(ctx context.Context) (Admissions, error) {
 // IsRetired reports whether peer, the other server, has recorded the admission of another directory than the one at this
 // URL.
 func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
-	names, err := peer.listEpochMarkers(ctx)
+	names, err := listPeerMarkers(ctx, peer)
 	if err != nil {
-		return false, fmt.Errorf("%s: %w", peer.URL, err)
+		return false, err
 	}
 	index := 1 - peer.getKnownIndex()
 	if peer.view.format.IsZero() && peer.State.Format.IsZero() { // as on a new disk, which may have the marker of its own admission
@@ -48,18 +61,29 @@ func (s *Server) IsRetired(ctx context.Context, peer *Server) (bool, error) {
 	return s.isRetiredBy(ctx, selectAdmissions(names, index))
 }
 
-// isRetiredBy reports whether admissions are those of another directory. A restore can remove their marker from the
-// admitted directory, so it also suffices that the URL has led there: it is that of the admission, or this clone has seen
-// the marker at it.
+// isRetiredBy reports whether admissions are those of another directory.
 func (s *Server) isRetiredBy(ctx context.Context, admissions Admissions) (bool, error) {
-	isKnown := func(m epochMarker) bool {
-		return m.urlDigest == s.getURLDigest() || slices.Contains(s.State.EpochMarkers, m.String())
+	own, err := s.findOwnAdmission(ctx, admissions)
+	return err == nil && len(admissions) > 0 && !own.isAdmission(), err
+}
+
+// findOwnAdmission returns one of admissions that has admitted this directory, or zero. A restore can remove its marker from
+// the directory, so it also suffices that the URL has led there: it is that of the admission, or this clone has seen the
+// marker at it.
+func (s *Server) findOwnAdmission(ctx context.Context, admissions Admissions) (epochMarker, error) {
+	findAmong := func(names []string) epochMarker {
+		for _, m := range admissions {
+			if m.urlDigest == s.getURLDigest() || slices.ContainsFunc(parseEpochMarkers(names, m.index), m.isSameEpoch) {
+				return m
+			}
+		}
+		return epochMarker{}
 	}
-	if len(admissions) == 0 || slices.ContainsFunc(admissions, isKnown) {
-		return false, nil
+	if own := findAmong(s.State.EpochMarkers); own.isAdmission() || len(admissions) == 0 {
+		return own, nil
 	}
 	names, err := s.listEpochMarkers(ctx)
-	return err == nil && !hasCommonMarker(admissions, parseEpochMarkers(names, admissions[0].index)), err
+	return findAmong(names), err
 }
 
 var errRetired = errors.New("another directory has replaced it")
@@ -82,23 +106,66 @@ func (s *Server) CheckAdmission(ctx context.Context, admissions Admissions) erro
 	return nil
 }
 
-// admitToEpoch creates the marker that admits this directory, whose Format.Index is index, with epoch. It first copies
-// peerNames, the markers of peer, since a restore or a new disk has lost the admissions of peer.
-func (s *Server) admitToEpoch(ctx context.Context, index int, epoch int64, peer *Server, peerNames []string) error {
+// admitToEpoch admits this directory, whose Format.Index is index, and returns the epoch of the admission, which exceeds
+// highestEpoch. It first copies the markers of peer, since a restore or a new disk has lost the admissions of peer. Without
+// isCommand, it returns a *LossError if those retire the directory.
+func (s *Server) admitToEpoch(ctx context.Context, index int, highestEpoch int64, peer *Server, isCommand bool) (int64, error) {
+	peerNames, err := listPeerMarkers(ctx, peer)
+	if err != nil {
+		return 0, err
+	}
+	previous := selectAdmissions(peerNames, index)
+	marker := epochMarker{index: index, urlDigest: s.getURLDigest(), generation: findLatestGeneration(previous)}
+	if isCommand {
+		marker.generation++
+	} else if isRetired, err := s.isRetiredBy(ctx, previous); err != nil || isRetired {
+		return 0, cmp.Or[error](err, &LossError{Cause: errRetired})
+	}
 	names, err := s.listEpochMarkers(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	missing := slices.DeleteFunc(slices.Clone(peerNames), func(name string) bool { return slices.Contains(names, name) })
 	if err := s.createEpochMarkers(ctx, missing...); err != nil {
-		return err
+		return 0, err
 	}
 	if peer != nil {
 		if err := s.blockEarlierHealing(ctx); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return s.reserveEpoch(ctx, epochMarker{index: index, epoch: int32(epoch), id: s.GenerateUint64(), urlDigest: s.getURLDigest()}, peer)
+	epoch := min(max(highestEpoch, findLatestEpoch(parseEpochMarkers(peerNames, index)))+1, s.GetSummary().GetEpochLimit())
+	marker.epoch, marker.id = int32(epoch), s.GenerateUint64()
+	marker.generation = max(marker.generation, findLatestGeneration(selectAdmissions(names, index))) // peer may have been restored
+	return epoch, s.reserveEpoch(ctx, marker, peer)
+}
+
+// listPeerMarkers is listEpochMarkers on peer, which may be nil.
+func listPeerMarkers(ctx context.Context, peer *Server) ([]string, error) {
+	if peer == nil {
+		return nil, nil
+	}
+	names, err := peer.listEpochMarkers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", peer.URL, err)
+	}
+	return names, nil
+}
+
+// ConfirmAdmission increments the generation of the latest admission of this directory, if it has one. It returns a
+// *LossError if peer, the other server, has recorded a later admission of another directory.
+func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
+	peerNames, err := listPeerMarkers(ctx, peer)
+	admissions := selectAdmissions(peerNames, s.getKnownIndex())
+	if err != nil || len(admissions) == 0 {
+		return err
+	}
+	marker, err := s.findOwnAdmission(ctx, admissions)
+	if err != nil || !marker.isAdmission() {
+		return cmp.Or[error](err, &LossError{Cause: errRetired})
+	}
+	marker.generation++
+	return s.reserveEpoch(ctx, marker, peer)
 }
 
 // healingBlockPath is the cursor file that releases 0.2 and 0.3 must read before they heal the other server. They neither
@@ -116,9 +183,9 @@ func (s *Server) RestoreAdmissions(ctx context.Context, peer *Server) error {
 		return err
 	}
 	if peer != nil {
-		peerNames, err := peer.listEpochMarkers(ctx)
+		peerNames, err := listPeerMarkers(ctx, peer)
 		if err != nil {
-			return fmt.Errorf("%s: %w", peer.URL, err)
+			return err
 		}
 		for _, marker := range selectAdmissions(peerNames, peer.getKnownIndex()) {
 			if name := marker.String(); !slices.Contains(names, name) {

@@ -25,12 +25,24 @@ type epochMarker struct {
 	id    uint64
 	// urlDigest is 0 for a fence. After a loss it identifies the URL at which the directory was admitted.
 	urlDigest uint64
+	// generation orders the admissions of one server before epoch does. Only the repair command increments it.
+	generation uint64
 }
 
 const epochMarkerLayout = "%d-%d-%016x-%016x"
 
 func (m epochMarker) String() string {
-	return fmt.Sprintf(epochMarkerLayout, m.index, m.epoch, m.id, m.urlDigest)
+	name := fmt.Sprintf(epochMarkerLayout, m.index, m.epoch, m.id, m.urlDigest)
+	if m.generation == 0 {
+		return name
+	}
+	return fmt.Sprint(name, "-", m.generation)
+}
+
+// isSameEpoch reports whether m and other differ at most in their generation.
+func (m epochMarker) isSameEpoch(other epochMarker) bool {
+	m.generation = other.generation
+	return m == other
 }
 
 func (m epochMarker) isAdmission() bool { return m.urlDigest != 0 }
@@ -39,7 +51,7 @@ func (m epochMarker) isAdmission() bool { return m.urlDigest != 0 }
 func parseEpochMarkers(names []string, index int) (markers []epochMarker) {
 	for _, name := range names {
 		var m epochMarker
-		_, err := fmt.Sscanf(name, epochMarkerLayout, &m.index, &m.epoch, &m.id, &m.urlDigest)
+		_, err := fmt.Sscanf(name+"-0", epochMarkerLayout+"-%d", &m.index, &m.epoch, &m.id, &m.urlDigest, &m.generation)
 		if err == nil && m.index == index && m.String() == name {
 			markers = append(markers, m)
 		}
@@ -59,7 +71,7 @@ func selectEpoch(markers []epochMarker, epoch int64) []epochMarker {
 }
 
 func hasCommonMarker(first, second []epochMarker) bool {
-	return slices.ContainsFunc(first, func(marker epochMarker) bool { return slices.Contains(second, marker) })
+	return slices.ContainsFunc(first, func(marker epochMarker) bool { return slices.ContainsFunc(second, marker.isSameEpoch) })
 }
 
 // listEpochMarkers returns the names of the valid markers of both servers. It is safe for concurrent use.

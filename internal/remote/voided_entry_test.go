@@ -58,7 +58,7 @@ func TestStaleFlagIsNotRepeatedAfterACompletedRepair(t *testing.T) {
 	ctx, server := t.Context(), createLocalServer(t, 2)
 	repairer := loadNewSession(t, server)
 	defer repairer.BeginRepair()()
-	MustSucceed(t, repairer.StartEpoch(ctx, repairer.GetFormat(), 1, nil))
+	MustSucceed(t, repairer.StartEpoch(ctx, repairer.GetFormat(), 1, nil, true))
 	MustSucceed(t, repairer.ClearStaleFlag(ctx, 2, lengthlog.Position{}))
 
 	MustSucceed(t, server.SetStaleFlag(ctx))

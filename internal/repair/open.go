@@ -50,6 +50,10 @@ func (s *step) openReplicas(ctx context.Context) error {
 		}
 	}
 
+	if err := s.confirmAdmissions(ctx, servers); err != nil {
+		return err
+	}
+
 	s.local = s.session.Local
 	s.local.Reader = fetch.NewQuietDownloader(s.session, checkedCache{s.local.Store})
 	if s.mode == Full {
@@ -208,7 +212,7 @@ func (s *step) startEpoch(ctx context.Context, lost mirror.LoadedServer, peer *r
 	report := s.result.getReport(server.URL)
 	report.Loss, report.IsInService = cmp.Or(report.Loss, loss.Cause.Error()), false
 	s.isHashed[server.URL] = false
-	return server.StartEpoch(ctx, format, loss.Epoch, peer)
+	return server.StartEpoch(ctx, format, loss.Epoch, peer, s.mode.isCommand())
 }
 
 // getKnownFormat returns the format that server has, or had when this client last saw it.

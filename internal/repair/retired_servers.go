@@ -9,13 +9,17 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// excludeRetiredServers makes a server that has lost data unusable for maintenance if another directory has replaced it.
+// excludeRetiredServers keeps maintenance from healing a server that another directory has replaced, and from healing from it.
 // The repair command admits it again instead. That is also needed if it is still in service, as after an interrupted
 // admission of the other directory, since every client would find it retired in the command's new epoch.
 func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.LoadedServer) error {
 	for index, loaded := range servers {
 		peer := servers[len(servers)-1-index]
-		if remote.IsLoss(loaded.Err) == s.mode.isCommand() || !s.mayUse(loaded) || peer.Server == loaded.Server || !s.mayUse(peer) {
+		needsCheck := remote.IsLoss(loaded.Err) || !isIntact(peer)
+		if s.mode.isCommand() {
+			needsCheck = !remote.IsLoss(loaded.Err)
+		}
+		if !needsCheck || !s.mayUse(loaded) || peer.Server == loaded.Server || !s.mayUse(peer) {
 			continue
 		}
 		isRetired, err := loaded.Server.IsRetired(ctx, peer.Server)
@@ -28,6 +32,19 @@ func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.Loade
 			servers[index].Err = failure.Errorf(failure.ErrCorrupt, "a repair has replaced this server under another URL; "+
 				"run `bkv remote set-url`, or `bkv repair` if the URL is right")
 			loaded.Server.Warnf("%v", servers[index].Err)
+		}
+	}
+	return nil
+}
+
+// confirmAdmissions makes the directories that the repair command uses outrank every admission that is still in transit.
+func (s *step) confirmAdmissions(ctx context.Context, servers []mirror.LoadedServer) error {
+	if !s.mode.isCommand() || len(servers) < 2 || servers[0].Err != nil || servers[1].Err != nil {
+		return nil
+	}
+	for index, loaded := range servers {
+		if err := ignoreFullDisk(loaded.Server.ConfirmAdmission(ctx, servers[1-index].Server)); err != nil {
+			return fmt.Errorf("repair %s: %w", loaded.Server.URL, err)
 		}
 	}
 	return nil

@@ -3,14 +3,15 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -74,45 +75,116 @@ func (f fullDiskTransport) Append(ctx context.Context, path string, data []byte)
 	return f.Transport.Append(ctx, path, data)
 }
 
-// delayedMarkerTransport stores the path of an epoch marker of the second server, and fails that request.
-type delayedMarkerTransport struct {
-	transport.Transport
-	path *atomic.Pointer[string]
-}
-
-func (d delayedMarkerTransport) Mkdir(ctx context.Context, path string) error {
-	if strings.HasPrefix(path, "packs/epochs/1-") {
-		d.path.Store(&path)
-		return transport.ErrRejected
-	}
-	return d.Transport.Mkdir(ctx, path)
-}
-
-func TestKnownIssueLateAdmissionReturnsTheReplacedServer(t *testing.T) {
-	servers := StartWithSmallPacks(t, 2)
-	operator, missed := servers.CloneFrom(), servers.CloneFrom()
+// startPairWithALoss returns two clones of a pair whose second server has lost its length record, and a backup of that server.
+func startPairWithALoss(t *testing.T) (servers *Remote, operator, missed *bkv.Repository, backup string) {
+	servers = StartWithSmallPacks(t, 2)
+	operator, missed, backup = servers.CloneFrom(), servers.CloneFrom(), servers.BackUp(1)
 	SaveNewCommit(t, missed, "first")
 	MustReturn(operator.Sync(t.Context(), bkv.SyncOptions{}))
 	servers.EditFiles(1, remote.LengthsPath, func([]byte) []byte { return nil })
-	var markerPath atomic.Pointer[string]
-	options := &GetOptions(missed).Remote
-	original := *options
-	WrapTransport(options, servers.URLs[0], func(server transport.Transport) transport.Transport {
-		return delayedMarkerTransport{server, &markerPath}
-	})
-	if _, err := missed.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); markerPath.Load() == nil {
-		t.Fatalf("maintenance = %v, expected it to begin an admission", err)
-	}
-	*options = original
+	return servers, operator, missed, backup
+}
 
-	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], t.TempDir()))
-	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-	MustSucceed(os.Mkdir(filepath.Join(servers.Roots[0], *markerPath.Load()), 0o755))
-	_, _ = missed.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should report the retired server
-	CommitKey(t, missed, "second", "value")
-	var failure error
-	if _, err := missed.Push(t.Context(), bkv.PushOptions{}); err == nil {
-		failure = errors.New("a push is saved on the replaced server")
+func TestLateAdmissionDoesNotReturnTheReplacedServer(t *testing.T) {
+	for _, test := range []struct {
+		// isCommand selects repair for the late admission. Each of attemptCount attempts chooses a higher epoch.
+		isCommand    bool
+		attemptCount int
+		// isHealedCopy selects a replacement that maintenance has admitted before the repair.
+		isHealedCopy bool
+	}{{false, 1, false}, {false, 3, false}, {true, 1, false}, {true, 3, false}, {false, 3, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			servers, operator, missed, replacement := startPairWithALoss(t)
+			var markerPath atomic.Pointer[string]
+			ctx, options := t.Context(), &GetOptions(missed).Remote
+			original := *options
+			setPathHook(missed, servers.URLs[0], "packs/epochs/1-", func(path string) error {
+				markerPath.Store(&path)
+				return transport.ErrRejected
+			})
+			for range test.attemptCount {
+				var err error
+				if test.isCommand {
+					_, err = missed.Repair(ctx, bkv.RepairOptions{})
+				} else {
+					err = RunMaintenanceStep(ctx, missed)
+				}
+				if markerPath.Load() == nil {
+					t.Fatalf("the step = %v, expected it to begin an admission", err)
+				}
+			}
+			*options = original
+
+			if !test.isHealedCopy {
+				replacement = t.TempDir()
+			}
+			MustSucceed(operator.SetRemoteURLs(ctx, bkv.DefaultRemote, servers.URLs[0], replacement))
+			if test.isHealedCopy {
+				MustSucceed(RunMaintenanceStep(ctx, operator))
+			}
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			MustSucceed(os.Mkdir(filepath.Join(servers.Roots[0], *markerPath.Load()), 0o755))
+			expectRetired(t, missed, operator)
+		})
 	}
-	knownissue.ExpectFailure(t, "WR3", "saved on the replaced server", failure)
+}
+
+// pathHookTransport calls hook before each Mkdir and Read of a path with prefix. An error of hook fails the request.
+type pathHookTransport struct {
+	transport.Transport
+	prefix string
+	hook   func(path string) error
+}
+
+func setPathHook(clone *bkv.Repository, url, prefix string, hook func(path string) error) {
+	WrapTransport(&GetOptions(clone).Remote, url, func(server transport.Transport) transport.Transport {
+		return pathHookTransport{server, prefix, hook}
+	})
+}
+
+func (p pathHookTransport) runHook(path string) error {
+	if !strings.HasPrefix(path, p.prefix) {
+		return nil
+	}
+	return p.hook(path)
+}
+
+func (p pathHookTransport) Mkdir(ctx context.Context, path string) error {
+	if err := p.runHook(path); err != nil {
+		return err
+	}
+	return p.Transport.Mkdir(ctx, path)
+}
+
+func (p pathHookTransport) Read(ctx context.Context, path string, offset, length int64) ([]byte, error) {
+	if err := p.runHook(path); err != nil {
+		return nil, err
+	}
+	return p.Transport.Read(ctx, path, offset, length)
+}
+
+func TestMaintenanceThatPausesBeforeItsAdmissionLeavesTheReplacedServerRetired(t *testing.T) {
+	servers, operator, missed, _ := startPairWithALoss(t)
+	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], t.TempDir()))
+	replaceServer := sync.OnceValue(func() error {
+		_, err := operator.Repair(t.Context(), bkv.RepairOptions{})
+		return err
+	})
+	setPathHook(missed, servers.URLs[1], "buckets/cursors/lost-epoch", func(string) error { return replaceServer() })
+	_ = RunMaintenanceStep(t.Context(), missed) // It may report the retired server.
+	expectRetired(t, missed, operator)
+}
+
+func TestMaintenanceDoesNotHealTheOtherServerFromARetiredOne(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	missed, _ := replaceSecondServer(servers, lab)
+	SaveNewCommit(t, lab, "second")
+	servers.EditFiles(0, remote.LengthsPath, func([]byte) []byte { return nil })
+	_ = RunMaintenanceStep(t.Context(), missed) // It may report the retired server.
+	if _, summary := servers.ReplayRecord(0); summary.Position.Epoch > 0 && !summary.IsStale() {
+		t.Fatal("the first server is in service without the push that was saved after the replacement")
+	}
+	MustSucceed(RunMaintenanceStep(t.Context(), lab))
+	expectRetired(t, missed, lab)
 }
