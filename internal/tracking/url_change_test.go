@@ -141,3 +141,20 @@ func TestCopiesThatReplaceBothURLsInTurnHaveLostNothing(t *testing.T) {
 		t.Errorf("the warnings are %q, expected that the local branch contains the commit", warnings)
 	}
 }
+
+func TestSavedTagIsRestoredAfterAURLIsRemovedAndAnotherIsAdded(t *testing.T) {
+	servers := StartLocal(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "old")
+	operator, backup := servers.CloneLazily(), servers.BackUp(0)
+	saved := PushTag(t, lab, "saved", nil)
+	servers.ReplaceDisk(0, backup)
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0]))
+	urls := replaceSecondServer(t, servers, operator, lab)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	if _, err := lab.VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+		t.Errorf("VerifyRemote = %v, expected ErrCorrupt", err)
+	}
+	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+	ExpectRevision(t, servers.CloneFrom(urls...), "v1", saved)
+}
