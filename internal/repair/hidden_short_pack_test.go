@@ -157,3 +157,13 @@ func TestPushLeavesAPackWhoseLastEntryIsFarBackToALaterCheck(t *testing.T) {
 		t.Errorf("the health is %s, expected %s", health, bkv.ServerLost)
 	}
 }
+
+func TestQuickRepairRestoresAShortPackBehindUncommittedBytes(t *testing.T) {
+	forEachUnfinishedPack(t, func(t *testing.T, servers *Remote, operator *bkv.Repository, isShort bool) {
+		result := ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{Quick: true}, nil)
+		if checkedBytes := result.Servers[0].CheckedBytes; (checkedBytes > 0) != isShort {
+			t.Errorf("the repair has hashed %d bytes, with isShort = %t", checkedBytes, isShort)
+		}
+		servers.ExpectIntact(operator)
+	})
+}
