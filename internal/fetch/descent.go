@@ -69,13 +69,17 @@ func checkRemainingServer(ctx context.Context, session *mirror.Session, patterns
 	})
 }
 
-// findMissingHeads returns those of tracked, and of the saved heads in ServerState, that no usable server has.
+// findMissingHeads returns those of tracked, of the tags that were pushed with them, and of the saved heads in ServerState, that no
+// usable server has.
 func findMissingHeads(
 	ctx context.Context, session *mirror.Session, patterns Patterns, refs serverRefs, tracked []remote.Head,
 ) (missing []MissingHead) {
 	usable := session.ListUsable()
 	isCurrent := func(head remote.Head) bool {
 		return slices.ContainsFunc(usable, func(m *mirror.Member) bool { return refs[m][head.Name].Head == head.Commit })
+	}
+	isNameFree := func(name string) bool {
+		return !slices.ContainsFunc(usable, func(m *mirror.Member) bool { return !refs[m][name].Head.IsZero() })
 	}
 	wasSaved := map[remote.Head]bool{}
 	for _, head := range tracked {
@@ -97,6 +101,8 @@ func findMissingHeads(
 				// The second server of a pair gets a push once that is durable on the first.
 				isDurable := m.State.Format.Count == 2 || known.IsDurable() || known.IsReportedDurable
 				wasSaved[head], wasDurable[head] = true, wasDurable[head] || isDurable
+			} else if known.IsPushedWithBranch && isSelected(name) && isNameFree(name) && !wasSaved[head] {
+				wasSaved[head] = false
 			}
 		}
 	}

@@ -54,6 +54,7 @@ func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (f
 	if err != nil {
 		return fetch.Result{}, err
 	}
+	s.markTagsOfBranches(changes.state)
 	isSelected := patterns.NewMatcher()
 	expected := slices.DeleteFunc(listExpectedHeads(changes.state, s.RemoteName), func(head remote.Head) bool {
 		return !isSelected(head.Name)

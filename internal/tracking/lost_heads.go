@@ -17,6 +17,7 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.markTagsOfBranches(state)
 	pending := pendingHeads.listHeads(state, s.RemoteName)
 	expected, err := ListHeads(s.Store.Store, s.RemoteName)
 	mayLackHead := func(m *mirror.Member) bool { return m.MayLackKnownHead(expected) }

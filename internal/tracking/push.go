@@ -23,6 +23,7 @@ func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, 
 	if err := s.Store.Flush(); err != nil {
 		s.Warn("cannot make the local commits durable: " + err.Error())
 	}
+	s.markTagsOfBranches(state)
 	request.Tracked = listTrackingHeads(state, s.RemoteName)
 	keepDroppedHeads := s.watchSavedHeads(request.Tracked)
 	result, err := s.runPush(ctx, request)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
@@ -111,12 +112,40 @@ func (c *tagChanges) warnOfTag(name, format string, args ...any) {
 	c.Warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
 }
 
-// ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones.
+// markTagsOfBranches sets KnownRef.IsPushedWithBranch, so that a lost partial push is pushed back with its tags. It precedes
+// each operation that can replace the known refs, whose tokens show the refs of one entry.
+func (s *Session) markTagsOfBranches(state store.State) {
+	for _, m := range s.Servers.Members {
+		listTokens := sync.OnceValues(func() (map[lengthlog.ID]bool, bool) {
+			isTracked, hasUnknownGroup := map[lengthlog.ID]bool{}, false
+			for _, head := range listTrackingHeads(state, s.RemoteName) {
+				if token := m.State.Refs[head.Name].Token; m.State.HasSeenHead(head) {
+					isTracked[token] = true
+					hasUnknownGroup = hasUnknownGroup || remote.GetGroupSize(token) == remote.UnknownGroupSize
+				}
+			}
+			return isTracked, hasUnknownGroup
+		})
+		for name, known := range m.State.Refs {
+			tag, peer := remote.Head{Name: name, Commit: known.Head}, s.Servers.GetPeer(m)
+			if !lengthlog.IsTag(name) || known.IsPushedWithBranch || peer == nil || peer.State.HasLastSeenHead(tag) {
+				continue
+			}
+			isTracked, hasUnknownGroup := listTokens()
+			known.IsPushedWithBranch = isTracked[known.Token] || (hasUnknownGroup && remote.GetGroupSize(known.Token) > 1)
+			m.State.SetRef(name, known)
+		}
+	}
+}
+
+// ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones that were pushed
+// without a tracked branch.
 func (s *Session) ListSavedTags() (tags []remote.Head, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
+	s.markTagsOfBranches(state)
 	var serverStates []*remote.ServerState
 	for _, server := range s.Servers.ListServers() {
 		serverStates = append(serverStates, server.State)
@@ -126,8 +155,11 @@ func (s *Session) ListSavedTags() (tags []remote.Head, err error) {
 
 func listSavedTags(state store.State, serverStates []*remote.ServerState) (tags []remote.Head) {
 	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
-		hasHadTag := func(serverState *remote.ServerState) bool { return serverState.Refs[tag.Name].Head == tag.Hash }
-		if getProvisionalSource(state, tag.Name) == "" && slices.ContainsFunc(serverStates, hasHadTag) {
+		hasHadTag := func(serverState *remote.ServerState) bool {
+			known := serverState.Refs[tag.Name]
+			return known.Head == tag.Hash && (known.IsPushedWithBranch || getProvisionalSource(state, tag.Name) == "")
+		}
+		if slices.ContainsFunc(serverStates, hasHadTag) {
 			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
 		}
 	}

@@ -1,0 +1,73 @@
+package tracking_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func TestLostPartialPushReturnsWithItsTag(t *testing.T) {
+	for _, cloneName := range []string{"author", "reader"} {
+		for _, variant := range []string{"fetch", "sync", "repair", "later push", "failed recovery", "stale server", "reused name"} {
+			t.Run(cloneName+", "+variant, func(t *testing.T) { checkLostPartialPush(t, cloneName == "author", variant) })
+		}
+	}
+}
+
+func checkLostPartialPush(t *testing.T, isAuthor bool, variant string) {
+	pair, ctx := StartLocal(t, 2), t.Context()
+	operator := pair.CloneFrom()
+	base := SaveNewCommit(t, operator, "base")
+	backup := pair.BackUp(0)
+	clone := pair.WithAppendHook(1, func(path string, _ []byte) error {
+		if strings.HasSuffix(path, ".data") {
+			return transport.ErrNoSpace
+		}
+		return nil
+	}).CloneFrom()
+	tagged := CommitKey(t, clone, "gain", "1.02")
+	MustReturn(clone.CreateTag(ctx, "v1", "HEAD"))
+	head := PushPartially(t, clone, "data")
+	if variant == "later push" {
+		head = PushPartially(t, clone, "later")
+	}
+	GetOptions(clone).Remote = pair.Options.Remote
+	if !isAuthor {
+		clone = pair.CloneFrom()
+	}
+	pair.ReplaceDisk(0, backup)
+	if variant == "stale server" {
+		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
+		if tables, _ := pair.ReplayRecord(1); tables.Refs["heads/main"].Head != base {
+			t.Error("the second server has the branch of the push, and cannot have its tag")
+		}
+	}
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+
+	switch variant {
+	case "sync":
+		MustReturn(clone.Sync(ctx, bkv.SyncOptions{}))
+	case "repair":
+		ExpectRepair(t, clone, bkv.RepairOptions{}, nil)
+	case "failed recovery":
+		pair.SetWriteError(&transport.ErrNoSpace)
+		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
+		pair.SetWriteError(nil)
+		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
+	case "reused name":
+		tagged = PushTag(t, operator, "other", nil)
+		MustReturn(clone.Sync(ctx, bkv.SyncOptions{}))
+	default:
+		MustReturn(clone.Fetch(ctx, bkv.FetchOptions{}))
+	}
+	for index := range pair.URLs {
+		tables, _ := pair.ReplayRecord(index)
+		branch, tag := tables.Refs["heads/main"], tables.Refs["tags/v1"]
+		if len(tables.Refs) != 2 || branch.Head != head || tag.Head != tagged || (branch.Token == tag.Token) == (variant == "reused name") {
+			t.Errorf("server %d has %v, expected main at %s and v1 at %s", index, tables.Refs, head, tagged)
+		}
+	}
+}
