@@ -90,8 +90,12 @@ func (s *Server) stampEntry(entry lengthlog.Entry) lengthlog.Entry {
 	entry.Kind, entry.Time = lengthlog.KindCommit, max(now.Unix(), 0)
 	entry.Author = cmp.Or(entry.Author, s.environment.Author)
 	stamp, _ := DecodeAnnotation(entry.Push)
-	if offset := s.clockOffset.Load(); offset != nil {
-		stamp.ClockOffset, stamp.HasClockOffset = now.Add(*offset).Unix()-entry.Time, true
+	if observed := s.clockOffset.Load(); observed != nil {
+		offset := observed.offset
+		if strings.HasPrefix(entry.Author, delayAuthorPrefix) {
+			offset += observed.uncertainty // a delay marker is an upper bound
+		}
+		stamp.ClockOffset, stamp.HasClockOffset = now.Add(offset).Unix()-entry.Time, true
 	}
 	entry.Push = stamp.AnnotateID(entry.Push)
 	return entry
