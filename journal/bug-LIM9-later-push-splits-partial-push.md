@@ -28,5 +28,4 @@ exits 6. For tokens of earlier releases it counts the known refs that share the 
 
 The early commit beside a stalled server needs the same check: `TestPushDoesNotSplitAPushOnAStalledServer` failed without it.
 
-**Cost.** During alternating outages, such a ref cannot be pushed alone. **Limit.** An entry of an earlier release states no size, so a clone that has
-fetched only one of its refs can still split it, as that release itself does.
+**Cost.** During alternating outages, such a ref cannot be pushed alone. [XC2](bug-XC2-earlier-entry-hides-a-group.md) covers the entries of earlier releases.

@@ -82,7 +82,6 @@ Pushes:
 - A leader of 0.3 may ignore the token of KB34. The lenient replay of a corrupt record may accept a refused push.
 - `usesEntryCopies` is decided once for each connection. `Cancel` may return `Confirmed`.
 - Healing of a long entry that is torn over SFTP is untested. Planning `push --tags` is quadratic.
-- While the only server with a push of several refs is stale, a push of some of them splits it on the other. `excludeIfSplitting` exempts that case.
 - If a server starts an epoch around a push, `status` can say `saved: false` after exit 0, until the next push.
 - `remote status` and `verify --quick` search `lengths` without a bound for the last entry of a pack with an unfinished push.
 - `Sync` of the Go API returned `ErrRefused`, probably after a cancellation.

@@ -99,13 +99,21 @@ func Run(ctx context.Context, session *mirror.Session, patterns Patterns, tracke
 			if previous := m.State.Refs[name]; session.Local.IsLazy && previous.Epoch != 0 && previous.Head != refs[m][name].Head && !session.Local.Graph.Contains(refs[m][name].Head) {
 				m.State.AddUnreferenced(previous)
 			}
-			m.RecordFetchedRef(name, refs[m][name], isReportedDurable(session, m, refs[m][name]))
+			m.RecordFetchedRef(name, refs[m][name], isReportedDurable(session, m, refs[m][name]), refs.getLastSeenHead(session.GetPeer(m), name))
 		}
 	}
 	combined, err := combineRefs(ctx, session, refs, session.Local.Graph)
 	return Result{
 		Refs: combined, Missing: missing, IsComplete: session.IsEveryServerUsable(), IsCompared: session.IsEveryServerCompared(),
 	}, err
+}
+
+// getLastSeenHead returns the head of the ref name on m, which may be nil, from r or else from its ServerState.
+func (r serverRefs) getLastSeenHead(m *mirror.Member, name string) object.Hash {
+	if refs, isLoaded := r[m]; isLoaded || m == nil {
+		return refs[name].Head
+	}
+	return m.State.GetLastSeenHead(name)
 }
 
 // runInFetchOrder runs fetch on each server of order in turn. If the first is much slower than the

@@ -259,3 +259,56 @@ func TestWaitForReplicationKeepsUsingAFullServerThatIsAhead(t *testing.T) {
 		MustSucceed(f.checkAtomicity())
 	})
 }
+
+func TestPushDoesNotSplitAPushThatOnlyAStaleServerHas(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "left", "right")
+		f.isDown[1].Store(false)
+		session := MustReturn(OpenSession(f.lab, "origin"))
+		MustSucceed(session.Load(t.Context(), lengthlog.Selection{}))
+		MustSucceed(session.Members[0].SetStaleFlag(t.Context()))
+		session.Close()
+		if _, err := f.lab.Push(t.Context(), bkv.PushOptions{}); err == nil || !strings.Contains(err.Error(), "must arrive whole") {
+			t.Errorf("push = %v, expected it to name the earlier push", err)
+		}
+		if _, err := f.lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"left", "right"}}); !errors.Is(err, bkv.ErrPartial) {
+			t.Errorf("push of both branches = %v, expected ErrPartial", err)
+		}
+		if err := f.checkAtomicity(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The entry of an earlier release states no group size. It follows a partial push of left, and possibly of right.
+func TestEntryOfAnEarlierReleaseDoesNotHideAMissedPushOfSeveralBranches(t *testing.T) {
+	for _, branches := range [][]string{{"left"}, {"left", "right"}} {
+		for _, hasLaterPush := range []bool{false, true} {
+			t.Run(fmt.Sprint(branches, ", later push ", hasLaterPush), func(t *testing.T) {
+				RunOnLinks(t, func(t *testing.T, servers *Remote) {
+					f := newPartialPushFixture(t, servers, 1, branches...)
+					tables, _ := f.ReplayRecord(0)
+					ref := tables.Refs["heads/left"]
+					entry := lengthlog.Entry{
+						Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{7: 1}, Epoch: 1,
+						Updates: []lengthlog.Update{{Name: "heads/left", Expected: ref.Token, Head: ref.Head, Slice: ref.Slice}},
+					}
+					f.EditFiles(0, remote.LengthsPath, func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+					if hasLaterPush {
+						CommitKey(t, f.lab, "left", "later")
+						ExpectPush(t, f.lab, bkv.PushPartial, bkv.ErrPartial)
+					}
+					other := servers.OpenClone(false, "main")
+					GetOptions(other).Remote = GetOptions(f.lab).Remote
+					_, _ = other.Fetch(t.Context(), bkv.FetchOptions{Branches: []string{"left"}}) // it reaches only one server
+					MustSucceed(SwitchTo(t.Context(), other, "left", "origin/left"))
+					f.isDown[0].Store(true)
+					f.isDown[1].Store(false)
+					if _, err := other.Push(t.Context(), bkv.PushOptions{}); errors.Is(err, bkv.ErrPartial) != (len(branches) == 1) {
+						t.Errorf("push = %v, expected ErrPartial only if it splits no push", err)
+					}
+				})
+			})
+		}
+	}
+}

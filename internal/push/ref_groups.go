@@ -28,7 +28,8 @@ func (p *serverPush) getGroupSize(ctx context.Context) (int, error) {
 	}
 	for _, update := range p.updates {
 		isOnPeer := p.server.State.Refs[update.Name].Head == p.peerHeads[update.Name]
-		if p.server.State.Format.Count < 2 || isOnPeer || updateCounts[update.Expected] >= remote.GetGroupSize(update.Expected) {
+		if p.server.State.Format.Count < 2 || isOnPeer ||
+			updateCounts[update.Expected] >= p.server.FindGroupSize(update.Name, update.Expected, p.peerHeads[update.Name]) {
 			continue
 		}
 		if isSaved, err := download.HasSavedReceipt(ctx, p.server, update.Expected, maxMoveScanLength); !isSaved {
@@ -53,11 +54,9 @@ func (p *pairPush) recordPeerHeads(m *mirror.Member) {
 }
 
 // excludeIfSplitting makes m unusable, and returns true, if the other server has failed and checkRefGroups returns an error.
-// A server that has lost data does not count, as it will never supply the rest of a push. Nor does one that
-// waitForReplication has excluded, which has searched its entries.
+// A server that waitForReplication has excluded does not count, since that has searched its entries.
 func (p *pairPush) excludeIfSplitting(ctx context.Context, m *mirror.Member) bool {
-	if peer := p.GetPeer(m); peer != nil && peer.GetError() != nil &&
-		!errors.Is(peer.GetError(), failure.ErrCorrupt) && !errors.Is(peer.GetError(), errMissedPush) {
+	if peer := p.GetPeer(m); peer != nil && peer.GetError() != nil && !errors.Is(peer.GetError(), errMissedPush) {
 		m.SetError(p.checkRefGroups(ctx, m))
 	}
 	return m.GetError() != nil
@@ -84,7 +83,7 @@ func (p *pairPush) checkRefGroups(ctx context.Context, m *mirror.Member) error {
 	includesAll := sync.OnceValue(func() bool { return p.includesLaggingRefs(ctx, m) })
 	for headIndex, head := range p.heads {
 		token := peerRefs[headIndex].Token
-		groupSize := max(remote.GetGroupSize(token), tokenCounts[token]) // an earlier release states no size
+		groupSize := max(remote.GetGroupSize(token), peerRefs[headIndex].FoundGroupSize, tokenCounts[token]) // an earlier release states no size
 		if isMoved[head.Name] && groupSize > max(includedCounts[token], 1) && p.lacksPeerHead(ctx, m, headIndex) {
 			// This clone knows all refs of its own pushes.
 			base := p.attempts[m].previousRefs[headIndex].Head

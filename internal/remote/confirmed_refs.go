@@ -22,13 +22,16 @@ func (m *ServerState) selectConfirmedHead(previous KnownRef, head object.Hash) o
 	return previous.ConfirmedHead
 }
 
-// RecordFetchedRef is RecordRef, and sets KnownRef.IsReportedDurable.
-func (s *Server) RecordFetchedRef(name string, ref lengthlog.Ref, isReportedDurable bool) {
-	s.RecordRef(name, ref)
-	if known := s.State.Refs[name]; isReportedDurable && !known.IsDurable() {
-		known.IsReportedDurable = true
-		s.State.SetRef(name, known)
+// RecordFetchedRef is RecordRef, and sets KnownRef.IsReportedDurable and FoundGroupSize. peerHead is that of FindGroupSize.
+func (s *Server) RecordFetchedRef(name string, ref lengthlog.Ref, isReportedDurable bool, peerHead object.Hash) {
+	groupSize := 0
+	if s.State.Format.Count == 2 && ref.Head != peerHead && !statesGroupSize(ref.Token) {
+		groupSize = s.FindGroupSize(name, ref.Token, peerHead)
 	}
+	s.RecordRef(name, ref)
+	known := s.State.Refs[name]
+	known.IsReportedDurable, known.FoundGroupSize = isReportedDurable && !known.IsDurable(), groupSize
+	s.State.SetRef(name, known)
 }
 
 // HasSeenHead reports whether the server had head when it was last seen, possibly in a provisional entry.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 )
 
 // A checkpoint keeps only a ref's token, so the token itself states how many refs its push has moved. As a big-endian
@@ -41,11 +42,48 @@ func (s *Server) generateNonce(template lengthlog.ID) lengthlog.ID {
 
 // GetGroupSize returns the number of refs that a server must get together with the ref of token, or 1 if token states none.
 func GetGroupSize(token lengthlog.ID) int {
-	bits := binary.BigEndian.Uint64(token[:])
-	if bits&plainIDBit != 0 {
+	if !statesGroupSize(token) {
 		return 1
 	}
-	return max(int(bits>>groupSizeShift&groupSizeMask), 1)
+	return max(int(binary.BigEndian.Uint64(token[:])>>groupSizeShift&groupSizeMask), 1)
+}
+
+func statesGroupSize(token lengthlog.ID) bool {
+	return binary.BigEndian.Uint64(token[:])&plainIDBit == 0
+}
+
+// FindGroupSize is GetGroupSize for token, that of the ref name. A token of an earlier release states no size, so the loaded
+// entries are searched back to peerHead, the last known head on the other server. If they end first, the size is unknown.
+func (s *Server) FindGroupSize(name string, token lengthlog.ID, peerHead object.Hash) int {
+	known, groupSize := s.State.Refs[name], 0
+	addEarlierMove := func(size int) int {
+		if groupSize > 0 && size > 1 {
+			return UnknownGroupSize
+		}
+		return max(groupSize, size)
+	}
+	records := s.GetRecords()
+	for index := len(records) - 1; ; index-- {
+		switch {
+		case statesGroupSize(token) && (groupSize == 0 || GetGroupSize(token) == 1):
+			return addEarlierMove(GetGroupSize(token))
+		case known.Token == token && known.Head == peerHead:
+			return addEarlierMove(1)
+		case known.Token == token && known.FoundGroupSize > 0:
+			return addEarlierMove(known.FoundGroupSize)
+		case index < 0:
+			return UnknownGroupSize
+		case records[index].Nonce != token:
+			continue
+		}
+		for _, update := range records[index].Updates {
+			if update.Name == name && update.Head == peerHead {
+				return addEarlierMove(1)
+			} else if update.Name == name {
+				groupSize, token = addEarlierMove(max(len(records[index].Updates), GetGroupSize(token))), update.Expected
+			}
+		}
+	}
 }
 
 // ExpectsReceipt reports whether the author of the commit entry with the nonce token appends a receipt once it is accepted.
