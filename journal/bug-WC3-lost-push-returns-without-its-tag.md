@@ -15,6 +15,6 @@ another lab, so `TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers` failed.
 **Fix.** Before a fetch or a push replaces the known refs, it marks each unsaved tag that has the token of a tracked branch. After a later partial push of that
 branch, the tokens' group sizes decide. A marked tag is pushed back like a branch while its name is free, also by `repair`.
 
-**Test.** 11 of the 14 cases of `TestLostPartialPushReturnsWithItsTag` fail without the fix. The script passes.
+**Test.** 11 of the 14 cases of `TestLostPartialPushReturnsWithItsTag` fail without the fix. The script passes, with a full second server in place of a stopped one.
 
 **Cost.** Such a push returns only once the first server is in service, since its tag needs that server.

@@ -188,3 +188,45 @@ func TestMaintenanceDoesNotHealTheOtherServerFromARetiredOne(t *testing.T) {
 	MustSucceed(RunMaintenanceStep(t.Context(), lab))
 	expectRetired(t, missed, lab)
 }
+
+func TestReplacedServerCanReplaceTheOtherOne(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	missed, replacement := replaceSecondServer(servers, lab)
+	SaveNewCommit(t, lab, "second")
+	servers.ReplaceDisk(1, "")
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[1], replacement))
+	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, nil)
+	SaveNewCommit(t, lab, "third")
+
+	MustSucceed(missed.SetRemoteURLs(t.Context(), bkv.DefaultRemote, replacement))
+	if _, err := missed.Fetch(t.Context(), bkv.FetchOptions{}); err != nil && !errors.Is(err, bkv.ErrPartial) {
+		t.Fatal(err)
+	}
+	MustSucceed(missed.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[1], replacement))
+	MustReturn(missed.Sync(t.Context(), bkv.SyncOptions{}))
+}
+
+func TestLabSyncsAfterTheRestoreOfABackupWithTheMarkersOfLaterEpochs(t *testing.T) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			servers := StartWithSmallPacks(t, serverCount)
+			lab := servers.CloneFrom()
+			SaveNewCommit(t, lab, "first")
+			restoreBackups := servers.TakeBackups()
+			ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+			SaveNewCommit(t, lab, "second")
+			var markers []string
+			for index := range serverCount {
+				markers = append(markers, servers.GlobFiles(index, "packs/epochs/*")...)
+			}
+			restoreBackups()
+			for _, path := range markers {
+				MustSucceed(os.MkdirAll(path, 0o755))
+			}
+			ExpectRepair(t, servers.CloneLazily(), bkv.RepairOptions{}, nil)
+			MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+			servers.ExpectIntact(lab)
+		})
+	}
+}
