@@ -7,7 +7,7 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
-1. **Lost data or wrong answers with a fix left to try:** WR3 (no attempt), WC3, TA7, KB14, TS5, UI1, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
+1. **Lost data or wrong answers with a fix left to try:** TA7, KB14, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
 2. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, TO1 or the rest of UO7.
 3. **The failing seeds** [below](#the-simulation) and in [SM11](bug-SM11-seeds-with-wrong-expectations.md), which have no expected failure, and the [leads](#leads).
    The cause of GP6 is only partly known.
@@ -82,8 +82,10 @@ Pushes:
 - A leader of 0.3 may ignore the token of KB34. The lenient replay of a corrupt record may accept a refused push.
 - `usesEntryCopies` is decided once for each connection. `Cancel` may return `Confirmed`.
 - Healing of a long entry that is torn over SFTP is untested. Planning `push --tags` is quadratic.
-- If a server starts an epoch around a push, `status` can say `saved: false` after exit 0, until the next push.
-- `remote status` and `verify --quick` search `lengths` without a bound for the last entry of a pack with an unfinished push.
+- If a server starts an epoch around a push, `status` may say `saved: false` after exit 0, as the manual states for every new epoch. A `repair` before
+  each of a push's 13 requests to the second server did not show it.
+- `remote status` and `verify --quick` search `lengths` without a bound for the last entry of a pack with an unfinished push. By reading, the
+  search ends at that entry, and reads the record once at most. A bound would hide a loss.
 - `Sync` of the Go API returned `ErrRefused`, probably after a cancellation.
 
 Merges:
