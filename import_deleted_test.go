@@ -208,3 +208,15 @@ func TestKnownIssueOfflineImportOfASiblingDirectoryRestoresADeletedKey(t *testin
 	}
 	knownissue.ExpectFailure(t, "XL1", "the deleted key is staged", failure)
 }
+
+func TestExportDeletesUnderAPrefixInAnotherNormalForm(t *testing.T) {
+	const composed, decomposed = "Z\u00fcrich/", "Zu\u0308rich/"
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{decomposed + "kept": "1", decomposed + "deleted": "1"})}
+	w.commitValue(composed+"kept", "1")
+	w.commitValue(composed+"deleted", "1")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.commitDeletion(composed + "deleted")
+	if result := mustReturn(w.exportFiles(ExportOptions{Prefix: composed, DeleteMissing: true})); result.DeletedCount != 1 || w.readFile(decomposed+"kept") != "1" {
+		t.Errorf("export = %+v, expected one deleted file", result)
+	}
+}

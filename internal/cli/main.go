@@ -80,8 +80,8 @@ func Main() int {
 	if a.json && !a.hasPrintedJSON && err != nil {
 		err = a.printResult(struct{}{}, err, nil)
 	}
-	if flushErr := a.stdout.Flush(); err == nil {
-		err = flushErr
+	if flushErr := a.stdout.Flush(); err == nil && flushErr != nil {
+		err = fmt.Errorf("the command has finished, with any changes that it makes, and only its output failed: %w", flushErr)
 	}
 	if err != nil {
 		a.printDiagnostic("error", describeError(err))

@@ -160,7 +160,7 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 		if err := r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, replay.applyRecord); err != nil {
 			return nil, err
 		}
-		tables = slices.Insert(tables, 0, replay.refs)
+		tables = slices.Insert(tables, 0, replay.listRefTables()...)
 	}
 	for _, refs := range tables {
 		for _, name := range slices.Sorted(maps.Keys(refs)) {

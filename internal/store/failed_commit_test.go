@@ -176,3 +176,22 @@ func TestOpenStoreDoesNotOverwriteACommitThatBothManifestFilesHaveLost(t *testin
 		}
 	}
 }
+
+func TestStoreThatHasFilledTheDiskMustBeReopened(t *testing.T) {
+	for _, storedCount := range []int{0, 8} {
+		growthCount := storedCount
+		s, err := Open(limitedDisk{newInitializedDisk(t), &growthCount}, testDirectory)
+		requireNoError(t, err)
+		for err == nil {
+			if _, _, err = s.appendToPack(make([]byte, 1<<20), nil); err == nil {
+				err = s.writeSegments(1)
+			}
+		}
+		requireErrorIs(t, err, syscall.ENOSPC)
+		growthCount = 100
+		if err := writeCommit(s, 1); errors.Is(err, ErrReplaced) != (storedCount > 0) || (err == nil) != (storedCount == 0) {
+			t.Errorf("the commit after a failed write of %d MiB returned %v", storedCount, err)
+		}
+		_ = s.Close() // it may repeat that error
+	}
+}

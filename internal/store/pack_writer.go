@@ -39,6 +39,8 @@ type ownedPack struct {
 	checkOwnership func() error
 	// length includes the bytes that are still in memory. syncedLength is at least the committed length.
 	length, syncedLength int64
+	// initialLength was committed when the Store acquired the pack.
+	initialLength int64
 }
 
 // segment is a range of a pack that is still in memory.
@@ -114,11 +116,14 @@ func (w *packWriter) queueActiveSegment() {
 }
 
 // writeSegments writes up to count of the oldest queued segments. A segment stays queued after a
-// failure, so it is retried once the disk has space.
-func (w *packWriter) writeSegments(count int) error {
+// failure, so it is retried once the disk has space. If the uncommitted records may be what fills the disk, the Store fails
+// permanently instead: only Close frees their space, since a concurrent call may refer to them.
+func (s *Store) writeSegments(count int) error {
 	if count == 0 {
 		return nil
 	}
+	const maxRetainedSize = 4 << 20
+	w := &s.writer
 	w.fileMutex.Lock()
 	defer w.fileMutex.Unlock()
 	w.mutex.Lock()
@@ -131,6 +136,10 @@ func (w *packWriter) writeSegments(count int) error {
 			_, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
 		}
 		w.mutex.Lock()
+		if err != nil && (oldest.pack != w.packs[0] || oldest.offset-oldest.pack.initialLength > maxRetainedSize) {
+			err = s.recordLoss(err)
+			w.permanentError = err
+		}
 		if err != nil {
 			return err
 		}
@@ -220,7 +229,9 @@ func (s *Store) openLockedPack(number uint32) (*ownedPack, error) {
 	if err != nil || !isUsable {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &ownedPack{number: number, file: &writebackFile{file, committed}, info: info, length: committed, syncedLength: committed}, nil
+	return &ownedPack{
+		number: number, file: &writebackFile{file, committed}, info: info, length: committed, syncedLength: committed, initialLength: committed,
+	}, nil
 }
 
 // truncateLeftovers cuts a pack to committed, unless an edit may refer to its further bytes. A writer whose lock file was
@@ -252,7 +263,7 @@ func (s *Store) syncPacks() (lengths []packLength, err error) {
 	}
 	w.mutex.Unlock()
 	if err == nil {
-		err = w.writeSegments(queuedCount)
+		err = s.writeSegments(queuedCount)
 	}
 	if err != nil {
 		return nil, err

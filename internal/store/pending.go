@@ -127,7 +127,7 @@ func (s *Store) finishAppend(recordCount, queuedCount int) error {
 		s.commitSemaphore <- struct{}{}
 		<-s.commitSemaphore
 	}
-	return s.writer.writeSegments(queuedCount)
+	return s.writeSegments(queuedCount)
 }
 
 func (p *pendingIndex) visitShards(visit func(*pendingShard)) {

@@ -9,6 +9,8 @@ import (
 // windowedBatch is an encoded batch that pauses while its window is full. It closes and reopens its file at
 // intervals, so that other batches can pass it there and still get their predicted handles.
 type windowedBatch struct {
+	// markSent is called once no later batch can overtake this one.
+	markSent   func()
 	packets    []byte
 	windowSize int
 	writes     []windowedWrite

@@ -137,3 +137,23 @@ func TestConcurrentWindowedAppendsReachTheirOwnFiles(t *testing.T) {
 	}
 	writers.Wait()
 }
+
+func TestReplyToALaterRequestRevealsALostOne(t *testing.T) {
+	runWindowTest(t, func(f *windowFixture) {
+		f.hasPredictableHandles = true
+		answerPing := func() {
+			f.startWrites(f.t.Context(), 1, 0)
+			synctest.Wait()
+			f.deliverReply(f.nextID-1, reply{})
+			synctest.Wait()
+		}
+		if answerPing(); f.lifetime.Err() != nil {
+			f.t.Fatal("a request that overtook a windowed batch closed the session")
+		}
+		f.deliverReply(0, reply{})
+		f.requireSentCount(windowedWriteCount + 1)
+		if answerPing(); f.lifetime.Err() == nil {
+			f.t.Error("the session is open, although earlier requests have no reply")
+		}
+	})
+}

@@ -43,6 +43,9 @@ type call struct {
 	replies        []reply
 	remainingCount int
 	done           chan struct{}
+	// isSent is set once the requests from laterID on are sure to follow all of this call's.
+	isSent  bool
+	laterID uint32
 }
 
 type pendingRequest struct {
@@ -66,6 +69,11 @@ func (s *session) checkHealth() bool {
 func (s *session) exchangePackets(ctx context.Context, requests batch, handles [3]string, windowSize int) ([]reply, error) {
 	c := &call{replies: make([]reply, len(requests)), remainingCount: len(requests), done: make(chan struct{})}
 	encoded := windowedBatch{windowSize: windowSize, answered: make(chan struct{}, len(requests))}
+	encoded.markSent = func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		c.isSent, c.laterID = true, s.nextID
+	}
 	s.mutex.Lock()
 	firstID := s.nextID
 	s.nextID += uint32(len(requests))
@@ -99,10 +107,14 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 		select {
 		case outgoing <- encoded.packets:
 			outgoing = nil
+			encoded.markSent()
 		case windowed <- encoded:
 			windowed = nil
 		case <-c.done:
 			s.pacer.recordExchange(time.Since(start))
+			if len(requests) == 1 {
+				s.detectLostRequest(firstID)
+			}
 			return c.replies, nil
 		case <-s.lifetime.Done():
 			err = context.Cause(s.lifetime)
@@ -123,6 +135,19 @@ func (s *session) exchangePackets(ctx context.Context, requests batch, handles [
 	return c.replies[:receivedCount], err
 }
 
+// detectLostRequest closes s if a server that replies in order has skipped a request before the one with answeredID. The replies
+// to pings would otherwise count as progress forever.
+func (s *session) detectLostRequest(answeredID uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, waiter := range s.pending {
+		if s.hasPredictableHandles && waiter.call.isSent && int32(answeredID-waiter.call.laterID) >= 0 {
+			s.closeWithError(errors.New("the SSH connection was lost: the server has skipped a request"))
+			return
+		}
+	}
+}
+
 func (s *session) sendBatches(channel io.Writer) {
 	var err error
 	for err == nil {
@@ -131,6 +156,7 @@ func (s *session) sendBatches(channel io.Writer) {
 			_, err = channel.Write(packets)
 		case next := <-s.windowed:
 			err = s.sendWindowed(channel, next)
+			next.markSent()
 		case <-s.lifetime.Done():
 			return
 		}
