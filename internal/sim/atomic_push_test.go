@@ -26,7 +26,6 @@ type branchGroup struct {
 func (w *world) pushBranchGroup() step {
 	prefix := groupPrefix + w.drawName()
 	group := &branchGroup{names: [2]string{prefix + "-a", prefix + "-b"}, hasTwoCommits: w.drawBool(0.5)}
-	group.isExposedToLoss = w.hasLostData()
 	w.history.groups = append(w.history.groups, group)
 	commit := w.commitKeys(drawElement(w, 1, 9))
 	return func(p *process, r *bkv.Repository) error {
@@ -83,7 +82,7 @@ func (w *world) checkAtomicRead(p *process, heads []savedHead) {
 // checkAtomicEntries checks every state that a reader of s may have seen: each prefix of the length record in
 // which s is in service.
 func (w *world) checkAtomicEntries(s *server) {
-	if len(w.history.groups) == 0 || s.hasHadBitRot {
+	if len(w.history.groups) == 0 || s.hasHadCorruptRecord {
 		return
 	}
 	state := newLogState()

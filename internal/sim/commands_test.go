@@ -89,7 +89,7 @@ func reportFetched(p *process, r *bkv.Repository, prefix string) error {
 			p.addCheck(func() { p.world.countEvent("protocol: split heads fetched") })
 		}
 	}
-	read := readResult{prefix: prefix, partialURL: p.partialURL}
+	read := readResult{prefix: prefix, partialURL: p.partialURL, lostTags: p.lostTags}
 	read.heads = slices.Concat(heads, getHeads(lengthlog.TagPrefix, tags))
 	p.addCheck(func() {
 		read.ownTags = p.client.ownTags
@@ -252,6 +252,7 @@ func (p *process) acceptReusedTags(r *bkv.Repository, err error) error {
 		if resolveErr != nil {
 			return err
 		}
+		p.lostTags = append(p.lostTags, lengthlog.TagPrefix+match[1])
 		p.addCheck(func() {
 			w, tag := p.world, savedHead{lengthlog.TagPrefix + match[1], commit}
 			isReused := slices.ContainsFunc(w.servers, func(s *server) bool { return s.hasReusedTag(tag) })

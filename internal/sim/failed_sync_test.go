@@ -109,20 +109,28 @@ func (f *syncFailure) interceptSync(r *request) bool {
 }
 
 // remountDisk replaces the bytes of the failed append by zeros. After a lost reply that must lose nothing, unless
-// another entry has separated the append from its repetition.
+// the writer has given up before its repetition (KB14).
 func (f *syncFailure) remountDisk() {
 	s, r := f.server, f.failed
 	f.tracef("FAULT server%d is remounted", s.index)
 	end := min(r.endOffset, len(r.file.data)) // a rollback may have truncated a pack
 	isOvertaken := f.nextWriter != r.process || bytes.Index(r.file.data[end:], r.data) > 0
+	needsEntryCopy := false
 	if r.path == lengthsPath {
 		s.recordBeforeRemount = bytes.Clone(r.file.data[:end])
+		// In an append of several entries, each separates another from its repetition.
+		entryCount := len(newLogState().applyPrefix(r.file.data[:r.initialSize]).extendTo(s.recordBeforeRemount))
+		needsEntryCopy = !s.hasLostData && (isOvertaken || entryCount > 1) && bytes.Contains(r.file.data[end:], r.data)
 	}
 	if int(r.initialSize) < end {
 		clear(r.file.data[r.initialSize:end])
 	}
-	if s.hasLostData || (r.path == lengthsPath && isOvertaken) {
-		s.hasHadBitRot = true
+	if needsEntryCopy {
+		f.countEvent("recovery: entry copy read")
+		f.checkRepairedServer(s) // the auditor reads no entry copies, so the rest of the run takes the zeros for a loss
+	}
+	if s.hasLostData || needsEntryCopy || (r.path == lengthsPath && isOvertaken) {
+		s.hasHadBitRot, s.hasHadCorruptRecord = true, r.path == lengthsPath
 		f.restoreServer(s, s.disk.copyFiles())
 		f.runFor(s.downUntil - f.getElapsed())
 		return

@@ -31,12 +31,15 @@ func (w *world) countPushHolders(p *process, head savedHead) (holderCount int) {
 }
 
 func (s *server) hasCompletedPush(p *process, head savedHead) bool {
+	followsBitRot := s.hasHadBitRot && p.number > s.lostDisks[len(s.lostDisks)-1].lastProcess
 	switch {
-	case s.hasReusedTag(head):
+	case s.mayLackSavedTag(head):
 		return true
 	case !s.hasLostData:
 		return s.holdsHead(head)
-	case s.hasUntrackedLoss:
+	case followsBitRot && s.hasHadCorruptRecord:
+		return s.hasUploads(p, head, s.disk) // a checkpoint may hide corrupt entries, without which a replay lacks head
+	case s.hasUntrackedLoss && !followsBitRot:
 		return true
 	case s.holdsHead(head) && s.hasUploads(p, head, s.disk):
 		return true
@@ -176,5 +179,6 @@ func (s *server) hasLostOtherCopy(p *process, record []byte) bool {
 func (s *server) recordLateTruncate(r *request) {
 	if _, isPack := parsePackPath(r.path); isPack && s.hasLostData && r.process.number <= s.lastProcessBeforeLoss {
 		s.lostDisks = append(s.lostDisks, lostDisk{s.disk.copyFiles(), s.world.processCount})
+		s.world.recordExposedGroups()
 	}
 }

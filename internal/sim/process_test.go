@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -124,6 +125,8 @@ type process struct {
 	partialURL      string
 	leavesConflicts bool
 	resolutionCount int
+	// lostTags are the full names of the tags that acceptReusedTags has found.
+	lostTags []string
 	// checks are run by the scheduler when the process has exited.
 	checks   []func()
 	warnings []string
@@ -137,6 +140,9 @@ func (w *world) startProcess(c *client, command string, main func(*process) erro
 		fileSystem: c.disk.NewProcess(), exited: make(chan struct{}), savedCount: len(w.history.saved),
 		isFirstRelease: c.isFirstRelease,
 		overlapsFetch:  slices.ContainsFunc(c.concurrentFetches, func(fetch *process) bool { return !fetch.isFinished }),
+	}
+	if p.isFirstRelease {
+		w.history.firstReleaseAuthors = append(w.history.firstReleaseAuthors, p.name)
 	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
@@ -309,7 +315,7 @@ func (w *world) hasExpectedResult(p *process) bool {
 		return w.hasLostData() || p.client.hasCorruptObjects || p.hasFailedOnFence()
 	}
 	overlapsLoss := slices.ContainsFunc(w.servers, func(s *server) bool { return p.number <= s.lastProcessBeforeLoss })
-	if overlapsLoss && err != nil && strings.Contains(err.Error(), "probe the storage") {
+	if overlapsLoss && (matches(transport.ErrRejected) || matches(fs.ErrNotExist)) && strings.Contains(err.Error(), "probe the storage") {
 		return true // a restore has removed what the probe wrote
 	}
 	if matches(transport.ErrSyncFailed) {

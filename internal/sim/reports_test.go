@@ -154,7 +154,7 @@ func checkSavedStatus(p *process, r *bkv.Repository) error {
 		w.countEvent(fmt.Sprintf("report: status (saved: %t)", status.IsSaved))
 		for _, s := range w.servers {
 			// A checkpoint hides the corruption of the entries before it.
-			w.require(!status.IsSaved || status.Commit.IsZero() || s.holdsHead(head) || s.hasHadBitRot,
+			w.require(!status.IsSaved || status.Commit.IsZero() || s.holdsHead(head) || s.hasHadCorruptRecord,
 				"report: the status of %s is saved, and server%d lacks %s at %.8s", p.name, s.index, head.name, head.commit)
 		}
 	})

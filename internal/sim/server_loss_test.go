@@ -185,6 +185,7 @@ func (w *world) corruptFiles(s *server) disk {
 		data := contents[name].data
 		offset := w.random.IntN(len(data))
 		w.tracef("FAULT bit rot at %d of %s", offset, name)
+		s.hasHadCorruptRecord = s.hasHadCorruptRecord || name == lengthsPath
 		data[offset] ^= 1 << w.random.IntN(8)
 		if w.drawBool(0.5) {
 			clear(data[offset:min(offset+500, len(data))])

@@ -49,8 +49,8 @@ type server struct {
 	lastProcessBeforePowerLoss int
 	// lostDisks are the contents of disk before each loss.
 	lostDisks []lostDisk
-	// After hasHadBitRot, a replay of the record may differ from its checkpoints.
-	hasHadBitRot bool
+	// hasHadCorruptRecord is set if bit rot has changed the length record, whose replay may then differ from its checkpoints.
+	hasHadBitRot, hasHadCorruptRecord bool
 	// recordBeforeRemount, if not nil, is the length record up to the end of an append whose fsync has failed.
 	recordBeforeRemount []byte
 	// replayed caches the replay of replayedRecord while there is no auditor.
