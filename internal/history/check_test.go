@@ -121,6 +121,19 @@ func (r *record) splitAfterRestore() {
 	r.addAudit(r.get("list split").Received, []Head{{"twin", "d"}, {"main", "d"}})
 }
 
+// listHalfOfSavedPush makes the restored server 0 list twin without the main of the same saved push.
+func (r *record) listHalfOfSavedPush() {
+	push := r.get("push d")
+	push.Servers, push.ExitCode, push.Status = pair, exitOK, "saved"
+	r.get("final ls-remote 0").Received, r.get("final clone 0").Received = []Head{{"twin", "d"}, {"main", "c"}}, push.Sent
+	r.addDiskLoss(KindOldDisk, "final ls-remote 0")
+}
+
+// listOnlyMainOfPush makes server 0 list the main of a partial push without its twin.
+func (r *record) listOnlyMainOfPush() {
+	r.get("final ls-remote 0").Received, r.get("final clone 0").Received = onMain("d"), onMain("d")
+}
+
 func onMain(commit string) []Head { return []Head{{"main", commit}} }
 
 // newValidRecord returns a correct history of this graph, in which x and c conflict with each other:
@@ -305,6 +318,12 @@ func TestCheckDetectsViolations(t *testing.T) {
 		}},
 		{"stale read of the second release exits 0", PromiseSaved, func(r *record) { r.makeStaleFetch().OldRelease = SecondRelease }},
 		{"half of a push", PromiseAtomic, func(r *record) { r.get("final ls-remote 0").Received = []Head{{"twin", "d"}, {"main", "c"}} }},
+		{"half of a saved push on a restored server", PromiseAtomic, (*record).listHalfOfSavedPush},
+		{"other half of a partial push", PromiseAtomic, (*record).listOnlyMainOfPush},
+		{"intact server reported as corrupt", PromiseExitCode, func(r *record) {
+			r.get("list a").Servers, r.get("list a").Received, r.get("list a").ExitCode = server1, nil, exitCorrupt
+			r.addDiskLoss(KindBitRot, "list a")
+		}},
 		{"saved on one server", PromisePair, func(r *record) { r.get("push d").ExitCode = exitOK }},
 		{"partial on no server", PromisePair, func(r *record) { r.get("final ls-remote 1").Received = onMain("c") }},
 		{"local commit lost", PromiseLocal, func(r *record) { r.get("pull c").Before = "merge" }},
@@ -361,6 +380,16 @@ func TestCheckPermitsDocumentedAnomalies(t *testing.T) {
 		}},
 		{"lost tag is recovered", Options{}, func(r *record) { r.listRecoveredTag("a") }},
 		{"split after an unnoticed restore", Options{}, (*record).splitAfterRestore},
+		{"recovered branch stands for half of a push", Options{}, func(r *record) {
+			r.listHalfOfSavedPush()
+			listing := r.get("final ls-remote 0")
+			listing.Received = append(listing.Received, Head{"recovered/main-d", "d"})
+		}},
+		{"half of a partial push is sent through another remote", Options{}, func(r *record) {
+			r.listOnlyMainOfPush()
+			push := r.add("push main", Operation{Kind: KindPush, Servers: server0, Sent: onMain("d"), ExitCode: exitPartial, Status: "partial"})
+			push.Start, push.End = r.get("push d").End.Add(time.Second), r.get("push d").End.Add(2*time.Second)
+		}},
 		{"stale read exits 5", Options{}, func(r *record) { r.makeStaleFetch().ExitCode = exitPartial }},
 		{"legacy read of a restored server", Options{}, func(r *record) { r.makeStaleFetch().OldRelease = FirstRelease }},
 		{"disk lost during a push", Options{}, (*record).loseSaveInProgress},

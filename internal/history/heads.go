@@ -175,15 +175,15 @@ func (c *checker) checkPartialPush(push *Operation) {
 }
 
 // checkAtomicPush handles a push that created a branch to which nothing else was sent. A server that
-// lists that branch must also have the push's other heads.
+// lists that branch must also have the push's other heads, and one that does not must lack them.
 func (c *checker) checkAtomicPush(push *Operation) {
 	index := slices.IndexFunc(push.Sent, func(head Head) bool { return len(c.submissions[head.Branch]) == 1 })
 	if index < 0 {
 		return
 	}
+	created := push.Sent[index]
 	for _, read := range c.reads {
-		if read.Kind != KindList || len(read.Servers) > 1 || c.precedes(read, push) || !slices.Contains(read.Received, push.Sent[index]) ||
-			c.overlapsDiskLoss(read, read.Servers, KindEmptyDisk, KindOldDisk) {
+		if read.Kind != KindList || len(read.Servers) > 1 || c.precedes(read, push) || !read.coversBranch(created.Branch) {
 			continue
 		}
 		for _, head := range push.Sent {
@@ -191,10 +191,40 @@ func (c *checker) checkAtomicPush(push *Operation) {
 				continue
 			}
 			received := read.getReceived(head.Branch)[0]
-			c.require(PromiseAtomic, c.graph.isAncestor(head.Commit, received) || received != "" && !c.graph.contains(received),
-				read, "has %s of push %s, but not %s of %s", push.Sent[index].Branch, push.ID, head.Commit, head.Branch)
+			hasHead := c.graph.isAncestor(head.Commit, received)
+			if slices.Contains(read.Received, created) {
+				c.require(PromiseAtomic, hasHead || received != "" && !c.graph.contains(received) || c.mayLackHeadDuringLoss(read, push, head),
+					read, "has %s of push %s, but not %s of %s", created.Branch, push.ID, head.Commit, head.Branch)
+			} else if hasHead {
+				c.require(PromiseAtomic, c.mayArriveAlone(read, push, head),
+					read, "has %s of %s, but not %s of push %s", head.Commit, head.Branch, created.Branch, push.ID)
+			}
 		}
 	}
+}
+
+// mayLackHeadDuringLoss reports whether a loss of the server of read can explain that its branch lacks head, which push
+// has sent. Either push was not saved, so that only clones may have had its heads, or the branch has diverged on that
+// server, which then lists a recovered branch in its place.
+func (c *checker) mayLackHeadDuringLoss(read, push *Operation, head Head) bool {
+	return c.overlapsDiskLoss(read, read.Servers, KindEmptyDisk, KindOldDisk) && (!push.hasExited(exitOK) || c.listsAsRecovered(read, head))
+}
+
+// mayArriveAlone reports whether the server of read may have head without the other heads of push. That is so if no server
+// need have accepted push or kept it, or if a command that need not know of push may have sent or copied head.
+func (c *checker) mayArriveAlone(read, push *Operation, head Head) bool {
+	mayBeMerge := !c.graph.contains(head.Commit) || len(c.graph.commits[c.graph.indexes[head.Commit]].Parents) > 1
+	isOtherSender := func(other headEvent) bool {
+		knowsPush := other.Operation == push ||
+			other.Client == push.Client && slices.Equal(other.Servers, push.Servers) && c.precedes(push, other.Operation)
+		mayMergeHead := other.Kind == KindSync && (mayBeMerge || !c.precedes(other.Operation, push))
+		maySendHead := mayMergeHead || c.graph.isAncestor(head.Commit, other.commit)
+		return !knowsPush && !c.precedes(read, other.Operation) && maySendHead
+	}
+	isAccepted := push.hasExited(exitOK) || push.hasExited(exitPartial)
+	return !isAccepted || slices.ContainsFunc(c.submissions[head.Branch], isOtherSender) ||
+		c.overlapsDiskLoss(&Operation{Start: push.Start, End: read.End}, []int{0, 1}, KindEmptyDisk, KindOldDisk, KindBitRot) ||
+		slices.ContainsFunc(c.operations, func(operation *Operation) bool { return operation.OldRelease != "" })
 }
 
 func (c *checker) listBranches() []string { return slices.Sorted(maps.Keys(c.submissions)) }

@@ -27,7 +27,12 @@ func (c *checker) getPermittedExitCodes(operation *Operation) []int {
 	case KindFetch, KindClone:
 		codes = append(codes, exitNotFound)
 	}
-	if c.overlapsDiskLoss(operation, []int{0, 1}, KindEmptyDisk, KindOldDisk, KindBitRot) && (len(operation.Servers) > 0 || operation.Lazy) {
+	// A lazy clone may read from any server, and the first release also refuses the intact one during a repair.
+	lossServers := operation.Servers
+	if operation.Lazy || operation.isFirstRelease() && len(operation.Servers) > 0 {
+		lossServers = []int{0, 1}
+	}
+	if c.overlapsDiskLoss(operation, lossServers, KindEmptyDisk, KindOldDisk, KindBitRot) {
 		codes = append(codes, exitCorrupt)
 	}
 	// To a client that was given only that server and has never used it, an empty disk can look like a wrong URL.

@@ -69,10 +69,7 @@ func (c *checker) checkRecoveredListings() {
 // noticed the restore. read must then show the saved commit on a recovered branch. A server that was taken out of
 // service has no such excuse, since it must take the intact server's head.
 func (c *checker) isKeptBesideSplit(save headEvent, head Head, read *Operation) bool {
-	isKept := slices.ContainsFunc(read.Received, func(other Head) bool {
-		name, isRecovered := parseRecoveredName(other)
-		return isRecovered && name == head.Branch && c.graph.isAncestor(save.commit, other.Commit)
-	})
+	isKept := c.listsAsRecovered(read, Head{head.Branch, save.commit})
 	losses := slices.DeleteFunc(slices.Clone(c.diskLosses), func(loss *Operation) bool {
 		return c.precedes(loss, save.Operation) || c.precedes(read, loss)
 	})
@@ -87,6 +84,14 @@ func (c *checker) isKeptBesideSplit(save headEvent, head Head, read *Operation) 
 		return !slices.ContainsFunc(losses, func(loss *Operation) bool { return loss.isOnlyOn(server) })
 	}
 	return !slices.ContainsFunc(read.listReadServers(), isIntact) || c.graph.isAncestorOfAny(save.commit, read.getReceived(head.Branch))
+}
+
+// listsAsRecovered reports whether read has received a recovered branch of head's branch that contains its commit.
+func (c *checker) listsAsRecovered(read *Operation, head Head) bool {
+	return slices.ContainsFunc(read.Received, func(other Head) bool {
+		name, isRecovered := parseRecoveredName(other)
+		return isRecovered && name == head.Branch && c.graph.isAncestor(head.Commit, other.Commit)
+	})
 }
 
 // wasNoticed reports whether any command has reported the server of loss as stale during it.
