@@ -8,7 +8,7 @@ but a read at the tag exited 7 in every new clone.
 **Cause.** `--accept-loss` gives such a tag a commit without keys. Every later repair took the saved commit for a diverged one.
 
 **Fix.** A repair returns that tag to a commit that the list of accepted losses has under its name. A lab offers its local tag also after it has
-fetched the emptied one.
+fetched the emptied one. A clone that has the emptied tag replaces it with its next fetch.
 
 **Test.** `TestRepairReturnsAnEmptiedTagToItsCommit` fails without the fix, also for a tag of which only a value was lost. The script passes.
 

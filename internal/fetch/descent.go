@@ -159,7 +159,7 @@ func containsHead(
 	ctx context.Context, session *mirror.Session, m *mirror.Member, current lengthlog.Ref, head remote.Head,
 ) (bool, error) {
 	if current.Head == head.Commit || current.Head.IsZero() || lengthlog.IsTag(head.Name) {
-		return current.Head == head.Commit, nil
+		return current.Head == head.Commit || (head.IsEmptiedTag() && !current.Head.IsZero()), nil
 	}
 	_, isDeferred := m.State.Deferred[current.Head]
 	if session.Local.Graph.Contains(current.Head) || (!isDeferred && session.Local.HasHistory(current.Head)) {

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -34,11 +35,17 @@ func TestRepairReturnsAnEmptiedTagToItsCommit(t *testing.T) {
 			ForEachServerCount(t, func(t *testing.T, servers *Remote) {
 				lab, commit := emptyTag(t, servers, options.isRestored)
 				reader := servers.CloneFrom()
+				emptied := MustReturn(reader.Resolve(t.Context(), "release"))
 				if options.fetchesFirst {
 					MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
 				}
 				ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 				ExpectRepair(t, reader, bkv.RepairOptions{}, nil) // it has the emptied tag
+				MustReturn(reader.Fetch(t.Context(), bkv.FetchOptions{}))
+				ExpectRevision(t, reader, "release", commit)
+				if slices.Contains(listRecoveredHeads(servers), emptied) {
+					t.Error("a recovered branch has the commit without keys")
+				}
 				expectIdleRepair(servers)
 				expectValuesOnEachServer(servers, "release", ReadAllValues(t, lab, commit.String()))
 			})

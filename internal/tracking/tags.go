@@ -38,8 +38,8 @@ type tagChanges struct {
 	reusedErr error
 }
 
-// storeTags updates the local tags from a fetch of patterns. It moves none. reusedErr matches failure.ErrRefused if
-// the fetch therefore lacks a tag that has replaced a provisional one.
+// storeTags updates the local tags from a fetch of patterns. It moves only emptied ones. reusedErr matches
+// failure.ErrRefused if the fetch therefore lacks a tag that has replaced a provisional one.
 func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
@@ -78,6 +78,8 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
 	}
 	switch {
+	case previous != tag.Head && tag.SplitHead.IsZero() && remote.Head{Name: tag.Name, Commit: previous}.IsEmptiedTag():
+		c.setTag(tag.Name, tag.Head, !isSaved)
 	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero():
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
