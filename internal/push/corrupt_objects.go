@@ -30,6 +30,10 @@ func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) 
 		if len(p.ListUsable()) == len(p.Members) { // the download would wait for a server that is down
 			downloadErr = fetch.NewQuietDownloader(p.Session, overlay).Prefetch(ctx, batch)
 		}
+		if err := m.UpdateLosses(ctx, p.Local.Graph.GetLosses()); err != nil {
+			return err
+		}
+		batch = slices.DeleteFunc(batch, func(hash object.Hash) bool { return p.mayHideLosses(ctx, overlay, hash) })
 		unsent, err := writeAcrossFences(ctx, m.Server, overlay, batch)
 		if err != nil {
 			return err
@@ -41,6 +45,16 @@ func (p *pairPush) rewriteCorruptObjects(ctx context.Context, m *mirror.Member) 
 		p.WriteCorruptObjects(m, slices.Concat(kept, hashes))
 	}
 	return nil
+}
+
+// mayHideLosses reports whether the loss of hash has been accepted, and it is no blob. Written alone, it could lead to lost
+// objects that no list names.
+func (p *pairPush) mayHideLosses(ctx context.Context, reader object.Reader, hash object.Hash) bool {
+	if !p.Local.Graph.GetLosses().IsLost(hash) {
+		return false
+	}
+	kind, _, err := reader.Read(ctx, hash)
+	return err != nil || kind != object.KindBlob
 }
 
 // writeAcrossFences is upload.WriteLocalObjects, repeated after a fence, which a scrub appends if it finds the same corruption.

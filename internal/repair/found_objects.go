@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -27,14 +28,21 @@ func (s *step) restoreFoundCommits(ctx context.Context, r *replica) error {
 	if err := s.readAcceptedLosses(ctx); err != nil {
 		return err
 	}
-	var roots []reference
+	rootsByGeneration := map[int64][]reference{}
 	for _, hash := range s.lossList.ListIncompleteCommits() {
-		if s.local.Has(hash) {
-			roots = append(roots, newReference(nil, lengthlog.Slice{}, hash))
+		if commit, err := object.ReadCommit(ctx, s.local.Store, hash); err == nil {
+			rootsByGeneration[commit.Generation] = append(rootsByGeneration[commit.Generation], newReference(nil, lengthlog.Slice{}, hash))
 		}
 	}
-	_, err := s.copyClosures(ctx, r, roots)
-	return err
+	// A commit is restorable only once the servers have the tree nodes of its parents, so earlier checks are outdated.
+	for _, generation := range slices.Sorted(maps.Keys(rootsByGeneration)) {
+		r.completeLinks = recentSet[linkID]{}
+		copied, err := s.copyClosures(ctx, r, rootsByGeneration[generation])
+		if r.report.ReplacedCount += copied.sliceCount; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isRestorable reports whether the commit hash would pass the closure check once it is rebuilt
@@ -118,13 +126,19 @@ func (r filteredReader) Read(ctx context.Context, hash object.Hash) (object.Kind
 }
 
 // restoreFoundValues gives r the values whose loss has been accepted, and that the clone or the other server has. No closure
-// slice holds them while their commits lack other objects. Maintenance does this only for a stale server.
+// slice holds them while their commits lack other objects. Maintenance does this only for a stale server. A full repair first
+// restores the commits that its scrub has made restorable after it had passed them.
 func (s *step) restoreFoundValues(ctx context.Context, r *replica) error {
 	if s.acceptedLosses == nil || (!s.mode.isCommand() && !r.server.IsStale()) {
 		return nil // restoreAcceptedLosses has read any losses
 	}
 	if _, _, err := s.downloadObjects(ctx, s.lossList.ListLostObjects()); err != nil {
 		return err
+	}
+	if s.mode == Full && !s.isLossAccepted() && r.report.ReplacedCount > 0 {
+		if err := s.restoreFoundCommits(ctx, r); err != nil {
+			return err
+		}
 	}
 	found, _, err := fetch.ListFoundValues(ctx, s.local, s.lossList)
 	if err != nil || len(found) == 0 {

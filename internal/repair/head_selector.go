@@ -225,20 +225,23 @@ func (w localWriter) Write(kind object.Kind, body []byte) (object.Hash, error) {
 	return hash, w.store.WriteRecord(hash, pack.AppendRecord(nil, kind, body))
 }
 
-// isUsableHead reports whether commit is not omitted, and has lost no object of its own.
+// isUsableHead reports whether commit is not omitted, and has lost neither its root node nor an object of its own.
 func (h *headSelector) isUsableHead(ctx context.Context, commit *inventoryCommit) (bool, error) {
 	if commit.isLost() || h.isOmitted[commit] {
 		return false, nil
 	}
-	if h.omitsIncomplete || len(commit.holders) > 0 {
+	if h.omitsIncomplete {
 		return true, nil
 	}
-	for _, upload := range commit.uploads {
-		// The commit of an intact upload can lack only what it shares with an ancestor.
-		if h.isIntact(upload) && slices.Contains(upload.contained, commit) {
-			_, isReadable, err := h.step.readRoot(ctx, commit)
-			return isReadable, err
-		}
+	if _, isReadable, err := h.step.readRoot(ctx, commit); err != nil || !isReadable {
+		return false, err
+	}
+	// The commit of an intact upload can lack only what it shares with an ancestor.
+	isInIntactUpload := func(upload *inventoryUpload) bool {
+		return h.isIntact(upload) && slices.Contains(upload.contained, commit)
+	}
+	if len(commit.holders) > 0 || slices.ContainsFunc(commit.uploads, isInIntactUpload) {
+		return true, nil
 	}
 	added, err := h.readAddedObjects(ctx, commit)
 	return len(added.lost) == 0, err

@@ -29,7 +29,8 @@ func prefetchRelayed(ctx context.Context, local remote.Local, commits []object.H
 			relayed, roots = append(relayed, hash), append(roots, commit.Tree)
 		}
 	}
-	if err := local.Reader.Prefetch(ctx, roots); err != nil {
+	// A commit that has the tree of a parent does not need its root, which may be lost.
+	if err := local.Reader.Prefetch(ctx, roots); err != nil && !remote.IsUnavailable(err) {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
