@@ -9,8 +9,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 1. **Lost data or wrong answers with a fix left to try:** TA7, KB14, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
 2. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, TO1 or the rest of UO7.
-3. **The failing seeds** [below](#the-simulation) and in [SM11](bug-SM11-seeds-with-wrong-expectations.md), which have no expected failure, and the [leads](#leads).
-   The cause of GP6 is only partly known.
+3. **The [leads](#leads).**
 
 Not done:
 
@@ -33,11 +32,7 @@ The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at a6c8294.
 ## The simulation
 
 The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
-From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by a timeout before the fix of SM8 (900607088 at ea0f47e, not analysed), and this one.
-
-| seed | commit | failure |
-|---|---|---|
-| 900639194 | cb058cb | both servers are out of service after the first is restored to a corrupt backup of an earlier epoch; probably UO7 |
+From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by SM8 before its fix, and one by UO7. [SM11](bug-SM11-seeds-with-wrong-expectations.md) has the diagnoses.
 
 ## The testers' finds
 
