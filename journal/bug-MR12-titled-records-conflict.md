@@ -6,7 +6,7 @@
 
 **Cause.** Each `gain:` was taken for the start of a record, so the next title seemed to move into the other side's record.
 
-**Fix.** A first field starts no record if each has a distinct title above it (`hasRecordTitles`). The records are then inferred from the titles.
+**Fix.** If each first field has a distinct title above it (`findRecordTitles`), a result also passes if its counts are right with the titles as headings.
 
 **Test.** `TestUnionMergesAppendsThatResembleFieldsOrHeadings` fails without the fix. None of the 1,000 merges conflicts.
 

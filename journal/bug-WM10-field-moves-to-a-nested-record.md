@@ -13,7 +13,7 @@ indented ones below it; a first fix knew only `name:`, `- item` and `[[name]]` (
 **Test.** `TestUnionKeepsANewFieldInItsNestedRecord`, `TestUnionMovesNoFieldIntoANewRecord` and `TestUnionMovesNoFieldOfAnEditedRecord` fail without the fix.
 
 **Cost.** More passes over a text with indented lines. A side that edits both a parent and a line in it conflicts with any other edit in that parent.
-Appends to generated logs of up to four lines, of five mixed kinds, conflict in 44 of 1,000 merges, against 32.
+Appends to generated logs of up to four lines, of five mixed kinds, conflict in 46 of 1,000 merges, against 32.
 
 **What failed.** A check that followed each inserted line to its parent by index, and took any repeating kind of line for a start, needed no
 pattern. It trusted the diff, so it missed edits between equal headings, and it made up to 29% of appends to such logs conflict.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of WL7 took any numbers in brackets for a heading. Only the base could show that a text is a log.
 
-**Fix.** Numbers with spaces are no heading. A text is also a log if both sides have added prose, and the base has no `=`.
+**Fix.** Several numbers are no heading. A text is also a log if both sides have added a line without `: ` or `=`, and the base has no `=`.
 
 **Test.** `TestUnionMergesAppendsThatResembleFieldsOrHeadings` fails without the fix.
 

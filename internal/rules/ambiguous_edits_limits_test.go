@@ -131,6 +131,10 @@ func TestUnionMovesNoFieldIntoANewRecord(t *testing.T) {
 		"indented below prose":   {"Run 1 started\n  mode: 0\n", "  a: 1\nRun 2 started\n  rate: 0\n", "  off: 2\n"},
 		"unindented below prose": {"Run 1 started\nmode: 0\n", "Run 2 started\nrate: 0\n", "off: 2\n"},
 		"distinct values":        {"Run 1 started\ngain: 1\nRun 2 started\ngain: 2\n", "Run 3 started\ngain: 3\n", "off: 2\n"},
+		"numbered fields":        {"# S1\nid = 1\nc0 = 1\nc1 = 2\n", "# S2\nid = 2\nc0 = 3\nc1 = 4\n", "c2 = 5\n"},
+		"rows below a field":     {"1 start\nby: A\n0 0.5\n1 0.6\n", "2 start\nby: B\n0 0.7\n", "3 0.8\n"},
+		"rows like the title":    {"1 log\nby: A\n0 0.5\n1 0.6\n", "by: B\n0 0.7\n", "note: x\n"},
+		"prose below a field":    {"Sample 1\nmass: 2\nlooks fine\n", "Sample 2\nmass: 3\nfailed\n", "note: wet\n"},
 		"parent with a comment":  {"ch0:  # probe\n  gain: 4\n", "  a: 3\nch4:  # probe\n  gain: 4\n", "  unit: 1\n"},
 		"block":                  {"ch0 {\n  gain: 4\n", "  a: 3\n}\nch4 {\n  gain: 4\n", "  unit: 1\n"},
 		"nested numbers":         {"a:\n  b: [\n    1,\n", "    2,\n  ]\n  c: [\n    3,\n", "    4,\n"},
@@ -145,6 +149,21 @@ func TestUnionMovesNoFieldIntoANewRecord(t *testing.T) {
 	}
 }
 
+func TestUnionMergesEditsOfOneRepeatedSection(t *testing.T) {
+	for _, format := range []string{
+		"[[s]]\nid = %d\n[s.cal]\ngain = %d\nunit = 1\noffset = %d\n", "## Day %d\n### Results\n- gain %d\n  - ok\n- offset %d\n",
+		"# Sensor %[1]d in room %[2]d\nid = %[1]d\nc0 = 0\nc1 = 0\nc2 = %[3]d\n",
+	} {
+		formatText := func(first, second int) string {
+			return fmt.Sprintf(format, 1, first, second) + fmt.Sprintf(format, 2, 5, 5)
+		}
+		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, formatText(0, 0), formatText(1, 0), formatText(0, 1))
+		if expected := formatText(1, 1); merged != expected {
+			t.Errorf("merged to %q, %v; expected %q", merged, err, expected)
+		}
+	}
+}
+
 func TestUnionMovesNoFieldOfAnEditedRecord(t *testing.T) {
 	const base, appended = "Run 100 started\n  mode: 0\n", "Run 206 started\n  rate: 0\n  gain: 2\n"
 	for _, edited := range []string{"Run 100 started\n  mode: 6\n", "Run 100 stopped\n  mode: 6\n"} {
@@ -156,7 +175,8 @@ func TestUnionRefusesTwoValuesOfASettingWithAnyName(t *testing.T) {
 	for _, test := range [][2]string{
 		{"[a]\n## comment\nx=1\n", "y%s=%d\n"}, {"## comment\nx: 1\n", "y%s: %d\n"}, {"## Day 1\nx = 1\n## Day 2\nx = 2\n", "y%s = %d\n"},
 		{"[a]\nx=1\n", "range%s (V) = %d\n"}, {"x = 1\n", "upper limit of the input range%s = %d\n"}, {"[a]\nx=1\n", "\"a%s\" = %d\n"},
-		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"gains:\n  1: 0.5\n", "  3%s: %d\n"},
+		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"[ 1]\nx = 1\n[ 2]\nx = 2\n", "y%s = %d\n"}, {"gain: 1\n", "y%s: %[2]d\nrange%[2]d (V): 0 to 5\n"},
+		{"gains:\n  1: 0.5\n", "  3%s: %d\n"},
 	} {
 		addSetting := func(suffix string, value int) string { return test[0] + fmt.Sprintf(test[1], suffix, value) }
 		ambiguousEdit{test[0], addSetting("", 1), addSetting("", 2), addSetting("0", 2)}.expectConflict(t, &Rule{Strategy: Union})
@@ -172,6 +192,8 @@ func TestUnionMergesAppendsThatResembleFieldsOrHeadings(t *testing.T) {
 		{"run 1\n[0.1 0.2]\nrun 2\n[0.2 0.2]\n", "run 3\n[ 3.e-05 -4.e-01]\n", "run 4\n[0.5 nan]\n"},
 		{"Operator: Ann\nInstrument: X1\n", "10:00 start\nNote: a b\n", "11:00 stop\nNote: c d\n"},
 		{"time value\n   1   1.5\n", "   2   2.5\nPAUSE\n1000   0.5\n", "   3   3.5\n"},
+		{"2026-01-02: ok\n", "2026-01-03: cleaned\n", "2026-01-03: filled\n"},
+		{"## Notes\nmixed it\n", "pH = 6.9 at noon\n", "pH = 7.1 at night\n"},
 		{"Log\n INFO a\n", " INFO b\nERROR c\n", " WARN d\n"},
 	} {
 		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, test[0], test[0]+test[1], test[0]+test[2])

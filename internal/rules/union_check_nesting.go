@@ -12,6 +12,9 @@ import (
 // noParent is the index of the parent of a top-level line.
 const noParent = -1
 
+// maxHeadingDepth is the number of levels of headings. Their indentation counts as negative.
+const maxHeadingDepth = 8
+
 // getAlignedCellPattern returns the pattern of a line that starts with a number, a log level or an indented word such
 // as "Running", its group 1.
 var getAlignedCellPattern = compileOnFirstUse(`^ {0,16}([-+]?\d[\d.:/eE+-]{0,32}|[A-Z]{3,8}| [A-Z][a-z]{2,16})(?:[\s,;%]|$)`)
@@ -34,7 +37,12 @@ func parseOutline(texts []string, isHeading func(string) bool) outline {
 		trimmed := strings.TrimLeft(text, paddingCharacters)
 		line := candidate{index: index, indentation: len(text) - len(trimmed)}
 		if isHeading(text) {
-			line.indentation = -1
+			line.indentation = -maxHeadingDepth
+			for _, other := range candidates {
+				if other.indentation < -1 && isSubheading(text, texts[other.index]) {
+					line.indentation = other.indentation + 1
+				}
+			}
 		} else if trimmed == "" || trimmed[0] == '#' {
 			continue
 		} else if match := getAlignedCellPattern().FindStringSubmatchIndex(text); match != nil {
@@ -58,6 +66,16 @@ func parseOutline(texts []string, isHeading func(string) bool) outline {
 		}
 	}
 	return parsed
+}
+
+// isSubheading reports whether text is to heading as "[a.b]" is to "[[a]]", or "### b" to "## a".
+func isSubheading(text, heading string) bool {
+	if name, isArray := strings.CutPrefix(heading, "[["); isArray {
+		name, _, _ = strings.Cut(name, "]")
+		return strings.HasPrefix(strings.TrimLeft(text, "["), name+".")
+	}
+	marker, _, _ := strings.Cut(heading, " ")
+	return marker[0] == '#' && strings.HasPrefix(text, marker+"#")
 }
 
 // isDataRow reports whether the first cell of a line is a number or a time.

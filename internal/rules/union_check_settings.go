@@ -12,8 +12,9 @@ import (
 var (
 	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
 	getSettingPattern = compileOnFirstUse(`^\s*([\pL_][\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:/?$|:/?[^/])`)
-	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A digit starts only a single word.
-	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[^\s,;:=]*)\s*(=|:\s+\S+\s*(\s#.*)?$)`)
+	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A name that starts with a
+	// digit is one word, and too short for a date.
+	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[\w.]{0,5})\s*(=|:\s+\S+\s*(\s#.*)?$)`)
 	getTimePattern       = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
 	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
 	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)
@@ -46,6 +47,10 @@ func getAnySettingName(text string) string {
 // isLogMessage reports whether name, the setting name of text, is a log level, and is followed by no number or boolean.
 func isLogMessage(name, text string) bool {
 	return getLogLevelPattern().MatchString(name) && !getScalarPattern().MatchString(text)
+}
+
+func hasOneWordValue(text string) bool {
+	return len(strings.Fields(text[1+strings.IndexAny(text, ":="):])) == 1
 }
 
 // isMappingStart reports whether the lines that are nested in text are settings, and no details of a log entry.
@@ -82,6 +87,8 @@ type settingIndex struct {
 	// hasProse is set if a top-level line has a letter or digit, and is no setting, comment or item of a sequence.
 	// hasShortSetting is set if one matches getShortSettingPattern.
 	hasProse, hasShortSetting bool
+	// hasLogEntry is set if such prose has neither ": " nor "=", and so is no setting with an unusual name.
+	hasLogEntry bool
 	// isRepeatedLine has the lines that occur twice in one scope.
 	isRepeatedLine map[string]bool
 }
@@ -112,14 +119,17 @@ func indexSettings(texts []string, isHeading func(string) bool, getName func(str
 		}
 		switch {
 		case name == "" || scope.title == "" && isLogMessage(name, text):
-			index.hasProse = index.hasProse || scope.title == "" && hasLetterOrDigit(text) && !strings.ContainsAny(trimmed[:1], `-/!%"'`)
+			if scope.title == "" && hasLetterOrDigit(text) && !strings.ContainsAny(trimmed[:1], `-/!%"'`) {
+				index.hasProse = true
+				index.hasLogEntry = index.hasLogEntry || !strings.Contains(text+" ", ": ") && !strings.Contains(text, "=")
+			}
 		case scope.title == "":
 			index.hasShortSetting = index.hasShortSetting || getShortSettingPattern().MatchString(text)
 			if index.topNames[name] {
 				index.repeatedAtTop = name
 			}
 			index.topNames[name] = true
-		case scope.title[0] != '#' && !scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '=':
+		case scope.title[0] != '#' && !scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '=' && (scope.title[0] != '#' || hasOneWordValue(text)):
 			// The line above the first setting of a scope starts a section.
 			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
 				scopes[len(scopes)-2].addName("section", scope.title) {
@@ -172,7 +182,7 @@ func (m *unionMerger) checkSettingNames(isHeading func(string) bool, getName fun
 	if result.repeated != "" && base.repeated+left.repeated+right.repeated == "" {
 		return fmt.Errorf(repetitionFormat, result.repeated)
 	}
-	isLog := base.hasProse || left.hasProse && right.hasProse && // the base is only the header of a log
+	isLog := base.hasProse || left.hasLogEntry && right.hasLogEntry && // the base is only the header of a log
 		!slices.ContainsFunc(m.lines[baseIndex].texts, func(text string) bool { return strings.Contains(text, "=") })
 	if !base.hasShortSetting || isLog || base.repeatedAtTop+left.repeatedAtTop+right.repeatedAtTop != "" {
 		return nil
