@@ -60,6 +60,8 @@ type inventoryUpload struct {
 	sourceSlice
 	// isCommitted is set if an entry of the length record commits the slice.
 	isCommitted bool
+	// push is the ID of the push of that entry.
+	push lengthlog.ID
 	// updates are those that name the slice, and previousHeads the heads that they have replaced.
 	updates       []lengthlog.Update
 	previousHeads []*inventoryCommit
@@ -171,7 +173,8 @@ func (v *commitInventory) addRecord(ctx context.Context, r *replica) error {
 			return nil
 		}
 		for _, slice := range record.Slices {
-			v.getUpload(r, slice).isCommitted = true
+			upload := v.getUpload(r, slice)
+			upload.isCommitted, upload.push = true, record.Push
 		}
 		for index, update := range record.Updates {
 			if update.Slice.Pack.IsZero() {
@@ -300,6 +303,25 @@ func inferParents(lost *inventoryCommit) []*inventoryCommit {
 	return slices.DeleteFunc(sliceutil.RemoveDuplicates(ancestors), func(commit *inventoryCommit) bool {
 		return commit == lost || (lost.maxGeneration > 0 && commit.generation >= lost.maxGeneration)
 	})
+}
+
+// listPossibleAncestors returns the readable commits to which the lost headers of uploads may have led: those of the same
+// pushes, and those that precede them in their packs. They may also belong to another branch, or to an abandoned push.
+func (v *commitInventory) listPossibleAncestors(uploads []*inventoryUpload) (commits []*inventoryCommit) {
+	if len(uploads) == 0 {
+		return nil
+	}
+	endOffsets, isOfPush := map[lengthlog.ID]int64{}, map[lengthlog.ID]bool{}
+	for _, upload := range uploads {
+		endOffsets[upload.slice.Pack] = max(endOffsets[upload.slice.Pack], upload.slice.IndexOffset)
+		isOfPush[upload.push] = !upload.push.IsZero()
+	}
+	for _, key := range v.readSlices {
+		if upload := v.uploads[key]; isOfPush[upload.push] || key.slice.IndexOffset < endOffsets[key.slice.Pack] {
+			commits = append(commits, upload.contained...)
+		}
+	}
+	return slices.DeleteFunc(commits, func(commit *inventoryCommit) bool { return v.step.lossList.IsAccepted(commit.hash) })
 }
 
 // listAncestors returns heads and their ancestors, each after its parents. It ends at the lost commits.
