@@ -59,13 +59,12 @@ Repair:
 
 - In generated histories, `--accept-loss` once split `main` between the servers, once was unfinished after 280 s, and twice exited 8. Three later syncs
   exited 8. `log --key` exits 8 across a gap.
-- After an accepted loss, the reflog lists pushes twice, and a tag with a lost value becomes an empty commit.
-- If an upload loses its header and a tree node, a refill may omit the values below that node.
+- If an upload loses its header and a tree node, a refill may omit the values below that node. In 700 seeds with destroyed headers, no server lacked an object
+  of an intact commit. In one of them, a full clone met a corrupt object that the accepted losses did not list, and its `status` then said `saved: false`.
 - `ReadForcedMoves` replays the whole length record for an undecided head. Concurrent writers of `requested-commits` are untested.
 - An interrupted full repair hashes from the start again. On an append-only server, a corrupt `format` makes `repair` exit 1, and an abandoned pack
   does that to `maintain` of earlier releases.
 - Each failed `maintain` or `repair` on a nearly full server starts a new pack.
-- A killed repair's late write of the scrub cursor can make `remote status` exit 8 after a successful `--accept-loss`.
 - `--accept-loss` in a lazy clone once exited 8 on a second lost head of `main`.
 - A `maintain` that named a retired peer once marked the healthy server as stale, after both were restored.
 - After a discarded head's ancestors return, plain `repair` in its lazy author exits 0 without restoring it. `--accept-loss` does restore it.
