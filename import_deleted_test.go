@@ -220,3 +220,19 @@ func TestExportDeletesUnderAPrefixInAnotherNormalForm(t *testing.T) {
 		t.Errorf("export = %+v, expected one deleted file", result)
 	}
 }
+
+func TestEditAfterAnOverwrittenImportConflicts(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCommitted=", isCommitted), func(t *testing.T) {
+			w := newWorkingDirectory(t)
+			w.writeFile("cal.csv", initialTable+"4,0\n")
+			w.importFiles(ImportOptions{})
+			mustSucceed(w.repository.PutBytes(t.Context(), "cal.csv", []byte("id,gain\n1,11\n2,0\n3,0\n")))
+			if isCommitted {
+				w.commitStaged()
+			}
+			w.writeFile("cal.csv", initialTable+"4,0\n5,0\n")
+			w.importFiles(ImportOptions{}, "cal.csv:conflict")
+		})
+	}
+}

@@ -28,3 +28,23 @@ func TestUnchangedPutReplacesCorruptRecord(t *testing.T) {
 	defer repository.Close()
 	expectValue(t, repository, Staged, "a", content)
 }
+
+func TestLazyImportReplacesCorruptRecord(t *testing.T) {
+	const content = "a value that is imported twice"
+	directory := t.TempDir()
+	repository, _, err := Clone(t.Context(), mustInitRemote(t), directory, CloneOptions{Lazy: true})
+	mustSucceed(err)
+	w := &workingDirectory{t, repository, createDirectory(t, map[string]string{"a": content})}
+	w.importFiles(ImportOptions{})
+	w.commitStaged()
+	mustSucceed(repository.Close())
+	packPath := filepath.Join(getStoreDirectory(directory), "packs", "000000")
+	data := mustReturn(os.ReadFile(packPath))
+	data[bytes.Index(data, []byte(content))] ^= 1
+	mustSucceed(os.WriteFile(packPath, data, 0o666))
+
+	w.repository = mustReturn(Open(directory, Options{}))
+	defer w.repository.Close()
+	w.importFiles(ImportOptions{})
+	w.expectValue("a", content)
+}

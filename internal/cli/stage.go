@@ -43,6 +43,9 @@ func (a *app) resolvePath(path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
+	if resolved, err := filepath.EvalSymlinks(a.directory); err == nil { // Join would remove ".." together with a link's name
+		return filepath.Join(resolved, path)
+	}
 	return filepath.Join(a.directory, path)
 }
 

@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -51,6 +53,10 @@ type watcher struct {
 	isRejected bool
 	// storeChanges is the result of watchStoreChanges.
 	storeChanges <-chan struct{}
+	// path is the directory that the user has named, with its symbolic links.
+	path string
+	// savedCommits has each branch that has been current, with the commit of its last successful sync, or zero.
+	savedCommits map[string]bkv.Hash
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -73,7 +79,14 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	}
 	w := &watcher{interval: flags.interval, logger: a.newLogger(flags.isVerbose)}
 	w.retryDelays = backoff.ExponentialBackOff{InitialInterval: firstRetryDelay, Multiplier: 2, MaxInterval: w.interval}
+	w.savedCommits = map[string]bkv.Hash{}
 	var err error
+	if w.path = a.directory; !filepath.IsAbs(w.path) {
+		if w.path, err = os.Getwd(); err != nil {
+			return err
+		}
+		w.path += string(filepath.Separator) + a.directory // Join would remove ".." together with a link's name
+	}
 	var credentials transport.Options
 	w.repository, err = a.openRepository(func(options *bkv.Options) {
 		credentials = transport.Options{Token: options.Remote.Token, TokenServers: options.Remote.TokenServers}
@@ -104,7 +117,7 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	defer w.startBackgroundTasks(ctx)()
 	for ctx.Err() == nil {
 		// A commit that arrives during the sync differs from this head, and so starts the next one.
-		head, err := w.repository.GetCurrentBranch()
+		head, err := w.getCurrentBranch()
 		if errors.Is(err, bkv.ErrReplaced) { // Sync reports any other error of the store
 			w.logger.Error("stopped", "error", err.Error())
 			return err
@@ -113,6 +126,42 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	}
 	w.logger.Info("stopped")
 	return nil
+}
+
+// getCurrentBranch adds the current branch to savedCommits. It also fails with bkv.ErrReplaced if w.path leads to another clone.
+func (w *watcher) getCurrentBranch() (bkv.Ref, error) {
+	if resolved, err := filepath.EvalSymlinks(w.path); err == nil {
+		if directory, err := bkv.FindRepository(resolved); err == nil && !isSameFile(directory, w.repository.Directory()) {
+			return bkv.Ref{}, fmt.Errorf("%s: %w; start the command again", w.path, bkv.ErrReplaced)
+		}
+	}
+	branch, err := w.repository.GetCurrentBranch()
+	if _, found := w.savedCommits[branch.Name]; err == nil && !found {
+		w.savedCommits[branch.Name] = bkv.Hash{}
+	}
+	return branch, err
+}
+
+// pushEarlierBranches pushes the branches that a switch has left before their last commit was saved. It retries after each sync.
+func (w *watcher) pushEarlierBranches(ctx context.Context, currentName string) {
+	if len(w.savedCommits) < 2 || w.isRejected {
+		return
+	}
+	branches, _ := w.repository.ListBranches() // Sync reports an error of the store
+	for _, branch := range branches {
+		saved, found := w.savedCommits[branch.Name]
+		if !found || branch.Name == currentName || ctx.Err() != nil {
+			continue
+		}
+		if branch.Commit != saved {
+			if _, err := w.repository.Push(ctx, bkv.PushOptions{Remote: w.options.Remote, Branches: []string{branch.Name}}); err != nil {
+				w.logger.Error("sync failed", "branch", branch.Name, "error", err.Error(), "exit_code", getExitCode(err))
+				continue
+			}
+			w.logger.Info("synced", "branch", branch.Name, "commit", branch.Commit)
+		}
+		delete(w.savedCommits, branch.Name)
+	}
 }
 
 // syncOnce runs and logs one sync, and returns the delay until the next.
@@ -137,6 +186,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 		logger.Log(ctx, level, "synced", "commit", result.Merge.Commit)
 		w.failureCount, w.hasSynced = 0, true
 		w.retryDelays.Reset()
+		w.savedCommits[branch] = result.Merge.Commit
 	} else {
 		// An outage ends by itself. Any other failure needs a person, so it is retried less often.
 		level, exitCode := slog.LevelError, getExitCode(err)
@@ -149,6 +199,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	if limit := getOverloadPauseLimit(result, time.Since(startTime)); limit > 0 {
 		_ = reliable.Sleep(ctx, rand.N(limit))
 	}
+	w.pushEarlierBranches(ctx, branch)
 	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
 	return delay - delay/4 + rand.N(delay/2+1)
 }
@@ -165,7 +216,7 @@ func (w *watcher) waitForCommit(ctx context.Context, head bkv.Ref, delay time.Du
 		case <-w.storeChanges:
 		case <-time.After(commitPollInterval):
 		}
-		current, err := w.repository.GetCurrentBranch()
+		current, err := w.getCurrentBranch()
 		if errors.Is(err, bkv.ErrReplaced) || (err == nil && current != head && !w.isRejected) {
 			return
 		}

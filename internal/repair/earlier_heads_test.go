@@ -47,7 +47,7 @@ func TestMergeableEntriesAfterAGap(t *testing.T) {
 		"no receipt":   {lengthlog.Entry{Kind: lengthlog.KindBarrier}, []byte{1, 2}},
 		"receipt":      {remote.NewReceipt(lengthlog.ID{2}, remote.ReceiptSaved), []byte{2}},
 		"cancellation": {newCommit(1, false), []byte{2}},
-		"later push":   {newCommit(3, false), []byte{3}},
+		"later push":   {newCommit(3, false), []byte{3, 1, 2}},
 	} {
 		replay := newLenientReplay(lengthlog.NewTables())
 		for index, entry := range []lengthlog.Entry{newCommit(1, true), newCommit(2, true), test.last} {
@@ -87,6 +87,30 @@ func TestRefusedPushDoesNotReplaceASalvagedHead(t *testing.T) {
 			if !slices.ContainsFunc(replay.listRefTables(), hasSavedHead) {
 				t.Errorf("isMergeable = %t, staleToken = %d: the saved head is not salvaged", isMergeable, staleToken)
 			}
+		}
+	}
+}
+
+// The entries with the tokens 1 and 2 are missing. Entries 3 and 5 were accepted, and entry 4 refused.
+func TestLateRefusedPushDoesNotHideSavedOnes(t *testing.T) {
+	for _, hasReceipts := range []bool{false, true} {
+		replay, offset := newLenientReplay(lengthlog.NewTables()), int64(1)
+		applyEntry := func(entry lengthlog.Entry) {
+			record := lengthlog.Record{Entry: &entry, Start: offset, End: offset + 1}
+			offset, record.After.Position.Offset = record.End, record.End
+			if err := replay.applyRecord(&record); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, tokens := range [][2]byte{{2, 3}, {1, 4}, {3, 5}} {
+			update := lengthlog.Update{Name: "heads/main", Expected: lengthlog.ID{tokens[0]}, Head: object.Hash{tokens[1]}}
+			applyEntry(lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{tokens[1]}, Updates: []lengthlog.Update{update}})
+			if hasReceipts && tokens[1] != 4 {
+				applyEntry(remote.NewReceipt(lengthlog.ID{tokens[1]}, remote.ReceiptSaved))
+			}
+		}
+		if tables := replay.listRefTables(); tables[0]["heads/main"].Head != (object.Hash{5}) {
+			t.Errorf("hasReceipts = %t: salvaged %v, expected head 5", hasReceipts, tables)
 		}
 	}
 }

@@ -22,8 +22,11 @@ type lenientReplay struct {
 	// undecided has, by branch, the mergeable entries that may expect the token of a missing entry.
 	// Each is a saved sync, or an offer whose author permits its merge. Only a receipt tells them apart.
 	undecided map[string][]lengthlog.Ref
-	// receipts has those entries by the nonces of their receipts.
-	receipts map[lengthlog.ID]refToken
+	// displaced has each ref that an update with another expected token has replaced. Either may have been refused.
+	displaced []map[string]lengthlog.Ref
+	// receipts has the entries of refs and undecided by the nonces of their receipts, and confirmed the last refs that have got one.
+	receipts  map[lengthlog.ID][]refToken
+	confirmed map[string]lengthlog.Ref
 	// offset is the end of the last record, and gapEnd that of the last bytes that are no entry.
 	offset, gapEnd int64
 }
@@ -35,35 +38,50 @@ type refToken struct {
 
 func newLenientReplay(packs lengthlog.Tables) *lenientReplay {
 	return &lenientReplay{
-		packs: packs, refs: map[string]lengthlog.Ref{}, undecided: map[string][]lengthlog.Ref{}, receipts: map[lengthlog.ID]refToken{},
+		packs: packs, refs: map[string]lengthlog.Ref{}, undecided: map[string][]lengthlog.Ref{},
+		receipts: map[lengthlog.ID][]refToken{}, confirmed: map[string]lengthlog.Ref{},
 	}
 }
 
-// listRefTables returns the accepted refs, and then a table for each undecided one.
+// listRefTables returns the refs to salvage, the most certain first. Of diverged heads, the first gets the branch.
 func (l *lenientReplay) listRefTables() []map[string]lengthlog.Ref {
-	tables := []map[string]lengthlog.Ref{l.refs}
+	confirmed := maps.Clone(l.confirmed)
+	maps.DeleteFunc(confirmed, func(name string, ref lengthlog.Ref) bool { return ref == l.refs[name] })
+	tables := append([]map[string]lengthlog.Ref{confirmed, l.refs}, l.displaced...)
 	for _, name := range slices.Sorted(maps.Keys(l.undecided)) {
 		for _, ref := range l.undecided[name] {
 			tables = append(tables, map[string]lengthlog.Ref{name: ref})
 		}
 	}
-	return tables
+	return slices.DeleteFunc(tables, func(refs map[string]lengthlog.Ref) bool { return len(refs) == 0 })
 }
 
-// applyReceipt accepts the undecided entry, if any, whose receipt has nonce.
+// applyReceipt confirms the current or undecided entry, if any, whose receipt has nonce.
 func (l *lenientReplay) applyReceipt(nonce lengthlog.ID) {
-	confirmed := l.receipts[nonce]
-	for _, ref := range l.undecided[confirmed.name] {
-		if ref.Token == confirmed.token {
-			l.setRef(confirmed.name, ref)
-			delete(l.undecided, confirmed.name)
+	for _, entry := range l.receipts[nonce] {
+		for _, ref := range l.undecided[entry.name] {
+			if ref.Token == entry.token {
+				l.setRef(entry.name, ref)
+			}
+		}
+		if ref := l.refs[entry.name]; ref.Token == entry.token {
+			l.confirmed[entry.name] = ref
+			l.undecided[entry.name] = slices.DeleteFunc(l.undecided[entry.name], func(other lengthlog.Ref) bool { return other.End <= ref.End })
 		}
 	}
 }
 
-// setRef also refuses the later updates that expect the previous token, which a missing entry may have replaced.
+func (l *lenientReplay) expectReceipt(entry refToken) {
+	for _, nonce := range remote.ListReceiptNonces(entry.token, remote.ReceiptSaved) {
+		l.receipts[nonce] = append(l.receipts[nonce], entry)
+	}
+}
+
 func (l *lenientReplay) setRef(name string, ref lengthlog.Ref) {
-	l.replaced.add(refToken{name, l.refs[name].Token})
+	for _, nonce := range remote.ListReceiptNonces(l.refs[name].Token, remote.ReceiptSaved) {
+		delete(l.receipts, nonce)
+	}
+	l.expectReceipt(refToken{name, ref.Token})
 	l.refs[name] = ref
 }
 
@@ -72,9 +90,7 @@ func (l *lenientReplay) addUndecided(record *lengthlog.Record, update lengthlog.
 	refs := slices.DeleteFunc(l.undecided[update.Name], func(ref lengthlog.Ref) bool { return ref.Head == update.Head })
 	if record.Mergeable && !lengthlog.IsTag(update.Name) && l.gapEnd > l.refs[update.Name].End {
 		refs = append(refs, record.GetRef(update))
-		for _, nonce := range remote.ListReceiptNonces(record.Nonce, remote.ReceiptSaved) {
-			l.receipts[nonce] = refToken{update.Name, record.Nonce}
-		}
+		l.expectReceipt(refToken{update.Name, record.Nonce})
 	}
 	l.undecided[update.Name] = refs
 	l.replaced.add(refToken{update.Name, update.Expected})
@@ -105,8 +121,10 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 	for _, update := range record.Updates {
 		if isAccepted {
 			l.replaced.add(refToken{update.Name, update.Expected})
-			if update.Expected != l.refs[update.Name].Token { // otherwise a missing entry may have refused this update
-				delete(l.undecided, update.Name)
+			if current, found := l.refs[update.Name]; found && update.Expected != current.Token {
+				l.displaced = append(l.displaced, map[string]lengthlog.Ref{update.Name: current})
+			} else if l.gapEnd < current.End {
+				delete(l.undecided, update.Name) // this author has read the ref after the gap
 			}
 			l.setRef(update.Name, record.GetRef(update))
 		}

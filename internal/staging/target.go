@@ -21,6 +21,8 @@ type Target struct {
 	IsLazy bool
 	// Losses, which may be nil, has the objects under Root that no server may have.
 	Losses *loss.Set
+	// HasLocalObject reports whether the store of a lazy clone has a record of an object, even a corrupt one.
+	HasLocalObject func(object.Hash) (bool, error)
 	// StoreDirectory holds Objects, and has room for a temporary copy of a value.
 	StoreDirectory string
 
@@ -63,7 +65,7 @@ func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, cont
 	size int64) (value.Ref, error) {
 	openContent := func() io.Reader { return pipeline.NewContextReader(ctx, io.NewSectionReader(content, 0, size+1)) }
 	if t.movableSizes[size] || (!knownValue.IsZero() && knownValue.Size == size) {
-		hasher := &lossDetector{losses: t.Losses}
+		hasher := &lossDetector{losses: t.Losses, target: t}
 		ref, err := value.Write(hasher, openContent())
 		if err != nil || ((ref == knownValue || t.movableValues[ref]) && !hasher.hasLostObject.Load()) {
 			return ref, err
@@ -72,9 +74,11 @@ func (t Target) StoreUnlessKnown(ctx context.Context, knownValue value.Ref, cont
 	return value.Write(t.Objects, openContent())
 }
 
-// lossDetector is a Hasher that records whether an object is in losses.
+// lossDetector is a Hasher that records whether an object is in losses. It writes the objects that target has locally,
+// which replaces their corrupt records.
 type lossDetector struct {
 	losses        *loss.Set
+	target        Target
 	hasLostObject atomic.Bool
 }
 
@@ -84,7 +88,10 @@ func (d *lossDetector) Write(kind object.Kind, body []byte) (object.Hash, error)
 	if d.losses.IsLost(hash) {
 		d.hasLostObject.Store(true)
 	}
-	return hash, nil
+	if isLocal, err := d.target.HasLocalObject(hash); err != nil || !isLocal {
+		return hash, err
+	}
+	return d.target.Objects.Write(kind, body)
 }
 
 // Hasher is the object.Writer that computes hashes and stores nothing.

@@ -1,0 +1,61 @@
+package repair
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+// Each entry is a push or a sync with the current or an outdated token, or an offer. A quarter of them are missing.
+func TestSalvageKeepsTheLastSavedHead(t *testing.T) {
+	const name = "heads/main"
+	for seed := range uint64(5000) {
+		random, hasReceipts := rand.New(rand.NewPCG(seed, 0)), seed%2 == 0
+		replay, tokens, offset := newLenientReplay(lengthlog.NewTables()), []lengthlog.ID{{}}, int64(0)
+		var saved object.Hash
+		parents := map[byte]byte{} // a head descends from that of the token that its entry expects
+		for number := byte(1); number <= 12; number++ {
+			update := lengthlog.Update{Name: name, Expected: tokens[len(tokens)-1], Head: object.Hash{number}}
+			entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{number}, Mergeable: random.IntN(2) == 0}
+			switch random.IntN(4) {
+			case 0:
+				update.Expected = tokens[random.IntN(len(tokens))]
+			case 1:
+				update.Expected, entry.Mergeable = lengthlog.ID{0, number}, true
+			}
+			entry.Updates, parents[number] = []lengthlog.Update{update}, update.Expected[0]
+			entries, isMissing := []lengthlog.Entry{entry}, random.IntN(4) == 0
+			if update.Expected == tokens[len(tokens)-1] {
+				if tokens = append(tokens, entry.Nonce); hasReceipts || random.IntN(2) == 0 {
+					entries = append(entries, remote.NewReceipt(entry.Nonce, remote.ReceiptSaved))
+				}
+				if !isMissing {
+					saved = update.Head
+				}
+			}
+			for _, entry := range entries {
+				record := lengthlog.Record{Entry: &entry, Start: offset, End: offset + 1}
+				if offset, record.After.Position.Offset = record.End, record.End; isMissing {
+					continue
+				}
+				if err := replay.applyRecord(&record); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		index := slices.IndexFunc(replay.listRefTables(), func(refs map[string]lengthlog.Ref) bool {
+			number := refs[name].Head[0]
+			for number > saved[0] {
+				number = parents[number]
+			}
+			return number == saved[0]
+		})
+		if !saved.IsZero() && (index < 0 || (hasReceipts && index > 0)) {
+			t.Fatalf("seed %d: the saved head %d is in table %d of %v", seed, saved[0], index, replay.listRefTables())
+		}
+	}
+}
