@@ -31,6 +31,8 @@ func newGroupClone(t *testing.T) *workingDirectory {
 		}
 		mustSucceed(os.Chmod(path, mode|0o060))
 	})
+	w.repository = mustReturn(Open(w.repository.directory, Options{}))
+	t.Cleanup(func() { mustSucceed(w.repository.Close()) })
 	return w
 }
 
@@ -71,5 +73,16 @@ func TestJSONLinesExportKeepsALinkOrAPipe(t *testing.T) {
 				t.Errorf("export to %s with Force = %t returned %v, and isReplaced = %t", path, isForced, err, isReplaced)
 			}
 		}
+	}
+}
+
+func TestDirectoriesOutsideAStoreFollowTheUmask(t *testing.T) {
+	w := newWorkingDirectory(t)
+	project := t.TempDir()
+	mustSucceed(errors.Join(os.Chmod(project, fs.ModeSetgid|0o770), os.Mkdir(filepath.Join(project, "control"), 0o777)))
+	w.path = filepath.Join(project, "export")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	if mode, expected := mustReturn(os.Stat(w.path)).Mode(), mustReturn(os.Stat(filepath.Join(project, "control"))).Mode(); mode != expected {
+		t.Errorf("the export has the mode %v, expected %v", mode, expected)
 	}
 }

@@ -15,13 +15,10 @@ A continued append has one for each piece. Over SFTP, also in release 0.3, a lon
 push has one for each window.
 `bkv-fileserver` is affected only if it is restarted without a remount, as it refuses every write after a failed fsync.
 
-**Partial fix.** Each segment is synced through its own handle. A repeated append has no window, so every byte of it is now covered, unless it is continued.
-`TestFailedSyncOfTheFirstSegmentEndsTheAppend` fails without that.
+**Attempt, undone.** An fsync through each segment's own handle covered every repeated append that is not continued. It made large pushes
+about ten times slower ([XR2](bug-XR2-fsyncs-shrink-the-segments.md)). The interrupted piece of a continued append has no handle left in any case.
 
-**Cost.** One fsync for each segment, which takes at least 75 ms to send. An append of up to 2 MiB that has its connection to itself is one segment.
-
-**Why the rest is open.** The interrupted piece of a continued append has no handle left. A first attempt is exposed only to an fsync of an earlier append.
-No reply differs from those of a late fsync that has succeeded, or of one that never ran. A fix has to avoid the file: after an append
+**Why it is open.** No reply differs from those of a late fsync that has succeeded, or of one that never ran. A fix has to avoid the file: after an append
 without a reply, each later one with several handles would need a new pack. A slice has its data and its index in one pack, so both would be sent again, and
 each interruption of a large push would cost a pack and its lock. Truncating the doubtful bytes is worse, as a late truncate removes committed ones.
 Neither was built.

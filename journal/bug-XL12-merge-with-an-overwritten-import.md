@@ -6,8 +6,8 @@
 
 **Cause.** The overwritten version was the base of the rule's merge, so its new line counted as deleted by the key.
 
-**Fix.** Such a file is a conflict, whether the `put` is committed or not.
+**Fix.** Such a file is a conflict, whether the `put` is committed or not, unless merging that import again changes nothing.
 
 **Test.** `TestEditAfterAnOverwrittenImportConflicts` fails without the fix, and the script passes with it.
 
-**Cost.** It also conflicts if the `put` had kept the imported lines.
+**Cost.** One more merge for such a file.

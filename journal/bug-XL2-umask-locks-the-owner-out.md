@@ -6,8 +6,8 @@
 
 **Cause.** New files had the mode that the umask allows.
 
-**Fix.** A file, directory or lock that is created in a setgid, group-writable directory gives the group its owner's access. A kill between the two steps still leaves one that its creator has to `chmod`.
+**Fix.** If `.bkv` is setgid and group-writable, each file, directory or lock that is created in it gives the group its owner's access. A kill between the two steps still leaves one that its creator has to `chmod`.
 
 **Test.** `TestNewFilesOfAGroupCloneAreWritableByTheGroup` fails without the fix, and the script passes with it.
 
-**Cost.** One `stat` for each created file and each lock.
+**Cost.** A few system calls for each created file and each lock of such a clone.

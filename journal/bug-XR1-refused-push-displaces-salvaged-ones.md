@@ -6,7 +6,7 @@
 
 **Cause.** The refused push expected a missing token, so it was taken as accepted. That fix then counted the saved token as replaced.
 
-**Fix.** A head is salvaged too if the next update expects another token. The last head with a receipt comes first, so it keeps the branch.
+**Fix.** A head is salvaged too if the next update expects another token. The last head with a receipt, or whose token an update expects, comes first, so it keeps the branch.
 
 **Test.** `TestLateRefusedPushDoesNotHideSavedOnes` fails without the fix. `TestSalvageKeepsTheLastSavedHead` generates records with gaps, refusals and offers.
 

@@ -109,7 +109,7 @@ func TestLateRefusedPushDoesNotHideSavedOnes(t *testing.T) {
 				applyEntry(remote.NewReceipt(lengthlog.ID{tokens[1]}, remote.ReceiptSaved))
 			}
 		}
-		if tables := replay.listRefTables(); tables[0]["heads/main"].Head != (object.Hash{5}) {
+		if tables := replay.listRefTables(); tables[0]["heads/main"].Head == (object.Hash{4}) || replay.refs["heads/main"].Head != (object.Hash{5}) {
 			t.Errorf("hasReceipts = %t: salvaged %v, expected head 5", hasReceipts, tables)
 		}
 	}

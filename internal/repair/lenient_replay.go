@@ -19,12 +19,10 @@ type lenientReplay struct {
 	seen     recentSet[lengthlog.ID]
 	replaced recentSet[refToken]
 	offered  recentSet[remote.Head]
-	// undecided has, by branch, the mergeable entries that may expect the token of a missing entry.
-	// Each is a saved sync, or an offer whose author permits its merge. Only a receipt tells them apart.
+	// undecided has, by name, the entries after the confirmed one that may have been saved: those that an update with another expected
+	// token has replaced, and mergeable ones that may expect a missing token. If such a one is an offer, its author permits a merge.
 	undecided map[string][]lengthlog.Ref
-	// displaced has each ref that an update with another expected token has replaced. Either may have been refused.
-	displaced []map[string]lengthlog.Ref
-	// receipts has the entries of refs and undecided by the nonces of their receipts, and confirmed the last refs that have got one.
+	// receipts has the entries of refs and undecided by the nonces of their receipts, and confirmed the last refs of confirmEntry.
 	receipts  map[lengthlog.ID][]refToken
 	confirmed map[string]lengthlog.Ref
 	// offset is the end of the last record, and gapEnd that of the last bytes that are no entry.
@@ -47,7 +45,7 @@ func newLenientReplay(packs lengthlog.Tables) *lenientReplay {
 func (l *lenientReplay) listRefTables() []map[string]lengthlog.Ref {
 	confirmed := maps.Clone(l.confirmed)
 	maps.DeleteFunc(confirmed, func(name string, ref lengthlog.Ref) bool { return ref == l.refs[name] })
-	tables := append([]map[string]lengthlog.Ref{confirmed, l.refs}, l.displaced...)
+	tables := []map[string]lengthlog.Ref{confirmed, l.refs}
 	for _, name := range slices.Sorted(maps.Keys(l.undecided)) {
 		for _, ref := range l.undecided[name] {
 			tables = append(tables, map[string]lengthlog.Ref{name: ref})
@@ -56,15 +54,10 @@ func (l *lenientReplay) listRefTables() []map[string]lengthlog.Ref {
 	return slices.DeleteFunc(tables, func(refs map[string]lengthlog.Ref) bool { return len(refs) == 0 })
 }
 
-// applyReceipt confirms the current or undecided entry, if any, whose receipt has nonce.
-func (l *lenientReplay) applyReceipt(nonce lengthlog.ID) {
-	for _, entry := range l.receipts[nonce] {
-		for _, ref := range l.undecided[entry.name] {
-			if ref.Token == entry.token {
-				l.setRef(entry.name, ref)
-			}
-		}
-		if ref := l.refs[entry.name]; ref.Token == entry.token {
+// confirmEntry takes the proof that entry was accepted: its receipt, or an update that expects its token.
+func (l *lenientReplay) confirmEntry(entry refToken) {
+	for _, ref := range append(slices.Clip(l.undecided[entry.name]), l.refs[entry.name]) {
+		if ref.Token == entry.token && ref.End > l.confirmed[entry.name].End {
 			l.confirmed[entry.name] = ref
 			l.undecided[entry.name] = slices.DeleteFunc(l.undecided[entry.name], func(other lengthlog.Ref) bool { return other.End <= ref.End })
 		}
@@ -88,7 +81,7 @@ func (l *lenientReplay) setRef(name string, ref lengthlog.Ref) {
 // addUndecided takes an update of an offered head that expects an unknown token. It replaces or cancels the earlier ones of that head.
 func (l *lenientReplay) addUndecided(record *lengthlog.Record, update lengthlog.Update) {
 	refs := slices.DeleteFunc(l.undecided[update.Name], func(ref lengthlog.Ref) bool { return ref.Head == update.Head })
-	if record.Mergeable && !lengthlog.IsTag(update.Name) && l.gapEnd > l.refs[update.Name].End {
+	if record.Mergeable && !lengthlog.IsTag(update.Name) && l.gapEnd > l.confirmed[update.Name].End {
 		refs = append(refs, record.GetRef(update))
 		l.expectReceipt(refToken{update.Name, record.Nonce})
 	}
@@ -102,10 +95,13 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 	}
 	l.offset = record.After.Position.Offset
 	l.seen.add(record.Nonce)
-	l.applyReceipt(record.Nonce)
+	for _, entry := range l.receipts[record.Nonce] {
+		l.confirmEntry(entry)
+	}
 	isAccepted := l.packs.HasCommitted(record) || (record.Void && record.Epoch > record.After.Position.Epoch)
 	for _, update := range record.Updates {
 		head := remote.Head{Name: update.Name, Commit: update.Head}
+		l.confirmEntry(refToken{update.Name, update.Expected})
 		if record.Mergeable {
 			l.offered.add(head)
 		}
@@ -122,11 +118,12 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 		if isAccepted {
 			l.replaced.add(refToken{update.Name, update.Expected})
 			if current, found := l.refs[update.Name]; found && update.Expected != current.Token {
-				l.displaced = append(l.displaced, map[string]lengthlog.Ref{update.Name: current})
-			} else if l.gapEnd < current.End {
-				delete(l.undecided, update.Name) // this author has read the ref after the gap
+				l.undecided[update.Name] = append(l.undecided[update.Name], current)
 			}
 			l.setRef(update.Name, record.GetRef(update))
+			if (record.Author == lossAuthor || record.Author == replacementAuthor) && update.Expected == l.confirmed[update.Name].Token {
+				l.confirmEntry(refToken{update.Name, record.Nonce}) // the replaced head is no ancestor, and must not get the branch back
+			}
 		}
 	}
 	return nil

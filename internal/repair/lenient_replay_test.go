@@ -59,3 +59,18 @@ func TestSalvageKeepsTheLastSavedHead(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageDoesNotReturnAHeadThatARepairHasReplaced(t *testing.T) {
+	replay := newLenientReplay(lengthlog.NewTables())
+	for index, author := range []string{"lab", replacementAuthor} {
+		number := byte(index + 1)
+		update := lengthlog.Update{Name: "heads/main", Expected: lengthlog.ID{number - 1}, Head: object.Hash{number}}
+		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{number}, Author: author, Updates: []lengthlog.Update{update}}
+		if err := replay.applyRecord(&lengthlog.Record{Entry: &entry, Start: int64(index), End: int64(number)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if tables := replay.listRefTables(); len(tables) != 1 || tables[0]["heads/main"].Head != (object.Hash{2}) {
+		t.Errorf("salvaged %v, expected only head 2", tables)
+	}
+}

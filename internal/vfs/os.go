@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/edsrzf/mmap-go"
@@ -32,40 +31,11 @@ func (osFS) OpenFile(path string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if flag&os.O_CREATE != 0 {
-		inheritGroupAccess(path)
-	}
 	return osFile{file}, nil
 }
 
-func (osFS) Mkdir(path string) error {
-	err := os.Mkdir(path, directoryPermissions)
-	if err == nil {
-		inheritGroupAccess(path)
-	}
-	return err
-}
-
-// inheritGroupAccess gives the group the owner's access to path, if its directory is setgid and group-writable. One user's umask
-// would otherwise deny the other users of a shared clone to write.
-func inheritGroupAccess(path string) {
-	const sharedMode = fs.ModeSetgid | 0o020
-	if info, err := os.Stat(filepath.Dir(path)); err != nil || info.Mode()&sharedMode != sharedMode {
-		return
-	}
-	parent, err := os.OpenRoot(filepath.Dir(path)) // no symbolic link leads out of it
-	if err != nil {
-		return
-	}
-	defer parent.Close()
-	if info, err := parent.Lstat(filepath.Base(path)); err == nil {
-		if mode := info.Mode() | info.Mode()&0o700>>3; mode != info.Mode() {
-			_ = parent.Chmod(info.Name(), mode) // fails if another user has created it
-		}
-	}
-}
-
 func (osFS) Stat(path string) (Info, error)       { return convertInfo(statPath(path)) }
+func (osFS) Mkdir(path string) error              { return os.Mkdir(path, directoryPermissions) }
 func (osFS) SyncDirectory(path string) error      { return syncDirectory(path) }
 func (osFS) Rename(oldPath, newPath string) error { return renameFile(oldPath, newPath) }
 func (osFS) Remove(path string) error             { return os.Remove(path) }
@@ -98,7 +68,6 @@ func acquireLock(path string, wait bool) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	inheritGroupAccess(path)
 	if !lock.Locked() {
 		return nil, ErrLocked
 	}

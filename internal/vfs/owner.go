@@ -9,10 +9,14 @@ import (
 
 // ProtectOwner returns fsys for use in directory. The result refuses each change with fs.ErrPermission if this process is
 // root and another user owns directory, because that user could not write to the files that root creates.
+// If a group shares directory, the result keeps new files writable by that group.
 func ProtectOwner(fsys FS, directory string) FS {
 	if ownerID, isForeign := findForeignOwner(directory); isForeign && fsys == OS {
 		return readOnlyFS{fsys, fmt.Errorf("root does not write to another user's repository, %s; run the command as its owner, "+
 			"as with `sudo -u '#%d' bkv ...`: %w", directory, ownerID, fs.ErrPermission)}
+	}
+	if fsys == OS && isGroupDirectory(directory) {
+		return groupFS{fsys}
 	}
 	return fsys
 }

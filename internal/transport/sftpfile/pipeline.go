@@ -83,11 +83,12 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 		if write.WindowSize > 0 && s.hasPredictableHandles {
 			requests = requests.insertReopens(t.getServerPath(write.Path), write.WindowSize)
 		}
-		// A later handle would miss a writeback error that the late fsync of an earlier attempt has received.
-		requests.addSyncAndClose()
 		var pipelined []transport.Request
 		if next.isLast {
 			pipelined = following
+			requests.addSyncAndClose()
+		} else {
+			requests.addClose(1)
 		}
 		entrySyncIndex, syncsEntry := len(requests), next.isLast && !hasDurableEntry
 		if syncsEntry {

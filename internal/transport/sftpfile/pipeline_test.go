@@ -78,17 +78,3 @@ func TestAssumedEntryIsSyncedOnlyIfTheFileIsEmpty(t *testing.T) {
 		}
 	}
 }
-
-// A handle receives no writeback error that another fsync has received before its open, so each segment needs its own.
-// Writes to /dev/null succeed, and its fsync fails.
-func TestFailedSyncOfTheFirstSegmentEndsTheAppend(t *testing.T) {
-	directory := t.TempDir()
-	MustSucceed(t, os.Symlink(os.DevNull, filepath.Join(directory, "file")))
-	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, directory, nil)
-	MustSucceed(t, client.Append(t.Context(), "other", []byte("data")))
-	pacer := &client.session.pacer
-	_, err := client.RunPipeline(t.Context(), []transport.Request{newBulkAppend(GenerateBytes(1, maxUnsplitSize+1))})
-	if hasStoredSegment := !pacer.lastEnd.IsZero(); err == nil || hasStoredSegment {
-		t.Errorf("append = %v, hasStoredSegment = %t; expected the first segment to fail", err, hasStoredSegment)
-	}
-}
