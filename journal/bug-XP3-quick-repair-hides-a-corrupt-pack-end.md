@@ -10,6 +10,9 @@
 
 **Test.** Four cases of `TestQuickRepairRestoresAShortPackBehindUncommittedBytes` fail without the fix. The script passes.
 
+**Regression.** That pass first ran under the upgrade's deadline of 5 s, so `remote upgrade` could exit 0 without upgrading (seed 900860130 at 5f27e7a). The deadline now
+starts after it. `TestUpgradeFollowsALongScrubOfACorruptPackEnd` fails without that.
+
 **Cost.** Those commands make the reads of `verify --quick`, and after such a loss take as long as a full `repair` of that server.
 
 **Limit.** A full `repair` hashes after its fence. If it is interrupted and not repeated, the report ends, and the routine scrub restores the pack.

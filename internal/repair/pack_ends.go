@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"time"
 
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -11,6 +12,7 @@ func (s *step) scrubAfterCorruptPackEnd(ctx context.Context, r *replica) error {
 	if err := r.server.CheckPackEnds(ctx); !remote.IsLoss(err) {
 		return err
 	}
+	s.budget.deadline = time.Time{} // an upgrade that has restarted has one already
 	for _, indexed := range s.replicas {
 		if err := s.extendIndex(ctx, indexed); err != nil {
 			return err

@@ -18,7 +18,7 @@ const upgradeCopyDuration = 5 * time.Second
 // by a comparison of the heads.
 func Upgrade(ctx context.Context, session *mirror.Session) error {
 	defer beginRepair(session)()
-	s := newStep(session, upgradeMode, nil, upgradeCopyDuration)
+	s := newStep(session, upgradeMode, nil, 0)
 	if err := s.runWithRestarts(ctx); !errors.Is(err, errStepTimeout) {
 		return err
 	}
@@ -47,6 +47,9 @@ func (s *step) needsUpgrade(r *replica) bool {
 }
 
 func (s *step) beginUpgrade(ctx context.Context, r *replica) error {
+	if s.mode == upgradeMode { // Upgrade ignores errStepTimeout, so no earlier phase may have a deadline
+		s.budget.deadline = time.Now().Add(upgradeCopyDuration)
+	}
 	r.isUpgrading = s.needsUpgrade(r)
 	if !r.isUpgrading {
 		return nil
