@@ -54,9 +54,11 @@ func (p *pairPush) recordPeerHeads(m *mirror.Member) {
 }
 
 // excludeIfSplitting makes m unusable, and returns true, if the other server has failed and checkRefGroups returns an error.
-// A server that waitForReplication has excluded does not count, since that has searched its entries.
+// A server that has lost data does not count, as it may never supply the rest of a push. Nor does one that
+// waitForReplication has excluded, which has searched its entries.
 func (p *pairPush) excludeIfSplitting(ctx context.Context, m *mirror.Member) bool {
-	if peer := p.GetPeer(m); peer != nil && peer.GetError() != nil && !errors.Is(peer.GetError(), errMissedPush) {
+	if peer := p.GetPeer(m); peer != nil && peer.GetError() != nil &&
+		!errors.Is(peer.GetError(), failure.ErrCorrupt) && !errors.Is(peer.GetError(), errMissedPush) {
 		m.SetError(p.checkRefGroups(ctx, m))
 	}
 	return m.GetError() != nil

@@ -53,7 +53,7 @@ func statesGroupSize(token lengthlog.ID) bool {
 }
 
 // FindGroupSize is GetGroupSize for token, that of the ref name. A token of an earlier release states no size, so the loaded
-// entries are searched back to peerHead, the last known head on the other server. If they end first, the size is unknown.
+// entries are searched back to peerHead, the last known head on the other server. Older entries count as moves of one ref.
 func (s *Server) FindGroupSize(name string, token lengthlog.ID, peerHead object.Hash) int {
 	known, groupSize := s.State.Refs[name], 0
 	addEarlierMove := func(size int) int {
@@ -72,7 +72,7 @@ func (s *Server) FindGroupSize(name string, token lengthlog.ID, peerHead object.
 		case known.Token == token && known.FoundGroupSize > 0:
 			return addEarlierMove(known.FoundGroupSize)
 		case index < 0:
-			return UnknownGroupSize
+			return addEarlierMove(GetGroupSize(token))
 		case records[index].Nonce != token:
 			continue
 		}
