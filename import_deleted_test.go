@@ -236,3 +236,20 @@ func TestEditAfterAnOverwrittenImportConflicts(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueFileThatTheFirstImportOfASiblingSkipsRestoresItsKey(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	w.commitValue("second/result", "withdrawn")
+	w.commitDeletion("second/result")
+	w.importSiblingDirectory("first")
+	waitForLaterBirthTime(t)
+	second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
+	mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("withdrawn")}, "other": {Data: []byte("1")}}))
+	second.importFiles(ImportOptions{Prefix: "second/", Exclude: []string{"result"}}, "result:excluded")
+	var failure error
+	if result, _ := w.repository.ImportDirectory(t.Context(), second.path, ImportOptions{Prefix: "second/"}); result.AddedCount > 0 {
+		failure = errors.New("the deleted key is staged")
+	}
+	knownissue.ExpectFailure(t, "XN6", "the deleted key is staged", failure)
+}

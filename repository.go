@@ -32,7 +32,7 @@ const DefaultBranch = "main"
 type Hash = object.Hash
 
 // ErrReplaced marks a Repository whose directory was replaced after Open, as by the restore of a backup, or whose
-// disk has lost objects that were not committed yet, as to a failed sync, or is full after over 4 MiB of such objects.
+// disk has lost objects that were not committed yet, as to a failed sync, or is full after over 64 KiB of such objects.
 // Close it, which frees their space, and open it again.
 var ErrReplaced = store.ErrReplaced
 

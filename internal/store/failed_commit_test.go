@@ -178,7 +178,7 @@ func TestOpenStoreDoesNotOverwriteACommitThatBothManifestFilesHaveLost(t *testin
 }
 
 func TestStoreThatHasFilledTheDiskMustBeReopened(t *testing.T) {
-	for _, storedCount := range []int{0, 8} {
+	for _, storedCount := range []int{0, 1, 8} {
 		growthCount := storedCount
 		s, err := Open(limitedDisk{newInitializedDisk(t), &growthCount}, testDirectory)
 		requireNoError(t, err)

@@ -122,7 +122,7 @@ func (s *Store) writeSegments(count int) error {
 	if count == 0 {
 		return nil
 	}
-	const maxRetainedSize = 4 << 20
+	const maxRetainedSize = 64 << 10
 	w := &s.writer
 	w.fileMutex.Lock()
 	defer w.fileMutex.Unlock()
@@ -131,12 +131,12 @@ func (s *Store) writeSegments(count int) error {
 	for range min(count, len(w.queued)) {
 		oldest := w.queued[0]
 		w.mutex.Unlock()
-		err := oldest.pack.checkOwnership()
+		writtenCount, err := 0, oldest.pack.checkOwnership()
 		if err == nil {
-			_, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+			writtenCount, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
 		}
 		w.mutex.Lock()
-		if err != nil && (oldest.pack != w.packs[0] || oldest.offset-oldest.pack.initialLength > maxRetainedSize) {
+		if err != nil && (oldest.pack != w.packs[0] || oldest.offset+int64(writtenCount)-oldest.pack.initialLength > maxRetainedSize) {
 			err = s.recordLoss(err)
 			w.permanentError = err
 		}
