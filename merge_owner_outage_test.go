@@ -150,6 +150,27 @@ func TestExclusionRefusesALostPushBeforeTheRepair(t *testing.T) {
 	}
 }
 
+// The analyst has seen the head of lab/18 on both servers, and the push of lab/17 on neither.
+func TestExclusionRefusesAPushOnAnUnreachableServer(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	SaveNewCommit(t, lab17, "earlier")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	servers.Servers[1].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	servers.Servers[1].IsDown.Store(false)
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, lab18, "run")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/18", Merge: bkv.MergeOptions{DryRun: true}}))
+	servers.Servers[0].IsDown.Store(true)
+	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
+		t.Errorf("the pull returned %v, expected ErrInvalid that names lab/18", err)
+	}
+}
+
 // After the loss, another clone of lab/17 pushes a commit that conflicts.
 func TestAdviceExcludesTheLabThatHasALostPush(t *testing.T) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
