@@ -253,3 +253,17 @@ func TestKnownIssueFileThatTheFirstImportOfASiblingSkipsRestoresItsKey(t *testin
 	}
 	knownissue.ExpectFailure(t, "XN6", "the deleted key is staged", failure)
 }
+
+func TestPutOfAFileInAnotherNormalFormRecordsItsVersion(t *testing.T) {
+	const key, decomposedName = "Z\u00fcrich/m\u00fcller.csv", "Zu\u0308rich/mu\u0308ller.csv"
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{decomposedName: "1.00"})}
+	w.commitValue(key, "1.00")
+	w.importFiles(ImportOptions{})
+	w.writeFile(decomposedName, "9.80")
+	mustSucceed(w.repository.PutFile(t.Context(), key, filepath.Join(w.path, decomposedName), strings.NewReader("9.80")))
+	w.commitStaged()
+	mustReturn(w.repository.Revert(t.Context(), "HEAD", PickOptions{}))
+	if err := w.checkImportOmits(key, "9.80"); err != nil {
+		t.Error(err)
+	}
+}

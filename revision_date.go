@@ -54,10 +54,16 @@ func subtractUnits(now time.Time, count int, unit string) (_ time.Time, isKnown 
 		"hour":   now.Add(-time.Duration(count) * time.Hour),
 		"day":    now.AddDate(0, 0, -count),
 		"week":   now.AddDate(0, 0, -7*count),
-		"month":  now.AddDate(0, -count, 0),
-		"year":   now.AddDate(-count, 0, 0),
+		"month":  subtractMonths(now, count),
+		"year":   subtractMonths(now, 12*count),
 	}[unit]
 	return date, isKnown
+}
+
+// subtractMonths returns the last day of a month that is too short for the day of now.
+func subtractMonths(now time.Time, count int) time.Time {
+	lastDay := time.Date(now.Year(), now.Month()-time.Month(count)+1, 0, 0, 0, 0, 0, time.UTC).Day()
+	return now.AddDate(0, -count, min(lastDay-now.Day(), 0))
 }
 
 // resolveDate returns the head that a branch had on its remote at a date. Commit times cannot tell:
