@@ -122,14 +122,16 @@ func (f *syncFailure) remountDisk() {
 		entryCount := len(newLogState().applyPrefix(r.file.data[:r.initialSize]).extendTo(s.recordBeforeRemount))
 		needsEntryCopy = !s.hasLostData && (isOvertaken || entryCount > 1) && bytes.Contains(r.file.data[end:], r.data)
 	}
-	if int(r.initialSize) < end {
+	if needsEntryCopy {
+		s.zeroedAppend = r
+	} else if int(r.initialSize) < end {
 		clear(r.file.data[r.initialSize:end])
 	}
 	if needsEntryCopy {
 		f.countEvent("recovery: entry copy read")
-		f.checkRepairedServer(s) // the auditor reads no entry copies, so the rest of the run takes the zeros for a loss
+		f.checkRepairedServer(s)
 	}
-	if s.hasLostData || needsEntryCopy || (r.path == lengthsPath && isOvertaken) {
+	if s.hasLostData || (r.path == lengthsPath && isOvertaken && !needsEntryCopy) {
 		s.hasHadBitRot, s.hasHadCorruptRecord = true, r.path == lengthsPath
 		f.restoreServer(s, s.disk.copyFiles())
 		f.runFor(s.downUntil - f.getElapsed())
@@ -138,4 +140,21 @@ func (f *syncFailure) remountDisk() {
 	f.countEvent("recovery: failed fsync without a loss")
 	s.losePower(f.random, time.Millisecond) // the auditor checks the whole record again
 	f.checkSavedHeads()
+	if needsEntryCopy && isOvertaken {
+		f.runFor(s.downUntil - f.getElapsed())
+		for _, c := range f.listClones() {
+			f.runCommand(c, "commit, sync", f.commitKeys(1), syncBranch)
+		}
+		f.runUntilIdle()
+		f.repairManually()
+	}
+}
+
+// clearZeroedRange zeroes the bytes of s.zeroedAppend in data, which was read from source at offset.
+func (s *server) clearZeroedRange(source *file, offset int64, data []byte) {
+	if r := s.zeroedAppend; r != nil && r.file == source {
+		if start, end := max(r.initialSize-offset, 0), min(int64(r.endOffset)-offset, int64(len(data))); start < end {
+			clear(data[start:end])
+		}
+	}
 }

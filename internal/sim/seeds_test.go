@@ -93,6 +93,13 @@ func TestFailedSyncSchedules(t *testing.T) {
 	runSchedules(t, firstFailedSyncSeed, firstFailedSyncSeed+200)
 }
 
+// In these schedules a seal voids the repetition, so only the entry copy commits the slice.
+func TestFailedSyncBeforeASeal(t *testing.T) {
+	for _, seed := range []uint64{firstFailedSyncSeed + 611, firstFailedSyncSeed + 686} {
+		runSchedules(t, seed, seed+1)
+	}
+}
+
 func TestReportSchedules(t *testing.T) { runSchedules(t, firstReportSeed, firstReportSeed+200) }
 
 func TestRestoreReportSchedules(t *testing.T) {
@@ -153,7 +160,9 @@ func runSchedules(t *testing.T, first, end uint64) {
 	} else if first >= firstReportSeed {
 		required, minSeedCount = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}, 200
 	} else if first >= firstFailedSyncSeed {
-		required, minSeedCount = []string{"fault: failed fsync", "fault: failed fsync with a lost reply", "recovery: failed fsync without a loss"}, 200
+		required, minSeedCount = []string{
+			"fault: failed fsync", "fault: failed fsync with a lost reply", "recovery: failed fsync without a loss", "recovery: entry copy read",
+		}, 200
 	}
 	for _, name := range required {
 		if end-first >= minSeedCount && coverage[name] == 0 {

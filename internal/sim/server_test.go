@@ -53,6 +53,9 @@ type server struct {
 	hasHadBitRot, hasHadCorruptRecord bool
 	// recordBeforeRemount, if not nil, is the length record up to the end of an append whose fsync has failed.
 	recordBeforeRemount []byte
+	// zeroedAppend, if not nil, is an append whose bytes clients read as zeros. disk keeps them for the auditor, which
+	// reads no entry copies.
+	zeroedAppend *request
 	// replayed caches the replay of replayedRecord while there is no auditor.
 	replayed       *logState
 	replayedRecord []byte
@@ -125,6 +128,7 @@ func (s *server) applyRequest(r *request) (result reply) {
 	case r.operation == operationRead:
 		rest := f.data[min(r.offset, int64(len(f.data))):]
 		result.data = bytes.Clone(rest[:min(r.length, int64(len(rest)))])
+		s.clearZeroedRange(f, r.offset, result.data)
 	case r.operation == operationTruncate:
 		s.auditor.checkTruncate(r, r.length)
 		s.recordLateTruncate(r)
