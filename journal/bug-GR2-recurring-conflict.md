@@ -23,3 +23,6 @@ conflict. [merging.md](../docs/merging.md#what-a-merge-does) promises that those
 The rule therefore needs a new version, and must read every write of the key. It was not adopted.
 
 **Test.** `TestResolvedConflictOfADailyUpdatedKeyDoesNotRecur` is an expected failure.
+
+**Review.** This page does not claim that no fix exists. In the expected failure a lab keeps its own value, for which the second attempt argues that the conflict
+is right. So that test shows the recurrence, but a fix for the second row would not make it pass. The reviewer did not repeat the measurement.

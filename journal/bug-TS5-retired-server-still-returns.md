@@ -25,7 +25,7 @@ omits `buckets/`, so its restore also begins that interval. A required feature i
 each replacement, and an immutable `format` cannot get one. No other file was found that only their healing needs.
 The expected failure is `TestKnownIssueEarlierReleaseHealsARetiredServerWithoutDerivedFiles`. It models their step as the read of that cursor, and then a repair without markers.
 
-**Verdict.** No fix is possible that lets those releases push. Only their code runs in that interval, so a fix has to be a state of the files. The retired server was
+**Verdict.** No fix was found that lets those releases push. Only their code runs in that interval, so a fix has to be a state of the files. The retired server was
 unreachable, and has none. On the other one, what remains after the deletion is `format`, `lengths` and the packs. For those releases, they describe the same pair in two
 histories: the server was replaced and its old disk answers, or it was healed in place and then restored from a backup. They heal in the second, so they do in the first.
 A feature, an entry or a head that they cannot read does stop them, but stops their pushes or fetches too. That would leave each such lab's commits on no server after
@@ -36,3 +36,6 @@ until a `repair`. A clone lists the markers once in each epoch, and the check ad
 leaves service if a clone reaches it by another URL and has never seen that marker.
 
 **Changed fault test.** `TestMaintenanceSurvivesRandomLosses` edits random entries of `buckets/*/*`, and cannot open the new directory. It now skips directories.
+
+**Review.** Costly, not impossible, and the verdict now says "found". Release 0.4 chooses what a replacement writes, so the two histories need not have equal
+files. That none of those files stops only the healing of 0.2 and 0.3 is the result of a search. Stopping those releases would be safe.

@@ -18,10 +18,13 @@ fix. With the real 0.3, the push to the retired server exited 0 before and exits
 **Limit.** A clone that names the retired server can still heal it before the restored server has the admission again.
 The expected failure is `TestKnownIssueRestoreToBeforeAReplacementReturnsTheRetiredServer`.
 
-**No fix is possible** for that case. In two histories, A is backed up, B is cut off, and A is later restored. In the first, C has replaced B meanwhile. In the second,
+**No fix is possible** if the retired server was unreachable until that restore, and the clone was idle. In two histories, A is backed up, B is cut off, and A is later restored. In the first, C has replaced B meanwhile. In the second,
 there is no C. The replacement cannot write to B, and the restore removes what it wrote to A. So a clone that was idle meanwhile reads the same bytes from A, from B
 and from its own state, and has no address of C. The first history needs exit 5. The second needs exit 0, since the pair must recover without an operator.
 Only wiping B, as the manual says, makes them differ.
 
 **Attempt, undone.** A step that found a server retired stored the admission and the healing block in that directory. It then stayed out of service after the other
 server's restore, also beside the real 0.3, provided that 0.4 had reached it before. That caused [WR1](bug-WR1-test-copy-retires-a-server.md).
+
+**Review.** The argument holds under those two conditions, which its first version did not state: the manual promises that a pair heals itself. If a client
+has reached the retired server before the restore, the histories can differ, as the attempt shows. That part is unfixed, and not impossible.

@@ -14,5 +14,8 @@ A table without a header, or with a title such as `gain, dB`, may also be one co
 
 **Cost.** Two columns of integers without a key need `delimiter` in those cases, to merge two edits of one row.
 
-**Open, and no rule can fix it.** Below `gain,dB`, the sides change `2,5` to `4,5` and to `2,75`. With two columns, the right result is `4,75`. With one,
+**Open, as no rule is right in both cases.** Below `gain,dB`, the sides change `2,5` to `4,5` and to `2,75`. With two columns, the right result is `4,75`. With one,
 the same bytes must conflict. Only the rule's `delimiter` can tell. `TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells` is the expected failure.
+
+**Review.** The bytes are equal, and the manual promises a merge of edits to different cells. But a conflict is safe in both histories, and tables without
+a header already get one. So this is a choice for keyless tables of two integer columns, which would otherwise need `delimiter`.

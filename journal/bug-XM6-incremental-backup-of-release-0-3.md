@@ -7,6 +7,9 @@
 **Cause.** Those commands skip the lock file whose last write dates a copy.
 
 **Why it is open.** `cp -ru` rewrites exactly the files that the clone has changed, so the backup can have the files, and the order of times, of an original that has stopped there.
-Only distrust of every record of 0.3 would refuse it, and then each lab with a growing log would need `--force` after the upgrade. A clone of 0.4 records its store's ID, and is not affected.
+Before a pull, only distrust of every record of 0.3 would refuse it, and then each lab with a growing log would need `--force` after the upgrade. A clone of 0.4 records its store's ID, and is not affected.
 
 **Test.** `TestKnownIssueIncrementalBackupOfRelease03KeepsItsVersions` is the expected failure.
+
+**Review.** Costly, not impossible: that distrust is safe in both histories, and costs one `--force`. After a pull, as in the test, the history also shows that the
+file's value was reverted. A search like that of KB18 could find it, and was not tried.
