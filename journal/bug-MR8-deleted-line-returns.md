@@ -12,6 +12,8 @@
 
 **Cost.** Two sides that delete one item from the middle of a list conflict if one of them also adds a similar item.
 
-**Open, and no rule can fix it.** The base is `S1 ok`, `S2 ok`, `S3 ok`. Both sides drop the first line, and one appends `S1 bad`. That is the rotation of
+**Open. No rule can fix this case.** The base is `S1 ok`, `S2 ok`, `S3 ok`. Both sides drop the first line, and one appends `S1 bad`. That is the rotation of
 a log, and must merge. If that side moved and edited the line, the same bytes must conflict. An edit of more than half of a moved line is likewise
 a new line. `TestKnownIssueDeletedLineReturnsAsARotation` is the expected failure.
+
+**Review.** The argument holds. The three texts are equal in both histories, and the manual promises a merge of the rotation. The threshold of half a line is a choice.

@@ -25,8 +25,11 @@ replaced, so does one that another branch contains. After any loss, and during a
 **What stays open.** The author proves nothing if the labs share one (`TestKnownIssueExclusionMergesALostPushOfASharedAuthor`), or commit and push under
 different ones. Offline, the check is skipped with a warning.
 
-No rule can fix the shared author. In one history, lab 17 commits, its push is lost, and lab 18 has pulled it. In another, lab 18 makes that commit itself.
+No rule is right for both histories of a shared author. In one history, lab 17 commits, its push is lost, and lab 18 has pulled it. In another, lab 18 makes that commit itself.
 The commits and every remaining record are equal, since they name only the author. The first exclusion must be refused, and the second must merge.
 
 **What failed.** Refusing every commit with an unknown owner blocked all exclusions of such labs after an ordinary replacement
 ([WG2](bug-WG2-exclusion-refused-after-a-replacement.md)), and missed a push after the repair ([WG5](bug-WG5-lost-push-arrives-after-the-repair.md)).
+
+**Review.** The records are equal, so no check can tell those histories apart. Refusing is safe in both, at the cost of WG2, so this is a choice. The argument
+does not cover the offline case, or the remainder of XN8.

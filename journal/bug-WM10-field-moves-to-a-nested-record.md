@@ -18,6 +18,9 @@ Appends to generated logs of up to four lines, of five mixed kinds, conflict in 
 **What failed.** A check that followed each inserted line to its parent by index, and took any repeating kind of line for a start, needed no
 pattern. It trusted the diff, so it missed edits between equal headings, and it made up to 29% of appends to such logs conflict.
 
-**Open, and no rule can fix it.** The base is `Loaded sample 1`, `Measured gain 4`. One side appends `Loaded sample 2`, `Measured gain 5`, and the other
+**Open. No rule can fix this case.** The base is `Loaded sample 1`, `Measured gain 4`. One side appends `Loaded sample 2`, `Measured gain 5`, and the other
 `Measured offset 7`. As a log of single lines, that must merge. If each `Loaded` starts a record, the same bytes must conflict. Padded rows of
 numbers between lines of prose have the same two readings. `TestKnownIssueFieldThatResemblesItsStartMoves` is the expected failure.
+
+**Review.** The argument holds for that example, since the manual promises that a log keeps both appends. It does not show that every record which the check
+misses is ambiguous: [XN1](bug-XN1-titles-turn-off-the-check-of-sections.md) was found later, and had a fix.

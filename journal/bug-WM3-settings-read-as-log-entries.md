@@ -15,5 +15,8 @@ The text is then read a second time, with any text before `=` as a name, such as
 
 **Cost.** A second pass. Any repeated name in a section still turns the check off, as documented.
 
-**Open, and no rule can fix it.** The base is `A: first run`, and the sides append `B: Ann Lee` and `B: Bo Chen`. In a logbook whose lines start with their
+**Open. No rule can fix this case.** The base is `A: first run`, and the sides append `B: Ann Lee` and `B: Bo Chen`. In a logbook whose lines start with their
 authors, both must stay. As settings, the same bytes must conflict. `TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice` is the expected failure.
+
+**Review.** The argument holds for that example, since the manual promises that a log keeps both appends. It does not cover every text that the check skips, such as
+a section with a repeated name, or a name of seven digits ([XN3](bug-XN3-subtables-and-dates-conflict.md)). Those are unfixed, and not shown to be impossible.

@@ -10,5 +10,8 @@
 
 **Cost.** A lab that imports a new directory each day pays for that search each day, and an offline lazy clone waits for its retry timeout.
 
-**Not fixed.** If the search fails, those files are staged with a warning. The clone has the same bytes whether the key was deleted or never existed, and a refusal would stop such a lab
+**Not fixed.** If the search fails, those files are staged with a warning. Offline, the clone cannot tell whether the key was deleted or never existed, and a refusal would stop such a lab
 each day. `TestKnownIssueOfflineImportOfASiblingDirectoryRestoresADeletedKey` is the expected failure.
+
+**Review.** A choice, not an impossibility. A conflict is safe in both histories, and an unrelated new directory gets one. The warning is no fix. The page first
+said that the two clones have the same bytes, but their hashes differ.

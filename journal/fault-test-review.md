@@ -188,3 +188,41 @@ which needs format 2. That reader also accepted the new anchor of the mutation "
 
 Two more tests failed once each on a loaded machine. A second reader accepted both corrections. `TestWriteBackUsesAPackOfItsOwn` counted one slice twice, because two entries named it, and now counts
 distinct slices. `ReplaceDisk` failed because `reserve` appeared during its copy, presumably by an unfinished write, and now starts again.
+
+## From 86d6ed6 to efef728
+
+Another model, which wrote none of these changes, read the diff of every existing test, fixture and checker. "Caught" means that the test fails on that
+mutant of the product. The other verdicts are by reading.
+
+| test | change | verdict |
+|---|---|---|
+| sim `checkRecovery` (f9ddca5) | Maintenance by release 0.1 may meet a fence. | Right. Only that release's refusal of a fenced server is excused, once, as for its sync. The command must then succeed. Schedules that passed run the same statements. |
+| sim `remountDisk` | A new clone must verify through the entry copies. The zeros then count as a loss, also for an append of several entries. | Stricter for the first part, but weaker for the second: 6 of 1,000 schedules gained a repair and the exemptions of a loss. It was also still wrong, and is replaced; see below. |
+| sim allowances for tags, bit rot, groups and probes | [Narrowed](allowances.md). | Stricter. The new `lostTags` excuses only a name for which the fetch has exited 3, and that error has its own check. |
+| History checker | Checks both halves of a push, also during a loss; exit 8 only for a server in use. | Stricter. Each new exemption lies within an old one, or within a new check. |
+| `ListDistinctSlices` | Replaces two copies of that logic, and `ListSlices` in one test. | Right. The assertions are the same. |
+| The tests of WR3 and WC3 | Expected failures became tests. | Stricter. They keep their faults and add cases. WR3 now uses a bounded step of maintenance, which makes the same admission. |
+| The tests of WM3, WM9, WM10 and MR8 | Expected failures now require a conflict. | Right. Their merged values were the bugs. Each keeps its edits, and has a control that must merge. Each bug has a new expected failure. |
+| The test of WM6 | Requires a conflict, where any result without converted line endings would have passed. | Stricter. No passing test of a merge changed from a value to a conflict. |
+| `TestMergeableEntriesAfterAGap` | A later push no longer hides two offers (XR1). | Right. It still expects one exact list, with that push first. |
+| The tests of PR4 and of TA7's segments | Their fixes were undone. | PR4 is an expected failure with the same fault. The other test is deleted with its fix, and TA7 keeps its expected failure. |
+| The test of XC2 | Split in two, with checkpoints. | Stricter. It keeps its four cases, and checks the message. |
+| `losePulledPush`, the tests of `filetree` | A split fixture; new signatures. | Right. |
+
+On the unchanged tests of 8882184, seeds 1000000000611 and 1000000000686 failed with a leftover. In both, a seal voided the repetition of the failed append, so only its
+entry copy committed the slice. The product kept the slice, and the check, which replayed the zeros, expected a rollback. Now clients read the zeros while the auditor
+keeps the original bytes, so every check stays on, and the clones must sync before any repair. The first 2,500 seeds pass, of which 239 need entry copies. Caught, by 17 of CI's
+200 seeds: no copy is stored. This reviewer wrote that replacement.
+
+### Claims
+
+Each page has the reasons under "Review".
+
+| claim | verdict |
+|---|---|
+| MR8 | Holds. |
+| WM3, WM10 | Hold for their examples, not for every text that the checks miss. |
+| UI1 | Holds if no client has reached the retired server before the restore. |
+| TS5, XM6 | Costly, not impossible. |
+| WM9, XL1, TN5 | Choices. A refusal is safe in both histories. |
+| GR2, TA7, PR4, PR6, XC2, XN6, GP12 | No such claim. For the last two and PR6, no fix was tried. |
