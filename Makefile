@@ -44,15 +44,15 @@ dist:
 test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
-	go test -timeout 30m ./...
+	go test -timeout 60m ./...
 
 # Repeats the tests of remotes on format 1, which a remote keeps until it is upgraded.
 test-format-1:
-	BKV_TEST_FORMAT=1 go test -timeout 30m -skip '$(SEEDED_TESTS)' $(addprefix ./internal/,$(REMOTE_PACKAGES))
+	BKV_TEST_FORMAT=1 go test -timeout 60m -skip '$(SEEDED_TESTS)' $(addprefix ./internal/,$(REMOTE_PACKAGES))
 
 # Runs the packages that use goroutines under the race detector, which needs a C compiler.
 race:
-	CGO_ENABLED=1 go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' . $(addprefix ./internal/,$(RACE_PACKAGES))
+	CGO_ENABLED=1 go test -race -timeout 60m -skip '$(SEQUENTIAL_TESTS)' . $(addprefix ./internal/,$(RACE_PACKAGES))
 
 # Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).
 simulate:

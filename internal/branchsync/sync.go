@@ -215,6 +215,10 @@ func (s *syncRun) pushHead(ctx context.Context, head remote.Head, mode push.Mode
 	if pushed.Status == push.Partial {
 		s.partialErr = err
 	}
+	if pushed.Status == push.Refused && ctx.Err() != nil {
+		s.result.Status = push.Unknown // another sync may still merge an offer
+		return false, context.Cause(ctx)
+	}
 	return pushed.WasRefused && ctx.Err() == nil, err
 }
 
