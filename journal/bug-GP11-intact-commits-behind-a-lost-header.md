@@ -1,4 +1,4 @@
-# GP11: `--accept-loss` drops intact commits behind a lost header
+# GP11: `--accept-loss` drops intact commits behind a lost header (one case open)
 
 **Found by** the fixer of repairs, with a temporary variant of the simulation that also destroys slice headers: in 2 of 700 seeds.
 
@@ -15,3 +15,5 @@ the head, or the ancestors of a gap.
 
 **Limit.** The servers' files do not relate an upload of another push in another pack to the lost commit. Nor is a commit kept whose parent is not.
 Their bytes stay on the server, and a clone that has the lost commit restores them.
+One of 3,500 further seeds had that case, and `TestKnownIssueIntactParentInAnotherPackGetsNoRecoveredBranch` is expected to fail. Keeping every
+unreferenced commit would give a branch to each refused push of every lab.

@@ -61,6 +61,9 @@ Repair:
   exited 8. `log --key` exits 8 across a gap.
 - If an upload loses its header and a tree node, a refill may omit the values below that node. In 700 seeds with destroyed headers, no server lacked an object
   of an intact commit. In one of them, a full clone met a corrupt object that the accepted losses did not list, and its `status` then said `saved: false`.
+  Four of 3,500 more ended with exit 8, for causes that are not established: `--accept-loss` itself, for the operator's earlier head behind a gap; a later replacement
+  of a server; and `remote status` or `verify` after a lab had pushed a discarded head back. That variant, which is not in the repository, makes
+  `checkAcceptedLoss` zero the header of each slice with a destroyed record, and of some others.
 - `ReadForcedMoves` replays the whole length record for an undecided head. Concurrent writers of `requested-commits` are untested.
 - An interrupted full repair hashes from the start again. On an append-only server, a corrupt `format` makes `repair` exit 1, and an abandoned pack
   does that to `maintain` of earlier releases.

@@ -1,18 +1,21 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-// Only the merge and the header of its slice lead to the upload of the refused push.
-func TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader(t *testing.T) {
-	ctx, servers := t.Context(), StartOnHTTP(t, 1)
+// loseMergeWithItsHeader accepts the loss of a merge and of its slice header, which alone lead to the upload of a refused push.
+// It returns an error unless a recovered branch keeps that push.
+func loseMergeWithItsHeader(t *testing.T, servers *Remote) error {
+	ctx := t.Context()
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
 	lab := servers.CloneFrom()
@@ -34,7 +37,41 @@ func TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader(t *test
 	acceptLoss(servers)
 	ExpectRevision(t, servers.CloneLazily(), "main", previous)
 	if heads := listRecoveredHeads(servers); !slices.Equal(heads, []bkv.Hash{parent}) {
-		t.Errorf("the recovered branches have the heads %v, expected %s", heads, parent)
+		return fmt.Errorf("the recovered branches have the heads %v, expected %s", heads, parent)
+	}
+	return nil
+}
+
+func TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader(t *testing.T) {
+	if err := loseMergeWithItsHeader(t, StartOnHTTP(t, 1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueIntactParentInAnotherPackGetsNoRecoveredBranch(t *testing.T) {
+	servers := StartOnHTTP(t, 1)
+	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) { environment.Sizes.Pack = 1 })
+	err := loseMergeWithItsHeader(t, servers)
+	knownissue.ExpectFailure(t, "GP11", "the recovered branches have the heads []", err)
+}
+
+func TestFetchPushesBackAHeadWhoseRecoveredBranchWasDiscardedToo(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	commit := pushVersions(t, lab, "lost")["lost"]
+	tables, _ := servers.ReplayRecord(0)
+	servers.AppendUpdate(0, remote.GetRecoveredName(remote.Head{Name: "heads/main", Commit: commit}), commit, tables.Refs["heads/main"].Slice)
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	corruptVersion(servers, "lost", 0)
+	acceptLoss(servers)
+
+	lab = reopenClone(servers, lab)
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	if heads := listRecoveredHeads(servers); !slices.Contains(heads, commit) {
+		t.Errorf("the recovered branches have the heads %v, expected %s among them", heads, commit)
+	}
+	if status := MustReturn(lab.GetRemoteStatus(ctx, ""))[0]; status.Health != bkv.ServerHealthy {
+		t.Errorf("status = %+v, expected a healthy server", status)
 	}
 }
 
