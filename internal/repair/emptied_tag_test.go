@@ -52,3 +52,16 @@ func TestRepairReturnsAnEmptiedTagToItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchFromAnotherRepositoryLeavesAnEmptiedTag(t *testing.T) {
+	ctx, servers, otherServers := t.Context(), StartWithSmallPacks(t, 1), StartOnHTTP(t, 1)
+	emptyTag(t, servers, false)
+	reader, writer := servers.CloneFrom(), otherServers.CloneFrom()
+	emptied := MustReturn(reader.Resolve(ctx, "release"))
+	MustReturn(writer.CreateTag(ctx, "release", commitVersions(t, writer, "foreign").String()))
+	MustReturn(writer.Push(ctx, bkv.PushOptions{Tags: true}))
+
+	MustSucceed(reader.AddRemote(ctx, "other", otherServers.URLs...))
+	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{Remote: "other"}))
+	ExpectRevision(t, reader, "release", emptied)
+}

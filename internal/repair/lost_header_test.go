@@ -10,7 +10,19 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
+
+// corruptHeadAndHeader corrupts the head of the ref name, and the header of its slice, on the first server.
+func corruptHeadAndHeader(servers *Remote, name string) {
+	tables, _ := servers.ReplayRecord(0)
+	ref := tables.Refs[name]
+	corruptObject(servers, ref.Head, 0)
+	servers.EditFiles(0, remote.GetIndexPath(ref.Slice.Pack), func(data []byte) []byte {
+		clear(data[ref.Slice.IndexOffset:ref.Slice.GetTableOffset()])
+		return data
+	})
+}
 
 // loseMergeWithItsHeader accepts the loss of a merge and of its slice header, which alone lead to the upload of a refused push.
 // It returns an error unless a recovered branch keeps that push.
@@ -26,13 +38,7 @@ func loseMergeWithItsHeader(t *testing.T, servers *Remote) error {
 	ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
 	MustReturn(lab.Pull(ctx, bkv.PullOptions{}))
 	ExpectPush(t, lab, bkv.PushSaved, nil)
-	tables, _ := servers.ReplayRecord(0)
-	merge := tables.Refs["heads/main"]
-	corruptObject(servers, merge.Head, 0)
-	servers.EditFiles(0, remote.GetIndexPath(merge.Slice.Pack), func(data []byte) []byte {
-		clear(data[merge.Slice.IndexOffset:merge.Slice.GetTableOffset()])
-		return data
-	})
+	corruptHeadAndHeader(servers, "heads/main")
 
 	acceptLoss(servers)
 	ExpectRevision(t, servers.CloneLazily(), "main", previous)
@@ -93,5 +99,28 @@ func TestReflogListsEachMoveOnceAfterAnAcceptedLoss(t *testing.T) {
 				t.Errorf("reflog = %+v, expected the accepted loss after two pushes", entries)
 			}
 		})
+	}
+}
+
+func TestAcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit(t *testing.T) {
+	servers := StartOnHTTP(t, 2)
+	writer := servers.CloneFrom()
+	first := pushVersions(t, writer, "first")["first"]
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "second")
+	MustReturn(writer.Pull(t.Context(), bkv.PullOptions{}))
+	pushVersions(t, writer, "third")
+	CommitKey(t, lab, "note", getVersion("refused"))
+	ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
+	MustSucceed(SwitchTo(t.Context(), lab, "side", first.String()))
+	CommitKey(t, lab, "partial", "text")
+	rejecting := servers.WithAppendHook(1, func(string, []byte) error { return transport.ErrRejected })
+	ExpectPush(t, reopenClone(rejecting, lab), bkv.PushPartial, bkv.ErrPartial)
+	corruptVersion(servers, "refused", 0, 1)
+	corruptHeadAndHeader(servers, "heads/side")
+
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{AcceptLoss: true}, nil)
+	if heads := listRecoveredHeads(servers); len(heads) > 0 {
+		t.Errorf("the recovered branches have the heads %v, expected none", heads)
 	}
 }

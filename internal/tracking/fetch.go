@@ -30,7 +30,7 @@ func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.R
 	}
 	var tagErr error
 	if err == nil {
-		tagErr, err = s.storeTags(fetched, patterns)
+		tagErr, err = s.storeTags(ctx, fetched, patterns)
 	}
 	if err != nil {
 		return nil, errors.Join(corruptionErr, err, recovery.lossErr)

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
@@ -40,7 +42,7 @@ type tagChanges struct {
 
 // storeTags updates the local tags from a fetch of patterns. It moves only emptied ones. reusedErr matches
 // failure.ErrRefused if the fetch therefore lacks a tag that has replaced a provisional one.
-func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
+func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
@@ -50,7 +52,13 @@ func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reus
 	for _, ref := range fetched.Refs {
 		if strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
 			isListed[ref.Name] = true
-			changes.applyFetched(ref)
+			if hasReturned, err := changes.hasReturned(ctx, ref); err != nil {
+				return nil, err
+			} else if hasReturned {
+				changes.setTag(ref.Name, ref.Head, false)
+			} else {
+				changes.applyFetched(ref)
+			}
 		}
 	}
 	isSelected := patterns.NewMatcher()
@@ -70,6 +78,17 @@ func (s *Session) storeTags(fetched fetch.Result, patterns fetch.Patterns) (reus
 	return changes.reusedErr, s.Store.UpdateRefs(changes.updates, changes.options...)
 }
 
+// hasReturned reports whether the local tag is an emptied one, and this remote has returned it to a commit that it had discarded.
+func (c *tagChanges) hasReturned(ctx context.Context, tag fetch.Ref) (bool, error) {
+	local, usable := remote.Head{Name: tag.Name}, c.Servers.ListUsable()
+	local.Commit, _ = c.state.GetRef(tag.Name)
+	if !local.IsEmptiedTag() || local.Commit == tag.Head || !tag.SplitHead.IsZero() || len(usable) == 0 {
+		return false, nil
+	}
+	entries, _, err := usable[0].ReadLosses(ctx, 0)
+	return loss.NewSet(entries...).IsDiscarded(tag.Name, tag.Head), err
+}
+
 func (c *tagChanges) applyFetched(tag fetch.Ref) {
 	previous, found := c.state.GetRef(tag.Name)
 	isSaved := fetch.IsSavedTag(c.Servers, remote.Head{Name: tag.Name, Commit: tag.Head})
@@ -78,8 +97,6 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
 	}
 	switch {
-	case previous != tag.Head && tag.SplitHead.IsZero() && remote.Head{Name: tag.Name, Commit: previous}.IsEmptiedTag():
-		c.setTag(tag.Name, tag.Head, !isSaved)
 	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero():
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
