@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
@@ -73,4 +75,21 @@ func TestSalvageDoesNotReturnAHeadThatARepairHasReplaced(t *testing.T) {
 	if tables := replay.listRefTables(); len(tables) != 1 || tables[0]["heads/main"].Head != (object.Hash{2}) {
 		t.Errorf("salvaged %v, expected only head 2", tables)
 	}
+}
+
+// A push of an earlier release that needs no upload has the same fields as the cancellation.
+func TestKnownIssueCancellationWithoutItsOfferIsSalvaged(t *testing.T) {
+	cancelled, saved, replay := object.Hash{1}, object.Hash{2}, newLenientReplay(lengthlog.NewTables())
+	for index, head := range []object.Hash{cancelled, saved} {
+		update := lengthlog.Update{Name: "heads/main", Expected: lengthlog.ID{100, head[0]}, Head: head}
+		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{head[0]}, Updates: []lengthlog.Update{update}}
+		if err := replay.applyRecord(&lengthlog.Record{Entry: &entry, Start: int64(index + 1), End: int64(index + 2)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var failure error
+	if slices.ContainsFunc(replay.listRefTables(), func(refs map[string]lengthlog.Ref) bool { return refs["heads/main"].Head == cancelled }) {
+		failure = errors.New("the cancelled head is salvaged")
+	}
+	knownissue.ExpectFailure(t, "XS3", "the cancelled head is salvaged", failure)
 }

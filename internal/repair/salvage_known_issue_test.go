@@ -1,0 +1,41 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lengthlog"
+	. "github.com/cuvela/bkv/internal/remotetest"
+)
+
+func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "base")
+	rival := servers.CloneFrom()
+	MustSucceed(SwitchTo(ctx, rival, "rival"))
+	SaveNewCommit(t, rival, "refused")
+	tables, before := servers.ReplayRecord(0)
+	SaveNewCommit(t, lab, "first")
+	_, after := servers.ReplayRecord(0)
+	refused := tables.Refs["heads/rival"]
+	update := lengthlog.Update{Name: "heads/main", Expected: tables.Refs["heads/main"].Token, Head: refused.Head, Slice: refused.Slice}
+	entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: after.Position.Epoch, Updates: []lengthlog.Update{update}}
+	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+	SaveNewCommit(t, lab, "second")
+	servers.EditFiles(0, "lengths", func(data []byte) []byte {
+		clear(data[before.Position.Offset:after.Position.Offset])
+		return data
+	})
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	reader := servers.CloneFrom()
+	ExpectValue(t, reader, MustReturn(lab.Resolve(ctx, "main")).String(), "first", string(MustReturn(lab.Get(ctx, "main", "first"))))
+	_, err := reader.Get(ctx, "main", "second")
+	if errors.Is(err, bkv.ErrKeyNotFound) {
+		err = fmt.Errorf("main lacks a saved push: %w", err)
+	}
+	knownissue.ExpectFailure(t, "XS5", "main lacks a saved push", err)
+}
