@@ -267,3 +267,13 @@ func TestPutOfAFileInAnotherNormalFormRecordsItsVersion(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLogGrowsAfterAPutHasKeptEveryImportedLine(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "run 1\nrun 2\n"})}
+	w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"union\"\n")
+	w.importFiles(ImportOptions{})
+	w.commitValue("run.log", "checked\nrun 1\nrun 2\n")
+	w.writeFile("run.log", "run 1\nrun 2\nrun 3\n")
+	w.importFiles(ImportOptions{})
+	w.expectValue("run.log", "checked\nrun 1\nrun 2\nrun 3\n")
+}

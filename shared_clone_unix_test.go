@@ -31,8 +31,6 @@ func newGroupClone(t *testing.T) *workingDirectory {
 		}
 		mustSucceed(os.Chmod(path, mode|0o060))
 	})
-	w.repository = mustReturn(Open(w.repository.directory, Options{}))
-	t.Cleanup(func() { mustSucceed(w.repository.Close()) })
 	return w
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** That fix applied to every path.
 
-**Fix.** It applies only inside a store that is shared when it is opened.
+**Fix.** It applies only inside a shared store.
 
 **Test.** `TestDirectoriesOutsideAStoreFollowTheUmask` fails without the fix, and the script passes with it.
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -57,6 +58,8 @@ type watcher struct {
 	path string
 	// savedCommits has each branch that has been current, with the commit of its last successful sync, or zero.
 	savedCommits map[string]bkv.Hash
+	// partialHeads are the earlier branches whose push was partial. They are not retried while the syncs are partial too.
+	partialHeads []bkv.Ref
 }
 
 func (a *app) newLogger(isVerbose bool) *slog.Logger {
@@ -150,12 +153,16 @@ func (w *watcher) pushEarlierBranches(ctx context.Context, currentName string) {
 	branches, _ := w.repository.ListBranches() // Sync reports an error of the store
 	for _, branch := range branches {
 		saved, found := w.savedCommits[branch.Name]
-		if !found || branch.Name == currentName || ctx.Err() != nil {
+		if !found || branch.Name == currentName || ctx.Err() != nil || slices.Contains(w.partialHeads, branch) {
 			continue
 		}
 		if branch.Commit != saved {
 			if _, err := w.repository.Push(ctx, bkv.PushOptions{Remote: w.options.Remote, Branches: []string{branch.Name}}); err != nil {
-				w.logger.Error("sync failed", "branch", branch.Name, "error", err.Error(), "exit_code", getExitCode(err))
+				level := slog.LevelError
+				if errors.Is(err, bkv.ErrPartial) {
+					level, w.partialHeads = slog.LevelWarn, append(w.partialHeads, branch)
+				}
+				w.logger.Log(ctx, level, "sync failed", "branch", branch.Name, "error", err.Error(), "exit_code", getExitCode(err))
 				continue
 			}
 			w.logger.Info("synced", "branch", branch.Name, "commit", branch.Commit)
@@ -199,7 +206,12 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	if limit := getOverloadPauseLimit(result, time.Since(startTime)); limit > 0 {
 		_ = reliable.Sleep(ctx, rand.N(limit))
 	}
-	w.pushEarlierBranches(ctx, branch)
+	if !errors.Is(err, bkv.ErrPartial) {
+		w.partialHeads = nil
+	}
+	if getExitCode(err) != exitUnreachable {
+		w.pushEarlierBranches(ctx, branch)
+	}
 	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
 	return delay - delay/4 + rand.N(delay/2+1)
 }

@@ -5,10 +5,12 @@ package cli
 import (
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remotetest"
 )
 
 func TestWatcherPushesABranchThatWasLeft(t *testing.T) {
@@ -32,5 +34,21 @@ func TestWatcherPushesABranchThatWasLeft(t *testing.T) {
 		}
 		w.syncOnce(t.Context(), head.Name)
 		shell.runScript(script)
+	}
+}
+
+func TestWatcherPushesALeftBranchOnceDuringAnOutage(t *testing.T) {
+	servers := remotetest.StartLocal(t, 2)
+	lab, log := servers.CloneFrom(), &strings.Builder{}
+	remotetest.SaveNewCommit(t, lab, "base")
+	remotetest.CommitKey(t, lab, "left", "value")
+	remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "other"))
+	w := &watcher{repository: lab, interval: time.Hour, logger: slog.New(slog.NewTextHandler(log, nil)), savedCommits: map[string]bkv.Hash{"main": {}, "other": {}}}
+	for _, isDown := range []bool{true, true, false} {
+		servers.Servers[1].IsDown.Store(isDown)
+		w.syncOnce(t.Context(), "other")
+	}
+	if strings.Count(log.String(), `failed" branch=main`) != 1 || !strings.Contains(log.String(), "synced branch=main") {
+		t.Errorf("the log is\n%s\nexpected one failed and one successful push of main", log)
 	}
 }

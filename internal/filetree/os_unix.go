@@ -23,9 +23,10 @@ func copyOwner(file *os.File, info fs.FileInfo) (hasSameGroup bool) {
 	return file.Chown(int(status.Uid), int(status.Gid)) == nil || file.Chown(-1, int(status.Gid)) == nil
 }
 
-// shareWithGroup lets the group of the directory that info describes read file, if it can read that directory.
+// shareWithGroup lets the group of the directory that info describes read file, if it can read that directory. With an
+// inherited access control list, that mode would admit the list's users too.
 func shareWithGroup(file *os.File, info fs.FileInfo) {
-	if info.Mode()&0o050 == 0o050 && file.Chown(-1, int(info.Sys().(*syscall.Stat_t).Gid)) == nil {
+	if info.Mode()&0o050 == 0o050 && !HasAccessControlList(file.Name()) && file.Chown(-1, int(info.Sys().(*syscall.Stat_t).Gid)) == nil {
 		_ = file.Chmod(ownerOnlyMode | 0o040) // fails on a file system without permissions
 	}
 }

@@ -98,7 +98,7 @@ func (r *fileReader) checkFile() (fs.FileInfo, error) {
 		reason := fmt.Sprintf("it has %d bytes, and the maximum size is %d", info.Size(), options.MaxSize)
 		return nil, &skipError{SkipTooLarge, reason}
 	}
-	if err := ProtectStore(r.source.target.StoreDirectory, info); err != nil {
+	if err := ProtectStore(r.source.target.StoreDirectory, r.file.Name(), info); err != nil {
 		return nil, &skipError{SkipUnreadable, err.Error()}
 	}
 	return info, nil

@@ -25,14 +25,15 @@ func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) 
 	update := lengthlog.Update{Name: "heads/main", Expected: tables.Refs["heads/main"].Token, Head: refused.Head, Slice: refused.Slice}
 	entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: after.Position.Epoch, Updates: []lengthlog.Update{update}}
 	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
-	SaveNewCommit(t, lab, "second")
+	CommitKey(t, lab, "second", "value")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
 	servers.EditFiles(0, "lengths", func(data []byte) []byte {
 		clear(data[before.Position.Offset:after.Position.Offset])
 		return data
 	})
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	reader := servers.CloneFrom()
-	ExpectValue(t, reader, MustReturn(lab.Resolve(ctx, "main")).String(), "first", string(MustReturn(lab.Get(ctx, "main", "first"))))
+	ExpectValue(t, reader, MustReturn(lab.Resolve(ctx, "main")).String(), "second", "value")
 	_, err := reader.Get(ctx, "main", "second")
 	if errors.Is(err, bkv.ErrKeyNotFound) {
 		err = fmt.Errorf("main lacks a saved push: %w", err)

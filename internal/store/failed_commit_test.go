@@ -195,3 +195,22 @@ func TestStoreThatHasFilledTheDiskMustBeReopened(t *testing.T) {
 		_ = s.Close() // it may repeat that error
 	}
 }
+
+// halfWrittenFile stores half of each write, and returns no count, as os.File does.
+type halfWrittenFile struct{ vfs.File }
+
+func (f halfWrittenFile) WriteAt(data []byte, offset int64) (int, error) {
+	_, err := f.File.WriteAt(data[:len(data)/2], offset)
+	return 0, cmp.Or[error](err, syscall.ENOSPC)
+}
+
+func TestPartialWriteThatFillsTheDiskCounts(t *testing.T) {
+	s, err := Open(newInitializedDisk(t), testDirectory)
+	requireNoError(t, err)
+	_, _, err = s.appendToPack(make([]byte, 1<<20), nil)
+	requireNoError(t, err)
+	file := s.writer.packs[0].file
+	file.File = halfWrittenFile{file.File}
+	requireErrorIs(t, s.writeSegments(1), ErrReplaced)
+	_ = s.Close() // it may repeat that error
+}

@@ -131,12 +131,16 @@ func (s *Store) writeSegments(count int) error {
 	for range min(count, len(w.queued)) {
 		oldest := w.queued[0]
 		w.mutex.Unlock()
-		writtenCount, err := 0, oldest.pack.checkOwnership()
+		err := oldest.pack.checkOwnership()
 		if err == nil {
-			writtenCount, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+			_, err = oldest.pack.file.WriteAt(oldest.data, oldest.offset)
+		}
+		var info vfs.Info
+		if err != nil {
+			info, _ = oldest.pack.file.Stat() // the count of a failed write omits its last bytes
 		}
 		w.mutex.Lock()
-		if err != nil && (oldest.pack != w.packs[0] || oldest.offset+int64(writtenCount)-oldest.pack.initialLength > maxRetainedSize) {
+		if err != nil && (oldest.pack != w.packs[0] || info.Size-oldest.pack.initialLength > maxRetainedSize) {
 			err = s.recordLoss(err)
 			w.permanentError = err
 		}

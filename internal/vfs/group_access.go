@@ -14,33 +14,39 @@ func isGroupDirectory(directory string) bool {
 	return err == nil && info.Mode()&sharedMode == sharedMode
 }
 
-// groupFS gives the group the owner's access to each entry that it creates. One user's umask would otherwise deny
-// the other users of a shared clone to write.
-type groupFS struct{ FS }
+// groupFS gives the group the owner's access to each entry that it creates while directory is shared. One user's umask would
+// otherwise deny the other users of a shared clone to write.
+type groupFS struct {
+	FS
+	directory string
+}
 
 func (g groupFS) OpenFile(path string, flag int) (File, error) {
 	if flag&os.O_CREATE != 0 {
-		defer addGroupAccess(path)
+		defer g.addGroupAccess(path)
 	}
 	return g.FS.OpenFile(path, flag)
 }
 
 func (g groupFS) Mkdir(path string) error {
-	defer addGroupAccess(path)
+	defer g.addGroupAccess(path)
 	return g.FS.Mkdir(path)
 }
 
 func (g groupFS) Lock(ctx context.Context, path string) (func(), error) {
-	defer addGroupAccess(path)
+	defer g.addGroupAccess(path)
 	return g.FS.Lock(ctx, path)
 }
 
 func (g groupFS) TryLock(path string) (func(), error) {
-	defer addGroupAccess(path)
+	defer g.addGroupAccess(path)
 	return g.FS.TryLock(path)
 }
 
-func addGroupAccess(path string) {
+func (g groupFS) addGroupAccess(path string) {
+	if !isGroupDirectory(g.directory) {
+		return
+	}
 	parent, err := os.OpenRoot(filepath.Dir(path)) // no symbolic link leads out of it
 	if err != nil {
 		return

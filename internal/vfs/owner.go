@@ -15,8 +15,8 @@ func ProtectOwner(fsys FS, directory string) FS {
 		return readOnlyFS{fsys, fmt.Errorf("root does not write to another user's repository, %s; run the command as its owner, "+
 			"as with `sudo -u '#%d' bkv ...`: %w", directory, ownerID, fs.ErrPermission)}
 	}
-	if fsys == OS && isGroupDirectory(directory) {
-		return groupFS{fsys}
+	if fsys == OS {
+		return groupFS{fsys, directory}
 	}
 	return fsys
 }

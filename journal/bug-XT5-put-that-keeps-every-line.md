@@ -1,0 +1,13 @@
+# XT5: a `put` that keeps every imported line stops the imports of a log
+
+**Found by** the second tester of the fixes of clients.
+
+**How it showed.** Each later import exited 9. It was a regression of the fix of XL12.
+
+**Cause.** Merging the import again conflicts if the `put` has inserted a line beside it.
+
+**Fix.** A key that has every line of that version, in order, contains it too.
+
+**Test.** `TestLogGrowsAfterAPutHasKeptEveryImportedLine` fails without the fix.
+
+**Limit.** If a later commit has also changed one of those lines before the next import, the file still conflicts once.
