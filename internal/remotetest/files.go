@@ -80,7 +80,15 @@ func (r *Remote) RestoreFiles(index int, backup, pattern string) {
 // EditFile replaces the content of the file at path by the result of edit.
 func EditFile(path string, edit func([]byte) []byte) {
 	MustSucceed(os.Chmod(path, 0o644))
-	MustSucceed(os.WriteFile(path, edit(MustReturn(os.ReadFile(path))), 0o644))
+	original := MustReturn(os.ReadFile(path))
+	edited := edit(original)
+	// os.WriteFile would show an empty file to background maintenance, which is a loss.
+	file := MustReturn(os.OpenFile(path, os.O_WRONLY, 0))
+	MustReturn(file.Write(edited))
+	if len(edited) < len(original) {
+		MustSucceed(file.Truncate(int64(len(edited))))
+	}
+	MustSucceed(file.Close())
 }
 
 // EditFiles calls EditFile for each result of GlobFiles.
