@@ -241,3 +241,45 @@ func TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells(t *testing.T) {
 	failure := expectCleanMerge(t, newTableRule(), header+"2,5\n", header+"4,5\n", header+"2,75\n", header+"4,75\n")
 	knownissue.ExpectFailure(t, "WM9", "without a conflict", failure)
 }
+
+func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
+	const record = "\nJan %[1]d 2026\nRun %[1]d\nserial = S%[1]d\nc0 = 0.%[1]d\nc1 = 1.%[1]d\n"
+	for name, test := range map[string]struct{ base, left, right, reason string }{
+		"two title lines": {
+			fmt.Sprintf(record, 1) + fmt.Sprintf(record, 2), fmt.Sprintf(record, 3), fmt.Sprintf(record, 4), "where neither side has it",
+		},
+		"array that starts with NaN": {"run 1\n[1.02 0.98]\n", "run 2\n[ nan 0.98]\n", "run 3\n[1.01 0.97]\n", "[ nan 0.98]"},
+		"entry with an equals sign": {
+			"Operator: Ann\n", "10:00:01 run 1 T=21.5\nResult: pass\n", "11:00:01 run 2 T=22.5\nResult: fail\n", `both sides added "Result"`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, test.base, test.base+test.left, test.base+test.right)
+			if expected := test.base + test.left + test.right; err == nil && merged != expected {
+				t.Fatalf("merged to %q; expected %q", merged, expected)
+			}
+			knownissue.ExpectFailure(t, "XT2", test.reason, err)
+		})
+	}
+}
+
+func TestKnownIssueFieldMovesIntoANewRecordWithUnrecognizedTitles(t *testing.T) {
+	for name, test := range map[string]struct {
+		format      string
+		recordCount int
+	}{
+		"underlined titles": {"Sample %[1]d\n=====\nmass: 2.%[1]d\nc0: 0.%[1]d\nc1: 1.%[1]d\n", 2},
+		"closing lines":     {"Run %[1]d started\noperator: A\ngain: 1.%[1]d\nRun %[1]d finished\n", 3},
+		"subheadings":       {"## Run %[1]d\n### Setup\nT: 2%[1]d\n### Result\ngain: 1.%[1]d\n", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const field = "status: invalid\n"
+			base, record := "", fmt.Sprintf(test.format, test.recordCount+1)
+			for index := range test.recordCount {
+				base += fmt.Sprintf(test.format, index+1)
+			}
+			failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+record, base+field, base+record+field)
+			knownissue.ExpectFailure(t, "XT8", "without a conflict", failure)
+		})
+	}
+}
