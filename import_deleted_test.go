@@ -277,3 +277,17 @@ func TestLogGrowsAfterAPutHasKeptEveryImportedLine(t *testing.T) {
 	w.importFiles(ImportOptions{})
 	w.expectValue("run.log", "checked\nrun 1\nrun 2\nrun 3\n")
 }
+
+func TestKnownIssueCorrectionAfterAnEditedImportConflicts(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.writeFile("cal.csv", initialTable+"4,0\n")
+	w.importFiles(ImportOptions{})
+	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,0\n")
+	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,44\n")
+	w.writeFile("cal.csv", initialTable+"4,0\n5,0\n")
+	var failure error
+	if result, _ := w.repository.ImportDirectory(t.Context(), w.path, ImportOptions{}); len(result.Skipped) > 0 {
+		failure = errors.New(result.Skipped[0].Reason)
+	}
+	knownissue.ExpectFailure(t, "XT5", "was overwritten before a commit", failure)
+}

@@ -1,4 +1,4 @@
-# XS5: a refused push gets the branch if its rival's entry is lost (open)
+# XS5: a refused push gets the branch if its rival's entry is lost
 
 **Found by** the second tester of the fixes of remotes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Without that entry the ordinary replay accepts the refused one, and `planDivergedHead` leaves a branch to its current head.
 
-**Why it is open.** No fix has been tried. `repair` could replace a head whose entry precedes a diverged one with a receipt, and keep it under `recovered/`. That is a forced move, which clones must follow.
+**Fix.** A diverged head whose entry precedes one that is known to have been accepted is replaced, and kept under `recovered/`.
 
-**Test.** `TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost` is the expected failure.
+**Test.** `TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost` fails without the fix, and the script passes with it.
+
+**Limit.** Without a later accepted entry, the record has the same valid bytes as one in which that push won. A clone's saved head then gets a `recovered/` branch.

@@ -10,4 +10,4 @@
 
 **Test.** `TestLogGrowsAfterAPutHasKeptEveryImportedLine` fails without the fix.
 
-**Limit.** If a later commit has also changed one of those lines before the next import, the file still conflicts once.
+**Open.** If a later commit has also changed one of those lines before the next import, the file still conflicts. `TestKnownIssueCorrectionAfterAnEditedImportConflicts` is the expected failure.

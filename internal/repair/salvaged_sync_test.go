@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -27,4 +28,29 @@ func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
 	for _, key := range keys {
 		ExpectValue(t, reader, "main", key, "value")
 	}
+}
+
+func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "base")
+	rival := servers.CloneFrom()
+	MustSucceed(SwitchTo(ctx, rival, "rival"))
+	SaveNewCommit(t, rival, "refused")
+	tables, before := servers.ReplayRecord(0)
+	SaveNewCommit(t, lab, "first")
+	_, after := servers.ReplayRecord(0)
+	refused := tables.Refs["heads/rival"]
+	update := lengthlog.Update{Name: "heads/main", Expected: tables.Refs["heads/main"].Token, Head: refused.Head, Slice: refused.Slice}
+	entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: after.Position.Epoch, Updates: []lengthlog.Update{update}}
+	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+	CommitKey(t, lab, "second", "value")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	servers.EditFiles(0, "lengths", func(data []byte) []byte {
+		clear(data[before.Position.Offset:after.Position.Offset])
+		return data
+	})
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	reader := servers.CloneFrom()
+	ExpectValue(t, reader, "main", "second", "value")
 }
