@@ -19,4 +19,4 @@ The text is then read a second time, with any text before `=` as a name, such as
 authors, both must stay. As settings, the same bytes must conflict. `TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice` is the expected failure.
 
 **Review.** The argument holds for that example, since the manual promises that a log keeps both appends. It does not cover every text that the check skips, such as
-a section with a repeated name, or a name of seven digits ([XN3](bug-XN3-subtables-and-dates-conflict.md)). Those are unfixed, and not shown to be impossible.
+a section with a repeated name. Those are unfixed, and not shown to be impossible.

@@ -10,4 +10,4 @@
 
 **Test.** `TestUnionRefusesTwoValuesOfASettingWithAnyName` fails without the fix.
 
-**Cost.** A name that starts with a digit has at most six characters, so that a date is none.
+**Cost.** In a log of only `DATE: word` with no repeated date, two entries for one new date conflict ([XN3](bug-XN3-subtables-and-dates-conflict.md)).

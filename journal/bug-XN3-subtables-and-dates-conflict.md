@@ -6,8 +6,9 @@
 
 **Cause.** Since XM1, equal subtables were told apart by their first values, and not by their `[[sensor]]`. The fixes of XM4 and WM3 took dates and sentences for settings.
 
-**Fix.** `[a.b]` is nested in `[[a]]`, and `### b` in `## a`. A date is no name, and below `## name` a value is one word.
+**Fix.** `[a.b]` is nested in `[[a]]`, and `### b` in `## a`.
 
-**Test.** `TestUnionMergesEditsOfOneRepeatedSection` and `TestUnionMergesAppendsThatResembleFieldsOrHeadings` fail without the fix.
+**Test.** `TestUnionMergesEditsOfOneRepeatedSection` fails without the fix.
 
-**Cost.** Two values of a setting whose name is a number of seven or more digits both stay ([WM3](bug-WM3-settings-read-as-log-entries.md)).
+**Open** for dates and sentences. Exemptions for long names that start with a digit, and for values of several words, kept two values of real settings
+([XT1](bug-XT1-exemptions-keep-two-values.md)), and were undone. `TestKnownIssueLogEntriesThatResembleOneSettingConflict` is the expected failure.

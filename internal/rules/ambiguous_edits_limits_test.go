@@ -176,7 +176,11 @@ func TestUnionRefusesTwoValuesOfASettingWithAnyName(t *testing.T) {
 		{"[a]\n## comment\nx=1\n", "y%s=%d\n"}, {"## comment\nx: 1\n", "y%s: %d\n"}, {"## Day 1\nx = 1\n## Day 2\nx = 2\n", "y%s = %d\n"},
 		{"[a]\nx=1\n", "range%s (V) = %d\n"}, {"x = 1\n", "upper limit of the input range%s = %d\n"}, {"[a]\nx=1\n", "\"a%s\" = %d\n"},
 		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"[ 1]\nx = 1\n[ 2]\nx = 2\n", "y%s = %d\n"}, {"gain: 1\n", "y%s: %[2]d\nrange%[2]d (V): 0 to 5\n"},
-		{"gains:\n  1: 0.5\n", "  3%s: %d\n"},
+		{"gains:\n  1: 0.5\n", "  3%s: %d\n"}, {"gains:\n  1002345: 0.5\n", "  1002347%s: %d\n"},
+		{"[gains]\n0-5V = 1\n", "4-20mA%s = %d\n"}, {"[gains]\n20°C = 1\n", "25%s°C = %d\n"},
+		{"## Sensor A\nx = 1\n## Sensor B\nx = 2\n", "y%s = %d mV\n"}, {"import numpy\n## Calibration\nx = 1\n", "y%s = [%d, 2]\n"},
+		{"[[s]]\nid = 1\n[s.cal]\nx = 1\n[[s]]\nid = 2\n[s.cal]\nx = 1\n", "y%s = %d\n"},
+		{"[[s]]\nid = 1\n[s.cal]\nx = 1\n[[s]]\nid = 2\n[s.cal]\nx = 2\n", "y%s = %d\n"},
 	} {
 		addSetting := func(suffix string, value int) string { return test[0] + fmt.Sprintf(test[1], suffix, value) }
 		ambiguousEdit{test[0], addSetting("", 1), addSetting("", 2), addSetting("0", 2)}.expectConflict(t, &Rule{Strategy: Union})
@@ -192,8 +196,6 @@ func TestUnionMergesAppendsThatResembleFieldsOrHeadings(t *testing.T) {
 		{"run 1\n[0.1 0.2]\nrun 2\n[0.2 0.2]\n", "run 3\n[ 3.e-05 -4.e-01]\n", "run 4\n[0.5 nan]\n"},
 		{"Operator: Ann\nInstrument: X1\n", "10:00 start\nNote: a b\n", "11:00 stop\nNote: c d\n"},
 		{"time value\n   1   1.5\n", "   2   2.5\nPAUSE\n1000   0.5\n", "   3   3.5\n"},
-		{"2026-01-02: ok\n", "2026-01-03: cleaned\n", "2026-01-03: filled\n"},
-		{"## Notes\nmixed it\n", "pH = 6.9 at noon\n", "pH = 7.1 at night\n"},
 		{"Log\n INFO a\n", " INFO b\nERROR c\n", " WARN d\n"},
 	} {
 		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, test[0], test[0]+test[1], test[0]+test[2])
@@ -254,11 +256,7 @@ func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, test.base, test.base+test.left, test.base+test.right)
-			if expected := test.base + test.left + test.right; err == nil && merged != expected {
-				t.Fatalf("merged to %q; expected %q", merged, expected)
-			}
-			knownissue.ExpectFailure(t, "XT2", test.reason, err)
+			knownissue.ExpectFailure(t, "XT2", test.reason, findConflictOfAppends(t, test.base, test.left, test.right))
 		})
 	}
 }
@@ -282,4 +280,25 @@ func TestKnownIssueFieldMovesIntoANewRecordWithUnrecognizedTitles(t *testing.T) 
 			knownissue.ExpectFailure(t, "XT8", "without a conflict", failure)
 		})
 	}
+}
+
+func TestKnownIssueLogEntriesThatResembleOneSettingConflict(t *testing.T) {
+	for name, test := range map[string][3]string{
+		"date":     {"2026-01-02: ok\n", "2026-01-03: cleaned\n", "2026-01-03: filled\n"},
+		"sentence": {"## Notes\nmixed it\n", "pH = 6.9 at noon\n", "pH = 7.1 at night\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "XN3", "would be there twice", findConflictOfAppends(t, test[0], test[1], test[2]))
+		})
+	}
+}
+
+// findConflictOfAppends returns the conflict of appending left and right to base. A clean merge must keep both in that order.
+func findConflictOfAppends(t *testing.T, base, left, right string) error {
+	t.Helper()
+	merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, base+left, base+right)
+	if expected := base + left + right; err == nil && merged != expected {
+		t.Fatalf("merged to %q; expected %q", merged, expected)
+	}
+	return err
 }

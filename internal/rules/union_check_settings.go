@@ -12,9 +12,8 @@ import (
 var (
 	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
 	getSettingPattern = compileOnFirstUse(`^\s*([\pL_][\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:/?$|:/?[^/])`)
-	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A name that starts with a
-	// digit is one word, and too short for a date.
-	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[\w.]{0,5})\s*(=|:\s+\S+\s*(\s#.*)?$)`)
+	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A digit starts only a single word.
+	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[^\s,;:=]*)\s*(=|:\s+\S+\s*(\s#.*)?$)`)
 	getTimePattern       = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
 	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
 	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)
@@ -47,10 +46,6 @@ func getAnySettingName(text string) string {
 // isLogMessage reports whether name, the setting name of text, is a log level, and is followed by no number or boolean.
 func isLogMessage(name, text string) bool {
 	return getLogLevelPattern().MatchString(name) && !getScalarPattern().MatchString(text)
-}
-
-func hasOneWordValue(text string) bool {
-	return len(strings.Fields(text[1+strings.IndexAny(text, ":="):])) == 1
 }
 
 // isMappingStart reports whether the lines that are nested in text are settings, and no details of a log entry.
@@ -102,6 +97,9 @@ func indexSettings(texts []string, isHeading func(string) bool, getName func(str
 			if isBracketed && text[0] == '[' && text[1] != '[' && headings.addName("section", name) {
 				index.repeated = name + "]"
 			}
+			if strings.HasPrefix(text, "[[") { // each element of an array has its own subtables
+				maps.DeleteFunc(headings.isSeen, func(key [2]string, _ bool) bool { return isSubheading(key[1], text) })
+			}
 			scopes = []settingScope{{title: text, indentation: -1}}
 			continue
 		}
@@ -129,7 +127,7 @@ func indexSettings(texts []string, isHeading func(string) bool, getName func(str
 				index.repeatedAtTop = name
 			}
 			index.topNames[name] = true
-		case scope.title[0] != '#' && !scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '=' && (scope.title[0] != '#' || hasOneWordValue(text)):
+		case scope.title[0] != '#' && !scope.isLogEntry || text[strings.IndexAny(text, ":=")] == '=':
 			// The line above the first setting of a scope starts a section.
 			if len(scopes) > 1 && strings.HasSuffix(scope.title, ":") && !scope.addName("has setting", "") &&
 				scopes[len(scopes)-2].addName("section", scope.title) {
