@@ -7,17 +7,18 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
-1. **Lost data or wrong answers with a fix left to try:** TA7, KB14, TN5, MR8, WM3, WM6, WM9, WM10 and KB18.
-2. **Waits and refusals:** the other rows. No fix has been built for GR1, GR2, TO1 or the rest of UO7.
-3. **The [leads](#leads).**
+1. **Lost data or wrong answers with a fix left to try:** XT8, XN6, XS3, PR4, PR6, the rests of XC2 and GP11, TA7 and KB14.
+2. **Those whose files argue that no fix is possible,** with a reviewer's verdict: UI1, TS5, TN5, MR8, WM3, WM9, WM10, KB18, XL1 and XM6.
+3. **Waits and refusals:** the other rows. No fix has been built for GR1, TO1, XT2 or the rest of UO7, and that of GR2 only in a model.
+4. **The [leads](#leads).**
 
 Not done:
 
-- The latest testers still found new bugs: 21 in the product, and 28 in the newest fixes, of which 16 were regressions. The fixes of UP5 and UI1 were undone for that.
-- No tester has tried the fixes of those 28 (WG, WM, WP, WR and WS), of WC2, GP5, GP6 or SM12.
-- No allowance of the simulation or of the history checker has been removed.
-- The storm of syncs has not been repeated since pushes append receipts. `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
-- The million schedules are not complete, and 200,000 have not followed the last change of the protocol. The whole suite has not been repeated on 2 cores.
+- The latest testers still found new bugs: 22 in the product, and 39 in recent fixes, of which over half were regressions. The fixes of TA7 and PR4, and parts
+  of those of XC2 and XN3, were undone for that.
+- No tester has tried the fixes of XO3, XO4, XO5, PR5 or XT1.
+- `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
+- 200,000 schedules have not followed the last change of the protocol.
 
 ## Done
 
@@ -27,20 +28,23 @@ Every bug that was known in 0.3 is fixed with a test that failed before, or is a
 Recorded loads with kills, pauses, partitions and disk faults showed no lost save: 96,299 commands with 9,775 faults, and at 5c5f486 16,382 with 619,
 also with emulated power loss. The last checker omits the promises of the groups S, V, U, G and E, and most of I and R.
 Nor did 50,694 commands over HTTP at d8cada5, or 11,532 over OpenSSH with 533 faults at de45bce, beside two runs with emulated power loss.
-The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at a6c8294.
+At 86d6ed6, 38,450 more, mostly over OpenSSH and with mixed releases, wrong clocks and failed fsyncs, lost no save on a pair. A single server showed XC3.
+The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at d4328ac. `make test` passes on 2 cores at 86d6ed6, in 33 minutes on a loaded machine.
+[allowances.md](allowances.md) says which allowances of the checkers are gone.
 
 ## The simulation
 
 The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
 From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by SM8 before its fix, and one by UO7. [SM11](bug-SM11-seeds-with-wrong-expectations.md) has the diagnoses.
+From there to 900950000, 49 failed, all through a regression of `remote upgrade` that 9d88685 has fixed.
 
 ## The testers' finds
 
 | tester of | finds |
 |---|---|
-| the core, with a checker of recorded requests, four in turn | TC1 to TC6 (TC3 is TL2, and TC4 is TL5), UC1 to UC6, VC1, WC1 to WC4 |
-| the clients, four in turn | TL1 to TL15, UL1 to UL9, VL1 to VL7, WL1 to WL14 |
-| the operator's tools, four in turn | TO1 to TO9, UO1 to UO7, VO1, WO1 to WO3 |
+| the core, with a checker of recorded requests, five in turn | TC1 to TC6 (TC3 is TL2, and TC4 is TL5), UC1 to UC6, VC1, WC1 to WC4, XC1 to XC5 |
+| the clients, five in turn | TL1 to TL15, UL1 to UL9, VL1 to VL7, WL1 to WL14, XL1 to XL15 |
+| the operator's tools, five in turn | TO1 to TO9, UO1 to UO7, VO1, WO1 to WO3, XO1 to XO5 |
 | the merge fixes | TM1 to TM9, TN1 to TN7, TV1 to TV8, TX1 to TX5, UM1 to UM4, WG2, WG5, WM1 to WM11 |
 | the fixes of files | TF1 to TF11, TG1 to TG11, TW1 to TW7, UW1, UW2, WG1, WG3, WG4 |
 | the fixes of pushes and reports | TP1 to TP14, TQ1 to TQ6, UP1 to UP6, WP1 to WP5 |
@@ -48,6 +52,8 @@ From 900550000 to 900780000, eight failed: six with the violation of SM12, all b
 | server identity | UI1, WR1 to WR4 |
 | the fixes of hangs | TH1 to TH5 |
 | continued appends | TA1 to TA5 |
+| later fixes of remotes, three in turn | XP1 to XP7, XR1 to XR5, XS1 to XS5 |
+| later fixes of merges and clients, three in turn | XM1 to XM6, XN1 to XN8, XT1 to XT8 |
 
 The testers' scripts are not in the repository. Each find is a Go test instead.
 
@@ -71,6 +77,8 @@ Repair:
 - `--accept-loss` in a lazy clone once exited 8 on a second lost head of `main`.
 - A `maintain` that named a retired peer once marked the healthy server as stale, after both were restored.
 - After a discarded head's ancestors return, plain `repair` in its lazy author exits 0 without restoring it. `--accept-loss` does restore it.
+- A full clone's `repair` that restores 300 accepted losses took over 60 s on a loaded machine.
+- By reading, a corrupt pending offer behind a gap of `lengths` can require `--accept-loss`, and one whose cancellation is in a second gap can get the branch.
 - Untested: a killed `repair` or `remote upgrade` beside watchers of earlier releases; a full disk during `--accept-loss`; the append-only procedure over SFTP.
 
 Pushes:
@@ -83,12 +91,15 @@ Pushes:
   each of a push's 13 requests to the second server did not show it.
 - `remote status` and `verify --quick` search `lengths` without a bound for the last entry of a pack with an unfinished push. By reading, the
   search ends at that entry, and reads the record once at most. A bound would hide a loss.
-- `Sync` of the Go API returned `ErrRefused`, probably after a cancellation.
+- `BRANCH@{DATE}` twice gave the older head while the only server with a partial push was out of service.
+- `ChangeURLs` may reuse outdated state of deferred history when a clone returns to an earlier URL. `push tags/NAME` exits 7.
 
 Merges:
 
 - After ordinary outages, `--exclude` and `revert A..B` refused in three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
+- Appends to very short logs such as `INFO:` conflict in 6 to 13% of generated merges. Up to 28 of 900 generated `union` merges differ from a structural merge, and few were read.
+- Without a header, `1,2 V` merges as two cells. `[sensor.cal]` can move to a new `[[ sensor ]]` whose heading has spaces.
 - `prefer` cannot settle a conflict of equal edits.
 - The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
 
@@ -96,4 +107,5 @@ Clones:
 
 - A lazy `diff` exits 8 if both servers' directories are missing.
 - A commit that is dated in the future may make the monitoring check pass. A `set-url` by an earlier release keeps no evidence of saved heads.
+- A clone of 0.2 or 0.3 that has never pushed says `saved: false` until its first `sync`. `verify` leaves its inventory in `TMPDIR` after SIGHUP.
 - Importing 2.5 million commits took 1.3 GiB.
