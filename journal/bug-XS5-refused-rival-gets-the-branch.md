@@ -11,3 +11,5 @@
 **Test.** `TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost` fails without the fix, and the script passes with it.
 
 **Limit.** Without a later accepted entry, the record has the same valid bytes as one in which that push won. A clone's saved head then gets a `recovered/` branch.
+
+**Review.** That limit holds for a repair that has only the record. A clone that has seen the other head saved has more evidence, so for it a fix is not impossible.

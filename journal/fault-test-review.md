@@ -189,7 +189,7 @@ which needs format 2. That reader also accepted the new anchor of the mutation "
 Two more tests failed once each on a loaded machine. A second reader accepted both corrections. `TestWriteBackUsesAPackOfItsOwn` counted one slice twice, because two entries named it, and now counts
 distinct slices. `ReplaceDisk` failed because `reserve` appeared during its copy, presumably by an unfinished write, and now starts again.
 
-## From 86d6ed6 to efef728
+## From 86d6ed6 to 96c288a
 
 Another model, which wrote none of these changes, read the diff of every existing test, fixture and checker. "Caught" means that the test fails on that
 mutant of the product. The other verdicts are by reading.
@@ -203,16 +203,20 @@ mutant of the product. The other verdicts are by reading.
 | `ListDistinctSlices` | Replaces two copies of that logic, and `ListSlices` in one test. | Right. The assertions are the same. |
 | The tests of WR3 and WC3 | Expected failures became tests. | Stricter. They keep their faults and add cases. WR3 now uses a bounded step of maintenance, which makes the same admission. |
 | The tests of WM3, WM9, WM10 and MR8 | Expected failures now require a conflict. | Right. Their merged values were the bugs. Each keeps its edits, and has a control that must merge. Each bug has a new expected failure. |
-| The test of WM6 | Requires a conflict, where any result without converted line endings would have passed. | Stricter. No passing test of a merge changed from a value to a conflict. |
+| The test of WM6 | Requires a conflict, where any result without converted line endings would have passed. | Stricter. |
 | `TestMergeableEntriesAfterAGap` | A later push no longer hides two offers (XR1). | Right. It still expects one exact list, with that push first. |
 | The tests of PR4 and of TA7's segments | Their fixes were undone. | PR4 is an expected failure with the same fault. The other test is deleted with its fix, and TA7 keeps its expected failure. |
 | The test of XC2 | Split in two, with checkpoints. | Stricter. It keeps its four cases, and checks the message. |
-| `losePulledPush`, the tests of `filetree` | A split fixture; new signatures. | Right. |
+| Two cases of `TestUnionMergesAppendsThatResembleFieldsOrHeadings` | They merged, and are now the expected failure of XN3. | Weaker, with need: their fix gave the wrong values of XT1. The texts are the same, and a clean merge must still keep both appends. No other passing merge became a conflict in a test. |
+| `EditFile` | Writes in place, without emptying the file first. | Right. It leaves the same bytes. The empty file in between was a second fault that no test intended. |
+| The test of XS5 | An expected failure became a test. | Right. The fault is the same, and `main` must have the saved value. |
+| `newGroupClone` | Shares a clone that is open (XT3). | Stricter. |
+| `losePulledPush`; the tests of `filetree`, of a lost header and of an ACL | Split fixtures; new signatures. | Right. |
 
 On the unchanged tests of 8882184, seeds 1000000000611 and 1000000000686 failed with a leftover. In both, a seal voided the repetition of the failed append, so only its
 entry copy committed the slice. The product kept the slice, and the check, which replayed the zeros, expected a rollback. Now clients read the zeros while the auditor
 keeps the original bytes, so every check stays on, and the clones must sync before any repair. The first 2,500 seeds pass, of which 239 need entry copies. Caught, by 17 of CI's
-200 seeds: no copy is stored. This reviewer wrote that replacement.
+200 seeds: no copy is stored. This reviewer wrote that replacement, and a second reader accepted it.
 
 ### Claims
 
@@ -225,4 +229,6 @@ Each page has the reasons under "Review".
 | UI1 | Holds if no client has reached the retired server before the restore. |
 | TS5, XM6 | Costly, not impossible. |
 | WM9, XL1, TN5 | Choices. A refusal is safe in both histories. |
-| GR2, TA7, PR4, PR6, XC2, XN6, GP12 | No such claim. For the last two and PR6, no fix was tried. |
+| XS5, without a later entry | Holds for a clone that has not seen the saved head. |
+| GR2, TA7, PR4, XC2, XN3, XT2 | No such claim. |
+| PR6, XN6, GP12, XS3, XT8, the rest of GP11 | No such claim, and no fix was tried. |
