@@ -24,6 +24,7 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 		return nil, session.GetFailure(ctx)
 	}
 	recordMissingHeads(session, missing)
+	recordReplacedHeads(session, refs)
 	return slices.DeleteFunc(missing, func(head MissingHead) bool {
 		isRecovered := func(m *mirror.Member) bool { return refs[m][remote.GetRecoveredName(head.Head)].Head == head.Commit }
 		return slices.ContainsFunc(session.Members, isRecovered)
@@ -64,6 +65,18 @@ func ListLostSavedHeads(ctx context.Context, session *mirror.Session, expected [
 		err = errors.Join(err, session.RecordLostHead())
 	}
 	return lost, err
+}
+
+// recordReplacedHeads records those of ServerState.ReplacedHeads that refs show at the new URL. They then stay known as saved
+// if the other URL changes too, also in a clone that never fetches them.
+func recordReplacedHeads(session *mirror.Session, refs serverRefs) {
+	for _, m := range session.Members {
+		for name, head := range m.State.ReplacedHeads {
+			if ref := refs[m][name]; ref.Head == head && m.State.Refs[name].Epoch == 0 {
+				m.RecordFetchedRef(name, ref, isReportedDurable(session, m, ref), refs.getLastSeenHead(session.GetPeer(m), name))
+			}
+		}
+	}
 }
 
 // recordMissingHeads stores that the servers lack missing, if each was read.

@@ -67,10 +67,13 @@ func (m *ServerState) HasLastSeenHead(head Head) bool {
 }
 
 // MayLackKnownHead follows a load. It reports, without a request, whether the server may lack the head of one of
-// ServerState.Refs, or one of tracked, although its record has the stored positions.
+// ServerState.Refs or ReplacedHeads, or one of tracked, although its record has the stored positions.
 func (s *Server) MayLackKnownHead(tracked []Head) bool {
 	epoch := s.GetSummary().Position.Epoch
 	isChecked := s.State.CheckedEpoch == epoch
+	if !isChecked && len(s.State.ReplacedHeads) > 0 {
+		return true
+	}
 	for _, known := range s.State.Refs {
 		isCurrent := known.Epoch == epoch && !known.IsUnconfirmed
 		if (isCurrent && s.IsEntryLost(known.Ref)) || (!isCurrent && !isChecked) {

@@ -158,3 +158,27 @@ func TestSavedTagIsRestoredAfterAURLIsRemovedAndAnotherIsAdded(t *testing.T) {
 	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
 	ExpectRevision(t, servers.CloneFrom(urls...), "v1", saved)
 }
+
+func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
+	servers, replacements, ctx := StartOnHTTP(t, 2), StartOnHTTP(t, 2), t.Context()
+	lab := servers.OpenClone(false, "main")
+	SaveNewCommit(t, lab, "old")
+	backups := []string{servers.BackUp(0), servers.BackUp(1)}
+	saved := PushTag(t, lab, "saved", nil)
+	servers.Options.Remote.AllowPartial = true
+	urls := []string{servers.URLs[0], servers.URLs[1]}
+	for index := range urls {
+		operator := servers.CloneFrom(urls...)
+		replacements.ReplaceDisk(index, "")
+		urls[index] = replacements.URLs[index]
+		MustSucceed(errors.Join(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...), operator.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...)))
+		ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
+		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	}
+	for index, backup := range backups {
+		replacements.ReplaceDisk(index, backup)
+	}
+	ExpectRepair(t, servers.CloneFrom(urls...), bkv.RepairOptions{}, nil)
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	ExpectRevision(t, servers.CloneFrom(urls...), "v1", saved)
+}
