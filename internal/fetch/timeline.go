@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -44,6 +45,10 @@ func readTimeline(
 	if err != nil {
 		return timeline.Record{}, err
 	}
+	restoreTime, isRestored, err := server.FindUnrecordedRestore(ctx)
+	if err != nil {
+		return timeline.Record{}, err
+	}
 	own, err := takeOwnSample(ctx, server, measuresClock)
 	if err != nil {
 		return timeline.Record{}, err
@@ -58,8 +63,12 @@ func readTimeline(
 	}
 	scan.samples.addOwn(own)
 	scan.boundMoves(scan.arrivals.ListUnbounded())
+	if isRestored {
+		scan.markMovesSince(restoreTime)
+		scan.extendGapToLastMove()
+	}
 	// Corruption before the checkpoint does not take a server out of service, but hides moves from the scan.
-	if current := state.Refs[name].Head; scan.isGapOpen || current != scan.head {
+	if current := state.Refs[name].Head; scan.isGapOpen || isRestored || current != scan.head {
 		scan.addMove(timeline.Move{Head: current, FollowsGap: true})
 	}
 	samples, err := addFileTimes(ctx, server, &scan.samples, scan.tables.Packs)
@@ -92,6 +101,9 @@ func (t *timelineScan) addRecord(record *lengthlog.Record) {
 	t.boundMoves(bounded)
 	if t.isInLoss {
 		t.endLoss()
+	}
+	if restoreTime, found := remote.ParseRestoreTime(marker); found {
+		t.markMovesSince(restoreTime)
 	}
 	switch marker {
 	case remote.RestoreMarker:
@@ -193,6 +205,19 @@ func (t *timelineScan) markGaps(startIndex int) {
 	for index := startIndex; index < len(t.moves); index++ {
 		t.moves[index].FollowsGap = true
 	}
+}
+
+// markMovesSince marks a gap before each move that may have followed a restore at restoreTime, by the server's clock.
+func (t *timelineScan) markMovesSince(restoreTime int64) {
+	start, record := len(t.moves), timeline.Record{Moves: t.moves}
+	for ; start > 0; start-- {
+		move := t.moves[start-1]
+		sample := cmp.Or(move.Original, &t.samples.kept[move.SampleIndex].ClockSample)
+		if move.Head != record.GetHead(start-1) && cmp.Or(sample.ServerTime, sample.ClientTime) < restoreTime-timeline.MaxSkew {
+			break
+		}
+	}
+	t.markGaps(start)
 }
 
 // markUncomparedMoves follows a loss. Pushes that did not reach the other server could not notice it, so it may precede

@@ -21,7 +21,19 @@ const (
 	RestoreMarker = lengthlog.CopyAuthor + " (restore)"
 	// GapMarker is the Author for the end of a loss whose entries no intact server has supplied.
 	GapMarker = lengthlog.CopyAuthor + " (gap)"
+	// restoreTimePrefix, followed by the server's time in Unix seconds, is the Author for a restore that no client noticed.
+	restoreTimePrefix = lengthlog.CopyAuthor + " (restored at) "
 )
+
+// ParseRestoreTime returns the time of the restore that marker, a result of GetLossMarker, states.
+func ParseRestoreTime(marker string) (restoreTime int64, found bool) {
+	text, found := strings.CutPrefix(marker, restoreTimePrefix)
+	if !found {
+		return 0, false
+	}
+	seconds, _ := strconv.ParseUint(text, 10, 63)
+	return int64(seconds), true
+}
 
 // UnknownDelay is the largest Origin.MaxDelay. A replayed entry stores that in place of a push number.
 const UnknownDelay = 1<<(64-pushNumberShift) - 1
@@ -97,7 +109,7 @@ func GetLossMarker(before lengthlog.Summary, record *lengthlog.Record) string {
 		return RestoreMarker
 	case wasStale && !isStale && record.Peer.Offset == 0: // see ClearStaleFlag
 		return GapMarker
-	case !record.Void && (record.Author == RestoreMarker || record.Author == GapMarker):
+	case !record.Void && (record.Author == RestoreMarker || record.Author == GapMarker || strings.HasPrefix(record.Author, restoreTimePrefix)):
 		return record.Author
 	}
 	return ""

@@ -47,9 +47,12 @@ func (s *Server) RetainUncommittedPacks(ctx context.Context) error {
 	return s.DeleteLossMarker(ctx, restoredMarker)
 }
 
-// RetainRestoredPacks calls RetainUncommittedPacks if restoredMarker exists.
+// RetainRestoredPacks calls RecordRestore and RetainUncommittedPacks if restoredMarker exists.
 func (s *Server) RetainRestoredPacks(ctx context.Context) error {
 	if isRestored, err := s.HasLossMarker(ctx, restoredMarker); !isRestored {
+		return err
+	}
+	if _, err := s.RecordRestore(ctx); err != nil {
 		return err
 	}
 	return s.RetainUncommittedPacks(ctx)

@@ -1,0 +1,54 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+)
+
+// After a restore of every server, only restoredMarker may show that entries are missing. It is deleted later, so loss markers
+// in the length record keep that fact.
+
+// recordedRestoreName is the cursor file with the time of the last restoredMarker that has got its loss markers.
+const recordedRestoreName = "recorded-restore"
+
+// FindUnrecordedRestore returns the modification time of restoredMarker, in Unix seconds, unless RecordRestore has recorded it.
+func (s *Server) FindUnrecordedRestore(ctx context.Context) (restoreTime int64, found bool, err error) {
+	info, err := s.Client.Stat(ctx, string(restoredMarker))
+	if err != nil {
+		return 0, false, IgnoreAbsence(err)
+	}
+	var recordedTime int64
+	isValid, err := s.ReadCursor(ctx, recordedRestoreName, &recordedTime)
+	restoreTime = max(info.ModTime.Unix(), 0)
+	return restoreTime, err == nil && (!isValid || recordedTime != restoreTime), err
+}
+
+// RecordRestore appends the loss markers for the result of FindUnrecordedRestore. On a stale server, ClearStaleFlag records
+// whether a gap remains.
+func (s *Server) RecordRestore(ctx context.Context) (hasAppended bool, err error) {
+	if s.IsStale() {
+		return false, nil
+	}
+	restoreTime, found, err := s.FindUnrecordedRestore(ctx)
+	if !found {
+		return false, err
+	}
+	for _, author := range []string{fmt.Sprint(restoreTimePrefix, restoreTime), GapMarker} {
+		startOffset := s.GetDurableSummary().Position.Offset
+		isMarker := func(record lengthlog.Record) bool { return record.Author == author && !record.Void && record.Start >= startOffset }
+		err := s.repeatUntilApplied(ctx, func() (bool, error) {
+			err := s.useReserve(ctx, func() error { return s.MoveRefs(ctx, []lengthlog.Entry{{Author: author}}, lengthlog.Position{}) })
+			return slices.ContainsFunc(s.GetRecords()[:s.view.durableCount], isMarker), err
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	if err := s.WriteCursor(ctx, recordedRestoreName, restoreTime); !IsWriteRefused(err) {
+		return true, err
+	}
+	return true, nil // a later call only repeats the markers
+}
