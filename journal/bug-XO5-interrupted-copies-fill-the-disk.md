@@ -12,4 +12,4 @@
 
 **Cost.** Each such step lists the locks.
 
-**Limit.** `remote status` still reports no sizes for a stale server.
+**Limit.** `remote status` still reports no sizes for a stale server. An upload whose lock was never created stays, as its epoch is unknown.

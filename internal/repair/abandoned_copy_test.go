@@ -1,9 +1,9 @@
 package repair_test
 
 import (
+	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,17 +12,35 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
 )
+
+// interruptedCopyTransport applies each append to a data file of the second server once its pack has a lock, and then fails.
+type interruptedCopyTransport struct {
+	transport.Transport
+	servers *Remote
+}
+
+func (i interruptedCopyTransport) Append(ctx context.Context, path string, data []byte) error {
+	pack, isData := strings.CutSuffix(strings.TrimPrefix(path, "packs/"), ".data")
+	if !isData {
+		return i.Transport.Append(ctx, path, data)
+	}
+	for len(i.servers.GlobFiles(1, "locks/"+pack+"*")) == 0 { // the upload creates it concurrently
+		if err := reliable.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return errors.Join(i.Transport.Append(ctx, path, data), errKilled)
+}
 
 func TestInterruptedCopiesDoNotAccumulateOnAStaleServer(t *testing.T) {
 	servers := startStrictRemote(t, 2)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
-	operator := servers.WithAppendHook(1, func(path string, data []byte) error {
-		if strings.HasSuffix(path, ".data") {
-			return errors.Join(os.WriteFile(filepath.Join(servers.Roots[1], path), data, 0o644), errKilled)
-		}
-		return nil
+	operator := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return interruptedCopyTransport{server, servers}
 	}).CloneFrom()
 	lostPacks := servers.GlobFiles(1, "packs/*.data")
 	servers.EditFiles(1, remote.LengthsPath, func([]byte) []byte { return nil })
