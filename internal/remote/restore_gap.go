@@ -38,7 +38,9 @@ func (s *Server) RecordRestore(ctx context.Context) (hasAppended bool, err error
 	}
 	for _, author := range []string{fmt.Sprint(restoreTimePrefix, restoreTime), GapMarker} {
 		startOffset := s.GetDurableSummary().Position.Offset
-		isMarker := func(record lengthlog.Record) bool { return record.Author == author && !record.Void && record.Start >= startOffset }
+		isMarker := func(record lengthlog.Record) bool {
+			return record.Author == author && !record.Void && record.Start >= startOffset
+		}
 		err := s.repeatUntilApplied(ctx, func() (bool, error) {
 			err := s.useReserve(ctx, func() error { return s.MoveRefs(ctx, []lengthlog.Entry{{Author: author}}, lengthlog.Position{}) })
 			return slices.ContainsFunc(s.GetRecords()[:s.view.durableCount], isMarker), err
