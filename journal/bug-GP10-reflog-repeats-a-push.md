@@ -7,7 +7,7 @@ one also replaced the entry of the accepted loss.
 
 **Cause.** The two records were matched by ref and commit, and the branch had had that commit twice.
 
-**Fix.** Equal moves are matched in order, and an accepted loss only matches another.
+**Fix.** Equal moves are matched in order.
 
 **Test.** `TestReflogListsEachMoveOnceAfterAnAcceptedLoss` fails without the fix, in both cases.
 

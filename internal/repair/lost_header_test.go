@@ -98,6 +98,13 @@ func TestReflogListsEachMoveOnceAfterAnAcceptedLoss(t *testing.T) {
 			if !slices.EqualFunc(entries, expected, hasCommit) || !strings.Contains(entries[0].Author, "--accept-loss") {
 				t.Errorf("reflog = %+v, expected the accepted loss after two pushes", entries)
 			}
+
+			servers.ReplaceDisk(1, "")
+			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+			entries = MustReturn(servers.CloneLazily().ReadReflog(t.Context(), ""))
+			if entries = slices.DeleteFunc(entries, func(entry bkv.ReflogEntry) bool { return entry.Name == "main" }); len(entries) != 1 {
+				t.Errorf("reflog = %+v, expected one move of the recovered branch", entries)
+			}
 		})
 	}
 }
