@@ -291,3 +291,12 @@ func TestKnownIssueCorrectionAfterAnEditedImportConflicts(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "XT5", "was overwritten before a commit", failure)
 }
+
+func TestPutThatDropsAnImportedDeletionConflicts(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.writeFile("cal.csv", "id,gain\n1,0\n3,0\n")
+	w.importFiles(ImportOptions{})
+	w.commitValue("cal.csv", "id,gain\n0,0\n1,0\n2,0\n3,0\n")
+	w.writeFile("cal.csv", "id,gain\n1,0\n3,0\n4,0\n")
+	w.importFiles(ImportOptions{}, "cal.csv:conflict")
+}

@@ -54,3 +54,28 @@ func TestAccessControlListDoesNotKeepACloneOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestEqualAccessControlListsKeepACloneOpen(t *testing.T) {
+	w := newGroupClone(t)
+	w.writeFile("result", "1")
+	storePath := getStoreDirectory(w.repository.directory)
+	for _, path := range []string{w.path, filepath.Join(w.path, "result"), storePath} {
+		setAccessControlList(t, path, "access")
+	}
+	w.importFiles(ImportOptions{})
+	if mode := mustReturn(os.Stat(storePath)).Mode().Perm(); mode != 0o750 {
+		t.Errorf("the store has the mode %v, expected 0750", mode)
+	}
+}
+
+func TestAccessControlListOfAWrappedFileClosesAClone(t *testing.T) {
+	w := newGroupClone(t)
+	w.writeFile("secret", "1")
+	setAccessControlList(t, filepath.Join(w.path, "secret"), "access")
+	file := mustReturn(os.Open(filepath.Join(w.path, "secret")))
+	defer file.Close()
+	mustSucceed(w.repository.Put(t.Context(), "secret", struct{ *os.File }{file}))
+	if mode := mustReturn(os.Stat(getStoreDirectory(w.repository.directory))).Mode().Perm(); mode != 0o700 {
+		t.Errorf("the store has the mode %v, expected 0700", mode)
+	}
+}

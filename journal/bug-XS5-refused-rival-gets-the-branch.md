@@ -6,7 +6,9 @@
 
 **Cause.** Without that entry the ordinary replay accepts the refused one, and `planDivergedHead` leaves a branch to its current head.
 
-**Fix.** A diverged head whose entry precedes one that is known to have been accepted is replaced, and kept under `recovered/`.
+**Open on a pair,** where the same rule split the branch ([XU1](bug-XU1-replacement-splits-a-pair.md)).
+
+**Fix.** On a single server, a diverged head whose entry precedes one that is known to have been accepted is replaced, and kept under `recovered/`.
 
 **Test.** `TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost` fails without the fix, and the script passes with it.
 

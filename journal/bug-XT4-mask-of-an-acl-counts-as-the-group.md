@@ -6,8 +6,8 @@
 
 **Cause.** As in [XN4](bug-XN4-mask-of-an-acl-opens-an-export.md).
 
-**Fix.** With an ACL, such an export has mode 0600, and such an import closes `.bkv` to all but its owner.
+**Fix.** With an ACL, such an export has mode 0600, and such an import closes `.bkv` to all but its owner, unless the file admits the same users.
 
 **Test.** `TestExportIntoADirectoryWithADefaultAccessControlListIsPrivate` and `TestAccessControlListDoesNotKeepACloneOpen` fail without the fix.
 
-**Cost.** It also closes a clone whose list equals the file's.
+**Cost.** None.

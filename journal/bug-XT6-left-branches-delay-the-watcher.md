@@ -6,8 +6,8 @@
 
 **Cause.** Each such branch was pushed again after every sync.
 
-**Fix.** After one partial push it waits until a sync is no longer partial. None is pushed while no server is reachable.
+**Fix.** A partial sync retries only one branch whose push was partial. None is pushed while no server is reachable.
 
-**Test.** `TestWatcherPushesALeftBranchOnceDuringAnOutage` fails without the fix.
+**Test.** `TestWatcherRetriesOneLeftBranchForEachPartialSync` fails without the fix.
 
 **Cost.** None.

@@ -80,6 +80,9 @@ func (r progressReader) Read(destination []byte) (int, error) {
 // Stat lets the repository see that the file is private.
 func (r progressReader) Stat() (os.FileInfo, error) { return r.file.Stat() }
 
+// Name lets the repository read the file's access control list.
+func (r progressReader) Name() string { return r.file.Name() }
+
 // trackInput shows the progress of reading file, unless the user is typing it.
 func (a *app) trackInput(label string, file *os.File, info os.FileInfo) io.Reader {
 	if !a.showsProgress() || isTerminal(file) {

@@ -58,7 +58,7 @@ type watcher struct {
 	path string
 	// savedCommits has each branch that has been current, with the commit of its last successful sync, or zero.
 	savedCommits map[string]bkv.Hash
-	// partialHeads are the earlier branches whose push was partial. They are not retried while the syncs are partial too.
+	// partialHeads are the earlier branches whose push was partial. A partial sync retries only the first.
 	partialHeads []bkv.Ref
 }
 
@@ -208,6 +208,8 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	}
 	if !errors.Is(err, bkv.ErrPartial) {
 		w.partialHeads = nil
+	} else if len(w.partialHeads) > 0 { // the other server may be the working one by now
+		w.partialHeads = w.partialHeads[1:]
 	}
 	if getExitCode(err) != exitUnreachable {
 		w.pushEarlierBranches(ctx, branch)

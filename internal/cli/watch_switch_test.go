@@ -37,18 +37,19 @@ func TestWatcherPushesABranchThatWasLeft(t *testing.T) {
 	}
 }
 
-func TestWatcherPushesALeftBranchOnceDuringAnOutage(t *testing.T) {
+func TestWatcherRetriesOneLeftBranchForEachPartialSync(t *testing.T) {
 	servers := remotetest.StartLocal(t, 2)
 	lab, log := servers.CloneFrom(), &strings.Builder{}
 	remotetest.SaveNewCommit(t, lab, "base")
 	remotetest.CommitKey(t, lab, "left", "value")
+	remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "main2"))
 	remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "other"))
-	w := &watcher{repository: lab, interval: time.Hour, logger: slog.New(slog.NewTextHandler(log, nil)), savedCommits: map[string]bkv.Hash{"main": {}, "other": {}}}
+	w := &watcher{repository: lab, interval: time.Hour, logger: slog.New(slog.NewTextHandler(log, nil)), savedCommits: map[string]bkv.Hash{"main": {}, "main2": {}, "other": {}}}
 	for _, isDown := range []bool{true, true, false} {
 		servers.Servers[1].IsDown.Store(isDown)
 		w.syncOnce(t.Context(), "other")
 	}
-	if strings.Count(log.String(), `failed" branch=main`) != 1 || !strings.Contains(log.String(), "synced branch=main") {
-		t.Errorf("the log is\n%s\nexpected one failed and one successful push of main", log)
+	if strings.Count(log.String(), `failed" branch=main`) != 3 || !strings.Contains(log.String(), "synced branch=main") {
+		t.Errorf("the log is\n%s\nexpected two failed pushes, one retry, and then success", log)
 	}
 }

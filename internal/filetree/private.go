@@ -1,8 +1,10 @@
 package filetree
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 )
 
@@ -20,8 +22,7 @@ func ProtectStore(storeDirectory, path string, info fs.FileInfo) error {
 		return err
 	}
 	deniedBits := fs.FileMode(0o077)
-	if info.Mode()&0o040 != 0 && storeInfo.Mode()&0o070 != 0 && haveSameGroup(info, storeInfo) &&
-		!HasAccessControlList(path) && !HasAccessControlList(storeDirectory) {
+	if info.Mode()&0o040 != 0 && storeInfo.Mode()&0o070 != 0 && haveSameGroup(info, storeInfo) && admitsReadersOf(path, storeDirectory) {
 		deniedBits = 0o007
 	}
 	if storeInfo.Mode()&deniedBits == 0 {
@@ -32,3 +33,42 @@ func ProtectStore(storeDirectory, path string, info fs.FileInfo) error {
 	}
 	return nil
 }
+
+// admitsReadersOf reports whether each user or group that the access control list of directory admits can read path.
+func admitsReadersOf(path, directory string) bool {
+	permissions := readAccessControlList(path)
+	for entry, access := range readAccessControlList(directory) {
+		if access != 0 && permissions[entry]&readPermission == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// accessEntry identifies a user or a group in an access control list.
+type accessEntry struct {
+	tag uint16
+	id  uint32
+}
+
+const (
+	readPermission = 4
+
+	namedUserTag, owningGroupTag, namedGroupTag = 2, 4, 8
+)
+
+// readAccessControlList returns the permissions of the entries that the group bits of the mode of path limit.
+func readAccessControlList(path string) map[accessEntry]uint16 {
+	const headerSize, entrySize = 4, 8
+	permissions := map[accessEntry]uint16{{tag: owningGroupTag, id: math.MaxUint32}: readPermission}
+	for list := getAccessControlList(path); len(list) >= headerSize+entrySize; list = list[entrySize:] {
+		encoded := list[headerSize:]
+		if tag := binary.LittleEndian.Uint16(encoded); tag&(namedUserTag|owningGroupTag|namedGroupTag) != 0 {
+			permissions[accessEntry{tag, binary.LittleEndian.Uint32(encoded[4:])}] = binary.LittleEndian.Uint16(encoded[2:])
+		}
+	}
+	return permissions
+}
+
+// HasAccessControlList reports whether the group bits of the mode of path are the mask of such a list.
+func HasAccessControlList(path string) bool { return getAccessControlList(path) != nil }

@@ -165,7 +165,7 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	for _, refs := range tables {
 		for _, name := range slices.Sorted(maps.Keys(refs)) {
 			next := newCandidate(r, name, refs[name])
-			if replay.confirmed[name] == refs[name] {
+			if r.server.GetFormat().Count == 1 && replay.confirmed[name] == refs[name] { // a replacement on one server would split a pair
 				next.acceptedEnd = refs[name].End
 			}
 			candidates = append(candidates, next)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -30,15 +31,18 @@ func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
 	}
 }
 
-func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
-	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+// readAfterLostRace destroys the entry that has won a race, repairs the servers, and reads a later saved key.
+func readAfterLostRace(t *testing.T, serverCount int) error {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, serverCount)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "base")
 	rival := servers.CloneFrom()
 	MustSucceed(SwitchTo(ctx, rival, "rival"))
 	SaveNewCommit(t, rival, "refused")
 	tables, before := servers.ReplayRecord(0)
+	_, lastBefore := servers.ReplayRecord(serverCount - 1)
 	SaveNewCommit(t, lab, "first")
+	_, lastAfter := servers.ReplayRecord(serverCount - 1)
 	_, after := servers.ReplayRecord(0)
 	refused := tables.Refs["heads/rival"]
 	update := lengthlog.Update{Name: "heads/main", Expected: tables.Refs["heads/main"].Token, Head: refused.Head, Slice: refused.Slice}
@@ -50,7 +54,21 @@ func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 		clear(data[before.Position.Offset:after.Position.Offset])
 		return data
 	})
+	servers.EditFiles(serverCount-1, "lengths", func(data []byte) []byte {
+		clear(data[lastBefore.Position.Offset:lastAfter.Position.Offset])
+		return data
+	})
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
-	reader := servers.CloneFrom()
-	ExpectValue(t, reader, "main", "second", "value")
+	_, err := servers.CloneFrom().Get(ctx, "main", "second")
+	return err
+}
+
+func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	if err := readAfterLostRace(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueRefusedPushGetsTheBranchIfAPairLosesItsRivalsEntry(t *testing.T) {
+	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 2))
 }
