@@ -1,4 +1,4 @@
-# XS5: a refused push gets the branch if its rival's entry is lost
+# XS5: a refused push gets the branch if its rival's entry is lost (open)
 
 **Found by** the second tester of the fixes of remotes.
 
@@ -6,12 +6,8 @@
 
 **Cause.** Without that entry the ordinary replay accepts the refused one, and `planDivergedHead` leaves a branch to its current head.
 
-**Open on a pair,** where the same rule split the branch ([XU1](bug-XU1-replacement-splits-a-pair.md)).
+**Attempt, undone.** A diverged head whose entry preceded one that was known to be accepted was replaced, and kept under `recovered/`. The script passed, but that
+split a pair (XU1), replaced a saved head (XU7), and corrected only a part of a push (XU8). A fix needs the real offset of the current head's entry, and must treat all its refs, on both servers.
+Without a later accepted entry or a receipt, the record has the same valid bytes as one in which the refused push won.
 
-**Fix.** On a single server, a diverged head whose entry precedes one that is known to have been accepted is replaced, and kept under `recovered/`.
-
-**Test.** `TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost` fails without the fix, and the script passes with it.
-
-**Limit.** Without a later accepted entry, the record has the same valid bytes as one in which that push won. A clone's saved head then gets a `recovered/` branch.
-
-**Review.** That limit holds for a repair that has only the record. A clone that has seen the other head saved has more evidence, so for it a fix is not impossible.
+**Test.** `TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost` is the expected failure.

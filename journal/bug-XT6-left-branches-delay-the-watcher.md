@@ -6,7 +6,7 @@
 
 **Cause.** Each such branch was pushed again after every sync.
 
-**Fix.** A partial sync retries only one branch whose push was partial. None is pushed while no server is reachable.
+**Fix.** A partial sync retries only one branch whose push was partial.
 
 **Test.** `TestWatcherRetriesOneLeftBranchForEachPartialSync` fails without the fix.
 

@@ -6,6 +6,6 @@
 
 **Cause.** By reading, replication had first copied it to the other server, with a later entry.
 
-**Fix.** The fix of XS5 is undone for pairs.
+**Fix.** The fix of XS5 is undone.
 
-**Test.** `TestKnownIssueRefusedPushGetsTheBranchIfAPairLosesItsRivalsEntry` is the expected failure of XS5.
+**Test.** `TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost` is the expected failure of XS5.

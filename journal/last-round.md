@@ -7,7 +7,7 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
-1. **Lost data or wrong answers with a fix left to try:** XT8, XN6, XS3, XS5 on a pair, PR4, PR6, the rests of XC2 and GP11, TA7 and KB14.
+1. **Lost data or wrong answers with a fix left to try:** XT8, XN6, XS3, XS5, PR4, PR6, the rests of XC2 and GP11, TA7 and KB14.
 2. **Those whose files argue that no fix is possible.** A reviewer accepted that for MR8, and in part for UI1, WM3 and WM10. TS5 and XM6 are only costly,
    and a refusal would be safe for WM9, XL1 and TN5. KB18 belongs here too.
 3. **Waits and refusals:** the other rows. No fix has been built for GR1, TO1, XT2 or the rest of UO7, and that of GR2 only in a model.
@@ -15,9 +15,9 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 Not done:
 
-- The latest testers still found new bugs: 22 in the product, and 45 in recent fixes, of which over half were regressions. The fixes of TA7 and PR4, and parts
+- The latest testers still found new bugs: 22 in the product, and 48 in recent fixes, of which over half were regressions. The fixes of TA7, PR4 and XS5, and parts
   of those of XC2 and XN3, were undone for that.
-- No tester has tried the fixes of XT1, XS4 or XU1 to XU6.
+- No tester has tried the fixes of XT1, XS4 or XU1 to XU9.
 - `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
 - 200,000 schedules have not followed the last change of the protocol.
 
@@ -55,7 +55,7 @@ From there to 900950000, 49 failed, all through a regression of `remote upgrade`
 | continued appends | TA1 to TA5 |
 | later fixes of remotes, three in turn | XP1 to XP7, XR1 to XR5, XS1 to XS5 |
 | later fixes of merges and clients, three in turn | XM1 to XM6, XN1 to XN8, XT1 to XT8 |
-| the last fixes | XU1 to XU6 |
+| the last fixes | XU1 to XU9 |
 
 The testers' scripts are not in the repository. Each find is a Go test instead.
 

@@ -211,9 +211,7 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	} else if len(w.partialHeads) > 0 { // the other server may be the working one by now
 		w.partialHeads = w.partialHeads[1:]
 	}
-	if getExitCode(err) != exitUnreachable {
-		w.pushEarlierBranches(ctx, branch)
-	}
+	w.pushEarlierBranches(ctx, branch)
 	// Jitter keeps machines that started together, or came out of one outage, from staying in step.
 	return delay - delay/4 + rand.N(delay/2+1)
 }

@@ -155,8 +155,8 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	if err != nil {
 		return nil, err
 	}
-	replay := newLenientReplay(r.tables)
 	if r.scrub.IsRecordCorrupt {
+		replay := newLenientReplay(r.tables)
 		if err := r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, replay.applyRecord); err != nil {
 			return nil, err
 		}
@@ -164,11 +164,7 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	}
 	for _, refs := range tables {
 		for _, name := range slices.Sorted(maps.Keys(refs)) {
-			next := newCandidate(r, name, refs[name])
-			if r.server.GetFormat().Count == 1 && replay.confirmed[name] == refs[name] { // a replacement on one server would split a pair
-				next.acceptedEnd = refs[name].End
-			}
-			candidates = append(candidates, next)
+			candidates = append(candidates, newCandidate(r, name, refs[name]))
 		}
 	}
 	return candidates, nil

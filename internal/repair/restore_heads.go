@@ -20,8 +20,6 @@ type candidate struct {
 	name string
 	// isOptional is set for a head that may never have been saved, so that its loss is no problem.
 	isOptional bool
-	// acceptedEnd is the end of the entry of a salvaged head, if that is known to have been accepted.
-	acceptedEnd int64
 }
 
 func newCandidate(server *replica, name string, ref lengthlog.Ref) candidate {
@@ -149,22 +147,18 @@ func (r *replica) addLostHead(lost candidate, cause error) {
 //
 // If next is the other server's head, either head may have been saved, so both get a ref on both servers (I8), and a
 // sync of the branch merges them. The exception is a stale target with an intact peer: the target's head was never
-// saved, so next replaces it. Nor was one that precedes the accepted entry of next: a missing entry had refused it.
-// A tag that an accepted loss has emptied returns to its discarded commit.
+// saved, so next replaces it. A tag that an accepted loss has emptied returns to its discarded commit.
 func (s *step) planDivergedHead(ctx context.Context, plan *refPlan, next candidate, held *closureSlice) error {
 	target, head := plan.target, next.getHead()
 	own := remote.Head{Name: head.Name, Commit: plan.getHead(head.Name)}
 	isReplaced := target.isPeerHead(head) && target.server.IsStale() && target.hasIntactPeer()
-	if current := target.tables.Refs[head.Name]; current.Head == own.Commit && current.End < next.acceptedEnd && !lengthlog.IsTag(head.Name) {
-		isReplaced = true
-	}
 	switch {
 	case own.IsEmptiedTag() && s.lossList.IsDiscarded(head.Name, head.Commit):
 		plan.moveRef(head, held)
 		return nil
 	case head.IsEmptiedTag() && s.lossList.IsDiscarded(own.Name, own.Commit) && !isReplaced:
 		return nil
-	case !target.isPeerHead(head) && !isReplaced:
+	case !target.isPeerHead(head):
 		s.result.Superseded = append(s.result.Superseded, head)
 		plan.addRecoveredBranch(head, held)
 		return nil

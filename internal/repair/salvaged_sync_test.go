@@ -63,12 +63,10 @@ func readAfterLostRace(t *testing.T, serverCount int) error {
 	return err
 }
 
-func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
-	if err := readAfterLostRace(t, 1); err != nil {
-		t.Error(err)
+func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	for name, serverCount := range map[string]int{"single server": 1, "pair": 2} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, serverCount))
+		})
 	}
-}
-
-func TestKnownIssueRefusedPushGetsTheBranchIfAPairLosesItsRivalsEntry(t *testing.T) {
-	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 2))
 }
