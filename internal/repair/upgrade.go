@@ -19,8 +19,13 @@ const upgradeCopyDuration = 5 * time.Second
 func Upgrade(ctx context.Context, session *mirror.Session) error {
 	defer beginRepair(session)()
 	s := newStep(session, upgradeMode, nil, 0)
-	if err := s.runWithRestarts(ctx); !errors.Is(err, errStepTimeout) {
+	if err := s.runWithRestarts(ctx); err != nil && !errors.Is(err, errStepTimeout) {
 		return err
+	}
+	for _, server := range session.ListServers() {
+		if !server.HasBegunUpgrade() {
+			return failure.Errorf(failure.ErrUnreachable, "%s was not upgraded; run the command again", server.URL)
+		}
 	}
 	return nil
 }
