@@ -7,7 +7,7 @@ models that wrote none of the code under test.
 
 The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
 
-1. **Lost data or wrong answers with a fix left to try:** XT8, XN6, XS3, XS5, PR4, PR6, the rests of XC2 and GP11, TA7 and KB14.
+1. **Lost data or wrong answers with a fix left to try:** XV1, XV4, XT8, XN6, XS3, XS5, PR4, PR6, the rests of XC2 and GP11, TA7 and KB14.
 2. **Those whose files argue that no fix is possible.** A reviewer accepted that for MR8, and in part for UI1, WM3 and WM10. TS5 and XM6 are only costly,
    and a refusal would be safe for WM9, XL1 and TN5. KB18 belongs here too.
 3. **Waits and refusals:** the other rows. No fix has been built for GR1, TO1, XT2 or the rest of UO7, and that of GR2 only in a model.
@@ -15,9 +15,10 @@ The README's [known issues](../README.md#known-issues) list the open bugs with t
 
 Not done:
 
-- The latest testers still found new bugs: 22 in the product, and 48 in recent fixes, of which over half were regressions. The fixes of TA7, PR4 and XS5, and parts
+- The latest testers still found new bugs: 22 in the product, and 53 in recent fixes, of which over half were regressions. The fixes of TA7, PR4 and XS5, and parts
   of those of XC2 and XN3, were undone for that.
-- No tester has tried the fixes of XT1, XS4 or XU1 to XU9.
+- No tester has tried the fixes of XT1, XS4, GP14 or XU1 to XU9.
+- GP14, XR2, XU7 and XU9 have no Go test of their own. The tests that changed after 96c288a had no second reader.
 - `bkv-bench codec`, `bytes` and `local` have not been run on 0.4.
 - 200,000 schedules have not followed the last change of the protocol.
 
@@ -30,6 +31,7 @@ Recorded loads with kills, pauses, partitions and disk faults showed no lost sav
 also with emulated power loss. The last checker omits the promises of the groups S, V, U, G and E, and most of I and R.
 Nor did 50,694 commands over HTTP at d8cada5, or 11,532 over OpenSSH with 533 faults at de45bce, beside two runs with emulated power loss.
 At 86d6ed6, 38,450 more, mostly over OpenSSH and with mixed releases, wrong clocks and failed fsyncs, lost no save on a pair. A single server showed XC3.
+At 4d7308f, 19,660 over OpenSSH raised 9 violations, which their tester traced to the limits LIM2, LIM4 and LIM9.
 The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at d4328ac. `make test` passes on 2 cores at 86d6ed6, in 33 minutes on a loaded machine.
 [allowances.md](allowances.md) says which allowances of the checkers are gone.
 
@@ -37,7 +39,7 @@ The 30 scripts of 0.1 and 0.2 pass at d8cada5, and the 128 of 0.3 at d4328ac. `m
 
 The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
 From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by SM8 before its fix, and one by UO7. [SM11](bug-SM11-seeds-with-wrong-expectations.md) has the diagnoses.
-From there to 900950000, 49 failed, all through a regression of `remote upgrade` that 9d88685 has fixed.
+From there to 901020000, 49 failed through a regression of `remote upgrade` that 9d88685 has fixed, and one through GP14.
 
 ## The testers' finds
 
@@ -55,7 +57,7 @@ From there to 900950000, 49 failed, all through a regression of `remote upgrade`
 | continued appends | TA1 to TA5 |
 | later fixes of remotes, three in turn | XP1 to XP7, XR1 to XR5, XS1 to XS5 |
 | later fixes of merges and clients, three in turn | XM1 to XM6, XN1 to XN8, XT1 to XT8 |
-| the last fixes | XU1 to XU9 |
+| the last fixes | XU1 to XU9, XV1 to XV5 |
 
 The testers' scripts are not in the repository. Each find is a Go test instead.
 
@@ -81,7 +83,8 @@ Repair:
 - After a discarded head's ancestors return, plain `repair` in its lazy author exits 0 without restoring it. `--accept-loss` does restore it.
 - A full clone's `repair` that restores 300 accepted losses took over 60 s on a loaded machine.
 - By reading, a corrupt pending offer behind a gap of `lengths` can require `--accept-loss`, and one whose cancellation is in a second gap can get the branch.
-- Untested: a killed `repair` or `remote upgrade` beside watchers of earlier releases; a full disk during `--accept-loss`; the append-only procedure over SFTP.
+- On a pair, two random runs of salvage left a sync that had exited 4 in `main`, probably XS5. In one run of `--accept-loss`, a key of `main` stayed unreadable.
+- Untested: the rollback of a copy whose source has undetected corruption; a backup that already has `packs/restored`; a killed `repair` or `remote upgrade` beside watchers of earlier releases; a full disk during `--accept-loss`; the append-only procedure over SFTP.
 
 Pushes:
 

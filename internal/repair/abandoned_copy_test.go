@@ -6,10 +6,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -63,4 +65,44 @@ func TestInterruptedCopiesDoNotAccumulateOnAStaleServer(t *testing.T) {
 		}
 	}
 	servers.ExpectIntact(lab)
+}
+
+// exhaustedReserveTransport has no space for an append until a pack is truncated.
+type exhaustedReserveTransport struct {
+	transport.Transport
+	isFull *atomic.Bool
+}
+
+func (e exhaustedReserveTransport) Append(ctx context.Context, path string, data []byte) error {
+	if e.isFull.Load() {
+		return transport.ErrNoSpace
+	}
+	return e.Transport.Append(ctx, path, data)
+}
+
+func (e exhaustedReserveTransport) Truncate(ctx context.Context, path string, size int64) error {
+	if strings.HasSuffix(path, ".data") {
+		e.isFull.Store(false)
+	}
+	return e.Transport.Truncate(ctx, path, size)
+}
+
+func TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed(t *testing.T) {
+	servers, isFull := startStrictRemote(t, 2), &atomic.Bool{}
+	lab := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return exhaustedReserveTransport{server, isFull}
+	}).CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	operator := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return interruptedCopyTransport{server, servers}
+	}).CloneFrom()
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, errKilled)
+	expired := time.Now().Add(-24 * time.Hour)
+	for _, path := range slices.Concat(servers.GlobFiles(1, "packs/*.*"), servers.GlobFiles(1, "locks/*")) {
+		MustSucceed(os.Chtimes(path, expired, expired))
+	}
+	isFull.Store(true)
+	_, failure := lab.Repair(t.Context(), bkv.RepairOptions{Quick: true})
+	knownissue.ExpectFailure(t, "XV5", transport.ErrNoSpace.Error(), failure)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -159,7 +160,8 @@ func TestSavedTagIsRestoredAfterAURLIsRemovedAndAnotherIsAdded(t *testing.T) {
 	ExpectRevision(t, servers.CloneFrom(urls...), "v1", saved)
 }
 
-func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
+// restoreAfterTwoReplacements calls contactServers after each replacement. It returns a new clone, and the commit of the saved tag v1.
+func restoreAfterTwoReplacements(t *testing.T, contactServers func(lab *bkv.Repository)) (*bkv.Repository, bkv.Hash) {
 	servers, replacements, ctx := StartOnHTTP(t, 2), StartOnHTTP(t, 2), t.Context()
 	lab := servers.OpenClone(false, "main")
 	SaveNewCommit(t, lab, "old")
@@ -173,12 +175,23 @@ func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
 		urls[index] = replacements.URLs[index]
 		MustSucceed(errors.Join(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...), operator.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...)))
 		ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
-		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+		contactServers(lab)
 	}
 	for index, backup := range backups {
 		replacements.ReplaceDisk(index, backup)
 	}
 	ExpectRepair(t, servers.CloneFrom(urls...), bkv.RepairOptions{}, nil)
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-	ExpectRevision(t, servers.CloneFrom(urls...), "v1", saved)
+	return servers.CloneFrom(urls...), saved
+}
+
+func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
+	reader, saved := restoreAfterTwoReplacements(t, func(lab *bkv.Repository) { MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) })
+	ExpectRevision(t, reader, "v1", saved)
+}
+
+func TestKnownIssueTagIsForgottenWithoutASyncBetweenTwoReplacements(t *testing.T) {
+	reader, _ := restoreAfterTwoReplacements(t, func(lab *bkv.Repository) { MustReturn(lab.Push(t.Context(), bkv.PushOptions{})) })
+	_, failure := reader.Resolve(t.Context(), "v1")
+	knownissue.ExpectFailure(t, "XV4", `"v1"`, failure)
 }
