@@ -21,7 +21,7 @@ const (
 
 // checkNewFiles turns into a conflict each of outcomes that adds a file which is older than the record of its directory, and whose key
 // the history has had. That file may predate the deletion of its key. A younger one was added since, as a new or restored file.
-// Sibling directories can share a record, so the younger files of one without a recorded file are checked too, if the history is available.
+// Sibling directories can share a record, so the younger files that predate the first use of their directory are checked too, if the history is available.
 func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq2[fileOutcome, error]) iter.Seq2[fileOutcome, error] {
 	if d.options.Force || d.batch.after.Commit.IsZero() {
 		return outcomes
@@ -49,14 +49,11 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []fileOutcome, listTrees func() ([]Hash, error)) error {
 	keysByIndex := map[int][]string{}
 	var keys []string
-	isNewSibling := d.options.Prefix != d.mapping.GetPrefix()
-	for _, err := range tree.Scan(ctx, d.repository.store, d.record.Files, []byte(d.options.Prefix)) {
-		if err != nil {
-			return explainCorruptBaseline(err)
-		}
-		isNewSibling = false
-		break
+	directoryStartTime, err := d.record.GetDirectoryStartTime(ctx, d.repository.store, d.mapping)
+	if err != nil {
+		return explainCorruptBaseline(err)
 	}
+	mayPredateDirectory := d.source.NewAgeFilter(ctx, directoryStartTime)
 	needsSearch := map[int]bool{}
 	mayPredate := d.source.NewAgeFilter(ctx, d.record.StartTime)
 	for index, outcome := range outcomes {
@@ -64,7 +61,7 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 		if outcome.isNew && (outcome.isRecordedElsewhere || !d.hasRecord || mayPredate(path)) {
 			needsSearch[index] = true
 		}
-		if needsSearch[index] || (outcome.isNew && isNewSibling) {
+		if needsSearch[index] || (outcome.isNew && mayPredateDirectory(path)) {
 			for _, form := range filetree.ListNormalForms(path) {
 				keysByIndex[index] = append(keysByIndex[index], d.options.Prefix+form)
 			}

@@ -237,21 +237,49 @@ func TestEditAfterAnOverwrittenImportConflicts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFileThatTheFirstImportOfASiblingSkipsRestoresItsKey(t *testing.T) {
+func TestFileThatTheFirstUseOfASiblingSkipsRestoresNoDeletedKey(t *testing.T) {
+	requireBirthTimes(t)
+	for name, useDirectory := range map[string]func(*workingDirectory){
+		"excluded": func(w *workingDirectory) {
+			w.importFiles(ImportOptions{Prefix: "second/", Exclude: []string{"result"}}, "result:excluded")
+		},
+		"export": func(w *workingDirectory) {
+			mustReturn(w.exportFiles(ExportOptions{Prefix: "second/", StripPrefix: true}))
+		},
+		"subdirectory": func(w *workingDirectory) {
+			mustReturn(w.repository.ImportDirectory(w.t.Context(), filepath.Join(w.path, "raw"), ImportOptions{Prefix: "second/raw/"}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &workingDirectory{t, mustInit(t), t.TempDir()}
+			w.commitValue("second/raw/other", "1")
+			for _, key := range []string{"second/result", "second/reused"} {
+				w.commitValue(key, "withdrawn")
+				w.commitDeletion(key)
+			}
+			w.importSiblingDirectory("first")
+			waitForLaterBirthTime(t)
+			second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
+			mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("withdrawn")}, "raw/other": {Data: []byte("1")}}))
+			useDirectory(second)
+			second.importFiles(ImportOptions{Prefix: "second/"}, "result:conflict")
+			waitForLaterBirthTime(t)
+			second.writeFile("reused", "new")
+			second.importFiles(ImportOptions{Prefix: "second/"}, "result:conflict")
+			w.expectValue("second/reused", "new")
+		})
+	}
+}
+
+func TestFirstImportOfAParentDirectoryRestoresNoDeletedKey(t *testing.T) {
 	requireBirthTimes(t)
 	w := &workingDirectory{t, mustInit(t), t.TempDir()}
-	w.commitValue("second/result", "withdrawn")
-	w.commitDeletion("second/result")
+	w.commitValue("result", "withdrawn")
+	w.commitDeletion("result")
 	w.importSiblingDirectory("first")
 	waitForLaterBirthTime(t)
-	second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
-	mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("withdrawn")}, "other": {Data: []byte("1")}}))
-	second.importFiles(ImportOptions{Prefix: "second/", Exclude: []string{"result"}}, "result:excluded")
-	var failure error
-	if result, _ := w.repository.ImportDirectory(t.Context(), second.path, ImportOptions{Prefix: "second/"}); result.AddedCount > 0 {
-		failure = errors.New("the deleted key is staged")
-	}
-	knownissue.ExpectFailure(t, "XN6", "the deleted key is staged", failure)
+	w.writeFile("result", "withdrawn")
+	w.importFiles(ImportOptions{}, "result:conflict")
 }
 
 func TestPutOfAFileInAnotherNormalFormRecordsItsVersion(t *testing.T) {

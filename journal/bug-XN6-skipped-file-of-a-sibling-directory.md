@@ -1,4 +1,4 @@
-# XN6: a file that the first use of a sibling directory skips restores its key (open)
+# XN6: a file that the first use of a sibling directory skips restores its key
 
 **Found by** the tester of the fixes of merges and clients.
 
@@ -6,6 +6,9 @@
 
 **Cause.** That command records other files, so the directory is no longer new, and the shared record is older than the file.
 
-**Why it is open.** A fix needs a start time for each directory in the record, which was not built. Advancing the shared time instead would make an offline lazy clone refuse new files in all its other directories.
+**Fix.** The record stores the time of each directory's first use, and the history is searched for every new file that is older. A directory whose files
+a parent's import or export has recorded takes the parent's time. That replaces the rule of XL1.
 
-**Test.** `TestKnownIssueFileThatTheFirstImportOfASiblingSkipsRestoresItsKey` is the expected failure.
+**Test.** `TestFileThatTheFirstUseOfASiblingSkipsRestoresNoDeletedKey` and `TestFirstImportOfAParentDirectoryRestoresNoDeletedKey` fail without the fix, and the script passes with it.
+
+**Cost.** One entry for each directory. The first import of a parent of used directories searches too.

@@ -49,7 +49,7 @@ func TestWatcherRetriesOneLeftBranchForEachPartialSync(t *testing.T) {
 		servers.Servers[1].IsDown.Store(isDown)
 		w.syncOnce(t.Context(), "other")
 	}
-	if strings.Count(log.String(), `failed" branch=main`) != 3 || !strings.Contains(log.String(), "synced branch=main") {
-		t.Errorf("the log is\n%s\nexpected two failed pushes, one retry, and then success", log)
+	if strings.Count(log.String(), `failed" branch=main`) != 3 || strings.Count(log.String(), "synced branch=main") != 2 {
+		t.Errorf("the log is\n%s\nexpected two failed pushes, one retry, and then two saved branches", log)
 	}
 }
