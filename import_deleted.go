@@ -10,6 +10,7 @@ import (
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 const (
@@ -74,7 +75,7 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	var hasExisted map[string]bool
 	roots, searchErr := listTrees()
 	if searchErr == nil {
-		hasExisted, searchErr = tree.FindKeysInTrees(ctx, d.repository.objects, roots, keys)
+		hasExisted, searchErr = tree.FindKeysInTrees(ctx, d.repository.objects, roots, keys, func(string, value.Ref) bool { return true })
 	}
 	if searchErr != nil && len(needsSearch) < len(keysByIndex) {
 		d.addWarning(fmt.Sprintf("the history cannot be searched (%v), so a file of this new directory may add a deleted key again", searchErr))

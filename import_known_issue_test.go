@@ -66,6 +66,9 @@ func TestKnownIssueIncrementalBackupOfRelease03KeepsItsVersions(t *testing.T) {
 
 	restored := &workingDirectory{t, mustReturn(Open(backupDirectory, Options{})), w.path}
 	defer restored.repository.Close()
+	failureBeforePull := restored.checkImportOmits("gain", "9.80")
+	mustSucceed(restored.repository.Reset(t.Context()))
 	mustReturn(restored.repository.Pull(t.Context(), PullOptions{}))
-	knownissue.ExpectFailure(t, "XM6", "staged the outdated", restored.checkImportOmits("gain", "9.80"))
+	mustSucceed(restored.checkImportOmits("gain", "9.80"))
+	knownissue.ExpectFailure(t, "XM6", "staged the outdated", failureBeforePull)
 }

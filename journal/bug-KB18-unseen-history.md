@@ -16,5 +16,9 @@ commit of the branch. If one has it, or the history cannot be read, the file is 
 **Cost.** A first import of 1,000 files takes 1.7 s instead of 0.06 s on a branch of 100,000 commits. A lazy clone downloads one path for each commit. Offline, or beyond 10,000 commits, it refuses those files unless they are forced.
 
 **Not fixed: (a).** Two histories leave the same clone and the same file until the next pull: in one nobody has imported the edit, which must be staged.
-Only a record in the directory could distinguish them, and instruments' directories are often read-only. After the pull the history has the evidence, but a search
-for every edited file would make each daily import of a lazy clone depend on the network. `TestKnownIssueImportOfAnotherCloneIsUnseen` is expected to fail.
+Only a record in the directory could distinguish them, and instruments' directories are often read-only.
+`TestKnownIssueImportOfAnotherCloneIsUnseen` is expected to fail.
+
+**Fix of (a) after a pull.** An edited file is a conflict if a descendant of the commit of its recorded version has exactly its value.
+`TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone` fails without that, and `TestFileMayReturnToAValueFromBeforeItsRecordedVersion` shows that a file can still alternate.
+The search covers the newest 1,000 commits, and a lazy clone downloads nothing for it, so that daily imports work offline. It misses a deletion, and a file that was edited further.

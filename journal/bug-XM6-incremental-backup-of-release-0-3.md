@@ -11,5 +11,6 @@ Before a pull, only distrust of every record of 0.3 would refuse it, and then ea
 
 **Test.** `TestKnownIssueIncrementalBackupOfRelease03KeepsItsVersions` is the expected failure.
 
-**Review.** Costly, not impossible: that distrust is safe in both histories, and costs one `--force`. After a pull, as in the test, the history also shows that the
-file's value was reverted. A search like that of KB18 could find it, and was not tried.
+**Review.** Costly, not impossible: that distrust is safe in both histories, and costs one `--force`.
+
+**Fix after a pull.** The history then shows that the file's value was reverted, and the search of [KB18](bug-KB18-unseen-history.md) finds it. The test now requires that, and expects the failure before the pull.

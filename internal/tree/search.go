@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 const (
@@ -15,8 +16,9 @@ const (
 	maxVisitedNodeCount = 1 << 20
 )
 
-// FindKeysInTrees returns those of keys that at least one of roots holds. It reads a node that several trees share once.
-func FindKeysInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, keys []string) (map[string]bool, error) {
+// FindKeysInTrees returns those of keys that at least one of roots holds with a value that isMatch accepts. It reads a node that several trees share once.
+func FindKeysInTrees(ctx context.Context, reader object.Reader, roots []object.Hash, keys []string,
+	isMatch func(key string, ref value.Ref) bool) (map[string]bool, error) {
 	sortedKeys := make([][]byte, len(keys))
 	for index, key := range slices.Sorted(slices.Values(keys)) {
 		sortedKeys[index] = []byte(key)
@@ -58,7 +60,9 @@ func FindKeysInTrees(ctx context.Context, reader object.Reader, roots []object.H
 				switch {
 				case keyIndex == len(sortedKeys) || bytes.Compare(sortedKeys[keyIndex], child.last) > 0:
 				case child.level == entryLevel:
-					isFound[string(child.first)] = true
+					if key := string(child.first); isMatch(key, child.getValue()) {
+						isFound[key] = true
+					}
 				case !isVisited[child.hash]:
 					isVisited[child.hash], pending = true, append(pending, child.cloneKeys())
 				}

@@ -1,0 +1,93 @@
+package bkv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// maxRecentCommitCount is the number of the branch's newest commits that skipRepeatedEdits searches.
+const maxRecentCommitCount = 1000
+
+// skipRepeatedEdits turns into a conflict each of outcomes whose file has a value that its key has had, and lost again, since the file's
+// version was recorded. Another clone has imported or exported that edit, or this one before a rollback, so staging it would undo a later change.
+// A lazy clone searches only what it has downloaded, because an import of an edited file must work offline.
+func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutcome) error {
+	edited := map[string]*fileOutcome{}
+	for index, outcome := range outcomes {
+		if outcome.skipCause == "" && !m.isForced && !outcome.isNew && !outcome.isCommitted && !outcome.file.Value.IsZero() && outcome.staged != outcome.current {
+			edited[string(outcome.file.Key)] = &outcomes[index]
+		}
+	}
+	keys := slices.Sorted(maps.Keys(edited))
+	origins, originsErr := m.record.GetOrigins(ctx, m.repository.store, keys)
+	staged, stagedErr := tree.GetMany(ctx, m.repository.store, m.record.Staged, keys)
+	if err := cmp.Or(originsErr, stagedErr); err != nil {
+		return explainCorruptBaseline(err)
+	}
+	keysByCommit := map[Hash][]string{}
+	for _, key := range keys {
+		if commit := cmp.Or(origins[key].Commit, m.record.ExportedAt); staged[key].IsZero() && !commit.IsZero() && commit != m.head.Commit {
+			keysByCommit[commit] = append(keysByCommit[commit], key)
+		}
+	}
+	ctx = lazy.WithoutDownloads(ctx)
+	for commit, keys := range keysByCommit {
+		var isRepeated map[string]bool
+		roots, err := m.listTreesAfter(ctx, commit)
+		if err == nil {
+			isRepeated, err = tree.FindKeysInTrees(ctx, m.repository.objects, roots, keys,
+				func(key string, ref value.Ref) bool { return ref == edited[key].file.Value })
+		}
+		if err != nil && !errors.Is(err, object.ErrMissing) {
+			return err
+		}
+		for key := range isRepeated {
+			*edited[key] = fileOutcome{file: edited[key].file, isFound: true, skipCause: SkipConflict, skipReason: "its edit was committed without " +
+				"an import into this clone, and a later change has replaced it, as `bkv log --key KEY` shows; " + existingFileAdvice}
+		}
+	}
+	return nil
+}
+
+// listTreesAfter returns the downloaded trees of the recent commits that descend from ancestor. If it precedes them all, each counts as a descendant.
+func (m *fileMerger) listTreesAfter(ctx context.Context, ancestor Hash) (roots []Hash, _ error) {
+	commits, err := m.listRecentCommits()
+	if err != nil {
+		return nil, err
+	}
+	precedesAll := false
+	if len(commits) == maxRecentCommitCount && !slices.ContainsFunc(commits, func(commit Commit) bool { return commit.Hash == ancestor }) {
+		if precedesAll, err = m.repository.graph.IsAncestor(ctx, ancestor, m.head.Commit); err != nil {
+			return nil, err
+		}
+	}
+	isDescendant := map[Hash]bool{ancestor: true}
+	for _, commit := range slices.Backward(commits) {
+		if precedesAll || slices.ContainsFunc(commit.Parents, func(parent Hash) bool { return isDescendant[parent] }) {
+			if isDescendant[commit.Hash] = true; !m.repository.objects.NeedsDownload(commit.Tree) {
+				roots = append(roots, commit.Tree)
+			}
+		}
+	}
+	return roots, nil
+}
+
+// listRecentCommits returns head and its newest ancestors, children first, without a download.
+func (r *Repository) listRecentCommits(ctx context.Context, head Hash) (commits []Commit, _ error) {
+	if head.IsZero() {
+		return nil, nil
+	}
+	err := r.walkHistory(lazy.WithoutDownloads(ctx), []string{head.String()}, func(commit Commit) bool {
+		commits = append(commits, commit)
+		return len(commits) < maxRecentCommitCount
+	})
+	return commits, err
+}

@@ -1,0 +1,60 @@
+package bkv
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone(t *testing.T) {
+	for _, isExported := range []bool{false, true} {
+		t.Run(fmt.Sprint("isExported=", isExported), func(t *testing.T) {
+			urls, ctx := mustInitRemote(t), t.Context()
+			first := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
+			if isExported {
+				first.commitValue("gain", "1.00")
+				mustReturn(first.exportFiles(ExportOptions{}))
+			} else {
+				first.writeFile("gain", "1.00")
+				first.importFiles(ImportOptions{})
+				first.commitStaged()
+			}
+			mustReturn(first.repository.Push(ctx, PushOptions{}))
+			second := &workingDirectory{t, mustClone(t, urls), first.path}
+			second.importFiles(ImportOptions{})
+			second.writeFile("gain", "9.80")
+			second.importFiles(ImportOptions{})
+			second.commitStaged()
+			mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
+			second.commitValue("other", "1")
+			mustReturn(second.repository.Push(ctx, PushOptions{}))
+
+			mustReturn(first.repository.Pull(ctx, PullOptions{}))
+			if result, _ := first.exportFiles(ExportOptions{}); result.SkippedCount != 1 {
+				t.Fatalf("export = %+v, expected one kept file", result)
+			}
+			for range 2 {
+				first.importFiles(ImportOptions{}, "gain:conflict")
+			}
+			first.expectValue("gain", "1.00")
+			first.importFiles(ImportOptions{Force: true})
+			first.expectValue("gain", "9.80")
+		})
+	}
+}
+
+func TestFileMayReturnToAValueFromBeforeItsRecordedVersion(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	for index, state := range []string{"idle", "running", "idle", "running"} {
+		w.writeFile("state", state)
+		w.importFiles(ImportOptions{})
+		w.commitStaged()
+		w.commitValue("other", fmt.Sprint(index))
+		w.expectValue("state", state)
+	}
+	w.commitValue("state", "stopped")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.commitValue("later", "1")
+	w.writeFile("state", "running")
+	w.importFiles(ImportOptions{})
+	w.expectValue("state", "running")
+}
