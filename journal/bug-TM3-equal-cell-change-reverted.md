@@ -12,3 +12,5 @@
 
 **Cost.** If the steps' bases differ in a value, it is compared once for each step. Rows without a unique key are located by number, so a
 shifted one can escape the check.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

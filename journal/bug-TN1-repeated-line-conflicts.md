@@ -11,3 +11,5 @@
 **Test.** `TestEditsOfDifferentSectionsAreNotEqualEdits` fails without the fix. The scripts of TN1, TM3 and TM9 pass.
 
 **Cost.** That left TM3 for a repeated line, which TV2 corrects.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

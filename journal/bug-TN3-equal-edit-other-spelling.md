@@ -10,3 +10,5 @@ removed in another section.
 **Fix.** It compares numbers by value under such a rule. The fix of TN1 counts lines by section.
 
 **Test.** `TestRevertOfOneEqualNumberDoesNotUndoItsOtherSpelling` fails without the fix. The tester's script passes.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

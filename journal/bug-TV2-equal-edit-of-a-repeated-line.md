@@ -12,3 +12,5 @@ without that, the model of appending labs found a false conflict.
 **Test.** `TestRevertOfOneEqualEditDoesNotUndoTheOtherInARepeatedLineOrAnArray` fails without the fix. The tester's script passes.
 
 **Cost.** Two edits of one version that leave the line's count unchanged are still not checked.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

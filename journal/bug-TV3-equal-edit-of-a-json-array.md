@@ -9,3 +9,5 @@
 **Fix.** It compares the canonical text of a JSON value, as the merge does.
 
 **Test.** `TestRevertOfOneEqualEditDoesNotUndoTheOtherInARepeatedLineOrAnArray` fails without the fix. The tester's script passes.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

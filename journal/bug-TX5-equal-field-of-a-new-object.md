@@ -10,3 +10,5 @@ merges.
 **Fix.** The check lists each field of an added or deleted object, and treats a missing file as empty.
 
 **Test.** `TestChangeOfAFieldInANewObjectDoesNotReplaceAnEqualAddition` was an expected failure before the fix. The tester's script passes.
+
+**Replaced.** The check no longer identifies edits as described here, but compares two merge orders ([TX1](bug-TX1-equal-edit-with-another-count.md)), and the test still applies.

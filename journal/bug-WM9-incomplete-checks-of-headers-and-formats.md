@@ -12,10 +12,8 @@ A table without a header, or with a title such as `gain, dB`, may also be one co
 
 **Test.** `TestEditsThatChangeTheMeaningOfARowConflict` and `TestDecimalCommasOfOneColumnConflict` fail without the fix.
 
-**Cost.** Two columns of integers without a key need `delimiter` in those cases, to merge two edits of one row.
+**The rest.** Below `gain,dB`, edits of `2,5` to `4,5` and `2,75` still merged to `4,75`, and so did those of `2,5 V` without a header. Two columns have the same
+bytes, but a conflict is safe for both. These now conflict, also with a unit, a symbol or thousands separators.
 
-**Open, as no rule is right in both cases.** Below `gain,dB`, the sides change `2,5` to `4,5` and to `2,75`. With two columns, the right result is `4,75`. With one,
-the same bytes must conflict. Only the rule's `delimiter` can tell. `TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells` is the expected failure.
-
-**Review.** The bytes are equal, and the manual promises a merge of edits to different cells. But a conflict is safe in both histories, and tables without
-a header already get one. So this is a choice for keyless tables of two integer columns, which would otherwise need `delimiter`.
+**Cost.** Two columns of integers without a key need `delimiter` to merge edits of both cells of one row. Edits of different rows and appends merge as before.
+The case "one row" of `TestMergeRowsWithoutUniqueKeys` was such a table, and now has a decimal point.

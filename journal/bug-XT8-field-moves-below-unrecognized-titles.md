@@ -5,8 +5,16 @@
 **How it showed.** One side appended a record, and the other `status: invalid` for the last old one. The field landed in the new record, with exit 0.
 The titles were underlined with `=====`, or each record ended with `Run N finished`, or the only `## Run 1` had `###` subheadings. Release 0.3 does the same.
 
-**Cause.** Not confirmed. `checkSections` identifies a section by the text of its heading or first field, and `### Result` and `operator: A` are equal in all records.
-The cause for underlined titles is unknown.
+**Cause.** Every check counted lines below a heading, so it needed a recognized heading with a distinct text. `checkNesting` ran only for indented text or TOML,
+and did not nest `[sensor.cal]` in `[[ sensor ]]`.
 
-**Open.** The fix of [XN1](bug-XN1-titles-turn-off-the-check-of-sections.md) does not cover these texts. No other fix was tried, and none is shown to be impossible.
-`TestKnownIssueFieldMovesIntoANewRecordWithUnrecognizedTitles` is the expected failure.
+**Fix.** `checkAdjacentInsertions` examines only two insertions at one position, and identifies no record. It conflicts if the second starts with a field,
+and the first starts a record: it has a line of a lower level above fields, repeats the names of the last record, or has an underline. `checkNesting` also runs for `###`,
+and ignores the padding and quotes of a heading.
+
+**Test.** `TestUnionKeepsAnAppendedFieldInItsRecord` fails without the fix. The tester's script passes. In 40,000 generated merges of 18 kinds of titles,
+2,384 results were wrong before, and 9 are now, which is [WM10](bug-WM10-field-moves-to-a-nested-record.md). No right one became a conflict.
+
+**Cost.** Appends to generated logs of mixed one-line entries conflict as before in 11 of 16 formats. In the worst other one, which mixes prose, items and settings at random, 17% conflict, against 13%.
+
+**What failed.** Taking any periodic kind of line for a title left 671 wrong results, and made up to 16% more of the appends to short logs conflict.

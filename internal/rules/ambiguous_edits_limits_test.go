@@ -210,10 +210,24 @@ func TestProgressBarWithoutALineFeedConvertsNoLineEndings(t *testing.T) {
 }
 
 func TestDecimalCommasOfOneColumnConflict(t *testing.T) {
-	for _, header := range []string{"", "gain, dB\n"} {
-		rule := newTableRule()
-		rule.IsHeaderless = header == ""
-		ambiguousEdit{header + "1,25\n2,5\n", header + "1,25\n4,5\n", header + "1,25\n2,75\n", header + "1,75\n2,5\n"}.expectConflict(t, rule)
+	for _, header := range []string{"", "gain\n", "gain, dB\n", "gain,dB\n"} {
+		for _, format := range []string{"%s\n", "%s V\n", "%s°C\n", "<%s\n", "1.00%s\n"} {
+			rule := newTableRule()
+			rule.IsHeaderless = header == ""
+			formatTable := func(first, second string) string { return header + fmt.Sprintf(format+format, first, second) }
+			ambiguousEdit{formatTable("1,25", "2,5"), formatTable("1,25", "4,5"), formatTable("1,25", "2,75"), formatTable("1,75", "2,5")}.expectConflict(t, rule)
+		}
+	}
+}
+
+func TestDelimiterOrKeyShowsTwoColumnsOfIntegers(t *testing.T) {
+	const base = "x,y\n2,5\n"
+	delimited := newTableRule()
+	delimited.Delimiter = ','
+	for rule, test := range map[*Rule][2]string{delimited: {"x,y\n4,5\n", "x,y\n4,75\n"}, newTableRule("x"): {"y,x\n5,2\n", "y,x\n75,2\n"}} {
+		if merged, err := mergeSymmetrically(t, rule, base, test[0], "x,y\n2,75\n"); merged != test[1] {
+			t.Errorf("merged to %q, %v; expected %q", merged, err, test[1])
+		}
 	}
 }
 
@@ -237,13 +251,6 @@ func TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice(t *testing.T) {
 	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
 }
 
-// First history: two columns of integers. Second: one column of decimal commas, whose title has a comma.
-func TestKnownIssueDecimalCommasBelowTwoTitlesMergeAsTwoCells(t *testing.T) {
-	const header = "gain,dB\n1,25\n"
-	failure := expectCleanMerge(t, newTableRule(), header+"2,5\n", header+"4,5\n", header+"2,75\n", header+"4,75\n")
-	knownissue.ExpectFailure(t, "WM9", "without a conflict", failure)
-}
-
 func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 	const record = "\nJan %[1]d 2026\nRun %[1]d\nserial = S%[1]d\nc0 = 0.%[1]d\nc1 = 1.%[1]d\n"
 	for name, test := range map[string]struct{ base, left, right, reason string }{
@@ -257,27 +264,6 @@ func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownissue.ExpectFailure(t, "XT2", test.reason, findConflictOfAppends(t, test.base, test.left, test.right))
-		})
-	}
-}
-
-func TestKnownIssueFieldMovesIntoANewRecordWithUnrecognizedTitles(t *testing.T) {
-	for name, test := range map[string]struct {
-		format      string
-		recordCount int
-	}{
-		"underlined titles": {"Sample %[1]d\n=====\nmass: 2.%[1]d\nc0: 0.%[1]d\nc1: 1.%[1]d\n", 2},
-		"closing lines":     {"Run %[1]d started\noperator: A\ngain: 1.%[1]d\nRun %[1]d finished\n", 3},
-		"subheadings":       {"## Run %[1]d\n### Setup\nT: 2%[1]d\n### Result\ngain: 1.%[1]d\n", 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const field = "status: invalid\n"
-			base, record := "", fmt.Sprintf(test.format, test.recordCount+1)
-			for index := range test.recordCount {
-				base += fmt.Sprintf(test.format, index+1)
-			}
-			failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+record, base+field, base+record+field)
-			knownissue.ExpectFailure(t, "XT8", "without a conflict", failure)
 		})
 	}
 }

@@ -164,6 +164,18 @@ func (t *table) hasShiftedCell(cells []string) bool {
 	return false
 }
 
+// getQuantityPattern matches a number with a decimal comma, and perhaps a symbol, thousands separators or a unit, as in "<1.234,5 mV".
+var getQuantityPattern = compileOnFirstUse(`^[^\pL\d,"]*(\d+|[1-9]\d{0,2}([.'\pZ]\d{3})+),\d+([^\d.,:/-][^,]*)?$`)
+
+// mixesUnnamedCells reports whether the sides' rows differ before and after their comma, and neither the rule's key nor an
+// edit of the header shows that its comma separates two titles.
+func (m *tableMerger) mixesUnnamedCells(rows versions[*record]) bool {
+	leftWhole, leftFraction, _ := strings.Cut(rows[leftIndex].text, ",")
+	rightWhole, rightFraction, _ := strings.Cut(rows[rightIndex].text, ",")
+	return leftWhole != rightWhole && leftFraction != rightFraction && len(m.rule.KeyColumns) == 0 &&
+		slices.Equal(m.tables[leftIndex].columns.names, m.tables[rightIndex].columns.names)
+}
+
 // checkMergedRow refuses text, the merge of rows cell by cell, if those were comments or single numbers.
 func (m *tableMerger) checkMergedRow(rows versions[*record], text string) error {
 	if err := m.checkCommentMarker(rows, text); err != nil {
@@ -171,13 +183,13 @@ func (m *tableMerger) checkMergedRow(rows versions[*record], text string) error 
 	}
 	isNumber := func(row *record) bool {
 		_, isNumber := parseNumber(strings.TrimRight(row.getContent().text, "% "), ',')
-		return isNumber
+		return isNumber || getQuantityPattern().MatchString(row.getContent().text)
 	}
 	// The rows have no space after their comma, so one with a space is part of a title.
 	header := m.tables[baseIndex].header
 	mayBeOneColumn := header == nil || isNumber(header) || !strings.Contains(strings.ReplaceAll(header.text, ", ", ""), ",")
-	if m.rule.Delimiter == 0 && m.delimiter == ',' && mayBeOneColumn &&
-		isNumber(rows[leftIndex]) && isNumber(rows[rightIndex]) && text != rows[leftIndex].text && text != rows[rightIndex].text {
+	if m.rule.Delimiter == 0 && m.delimiter == ',' && isNumber(rows[leftIndex]) && isNumber(rows[rightIndex]) &&
+		(mayBeOneColumn || m.mixesUnnamedCells(rows)) && text != rows[leftIndex].text && text != rows[rightIndex].text {
 		return fmt.Errorf("the sides changed a row to %.40q and %.40q, which may be numbers with a decimal comma; set delimiter in the rule",
 			rows[leftIndex].text, rows[rightIndex].text)
 	}

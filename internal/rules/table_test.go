@@ -189,7 +189,7 @@ func TestMergeRowsWithoutUniqueKeys(t *testing.T) {
 	})
 	const samples = "a,b\n1,5\n2,6\n3,7\n"
 	runMergeCases(t, mustParseRule(t, "merge='csv'", "rows='position'"), []mergeCase{
-		{"one row", samples, "a,b\n1,5\n9,6\n3,7\n", "a,b\n1,5\n2,8\n3,7\n", "a,b\n1,5\n9,8\n3,7\n"},
+		{"one row", samples, "a,b\n1,5\n9,6\n3,7\n", "a,b\n1,5\n2,8.5\n3,7\n", "a,b\n1,5\n9,8.5\n3,7\n"},
 		{"one cell", samples, "a,b\n1,5\n9,6\n3,7\n", "a,b\n1,5\n8,6\n3,7\n", `conflict: row "2", column "a"`},
 		{"insertion", samples, "a,b\n0,0\n1,5\n2,6\n3,7\n", "a,b\n1,5\n2,6\n3,9\n", "a,b\n0,0\n1,5\n2,6\n3,9\n"},
 		{"deletion", samples, "a,b\n2,6\n3,7\n", "a,b\n1,5\n2,6\n3,9\n", "a,b\n2,6\n3,9\n"},

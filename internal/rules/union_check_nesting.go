@@ -72,10 +72,15 @@ func parseOutline(texts []string, isHeading func(string) bool) outline {
 func isSubheading(text, heading string) bool {
 	if name, isArray := strings.CutPrefix(heading, "[["); isArray {
 		name, _, _ = strings.Cut(name, "]")
-		return strings.HasPrefix(strings.TrimLeft(text, "["), name+".")
+		return strings.HasPrefix(removeKeySyntax(text), removeKeySyntax(name)+".")
 	}
 	marker, _, _ := strings.Cut(heading, " ")
 	return marker[0] == '#' && strings.HasPrefix(text, marker+"#")
+}
+
+// removeKeySyntax returns a heading of TOML without its opening brackets, padding and quotes.
+func removeKeySyntax(heading string) string {
+	return strings.Join(strings.FieldsFunc(heading, func(character rune) bool { return strings.ContainsRune("[ \t\"'", character) }), "")
 }
 
 // isDataRow reports whether the first cell of a line is a number or a time.
@@ -141,7 +146,9 @@ func (m *unionMerger) findRenamedParents(base outline) map[string]string {
 // checkNesting refuses a result in which the count of a line below its parent does not follow from the three versions.
 func (m *unionMerger) checkNesting() error {
 	const resultIndex = len(m.lines)
-	isNested := func(text string) bool { return text != "" && !isUnindented(text) || strings.HasPrefix(text, "[[") }
+	isNested := func(text string) bool {
+		return text != "" && !isUnindented(text) || strings.HasPrefix(text, "[[") || strings.HasPrefix(text, "### ")
+	}
 	if !slices.ContainsFunc(m.lines[:], func(list *lineList) bool { return slices.ContainsFunc(list.texts, isNested) }) {
 		return nil
 	}

@@ -1,0 +1,57 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// The order of two insertions depends on their bytes, so each case tries several fields.
+func TestUnionKeepsAnAppendedFieldInItsRecord(t *testing.T) {
+	for name, test := range map[string]struct{ header, record, field string }{
+		"underlined titles": {"", "Sample @\n=====\nmass: 2.@\nc0: 0.@\nc1: 1.@\n", "%s: invalid\n"},
+		"overlined titles":  {"", "=====\nSample @\n=====\nmass: 2.@\nc0: 0.@\nc1: 1.@\n", "%s: invalid\n"},
+		"underlined prose":  {"", "Sample @\n-----\nweighed it @ times\nweighed the dish @\n", "%s is invalid\n"},
+		"closing lines":     {"", "Run @ started\noperator: A\ngain: 1.@\nRun @ finished\n", "%s: invalid\n"},
+		"subheadings":       {"", "## Run @\n### Setup\nT: 2@\n### Result\ngain: 1.@\n", "%s: invalid\n"},
+		"subheaded prose":   {"", "## Run @\n### Setup\nused probe @\n### Result\nused up @ g\n", "%s is invalid\n"},
+		"equal titles":      {"Operator: Ann\n", "BEGIN\nrange (V): 0 to @\nEND\n", "%s (V): 1 to 2\n"},
+		"distinct names":    {"", "BEGIN\ngain@ = 1\n", "%s = 1\n"},
+		"items":             {"", "Sample @\n- weighed @\n- weighed again @\nEND\n", "- %s\n"},
+		"no titles":         {"Operator: Ann\n", "type: x\nid: @\ngain: 1\n", "%s: invalid\n"},
+		"numbered names":    {"Lab log\n", "Run @: ok\ngain: @\nEND\n", "%s: invalid\n"},
+		"padded headings":   {"", "[[ sensor ]]\nid = @\n[sensor.cal]\ngain = @\n", "[sensor.%s]\nlow = 1\n"},
+		"quoted headings":   {"", "[[\"sensor\"]]\nid = @\n", "[sensor.%s]\nlow = 1\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			formatRecord := func(id int) string { return strings.ReplaceAll(test.record, "@", fmt.Sprint(id)) }
+			base, record := test.header, formatRecord(7)
+			for id := range 3 {
+				base += formatRecord(id)
+				for _, fieldName := range []string{"Age", "status", "zone"} {
+					field := fmt.Sprintf(test.field, fieldName)
+					if merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, base+record, base+field); err == nil && merged != base+field+record {
+						t.Errorf("merged to %q, expected a conflict or %q before the new record", merged, field)
+					}
+				}
+			}
+			if err := findConflictOfAppends(t, base, record, formatRecord(8)); err != nil {
+				t.Errorf("two new records conflict: %v", err)
+			}
+		})
+	}
+}
+
+func TestUnionMergesAnAppendedFieldWhereNoRecordStarts(t *testing.T) {
+	for name, test := range map[string][3]string{
+		"commented setting": {"# input\ngain = 1\n", "# output\nlimit = 1\n", "rate = 5\n"},
+		"filled section":    {"[a]\nx = 1\ny = 1\n[b]\nq = 1\n", "x = 2\ny = 2\n", "z = 2\n"},
+		"new author":        {"Ann: did a\nAnn: did b\nBob: did c\n", "Ann: did d\nBob: did e\n", "Cy: did f\n"},
+		"banner":            {"=====\nstart 1\n=====\n10:00 a\n10:01 b\n", "10:02 c\n=====\nstart 2\n=====\n", "10:03 T=4\n"},
+		"log level":         {"started\nINFO: a\nINFO: b\n", "Connected\nINFO: c\n", "ERROR: d\n"},
+	} {
+		if err := findConflictOfAppends(t, test[0], test[1], test[2]); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
