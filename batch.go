@@ -83,6 +83,9 @@ func (b *Batch) writeState(ctx context.Context) error {
 // Put stages content as the value of key. It reads content to its end.
 func (b *Batch) Put(ctx context.Context, key string, content io.Reader) error {
 	return b.setValue(key, func() (value.Ref, error) {
+		if err := b.repository.protectInput(content); err != nil {
+			return value.Ref{}, err
+		}
 		return value.Write(b.repository.objects, pipeline.NewContextReader(ctx, content))
 	})
 }
@@ -151,9 +154,6 @@ func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, erro
 
 // Put stages content as the value of key. It reads content to its end. Use Update for many keys.
 func (r *Repository) Put(ctx context.Context, key string, content io.Reader) error {
-	if err := r.protectInput(content); err != nil {
-		return err
-	}
 	return r.Update(ctx, func(batch *Batch) error { return batch.Put(ctx, key, content) })
 }
 

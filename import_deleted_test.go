@@ -328,3 +328,42 @@ func TestPutThatDropsAnImportedDeletionConflicts(t *testing.T) {
 	w.writeFile("cal.csv", "id,gain\n1,0\n3,0\n4,0\n")
 	w.importFiles(ImportOptions{}, "cal.csv:conflict")
 }
+
+func TestLogWithAChangedLineGrowsAfterAPutHasKeptItsImport(t *testing.T) {
+	for name, versions := range map[string][3]string{
+		"no final newline": {"run 1", "run 1\nrun 2", "run 1\nrun 2\nrun 3"},
+		"rotated":          {"run 0\nrun 1\n", "run 1\nrun 2\n", "run 1\nrun 2\nrun 3\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": versions[0]})}
+			w.importFiles(ImportOptions{})
+			w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"union\"\n")
+			w.writeFile("run.log", versions[1])
+			w.importFiles(ImportOptions{})
+			w.commitValue("run.log", strings.Replace(versions[1], "run 2", "checked\nrun 2", 1))
+			w.writeFile("run.log", versions[2])
+			w.importFiles(ImportOptions{})
+			w.expectValue("run.log", strings.Replace(versions[2], "run 2", "checked\nrun 2", 1))
+		})
+	}
+}
+
+func TestPutThatDropsTheDeletionOfAForcedImportConflicts(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.path = createDirectory(t, map[string]string{"cal.csv": "id,gain\n1,0\n3,0\n"})
+	w.importFiles(ImportOptions{Force: true})
+	w.commitValue("cal.csv", "id,gain\n0,0\n1,0\n2,0\n3,0\n")
+	w.writeFile("cal.csv", "id,gain\n1,0\n3,0\n4,0\n")
+	w.importFiles(ImportOptions{}, "cal.csv:conflict")
+}
+
+func TestKnownIssuePutThatDropsTheDeletionOfASecondImportMerges(t *testing.T) {
+	w := newWorkingDirectory(t)
+	for _, row := range []string{"4,0\n", "5,0\n"} {
+		w.writeFile("cal.csv", initialTable+row)
+		w.importFiles(ImportOptions{})
+	}
+	w.commitValue("cal.csv", initialTable+"4,0\n5,0\n")
+	w.writeFile("cal.csv", initialTable+"5,0\n6,0\n")
+	knownissue.ExpectFailure(t, "YS5", "staged the outdated", w.checkImportOmits("cal.csv", "4,0\n5,0\n6,0"))
+}

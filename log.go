@@ -163,25 +163,58 @@ func (r *Repository) filterByTime(
 	ctx context.Context, commits iter.Seq2[Commit, error], since, until time.Time,
 ) iter.Seq2[Commit, error] {
 	return func(yield func(Commit, error) bool) {
-		hasEarlyChild, earliestTimes := map[Hash]bool{}, map[Hash]time.Time{}
+		boundsByCommit, earliestTimes := map[Hash]descendantTimes{}, map[Hash]time.Time{}
+		currentTime := r.options.GetTime()
 		for commit, err := range commits {
-			isEarly := commit.Time.Before(since)
-			if commit.Time.IsZero() {
-				isEarly = hasEarlyChild[commit.Hash]
+			bounds, found := boundsByCommit[commit.Hash]
+			if delete(boundsByCommit, commit.Hash); !found {
+				bounds.first = currentTime
 			}
-			delete(hasEarlyChild, commit.Hash)
-			for _, parent := range commit.Parents {
-				hasEarlyChild[parent] = hasEarlyChild[parent] || isEarly
-			}
-			var earliest time.Time
-			if err == nil && !isEarly && !until.IsZero() {
+			earliest := commit.Time
+			if !commit.Time.IsZero() {
+				if bounds = (descendantTimes{first: commit.Time, lastEarly: getLaterTime(bounds.lastEarly, commit.Time)}); !commit.Time.Before(since) {
+					bounds.lastEarly = time.Time{}
+				}
+			} else if err == nil && (!bounds.lastEarly.IsZero() || !until.IsZero()) {
 				earliest, err = r.findEarliestTime(ctx, commit, earliestTimes)
 			}
-			if (err != nil || !isEarly && !earliest.After(until)) && (!yield(commit, err) || err != nil) {
+			// A descendant that is dated before an ancestor shows a wrong clock, so neither of them excludes a merge.
+			if bounds.lastEarly.Before(earliest) {
+				bounds.lastEarly = time.Time{}
+			}
+			isLate := !until.IsZero() && earliest.After(until)
+			if err == nil && isLate && bounds.first.Before(earliest) {
+				isLate, err = r.hasParentBetween(ctx, commit, until, bounds.first, earliestTimes)
+			}
+			for _, parent := range commit.Parents {
+				inherited := bounds
+				if other, found := boundsByCommit[parent]; found {
+					inherited.first = slices.MinFunc([]time.Time{bounds.first, other.first}, time.Time.Compare)
+					inherited.lastEarly = getLaterTime(bounds.lastEarly, other.lastEarly)
+				}
+				boundsByCommit[parent] = inherited
+			}
+			if (err != nil || bounds.lastEarly.IsZero() && !isLate) && (!yield(commit, err) || err != nil) {
 				return
 			}
 		}
 	}
+}
+
+// descendantTimes limits when a merge was made.
+type descendantTimes struct {
+	// first is the earliest time of its nearest dated descendants. lastEarly is the latest time before LogFilter.Since of a descendant, or zero.
+	first, lastEarly time.Time
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{first, second}, time.Time.Compare)
+}
+
+// hasParentBetween reports whether findEarliestTime of a parent of merge is after start, and not after end.
+func (r *Repository) hasParentBetween(ctx context.Context, merge Commit, start, end time.Time, mergeTimes map[Hash]time.Time) (bool, error) {
+	times, err := r.listParentTimes(ctx, merge, mergeTimes)
+	return slices.ContainsFunc(times, func(parentTime time.Time) bool { return parentTime.After(start) && !parentTime.After(end) }), err
 }
 
 // findEarliestTime returns the time of commit or, for a merge, the latest such time of its parents. It memoizes
@@ -194,22 +227,28 @@ func (r *Repository) findEarliestTime(ctx context.Context, commit Commit, mergeT
 	if isKnown {
 		return latest, nil
 	}
-	parents, _ := r.graph.GetLosses().SkipGaps(commit.Parents)
-	for _, hash := range parents {
-		parent, err := r.loadCommit(ctx, hash)
-		if err != nil {
-			return latest, err
-		}
-		parentTime, err := r.findEarliestTime(ctx, parent, mergeTimes)
-		if err != nil {
-			return latest, err
-		}
-		if parentTime.After(latest) {
-			latest = parentTime
-		}
+	times, err := r.listParentTimes(ctx, commit, mergeTimes)
+	for _, parentTime := range times {
+		latest = getLaterTime(latest, parentTime)
 	}
 	mergeTimes[commit.Hash] = latest
-	return latest, nil
+	return latest, err
+}
+
+// listParentTimes returns findEarliestTime of each parent of merge.
+func (r *Repository) listParentTimes(ctx context.Context, merge Commit, mergeTimes map[Hash]time.Time) ([]time.Time, error) {
+	parents, _ := r.graph.GetLosses().SkipGaps(merge.Parents)
+	times := make([]time.Time, len(parents))
+	for index, hash := range parents {
+		parent, err := r.loadCommit(ctx, hash)
+		if err != nil {
+			return nil, err
+		}
+		if times[index], err = r.findEarliestTime(ctx, parent, mergeTimes); err != nil {
+			return nil, err
+		}
+	}
+	return times, nil
 }
 
 func (r *Repository) selectCommitsChanging(ctx context.Context, commits []Commit, key []byte) (selected []Commit, err error) {

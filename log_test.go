@@ -42,3 +42,40 @@ func TestLogFilterSelectsMergesBetweenTheirNeighbors(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongClockHidesNoMergeFromALogFilter(t *testing.T) {
+	for name, test := range map[string]struct {
+		parentSeconds, childSeconds int64
+		filter                      LogFilter
+		isSelected                  bool
+	}{
+		"early child":               {100, 5, LogFilter{Since: time.Unix(105, 0)}, true},
+		"early child of an old one": {100, 5, LogFilter{Since: time.Unix(121, 0)}, false},
+		"late parent of a new one":  {900, 110, LogFilter{Until: time.Unix(89, 0)}, false},
+		"late parent":               {900, 110, LogFilter{Until: time.Unix(105, 0)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seconds := int64(90)
+			repository := initRepositoryAt(t, &seconds)
+			commitKey(t, repository, "gain", "base")
+			mustReturn(repository.SwitchToNewBranch(t.Context(), "lab", "main"))
+			commitKey(t, repository, "gain", "lab")
+			mustReturn(repository.Switch(t.Context(), "main"))
+			seconds = test.parentSeconds
+			commitKey(t, repository, "parent", "1")
+			merged := mustReturn(repository.Merge(t.Context(), []string{"lab"}, MergeOptions{})).Commit
+			seconds = test.childSeconds
+			commitKey(t, repository, "child", "1")
+			seconds = 120
+			commitKey(t, repository, "last", "1")
+			isSelected := false
+			for commit, err := range repository.LogFiltered(t.Context(), test.filter, "main") {
+				mustSucceed(err)
+				isSelected = isSelected || commit.Hash == merged
+			}
+			if isSelected != test.isSelected {
+				t.Errorf("isSelected = %t, expected %t", isSelected, test.isSelected)
+			}
+		})
+	}
+}

@@ -87,7 +87,7 @@ func readRules(path string) (*bkv.Rules, error) {
 }
 
 // runMerge reads the options, calls run, and prints its result.
-func (a *app) runMerge(flags *mergeFlags, run func(bkv.MergeOptions) (bkv.MergeResult, error), successFormat string) error {
+func (a *app) runMerge(repository *bkv.Repository, flags *mergeFlags, run func(bkv.MergeOptions) (bkv.MergeResult, error), successFormat string) error {
 	options, err := flags.readOptions()
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (a *app) runMerge(flags *mergeFlags, run func(bkv.MergeOptions) (bkv.MergeR
 	if result.Status == "" {
 		return err
 	}
-	a.reportMerge(flags, result)
+	a.reportMerge(repository, flags, result)
 	return a.printResult(result, err, func() { a.printMergeSummary(result, successFormat) })
 }
 
@@ -135,7 +135,7 @@ A SIDE is "ours", "theirs", "base", or the name of a merged branch.`,
 	flags.addDryRunFlag(command)
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out the revisions that match `PATTERN`; may be repeated")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, revisions []string) error {
-		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
+		return a.runMerge(repository, flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
 			return repository.Merge(ctx, revisions, options)
 		}, "Merged as %.12s")
 	})
@@ -168,7 +168,7 @@ func newPickCommand(a *app, name, summary string, pick func(*bkv.Repository, con
 	command.Flags().StringVar(&pickOptions.Mainline, "mainline", "", "compare the commit with its ancestor `REV`")
 	command.Flags().StringVar(&pickOptions.Message, "message", "", "use `MESSAGE` for the new commit")
 	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
-		return a.runMerge(flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
+		return a.runMerge(repository, flags, func(options bkv.MergeOptions) (bkv.MergeResult, error) {
 			pickOptions.MergeOptions = options
 			return pick(repository, ctx, args[0], pickOptions)
 		}, "Committed %.12s")

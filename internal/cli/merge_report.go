@@ -20,7 +20,7 @@ const (
 )
 
 // reportMerge prints the warnings and conflicts of result, and writes the file of --write-resolve.
-func (a *app) reportMerge(flags *mergeFlags, result bkv.MergeResult) {
+func (a *app) reportMerge(repository *bkv.Repository, flags *mergeFlags, result bkv.MergeResult) {
 	if count := len(result.UnusedResolutions); count > 0 {
 		a.printWarning(fmt.Sprintf("ignored the resolution of %s not in conflict, the first %q", formatCount(count, "key"), result.UnusedResolutions[0]))
 	}
@@ -32,7 +32,7 @@ func (a *app) reportMerge(flags *mergeFlags, result bkv.MergeResult) {
 	}
 	advice := "To choose the values, add --write-resolve FILE, fill in FILE, and run again with --resolve FILE."
 	if flags.templatePath != "" {
-		if err := writeResolveFile(flags.templatePath, result.Conflicts); err != nil {
+		if err := writeResolveFile(repository, flags.templatePath, result.Conflicts); err != nil {
 			a.printWarning(fmt.Sprintf("--write-resolve: %v", err))
 		} else {
 			advice = fmt.Sprintf("Fill in %s, and run again with --resolve %[1]s.", flags.templatePath)

@@ -3,11 +3,13 @@ package cli
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/rules"
 )
 
@@ -45,8 +47,9 @@ func newTemplateRecord(conflict bkv.Conflict) resolveRecord {
 	return record
 }
 
-// writeResolveFile never replaces a file, which may hold choices that were already made.
-func writeResolveFile(path string, conflicts []bkv.Conflict) error {
+// writeResolveFile never replaces a file, which may hold choices that were already made. The file holds values, so only its
+// owner can read it unless every user can read repository.
+func writeResolveFile(repository *bkv.Repository, path string, conflicts []bkv.Conflict) error {
 	var lines []byte
 	for _, conflict := range conflicts {
 		line, err := json.Marshal(newTemplateRecord(conflict), json.Deterministic(true),
@@ -56,7 +59,11 @@ func writeResolveFile(path string, conflicts []bkv.Conflict) error {
 		}
 		lines = append(append(lines, line...), '\n')
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	mode := os.FileMode(0o600)
+	if info, err := os.Stat(filepath.Join(repository.Directory(), filetree.RepositoryDirectory)); err == nil && !filetree.IsPrivate(info) {
+		mode = 0o666
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}

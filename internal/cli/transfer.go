@@ -148,7 +148,7 @@ func newPullCommand(a *app) *cobra.Command {
 			return newUsageError("%s is not a remote, and pull takes one BRANCH; use a pattern, or `bkv fetch` and `bkv merge`", args[0])
 		}
 		result, err := repository.Pull(ctx, bkv.PullOptions{Remote: remoteName, Branch: getArgument(branches, 0, ""), Merge: mergeOptions})
-		a.reportMerge(flags, result.MergeResult)
+		a.reportMerge(repository, flags, result.MergeResult)
 		return a.printReadResult(result, err, func() {
 			a.printFetchSummary(result.FetchResult)
 			a.printMergeSummary(result.MergeResult, "Merged as %.12s")
@@ -201,7 +201,7 @@ Events are logged to stderr, or with --json to stdout. SIGTERM or Ctrl-C ends it
 		}
 		result, err := repository.Sync(ctx, bkv.SyncOptions{Remote: getArgument(args, 0, ""), Merge: mergeOptions})
 		err = classifyInterruption(result.Status, err)
-		a.reportMerge(flags, result.Merge)
+		a.reportMerge(repository, flags, result.Merge)
 		return a.printResult(newSyncReport(result, err), err, func() {
 			if result.Merge.Status != bkv.MergeUpToDate {
 				a.printMergeSummary(result.Merge, "Merged as %.12s")

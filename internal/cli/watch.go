@@ -157,10 +157,13 @@ func (w *watcher) pushEarlierBranches(ctx context.Context, currentName string) {
 			continue
 		}
 		if branch.Commit != saved {
+			_, _ = w.getCurrentBranch() // each push of an outage takes the retry timeout, and a switch may have occurred
 			if _, err := w.repository.Push(ctx, bkv.PushOptions{Remote: w.options.Remote, Branches: []string{branch.Name}}); err != nil {
 				level := slog.LevelError
 				if errors.Is(err, bkv.ErrPartial) {
 					level, w.partialHeads = slog.LevelWarn, append(w.partialHeads, branch)
+				} else if getExitCode(err) == exitUnreachable && !errors.Is(err, bkv.ErrRejected) {
+					level = slog.LevelWarn
 				}
 				w.logger.Log(ctx, level, "sync failed", "branch", branch.Name, "error", err.Error(), "exit_code", getExitCode(err))
 				continue

@@ -53,3 +53,32 @@ func TestWatcherRetriesOneLeftBranchForEachPartialSync(t *testing.T) {
 		t.Errorf("the log is\n%s\nexpected two failed pushes, one retry, and then two saved branches", log)
 	}
 }
+
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
+func TestWatcherSeesASwitchBetweenThePushesOfAnOutage(t *testing.T) {
+	servers := remotetest.StartLocal(t, 2)
+	lab := servers.CloneFrom()
+	remotetest.CommitKey(t, lab, "left", "value")
+	remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "main2"))
+	remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "other"))
+	servers.RunOffline(lab, func(lab *bkv.Repository) {
+		switchBranch := writerFunc(func(line []byte) (int, error) {
+			if !strings.Contains(string(line), "level=WARN") {
+				t.Errorf("an outage logs %q, expected a warning", line)
+			}
+			if strings.Contains(string(line), "branch=main ") {
+				remotetest.MustSucceed(remotetest.SwitchTo(t.Context(), lab, "run"))
+			}
+			return len(line), nil
+		})
+		w := &watcher{repository: lab, path: lab.Directory(), interval: time.Hour, logger: slog.New(slog.NewTextHandler(switchBranch, nil))}
+		w.savedCommits = map[string]bkv.Hash{"main": {}, "main2": {}, "other": {}}
+		w.syncOnce(t.Context(), "other")
+		if _, found := w.savedCommits["run"]; !found {
+			t.Errorf("savedCommits = %v, expected the branch run", w.savedCommits)
+		}
+	})
+}

@@ -33,8 +33,10 @@ func shareWithGroup(file *os.File, info fs.FileInfo) {
 
 func haveSameGroup(first, second fs.FileInfo) bool {
 	firstStatus, isKnown := first.Sys().(*syscall.Stat_t) // a file of an fs.FS has no group
-	return isKnown && firstStatus.Gid == second.Sys().(*syscall.Stat_t).Gid
+	return isKnown && firstStatus.Gid == getGroupID(second)
 }
+
+func getGroupID(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Gid }
 
 // IsUnlinked reports whether the open file that info describes has no name left.
 func IsUnlinked(info fs.FileInfo) bool {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 )
 
@@ -22,7 +21,8 @@ func ProtectStore(storeDirectory, path string, info fs.FileInfo) error {
 		return err
 	}
 	deniedBits := fs.FileMode(0o077)
-	if info.Mode()&0o040 != 0 && storeInfo.Mode()&0o070 != 0 && haveSameGroup(info, storeInfo) && admitsReadersOf(path, storeDirectory) {
+	if info.Mode()&0o040 != 0 && storeInfo.Mode()&0o070 != 0 && haveSameGroup(info, storeInfo) &&
+		admitsReadersOf(path, storeDirectory, getGroupID(storeInfo)) {
 		deniedBits = 0o007
 	}
 	if storeInfo.Mode()&deniedBits == 0 {
@@ -35,9 +35,15 @@ func ProtectStore(storeDirectory, path string, info fs.FileInfo) error {
 }
 
 // admitsReadersOf reports whether each user or group that the access control list of directory admits can read path.
-func admitsReadersOf(path, directory string) bool {
-	permissions := readAccessControlList(path)
-	for entry, access := range readAccessControlList(directory) {
+// groupID is the owning group of both.
+func admitsReadersOf(path, directory string, groupID uint32) bool {
+	permissions, directoryPermissions := readAccessControlList(path, groupID), readAccessControlList(directory, groupID)
+	for entry, access := range permissions { // the entry of a user overrides those of its groups
+		if _, found := directoryPermissions[entry]; !found && entry.tag == namedUserTag && access&readPermission == 0 {
+			return false
+		}
+	}
+	for entry, access := range directoryPermissions {
 		if access != 0 && permissions[entry]&readPermission == 0 {
 			return false
 		}
@@ -57,14 +63,19 @@ const (
 	namedUserTag, owningGroupTag, namedGroupTag = 2, 4, 8
 )
 
-// readAccessControlList returns the permissions of the entries that the group bits of the mode of path limit.
-func readAccessControlList(path string) map[accessEntry]uint16 {
+// readAccessControlList returns the permissions of the entries that the group bits of the mode of path limit. The owning
+// group, groupID, counts as a named one.
+func readAccessControlList(path string, groupID uint32) map[accessEntry]uint16 {
 	const headerSize, entrySize = 4, 8
-	permissions := map[accessEntry]uint16{{tag: owningGroupTag, id: math.MaxUint32}: readPermission}
+	owningGroup := accessEntry{namedGroupTag, groupID}
+	permissions := map[accessEntry]uint16{owningGroup: readPermission}
 	for list := getAccessControlList(path); len(list) >= headerSize+entrySize; list = list[entrySize:] {
 		encoded := list[headerSize:]
-		if tag := binary.LittleEndian.Uint16(encoded); tag&(namedUserTag|owningGroupTag|namedGroupTag) != 0 {
-			permissions[accessEntry{tag, binary.LittleEndian.Uint32(encoded[4:])}] = binary.LittleEndian.Uint16(encoded[2:])
+		switch tag, access := binary.LittleEndian.Uint16(encoded), binary.LittleEndian.Uint16(encoded[2:]); tag {
+		case owningGroupTag: // it precedes the named groups
+			permissions[owningGroup] = access
+		case namedUserTag, namedGroupTag:
+			permissions[accessEntry{tag, binary.LittleEndian.Uint32(encoded[4:])}] |= access
 		}
 	}
 	return permissions
