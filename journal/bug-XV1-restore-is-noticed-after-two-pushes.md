@@ -1,4 +1,4 @@
-# XV1: a restore that is noticed after two pushes leaves no gap (open)
+# XV1: a restore that is noticed after two pushes leaves no gap
 
 **Found by** the tester of the fixes of restores.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `RecordRestore` omits a stale server, and the repair then deletes the marker. It is a rest of XO3.
 
-**Why it is open.** No fix has been tried. The time of the restore could be recorded on a stale server too.
+**Fix.** If no server is intact, a step first appends the loss markers of the restore to each stale server that has `packs/restored`.
 
-**Test.** `TestKnownIssueRestoreThatIsNoticedAfterTwoPushesLeavesNoGap` is the expected failure.
+**Test.** The four cases of `TestRestoreThatIsNoticedAfterTwoPushesIsAGap` fail without the fix. The script passes.
+
+**Cost.** As after an unnoticed restore of every server, the dates from each branch's last push to the repair exit 2.

@@ -26,12 +26,16 @@ func (s *Server) FindUnrecordedRestore(ctx context.Context) (restoreTime int64, 
 	return restoreTime, err == nil && (!isValid || recordedTime != restoreTime), err
 }
 
-// RecordRestore appends the loss markers for the result of FindUnrecordedRestore. On a stale server, ClearStaleFlag records
-// whether a gap remains.
+// RecordRestore is AppendRestoreMarkers, except that it skips a stale server, whose lost entries the other one may supply.
 func (s *Server) RecordRestore(ctx context.Context) (hasAppended bool, err error) {
 	if s.IsStale() {
 		return false, nil
 	}
+	return s.AppendRestoreMarkers(ctx)
+}
+
+// AppendRestoreMarkers appends the loss markers for the result of FindUnrecordedRestore.
+func (s *Server) AppendRestoreMarkers(ctx context.Context) (hasAppended bool, err error) {
 	restoreTime, found, err := s.FindUnrecordedRestore(ctx)
 	if !found {
 		return false, err

@@ -83,6 +83,24 @@ func (s *step) openReplicas(ctx context.Context) error {
 			}
 		}
 	}
+	return s.recordRestoresOfStaleServers(ctx)
+}
+
+// recordRestoresOfStaleServers records the time of each restore if no server is intact. The stale flag does not show that time,
+// since any number of pushes can have come in between.
+func (s *step) recordRestoresOfStaleServers(ctx context.Context) error {
+	for _, r := range s.replicas {
+		if !r.wasStale || r.hasIntactPeer() {
+			continue
+		}
+		hasAppended, err := r.server.AppendRestoreMarkers(ctx)
+		if err == nil && hasAppended {
+			err = r.updateTables(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("repair %s: %w", r.server.URL, err)
+		}
+	}
 	return nil
 }
 

@@ -28,30 +28,43 @@ func (d *datedRemote) checkDateResolves(revision string) error {
 	return err
 }
 
-func TestKnownIssueRestoreThatIsNoticedAfterTwoPushesLeavesNoGap(t *testing.T) {
-	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
-		d.pushVersion(d.openSkewedClone(0))
-		restoreFirst, restoreSecond := d.backUpForRestore(0), d.backUpForRestore(1)
-		other := d.CloneFrom()
-		lost := d.pushVersion(d.openSkewedClone(0))
-		MustSucceed(SwitchTo(t.Context(), other, "other"))
-		SaveNewCommit(t, other, "lost")
-		restoreFirst()
-		restoreSecond()
-		later := d.openSkewedClone(0)
-		d.pushVersion(later)
-		d.pushVersion(later)
-		operator := d.CloneFrom()
-		if _, err := other.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
-			t.Fatalf("fetch = %v, expected it to notice the loss", err)
-		}
-		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-		var failure error
-		if d.checkDateResolves(lost.formatAbsolute()) == nil {
-			failure = errors.New("the date of a lost push resolves")
-		}
-		knownissue.ExpectFailure(t, "XV1", "the date of a lost push resolves", failure)
-	})
+func TestRestoreThatIsNoticedAfterTwoPushesIsAGap(t *testing.T) {
+	for name, serverCount := range map[string]int{"single": 1, "pair": 2, "healed pair": 2, "pair with a new disk": 2} {
+		runDatedRemote(t, name, serverCount, func(t *testing.T, d *datedRemote) {
+			kept := d.pushVersion(d.openSkewedClone(0))
+			d.pushVersion(d.openSkewedClone(0))
+			var restores []func()
+			for index := range serverCount {
+				restores = append(restores, d.backUpForRestore(index))
+			}
+			other := d.CloneFrom()
+			lost := d.pushVersion(d.openSkewedClone(0))
+			MustSucceed(SwitchTo(t.Context(), other, "other"))
+			SaveNewCommit(t, other, "lost")
+			for _, restoreServer := range restores {
+				restoreServer()
+			}
+			later := d.openSkewedClone(0)
+			d.pushVersion(later)
+			d.pushVersion(later)
+			operator := d.CloneFrom()
+			if _, err := other.Fetch(t.Context(), bkv.FetchOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+				t.Fatalf("fetch = %v, expected it to notice the loss", err)
+			}
+			switch name {
+			case "healed pair":
+				MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+			case "pair with a new disk":
+				d.ReplaceDisk(0, "")
+			}
+			ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+			if err := d.checkDateResolves(lost.formatAbsolute()); !errors.Is(err, bkv.ErrInvalid) {
+				t.Errorf("the date of a lost push gives %v, expected ErrInvalid", err)
+			}
+			repaired := d.pushVersion(d.openSkewedClone(0))
+			MustSucceed(errors.Join(d.checkDateResolves(kept.formatAbsolute()), d.checkDateResolves(repaired.formatAbsolute())))
+		})
+	}
 }
 
 func TestKnownIssueCompleteBackupOfOneServerLeavesAGap(t *testing.T) {
