@@ -1,4 +1,4 @@
-# PR5: a replacement from a backup that lacks nothing gets no admission (open)
+# PR5: a replacement from a backup that lacks nothing gets no admission
 
 **Found** by reading, for [WR3](bug-WR3-late-admission-returns-the-replaced-server.md).
 
@@ -7,7 +7,10 @@ saved its pushes there.
 
 **Cause.** The replacement had lost nothing, so the repair only appended a fence, which admits no directory.
 
-**Attempt, not included.** `ConfirmAdmission` first calls `admitToEpoch` for a server in service that has `packs/restored`. That kept the old server retired in both cases
-of the test, but was ready too late for a tester. A complete copy without that marker looks like another address of the original.
+**Fix.** `repair` also admits a server in service that has `packs/restored`.
 
-**Test.** `TestKnownIssueRepairOfACompleteBackupDoesNotRetireTheOriginal` is the expected failure.
+**Test.** Both cases of `TestRepairOfABackupThatLacksNothingRetiresTheOriginal` fail without the fix.
+
+**Cost.** One more fence. As after any other restore, 0.2 and 0.3 then no longer heal the pair.
+
+**Limit.** A complete copy without that marker looks like another address of the original, and gets no admission.

@@ -155,6 +155,9 @@ func listPeerMarkers(ctx context.Context, peer *Server) ([]string, error) {
 // ConfirmAdmission increments the generation of the latest admission of this directory, if it has one. It returns a
 // *LossError if peer, the other server, has recorded a later admission of another directory.
 func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
+	if err := s.admitCompleteBackup(ctx, peer); err != nil {
+		return err
+	}
 	peerNames, err := listPeerMarkers(ctx, peer)
 	admissions := selectAdmissions(peerNames, s.getKnownIndex())
 	if err != nil || len(admissions) == 0 {
@@ -166,6 +169,16 @@ func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
 	}
 	marker.generation++
 	return s.reserveEpoch(ctx, marker, peer)
+}
+
+// admitCompleteBackup admits a directory that has restoredMarker and is in service. No loss has admitted such a backup, which
+// may have another URL than its original.
+func (s *Server) admitCompleteBackup(ctx context.Context, peer *Server) error {
+	isRestored, err := s.HasLossMarker(ctx, restoredMarker)
+	if isRestored && !s.IsStale() {
+		_, err = s.admitToEpoch(ctx, s.getKnownIndex(), s.GetSummary().Position.Epoch, peer, true)
+	}
+	return err
 }
 
 // healingBlockPath is the cursor file that releases 0.2 and 0.3 must read before they heal the other server. They neither
