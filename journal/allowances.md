@@ -38,7 +38,7 @@ append had two entries, so its repetition needed entry copies, which the auditor
 | Release 0.1 refuses a fenced server | 7 | That release cannot be changed. |
 
 **One remainder is not forced by the servers.** In seed 1938 a clone saved a tag and lost power, and the only server was then restored. The
-record of that save is written without an fsync, so the clone kept its tag but did not push it back. As for WC3, that needs `push --tags`.
+record of that save is written without an fsync, so the clone kept its tag but did not push it back. That is now fixed: see [PR6](bug-PR6-power-loss-forgets-a-saved-tag.md).
 
 ## History checker
 
