@@ -206,7 +206,9 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	defer session.Close()
 	session.Replicate = r.newMaintenanceRunner(target.Name).RunForTransfer
 	before := r.objects.GetCounters()
-	err = run(&transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
+	tracker := r.newTracker(session, target.Name)
+	err = run(&transfer{Session: session, repository: r, remote: target, tracker: tracker})
+	tracker.RecordReplacedHeads(ctx)
 	fetch.RecheckFindings(ctx, session)
 	need = session.TakeMaintenanceNeed()
 	counters := r.objects.GetCounters().Subtract(before)

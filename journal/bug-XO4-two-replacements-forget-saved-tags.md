@@ -10,4 +10,4 @@
 
 **Test.** `TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn` fails without the fix. The script passes.
 
-**Cost.** That `sync` reads all refs. Without a `sync` between the two changes, the new URLs may be copies, and the tag still does not count as lost.
+**Cost.** That `sync` reads all refs. [XV4](bug-XV4-tag-is-forgotten-without-a-sync.md) extends the fix to the other transfers.

@@ -1,4 +1,4 @@
-# XV4: a tag is forgotten without a sync between two replacements (open)
+# XV4: a tag is forgotten without a sync between two replacements
 
 **Found by** the tester of the fixes of restores.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `fetch`, `pull` and `push` do not call `recordReplacedHeads`. It is a rest of XO4.
 
-**Why it is open.** No fix has been tried.
+**Fix.** Every transfer that has read every server ends with `RecordReplacedHeads`. That also records the tags under `earlier/` that a new URL shows, so one transfer
+after the last replacement suffices.
 
-**Test.** `TestKnownIssueTagIsForgottenWithoutASyncBetweenTwoReplacements` is the expected failure.
+**Test.** Five of the six cases of `TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn` fail without the fix. The script passes.
+
+**Cost.** While such a head is unrecorded, a transfer reads its bucket once for each new checkpoint.
+
+**Limit.** A tag that the clone has seen at neither current URL does not count as lost, as those may be copies.

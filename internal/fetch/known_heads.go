@@ -24,7 +24,6 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 		return nil, session.GetFailure(ctx)
 	}
 	recordMissingHeads(session, missing)
-	recordReplacedHeads(session, refs)
 	return slices.DeleteFunc(missing, func(head MissingHead) bool {
 		isRecovered := func(m *mirror.Member) bool { return refs[m][remote.GetRecoveredName(head.Head)].Head == head.Commit }
 		return slices.ContainsFunc(session.Members, isRecovered)
@@ -35,15 +34,7 @@ func ListLostHeads(ctx context.Context, session *mirror.Session, expected []remo
 // provisional head while its history was being read (I4).
 func findMissingHeadsOfAllRefs(ctx context.Context, session *mirror.Session, expected []remote.Head) (serverRefs, []MissingHead) {
 	for passCount := 1; ; passCount++ {
-		selected := make([]map[string]lengthlog.Ref, len(session.Members))
-		session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
-			selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, Patterns{"*"})
-			return err
-		})
-		refs := serverRefs{}
-		for index, m := range session.Members {
-			refs[m] = selected[index]
-		}
+		refs := selectRefsOfEachServer(ctx, session, Patterns{"*"})
 		missing := findMissingHeads(ctx, session, Patterns{"*"}, refs, expected)
 		if !refs.hasCorruptServer() || passCount == maxListingPassCount || !refs.hasLostEntry(ctx) {
 			return refs, missing
@@ -67,16 +58,54 @@ func ListLostSavedHeads(ctx context.Context, session *mirror.Session, expected [
 	return lost, err
 }
 
-// recordReplacedHeads records those of ServerState.ReplacedHeads that refs show at the new URL. They then stay known as saved
-// if the other URL changes too, also in a clone that never fetches them.
-func recordReplacedHeads(session *mirror.Session, refs serverRefs) {
+// RecordReplacedHeads follows a comparison of the servers. It records those of ServerState.ReplacedHeads, and of the tags that
+// were saved at earlier URLs, that a server shows at its new URL. They then stay known as saved, also in a clone that never
+// fetches them. After a failure, the next call tries again.
+func RecordReplacedHeads(ctx context.Context, session *mirror.Session, earlierTags []remote.Head) {
+	isUnrecorded := map[*mirror.Member]map[remote.Head]bool{}
+	var names Patterns
 	for _, m := range session.Members {
-		for name, head := range m.State.ReplacedHeads {
-			if ref := refs[m][name]; ref.Head == head && m.State.Refs[name].Epoch == 0 {
+		heads := slices.Clone(earlierTags)
+		for name, commit := range m.State.ReplacedHeads {
+			heads = append(heads, remote.Head{Name: name, Commit: commit})
+		}
+		isUnrecorded[m] = map[remote.Head]bool{}
+		for _, head := range heads {
+			if m.State.Refs[head.Name].Epoch == 0 {
+				isUnrecorded[m][head], names = true, append(names, head.Name)
+			}
+		}
+	}
+	if len(names) == 0 {
+		return
+	}
+	slices.Sort(names)
+	refs := selectRefsOfEachServer(ctx, session, slices.Compact(names))
+	if !session.IsEveryServerUsable() {
+		return
+	}
+	for _, m := range session.Members {
+		for name, ref := range refs[m] {
+			if isUnrecorded[m][remote.Head{Name: name, Commit: ref.Head}] {
 				m.RecordFetchedRef(name, ref, isReportedDurable(session, m, ref), refs.getLastSeenHead(session.GetPeer(m), name))
 			}
 		}
 	}
+	session.SaveStates()
+}
+
+// selectRefsOfEachServer calls selectRefs on the usable servers. One on which it fails becomes unusable.
+func selectRefsOfEachServer(ctx context.Context, session *mirror.Session, patterns Patterns) serverRefs {
+	selected := make([]map[string]lengthlog.Ref, len(session.Members))
+	session.RunAll(ctx, func(ctx context.Context, m *mirror.Member) (err error) {
+		selected[slices.Index(session.Members, m)], err = selectRefs(ctx, m, patterns)
+		return err
+	})
+	refs := serverRefs{}
+	for index, m := range session.Members {
+		refs[m] = selected[index]
+	}
+	return refs
 }
 
 // recordMissingHeads stores that the servers lack missing, if each was read.

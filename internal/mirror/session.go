@@ -80,6 +80,9 @@ func (m *Member) SetError(err error) {
 	}
 }
 
+// WasCompared reports whether the current operation has loaded m and found no loss of data.
+func (m *Member) WasCompared() bool { return m.wasCompared }
+
 // ClearError makes m usable again. It is safe for concurrent use.
 func (m *Member) ClearError() { m.failure.Store(nil) }
 

@@ -52,6 +52,17 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	return nil
 }
 
+// RecordReplacedHeads ends a transfer. It calls fetch.RecordReplacedHeads if that transfer has read every server.
+func (s *Session) RecordReplacedHeads(ctx context.Context) {
+	isUnread := func(m *mirror.Member) bool { return !m.WasCompared() || m.IsLoadPending() }
+	if !s.Servers.IsEveryServerUsable() || slices.ContainsFunc(s.Servers.Members, isUnread) || ctx.Err() != nil {
+		return
+	}
+	if state, err := s.Store.GetState(); err == nil { // otherwise the next transfer tries again
+		fetch.RecordReplacedHeads(ctx, s.Servers, earlierTags.listHeads(state, s.RemoteName))
+	}
+}
+
 // watchSavedHeads precedes a push, which deletes or replaces the known refs that a later epoch does not confirm. The
 // result adds those of tracked that were saved to ServerState.LostHeads, so that their loss is still reported.
 func (s *Session) watchSavedHeads(tracked []remote.Head) (keepDroppedHeads func()) {

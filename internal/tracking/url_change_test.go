@@ -2,11 +2,11 @@ package tracking_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -186,12 +186,21 @@ func restoreAfterTwoReplacements(t *testing.T, contactServers func(lab *bkv.Repo
 }
 
 func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
-	reader, saved := restoreAfterTwoReplacements(t, func(lab *bkv.Repository) { MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) })
-	ExpectRevision(t, reader, "v1", saved)
-}
-
-func TestKnownIssueTagIsForgottenWithoutASyncBetweenTwoReplacements(t *testing.T) {
-	reader, _ := restoreAfterTwoReplacements(t, func(lab *bkv.Repository) { MustReturn(lab.Push(t.Context(), bkv.PushOptions{})) })
-	_, failure := reader.Resolve(t.Context(), "v1")
-	knownissue.ExpectFailure(t, "XV4", `"v1"`, failure)
+	for name, contactServers := range map[string]func(*bkv.Repository){
+		"sync":  func(lab *bkv.Repository) { MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) },
+		"fetch": func(lab *bkv.Repository) { MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{})) },
+		"push":  func(lab *bkv.Repository) { MustReturn(lab.Push(t.Context(), bkv.PushOptions{})) },
+	} {
+		for skipCount := range 2 {
+			t.Run(fmt.Sprint(name, " from replacement ", skipCount+1), func(t *testing.T) {
+				callCount := 0
+				reader, saved := restoreAfterTwoReplacements(t, func(lab *bkv.Repository) {
+					if callCount++; callCount > skipCount {
+						contactServers(lab)
+					}
+				})
+				ExpectRevision(t, reader, "v1", saved)
+			})
+		}
+	}
 }
