@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +26,9 @@ import (
 func ParseDate(text string, now time.Time) (time.Time, error) {
 	for _, layout := range []string{time.DateOnly, "2006-01-02 15:04", time.DateTime, time.DateTime + "Z07:00", time.DateTime + " -0700"} {
 		if date, err := time.ParseInLocation(layout, strings.Replace(text, "T", " ", 1), now.Location()); err == nil {
+			if len(layout) <= len(time.DateTime) && now.Location() == time.Local {
+				return date, checkLocalZone(text)
+			}
 			return date, nil
 		}
 	}
@@ -45,6 +50,18 @@ func ParseDate(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	return time.Time{}, failure.Errorf(ErrInvalid, `invalid date %q; expected for example "2027-01-31", "2027-01-31 14:00" or "1 week ago"`, text)
+}
+
+// utcZonePattern matches the values of TZ that mean UTC without a zone file.
+var utcZonePattern = regexp.MustCompile(`^:?((Etc/)?(UTC|GMT)[+-]?[0:]*|/etc/localtime)?$`)
+
+// checkLocalZone fails if TZ names no zone file, as a POSIX rule does. Go then takes UTC for the local zone.
+func checkLocalZone(dateText string) error {
+	if zone := os.Getenv("TZ"); time.Local.String() == "UTC" && !utcZonePattern.MatchString(zone) {
+		return failure.Errorf(ErrInvalid, `the date %q has no zone, and TZ is %q, which names no installed zone; `+
+			`add an offset, as in "2027-01-31 14:00:00 +0100", or set TZ to a name such as Europe/Berlin`, dateText, zone)
+	}
+	return nil
 }
 
 func subtractUnits(now time.Time, count int, unit string) (_ time.Time, isKnown bool) {
