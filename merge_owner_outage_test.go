@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
@@ -230,4 +231,79 @@ func TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead(t *testing.T) {
 
 	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/18"}))
 	MustSucceed(revertLab(t, analyst, "lab/18"))
+}
+
+// origin/lab/17 is outdated, and its commit has another author than the one that lab/18 has pulled.
+func TestExclusionRefusesAnUnfetchedPush(t *testing.T) {
+	for name, hasOutage := range map[string]bool{"saved push": false, "push on an unreachable server": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, servers := t.Context(), StartLocal(t, 2)
+			analyst := servers.CloneFrom()
+			SaveNewCommit(t, analyst, "base")
+			lab17, lab18, lab19 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18"), cloneLab(t, servers, "lab/19")
+			ExpectPush(t, lab17, bkv.PushSaved, nil)
+			SaveNewCommit(t, lab19, "unshared")
+			MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
+			MustReturn(lab17.Pull(ctx, bkv.PullOptions{Branch: "lab/19"}))
+			if servers.Servers[1].IsDown.Store(hasOutage); hasOutage {
+				PushPartially(t, lab17, "calibration")
+			} else {
+				SaveNewCommit(t, lab17, "calibration")
+			}
+			servers.Servers[1].IsDown.Store(false)
+			MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+			SaveNewCommit(t, lab18, "run")
+			MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{Branches: []string{"lab/18"}}))
+			servers.Servers[0].IsDown.Store(hasOutage)
+			options := bkv.MergeOptions{Exclude: []string{"origin/lab/17"}}
+			if _, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
+				t.Fatalf("the merge returned %v, expected ErrInvalid that names lab/18", err)
+			}
+			options.Exclude = append(options.Exclude, "origin/lab/18")
+			MustReturn(analyst.Merge(ctx, []string{"origin/lab/*"}, options))
+		})
+	}
+}
+
+func TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18, lab19 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18"), cloneLab(t, servers, "lab/19")
+	SaveNewCommit(t, lab17, "earlier")
+	SaveNewCommit(t, lab19, "unshared")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	servers.Servers[0].IsDown.Store(false)
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, lab18, "run")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
+	GetOptions(analyst).Remote.RetryTimeout = 10 * time.Millisecond
+	for _, server := range servers.Servers {
+		server.IsDown.Store(true)
+	}
+	options := bkv.MergeOptions{Exclude: []string{"origin/lab/17"}}
+	if _, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
+		t.Fatalf("the merge returned %v, expected ErrInvalid that names lab/18", err)
+	}
+	options.Exclude = append(options.Exclude, "origin/lab/18")
+	MustReturn(analyst.Merge(ctx, []string{"origin/lab/*"}, options))
+}
+
+func TestPatternOmitsATagThatABranchHides(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	expected := SaveNewCommit(t, cloneLab(t, servers, "lab/17"), "run")
+	MustSucceed(SwitchTo(ctx, analyst, "experiment"))
+	CommitKey(t, analyst, "gain", "9.80")
+	MustReturn(analyst.CreateTag(ctx, "origin/lab/17", "HEAD"))
+	MustReturn(analyst.Push(ctx, bkv.PushOptions{Tags: true}))
+	result := MustReturn(servers.CloneFrom().Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{}))
+	if result.Commit != expected {
+		t.Errorf("merged to %s, expected the head of lab/17, %s", result.Commit, expected)
+	}
 }

@@ -118,7 +118,11 @@ func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
 // openSession returns a session with a remote. files is the store, for a caller that holds the
 // remote's lock, or else a read-only view of it.
 func (r *Repository) openSession(target Remote, files mirror.Files, class agent.Class) (*mirror.Session, error) {
-	environment := r.options.Remote.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
+	return r.openSessionWithOptions(target, files, class, r.options.Remote)
+}
+
+func (r *Repository) openSessionWithOptions(target Remote, files mirror.Files, class agent.Class, options RemoteOptions) (*mirror.Session, error) {
+	environment := options.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
 	return mirror.Open(mirror.Config{
 		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
 		AllowPartial: r.options.Remote.AllowPartial,

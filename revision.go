@@ -237,6 +237,19 @@ func newAmbiguousPrefixError(prefix string) error {
 	return failure.Errorf(ErrInvalid, "hash prefix %q is ambiguous; give more digits", prefix)
 }
 
+// deleteHiddenTags removes from tags those that have the name of a branch or remote branch.
+func (r *Repository) deleteHiddenTags(tags []Ref) ([]Ref, error) {
+	state, err := r.store.GetState()
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(tags, func(tag Ref) bool {
+		_, isBranch := state.GetRef(branchNamespace + tag.Name)
+		_, isRemoteBranch := state.GetRef(remoteNamespace + tag.Name)
+		return isBranch || isRemoteBranch
+	}), nil
+}
+
 // expandRevisions resolves revisions. A pattern such as "origin/lab/*" stands for every branch,
 // tag and remote branch that it matches, and is ErrRevisionNotFound if there is none.
 func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([]Ref, error) {
@@ -259,7 +272,13 @@ func (r *Repository) expandRevisions(ctx context.Context, revisions []string) ([
 			if err != nil {
 				return nil, err
 			}
-			expanded = append(expanded, slices.DeleteFunc(refs, func(ref Ref) bool { return !refname.Match(revision, ref.Name) })...)
+			refs = slices.DeleteFunc(refs, func(ref Ref) bool { return !refname.Match(revision, ref.Name) })
+			if namespace == tagNamespace {
+				if refs, err = r.deleteHiddenTags(refs); err != nil {
+					return nil, err
+				}
+			}
+			expanded = append(expanded, refs...)
 		}
 		if len(expanded) == countBefore {
 			return nil, failure.Errorf(ErrRevisionNotFound, "no branch or tag matches %q; `bkv fetch` updates the remote branches, and `bkv branch --all` lists them", revision)

@@ -23,7 +23,7 @@ it (`findLostPushes`). `TestExclusionRefusesACommitWhosePushIsLost` was an expec
 replaced, so does one that another branch contains. After any loss, and during an outage, `merge --exclude` reads the reflog, and offline waits for the retry timeout.
 
 **What stays open.** The author proves nothing if the labs share one (`TestKnownIssueExclusionMergesALostPushOfASharedAuthor`), or commit and push under
-different ones. Offline, the check is skipped with a warning.
+different ones. Offline, a clone that has seen no loss or outage warns and merges.
 
 No rule is right for both histories of a shared author. In one history, lab 17 commits, its push is lost, and lab 18 has pulled it. In another, lab 18 makes that commit itself.
 The commits and every remaining record are equal, since they name only the author. The first exclusion must be refused, and the second must merge.
@@ -31,5 +31,8 @@ The commits and every remaining record are equal, since they name only the autho
 **What failed.** Refusing every commit with an unknown owner blocked all exclusions of such labs after an ordinary replacement
 ([WG2](bug-WG2-exclusion-refused-after-a-replacement.md)), and missed a push after the repair ([WG5](bug-WG5-lost-push-arrives-after-the-repair.md)).
 
-**Review.** The records are equal, so no check can tell those histories apart. Refusing is safe in both, at the cost of WG2, so this is a choice. The argument
-does not cover the offline case, or the remainder of XN8.
+**The last attempt.** A reviewer noted that a refusal is safe in both histories. It was built: a commit was also refused if its author pushes a merged branch. The expected failure
+then passed, but labs with one author could exclude nothing while either server was down, or after a replacement, although no push was lost. It was not kept.
+
+Two other parts are fixed. The check runs during every outage, whatever the author of the fetched head (`TestExclusionRefusesAnUnfetchedPush`). Offline after a loss, a commit by the
+excluded head's author is refused (`TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss`), so labs with one author then need a server.

@@ -15,7 +15,7 @@ import (
 type Conflict struct {
 	Key    string
 	Reason string
-	// ID changes when one of the values in contention does. See Resolution.ConflictID.
+	// ID changes when a side or a base does. See Resolution.ConflictID.
 	ID string
 	// HasRule is set if a rule applies to Key, but could not merge it.
 	HasRule bool
@@ -113,7 +113,8 @@ func (m *merger) reportConflicts(ctx context.Context, folded *fold, result *Resu
 func (m *merger) describeConflict(
 	ctx context.Context, folded *fold, entry *contendedKey, conflict *Conflict, result *Result,
 ) error {
-	conflict.Key, conflict.Reason, conflict.ID = entry.key, entry.reason, entry.computeID()
+	conflict.Key, conflict.Reason = entry.key, entry.reason
+	conflict.ID = entry.computeID() + idSeparator + conflict.computeSidesID() + idSeparator + entry.computeBasesID()
 	conflict.Base, conflict.HasRule = entry.changes[0].base, entry.rule != nil
 	if isSentinel(conflict.Base) {
 		conflict.Base, conflict.HasBaseConflict = value.Ref{}, true

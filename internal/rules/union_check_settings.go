@@ -12,9 +12,11 @@ import (
 var (
 	// getSettingPattern returns the pattern of a line that starts with a name, its group 1. A URL does not match.
 	getSettingPattern = compileOnFirstUse(`^\s*([\pL_][\pL\d_.-]*(?: [\pL\d_.-]+){0,3}?)\s*(=|:/?$|:/?[^/])`)
-	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word. A digit starts only a single word.
-	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|\d[^\s,;:=]*)\s*(=|:\s+\S+\s*(\s#.*)?$)`)
-	getTimePattern       = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
+	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word, list or string. A digit starts only a single word.
+	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|-?\d[^\s,;:=]*)\s*(=|:\s+(\S+|[\[{"].*[\]}"])\s*(\s#.*)?$)`)
+	// getQuantitySettingPattern is for a name that is a number and its unit, as in "10 kHz = 0.7". The entry "10 T=21" does not match.
+	getQuantitySettingPattern = compileOnFirstUse(`^\s*(-?\d[\d.]{0,7} [^\s\d,;:=]+)(\s+=|:\s+[-+.\d\[])`)
+	getTimePattern            = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
 	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
 	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)
 	getLogLevelPattern     = compileOnFirstUse(`(?i)^(trace|debug|info|notice|warn|warning|error|critical|fatal)$`)
@@ -38,6 +40,9 @@ func getAnySettingName(text string) string {
 		return name
 	}
 	if match := getAnySettingPattern().FindStringSubmatch(text); match != nil && !getLogLevelPattern().MatchString(getLeadingWord(match[1])) {
+		return match[1]
+	}
+	if match := getQuantitySettingPattern().FindStringSubmatch(text); match != nil {
 		return match[1]
 	}
 	return ""

@@ -1,0 +1,56 @@
+package merge
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+func TestResolutionIsOutdatedOnceItsSideHasAnotherValue(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{"k": "1.00"})
+	a, b, c := f.addCommit(contents{"k": "0.98", "a": "1"}, root), f.addCommit(contents{"k": "0.98"}, root), f.addCommit(contents{"k": "0.97"}, root)
+	id := f.expectConflict(Options{}, "k", "different", root, a, b, c).Conflicts[0].ID
+	takeSide := func(side string) Options {
+		return Options{Resolutions: map[string]Resolution{"k": {Take: side, ConflictID: id}}}
+	}
+	f.expectConflict(takeSide("head-0"), "k", "changed the key since", root, f.addCommit(contents{"k": "1.00"}, a), b, c)
+	f.expectConflict(takeSide("head-0"), "k", "changed the key since", root, f.addCommit(contents{"k": "0.97"}, a), b, c)
+	for index := range 8 {
+		f.mustMerge(takeSide("head-0"), root, f.addCommit(contents{"other": fmt.Sprint(index)}, a), b, c)
+	}
+	if f.mustMerge(takeSide(a.String()), root, a, b, c) != f.mustMerge(takeSide(a.String()), c, b, a) {
+		t.Error("taking one hash gives another commit on another branch")
+	}
+}
+
+// The order of the steps, and so the first base, depends on the hashes of the heads.
+func TestResolutionTakesOnlyTheReportedBase(t *testing.T) {
+	for key, format := range map[string]string{"k": "%s", "t.csv": "id,v\n1,%s\n"} {
+		f := newFixture(t)
+		commitValue := func(text string, parent object.Hash) object.Hash {
+			return f.addCommit(contents{key: fmt.Sprintf(format, text)}, parent)
+		}
+		older := commitValue("9.80", f.addCommit(contents{RulesKey: tableRules}))
+		newer := commitValue("1.00", older)
+		ours, a, b := commitValue("1.01", newer), commitValue("0.97", older), commitValue("0.98", newer)
+		conflict := f.expectConflict(Options{}, key, "", ours, a, b).Conflicts[0]
+		resolution := Resolution{Take: TakeBase, ConflictID: conflict.ID}
+		if len(conflict.Cells) > 0 {
+			resolution.Partial = &PartialResolution{Cells: []CellResolution{{Location: conflict.Cells[0].Location, Take: TakeBase}}}
+		}
+		options := Options{Resolutions: map[string]Resolution{key: resolution}}
+		expected := f.contents[f.mustMerge(options, ours, a, b)][key]
+		for index := range 24 {
+			a, b = f.addCommit(contents{"a": fmt.Sprint(index)}, a), f.addCommit(contents{"b": fmt.Sprint(index)}, b)
+			result, err := f.runMerge(options, ours, a, b)
+			if f.check(err); result.Status == StatusConflict {
+				continue
+			}
+			if actual := f.contents[f.recordCommit(result.Commit)][key]; actual != expected {
+				t.Fatalf("after %d unrelated commits, the base of %s is %q, expected %q", index+1, key, actual, expected)
+			}
+		}
+	}
+}
