@@ -367,3 +367,19 @@ func TestKnownIssuePutThatDropsTheDeletionOfASecondImportMerges(t *testing.T) {
 	w.writeFile("cal.csv", initialTable+"5,0\n6,0\n")
 	knownissue.ExpectFailure(t, "YS5", "staged the outdated", w.checkImportOmits("cal.csv", "4,0\n5,0\n6,0"))
 }
+
+func TestLogGrowsAfterAPutHasKeptAForcedImport(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "run 1\nrun 2\n"})}
+		w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"union\"\n")
+		w.commitValue("run.log", "run 1\n")
+		w.importFiles(ImportOptions{Force: true})
+		mustSucceed(w.repository.PutBytes(t.Context(), "run.log", []byte("run 1\nchecked\nrun 2\n")))
+		if isCommitted {
+			w.commitStaged()
+		}
+		w.writeFile("run.log", "run 1\nrun 2\nrun 3\n")
+		w.importFiles(ImportOptions{})
+		w.expectValue("run.log", "run 1\nchecked\nrun 2\nrun 3\n")
+	}
+}

@@ -1,7 +1,6 @@
 package bkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -17,7 +16,7 @@ import (
 const maxRecentCommitCount = 1000
 
 // skipRepeatedEdits turns into a conflict each of outcomes whose file has a value that its key has had, and lost again, since the file's
-// version was recorded. Another clone has imported or exported that edit, or this one before a rollback, so staging it would undo a later change.
+// version was imported. Another clone has imported or exported that edit, or this one before a rollback, so staging it would undo a later change.
 // A lazy clone searches only what it has downloaded, because an import of an edited file must work offline.
 func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutcome) error {
 	edited := map[string]*fileOutcome{}
@@ -27,14 +26,13 @@ func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutco
 		}
 	}
 	keys := slices.Sorted(maps.Keys(edited))
-	origins, originsErr := m.record.GetOrigins(ctx, m.repository.store, keys)
-	staged, stagedErr := tree.GetMany(ctx, m.repository.store, m.record.Staged, keys)
-	if err := cmp.Or(originsErr, stagedErr); err != nil {
+	origins, err := m.record.GetOrigins(ctx, m.repository.store, keys)
+	if err != nil {
 		return explainCorruptBaseline(err)
 	}
 	keysByCommit := map[Hash][]string{}
 	for _, key := range keys {
-		if commit := cmp.Or(origins[key].Commit, m.record.ExportedAt); staged[key].IsZero() && !commit.IsZero() && commit != m.head.Commit {
+		if commit := origins[key].Commit; !commit.IsZero() && commit != m.head.Commit {
 			keysByCommit[commit] = append(keysByCommit[commit], key)
 		}
 	}
@@ -89,5 +87,8 @@ func (r *Repository) listRecentCommits(ctx context.Context, head Hash) (commits 
 		commits = append(commits, commit)
 		return len(commits) < maxRecentCommitCount
 	})
+	if errors.Is(err, object.ErrMissing) { // the earlier history is deferred
+		err = nil
+	}
 	return commits, err
 }

@@ -6,40 +6,31 @@ import (
 )
 
 func TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone(t *testing.T) {
-	for _, isExported := range []bool{false, true} {
-		t.Run(fmt.Sprint("isExported=", isExported), func(t *testing.T) {
-			urls, ctx := mustInitRemote(t), t.Context()
-			first := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
-			if isExported {
-				first.commitValue("gain", "1.00")
-				mustReturn(first.exportFiles(ExportOptions{}))
-			} else {
-				first.writeFile("gain", "1.00")
-				first.importFiles(ImportOptions{})
-				first.commitStaged()
-			}
-			mustReturn(first.repository.Push(ctx, PushOptions{}))
-			second := &workingDirectory{t, mustClone(t, urls), first.path}
-			second.importFiles(ImportOptions{})
-			second.writeFile("gain", "9.80")
-			second.importFiles(ImportOptions{})
-			second.commitStaged()
-			mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
-			second.commitValue("other", "1")
-			mustReturn(second.repository.Push(ctx, PushOptions{}))
+	urls, ctx := mustInitRemote(t), t.Context()
+	first := &workingDirectory{t, mustClone(t, urls), t.TempDir()}
+	first.writeFile("gain", "1.00")
+	first.importFiles(ImportOptions{})
+	first.commitStaged()
+	mustReturn(first.repository.Push(ctx, PushOptions{}))
+	second := &workingDirectory{t, mustClone(t, urls), first.path}
+	second.importFiles(ImportOptions{})
+	second.writeFile("gain", "9.80")
+	second.importFiles(ImportOptions{})
+	second.commitStaged()
+	mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
+	second.commitValue("other", "1")
+	mustReturn(second.repository.Push(ctx, PushOptions{}))
 
-			mustReturn(first.repository.Pull(ctx, PullOptions{}))
-			if result, _ := first.exportFiles(ExportOptions{}); result.SkippedCount != 1 {
-				t.Fatalf("export = %+v, expected one kept file", result)
-			}
-			for range 2 {
-				first.importFiles(ImportOptions{}, "gain:conflict")
-			}
-			first.expectValue("gain", "1.00")
-			first.importFiles(ImportOptions{Force: true})
-			first.expectValue("gain", "9.80")
-		})
+	mustReturn(first.repository.Pull(ctx, PullOptions{}))
+	if result, _ := first.exportFiles(ExportOptions{}); result.SkippedCount != 1 {
+		t.Fatalf("export = %+v, expected one kept file", result)
 	}
+	for range 2 {
+		first.importFiles(ImportOptions{}, "gain:conflict")
+	}
+	first.expectValue("gain", "1.00")
+	first.importFiles(ImportOptions{Force: true})
+	first.expectValue("gain", "9.80")
 }
 
 func TestFileMayReturnToAValueFromBeforeItsRecordedVersion(t *testing.T) {
@@ -57,4 +48,18 @@ func TestFileMayReturnToAValueFromBeforeItsRecordedVersion(t *testing.T) {
 	w.writeFile("state", "running")
 	w.importFiles(ImportOptions{})
 	w.expectValue("state", "running")
+}
+
+func TestExportedFileMayReturnToAnEarlierValueBesideAKeptFile(t *testing.T) {
+	w := newWorkingDirectory(t)
+	w.writeFile("notes", "edited")
+	for _, state := range []string{"off", "normal", "service"} {
+		w.commitValue("state", state)
+		if result, _ := w.exportFiles(ExportOptions{}); result.SkippedCount != 1 {
+			t.Fatalf("export = %+v, expected one kept file", result)
+		}
+	}
+	w.writeFile("state", "normal")
+	w.importFiles(ImportOptions{})
+	w.expectValue("state", "normal")
 }

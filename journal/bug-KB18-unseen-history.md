@@ -21,4 +21,4 @@ Only a record in the directory could distinguish them, and instruments' director
 
 **Fix of (a) after a pull.** An edited file is a conflict if a descendant of the commit of its recorded version has exactly its value.
 `TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone` fails without that, and `TestFileMayReturnToAValueFromBeforeItsRecordedVersion` shows that a file can still alternate.
-The search covers the newest 1,000 commits, and a lazy clone downloads nothing for it, so that daily imports work offline. It misses a deletion, and a file that was edited further.
+The search covers the newest 1,000 commits, and a lazy clone downloads nothing for it, so that daily imports work offline. It misses a deletion, a file that was edited further, and one whose version was exported (YF1).

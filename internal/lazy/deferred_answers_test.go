@@ -114,3 +114,19 @@ func TestPrintedPrefixOfAnOwnCommitResolvesOffline(t *testing.T) {
 	commit := CommitKey(t, lab, "own", "1")
 	servers.RunOffline(lab, func(offline *bkv.Repository) { ExpectRevision(t, offline, commit.String()[:12], commit) })
 }
+
+func TestImportOfAnEditedFileNeedsNoDeferredHistory(t *testing.T) {
+	servers, ctx, directory := StartLocal(t, 1), t.Context(), t.TempDir()
+	PushLongHistory(t, servers.CloneFrom())
+	importLog := func(repository *bkv.Repository, content string, isForced bool) {
+		MustSucceed(os.WriteFile(directory+"/run.log", []byte(content), 0o666))
+		if _, err := repository.ImportDirectory(ctx, directory, bkv.ImportOptions{Force: isForced}); err != nil {
+			t.Fatal(err)
+		}
+		MustReturn(repository.Commit(ctx, content))
+	}
+	lazy := servers.CloneLazily()
+	importLog(lazy, "run 1\n", true) // without Force, a first import downloads the history
+	CommitKey(t, lazy, "other", "1")
+	servers.RunOffline(lazy, func(lazy *bkv.Repository) { importLog(lazy, "run 1\nrun 2\n", false) })
+}

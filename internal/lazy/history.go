@@ -16,9 +16,9 @@ import (
 // A lazy clone defers a long history, and fetches it in bulk when a command first needs it. The
 // functions here decide whether a command does.
 
-// EnsureHistory fetches the ancestors of commits that a lazy clone has deferred.
+// EnsureHistory fetches the ancestors of commits that a lazy clone has deferred, except under WithoutDownloads.
 func (s *Store) EnsureHistory(ctx context.Context, commits ...object.Hash) error {
-	if !s.IsLazy() {
+	if !s.IsLazy() || ctx.Value(offlineKey{}) != nil {
 		return nil
 	}
 	commits = slices.DeleteFunc(slices.Clone(commits), func(commit object.Hash) bool { return commit.IsZero() || s.Graph.Contains(commit) })
