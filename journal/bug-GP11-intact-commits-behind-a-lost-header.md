@@ -1,4 +1,4 @@
-# GP11: `--accept-loss` drops intact commits behind a lost header (one case open)
+# GP11: `--accept-loss` drops intact commits behind a lost header
 
 **Found by** the fixer of repairs, with a temporary variant of the simulation that also destroys slice headers: in 2 of 700 seeds.
 
@@ -6,14 +6,13 @@
 
 **Cause.** Those parents had never been a head. They were in parts of that upload, or in an earlier push that was refused, so only the lost bytes led to them.
 
-**Fix.** The intact commits of the same push, and those before it in its pack, get a `recovered/` branch if no ref includes them. They never become
-the head, or the ancestors of a gap.
+**Fix.** The intact commits of the same push, and of every earlier upload on that server, get a `recovered/` branch if no ref includes them. That
+includes one whose own parent is lost or incomplete. They never become the head, or the ancestors of a gap. If the lost commit was never saved, only
+its push and its pack are searched, and only complete histories are kept.
 
-**Test.** `TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader` fails without the fix. Both seeds pass with it.
+**Test.** `TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader`, `TestAcceptedLossKeepsAnIntactParentInAnotherPack` and
+`TestAcceptedLossKeepsAnIntactParentWhoseOwnParentIsCorrupt` fail without the fix. A harsher variant also destroyed 15% of all commit records with their
+headers. In its 1,000 seeds, a search of the same pack alone left an intact commit without a ref in 8, and this fix in none. Five other seeds of it fail with
+both: `--accept-loss` fails in four, and a later `status` says `saved: false` in one.
 
-**Cost.** After such a loss, a refused push that its lab had abandoned can also appear under `recovered/`.
-
-**Limit.** The servers' files do not relate an upload of another push in another pack to the lost commit. Nor is a commit kept whose parent is not.
-Their bytes stay on the server, and a clone that has the lost commit restores them.
-One of 3,500 further seeds had that case, and `TestKnownIssueIntactParentInAnotherPackGetsNoRecoveredBranch` is expected to fail. Keeping every
-unreferenced commit would give a branch to each refused push of every lab.
+**Cost.** The servers' files do not say which upload was the parent. So after such a loss, every earlier push that a lab had abandoned appears under `recovered/`.

@@ -1,4 +1,4 @@
-# XS3: `repair` salvages a cancellation whose offer is lost (open)
+# XS3: `repair` salvages a cancellation whose offer is lost (open for earlier releases)
 
 **Found by** the second tester of the fixes of remotes.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Without its offer, the cancellation looks like a push that needs no upload. Since the fix of [XR1](bug-XR1-refused-push-displaces-salvaged-ones.md), the next entry no longer discards it.
 
-**Why it is open.** Discarding such an entry would lose a saved push of an earlier release, which is worse, so that fix stays. New cancellations could mark themselves in their nonce, which was not built.
+**Fix.** A cancellation expects a fixed token, so the salvage never takes it for a push. Its head is dropped once its author's replacement of the
+token follows without a gap, because only that shows that no leader has merged it. Otherwise the head is still salvaged.
 
-**Test.** `TestKnownIssueCancellationWithoutItsOfferIsSalvaged` is the expected failure.
+**Test.** `TestRepairDoesNotPublishACancelledOfferWhoseEntryIsLost` and `TestCancelledHeadIsSalvagedOnlyIfItMayHaveBeenMerged` fail without the fix. The script passes.
+
+**Cost.** None. Earlier releases take the fixed token for a random one.
+
+**Open.** The cancellation of an earlier release has the same fields as a push that needs no upload, and discarding it could lose a saved push.
+`TestKnownIssueCancellationWithoutItsOfferIsSalvaged` is the expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading, replication had first copied it to the other server, with a later entry.
 
-**Fix.** The fix of XS5 is undone.
+**Fix.** That fix is undone. The present one of [XS5](bug-XS5-refused-rival-gets-the-branch.md) runs before the servers copy each other's heads.
 
-**Test.** `TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost` is the expected failure of XS5.
+**Test.** `TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost` requires two healthy servers.

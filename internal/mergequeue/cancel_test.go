@@ -106,6 +106,41 @@ func pauseAuthorAndLeader(t *testing.T, r *Remote) (author, leader *pausableLab)
 	return author, leader
 }
 
+func TestRepairDoesNotPublishACancelledOfferWhoseEntryIsLost(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 1)
+	winner := servers.CloneFrom()
+	SaveNewCommit(t, winner, "base")
+	_, before := servers.ReplayRecord(0)
+	saved := CommitKey(t, winner, "gain", "saved")
+	pushWinner := sync.OnceFunc(func() { ExpectPush(t, winner, bkv.PushSaved, nil) })
+	getCancellationOffset := sync.OnceValue(func() int64 {
+		_, summary := servers.ReplayRecord(0)
+		return summary.Position.Offset
+	})
+	author := servers.WithAppendHook(0, func(path string, data []byte) error {
+		if entry := getBranchEntry(transport.Request{Path: path, Data: data}); entry != nil && entry.Mergeable {
+			pushWinner()
+		} else if entry != nil {
+			getCancellationOffset()
+		}
+		return nil
+	}).CloneFrom()
+	CommitKey(t, author, "gain", "offered")
+	if _, err := author.Sync(ctx, bkv.SyncOptions{}); !errors.Is(err, bkv.ErrConflict) {
+		t.Fatalf("sync = %v, expected a conflict", err)
+	}
+	endOffset := getCancellationOffset()
+	servers.EditFiles(0, "lengths", func(data []byte) []byte {
+		clear(data[before.Position.Offset:endOffset])
+		return data
+	})
+
+	ExpectRepair(t, winner, bkv.RepairOptions{}, nil)
+	if tables, _ := servers.ReplayRecord(0); len(tables.Refs) != 1 || tables.Refs["heads/main"].Head != saved {
+		t.Errorf("refs = %v, expected only main at %s", tables.Refs, saved)
+	}
+}
+
 func TestLeaderDoesNotPublishTheOfferOfASyncThatReportedAConflict(t *testing.T) {
 	for _, laterPushCount := range []int{0, 220} { // whose checkpoint hides the cancellation from the leader
 		t.Run(fmt.Sprint(laterPushCount, " later pushes"), func(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 const (
 	// LossAuthor is the author of an entry that accepts the loss of a head, and moves its ref back.
 	LossAuthor = lengthlog.CopyAuthor + " --accept-loss"
-	// ReplacementAuthor is the author of an entry that gives a stale server the intact server's head in place of a
-	// diverged one.
+	// ReplacementAuthor is the author of an entry that gives a stale server the intact server's head, or a saved one, in
+	// place of a diverged one.
 	ReplacementAuthor = lengthlog.CopyAuthor + " (diverged)"
 )
 

@@ -22,6 +22,9 @@ const (
 	UnknownGroupSize = groupSizeMask
 )
 
+// GetCancellationToken returns the token that the cancellation of an offer expects. No ref has it.
+func GetCancellationToken() lengthlog.ID { return lengthlog.ComputeDigest([]byte("cancellation")) }
+
 // NewNonceTemplate returns the Nonce with which a commit entry gets tokens of groupSize, and expects a receipt. Each attempt
 // adds random bits.
 func NewNonceTemplate(groupSize int) (template lengthlog.ID) {

@@ -306,18 +306,25 @@ func inferParents(lost *inventoryCommit) []*inventoryCommit {
 }
 
 // listPossibleAncestors returns the readable commits to which the lost headers of uploads may have led: those of the same
-// pushes, and those that precede them in their packs. They may also belong to another branch, or to an abandoned push.
-func (v *commitInventory) listPossibleAncestors(uploads []*inventoryUpload) (commits []*inventoryCommit) {
+// pushes, and those that precede them in their packs or, with includesOtherPacks, on their servers. They may also belong to another
+// branch, or to an abandoned push.
+func (v *commitInventory) listPossibleAncestors(uploads []*inventoryUpload, includesOtherPacks bool) (commits []*inventoryCommit) {
 	if len(uploads) == 0 {
 		return nil
 	}
-	endOffsets, isOfPush := map[lengthlog.ID]int64{}, map[lengthlog.ID]bool{}
+	endOffsets, isOfPush, isListed := map[lengthlog.ID]int64{}, map[lengthlog.ID]bool{}, map[sourceSlice]bool{}
 	for _, upload := range uploads {
 		endOffsets[upload.slice.Pack] = max(endOffsets[upload.slice.Pack], upload.slice.IndexOffset)
-		isOfPush[upload.push] = !upload.push.IsZero()
+		isOfPush[upload.push], isListed[upload.sourceSlice] = !upload.push.IsZero(), true
 	}
-	for _, key := range v.readSlices {
-		if upload := v.uploads[key]; isOfPush[upload.push] || key.slice.IndexOffset < endOffsets[key.slice.Pack] {
+	endIndexes := map[*replica]int{}
+	for index, key := range v.readSlices {
+		if includesOtherPacks && isListed[key] {
+			endIndexes[key.source] = index
+		}
+	}
+	for index, key := range v.readSlices {
+		if upload := v.uploads[key]; isOfPush[upload.push] || key.slice.IndexOffset < endOffsets[key.slice.Pack] || index < endIndexes[key.source] {
 			commits = append(commits, upload.contained...)
 		}
 	}

@@ -22,6 +22,8 @@ type lenientReplay struct {
 	// undecided has, by name, the entries after the confirmed one that may have been saved: those that an update with another expected
 	// token has replaced, and mergeable ones that may expect a missing token. If such a one is an offer, its author permits a merge.
 	undecided map[string][]lengthlog.Ref
+	// cancellationAuthors has, by token, the authors of the cancellations in undecided.
+	cancellationAuthors map[lengthlog.ID]string
 	// receipts has the entries of refs and undecided by the nonces of their receipts, and confirmed the last refs of confirmEntry.
 	receipts  map[lengthlog.ID][]refToken
 	confirmed map[string]lengthlog.Ref
@@ -37,7 +39,7 @@ type refToken struct {
 func newLenientReplay(packs lengthlog.Tables) *lenientReplay {
 	return &lenientReplay{
 		packs: packs, refs: map[string]lengthlog.Ref{}, undecided: map[string][]lengthlog.Ref{},
-		receipts: map[lengthlog.ID][]refToken{}, confirmed: map[string]lengthlog.Ref{},
+		receipts: map[lengthlog.ID][]refToken{}, confirmed: map[string]lengthlog.Ref{}, cancellationAuthors: map[lengthlog.ID]string{},
 	}
 }
 
@@ -89,6 +91,25 @@ func (l *lenientReplay) addUndecided(record *lengthlog.Record, update lengthlog.
 	l.replaced.add(refToken{update.Name, update.Expected})
 }
 
+// addCancellation ends the offer of update.Head. If the offer is missing, its merge may be too, so the head stays undecided.
+func (l *lenientReplay) addCancellation(record *lengthlog.Record, update lengthlog.Update) {
+	if l.offered.contains(remote.Head{Name: update.Name, Commit: update.Head}) {
+		l.addUndecided(record, update)
+		return
+	}
+	l.undecided[update.Name] = append(l.undecided[update.Name], record.GetRef(update))
+	l.cancellationAuthors[record.Nonce] = record.Author
+}
+
+// dropCancelledHeads takes an update of the ref name that has no slices. If it follows a cancellation by the same author, it replaces the
+// token, which shows that no leader had merged the head. A missing entry between the two could be such a merge.
+func (l *lenientReplay) dropCancelledHeads(name, author string) {
+	l.undecided[name] = slices.DeleteFunc(l.undecided[name], func(ref lengthlog.Ref) bool {
+		cancellationAuthor, isCancellation := l.cancellationAuthors[ref.Token]
+		return isCancellation && cancellationAuthor == author && ref.Start >= l.gapEnd
+	})
+}
+
 func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 	if record.Start > l.offset {
 		l.gapEnd = record.Start
@@ -107,6 +128,11 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 		}
 		if update.Expected.IsZero() {
 			isAccepted = isAccepted && l.refs[update.Name].Token.IsZero()
+		} else if update.Expected == remote.GetCancellationToken() {
+			if isAccepted {
+				l.addCancellation(record, update)
+			}
+			isAccepted = false
 		} else if l.replaced.contains(refToken{update.Name, update.Expected}) {
 			isAccepted = false
 		} else if isAccepted && l.offered.contains(head) && !l.seen.contains(update.Expected) && l.refs[update.Name].Token != update.Expected {
@@ -121,6 +147,9 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 				l.undecided[update.Name] = append(l.undecided[update.Name], current)
 			}
 			l.setRef(update.Name, record.GetRef(update))
+			if len(record.Slices) == 0 && !record.Mergeable {
+				l.dropCancelledHeads(update.Name, record.Author)
+			}
 			if (record.Author == lossAuthor || record.Author == replacementAuthor) && update.Expected == l.confirmed[update.Name].Token {
 				l.confirmEntry(refToken{update.Name, record.Nonce}) // the replaced head is no ancestor, and must not get the branch back
 			}

@@ -77,18 +77,38 @@ func TestSalvageDoesNotReturnAHeadThatARepairHasReplaced(t *testing.T) {
 	}
 }
 
-// A push of an earlier release that needs no upload has the same fields as the cancellation.
-func TestKnownIssueCancellationWithoutItsOfferIsSalvaged(t *testing.T) {
-	cancelled, saved, replay := object.Hash{1}, object.Hash{2}, newLenientReplay(lengthlog.NewTables())
-	for index, head := range []object.Hash{cancelled, saved} {
-		update := lengthlog.Update{Name: "heads/main", Expected: lengthlog.ID{100, head[0]}, Head: head}
-		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{head[0]}, Updates: []lengthlog.Update{update}}
-		if err := replay.applyRecord(&lengthlog.Record{Entry: &entry, Start: int64(index + 1), End: int64(index + 2)}); err != nil {
+// isCancelledHeadSalvaged replays a cancellation that expects token, and whose offer is missing. After gapLength missing bytes,
+// nextAuthor updates the branch to another head.
+func isCancelledHeadSalvaged(t *testing.T, token lengthlog.ID, gapLength int64, nextAuthor string) bool {
+	cancelled, replay := object.Hash{1}, newLenientReplay(lengthlog.NewTables())
+	applyUpdate := func(start int64, author string, expected lengthlog.ID, head object.Hash) {
+		update := lengthlog.Update{Name: "heads/main", Expected: expected, Head: head}
+		entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{head[0]}, Author: author, Updates: []lengthlog.Update{update}}
+		record := lengthlog.Record{Entry: &entry, Start: start, End: start + 1}
+		record.After.Position.Offset = record.End
+		if err := replay.applyRecord(&record); err != nil {
 			t.Fatal(err)
 		}
 	}
+	applyUpdate(1, "lab", token, cancelled)
+	applyUpdate(2+gapLength, nextAuthor, lengthlog.ID{100}, object.Hash{2})
+	return slices.ContainsFunc(replay.listRefTables(), func(refs map[string]lengthlog.Ref) bool { return refs["heads/main"].Head == cancelled })
+}
+
+func TestCancelledHeadIsSalvagedOnlyIfItMayHaveBeenMerged(t *testing.T) {
+	token := remote.GetCancellationToken()
+	if isCancelledHeadSalvaged(t, token, 0, "lab") {
+		t.Error("the head of a confirmed cancellation is salvaged")
+	}
+	if !isCancelledHeadSalvaged(t, token, 1, "lab") || !isCancelledHeadSalvaged(t, token, 0, "other") {
+		t.Error("a head that a missing entry may have merged is not salvaged")
+	}
+}
+
+// The cancellation of an earlier release expects a random token, and so has the same fields as a push that needs no upload.
+func TestKnownIssueCancellationWithoutItsOfferIsSalvaged(t *testing.T) {
 	var failure error
-	if slices.ContainsFunc(replay.listRefTables(), func(refs map[string]lengthlog.Ref) bool { return refs["heads/main"].Head == cancelled }) {
+	if isCancelledHeadSalvaged(t, lengthlog.ID{101}, 0, "lab") {
 		failure = errors.New("the cancelled head is salvaged")
 	}
 	knownissue.ExpectFailure(t, "XS3", "the cancelled head is salvaged", failure)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
@@ -25,8 +24,8 @@ func corruptHeadAndHeader(servers *Remote, name string) {
 }
 
 // loseMergeWithItsHeader accepts the loss of a merge and of its slice header, which alone lead to the upload of a refused push.
-// It returns an error unless a recovered branch keeps that push.
-func loseMergeWithItsHeader(t *testing.T, servers *Remote) error {
+// It returns an error unless a recovered branch keeps that push. corruptAncestor, unless it is nil, gets the first of its two commits.
+func loseMergeWithItsHeader(t *testing.T, servers *Remote, corruptAncestor func(*Remote, bkv.Hash)) error {
 	ctx := t.Context()
 	writer := servers.CloneFrom()
 	pushVersions(t, writer, "first")
@@ -34,31 +33,50 @@ func loseMergeWithItsHeader(t *testing.T, servers *Remote) error {
 	pushVersions(t, lab, "second")
 	MustReturn(writer.Pull(ctx, bkv.PullOptions{}))
 	previous := pushVersions(t, writer, "third")["third"]
+	ancestor := CommitKey(t, lab, "note", getVersion("draft"))
 	parent := CommitKey(t, lab, "note", "text")
 	ExpectPush(t, lab, bkv.PushRefused, bkv.ErrRefused)
 	MustReturn(lab.Pull(ctx, bkv.PullOptions{}))
 	ExpectPush(t, lab, bkv.PushSaved, nil)
 	corruptHeadAndHeader(servers, "heads/main")
+	if corruptAncestor != nil {
+		corruptAncestor(servers, ancestor)
+	}
 
 	acceptLoss(servers)
 	ExpectRevision(t, servers.CloneLazily(), "main", previous)
 	if heads := listRecoveredHeads(servers); !slices.Equal(heads, []bkv.Hash{parent}) {
 		return fmt.Errorf("the recovered branches have the heads %v, expected %s", heads, parent)
 	}
+	ExpectValue(t, servers.CloneFrom(), parent.String(), "note", "text")
 	return nil
 }
 
 func TestAcceptedLossKeepsTheIntactParentOfAMergeThatIsLostWithItsHeader(t *testing.T) {
-	if err := loseMergeWithItsHeader(t, StartOnHTTP(t, 1)); err != nil {
+	if err := loseMergeWithItsHeader(t, StartOnHTTP(t, 1), nil); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestKnownIssueIntactParentInAnotherPackGetsNoRecoveredBranch(t *testing.T) {
+func TestAcceptedLossKeepsAnIntactParentInAnotherPack(t *testing.T) {
 	servers := StartOnHTTP(t, 1)
 	AdjustEnvironment(&servers.Options.Remote, func(environment *remote.Environment) { environment.Sizes.Pack = 1 })
-	err := loseMergeWithItsHeader(t, servers)
-	knownissue.ExpectFailure(t, "GP11", "the recovered branches have the heads []", err)
+	if err := loseMergeWithItsHeader(t, servers, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAcceptedLossKeepsAnIntactParentWhoseOwnParentIsCorrupt(t *testing.T) {
+	for name, corruptAncestor := range map[string]func(*Remote, bkv.Hash){
+		"lost":       func(servers *Remote, commit bkv.Hash) { corruptObject(servers, commit, 0) },
+		"incomplete": func(servers *Remote, _ bkv.Hash) { corruptVersion(servers, "draft", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := loseMergeWithItsHeader(t, StartOnHTTP(t, 1), corruptAncestor); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestFetchPushesBackAHeadWhoseRecoveredBranchWasDiscardedToo(t *testing.T) {

@@ -31,42 +31,59 @@ func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
 	}
 }
 
-// readAfterLostRace destroys the entry that has won a race, repairs the servers, and reads a later saved key.
-func readAfterLostRace(t *testing.T, serverCount int) error {
+// readAfterLostRace destroys the entry that has won a race, repairs the servers, and reads a later saved key. The refused
+// push has the refs names, and reaches refusingCount servers.
+func readAfterLostRace(t *testing.T, serverCount, refusingCount int, names ...string) error {
 	ctx, servers := t.Context(), StartWithSmallPacks(t, serverCount)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "base")
 	rival := servers.CloneFrom()
 	MustSucceed(SwitchTo(ctx, rival, "rival"))
 	SaveNewCommit(t, rival, "refused")
-	tables, before := servers.ReplayRecord(0)
-	_, lastBefore := servers.ReplayRecord(serverCount - 1)
+	tables, before, after := make([]lengthlog.Tables, serverCount), make([]lengthlog.Summary, serverCount), make([]lengthlog.Summary, serverCount)
+	for index := range serverCount {
+		tables[index], before[index] = servers.ReplayRecord(index)
+	}
 	SaveNewCommit(t, lab, "first")
-	_, lastAfter := servers.ReplayRecord(serverCount - 1)
-	_, after := servers.ReplayRecord(0)
-	refused := tables.Refs["heads/rival"]
-	update := lengthlog.Update{Name: "heads/main", Expected: tables.Refs["heads/main"].Token, Head: refused.Head, Slice: refused.Slice}
-	entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: after.Position.Epoch, Updates: []lengthlog.Update{update}}
-	servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+	for index := range serverCount {
+		_, after[index] = servers.ReplayRecord(index)
+	}
+	for index := range refusingCount {
+		refs, entry := tables[index].Refs, lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Epoch: after[index].Position.Epoch}
+		for _, name := range names {
+			refused := refs["heads/rival"]
+			entry.Updates = append(entry.Updates, lengthlog.Update{Name: name, Expected: refs[name].Token, Head: refused.Head, Slice: refused.Slice})
+		}
+		servers.EditFiles(index, "lengths", func(data []byte) []byte { return append(data, MustReturn(entry.Encode())...) })
+	}
 	CommitKey(t, lab, "second", "value")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
-	servers.EditFiles(0, "lengths", func(data []byte) []byte {
-		clear(data[before.Position.Offset:after.Position.Offset])
-		return data
-	})
-	servers.EditFiles(serverCount-1, "lengths", func(data []byte) []byte {
-		clear(data[lastBefore.Position.Offset:lastAfter.Position.Offset])
-		return data
-	})
+	for index := range serverCount {
+		servers.EditFiles(index, "lengths", func(data []byte) []byte {
+			clear(data[before[index].Position.Offset:after[index].Position.Offset])
+			return data
+		})
+	}
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	for index := range serverCount {
+		if health := servers.GetHealth(index); health != bkv.ServerHealthy {
+			t.Errorf("server %d is %s", index, health)
+		}
+	}
 	_, err := servers.CloneFrom().Get(ctx, "main", "second")
 	return err
 }
 
-func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
-	for name, serverCount := range map[string]int{"single server": 1, "pair": 2} {
+func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	for name, counts := range map[string][2]int{"single server": {1, 1}, "one of a pair": {2, 1}, "both of a pair": {2, 2}} {
 		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, serverCount))
+			if err := readAfterLostRace(t, counts[0], counts[1], "heads/main"); err != nil {
+				t.Error(err)
+			}
 		})
 	}
+}
+
+func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
+	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 1, 1, "heads/main", "tags/release"))
 }

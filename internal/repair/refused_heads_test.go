@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
+)
+
+func TestHeadThatMayHaveBeenSavedHasNoSavedRival(t *testing.T) {
+	const name = "heads/main"
+	newMove := func(number, expected byte, author string) lengthlog.Entry {
+		update := lengthlog.Update{Name: name, Expected: lengthlog.ID{expected}, Head: object.Hash{number}}
+		return lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{number}, Author: author, Updates: []lengthlog.Update{update}}
+	}
+	newEpoch := func(epoch int64, nonce lengthlog.ID) lengthlog.Entry {
+		return lengthlog.Entry{Kind: lengthlog.KindEpoch, Nonce: nonce, Epoch: epoch}
+	}
+	current, saved := newMove(1, 0, "lab"), newMove(2, 100, "lab")
+	receipt, ownReceipt := remote.NewReceipt(saved.Nonce, remote.ReceiptSaved), remote.NewReceipt(current.Nonce, remote.ReceiptSaved)
+	earlierRepair, fence := newEpoch(2, lengthlog.ID{101}), newEpoch(2, lengthlog.GetFenceNonce(2))
+	restored := lengthlog.Entry{Kind: lengthlog.KindRestored, Nonce: lengthlog.ID{4}, Epoch: 2, Mark: earlierRepair.Nonce}
+	missing := lengthlog.Entry{Kind: lengthlog.KindBarrier, Nonce: lengthlog.ID{5}}
+	for description, test := range map[string]struct {
+		entries  []lengthlog.Entry
+		hasRival bool
+	}{
+		"refused before the saved push": {[]lengthlog.Entry{current, saved, receipt}, true},
+		"refused after the saved push":  {[]lengthlog.Entry{saved, receipt, current}, true},
+		"fence":                         {[]lengthlog.Entry{current, saved, receipt, fence}, true},
+		"no receipt":                    {[]lengthlog.Entry{current, saved, newMove(3, 2, "lab")}, false},
+		"own receipt":                   {[]lengthlog.Entry{current, ownReceipt, saved, receipt}, false},
+		"earlier repair":                {[]lengthlog.Entry{current, saved, receipt, earlierRepair, restored}, false},
+		"unfinished repair":             {[]lengthlog.Entry{current, saved, receipt, earlierRepair}, true},
+		"missing end of a repair":       {[]lengthlog.Entry{current, saved, receipt, earlierRepair, missing}, false},
+		"receipt after a repair":        {[]lengthlog.Entry{current, saved, earlierRepair, restored, receipt}, false},
+		"missing epoch":                 {[]lengthlog.Entry{current, saved, receipt, {Kind: lengthlog.KindSeal, Nonce: lengthlog.ID{3}, Epoch: 2}}, false},
+		"accepted loss":                 {[]lengthlog.Entry{current, saved, receipt, newMove(3, 2, lossAuthor)}, false},
+	} {
+		var replay lengthlog.Replay
+		for _, entry := range append(test.entries, newEpoch(3, lengthlog.ID{102})) {
+			data, err := entry.Encode()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if entry.Nonce == missing.Nonce {
+				clear(data)
+			}
+			replay.Feed(data)
+		}
+		tables := lengthlog.NewTables()
+		for index := range replay.Records {
+			tables.Apply(&replay.Records[index])
+		}
+		search := newRefusedHeadSearch(tables)
+		for index := range replay.Records {
+			if err := search.applyRecord(&replay.Records[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if rivals := search.listSavedRivals(); (rivals[name].Token == saved.Nonce) != test.hasRival {
+			t.Errorf("%s: rivals = %v, expected one: %t", description, rivals, test.hasRival)
+		}
+	}
+}
