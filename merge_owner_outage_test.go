@@ -307,3 +307,25 @@ func TestPatternOmitsATagThatABranchHides(t *testing.T) {
 		t.Errorf("merged to %s, expected the head of lab/17, %s", result.Commit, expected)
 	}
 }
+
+func TestRevertedRangeReadsTheOwnersFromARemoteWithAnyName(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	before := SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	SaveNewCommit(t, lab17, "calibration")
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	end := SaveNewCommit(t, lab18, "run")
+	MustReturn(lab17.Pull(ctx, bkv.PullOptions{Branch: "lab/18"}))
+	SaveNewCommit(t, lab17, "later")
+	urls := MustReturn(analyst.GetRemote("")).URLs
+	MustSucceed(analyst.RemoveRemote(ctx, bkv.DefaultRemote))
+	for _, name := range []string{"store", "copy"} {
+		MustSucceed(analyst.AddRemote(ctx, name, urls...))
+		MustReturn(analyst.Pull(ctx, bkv.PullOptions{Remote: name, Branch: "lab/*"}))
+		_, err := analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}})
+		if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "of lab/17") {
+			t.Errorf("with the remote %s, the revert returned %v, expected ErrInvalid that names lab/17", name, err)
+		}
+	}
+}

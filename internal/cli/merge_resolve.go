@@ -206,6 +206,8 @@ func decodeRecord(decoder *jsontext.Decoder) (record resolveRecord, err error) {
 		return record, errors.New(`"key" is missing`)
 	case record.hasLocation() && record.Prefer != nil:
 		return record, errors.New(`"prefer" applies to a whole key; use "take" for one cell or field`)
+	case record.hasLocation() && (record.ValueBase64 != nil || record.File != ""):
+		return record, errors.New(`"value_base64" and "file" apply to a whole key; use "value" or "take" for one cell or field`)
 	case record.Value != nil && record.ValueBase64 != nil:
 		return record, errors.New(`both "value" and "value_base64" are set`)
 	}

@@ -1,0 +1,35 @@
+package merge
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+)
+
+func TestResolutionKeepsCleanEditsBesideConflictingBases(t *testing.T) {
+	f := newFixture(t)
+	commitRows := func(cells string, parent object.Hash) object.Hash {
+		return f.addCommit(contents{"t.csv": fmt.Sprintf("id,v\n1,%c\n2,%c\n3,%c\n", cells[0], cells[1], cells[2])}, parent)
+	}
+	takeSide := func(side object.Hash) Options {
+		return Options{Resolutions: map[string]Resolution{"t.csv": {Take: side.String()}}}
+	}
+	root := commitRows("xyz", f.addCommit(contents{RulesKey: tableRules}))
+	a, b, clean := commitRows("ayz", root), commitRows("byz", root), commitRows("xyc", root)
+	mergeBases := func(key string) object.Hash {
+		return f.mustMerge(takeSide(a), f.addCommit(contents{key: "1"}, root), a, b)
+	}
+	left, right := commitRows("alz", mergeBases("left")), commitRows("arz", mergeBases("right"))
+	f.expectConflict(Options{}, "t.csv", "common ancestors conflict", left, right, clean)
+	for name, heads := range map[string][]object.Hash{"head-1": {left, right, clean}, TakeOurs: {clean, left, right}} {
+		if _, err := f.runMerge(takeSide(left), heads[0], heads[1:]...); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "from "+name) {
+			t.Errorf("the merge returned %v, expected ErrInvalid that names %s", err, name)
+		}
+	}
+	f.mustMerge(takeSide(left), left, right, f.addCommit(contents{"other": "1"}, root))
+	f.mustMerge(takeSide(left), left, right, commitRows("xdz", root))
+}
