@@ -24,3 +24,7 @@ numbers between lines of prose have the same two readings. `TestKnownIssueFieldT
 
 **Review.** The argument holds for that example, since the manual promises that a log keeps both appends. It does not show that every record which the check
 misses is ambiguous: [XN1](bug-XN1-titles-turn-off-the-check-of-sections.md) was found later, and had a fix.
+
+**Against a structural merge.** Of 28,000 generated merges with random edits in 14 formats, 18 put a field or an edit in another record. In the nine that were read, the base had one record,
+and a side deleted a field of it and appended a record with an equal line, which also reads as an insertion above that field. No fix was tried for that.
+`TestKnownIssueEditOfTheOnlyRecordMovesToAnEqualField` is the expected failure.

@@ -6,8 +6,9 @@
 
 **Cause.** `checkCleanEdits` skipped a key if the rule could not merge it as a whole.
 
-**Fix.** `checkCleanEditsByPairs` then refuses to drop the edits of a head that merges with each of the others.
+**Fix.** `checkCleanEditsByPairs` then refuses to drop the edits of a head that merges with each of the others. So it does if a version is above 32 MiB, or if a head has
+removed or corrupted the rule of a base (`TestResolutionKeepsCleanEditsIfAHeadDisablesTheRule`).
 
 **Test.** `TestResolutionKeepsCleanEditsBesideConflictingBases` fails without the fix. The tester's script passes.
 
-**Cost.** A merge of each pair of heads, for such a key. Every edit still counts as in conflict with a taken or current value above 32 MiB.
+**Cost.** A merge of each pair of heads, for such a key. Taking a value above 32 MiB among several edited ones needs `--discard-clean-edits`.

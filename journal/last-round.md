@@ -103,10 +103,9 @@ Merges:
 
 - After ordinary outages, `--exclude` and `revert A..B` refused in three recorded loads, although the exclusions were harmless.
 - 54 of 849 criss-cross merges, all of three heads, conflict where 0.3 merged. Nobody has checked that each is necessary.
-- Appends to very short logs such as `INFO:` conflict in 6 to 13% of generated merges. Up to 28 of 900 generated `union` merges differ from a structural merge, and few were read.
-- Without a header, `1,2 V` merges as two cells. `[sensor.cal]` can move to a new `[[ sensor ]]` whose heading has spaces.
+- Appends to very short logs such as `INFO:` conflict in 6 to 13% of generated merges.
 - `prefer` cannot settle a conflict of equal edits.
-- The generated resolutions include no column or preamble. The journal files of TM3, TN1, TN3, TV2, TV3 and TX5 describe code that was later replaced.
+- The generated resolutions include no column or preamble.
 
 Clones:
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rules"
 )
 
 func TestResolutionKeepsCleanEditsBesideConflictingBases(t *testing.T) {
@@ -32,4 +33,23 @@ func TestResolutionKeepsCleanEditsBesideConflictingBases(t *testing.T) {
 	}
 	f.mustMerge(takeSide(left), left, right, f.addCommit(contents{"other": "1"}, root))
 	f.mustMerge(takeSide(left), left, right, commitRows("xdz", root))
+}
+
+func TestResolutionKeepsCleanEditsIfAHeadDisablesTheRule(t *testing.T) {
+	const disputed = "id,v\n1,b\n2,y\n"
+	for name, changes := range map[string]contents{
+		"removed rule":    {"t.csv": disputed, RulesKey: "# none"},
+		"malformed rules": {"t.csv": disputed, RulesKey: "[[["},
+		"large value":     {"t.csv": disputed + strings.Repeat("x", rules.MaxValueSize)},
+	} {
+		f := newFixture(t)
+		root := f.addCommit(contents{RulesKey: tableRules, "t.csv": "id,v\n1,x\n2,y\n"})
+		ours, other, clean := f.addCommit(contents{"t.csv": "id,v\n1,a\n2,y\n"}, root), f.addCommit(changes, root), f.addCommit(contents{"t.csv": "id,v\n1,x\n2,c\n"}, root)
+		for _, side := range []string{TakeOurs, "head-0"} {
+			options := Options{Resolutions: map[string]Resolution{"t.csv": {Take: side}}}
+			if _, err := f.runMerge(options, ours, other, clean); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), "would discard") {
+				t.Errorf("%s: taking %s returned %v, expected a refusal to discard edits", name, side, err)
+			}
+		}
+	}
 }

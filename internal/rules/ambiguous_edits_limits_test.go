@@ -253,6 +253,29 @@ func TestKnownIssueSettingThatResemblesALogEntryIsKeptTwice(t *testing.T) {
 	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
 }
 
+func TestDeclaredDelimiterMustMatchTheRows(t *testing.T) {
+	const base = "id,v\n1,a\n"
+	ambiguousEdit{base, "sep=,\n" + base, "id;v\n1;b\n", "id,v\n1,b\n"}.expectConflict(t, newTableRule("id"))
+}
+
+func TestLegacyNameConflictsWithAnEscapedOne(t *testing.T) {
+	ambiguousEdit{`{"a":1}`, "{\"a\":1,\"\xe4\":2}", `{"a":1,"\u00e4":3}`, `{"a":"\u00e4"}`}.expectConflict(t, &Rule{Strategy: JSON})
+}
+
+// First history: two readings during a run. Second: two values of one field of its record.
+func TestKnownIssueFieldBelowATitleIsKeptTwice(t *testing.T) {
+	const base, left, right = "Run 1 started\ngain: 1\n", "rate: 1\n", "rate: 2\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+left, base+right, base+left+right)
+	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
+}
+
+// First history: one side inserts lines above "unit". Second: it deletes that field, and appends a record with an equal one.
+func TestKnownIssueEditOfTheOnlyRecordMovesToAnEqualField(t *testing.T) {
+	const title, inserted = "Run 100 started\n", "Run 171 started\ngain: 1\nmode: 1\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, title+"unit: 0\n", title+"unit: 1\n", title+inserted+"unit: 0\n", title+inserted+"unit: 1\n")
+	knownissue.ExpectFailure(t, "WM10", "without a conflict", failure)
+}
+
 func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 	const record = "\nJan %[1]d 2026\nRun %[1]d\nserial = S%[1]d\nc0 = 0.%[1]d\nc1 = 1.%[1]d\n"
 	for name, test := range map[string]struct{ base, left, right, reason string }{

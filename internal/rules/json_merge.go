@@ -2,8 +2,11 @@ package rules
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -33,7 +36,24 @@ func (m jsonMerger) mergeDocuments(texts versions[string]) (string, error) {
 		return "", err
 	}
 	merged := m.mergeValues(documents, "")
-	return merged.leadingSpace + merged.text + merged.trailingSpace, nil
+	return merged.leadingSpace + merged.text + merged.trailingSpace, checkNameEncodings(texts)
+}
+
+var (
+	// getLegacyNamePattern matches a name with a byte that is not UTF-8, and getEscapedNamePattern one with an escape beyond ASCII.
+	getLegacyNamePattern  = compileOnFirstUse(`\x{FFFD}[^"]*"\s*:`)
+	getEscapedNamePattern = compileOnFirstUse(`\\u(00[^0-7]|0[^0]|[^0])[^"]*"\s*:`)
+)
+
+// checkNameEncodings refuses versions of which one has a name in an unknown encoding, and another only escaped names. Those
+// may be one field.
+func checkNameEncodings(texts versions[string]) error {
+	hasLegacyName := func(text string) bool { return !utf8.ValidString(text) && getLegacyNamePattern().MatchString(text) }
+	if slices.ContainsFunc(texts[:], hasLegacyName) &&
+		slices.ContainsFunc(texts[:], func(text string) bool { return !hasLegacyName(text) && getEscapedNamePattern().MatchString(text) }) {
+		return errors.New(`the versions use different character encodings for names, such as "\xe4" and "\u00e4"; save all of them as UTF-8`)
+	}
+	return nil
 }
 
 func mergeSpace(values versions[*jsonValue], getSpace func(*jsonValue) string) string {
