@@ -383,3 +383,18 @@ func TestLogGrowsAfterAPutHasKeptAForcedImport(t *testing.T) {
 		w.expectValue("run.log", "run 1\nchecked\nrun 2\nrun 3\n")
 	}
 }
+
+func TestExportsOfPrefixesRestoreNoDeletedKeyOfASibling(t *testing.T) {
+	requireBirthTimes(t)
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	for _, key := range []string{"first/other", "second/other", "second/result"} {
+		w.commitValue(key, "1")
+	}
+	w.commitDeletion("second/result")
+	mustReturn(w.exportFiles(ExportOptions{Prefix: "first/"}))
+	waitForLaterBirthTime(t)
+	second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
+	mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("1")}}))
+	mustReturn(w.exportFiles(ExportOptions{Prefix: "second/"}))
+	second.importFiles(ImportOptions{Prefix: "second/"}, "result:conflict")
+}

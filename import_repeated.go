@@ -30,21 +30,33 @@ func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutco
 	if err != nil {
 		return explainCorruptBaseline(err)
 	}
-	keysByCommit := map[Hash][]string{}
-	for _, key := range keys {
-		if commit := origins[key].Commit; !commit.IsZero() && commit != m.head.Commit {
-			keysByCommit[commit] = append(keysByCommit[commit], key)
-		}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return origins[key].Commit.IsZero() || origins[key].Commit == m.head.Commit })
+	if len(keys) == 0 {
+		return nil
 	}
 	ctx = lazy.WithoutDownloads(ctx)
-	for commit, keys := range keysByCommit {
-		var isRepeated map[string]bool
-		roots, err := m.listTreesAfter(ctx, commit)
+	findRepeatedKeys := func(ancestor Hash, keys []string) (isRepeated map[string]bool, _ error) {
+		roots, err := m.listTreesAfter(ctx, ancestor)
 		if err == nil {
 			isRepeated, err = tree.FindKeysInTrees(ctx, m.repository.objects, roots, keys,
 				func(key string, ref value.Ref) bool { return ref == edited[key].file.Value })
 		}
-		if err != nil && !errors.Is(err, object.ErrMissing) {
+		if errors.Is(err, ErrCorrupt) { // an absent or corrupt part of the history must not keep a new edit out of a commit
+			err = nil
+		}
+		return isRepeated, err
+	}
+	candidates, err := findRepeatedKeys(Hash{}, keys) // one search excludes every file with new content
+	if err != nil {
+		return err
+	}
+	keysByCommit := map[Hash][]string{}
+	for key := range candidates {
+		keysByCommit[origins[key].Commit] = append(keysByCommit[origins[key].Commit], key)
+	}
+	for commit, keys := range keysByCommit {
+		isRepeated, err := findRepeatedKeys(commit, keys)
+		if err != nil {
 			return err
 		}
 		for key := range isRepeated {
@@ -55,14 +67,14 @@ func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutco
 	return nil
 }
 
-// listTreesAfter returns the downloaded trees of the recent commits that descend from ancestor. If it precedes them all, each counts as a descendant.
+// listTreesAfter returns the downloaded trees of the recent commits that descend from ancestor. If it is zero or precedes them all, each counts as a descendant.
 func (m *fileMerger) listTreesAfter(ctx context.Context, ancestor Hash) (roots []Hash, _ error) {
 	commits, err := m.listRecentCommits()
 	if err != nil {
 		return nil, err
 	}
-	precedesAll := false
-	if len(commits) == maxRecentCommitCount && !slices.ContainsFunc(commits, func(commit Commit) bool { return commit.Hash == ancestor }) {
+	precedesAll := ancestor.IsZero()
+	if !precedesAll && len(commits) == maxRecentCommitCount && !slices.ContainsFunc(commits, func(commit Commit) bool { return commit.Hash == ancestor }) {
 		if precedesAll, err = m.repository.graph.IsAncestor(ctx, ancestor, m.head.Commit); err != nil {
 			return nil, err
 		}

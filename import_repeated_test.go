@@ -3,6 +3,10 @@ package bkv
 import (
 	"fmt"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/value"
 )
 
 func TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone(t *testing.T) {
@@ -62,4 +66,24 @@ func TestExportedFileMayReturnToAnEarlierValueBesideAKeptFile(t *testing.T) {
 	w.writeFile("state", "normal")
 	w.importFiles(ImportOptions{})
 	w.expectValue("state", "normal")
+}
+
+func TestCorruptEarlierTreeStopsNoImport(t *testing.T) {
+	w, ctx := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "1.00"})}, t.Context()
+	w.importFiles(ImportOptions{})
+	w.commitStaged()
+	head := mustReturn(w.repository.ReadCommit(ctx, "HEAD"))
+	invalidTree, parent := mustReturn(value.WriteBytes(w.repository.objects, []byte("no node"))).Hash, head.Hash
+	for index, root := range []Hash{invalidTree, head.Tree} {
+		commit := object.Commit{Tree: root, Parents: []Hash{parent}, Generation: head.Generation + 1 + int64(index)}
+		parent = mustReturn(w.repository.objects.Write(object.KindCommit, commit.Encode()))
+	}
+	setHead := func(commit Hash) {
+		mustSucceed(w.repository.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + "main", New: commit}}))
+	}
+	setHead(parent)
+	defer setHead(head.Hash) // the cleanup verifies the repository
+	w.writeFile("gain", "1.01")
+	w.importFiles(ImportOptions{})
+	w.expectValue("gain", "1.01")
 }

@@ -172,7 +172,8 @@ func (r *Repository) filterByTime(
 			}
 			earliest := commit.Time
 			if !commit.Time.IsZero() {
-				if bounds = (descendantTimes{first: commit.Time, lastEarly: getLaterTime(bounds.lastEarly, commit.Time)}); !commit.Time.Before(since) {
+				bounds = bounds.combine(descendantTimes{first: commit.Time, lastEarly: commit.Time})
+				if !commit.Time.Before(since) {
 					bounds.lastEarly = time.Time{}
 				}
 			} else if err == nil && (!bounds.lastEarly.IsZero() || !until.IsZero()) {
@@ -183,14 +184,13 @@ func (r *Repository) filterByTime(
 				bounds.lastEarly = time.Time{}
 			}
 			isLate := !until.IsZero() && earliest.After(until)
-			if err == nil && isLate && bounds.first.Before(earliest) {
+			if err == nil && isLate && commit.Time.IsZero() && bounds.first.Before(earliest) {
 				isLate, err = r.hasParentBetween(ctx, commit, until, bounds.first, earliestTimes)
 			}
 			for _, parent := range commit.Parents {
 				inherited := bounds
 				if other, found := boundsByCommit[parent]; found {
-					inherited.first = slices.MinFunc([]time.Time{bounds.first, other.first}, time.Time.Compare)
-					inherited.lastEarly = getLaterTime(bounds.lastEarly, other.lastEarly)
+					inherited = bounds.combine(other)
 				}
 				boundsByCommit[parent] = inherited
 			}
@@ -203,8 +203,12 @@ func (r *Repository) filterByTime(
 
 // descendantTimes limits when a merge was made.
 type descendantTimes struct {
-	// first is the earliest time of its nearest dated descendants. lastEarly is the latest time before LogFilter.Since of a descendant, or zero.
+	// first is the earliest time of a descendant, or the current time. lastEarly is the latest time before LogFilter.Since of a descendant, or zero.
 	first, lastEarly time.Time
+}
+
+func (d descendantTimes) combine(other descendantTimes) descendantTimes {
+	return descendantTimes{slices.MinFunc([]time.Time{d.first, other.first}, time.Time.Compare), getLaterTime(d.lastEarly, other.lastEarly)}
 }
 
 func getLaterTime(first, second time.Time) time.Time {

@@ -51,6 +51,7 @@ func TestWrongClockHidesNoMergeFromALogFilter(t *testing.T) {
 	}{
 		"early child":               {100, 5, LogFilter{Since: time.Unix(105, 0)}, true},
 		"early child of an old one": {100, 5, LogFilter{Since: time.Unix(121, 0)}, false},
+		"late parent and child":     {900, 901, LogFilter{Until: time.Unix(105, 0)}, true},
 		"late parent of a new one":  {900, 110, LogFilter{Until: time.Unix(89, 0)}, false},
 		"late parent":               {900, 110, LogFilter{Until: time.Unix(105, 0)}, true},
 	} {

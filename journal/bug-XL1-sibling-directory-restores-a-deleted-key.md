@@ -15,3 +15,6 @@ each day. `TestKnownIssueOfflineImportOfASiblingDirectoryRestoresADeletedKey` is
 
 **Review.** A choice, not an impossibility. A conflict is safe in both histories, and an unrelated new directory gets one. The warning is no fix. The page first
 said that the two clones have the same bytes, but their hashes differ.
+
+**Attempt, not kept.** With that refusal, the test's first directory, whose key never existed, is refused too. So a lazy lab that imports a new directory each day would commit
+nothing during an outage, and need `--force` every day once it lacks the trees of 10,000 commits. `--force` turns off every other check of an import.

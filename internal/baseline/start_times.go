@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -46,6 +47,13 @@ func (r Record) GetDirectoryStartTime(ctx context.Context, objects object.Reader
 
 // recordStartTime stores the result of GetDirectoryStartTime. It must precede the versions of the directory's files.
 func (r *Record) recordStartTime(ctx context.Context, objects object.ReadWriter, mapping Mapping) error {
+	for _, prefix := range mapping.SelectedPrefixes {
+		selected := mapping
+		selected.subdirectory, selected.SelectedPrefixes = mapping.subdirectory+prefix[:strings.LastIndex(prefix, "/")+1], nil
+		if err := r.recordStartTime(ctx, objects, selected); err != nil {
+			return err
+		}
+	}
 	startTime, err := r.GetDirectoryStartTime(ctx, objects, mapping)
 	if err != nil || startTime == 0 {
 		return err
