@@ -8,5 +8,8 @@ or were the first entries below `Operator: Ann`, with `: ` or `=` in each line.
 **Cause.** The fixes of [XN1](bug-XN1-titles-turn-off-the-check-of-sections.md) and [XN2](bug-XN2-settings-read-as-a-log-or-an-array.md) narrowed three exemptions.
 `findRecordTitles` takes one line as the title, `getArrayPattern` requires a number first, and `hasLogEntry` ignores a line with `: ` or `=`.
 
-**Open.** The wider exemptions merged these texts, but gave the wrong values of XN1 and XN2, which are worse than a conflict. No other fix was tried.
-Release 0.3 merges the second and third kind. `TestKnownIssueAppendedRecordsConflict` is the expected failure.
+**Fix.** An array may start with `nan` or `inf` if its first number has a decimal point, which a heading such as `[inf 2]` lacks. That case of
+`TestUnionMergesAppendsThatResembleFieldsOrHeadings` was an expected failure.
+
+**Open** for the other two. The wider exemptions merged these texts, but gave the wrong values of XN1 and XN2, which are worse than a conflict. No other fix was tried.
+Release 0.3 merges the third kind. `TestKnownIssueAppendedRecordsConflict` is the expected failure.

@@ -17,4 +17,4 @@ and ignores the padding and quotes of a heading.
 
 **Cost.** Appends to generated logs of mixed one-line entries conflict as before in 11 of 16 formats. In the worst other one, which mixes prose, items and settings at random, 17% conflict, against 13%.
 
-**What failed.** Taking any periodic kind of line for a title left 671 wrong results, and made up to 16% more of the appends to short logs conflict.
+**What failed.** Taking any periodic kind of line for a title left 671 wrong results, and made up to 20% more of the appends to short logs conflict.

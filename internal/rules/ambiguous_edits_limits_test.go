@@ -141,6 +141,7 @@ func TestUnionMovesNoFieldIntoANewRecord(t *testing.T) {
 		"equal items":            {fmt.Sprintf("sensors:\n"+item+item, 1, 2), "  a: 1\n" + fmt.Sprintf(item, 3), "  range: 2\n"},
 		"equal tables":           {fmt.Sprintf(table+"\n"+table, 1, 2), fmt.Sprintf("\n"+table, 3), "range = 2\n"},
 		"text after one heading": {"[a] ; first\nx=1\n[b] // old\ny=1\n[c] ; third\nz=1\n", "[d] ; fourth\nq=1\n", "w=2\n"},
+		"heading like an array":  {"[inf 1]\na=1\n", "[inf 2]\nc=2\n", "b=1\n"},
 		"row of units":           {"[d]\n[s]\t[V]\n1\t2\n[1]\na=1\n", "[2]\na=2\n", "b=1\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -196,6 +197,7 @@ func TestUnionMergesAppendsThatResembleFieldsOrHeadings(t *testing.T) {
 		{"", fmt.Sprintf(run, 3), fmt.Sprintf(run+run, 4, 5)},
 		{"Run 1 started\n  gain: 1\n  note: x\n", "Run 2 started\n  gain: 2\n", "Run 3 started\n  gain: 0\n  note: y\n"},
 		{"run 1\n[0.1 0.2]\nrun 2\n[0.2 0.2]\n", "run 3\n[ 3.e-05 -4.e-01]\n", "run 4\n[0.5 nan]\n"},
+		{"run 1\n[1.02 0.98]\n", "run 2\n[ nan 0.98]\n", "run 3\n[1.01 0.97]\n"},
 		{"Operator: Ann\nInstrument: X1\n", "10:00 start\nNote: a b\n", "11:00 stop\nNote: c d\n"},
 		{"time value\n   1   1.5\n", "   2   2.5\nPAUSE\n1000   0.5\n", "   3   3.5\n"},
 		{"Log\n INFO a\n", " INFO b\nERROR c\n", " WARN d\n"},
@@ -282,7 +284,6 @@ func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 		"two title lines": {
 			fmt.Sprintf(record, 1) + fmt.Sprintf(record, 2), fmt.Sprintf(record, 3), fmt.Sprintf(record, 4), "where neither side has it",
 		},
-		"array that starts with NaN": {"run 1\n[1.02 0.98]\n", "run 2\n[ nan 0.98]\n", "run 3\n[1.01 0.97]\n", "[ nan 0.98]"},
 		"entry with an equals sign": {
 			"Operator: Ann\n", "10:00:01 run 1 T=21.5\nResult: pass\n", "11:00:01 run 2 T=22.5\nResult: fail\n", `both sides added "Result"`,
 		},
