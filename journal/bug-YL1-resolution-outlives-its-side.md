@@ -6,9 +6,11 @@
 
 **Cause.** `conflict_id` covered only the set of values in contention, but `take` and `prefer` name a head.
 
-**Fix.** The ID has a second part for the value of each named side. A resolution that names a side must match it too. One with a value or a hash
+**Fix.** The ID has a second part for the value of each named side. A resolution that names a side must match that side's value too. One with a value or a hash
 still applies on any branch.
 
 **Test.** `TestResolutionIsOutdatedOnceItsSideHasAnotherValue` fails without the fix. The tester's script passes.
 
-**Cost.** Such a resolution no longer applies if another lab adopts one of the values, if a side is excluded or named differently, or if an earlier release wrote its ID.
+**Cost.** The ID grows by 13 characters for each side. Such a resolution no longer applies if an earlier release wrote its ID.
+
+**What failed.** One digest of all sides changed after unrelated commits in 94 of 465 generated conflicts, since the list of sides depends on the heads' ancestry and order.

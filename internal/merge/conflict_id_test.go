@@ -20,6 +20,7 @@ func TestResolutionIsOutdatedOnceItsSideHasAnotherValue(t *testing.T) {
 	for index := range 8 {
 		f.mustMerge(takeSide("head-0"), root, f.addCommit(contents{"other": fmt.Sprint(index)}, a), b, c)
 	}
+	f.mustMerge(takeSide("head-0"), root, a, b, c, f.addCommit(contents{"k": "0.97", "d": "1"}, root))
 	if f.mustMerge(takeSide(a.String()), root, a, b, c) != f.mustMerge(takeSide(a.String()), c, b, a) {
 		t.Error("taking one hash gives another commit on another branch")
 	}
