@@ -159,8 +159,9 @@ func (p *pairPush) listAccompanyingMoves(
 	if !found {
 		return nil, err
 	}
-	// A clone's own branch needs no search, however long the outage was.
-	if known := peer.State.Refs[pushed.Name]; known.IsOwn && known.Token == ref.Token &&
+	// A clone's own branch needs no search, however long the outage was. The base of its range is that of an upload, so only
+	// the token shows that no push of several refs has led to that base.
+	if known := peer.State.Refs[pushed.Name]; known.IsOwn && known.Token == ref.Token && remote.GetGroupSize(ref.Token) == 1 &&
 		peer.State.HasPushedAlone(pushed.Name, previous.Head, ref.Head) {
 		return nil, nil
 	}

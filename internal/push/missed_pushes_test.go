@@ -337,3 +337,31 @@ func TestKnownIssueEarlierEntryBeforeTheCheckpointHidesAMissedPush(t *testing.T)
 		knownissue.ExpectFailure(t, "XC2", "has one branch of the push", failure)
 	})
 }
+
+func TestPushOfANewBranchDoesNotSplitItsFirstPushWhileTheLeaseIsHeld(t *testing.T) {
+	for laterPushCount := range 2 {
+		t.Run(fmt.Sprint(laterPushCount, " later partial pushes"), func(t *testing.T) {
+			RunOnLinks(t, func(t *testing.T, servers *Remote) {
+				f := newPartialPushFixture(t, servers, 1, "left")
+				MustReturn(f.lab.Switch(t.Context(), "main"))
+				shared := CommitKey(t, f.lab, "main", "new")
+				MustReturn(f.lab.CreateBranch(t.Context(), "results", "main"))
+				MustReturn(f.lab.Switch(t.Context(), "results"))
+				if _, err := f.lab.Push(t.Context(), bkv.PushOptions{Branches: []string{"main", "results"}}); !errors.Is(err, bkv.ErrPartial) {
+					t.Fatalf("push = %v, expected ErrPartial", err)
+				}
+				for range laterPushCount {
+					CommitKey(t, f.lab, "results", "partial")
+					ExpectPush(t, f.lab, bkv.PushPartial, bkv.ErrPartial)
+				}
+				f.isDown[1].Store(false)
+				f.holdLease(t)
+				CommitKey(t, f.lab, "results", "saved")
+				ExpectPush(t, f.lab, bkv.PushSaved, nil)
+				if tables, _ := f.ReplayRecord(1); tables.Refs["heads/main"].Head != shared {
+					t.Error("the second server has moved results without main")
+				}
+			})
+		})
+	}
+}
