@@ -11,6 +11,7 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -126,7 +127,10 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 		if err := t.requireMatches(options.Branches, fetched); err != nil {
 			return err
 		}
-		return t.downloadPrefixes(ctx, fetched, options)
+		if err := t.downloadPrefixes(ctx, fetched, options); err != nil {
+			return err
+		}
+		return t.requireStoredTags(listing, options)
 	})
 	result.Add(listingCounters)
 	return result, err
@@ -197,6 +201,25 @@ func (t *transfer) requireMatches(names []string, refs []RemoteRef) error {
 		}
 	}
 	return nil
+}
+
+// requireStoredTags fails if options explicitly select a tag of listing whose name has another commit in this clone.
+func (t *transfer) requireStoredTags(listing RemoteListing, options FetchOptions) error {
+	state, err := t.repository.store.GetState()
+	if err != nil {
+		return err
+	}
+	for _, tag := range listing.Tags {
+		isNamed := slices.Contains(options.Branches, tag.Name) &&
+			!slices.ContainsFunc(listing.Branches, func(branch RemoteRef) bool { return branch.Name == tag.Name })
+		local, found := state.GetRef(tagNamespace + tag.Name)
+		isEmptied := remote.Head{Name: tagNamespace + tag.Name, Commit: tag.Commit}.IsEmptiedTag() // a repair can restore it
+		if (options.Tags || isNamed) && found && !isEmptied && local != tag.Commit && local != tag.SplitCommit {
+			err = errors.Join(err, failure.Errorf(ErrRefused, "tag %q is at commit %.12s in this clone, and at %s on remote %s; "+
+				"tags never move, so use that hash, or clone again", tag.Name, local, tag.Commit, t.remote.Name))
+		}
+	}
+	return err
 }
 
 // warnOfUnmatchedGlobs warns of each glob among names that matches none of branches. As in git, that is no

@@ -116,7 +116,7 @@ func (p *pairPush) newPartialPushError(completed *mirror.Member) error {
 
 func describeRefusal(names []string) string {
 	if tag, isTag := strings.CutPrefix(names[0], lengthlog.TagPrefix); isTag {
-		return fmt.Sprintf("has tag %q at another commit, and tags never move; choose another name", tag)
+		return fmt.Sprintf("has tag %q at another commit, and tags never move; choose another name, and push the other tags by name", tag)
 	}
 	return fmt.Sprintf("has commits on %q that this clone's branch lacks; run `bkv sync`, or `bkv pull` and push again",
 		strings.TrimPrefix(names[0], lengthlog.BranchPrefix))

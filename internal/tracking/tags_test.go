@@ -3,9 +3,11 @@ package tracking_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -69,4 +71,38 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 			expectTagAfterFetch(t, unsavedAuthor, unsaved)
 		})
 	}
+}
+
+// createRefusedTag returns a clone whose push of the tag v1 was refused, and the commit of the saved v1.
+func createRefusedTag(t *testing.T) (*bkv.Repository, bkv.Hash) {
+	pair := StartLocal(t, 2)
+	first := pair.CloneFrom()
+	SaveNewCommit(t, first, "base")
+	second := pair.CloneFrom()
+	saved := PushTag(t, first, "saved", nil)
+	MustReturn(first.Push(t.Context(), bkv.PushOptions{}))
+	PushTag(t, second, "refused", bkv.ErrRefused)
+	return second, saved
+}
+
+func TestFetchOfATagFailsIfTheLocalOneHasAnotherCommit(t *testing.T) {
+	lab, saved := createRefusedTag(t)
+	for _, options := range []bkv.FetchOptions{{Branches: []string{"v1"}}, {Tags: true}} {
+		_, err := lab.Fetch(t.Context(), options)
+		if !errors.Is(err, bkv.ErrRefused) || !strings.Contains(err.Error(), saved.String()) {
+			t.Errorf("Fetch(%+v) = %v, expected ErrRefused with commit %s", options, err, saved)
+		}
+	}
+	ExpectRevision(t, lab, "origin/main", saved)
+	MustReturn(lab.Pull(t.Context(), bkv.PullOptions{}))
+	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
+}
+
+func TestKnownIssueRefusedTagHidesTheSavedOne(t *testing.T) {
+	lab, saved := createRefusedTag(t)
+	var failure error
+	if _, err := lab.Fetch(t.Context(), bkv.FetchOptions{}); err == nil && MustReturn(lab.Resolve(t.Context(), "v1")) != saved {
+		failure = errors.New("the fetch has left the refused commit")
+	}
+	knownissue.ExpectFailure(t, "YL4", "has left the refused commit", failure)
 }
