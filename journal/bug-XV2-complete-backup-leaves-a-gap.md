@@ -1,4 +1,4 @@
-# XV2: a complete backup of one server leaves a gap (open)
+# XV2: a complete backup of one server leaves a gap (one case open)
 
 **Found by** the tester of the fixes of restores.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The gap is recorded although the other server is intact. It is a regression of the fix of XO3.
 
-**Why it is open.** No fix has been tried. That of XO3 stays, as a wrong date is worse than a refusal.
+**Fix.** A step records no gap if both servers have the same heads, and the other one has no unrecorded restore, no gap and no push of release 0.1, which does not flag a missed move.
 
-**Test.** `TestKnownIssueCompleteBackupOfOneServerLeavesAGap` is the expected failure.
+**Test.** `TestCompleteBackupOfOneServerLeavesNoGap` fails without the fix. `TestServerThatHasRecordedItsRestoreDoesNotConfirmABackup` guards the date of a lost push. The script passes.
+
+**Cost.** One more request to each server in a step. The first step after such a restore reads the other server's whole record.
+
+**What remains.** Otherwise the gap is still recorded, as it is by a rollback that comes first: `TestKnownIssueRestoredServerThatHasMissedAPushLeavesAGap`. If a server that lacks a push had
+none, a restore of the other one before the replication would give a wrong date, which is worse than a refusal.

@@ -53,8 +53,33 @@ func (s *Server) AppendRestoreMarkers(ctx context.Context) (hasAppended bool, er
 			return false, err
 		}
 	}
+	return true, s.MarkRestoreRecorded(ctx, restoreTime)
+}
+
+// MarkRestoreRecorded keeps FindUnrecordedRestore from reporting restoreTime again.
+func (s *Server) MarkRestoreRecorded(ctx context.Context, restoreTime int64) error {
 	if err := s.WriteCursor(ctx, recordedRestoreName, restoreTime); !IsWriteRefused(err) {
+		return err
+	}
+	return nil // the restore only gets further markers
+}
+
+// MayHideLostEntries reports whether a server with the same heads as this one could lack entries without a trace. That is so after
+// a gap or a restore of this one, and after a push of a release that sets no FlagCatchUp. It reads the whole length record.
+func (s *Server) MayHideLostEntries(ctx context.Context) (bool, error) {
+	// The cursor is read first, since it is written after the loss markers.
+	_, mayHide, err := s.FindUnrecordedRestore(ctx)
+	if err != nil || mayHide {
 		return true, err
 	}
-	return true, nil // a later call only repeats the markers
+	var summary lengthlog.Summary
+	err = s.ScanRecords(ctx, lengthlog.Position{}, -1, func(record *lengthlog.Record) error {
+		_, isAnnotated := DecodeAnnotation(record.Push)
+		mayHide = GetLossMarker(summary, record) == GapMarker || record.After.DamageOffset != 0 || (len(record.Updates) > 0 && !isAnnotated)
+		if summary = record.After; mayHide {
+			return ErrEndOfRange
+		}
+		return nil
+	})
+	return mayHide || summary.IsStale(), err
 }

@@ -83,6 +83,13 @@ func (s *step) openReplicas(ctx context.Context) error {
 			}
 		}
 	}
+	if len(s.replicas) == 2 && !s.replicas[0].wasStale {
+		for _, r := range s.replicas {
+			if err := r.confirmCompleteBackup(ctx); err != nil {
+				return fmt.Errorf("repair %s: %w", r.server.URL, err)
+			}
+		}
+	}
 	return s.recordRestoresOfStaleServers(ctx)
 }
 

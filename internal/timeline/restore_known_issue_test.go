@@ -2,6 +2,7 @@ package timeline_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // backUpForRestore returns the function that restores the server at index as documented. No maintenance follows by itself.
@@ -67,14 +70,71 @@ func TestRestoreThatIsNoticedAfterTwoPushesIsAGap(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCompleteBackupOfOneServerLeavesAGap(t *testing.T) {
+// resolveAfterACompleteBackup restores the first server, with missedCount pushes during its outage, and then replaces the
+// second. It returns the error for a date before that outage.
+func (d *datedRemote) resolveAfterACompleteBackup(t *testing.T, missedCount int) error {
+	saved, operator := d.pushVersion(d.openSkewedClone(0)), d.CloneFrom()
+	restoreFirst := d.backUpForRestore(0)
+	lab := d.CloneFrom()
+	GetOptions(lab).Remote = d.WithRequestErrors(0, func(transport.Request) error { return transport.ErrNoConnection }).Options.Remote
+	for index := range missedCount {
+		CommitKey(t, lab, "missed", fmt.Sprint(index))
+		ExpectPush(t, lab, bkv.PushPartial, bkv.ErrPartial)
+	}
+	restoreFirst()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	d.ReplaceDisk(1, "")
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	return d.checkDateResolves(saved.formatAbsolute())
+}
+
+func TestCompleteBackupOfOneServerLeavesNoGap(t *testing.T) {
 	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
-		saved, operator := d.pushVersion(d.openSkewedClone(0)), d.CloneFrom()
+		if err := d.resolveAfterACompleteBackup(t, 0); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestKnownIssueRestoredServerThatHasMissedAPushLeavesAGap(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		knownissue.ExpectFailure(t, "XV2", "gap", d.resolveAfterACompleteBackup(t, 1))
+	})
+}
+
+func TestServerThatHasRecordedItsRestoreDoesNotConfirmABackup(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		d.pushVersion(d.openSkewedClone(0))
+		restoreFirst, restoreSecond := d.backUpForRestore(0), d.backUpForRestore(1)
+		lost := d.pushVersion(d.openSkewedClone(0))
+		restoreFirst()
+		restoreSecond()
+		operator := d.CloneFrom()
+		session := MustReturn(OpenSession(operator, bkv.DefaultRemote))
+		MustSucceed(session.Load(t.Context(), lengthlog.Selection{}))
+		MustSucceed(session.Members[1].RetainRestoredPacks(t.Context())) // as a rollback does
+		session.Close()
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		if err := d.checkDateResolves(lost.formatAbsolute()); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("the date of a lost push gives %v, expected ErrInvalid", err)
+		}
+	})
+}
+
+func TestRestoreOfABackupThatHasTheMarkerOfAnEarlierRestoreIsAGap(t *testing.T) {
+	runDatedRemote(t, "single", 1, func(t *testing.T, d *datedRemote) {
+		lab := d.openSkewedClone(0)
+		d.pushVersion(lab)
 		d.backUpForRestore(0)()
-		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-		d.ReplaceDisk(1, "")
-		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
-		knownissue.ExpectFailure(t, "XV2", "gap", d.checkDateResolves(saved.formatAbsolute()))
+		MustReturn(lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+		d.pushVersion(lab)
+		restoreFiles := d.backUpWithTimes(0)
+		lost := d.pushVersion(lab)
+		restoreFiles() // `mkdir -p` leaves the time of the marker unchanged
+		MustSucceed(os.RemoveAll(filepath.Join(d.Roots[0], "buckets")))
+		if err := d.checkDateResolves(lost.formatAbsolute()); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("the date of a lost push gives %v, expected ErrInvalid", err)
+		}
 	})
 }
 
