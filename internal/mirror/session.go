@@ -110,6 +110,7 @@ func Open(config Config) (*Session, error) {
 			return nil, err
 		}
 		s.loadUnconfirmedRefs(m)
+		s.loadSyncFailure(m)
 		m.knownLossFlag = readLossFlag(config.Files, m.fileName)
 		s.Members = append(s.Members, m)
 	}

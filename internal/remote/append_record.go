@@ -136,7 +136,7 @@ func (a *recordAppend) sendEntries(
 		countResult(err)
 		if errors.Is(err, transport.ErrSyncFailed) {
 			a.syncErr.Store(&err)
-			a.server.recordSyncFailure(ctx, err)
+			a.server.recordSyncFailure(ctx, a.entries[0].Epoch, err)
 		}
 		return replies, err
 	})

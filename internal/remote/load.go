@@ -80,6 +80,11 @@ func (s *Server) loadRoot(ctx context.Context, selection lengthlog.Selection) er
 	if err != nil {
 		return err
 	}
+	if isUnrepaired, err := s.resumeSyncFailure(ctx); err != nil {
+		return err
+	} else if isUnrepaired && !s.isRepairing {
+		hasMarker = true
+	}
 	if len(selection.Packs) == 0 && s.State.Durable.Offset > checkpoint.getSummary().Position.Offset {
 		selection.Packs = s.State.ListPackIDs() // the tail probably has entries of this client, which name them
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
@@ -16,13 +17,64 @@ var errFailedSync = fmt.Errorf("an fsync of %q has failed on the server; check a
 // ErrSyncFailureRecorded means that SyncFailureMarker exists.
 var ErrSyncFailureRecorded = failure.Errorf(failure.ErrCorrupt, "%w, then run `bkv repair`", errFailedSync)
 
-// recordSyncFailure creates SyncFailureMarker and sets the stale flag, once in a session. The marker is written by an
-// append, which a local transport and bkv-fileserver still perform after a failed fsync, although they report an error.
-func (s *Server) recordSyncFailure(ctx context.Context, cause error) {
+// TrackSyncFailure passes the stored epoch of a failed fsync that may lack SyncFailureMarker, or 0, and the function that
+// replaces it. It must precede the first request.
+func (s *Server) TrackSyncFailure(epoch int64, storeEpoch func(epoch int64) error) {
+	s.syncFailureEpoch.Store(epoch)
+	s.storeSyncFailure = storeEpoch
+}
+
+func (s *Server) setSyncFailureEpoch(epoch int64) {
+	s.syncFailureEpoch.Store(epoch)
+	if s.storeSyncFailure != nil {
+		if err := s.storeSyncFailure(epoch); err != nil {
+			s.Warnf("cannot update this clone's record of the failed fsync: %v", err)
+		}
+	}
+}
+
+// recordSyncFailure calls publishSyncFailure for an entry of epoch, once in a session. If that fails or is killed, a later load of
+// this clone repeats it.
+func (s *Server) recordSyncFailure(ctx context.Context, epoch int64, cause error) {
 	if s.hasSyncFailure.Swap(true) {
 		return
 	}
 	s.Warnf("%v; the server stays out of service until `bkv repair`, which must follow a remount", cause)
+	s.setSyncFailureEpoch(max(epoch, s.GetLatestEpoch(), 1))
+	s.publishSyncFailure(ctx)
+}
+
+// resumeSyncFailure reports whether syncFailureEpoch is set, and no repair command has run since. It then calls publishSyncFailure,
+// unless Load must not write.
+func (s *Server) resumeSyncFailure(ctx context.Context) (isUnrepaired bool, err error) {
+	epoch := s.syncFailureEpoch.Load()
+	if epoch == 0 {
+		return false, nil
+	}
+	names, err := s.listEpochMarkers(ctx)
+	if err != nil {
+		return false, err
+	}
+	markers := parseEpochMarkers(names, s.view.format.Index)
+	isLater := func(m epochMarker) bool { return int64(m.epoch) > epoch }
+	generation := findLatestGeneration(slices.DeleteFunc(slices.Clone(markers), isLater))
+	// Healing follows no remount. It admits a server of a pair without a new generation.
+	isOfRepair := func(m epochMarker) bool {
+		return isLater(m) && (!m.isAdmission() || m.generation > generation || s.view.format.Count == 1)
+	}
+	if slices.ContainsFunc(markers, isOfRepair) {
+		s.setSyncFailureEpoch(0)
+		return false, nil
+	}
+	if !s.State.forbidsFences {
+		s.publishSyncFailure(ctx)
+	}
+	return true, nil
+}
+
+// publishSyncFailure creates SyncFailureMarker and sets the stale flag. The marker is written by an append, which a local
+// transport and bkv-fileserver still perform after a failed fsync, although they report an error.
+func (s *Server) publishSyncFailure(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.environment.RetryTimeout)
 	defer cancel()
 	session := s.ForkSession(&ServerState{})
@@ -33,6 +85,8 @@ func (s *Server) recordSyncFailure(ctx context.Context, cause error) {
 	})
 	if err != nil && !errors.Is(err, transport.ErrSyncFailed) {
 		s.Warnf("cannot record the failed fsync on the server: %v", err)
+	} else {
+		s.setSyncFailureEpoch(0)
 	}
 	if err := session.Load(ctx, lengthlog.Selection{}); err == nil || IsLoss(err) {
 		_ = session.SetStaleFlag(ctx) // only earlier releases need it

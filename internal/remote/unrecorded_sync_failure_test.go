@@ -1,0 +1,86 @@
+package remote_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/remote"
+	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// runAfterUnrecordedSyncFailure calls check after a push of lab whose link to the last server fails right after a failed fsync.
+func runAfterUnrecordedSyncFailure(t *testing.T, check func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault)) {
+	for serverCount := 1; serverCount <= 2; serverCount++ {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				servers := NewLocal(t, serverCount)
+				servers.Options.Remote.AllowPartial = false
+				var isDown atomic.Bool
+				lab, fault := cloneWithSyncFault(t, servers.WithRequestErrors(serverCount-1, func(transport.Request) error {
+					if isDown.Load() {
+						return transport.ErrNoConnection
+					}
+					return nil
+				}))
+				operator := servers.CloneFrom()
+				fault.onFailure = func() error {
+					isDown.Store(true)
+					return transport.ErrSyncFailed
+				}
+				fault.remainingCount.Store(1)
+				if err := appendingCommands["push"](t, lab); err == nil {
+					t.Fatal("the push has succeeded despite the failed fsync")
+				}
+				isDown.Store(false)
+				check(t, servers, lab, operator, fault)
+			})
+		})
+	}
+}
+
+func TestCloneRecordsAFailedSyncOnceItsLinkReturns(t *testing.T) {
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault) {
+		if _, err := lab.VerifyRemote(t.Context(), bkv.DefaultRemote, bkv.VerifyRemoteOptions{}); !errors.Is(err, bkv.ErrCorrupt) {
+			t.Errorf("VerifyRemote = %v, expected ErrCorrupt", err)
+		}
+		if _, err := os.Stat(filepath.Join(servers.Roots[len(servers.Roots)-1], string(remote.SyncFailureMarker))); err == nil {
+			t.Error("VerifyRemote has written to the server")
+		}
+		MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})) // healing implies no remount
+		for _, repository := range []*bkv.Repository{lab, operator} {
+			if _, err := repository.Sync(t.Context(), bkv.SyncOptions{}); err == nil {
+				t.Error("a sync has succeeded without a repair")
+			}
+		}
+		fault.evictPages()
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		SaveNewCommit(t, lab, "last")
+		servers.ExpectIntact(lab)
+	})
+}
+
+func TestRepairSupersedesAnUnrecordedSyncFailure(t *testing.T) {
+	for _, course := range []string{"same clone", "other clone", "other clone after healing"} {
+		t.Run(course, func(t *testing.T) {
+			runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault) {
+				switch course {
+				case "same clone":
+					operator = lab
+				case "other clone after healing":
+					MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+				}
+				fault.evictPages()
+				ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+				SaveNewCommit(t, lab, "last")
+				servers.ExpectIntact(lab)
+			})
+		})
+	}
+}
