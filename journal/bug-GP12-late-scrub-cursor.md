@@ -1,4 +1,4 @@
-# GP12: a late write of the scrub cursor reports an accepted loss again (open)
+# GP12: a late write of the scrub cursor reports an accepted loss again
 
 **Found by** the fixer of repairs, from a tester's lead.
 
@@ -7,7 +7,9 @@ missing commit, also after a step of maintenance. Pushes were saved, and `repair
 
 **Cause.** Servers cannot replace a file conditionally, and the status trusts the cursor.
 
-**Not fixed.** No fix was built. The status could ignore a cursor without `packs/unrepaired-loss`, but a full disk can keep a scrub from creating that
-marker, so a real loss would go unreported.
+**Fix.** A cursor with missing commits states the size of the list of accepted losses. Its pass starts again if that list has grown, and `packs/unrepaired-loss`
+is gone. The absence of the marker alone does not suffice, since a full disk can keep a scrub from creating it.
 
-**Test.** `TestKnownIssueLateScrubCursorReportsAnAcceptedLossAgain` is expected to fail.
+**Test.** `TestLateScrubCursorDoesNotReportAnAcceptedLossAgain` fails without the fix.
+
+**Cost.** While commits are missing, each read or write of the cursor takes one or two more requests.

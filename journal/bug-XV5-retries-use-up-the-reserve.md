@@ -1,4 +1,4 @@
-# XV5: retries on a full replacement use up its reserve (open)
+# XV5: retries on a full replacement use up its reserve (one case open)
 
 **Found by** the tester of the fixes of restores.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Each attempt appends to `lengths`, so the seal before a truncation no longer fits. It is a rest of XO5.
 
-**Why it is open.** No fix has been tried. The test begins with the reserve used up.
+**Fix.** While a stale server has the locks of earlier copies, a step restores the reserve before it copies, and fails if that does not fit.
 
-**Test.** `TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed` is the expected failure.
+**Test.** `TestRetriedCopyDoesNotTakeTheSpaceOfTheReserve` fails without the fix. The script passes, with 150 retries.
+
+**Cost.** One more request in such a step.
+
+**Open.** Other writes can still take that space: another program, an earlier release, or the entries of thousands of retries. No pack may be truncated without its seal.
+`TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed` is the expected failure.

@@ -53,6 +53,20 @@ stat -c ' %a' "$DIRECTORY"`)
 	}
 }
 
+func TestDocumentedRestoreRenewsTheMarkerOfASnapshot(t *testing.T) {
+	host := newGuideHost(t)
+	command := regexp.MustCompile(`\n\$ (.*packs/restored.*)`).FindStringSubmatch(host.readPage("docs/repair.md"))[1]
+	output := host.runScript(`set -e
+DIRECTORY=$PWD/target
+mkdir -p "$DIRECTORY" backup/packs/restored
+touch -t 200001010000 backup/packs/restored
+` + command + `
+find target/packs/restored -newer backup/packs/restored`)
+	if output == "" {
+		t.Error("packs/restored has the time of the earlier restore, so no gap is recorded for this one")
+	}
+}
+
 func TestDocumentedSecondSSHDServesOnlyTheConfinedAccount(t *testing.T) {
 	host := newGuideHost(t)
 	deployDirectory, err := filepath.Abs("../../deploy")

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -41,6 +42,39 @@ func findPairMismatch(first, second *Member) error {
 	}
 	return failure.Errorf(failure.ErrInvalid, "%s and %s are not the two servers of one pair; "+
 		"create a pair with `bkv remote init URL URL`, or add them as separate remotes", first.URL, second.URL)
+}
+
+// exchangeStates exchanges the two ServerStates if each URL has shown the server of the other's, and reports whether it has. That
+// follows the restore of a backup on the other machine.
+func (s *Session) exchangeStates() bool {
+	for _, m := range s.Members {
+		hasOtherIndex := errors.Is(m.GetError(), remote.ErrOtherServer) && errors.Is(m.GetError(), failure.ErrInvalid)
+		if peer := s.GetPeer(m); peer == nil || !hasOtherIndex || !peer.State.Format.IsSameServer(m.State.Format.GetPeerFormat()) {
+			return false
+		}
+	}
+	first, second := s.Members[0].State, s.Members[1].State
+	*first, *second = *second, *first
+	first.IsProbed, second.IsProbed = second.IsProbed, first.IsProbed // the probe concerns the URL
+	for _, m := range s.Members {
+		m.SetError(failure.Errorf(failure.ErrUnreachable, "it now holds the other server of the pair; run the command again"))
+		if m.savedState = nil; s.config.Files == nil {
+			continue
+		}
+		if err := writeStateDurably(s.config.Files, m.fileName, m.State); err != nil {
+			m.Warnf("cannot store its state: %v", err)
+		}
+	}
+	return true
+}
+
+// loadMembers loads the usable servers, and again after exchangeStates.
+func (s *Session) loadMembers(ctx context.Context, selection lengthlog.Selection) {
+	load := func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) }
+	if s.RunAll(ctx, load); s.exchangeStates() {
+		s.ClearErrors()
+		s.RunAll(ctx, load)
+	}
 }
 
 // MayBeOfOtherPair reports whether m is new in this session, and has not yet been compared with the other server.

@@ -50,7 +50,7 @@ func (s *Session) Load(ctx context.Context, selection lengthlog.Selection) error
 
 // LoadUsable is Load without the servers that have failed.
 func (s *Session) LoadUsable(ctx context.Context, selection lengthlog.Selection) error {
-	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
+	s.loadMembers(ctx, selection)
 	return s.CompareServers(ctx, s.RunOn)
 }
 

@@ -19,7 +19,7 @@ type LoadedServer struct {
 // server, and checks the two of a pair against each other. It writes nothing to a server.
 func (s *Session) LoadServers(ctx context.Context, selection lengthlog.Selection) ([]LoadedServer, error) {
 	s.ClearErrors()
-	s.RunAll(ctx, func(ctx context.Context, m *Member) error { return m.Load(ctx, selection) })
+	s.loadMembers(ctx, selection)
 	if err := cmp.Or(s.checkPeers(ctx, s.RunOn), context.Cause(ctx)); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/bucket"
@@ -95,6 +96,26 @@ func DecodeTable(data []byte) ([]Entry, error) {
 		return nil, fmt.Errorf("decode object table: %w", err)
 	}
 	return appendEntries(make([]Entry, 0, len(encoded)/tableEntrySize), encoded)
+}
+
+// FindTable returns the range and the entries of the first intact object table in data. It returns no entries if there is none, or
+// if data has so many false candidates that their checks would exceed a few passes.
+func FindTable(data []byte) (start, end int, entries []Entry) {
+	const suffixSize, maxPassCount = 9, 64 // a table ends with its entry count, a checksum and its number of bucket bits
+	remainingSize := maxPassCount * int64(len(data))
+	for end = suffixSize; end <= len(data) && remainingSize > 0; end++ {
+		entryCount := int64(binary.LittleEndian.Uint32(data[end-suffixSize:]))
+		if entryCount == 0 || entryCount*tableEntrySize > int64(end) ||
+			int(data[end-1]) != bits.Len64(uint64(entryCount-1)/uint64(getTableLayout().BucketSize)) {
+			continue
+		}
+		start = max(end-int(GetTableSize(int(entryCount))), 0)
+		if entries, err := DecodeTable(data[start:end]); err == nil {
+			return start, end, entries
+		}
+		remainingSize -= int64(end - start)
+	}
+	return 0, 0, nil
 }
 
 // SearchTable returns the entries for hashes in an object table of size bytes, in the order of

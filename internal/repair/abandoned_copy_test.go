@@ -106,3 +106,43 @@ func TestKnownIssueInterruptedCopiesStayOnceTheReserveIsUsed(t *testing.T) {
 	_, failure := lab.Repair(t.Context(), bkv.RepairOptions{Quick: true})
 	knownissue.ExpectFailure(t, "XV5", transport.ErrNoSpace.Error(), failure)
 }
+
+// fullPacksTransport has room for entries, but neither for pack data nor for the reserve.
+type fullPacksTransport struct {
+	transport.Transport
+	copyCount *atomic.Int64
+}
+
+func (f fullPacksTransport) Append(ctx context.Context, path string, data []byte) error {
+	if strings.HasSuffix(path, ".data") {
+		f.copyCount.Add(1)
+		return transport.ErrNoSpace
+	}
+	return f.Transport.Append(ctx, path, data)
+}
+
+func (f fullPacksTransport) Replace(ctx context.Context, path string, data []byte) error {
+	if path == remote.ReservePath {
+		return transport.ErrNoSpace
+	}
+	return f.Transport.Replace(ctx, path, data)
+}
+
+func TestRetriedCopyDoesNotTakeTheSpaceOfTheReserve(t *testing.T) {
+	servers, copyCount := startStrictRemote(t, 2), &atomic.Int64{}
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	lab := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return fullPacksTransport{server, copyCount}
+	}).CloneFrom()
+	operator := servers.WithTransport(1, func(server transport.Transport) transport.Transport {
+		return interruptedCopyTransport{server, servers}
+	}).CloneFrom()
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, errKilled)
+	MustSucceed(os.Remove(servers.GlobFiles(1, remote.ReservePath)[0]))
+
+	ExpectRepair(t, lab, bkv.RepairOptions{Quick: true}, transport.ErrNoSpace)
+	if count := copyCount.Load(); count > 0 {
+		t.Errorf("the repair has sent %d appends to packs without a reserve, expected none", count)
+	}
+}

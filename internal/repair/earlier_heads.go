@@ -24,6 +24,13 @@ func (s *step) restoreEarlierHeads(ctx context.Context, r *replica) error {
 	if err := s.restoreHeads(ctx, r, candidates); err != nil {
 		return err
 	}
+	hasCopied, err := s.copyRetainedCommits(ctx, r)
+	if hasCopied {
+		err = s.restoreHeads(ctx, r, candidates)
+	}
+	if err != nil {
+		return err
+	}
 	if err := s.ignoreDiscardedHeads(ctx, r); err != nil {
 		return err
 	}

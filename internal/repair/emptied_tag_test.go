@@ -65,3 +65,22 @@ func TestFetchFromAnotherRepositoryLeavesAnEmptiedTag(t *testing.T) {
 	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{Remote: "other"}))
 	ExpectRevision(t, reader, "release", emptied)
 }
+
+func TestFetchReturnsAnEmptiedTagAfterARestore(t *testing.T) {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, 1)
+	lab := servers.CloneFrom()
+	commit := pushVersions(t, lab, "first", "tagged")["tagged"]
+	MustReturn(lab.CreateTag(ctx, "release", commit.String()))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	restoreBackups := servers.TakeBackups()
+	corruptVersion(servers, "tagged", 0)
+	acceptLoss(servers)
+	reader := servers.CloneFrom()
+	restoreBackups(0)
+	reader = reopenClone(servers, reader)
+	ExpectRepair(t, reader, bkv.RepairOptions{}, nil)
+	ExpectRevision(t, servers.CloneLazily(), "release", commit)
+
+	MustReturn(reader.Fetch(ctx, bkv.FetchOptions{}))
+	ExpectRevision(t, reader, "release", commit)
+}

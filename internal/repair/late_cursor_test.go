@@ -2,14 +2,14 @@ package repair_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
-func TestKnownIssueLateScrubCursorReportsAnAcceptedLossAgain(t *testing.T) {
+func TestLateScrubCursorDoesNotReportAnAcceptedLossAgain(t *testing.T) {
 	servers := StartWithSmallPacks(t, 1)
 	pushVersions(t, servers.CloneFrom(), "first", "lost")
 	corruptVersion(servers, "lost", 0)
@@ -25,8 +25,15 @@ func TestKnownIssueLateScrubCursorReportsAnAcceptedLossAgain(t *testing.T) {
 	acceptLoss(servers)
 	servers.RestoreFiles(0, backup, "buckets/cursors/scrub")
 
-	err := checkStatus()
-	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
 	MustSucceed(checkStatus())
-	knownissue.ExpectFailure(t, "GP12", "missing commits", err)
+	MustReturn(operator.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	MustSucceed(checkStatus())
+
+	pushVersions(t, servers.CloneFrom(), "later")
+	corruptVersion(servers, "later", 0)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, bkv.ErrCorrupt)
+	MustSucceed(os.Remove(servers.GlobFiles(0, "packs/unrepaired-loss")[0]))
+	if checkStatus() == nil {
+		t.Error("the status omits a later loss whose marker is missing, as on a full disk")
+	}
 }

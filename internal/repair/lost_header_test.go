@@ -149,3 +149,21 @@ func TestAcceptedLossOfAPartialPushKeepsNoIncompleteRefusedCommit(t *testing.T) 
 		t.Errorf("the recovered branches have the heads %v, expected none", heads)
 	}
 }
+
+func TestReflogDoesNotMatchAnAcceptedLossWithAPartialPush(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	pushVersions(t, lab, "first")
+	for pushIndex, serverIndex := range []int{0, 0, 1} {
+		lab = reopenClone(servers.WithAppendHook(serverIndex, func(string, []byte) error { return transport.ErrRejected }), lab)
+		PushPartially(t, lab, fmt.Sprint("partial", pushIndex))
+	}
+	pushVersions(t, reopenClone(servers, lab), "lost")
+	corruptVersion(servers, "lost", 0, 1)
+	acceptLoss(servers)
+
+	entry := MustReturn(servers.CloneLazily().ReadReflog(t.Context(), "", "main"))[0]
+	if !strings.Contains(entry.Author, "--accept-loss") || len(entry.URLs) != 2 {
+		t.Errorf("the last move is %+v, expected the accepted loss on both servers", entry)
+	}
+}

@@ -99,11 +99,28 @@ func (r *Result) getReport(url string) *ServerRepair {
 func RunStep(
 	ctx context.Context, session *mirror.Session, tracked []remote.Head, duration time.Duration,
 ) (hasMore bool, err error) {
-	err = runUnattended(ctx, newStep(session, maintenanceMode, tracked, duration))
+	s := newStep(session, maintenanceMode, tracked, duration)
+	err = runUnattended(ctx, s)
+	s.reportMissingCommits()
 	if errors.Is(err, errStepTimeout) {
 		return true, nil
 	}
 	return false, err
+}
+
+// reportMissingCommits warns of each server in service that lacks a commit of a ref, and stores that in the clone.
+func (s *step) reportMissingCommits() {
+	isReachable := func(missing missingCommit) bool { return missing.Reachability == reachableCommit }
+	for _, m := range s.session.Members {
+		lacksCommit := func(r *replica) bool {
+			return r.server == m.Server && slices.ContainsFunc(r.scrub.Missing, isReachable)
+		}
+		// An unreachable server may have an intact copy.
+		if len(s.replicas) == m.GetFormat().Count && !m.IsStale() && slices.ContainsFunc(s.replicas, lacksCommit) {
+			m.Warnf("a commit has no intact copy; run `bkv repair` in a clone that has it")
+			s.session.AddProblems(m, nil) // the server has a loss marker
+		}
+	}
 }
 
 // runUnattended runs s, which no administrator has requested.

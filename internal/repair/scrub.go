@@ -136,7 +136,14 @@ func (r *replica) writeScrubCursor(ctx context.Context) error {
 	if err := ignoreFullDisk(r.updateLossMarker(ctx)); err != nil {
 		return err
 	}
-	r.scrub.StepTime = time.Now().UTC()
+	r.scrub.StepTime, r.scrub.LossListSize = time.Now().UTC(), nil
+	if r.scrub.countNeeded() > 0 {
+		info, err := r.server.Client.Stat(ctx, remote.LossListPath)
+		if remote.IgnoreAbsence(err) != nil {
+			return err
+		}
+		r.scrub.LossListSize = &info.Size
+	}
 	return ignoreFullDisk(r.server.WriteCursor(ctx, scrubCursorName, &r.scrub))
 }
 

@@ -53,6 +53,8 @@ type scrubCursor struct {
 	// is set if there are more than maxMissingCount.
 	Missing        []missingCommit
 	HasMoreMissing bool
+	// LossListSize is the size of remote.LossListPath when a cursor with needed commits was written, or nil.
+	LossListSize *int64 `json:",omitempty"`
 	// LostHeadCount is the number of commits, other than Missing, that the last step could not restore as
 	// heads of a stale server. It is only reported.
 	LostHeadCount int `json:",omitempty"`
@@ -94,10 +96,26 @@ func readScrubCursor(ctx context.Context, server *remote.Server) (cursor scrubCu
 		cursor.RestoreEpoch = 0 // otherwise a pass would distrust its own copies, and never end
 	}
 	hasPosition, err := server.HasPosition(ctx, cursor.Replayed.Position)
-	if !hasPosition {
+	isOutdated := !hasPosition
+	if hasPosition && err == nil {
+		isOutdated, err = cursor.precedesAcceptedLoss(ctx, server)
+	}
+	if isOutdated {
 		cursor.startPass(0)
 	}
 	return cursor, err
+}
+
+// precedesAcceptedLoss reports whether a loss has been accepted since c was sent, after which the server has lacked no commit.
+func (c *scrubCursor) precedesAcceptedLoss(ctx context.Context, server *remote.Server) (bool, error) {
+	if c.LossListSize == nil {
+		return false, nil
+	}
+	if info, err := server.Client.Stat(ctx, remote.LossListPath); err != nil || info.Size <= *c.LossListSize {
+		return false, remote.IgnoreAbsence(err)
+	}
+	hasMarker, err := server.HasLossMarker(ctx, remote.UnrepairedLossMarker)
+	return !hasMarker && err == nil, err
 }
 
 func (c *scrubCursor) startPass(epoch int64) {

@@ -6,13 +6,18 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/store"
 )
 
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
 // lost another head that this clone has seen, it compares them all, and fetches the lost ones, which pushes them back.
 func (s *Session) RestoreLostHeads(ctx context.Context) error {
+	if err := s.queueCompletedTags(ctx); err != nil {
+		return err
+	}
 	state, err := s.Store.GetState()
 	if err != nil {
 		return err
@@ -50,6 +55,29 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 		m.State.CheckedEpoch = epochs[index]
 	}
 	return nil
+}
+
+// queueCompletedTags moves from keptHeads to pendingHeads each tag of incompleteHeads whose commit a remote branch has again.
+func (s *Session) queueCompletedTags(ctx context.Context) error {
+	state, err := s.Store.GetState()
+	if err != nil {
+		return err
+	}
+	var updates []store.RefUpdate
+	for _, tag := range incompleteHeads.listHeads(state, s.RemoteName) {
+		includesTag := func(tracked remote.Head) bool {
+			isIncluded, err := s.isFastForward(ctx, fetch.Ref{Head: tag.Commit}, tracked.Commit)
+			return isIncluded && err == nil // after a failure, the next call tries again
+		}
+		if lengthlog.IsTag(tag.Name) && s.Servers.IsEveryServerUsable() && keptHeads.containsHead(state, s.RemoteName, tag) &&
+			!s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Commit) && slices.ContainsFunc(listTrackingHeads(state, s.RemoteName), includesTag) {
+			updates = append(updates, keptHeads.deleteHead(s.RemoteName, tag), pendingHeads.addHead(s.RemoteName, tag))
+		}
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	return s.Store.UpdateRefs(updates)
 }
 
 // RecordReplacedHeads ends a transfer. It calls fetch.RecordReplacedHeads if that transfer has read every server.

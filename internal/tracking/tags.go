@@ -25,6 +25,10 @@ const provisionalMetadata = "provisional/"
 // deletedTagMetadata, followed by a tag's full name, holds the commit of a provisional tag that a lazy clone has deleted.
 const deletedTagMetadata = "deleted-tag/"
 
+// discardedTagMetadata, followed by an emptied tag's full name, holds the commit that the tag has discarded. The restore of a backup
+// can remove the remote's own list of accepted losses.
+const discardedTagMetadata = "discarded-tag/"
+
 // getProvisionalSource returns the remote of the tag with the full name, or "" if the tag is not provisional.
 func getProvisionalSource(state store.State, name string) string {
 	return string(state.GetMetadata(provisionalMetadata + name))
@@ -38,6 +42,8 @@ type tagChanges struct {
 	options []store.UpdateOption
 	// reusedErr reports the provisional tags whose names the remote has saved for other commits.
 	reusedErr error
+	// readLosses returns the accepted losses of the remote, which it reads at most once.
+	readLosses func() ([]loss.Entry, error)
 }
 
 // storeTags updates the local tags from a fetch of patterns. It moves only emptied ones. reusedErr matches
@@ -48,11 +54,18 @@ func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns 
 		return nil, err
 	}
 	changes := &tagChanges{Session: s, state: state}
+	changes.readLosses = sync.OnceValues(func() (entries []loss.Entry, err error) {
+		if usable := s.Servers.ListUsable(); len(usable) > 0 {
+			entries, _, err = usable[0].ReadLosses(ctx, 0)
+		}
+		return entries, err
+	})
 	isListed := map[string]bool{}
 	for _, ref := range fetched.Refs {
 		if strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
 			isListed[ref.Name] = true
-			if hasReturned, err := changes.hasReturned(ctx, ref); err != nil {
+			changes.storeDiscardedCommits(ref)
+			if hasReturned, err := changes.hasReturned(ref); err != nil {
 				return nil, err
 			} else if hasReturned {
 				changes.setTag(ref.Name, ref.Head, false)
@@ -72,20 +85,35 @@ func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns 
 			}
 		}
 	}
-	if len(changes.updates) == 0 {
+	if len(changes.updates)+len(changes.options) == 0 {
 		return changes.reusedErr, nil
 	}
 	return changes.reusedErr, s.Store.UpdateRefs(changes.updates, changes.options...)
 }
 
+// storeDiscardedCommits sets the discardedTagMetadata of tag if that is emptied. After a failed read, the next fetch tries again.
+func (c *tagChanges) storeDiscardedCommits(tag fetch.Ref) {
+	if !(remote.Head{Name: tag.Name, Commit: tag.Head}).IsEmptiedTag() || len(c.state.GetMetadata(discardedTagMetadata+tag.Name)) > 0 {
+		return
+	}
+	entries, _ := c.readLosses()
+	// The tag's own commit precedes its discarded ancestors.
+	if index := slices.IndexFunc(entries, func(entry loss.Entry) bool { return entry.Ref == tag.Name }); index >= 0 {
+		c.options = append(c.options, store.WithMetadata(discardedTagMetadata+tag.Name, entries[index].Commit[:]))
+	}
+}
+
 // hasReturned reports whether the local tag is an emptied one, and this remote has returned it to a commit that it had discarded.
-func (c *tagChanges) hasReturned(ctx context.Context, tag fetch.Ref) (bool, error) {
-	local, usable := remote.Head{Name: tag.Name}, c.Servers.ListUsable()
+func (c *tagChanges) hasReturned(tag fetch.Ref) (bool, error) {
+	local := remote.Head{Name: tag.Name}
 	local.Commit, _ = c.state.GetRef(tag.Name)
-	if !local.IsEmptiedTag() || local.Commit == tag.Head || !tag.SplitHead.IsZero() || len(usable) == 0 {
+	if !local.IsEmptiedTag() || local.Commit == tag.Head || !tag.SplitHead.IsZero() {
 		return false, nil
 	}
-	entries, _, err := usable[0].ReadLosses(ctx, 0)
+	if slices.Equal(c.state.GetMetadata(discardedTagMetadata+tag.Name), tag.Head[:]) {
+		return true, nil
+	}
+	entries, err := c.readLosses()
 	return loss.NewSet(entries...).IsDiscarded(tag.Name, tag.Head), err
 }
 
