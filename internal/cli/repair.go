@@ -39,7 +39,7 @@ After an interruption, the same command continues. A split branch is reported, a
 		a.printProblems(result.Problems)
 		return a.printResult(result, err, func() {
 			for _, server := range result.Servers {
-				a.printSummary("%s: %s", server.URL, describeRepair(server, options.Start))
+				a.printSummary("%s: %s", server.URL, describeRepair(server, options.Start, len(result.Servers)))
 			}
 			if result.LocalObjectCount > 0 {
 				a.printSummary("This clone: replaced %s", formatCount(result.LocalObjectCount, "object"))
@@ -64,9 +64,11 @@ func (a *app) newProgressLogger(label string) func(transferredBytes, totalBytes 
 	}
 }
 
-func describeRepair(server *bkv.ServerRepair, isOnlyStarted bool) string {
+func describeRepair(server *bkv.ServerRepair, isOnlyStarted bool, serverCount int) string {
 	if isOnlyStarted && server.IsInService {
 		return "in service"
+	} else if isOnlyStarted && serverCount == 1 {
+		return "admitted; no client fills a single server by itself, so run `bkv repair` in a clone that has its commits"
 	} else if isOnlyStarted {
 		return "admitted; the clients now fill it, and `bkv remote status` shows how far they are"
 	}

@@ -50,6 +50,12 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 	} else if findings.NeedsEpoch {
 		return false, nil
 	}
+	if findings.NeedsEpoch { // an upgrade and a quick repair start an epoch too, but no pass of the scrub
+		var pass struct{ Epoch int64 }
+		if _, err := m.ReadCursor(ctx, remote.ScrubCursorName, &pass); err != nil || pass.Epoch <= findings.Epoch {
+			return false, err
+		}
+	}
 	unreadable, err := ListUndecodable(ctx, m.Server, download.NewFinder(m.Server), findings.Objects)
 	if err != nil || len(unreadable) == 0 {
 		return err == nil, err

@@ -41,6 +41,24 @@ func readFindings(files Files, stateFileName string) *Findings {
 	return findings
 }
 
+// copyFindings gives each of next that no session has read the Findings of the same server at one of previous. states are those
+// of next, the new URLs of the named remote.
+func copyFindings(files Files, name string, previous, next []string, states []*remote.ServerState) error {
+	for _, url := range previous {
+		findings := readFindings(files, getStateFileName(name, url))
+		for index, state := range states {
+			if findings == nil || !state.IsFormatAssumed || state.Format.Server != findings.Server {
+				continue
+			}
+			encoded, _ := json.Marshal(findings) // these types always encode
+			if err := files.WriteFile(getStateFileName(name, next[index])+findingsSuffix, encoded, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // ReadFindings returns the Findings of m, or nil.
 func (s *Session) ReadFindings(m *Member) *Findings { return readFindings(s.config.Files, m.fileName) }
 

@@ -18,7 +18,9 @@ import (
 
 const (
 	cursorsDirectory = BucketsDirectory + "/cursors"
-	maxCursorSize    = 64 << 20
+	// ScrubCursorName is the cursor file of the scrub.
+	ScrubCursorName = "scrub"
+	maxCursorSize   = 64 << 20
 )
 
 func (s *Server) getCursorDigest(body []byte) lengthlog.ID {

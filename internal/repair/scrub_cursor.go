@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	scrubCursorName = "scrub"
+	scrubCursorName = remote.ScrubCursorName
 	// routineScrubRate is the mean number of bytes per second that all clients together hash on a server
 	// that is in service. A pass over 1.5 TB then takes 17 days.
 	routineScrubRate = 1 << 20

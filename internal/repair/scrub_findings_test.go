@@ -1,10 +1,13 @@
 package repair_test
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -27,4 +30,54 @@ func TestCloneReportsTheLossThatItsScrubHasFound(t *testing.T) {
 		ExpectRepair(t, writer, bkv.RepairOptions{}, nil)
 		expectLostCount(0)
 	})
+}
+
+func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
+	ctx, servers := t.Context(), StartWithFormat(t, 1, 1)
+	SaveNewCommit(t, servers.CloneFrom(), "first")
+	slice := servers.ListSlices(0)[0]
+	SaveNewCommit(t, servers.CloneFrom(), "second")
+	lab, operator := servers.CloneFrom(), servers.CloneFrom()
+	MustReturn(operator.PerformMaintenance(ctx, bkv.MaintenanceOptions{}))
+	servers.EditFiles(0, remote.GetIndexPath(slice.Pack), func(data []byte) []byte {
+		data[slice.IndexOffset] ^= 1
+		return data
+	})
+	if _, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err == nil {
+		t.Fatal("verify has missed the corrupt header")
+	}
+	expectLostCount := func(command string, expected int) {
+		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+		if lost := mirror.ListLostServers(GetStore(lab), bkv.DefaultRemote, MustReturn(lab.GetRemote("")).URLs); len(lost) != expected {
+			t.Errorf("after %s, the lost servers are %v, expected %d", command, lost, expected)
+		}
+	}
+
+	MustSucceed(operator.UpgradeRemote(ctx, bkv.DefaultRemote))
+	expectLostCount("the upgrade", 1)
+	MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, servers.Roots[0]))
+	expectLostCount("set-url", 1)
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	expectLostCount("the repair", 0)
+}
+
+func TestFetchWarnsOfATagThatTheNewURLLacks(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 1)
+	var warningCount atomic.Int64
+	servers.Options.Remote.OnWarning = func(message string) {
+		warningCount.Add(int64(strings.Count(message, "tag release was saved at an earlier URL")))
+	}
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	backup := servers.BackUp(0)
+	MustReturn(lab.CreateTag(ctx, "release", "main"))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, backup))
+
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	MustReturn(lab.Fetch(ctx, bkv.FetchOptions{}))
+	if count := warningCount.Load(); count != 1 {
+		t.Errorf("%d warnings name the tag, expected that of the first fetch", count)
+	}
 }

@@ -75,6 +75,11 @@ func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns 
 		}
 	}
 	isSelected := patterns.NewMatcher()
+	for _, tag := range earlierTags.listHeads(state, s.RemoteName) {
+		if commit, _ := state.GetRef(tag.Name); commit == tag.Commit && fetched.IsComplete && isSelected(tag.Name) && !isListed[tag.Name] {
+			changes.warnOfTag(tag.Name, "was saved at an earlier URL, and is missing from %s; push it to save it again", s.RemoteName)
+		}
+	}
 	if fetched.IsComplete && s.Store.IsLazy() {
 		// A lazy clone lacks the objects of a lost tag, so it could neither read nor push it.
 		for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
