@@ -8,6 +8,8 @@
 
 **Fix.** It fails unless every server has the new format.
 
-**Test.** That seed passes with the fix at its commit. The simulation checks the format after each upgrade.
+**Test.** `TestUpgradeFailsIfAServerLeavesServiceBeforeItsFormatChanges` fails without the fix. That seed passes with the fix at its commit.
 
 **Cost.** None.
+
+**Limit.** A restore after the command has changed that server's format undoes its upgrade, as one after the command does.

@@ -8,4 +8,4 @@
 
 **Fix.** That attempt is undone, since TA7 is shown only with a model. The script passes again.
 
-**Test.** None: tests are not timed.
+**Test.** `TestAppendOfSeveralSegmentsHasOneSync` fails with that attempt.

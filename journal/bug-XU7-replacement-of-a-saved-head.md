@@ -6,4 +6,6 @@
 
 **Cause.** A ref from a checkpoint has no offset, so it seemed to precede every entry.
 
-**Fix.** The fix of [XS5](bug-XS5-refused-rival-gets-the-branch.md) is undone. There is no further test.
+**Fix.** The fix of [XS5](bug-XS5-refused-rival-gets-the-branch.md) is undone. Its present fix needs a receipt from after the last repair.
+
+**Test.** `TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush` fails with the undone fix.

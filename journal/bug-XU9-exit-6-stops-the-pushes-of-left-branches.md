@@ -6,4 +6,6 @@
 
 **Cause.** Exit 6 was taken for an outage of both servers.
 
-**Fix.** That exception is removed, and the script passes. There is no further test.
+**Fix.** That exception is removed, and the script passes.
+
+**Test.** `TestWatcherPushesALeftBranchWhileTheCurrentOneWaitsForItsGroup` fails without the fix.

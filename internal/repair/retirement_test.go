@@ -249,3 +249,21 @@ func TestRepairOfABackupThatLacksNothingRetiresTheOriginal(t *testing.T) {
 		})
 	}
 }
+
+func TestMaintenanceWritesNothingIntoAnotherRemoteWithoutFormat(t *testing.T) {
+	servers, other := StartWithSmallPacks(t, 2), StartOnHTTP(t, 1)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	MustSucceed(os.Remove(filepath.Join(other.Roots[0], remote.FormatPath)))
+	listPaths := func() string {
+		return fmt.Sprint(other.GlobFiles(0, "*"), other.GlobFiles(0, "*/*"), other.GlobFiles(0, "*/*/*"))
+	}
+	expected := listPaths()
+	MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, servers.URLs[0], other.URLs[0]))
+
+	if _, err := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}); err == nil || listPaths() != expected {
+		t.Errorf("maintenance = %v with the paths %s, expected a failure with %s", err, listPaths(), expected)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
@@ -86,4 +87,52 @@ func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 
 func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 1, 1, "heads/main", "tags/release"))
+}
+
+func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) {
+	servers := StartOnHTTP(t, 2)
+	cloneWithout := func(index int) *bkv.Repository {
+		clone := servers.CloneFrom()
+		return reopenClone(servers.WithRequestErrors(index, func(transport.Request) error { return transport.ErrRejected }), clone)
+	}
+	// markEntries returns the function that zeroes the entries which run appends.
+	markEntries := func(run func()) (zeroEntries func()) {
+		readOffsets := func() (offsets [2]int64) {
+			for index := range offsets {
+				_, summary := servers.ReplayRecord(index)
+				offsets[index] = summary.Position.Offset
+			}
+			return offsets
+		}
+		starts := readOffsets()
+		run()
+		ends := readOffsets()
+		return func() {
+			for index := range ends {
+				servers.EditFiles(index, "lengths", func(data []byte) []byte {
+					clear(data[starts[index]:ends[index]])
+					return data
+				})
+			}
+		}
+	}
+	SaveNewCommit(t, servers.CloneFrom(), "base")
+	partial, lab, operator := cloneWithout(1), cloneWithout(0), servers.CloneFrom()
+	zeroEntries := markEntries(func() { PushPartially(t, partial, "first") })
+	PushPartially(t, partial, "second")
+	PushPartially(t, partial, "third")
+	zeroEntries()
+	saved := PushPartially(t, lab, "saved")
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	MustReturn(reopenClone(servers, lab).Push(t.Context(), bkv.PushOptions{}))
+	other := servers.CloneFrom()
+	MustSucceed(SwitchTo(t.Context(), other, "other"))
+	zeroEntries = markEntries(func() { SaveNewCommit(t, other, "lost") })
+	SaveNewCommit(t, other, "later")
+	zeroEntries()
+
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for index := range servers.URLs {
+		servers.ExpectHeads(index, map[string]bkv.Hash{"main": saved})
+	}
 }

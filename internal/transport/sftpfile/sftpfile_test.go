@@ -233,3 +233,21 @@ func FuzzDecodeReply(f *testing.F) {
 		}
 	})
 }
+
+func TestAppendOfSeveralSegmentsHasOneSync(t *testing.T) {
+	client, recorder := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil), &batchRecorder{}
+	client.SetConnector(func(ctx context.Context, target sshconn.Target, onSignal func(transport.Signal)) (Channel, error) {
+		channel, err := newDirectConnector(client.options)(ctx, target, onSignal)
+		return Channel{recordingChannel{channel, recorder}, channel.Features}, err
+	})
+	MustSucceed(t, client.Append(t.Context(), "file", []byte("first")))
+	recorder.batchCount.Store(0)
+	recorder.syncCount.Store(0)
+
+	write := transport.Request{Operation: transport.OperationAppend, Path: "file", Data: make([]byte, 2*maxUnsplitSize), IsBulk: true}
+	_, err := client.runAppend(t.Context(), client.session, write, nil)
+	MustSucceed(t, err)
+	if batchCount, syncCount := recorder.batchCount.Load(), recorder.syncCount.Load(); batchCount < 2 || syncCount != 1 {
+		t.Errorf("%d batches with %d syncs, expected several with 1", batchCount, syncCount)
+	}
+}
