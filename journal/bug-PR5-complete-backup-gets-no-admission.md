@@ -1,4 +1,4 @@
-# PR5: a replacement from a backup that lacks nothing gets no admission
+# PR5: a replacement from a backup that lacks nothing gets no admission (one case open)
 
 **Found** by reading, for [WR3](bug-WR3-late-admission-returns-the-replaced-server.md).
 
@@ -12,5 +12,8 @@ saved its pushes there.
 **Test.** Both cases of `TestRepairOfABackupThatLacksNothingRetiresTheOriginal` fail without the fix.
 
 **Cost.** One more fence. As after any other restore, 0.2 and 0.3 then no longer heal the pair.
+
+**What remains.** If the other server is restored or stale too, the repair may be a rehearsal, whose admissions caused [YR1](bug-YR1-rehearsal-retires-the-intact-server.md). It then
+admits no complete backup: `TestKnownIssueRestoreOfBothServersDoesNotRetireTheMovedOne`.
 
 **Limit.** A complete copy without that marker looks like another address of the original, and gets no admission.

@@ -155,9 +155,6 @@ func listPeerMarkers(ctx context.Context, peer *Server) ([]string, error) {
 // ConfirmAdmission increments the generation of the latest admission of this directory, if it has one. It returns a
 // *LossError if peer, the other server, has recorded a later admission of another directory.
 func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
-	if err := s.admitCompleteBackup(ctx, peer); err != nil {
-		return err
-	}
 	peerNames, err := listPeerMarkers(ctx, peer)
 	admissions := selectAdmissions(peerNames, s.getKnownIndex())
 	if err != nil || len(admissions) == 0 {
@@ -171,14 +168,51 @@ func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
 	return s.reserveEpoch(ctx, marker, peer)
 }
 
-// admitCompleteBackup admits a directory that has restoredMarker and is in service. No loss has admitted such a backup, which
-// may have another URL than its original.
-func (s *Server) admitCompleteBackup(ctx context.Context, peer *Server) error {
-	isRestored, err := s.HasLossMarker(ctx, restoredMarker)
-	if isRestored && !s.IsStale() {
-		_, err = s.admitToEpoch(ctx, s.getKnownIndex(), s.GetSummary().Position.Epoch, peer, true)
+// repairedRestoreName is the cursor file with the time of the last restore that AdmitCompleteBackup has dealt with.
+const repairedRestoreName = "repaired-restore"
+
+// AdmitCompleteBackup admits the server of pair that alone has been restored since the last call, if both are in service. No loss
+// has admitted such a backup, which may have another URL than its original. The restore of both can be a rehearsal, whose
+// admissions would retire a real server if they reached it in a copy.
+func AdmitCompleteBackup(ctx context.Context, pair [2]*Server) error {
+	var restoreTimes [2]int64
+	var isRestored [2]bool
+	for index, s := range pair {
+		var err error
+		if restoreTimes[index], isRestored[index], err = s.findUnrepairedRestore(ctx); err != nil {
+			return fmt.Errorf("%s: %w", s.URL, err)
+		}
 	}
-	return err
+	for index, s := range pair {
+		if !isRestored[index] {
+			continue
+		}
+		var err error
+		if peer := pair[1-index]; !isRestored[1-index] && !s.IsStale() && !peer.IsStale() {
+			_, err = s.admitToEpoch(ctx, s.getKnownIndex(), s.GetSummary().Position.Epoch, peer, true)
+		}
+		if err == nil {
+			err = s.WriteCursor(ctx, repairedRestoreName, restoreTimes[index])
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.URL, err)
+		}
+	}
+	return nil
+}
+
+// findUnrepairedRestore returns the time of the last restore, unless repairedRestoreName has it. A rollback may already have
+// deleted restoredMarker.
+func (s *Server) findUnrepairedRestore(ctx context.Context) (restoreTime int64, found bool, err error) {
+	if restoreTime, found, err = s.FindUnrecordedRestore(ctx); err == nil && !found {
+		found, err = s.ReadCursor(ctx, recordedRestoreName, &restoreTime)
+	}
+	if !found {
+		return 0, false, err
+	}
+	var repairedTime int64
+	isValid, err := s.ReadCursor(ctx, repairedRestoreName, &repairedTime)
+	return restoreTime, !isValid || repairedTime != restoreTime, err
 }
 
 // healingBlockPath is the cursor file that releases 0.2 and 0.3 must read before they heal the other server. They neither

@@ -42,6 +42,9 @@ func (s *step) confirmAdmissions(ctx context.Context, servers []mirror.LoadedSer
 	if !s.mode.isCommand() || len(servers) < 2 || servers[0].Err != nil || servers[1].Err != nil {
 		return nil
 	}
+	if err := ignoreFullDisk(remote.AdmitCompleteBackup(ctx, [2]*remote.Server{servers[0].Server, servers[1].Server})); err != nil {
+		return fmt.Errorf("repair %w", err)
+	}
 	for index, loaded := range servers {
 		if err := ignoreFullDisk(loaded.Server.ConfirmAdmission(ctx, servers[1-index].Server)); err != nil {
 			return fmt.Errorf("repair %s: %w", loaded.Server.URL, err)
