@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -364,4 +365,37 @@ func TestPushOfANewBranchDoesNotSplitItsFirstPushWhileTheLeaseIsHeld(t *testing.
 			})
 		})
 	}
+}
+
+func TestCloneDoesNotSplitItsOwnInterruptedPush(t *testing.T) {
+	RunOnLinks(t, func(t *testing.T, servers *Remote) {
+		f := newPartialPushFixture(t, servers, 1, "main")
+		f.isDown[1].Store(false)
+		options := &GetOptions(f.lab).Remote
+		original := *options
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		*options = servers.WithLinks(NewFastLink()).WithAppendHook(0, func(path string, entry []byte) error {
+			if path != remote.LengthsPath {
+				return nil
+			}
+			f.EditFiles(0, path, func(data []byte) []byte { return append(data, entry...) })
+			cancel()
+			return context.Canceled
+		}).Options.Remote
+		together := bkv.PushOptions{Branches: []string{"left", "right"}}
+		_, err := f.lab.Push(ctx, together)
+		if tables, _ := f.ReplayRecord(0); err == nil || tables.Refs["heads/left"].Head == f.old {
+			t.Fatalf("push = %v, expected an interruption after its first entry", err)
+		}
+		*options = original
+		f.isDown[0].Store(true)
+		ExpectPush(t, f.lab, bkv.PushUnknown, bkv.ErrUnreachable)
+		if _, err := f.lab.Push(t.Context(), together); !errors.Is(err, bkv.ErrPartial) {
+			t.Errorf("push of both branches = %v, expected ErrPartial", err)
+		}
+		CommitKey(t, f.lab, "left", "later")
+		ExpectPush(t, f.lab, bkv.PushPartial, bkv.ErrPartial)
+		MustSucceed(f.checkAtomicity())
+	})
 }
