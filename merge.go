@@ -98,7 +98,7 @@ func (r *Repository) Merge(ctx context.Context, revisions []string, options Merg
 	if err != nil {
 		return MergeResult{}, err
 	}
-	if err := r.checkExclusion(ctx, current.Commit, kept, excluded, true); err != nil {
+	if err := r.checkExclusion(ctx, current.Commit, kept, excluded, options.Exclude, true); err != nil {
 		return MergeResult{}, err
 	}
 	options.AllowUnrelated = options.AllowUnrelated || r.areClonedBranches(kept)

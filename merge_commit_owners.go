@@ -105,6 +105,13 @@ func listPossibleOwners(byServer [][]fetch.Arrival, author string) (owners []str
 			}
 		}
 	}
+	if slices.Contains(owners, unknownBranch) { // which includes each branch that has received the commit
+		for _, arrival := range slices.Concat(byServer...) {
+			if branch, isBranch := strings.CutPrefix(arrival.Name, branchNamespace); isBranch {
+				owners = append(owners, branch)
+			}
+		}
+	}
 	slices.Sort(owners)
 	return slices.Compact(owners)
 }

@@ -318,14 +318,38 @@ func TestRevertedRangeReadsTheOwnersFromARemoteWithAnyName(t *testing.T) {
 	end := SaveNewCommit(t, lab18, "run")
 	MustReturn(lab17.Pull(ctx, bkv.PullOptions{Branch: "lab/18"}))
 	SaveNewCommit(t, lab17, "later")
-	urls := MustReturn(analyst.GetRemote("")).URLs
-	MustSucceed(analyst.RemoveRemote(ctx, bkv.DefaultRemote))
+	analyst = MustReturn(bkv.Init(t.TempDir(), bkv.Options{}))
+	defer analyst.Close()
+	backupURLs := []string{t.TempDir()}
+	MustSucceed(bkv.InitRemote(ctx, backupURLs, bkv.RemoteOptions{}))
+	MustSucceed(analyst.AddRemote(ctx, "backup", backupURLs...))
 	for _, name := range []string{"store", "copy"} {
-		MustSucceed(analyst.AddRemote(ctx, name, urls...))
+		MustSucceed(analyst.AddRemote(ctx, name, servers.Roots...))
 		MustReturn(analyst.Pull(ctx, bkv.PullOptions{Remote: name, Branch: "lab/*"}))
+		MustReturn(analyst.Push(ctx, bkv.PushOptions{Remote: "backup"}))
 		_, err := analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}})
 		if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "of lab/17") {
 			t.Errorf("with the remote %s, the revert returned %v, expected ErrInvalid that names lab/17", name, err)
 		}
+	}
+}
+
+// The analyst has never fetched lab/17, which pushes its tag before its branch.
+func TestExclusionRefusesACommitOfAnUnfetchedBranchThatMatches(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab03, lab16, lab17 := cloneLab(t, servers, "lab/03"), cloneLab(t, servers, "lab/16"), cloneLab(t, servers, "lab/17")
+	SaveNewCommit(t, lab16, "unshared")
+	CommitKey(t, lab17, "gain", "9.80")
+	MustReturn(lab17.CreateTag(ctx, "calibration", "HEAD"))
+	MustReturn(lab17.Push(ctx, bkv.PushOptions{Branches: []string{"calibration"}}))
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	MustReturn(lab03.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, lab03, "run")
+	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{Branches: []string{"lab/03", "lab/16"}}))
+	_, err := analyst.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{Exclude: []string{"origin/lab/1*"}})
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "excluded origin/lab/17") {
+		t.Errorf("the merge returned %v, expected ErrInvalid that names lab/17", err)
 	}
 }

@@ -13,3 +13,5 @@ or were the first entries below `Operator: Ann`, with `: ` or `=` in each line.
 
 **Open** for the other two. The wider exemptions merged these texts, but gave the wrong values of XN1 and XN2, which are worse than a conflict. No other fix was tried.
 Release 0.3 merges the third kind. `TestKnownIssueAppendedRecordsConflict` is the expected failure.
+
+The fix of XT8 added a fourth kind: if titles look like fields, it takes a closing line such as `END` for the title.

@@ -6,7 +6,7 @@
 
 **Cause.** The owners were read from `origin`, whose absence meant that nothing was pushed.
 
-**Fix.** They are read from the default remote or, without one, from the first that has received a commit of the range. The advice after a conflict had the same assumption.
+**Fix.** They are read from the default remote and from the others that have the commits ([YM3](bug-YM3-revert-reads-a-backup-remote.md)). The advice after a conflict had the same assumption.
 
 **Test.** `TestRevertedRangeReadsTheOwnersFromARemoteWithAnyName` fails without the fix. The tester's script passes.
 

@@ -21,6 +21,7 @@ func TestResolutionIsOutdatedOnceItsSideHasAnotherValue(t *testing.T) {
 		f.mustMerge(takeSide("head-0"), root, f.addCommit(contents{"other": fmt.Sprint(index)}, a), b, c)
 	}
 	f.mustMerge(takeSide("head-0"), root, a, b, c, f.addCommit(contents{"k": "0.97", "d": "1"}, root))
+	f.expectConflict(takeSide("head-3"), "k", "changed the key since", root, a, b, c, f.addCommit(contents{"unlisted": "1"}, root))
 	if f.mustMerge(takeSide(a.String()), root, a, b, c) != f.mustMerge(takeSide(a.String()), c, b, a) {
 		t.Error("taking one hash gives another commit on another branch")
 	}

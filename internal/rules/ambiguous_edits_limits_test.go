@@ -179,6 +179,7 @@ func TestUnionRefusesTwoValuesOfASettingWithAnyName(t *testing.T) {
 		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"[ 1]\nx = 1\n[ 2]\nx = 2\n", "y%s = %d\n"}, {"gain: 1\n", "y%s: %[2]d\nrange%[2]d (V): 0 to 5\n"},
 		{"gains:\n  1: 0.5\n", "  3%s: %d\n"}, {"gains:\n  1002345: 0.5\n", "  1002347%s: %d\n"},
 		{"[gains]\n1 kHz = 1\n", "10%s kHz = %d\n"}, {"gains:\n  20 °C: 1\n", "  25%s °C: %d\n"}, {"[gains]\n-10C = 1\n", "-20%sC = %d\n"},
+		{"[gains]\n1 kHz = 1\n", "4-20%s mA = %d\n"}, {"[gains]\n1 kHz = 1\n", "2,5%s V range = %d\n"},
 		{"gains:\n  1002345: [1, 1]\n", "  1002347%s: [%d, 1]\n"},
 		{"[gains]\n0-5V = 1\n", "4-20mA%s = %d\n"}, {"[gains]\n20°C = 1\n", "25%s°C = %d\n"},
 		{"## Sensor A\nx = 1\n## Sensor B\nx = 2\n", "y%s = %d mV\n"}, {"import numpy\n## Calibration\nx = 1\n", "y%s = [%d, 2]\n"},
@@ -215,7 +216,7 @@ func TestProgressBarWithoutALineFeedConvertsNoLineEndings(t *testing.T) {
 
 func TestDecimalCommasOfOneColumnConflict(t *testing.T) {
 	for _, header := range []string{"", "gain\n", "gain, dB\n", "gain,dB\n"} {
-		for _, format := range []string{"%s\n", "%s V\n", "%s°C\n", "<%s\n", "1.00%s\n"} {
+		for _, format := range []string{"%s\n", "%s V\n", "%s°C\n", "<%s\n", "pH %s\n", "%s/s\n", "1.00%s\n"} {
 			rule := newTableRule()
 			rule.IsHeaderless = header == ""
 			formatTable := func(first, second string) string { return header + fmt.Sprintf(format+format, first, second) }
@@ -264,6 +265,13 @@ func TestLegacyNameConflictsWithAnEscapedOne(t *testing.T) {
 	ambiguousEdit{`{"a":1}`, "{\"a\":1,\"\xe4\":2}", `{"a":1,"\u00e4":3}`, `{"a":"\u00e4"}`}.expectConflict(t, &Rule{Strategy: JSON})
 }
 
+// First history: a log with entries such as "10 T=21". Second: settings whose names are quantities.
+func TestKnownIssueUnspacedQuantityIsKeptTwice(t *testing.T) {
+	const base, left, right = "[gains]\n1 kHz=0.9\n2 kHz=0.8\n", "10 kHz=0.6\n", "10 kHz=0.7\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+left, base+right, base+left+right)
+	knownissue.ExpectFailure(t, "WM3", "without a conflict", failure)
+}
+
 // First history: two readings during a run. Second: two values of one field of its record.
 func TestKnownIssueFieldBelowATitleIsKeptTwice(t *testing.T) {
 	const base, left, right = "Run 1 started\ngain: 1\n", "rate: 1\n", "rate: 2\n"
@@ -283,6 +291,9 @@ func TestKnownIssueAppendedRecordsConflict(t *testing.T) {
 	for name, test := range map[string]struct{ base, left, right, reason string }{
 		"two title lines": {
 			fmt.Sprintf(record, 1) + fmt.Sprintf(record, 2), fmt.Sprintf(record, 3), fmt.Sprintf(record, 4), "where neither side has it",
+		},
+		"titles like fields, and closing lines": {
+			"Log\nfan:\nx = 1\nEND\n", "lamp:\nx = 2\nEND\npump:\nx = 3\nEND\n", "valve:\nx = 4\nEND\n", "may belong to the previous one",
 		},
 		"entry with an equals sign": {
 			"Operator: Ann\n", "10:00:01 run 1 T=21.5\nResult: pass\n", "11:00:01 run 2 T=22.5\nResult: fail\n", `both sides added "Result"`,

@@ -165,7 +165,7 @@ func (t *table) hasShiftedCell(cells []string) bool {
 }
 
 // getQuantityPattern matches a number with a decimal comma, and perhaps a symbol, thousands separators or a unit, as in "<1.234,5 mV".
-var getQuantityPattern = compileOnFirstUse(`^[^\pL\d,"]*(\d+|[1-9]\d{0,2}([.'\pZ]\d{3})+),\d+([^\d.,:/-][^,]*)?$`)
+var getQuantityPattern = compileOnFirstUse(`^([^\d,"]*[ =])?[^\pL\d,"]*(\d+|[1-9]\d{0,2}([.'\pZ]\d{3})+),\d+(/?[^\d.,:/-][^,]*)?$`)
 
 // mixesUnnamedCells reports whether the sides' rows differ before and after their comma, and neither the rule's key nor an
 // edit of the header shows that its comma separates two titles.

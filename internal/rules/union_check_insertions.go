@@ -38,6 +38,9 @@ func classifyLine(text string) (level int, name string) {
 	if getItemPattern().MatchString(text) {
 		return itemLevel, "-"
 	}
+	if match := getQuantitySettingPattern().FindStringSubmatch(text); match != nil {
+		return fieldLevel, match[1]
+	}
 	if name = getSettingName(text); name == "" {
 		match := getFieldPattern().FindStringSubmatch(text)
 		if match == nil {
@@ -80,6 +83,9 @@ func findFirstOccurrences(texts []string) map[string]firstOccurrence {
 			}
 		}
 	}
+	if title != "" { // no field follows the last line
+		delete(occurrences, title)
+	}
 	return occurrences
 }
 
@@ -89,6 +95,9 @@ func (m *unionMerger) checkAdjacentInsertions() error {
 	getOccurrences := sync.OnceValue(func() map[string]firstOccurrence { return findFirstOccurrences(baseTexts) })
 	for _, insertions := range m.adjacentInsertions {
 		above := baseTexts[max(0, insertions.baseLineIndex-maxRecordLength):insertions.baseLineIndex]
+		if !slices.ContainsFunc(insertions.first, isComment) { // otherwise a comment may be a title
+			insertions.second = slices.DeleteFunc(slices.Clone(insertions.second), isComment)
+		}
 		text := findFirstText(insertions.second)
 		if text == "" || len(above) == 0 {
 			continue
@@ -118,6 +127,11 @@ func (a adjacentInsertions) separatesFromTitle(above []string, getOccurrences fu
 	title, indentation := "", measureIndentation(start)
 	for _, text := range a.first {
 		level, name := classifyLine(text)
+		if start, isKnown := getOccurrences()[startName]; title != "" && level == fieldLevel && isKnown && firstName == startName {
+			if next, isNextKnown := getOccurrences()[name]; !isNextKnown || start.index < next.index {
+				return false // each record starts with that name, and has the prose inside it
+			}
+		}
 		if title != "" && level >= startLevel && (getOccurrences()[name].isTitled || getOccurrences()[title].isTitled) {
 			return true
 		}
@@ -131,16 +145,21 @@ func (a adjacentInsertions) separatesFromTitle(above []string, getOccurrences fu
 // repeatsRecord reports whether a.first repeats the first name of the last record of above, and another of its names, and a.second
 // starts with a field that this record lacks. Such records need no title, but none may have a name twice.
 func (a adjacentInsertions) repeatsRecord(above []string, getOccurrences func() map[string]firstOccurrence) bool {
-	startLevel, startName := classifyLine(findFirstText(a.second))
+	start := findFirstText(a.second)
+	startLevel, startName := classifyLine(start)
 	if startLevel != fieldLevel {
 		return false
 	}
-	oldNames, newNames := listLineNames(above), listLineNames(a.first)
+	indentation := measureIndentation(start)
+	oldNames, newNames := listLineNames(above, indentation), listLineNames(a.first, indentation)
 	keyIndex := slices.IndexFunc(newNames, func(name string) bool { return name != "" && slices.Contains(oldNames, name) })
 	if keyIndex < 0 {
 		return false
 	}
 	key := newNames[keyIndex]
+	if index := slices.Index(listLineNames(a.second, indentation), key); index > 0 && opensBlock(start) || index == 1 && hasNamedTitles(oldNames, key) {
+		return false
+	}
 	var record, lastRecord []string
 	for index, name := range slices.Concat(oldNames, newNames[:min(len(newNames), maxRecordLength)]) {
 		switch {
@@ -163,10 +182,23 @@ func (a adjacentInsertions) repeatsRecord(above []string, getOccurrences func() 
 		slices.ContainsFunc(newNames[keyIndex:], func(name string) bool { return name != "" && slices.Contains(lastRecord[1:], name) })
 }
 
-// listLineNames returns the name of each field of texts, and "" for each line of prose.
-func listLineNames(texts []string) (names []string) {
+// hasNamedTitles reports whether names has key several times, each after a name that occurs once, and so is its title.
+func hasNamedTitles(names []string, key string) bool {
+	titleCount := 0
+	for index := 1; index < len(names); index++ {
+		if title := names[index-1]; names[index] == key {
+			if titleCount++; slices.Contains(names[:index-1], title) || slices.Contains(names[index:], title) {
+				return false
+			}
+		}
+	}
+	return titleCount > 1
+}
+
+// listLineNames returns the name of each field of texts, and "" for each line of prose, up to maxIndentation.
+func listLineNames(texts []string, maxIndentation int) (names []string) {
 	for _, text := range texts {
-		if level, name := classifyLine(text); level != itemLevel && hasLetterOrDigit(text) {
+		if level, name := classifyLine(text); level != itemLevel && hasLetterOrDigit(text) && measureIndentation(text) <= maxIndentation {
 			names = append(names, name)
 		}
 	}
@@ -202,6 +234,11 @@ func (m *unionMerger) separatesByRuler(insertions adjacentInsertions, above []st
 	}
 	return slices.ContainsFunc(insertions.first, isRuler) && !slices.ContainsFunc(insertions.second, isRuler) &&
 		slices.ContainsFunc(above, isRuler) && !getEntryPattern().MatchString(findFirstText(insertions.second))
+}
+
+func isComment(text string) bool {
+	marker, _, _ := strings.Cut(strings.TrimSpace(text), " ")
+	return marker == "#" || marker == ";" || marker == "//"
 }
 
 // findFirstText returns the first of texts that has a letter or digit, or "".

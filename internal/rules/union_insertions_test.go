@@ -20,6 +20,8 @@ func TestUnionKeepsAnAppendedFieldInItsRecord(t *testing.T) {
 		"items":             {"", "Sample @\n- weighed @\n- weighed again @\nEND\n", "- %s\n"},
 		"no titles":         {"Operator: Ann\n", "type: x\nid: @\ngain: 1\n", "%s: invalid\n"},
 		"numbered names":    {"Lab log\n", "Run @: ok\ngain: @\nEND\n", "%s: invalid\n"},
+		"quantities":        {"", "\nSample @\n=====\n1 kHz: 0.@\n10 kHz: 1.@\n", "20 %s: 0.7\n"},
+		"commented field":   {"", "\npart@:\nmass: @\nvol: 1@\n", "# checked later\n%s: invalid\n"},
 		"padded headings":   {"", "[[ sensor ]]\nid = @\n[sensor.cal]\ngain = @\n", "[sensor.%s]\nlow = 1\n"},
 		"quoted headings":   {"", "[[\"sensor\"]]\nid = @\n", "[sensor.%s]\nlow = 1\n"},
 	} {
@@ -44,14 +46,30 @@ func TestUnionKeepsAnAppendedFieldInItsRecord(t *testing.T) {
 
 func TestUnionMergesAnAppendedFieldWhereNoRecordStarts(t *testing.T) {
 	for name, test := range map[string][3]string{
-		"commented setting": {"# input\ngain = 1\n", "# output\nlimit = 1\n", "rate = 5\n"},
-		"filled section":    {"[a]\nx = 1\ny = 1\n[b]\nq = 1\n", "x = 2\ny = 2\n", "z = 2\n"},
-		"new author":        {"Ann: did a\nAnn: did b\nBob: did c\n", "Ann: did d\nBob: did e\n", "Cy: did f\n"},
-		"banner":            {"=====\nstart 1\n=====\n10:00 a\n10:01 b\n", "10:02 c\n=====\nstart 2\n=====\n", "10:03 T=4\n"},
-		"log level":         {"started\nINFO: a\nINFO: b\n", "Connected\nINFO: c\n", "ERROR: d\n"},
+		"commented setting":    {"# input\ngain = 1\n", "# output\nlimit = 1\n", "rate = 5\n"},
+		"filled section":       {"[a]\nx = 1\ny = 1\n[b]\nq = 1\n", "x = 2\ny = 2\n", "z = 2\n"},
+		"new author":           {"Ann: did a\nAnn: did b\nBob: did c\n", "Ann: did d\nBob: did e\n", "Cy: did f\n"},
+		"banner":               {"=====\nstart 1\n=====\n10:00 a\n10:01 b\n", "10:02 c\n=====\nstart 2\n=====\n", "10:03 T=4\n"},
+		"entries with a colon": {"run 1 ok\nrun 2 failed: fan\nrun 3 ok\n", "run 4 ok\nrun 5 failed: lamp\n", "run 6 failed: filter\n"},
+		"log level":            {"started\nINFO: a\nINFO: b\n", "Connected\nINFO: c\n", "ERROR: d\n"},
 	} {
 		if err := findConflictOfAppends(t, test[0], test[1], test[2]); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestUnionMergesAppendedRecordsThatStartWithAField(t *testing.T) {
+	for _, format := range []string{
+		"id = @\n# measured at 25 C\ngain = 1.@\n\n", "Date: 2026-01-0@\nReplaced probe @\nSigned: Ann\n\n",
+		"NAME:\n  gain: 1.@\n  offset: 0.@\n", "NAME = {\n  gain = 1.@\n  offset = 0.@\n}\n", "NAME:\nc0: 1.@\nc1: 0.@\n", "NAME: on\n  c0: 1.@\n  c1: 0.@\n",
+	} {
+		var records []string
+		for index, name := range []string{"fan", "heater", "lamp", "pump", "valve"} {
+			records = append(records, strings.NewReplacer("NAME", name, "@", fmt.Sprint(index)).Replace(format))
+		}
+		if err := findConflictOfAppends(t, strings.Join(records[:3], ""), records[3], records[4]); err != nil {
+			t.Errorf("%q: %v", format, err)
 		}
 	}
 }
