@@ -11,6 +11,6 @@ after the last replacement suffices.
 
 **Test.** Five of the six cases of `TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn` fail without the fix. The script passes.
 
-**Cost.** While such a head is unrecorded, a transfer reads its bucket once for each new checkpoint.
+**Cost.** While such a head is unrecorded, a transfer reads its bucket once for each new URL or epoch.
 
 **Limit.** A tag that the clone has seen at neither current URL does not count as lost, as those may be copies.

@@ -60,7 +60,7 @@ func ListLostSavedHeads(ctx context.Context, session *mirror.Session, expected [
 
 // RecordReplacedHeads follows a comparison of the servers. It records those of ServerState.ReplacedHeads, and of the tags that
 // were saved at earlier URLs, that a server shows at its new URL. They then stay known as saved, also in a clone that never
-// fetches them. After a failure, the next call tries again.
+// fetches them. It looks for them once in each epoch, or again after a failure.
 func RecordReplacedHeads(ctx context.Context, session *mirror.Session, earlierTags []remote.Head) {
 	isUnrecorded := map[*mirror.Member]map[remote.Head]bool{}
 	var names Patterns
@@ -76,7 +76,8 @@ func RecordReplacedHeads(ctx context.Context, session *mirror.Session, earlierTa
 			}
 		}
 	}
-	if len(names) == 0 {
+	isUnchecked := func(m *mirror.Member) bool { return m.State.ReplacedHeadsCheckEpoch != m.GetSummary().Position.Epoch }
+	if len(names) == 0 || !slices.ContainsFunc(session.Members, isUnchecked) {
 		return
 	}
 	slices.Sort(names)
@@ -85,6 +86,7 @@ func RecordReplacedHeads(ctx context.Context, session *mirror.Session, earlierTa
 		return
 	}
 	for _, m := range session.Members {
+		m.State.ReplacedHeadsCheckEpoch = m.GetSummary().Position.Epoch
 		for name, ref := range refs[m] {
 			if isUnrecorded[m][remote.Head{Name: name, Commit: ref.Head}] {
 				m.RecordFetchedRef(name, ref, isReportedDurable(session, m, ref), refs.getLastSeenHead(session.GetPeer(m), name))

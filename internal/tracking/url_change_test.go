@@ -204,3 +204,30 @@ func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestPushesAfterAURLChangeDoNotKeepReadingTheBranchesThatHaveMoved(t *testing.T) {
+	servers := StartLocal(t, 2)
+	operator := servers.CloneFrom()
+	moveBranches := func(writer *bkv.Repository, key string) {
+		SaveNewCommit(t, writer, key)
+		for index := range 200 {
+			MustReturn(writer.CreateBranch(t.Context(), fmt.Sprint("lab/", index), "main"))
+		}
+		MustReturn(writer.Push(t.Context(), bkv.PushOptions{Branches: []string{"lab/*"}}))
+		MustReturn(writer.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}))
+	}
+	moveBranches(operator, "first")
+	lab := servers.CloneFrom()
+	MustSucceed(SwitchTo(t.Context(), lab, "own"))
+	urls := replaceSecondServer(t, servers, operator, lab)
+	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
+	moveBranches(servers.CloneFrom(urls...), "second")
+	var byteCounts []int64
+	for index := range 2 {
+		CommitKey(t, lab, "own", fmt.Sprint(index))
+		byteCounts = append(byteCounts, MustReturn(lab.Push(t.Context(), bkv.PushOptions{})).IndexBytes)
+	}
+	if byteCounts[1] > byteCounts[0]/2 {
+		t.Errorf("the pushes read %d bytes of index, expected only the first to read the other branches", byteCounts)
+	}
+}
