@@ -23,4 +23,4 @@ Seed 900317424 at ff6d2b0 passes with the fix of [SM9](bug-SM9-corrupt-local-cop
 | 900607088 at ea0f47e | A timeout, with appends of 7 bytes. | [SM8](bug-SM8-pieces-of-two-bytes.md). It passes at its commit with 8cc4ce9. |
 | 900212065 at f50ad53 | Both servers leave service. | The open case of [UO7](bug-UO7-old-backup-flags-the-intact-server.md). The restored server had accepted a push that the other one lacked. |
 | 900639194 at cb058cb | The same. | The open case of UO7. The length record of the backup had bit rot. |
-| 3000000801804, during the fix of UG20 | `--accept-loss` exceeds the simulated hour, while it accepts a commit about every 73 s. | That code was never committed, so it does not replay. At f5a1ca0 the seed passes, but the command takes 778 s and about 14,000 requests. |
+| 3000000801804, during the fix of UG20 | `--accept-loss` exceeds the simulated hour, while it accepts a commit about every 73 s. | That code was never committed, so it does not replay. At f5a1ca0 the seed passes, but the command takes 778 s and about 14,000 requests, which is [GP15](bug-GP15-accept-loss-rereads-corrupt-copies.md). |

@@ -92,8 +92,9 @@ func (l *lenientReplay) addUndecided(record *lengthlog.Record, update lengthlog.
 }
 
 // addCancellation ends the offer of update.Head. If the offer is missing, its merge may be too, so the head stays undecided.
+// The name of an offer with explicit rules is a tag that must never exist.
 func (l *lenientReplay) addCancellation(record *lengthlog.Record, update lengthlog.Update) {
-	if l.offered.contains(remote.Head{Name: update.Name, Commit: update.Head}) {
+	if l.offered.contains(remote.Head{Name: update.Name, Commit: update.Head}) || lengthlog.IsTag(update.Name) {
 		l.addUndecided(record, update)
 		return
 	}

@@ -105,6 +105,15 @@ func TestCancelledHeadIsSalvagedOnlyIfItMayHaveBeenMerged(t *testing.T) {
 	}
 }
 
+func TestCancellationWithExplicitRulesIsNotSalvagedAsATag(t *testing.T) {
+	replay := newLenientReplay(lengthlog.NewTables())
+	update := lengthlog.Update{Name: "tags/offers/ref/rules", Expected: remote.GetCancellationToken(), Head: object.Hash{1}}
+	entry := lengthlog.Entry{Kind: lengthlog.KindCommit, Nonce: lengthlog.ID{1}, Updates: []lengthlog.Update{update}}
+	if err := replay.applyRecord(&lengthlog.Record{Entry: &entry, Start: 1, End: 2}); err != nil || len(replay.listRefTables()) > 0 {
+		t.Errorf("applyRecord = %v with the tables %v, expected none", err, replay.listRefTables())
+	}
+}
+
 // The cancellation of an earlier release expects a random token, and so has the same fields as a push that needs no upload.
 func TestKnownIssueCancellationWithoutItsOfferIsSalvaged(t *testing.T) {
 	var failure error

@@ -10,6 +10,9 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
+// maxRivalCount bounds the saved heads of a ref among which replaceRefusedHeads looks for one with its closure.
+const maxRivalCount = 64
+
 // refusedHeadSearch finds the branches whose heads a corrupt length record may accept only because the entry that had won their
 // race is missing. Such a head was not saved if it diverges from one with a receipt, unless a repair has since moved the branch
 // or returned it to service.
@@ -17,8 +20,8 @@ type refusedHeadSearch struct {
 	replay *lenientReplay
 	// refs are the current refs of the server.
 	refs map[string]lengthlog.Ref
-	// saved has the last entry of each ref with a receipt of remote.ReceiptSaved.
-	saved map[string]lengthlog.Ref
+	// saved has the last entries of each ref with a receipt of remote.ReceiptSaved, oldest first.
+	saved map[string][]lengthlog.Ref
 	// isSingleMove has the branches whose current entry moves no other ref, and was appended in service. A push of several refs
 	// cannot be undone as a whole, because no entry deletes a ref.
 	isSingleMove map[string]bool
@@ -31,7 +34,7 @@ type refusedHeadSearch struct {
 
 func newRefusedHeadSearch(tables lengthlog.Tables) *refusedHeadSearch {
 	return &refusedHeadSearch{
-		replay: newLenientReplay(tables), refs: tables.Refs, saved: map[string]lengthlog.Ref{},
+		replay: newLenientReplay(tables), refs: tables.Refs, saved: map[string][]lengthlog.Ref{},
 		isSingleMove: map[string]bool{}, namesByReceipt: map[lengthlog.ID]string{},
 	}
 }
@@ -40,7 +43,8 @@ func (f *refusedHeadSearch) applyRecord(record *lengthlog.Record) error {
 	if err := f.replay.applyRecord(record); err != nil {
 		return err
 	}
-	if !record.After.IsStale() || f.replay.gapEnd > f.repairOffset {
+	// A gap may be a torn append. The loss of the entry that has ended a repair leads to a further epoch.
+	if !record.After.IsStale() || (record.Kind == lengthlog.KindEpoch && !record.Void && f.replay.gapEnd > f.repairOffset) {
 		f.endedRepairOffset = max(f.endedRepairOffset, f.repairOffset)
 	}
 	if record.Epoch > record.After.Position.Epoch { // the entry that has started this epoch is missing
@@ -50,7 +54,8 @@ func (f *refusedHeadSearch) applyRecord(record *lengthlog.Record) error {
 	}
 	for _, entry := range f.replay.receipts[record.Nonce] {
 		if ref := f.replay.confirmed[entry.name]; ref.Token == entry.token {
-			f.saved[entry.name] = ref
+			earlier := f.saved[entry.name]
+			f.saved[entry.name] = append(earlier[max(len(earlier)+1-maxRivalCount, 0):], ref)
 		}
 	}
 	delete(f.isSingleMove, f.namesByReceipt[record.Nonce])
@@ -68,16 +73,17 @@ func (f *refusedHeadSearch) applyRecord(record *lengthlog.Record) error {
 	return nil
 }
 
-// listSavedRivals returns, by name, the saved head that replaces the current one if the two have diverged.
-func (f *refusedHeadSearch) listSavedRivals() map[string]lengthlog.Ref {
-	maps.DeleteFunc(f.saved, func(name string, ref lengthlog.Ref) bool {
-		return !f.isSingleMove[name] || ref.End <= f.endedRepairOffset
-	})
+// listSavedRivals returns, by name, the saved heads that may replace the current one if they have diverged from it.
+func (f *refusedHeadSearch) listSavedRivals() map[string][]lengthlog.Ref {
+	for name, refs := range f.saved {
+		f.saved[name] = slices.DeleteFunc(refs, func(ref lengthlog.Ref) bool { return ref.End <= f.endedRepairOffset })
+	}
+	maps.DeleteFunc(f.saved, func(name string, refs []lengthlog.Ref) bool { return !f.isSingleMove[name] || len(refs) == 0 })
 	return f.saved
 }
 
 // readSavedRivals is listSavedRivals for the record of r, if salvageHeads would replay that.
-func (r *replica) readSavedRivals(ctx context.Context) (map[string]lengthlog.Ref, error) {
+func (r *replica) readSavedRivals(ctx context.Context) (map[string][]lengthlog.Ref, error) {
 	if !r.server.IsStale() || r.hasIntactPeer() || !r.scrub.IsRecordCorrupt {
 		return nil, nil
 	}
@@ -96,15 +102,8 @@ func (s *step) replaceRefusedHeads(ctx context.Context, r *replica) error {
 		}
 		plan := newRefPlan(r, replacementAuthor)
 		for _, name := range slices.Sorted(maps.Keys(rivals)) {
-			refused, saved := newCandidate(r, name, plan.refs[name]), newCandidate(r, name, rivals[name])
-			copied, err := s.copyClosures(ctx, r, []reference{refused.reference, saved.reference})
-			if err != nil {
+			if err := s.planReplacement(ctx, plan, name, rivals[name]); err != nil {
 				return err
-			}
-			if held := copied.closureSlices; held[refused.Commit] != nil && held[saved.Commit] != nil {
-				plan.beginEntry(replacementAuthor)
-				plan.addRecoveredBranch(refused.getHead(), held[refused.Commit])
-				plan.moveRef(saved.getHead(), held[saved.Commit])
 			}
 		}
 		if isDone, err := plan.commitUpdates(ctx); err != nil || isDone {
@@ -114,9 +113,28 @@ func (s *step) replaceRefusedHeads(ctx context.Context, r *replica) error {
 	return failure.Errorf(failure.ErrUnreachable, "other repairs interfered %d times", maxRaceCount)
 }
 
+// planReplacement adds to plan the move of the branch name to the last of rivals whose closure can be restored.
+func (s *step) planReplacement(ctx context.Context, plan *refPlan, name string, rivals []lengthlog.Ref) error {
+	refused := newCandidate(plan.target, name, plan.refs[name])
+	for _, rival := range slices.Backward(rivals) {
+		saved := newCandidate(plan.target, name, rival)
+		copied, err := s.copyClosures(ctx, plan.target, []reference{refused.reference, saved.reference})
+		if err != nil || copied.closureSlices[refused.Commit] == nil {
+			return err
+		}
+		if held := copied.closureSlices[saved.Commit]; held != nil {
+			plan.beginEntry(replacementAuthor)
+			plan.addRecoveredBranch(refused.getHead(), copied.closureSlices[refused.Commit])
+			plan.moveRef(saved.getHead(), held)
+			return nil
+		}
+	}
+	return nil
+}
+
 // selectDivergedRivals returns the results of readSavedRivals that have diverged from the heads of r. It omits one that would
 // split the pair.
-func (s *step) selectDivergedRivals(ctx context.Context, r *replica) (map[string]lengthlog.Ref, error) {
+func (s *step) selectDivergedRivals(ctx context.Context, r *replica) (map[string][]lengthlog.Ref, error) {
 	rivals, err := r.readSavedRivals(ctx)
 	if err != nil || len(rivals) == 0 {
 		return nil, err
@@ -128,21 +146,29 @@ func (s *step) selectDivergedRivals(ctx context.Context, r *replica) (map[string
 			return nil, err
 		}
 		peerRefs = maps.Clone(r.peer.tables.Refs)
-		maps.Copy(peerRefs, peerRivals)
+		for name, refs := range peerRivals {
+			peerRefs[name] = refs[len(refs)-1]
+		}
 	}
 	history := s.newHistory()
 	for _, name := range slices.Sorted(maps.Keys(rivals)) {
-		order, err := history.compareHeads(ctx, name, r.tables.Refs[name].Head, rivals[name].Head)
-		if err != nil {
-			return nil, err
+		var diverged []lengthlog.Ref
+		for _, rival := range rivals[name] {
+			order, err := history.compareHeads(ctx, name, r.tables.Refs[name].Head, rival.Head)
+			if err != nil {
+				return nil, err
+			}
+			peerOrder, err := history.compareHeads(ctx, name, peerRefs[name].Head, rival.Head)
+			if err != nil {
+				return nil, err
+			}
+			if order == isDescendant || order == isIncluded {
+				diverged = nil // a merge has saved the current head
+			} else if order == isDiverged && peerOrder != isDiverged && peerOrder != isUnknown {
+				diverged = append(diverged, rival)
+			}
 		}
-		peerOrder, err := history.compareHeads(ctx, name, peerRefs[name].Head, rivals[name].Head)
-		if err != nil {
-			return nil, err
-		}
-		if order != isDiverged || peerOrder == isDiverged || peerOrder == isUnknown {
-			delete(rivals, name)
-		}
+		rivals[name] = diverged
 	}
 	return rivals, nil
 }

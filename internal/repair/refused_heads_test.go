@@ -22,6 +22,7 @@ func TestHeadThatMayHaveBeenSavedHasNoSavedRival(t *testing.T) {
 	earlierRepair, fence := newEpoch(2, lengthlog.ID{101}), newEpoch(2, lengthlog.GetFenceNonce(2))
 	restored := lengthlog.Entry{Kind: lengthlog.KindRestored, Nonce: lengthlog.ID{4}, Epoch: 2, Mark: earlierRepair.Nonce}
 	missing := lengthlog.Entry{Kind: lengthlog.KindBarrier, Nonce: lengthlog.ID{5}}
+	barrier := lengthlog.Entry{Kind: lengthlog.KindBarrier, Nonce: lengthlog.ID{6}}
 	for description, test := range map[string]struct {
 		entries  []lengthlog.Entry
 		hasRival bool
@@ -39,7 +40,7 @@ func TestHeadThatMayHaveBeenSavedHasNoSavedRival(t *testing.T) {
 		"accepted loss":                 {[]lengthlog.Entry{current, saved, receipt, newMove(3, 2, lossAuthor)}, false},
 	} {
 		var replay lengthlog.Replay
-		for _, entry := range append(test.entries, newEpoch(3, lengthlog.ID{102})) {
+		for _, entry := range append(test.entries, newEpoch(3, lengthlog.ID{102}), missing, barrier) { // as if an append were torn
 			data, err := entry.Encode()
 			if err != nil {
 				t.Fatal(err)
@@ -59,7 +60,7 @@ func TestHeadThatMayHaveBeenSavedHasNoSavedRival(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if rivals := search.listSavedRivals(); (rivals[name].Token == saved.Nonce) != test.hasRival {
+		if rivals := search.listSavedRivals(); (len(rivals[name]) > 0) != test.hasRival {
 			t.Errorf("%s: rivals = %v, expected one: %t", description, rivals, test.hasRival)
 		}
 	}

@@ -32,11 +32,11 @@ func TestSyncAfterALostEntryIsSalvaged(t *testing.T) {
 	}
 }
 
-// readAfterLostRace destroys the entry that has won a race, repairs the servers, and reads a later saved key. The refused
-// push has the refs names, and reaches refusingCount servers.
-func readAfterLostRace(t *testing.T, serverCount, refusingCount int, names ...string) error {
-	ctx, servers := t.Context(), StartWithSmallPacks(t, serverCount)
-	lab := servers.CloneFrom()
+// createLostRace saves the key second after a push of the refs names, which refusingCount servers refuse. It returns the function
+// that destroys the entry of the winner.
+func createLostRace(t *testing.T, servers *Remote, refusingCount int, names ...string) (lab *bkv.Repository, zeroWinner func()) {
+	ctx, serverCount := t.Context(), len(servers.URLs)
+	lab = servers.CloneFrom()
 	SaveNewCommit(t, lab, "base")
 	rival := servers.CloneFrom()
 	MustSucceed(SwitchTo(ctx, rival, "rival"))
@@ -59,12 +59,21 @@ func readAfterLostRace(t *testing.T, serverCount, refusingCount int, names ...st
 	}
 	CommitKey(t, lab, "second", "value")
 	ExpectPush(t, lab, bkv.PushSaved, nil)
-	for index := range serverCount {
-		servers.EditFiles(index, "lengths", func(data []byte) []byte {
-			clear(data[before[index].Position.Offset:after[index].Position.Offset])
-			return data
-		})
+	return lab, func() {
+		for index := range serverCount {
+			servers.EditFiles(index, "lengths", func(data []byte) []byte {
+				clear(data[before[index].Position.Offset:after[index].Position.Offset])
+				return data
+			})
+		}
 	}
+}
+
+// readAfterLostRace repairs the servers of createLostRace, and reads the later saved key.
+func readAfterLostRace(t *testing.T, serverCount, refusingCount int, names ...string) error {
+	ctx, servers := t.Context(), StartWithSmallPacks(t, serverCount)
+	_, zeroWinner := createLostRace(t, servers, refusingCount, names...)
+	zeroWinner()
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	for index := range serverCount {
 		if health := servers.GetHealth(index); health != bkv.ServerHealthy {
@@ -87,6 +96,50 @@ func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 
 func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 1, 1, "heads/main", "tags/release"))
+}
+
+func TestRefusedPushDoesNotGetTheBranchIfTheLastSavedHeadIsIncomplete(t *testing.T) {
+	for name, acceptsLoss := range map[string]bool{"second repair": false, "accepted loss": true} {
+		t.Run(name, func(t *testing.T) {
+			servers := StartWithSmallPacks(t, 2)
+			lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+			pushVersions(t, lab, "lost")
+			corruptVersion(servers, "lost", 0, 1)
+			zeroWinner()
+			ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+			if acceptsLoss {
+				lab = createEmptyClone(servers)
+			}
+			ExpectRepair(t, lab, bkv.RepairOptions{AcceptLoss: acceptsLoss}, nil)
+			for _, url := range servers.URLs {
+				ExpectValue(t, servers.CloneFrom(url), "main", "second", "value")
+			}
+		})
+	}
+}
+
+func TestRefusedPushThatWasMergedGetsNoRecoveredBranch(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+	MustReturn(lab.Fetch(t.Context(), bkv.FetchOptions{}))
+	MustReturn(lab.Merge(t.Context(), []string{"origin/rival"}, bkv.MergeOptions{}))
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	zeroWinner()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	if heads := listRecoveredHeads(servers); len(heads) > 0 {
+		t.Errorf("the recovered branches have the heads %v, expected none", heads)
+	}
+}
+
+func TestKnownIssueRefusedPushGetsTheBranchAfterAnEarlierRepair(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+	servers.EditFiles(0, "format", func([]byte) []byte { return nil })
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	zeroWinner()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
+	knownissue.ExpectFailure(t, "YG5", `key "second" not found`, err)
 }
 
 func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) {
