@@ -313,11 +313,7 @@ func TestKnownIssueCorrectionAfterAnEditedImportConflicts(t *testing.T) {
 	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,0\n")
 	w.commitValue("cal.csv", "id,gain\n1,11\n2,0\n3,0\n4,44\n")
 	w.writeFile("cal.csv", initialTable+"4,0\n5,0\n")
-	var failure error
-	if result, _ := w.repository.ImportDirectory(t.Context(), w.path, ImportOptions{}); len(result.Skipped) > 0 {
-		failure = errors.New(result.Skipped[0].Reason)
-	}
-	knownissue.ExpectFailure(t, "XT5", "was overwritten before a commit", failure)
+	knownissue.ExpectFailure(t, "XT5", "was overwritten before a commit", w.checkImportSkipsNothing())
 }
 
 func TestPutThatDropsAnImportedDeletionConflicts(t *testing.T) {
@@ -368,33 +364,37 @@ func TestKnownIssuePutThatDropsTheDeletionOfASecondImportMerges(t *testing.T) {
 	knownissue.ExpectFailure(t, "YS5", "staged the outdated", w.checkImportOmits("cal.csv", "4,0\n5,0\n6,0"))
 }
 
-func TestLogGrowsAfterAPutHasKeptAForcedImport(t *testing.T) {
-	for _, isCommitted := range []bool{false, true} {
-		w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "run 1\nrun 2\n"})}
-		w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"union\"\n")
-		w.commitValue("run.log", "run 1\n")
-		w.importFiles(ImportOptions{Force: true})
-		mustSucceed(w.repository.PutBytes(t.Context(), "run.log", []byte("run 1\nchecked\nrun 2\n")))
-		if isCommitted {
-			w.commitStaged()
-		}
-		w.writeFile("run.log", "run 1\nrun 2\nrun 3\n")
-		w.importFiles(ImportOptions{})
-		w.expectValue("run.log", "run 1\nchecked\nrun 2\nrun 3\n")
+func TestKnownIssueLogConflictsAfterAPutHasKeptAForcedImport(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"run.log": "run 1\nrun 2\n"})}
+	w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"union\"\n")
+	w.commitValue("run.log", "run 1\n")
+	w.importFiles(ImportOptions{Force: true})
+	w.commitValue("run.log", "run 1\nchecked\nrun 2\n")
+	w.writeFile("run.log", "run 1\nrun 2\nrun 3\n")
+	knownissue.ExpectFailure(t, "YF2", "was overwritten before a commit", w.checkImportSkipsNothing())
+}
+
+func (w *workingDirectory) checkImportSkipsNothing() error {
+	result, err := w.repository.ImportDirectory(w.t.Context(), w.path, ImportOptions{})
+	if len(result.Skipped) > 0 {
+		return errors.New(result.Skipped[0].Reason)
 	}
+	return err
 }
 
 func TestExportsOfPrefixesRestoreNoDeletedKeyOfASibling(t *testing.T) {
 	requireBirthTimes(t)
-	w := &workingDirectory{t, mustInit(t), t.TempDir()}
-	for _, key := range []string{"first/other", "second/other", "second/result"} {
-		w.commitValue(key, "1")
+	for _, prefix := range []string{"second", "second/", "second/raw/"} {
+		w := &workingDirectory{t, mustInit(t), t.TempDir()}
+		for _, key := range []string{"first/other", "second/raw/other", "second/result"} {
+			w.commitValue(key, "1")
+		}
+		w.commitDeletion("second/result")
+		mustReturn(w.exportFiles(ExportOptions{Prefixes: []string{"first/", "second/absent"}}))
+		waitForLaterBirthTime(t)
+		second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
+		mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("1")}}))
+		mustReturn(w.exportFiles(ExportOptions{Prefix: prefix}))
+		second.importFiles(ImportOptions{Prefix: "second/"}, "result:conflict")
 	}
-	w.commitDeletion("second/result")
-	mustReturn(w.exportFiles(ExportOptions{Prefix: "first/"}))
-	waitForLaterBirthTime(t)
-	second := &workingDirectory{t, w.repository, filepath.Join(w.path, "second")}
-	mustSucceed(os.CopyFS(second.path, fstest.MapFS{"result": {Data: []byte("1")}}))
-	mustReturn(w.exportFiles(ExportOptions{Prefix: "second/"}))
-	second.importFiles(ImportOptions{Prefix: "second/"}, "result:conflict")
 }

@@ -35,28 +35,23 @@ func (m *fileMerger) skipRepeatedEdits(ctx context.Context, outcomes []fileOutco
 		return nil
 	}
 	ctx = lazy.WithoutDownloads(ctx)
-	findRepeatedKeys := func(ancestor Hash, keys []string) (isRepeated map[string]bool, _ error) {
+	findRepeatedKeys := func(ancestor Hash, keys []string) (map[string]bool, error) {
 		roots, err := m.listTreesAfter(ctx, ancestor)
-		if err == nil {
-			isRepeated, err = tree.FindKeysInTrees(ctx, m.repository.objects, roots, keys,
-				func(key string, ref value.Ref) bool { return ref == edited[key].file.Value })
+		if err != nil {
+			return nil, err
 		}
-		if errors.Is(err, ErrCorrupt) { // an absent or corrupt part of the history must not keep a new edit out of a commit
-			err = nil
-		}
-		return isRepeated, err
+		return tree.FindKeysInTrees(ctx, m.repository.objects, roots, keys, func(key string, ref value.Ref) bool { return ref == edited[key].file.Value })
 	}
-	candidates, err := findRepeatedKeys(Hash{}, keys) // one search excludes every file with new content
-	if err != nil {
-		return err
+	if isCandidate, err := findRepeatedKeys(Hash{}, keys); err == nil { // one search excludes every file with new content
+		keys = slices.DeleteFunc(keys, func(key string) bool { return !isCandidate[key] })
 	}
 	keysByCommit := map[Hash][]string{}
-	for key := range candidates {
+	for _, key := range keys {
 		keysByCommit[origins[key].Commit] = append(keysByCommit[origins[key].Commit], key)
 	}
 	for commit, keys := range keysByCommit {
 		isRepeated, err := findRepeatedKeys(commit, keys)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrCorrupt) { // an absent or corrupt part of the history must not keep a new edit out of a commit
 			return err
 		}
 		for key := range isRepeated {

@@ -69,9 +69,18 @@ func TestExportedFileMayReturnToAnEarlierValueBesideAKeptFile(t *testing.T) {
 }
 
 func TestCorruptEarlierTreeStopsNoImport(t *testing.T) {
-	w, ctx := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "1.00"})}, t.Context()
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "1.00"})}
 	w.importFiles(ImportOptions{})
 	w.commitStaged()
+	w.commitCorruptTree()
+	w.writeFile("gain", "1.01")
+	w.importFiles(ImportOptions{})
+	w.expectValue("gain", "1.01")
+}
+
+// commitCorruptTree adds a commit whose tree is unreadable, and then one with the current tree.
+func (w *workingDirectory) commitCorruptTree() {
+	ctx := w.t.Context()
 	head := mustReturn(w.repository.ReadCommit(ctx, "HEAD"))
 	invalidTree, parent := mustReturn(value.WriteBytes(w.repository.objects, []byte("no node"))).Hash, head.Hash
 	for index, root := range []Hash{invalidTree, head.Tree} {
@@ -82,8 +91,17 @@ func TestCorruptEarlierTreeStopsNoImport(t *testing.T) {
 		mustSucceed(w.repository.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + "main", New: commit}}))
 	}
 	setHead(parent)
-	defer setHead(head.Hash) // the cleanup verifies the repository
-	w.writeFile("gain", "1.01")
-	w.importFiles(ImportOptions{})
-	w.expectValue("gain", "1.01")
+	w.t.Cleanup(func() { setHead(head.Hash) }) // an earlier cleanup verifies the repository
+}
+
+func TestUnreadableTreeBeforeTheImportHidesNoRepeatedEdit(t *testing.T) {
+	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "1.00"})}
+	w.commitValue("other", "1")
+	w.commitCorruptTree()
+	w.importFiles(ImportOptions{Force: true})
+	w.commitStaged()
+	w.writeFile("gain", "9.80")
+	w.commitValue("gain", "9.80")
+	w.commitValue("gain", "1.00")
+	w.importFiles(ImportOptions{}, "gain:conflict")
 }

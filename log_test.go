@@ -1,9 +1,13 @@
 package bkv
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 func TestLogFilterSelectsMergesBetweenTheirNeighbors(t *testing.T) {
@@ -56,27 +60,40 @@ func TestWrongClockHidesNoMergeFromALogFilter(t *testing.T) {
 		"late parent":               {900, 110, LogFilter{Until: time.Unix(105, 0)}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			seconds := int64(90)
-			repository := initRepositoryAt(t, &seconds)
-			commitKey(t, repository, "gain", "base")
-			mustReturn(repository.SwitchToNewBranch(t.Context(), "lab", "main"))
-			commitKey(t, repository, "gain", "lab")
-			mustReturn(repository.Switch(t.Context(), "main"))
-			seconds = test.parentSeconds
-			commitKey(t, repository, "parent", "1")
-			merged := mustReturn(repository.Merge(t.Context(), []string{"lab"}, MergeOptions{})).Commit
-			seconds = test.childSeconds
-			commitKey(t, repository, "child", "1")
-			seconds = 120
-			commitKey(t, repository, "last", "1")
-			isSelected := false
-			for commit, err := range repository.LogFiltered(t.Context(), test.filter, "main") {
-				mustSucceed(err)
-				isSelected = isSelected || commit.Hash == merged
-			}
+			isSelected := isMergeSelected(t, test.parentSeconds, []int64{test.childSeconds, 120}, test.filter)
 			if isSelected != test.isSelected {
 				t.Errorf("isSelected = %t, expected %t", isSelected, test.isSelected)
 			}
 		})
 	}
+}
+
+// isMergeSelected reports whether filter selects a merge whose parents are dated at 90 and parentSeconds.
+func isMergeSelected(t *testing.T, parentSeconds int64, descendantSeconds []int64, filter LogFilter) bool {
+	seconds := int64(90)
+	repository := initRepositoryAt(t, &seconds)
+	commitKey(t, repository, "gain", "base")
+	mustReturn(repository.SwitchToNewBranch(t.Context(), "lab", "main"))
+	commitKey(t, repository, "gain", "lab")
+	mustReturn(repository.Switch(t.Context(), "main"))
+	seconds = parentSeconds
+	commitKey(t, repository, "parent", "1")
+	merged := mustReturn(repository.Merge(t.Context(), []string{"lab"}, MergeOptions{})).Commit
+	for _, seconds = range descendantSeconds {
+		commitKey(t, repository, "child", fmt.Sprint(seconds))
+	}
+	isSelected := false
+	for commit, err := range repository.LogFiltered(t.Context(), filter, "main") {
+		mustSucceed(err)
+		isSelected = isSelected || commit.Hash == merged
+	}
+	return isSelected
+}
+
+func TestKnownIssueOneEarlyCommitListsEveryMergeBehindIt(t *testing.T) {
+	var failure error
+	if isMergeSelected(t, 100, []int64{110, 5, 120}, LogFilter{Until: time.Unix(50, 0)}) {
+		failure = errors.New("the later merge is listed")
+	}
+	knownissue.ExpectFailure(t, "YH3", "the later merge is listed", failure)
 }

@@ -6,8 +6,8 @@
 
 **Cause.** That command records other files, so the directory is no longer new, and the shared record is older than the file.
 
-**Fix.** The record stores the time of each directory's first use, and the history is searched for every new file that is older. A directory whose files
-a parent's import or export has recorded takes the parent's time. That replaces the rule of XL1.
+**Fix.** The record stores the time of each directory's first use, and the history is searched for every new file that is older.
+That replaces the rule of XL1.
 
 **Test.** `TestFileThatTheFirstUseOfASiblingSkipsRestoresNoDeletedKey` and `TestFirstImportOfAParentDirectoryRestoresNoDeletedKey` fail without the fix, and the script passes with it.
 

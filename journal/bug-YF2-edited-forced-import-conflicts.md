@@ -1,11 +1,11 @@
-# YF2: a log conflicts after a `put` that has kept a forced import
+# YF2: a log conflicts after a `put` that has kept a forced import (open)
 
 **Found by** the tester of the last fixes of clients.
 
-**How it showed.** The next import exited 9. It was a regression of the fix of YS5.
+**How it showed.** The next import exited 9. It is a regression of the fix of YS5, which stays because YS5 gave a wrong file.
 
-**Cause.** An unknown earlier version was always a conflict.
+**Cause.** An unknown earlier version is always a conflict.
 
-**Fix.** The value that the forced import has replaced counts as that version.
+**Fix.** The key's committed value was taken for that version. That guess caused YH1, YH2 and YH6, and is undone.
 
-**Test.** `TestLogGrowsAfterAPutHasKeptAForcedImport` fails without the fix.
+**Test.** `TestKnownIssueLogConflictsAfterAPutHasKeptAForcedImport` is the expected failure.

@@ -6,6 +6,8 @@
 
 **Cause.** The sibling took the time of its parent's first export.
 
-**Fix.** An export also records the time for the subdirectory that its prefix names.
+**Fix.** No directory takes the time of another. A first fix, which recorded a time for each exported prefix, caused YH4.
 
 **Test.** `TestExportsOfPrefixesRestoreNoDeletedKeyOfASibling` fails without the fix.
+
+**Cost.** The first import of a subdirectory of an export searches the history for its new files. An offline lazy clone then waits for its retry timeout, and warns.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"strings"
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
@@ -23,37 +22,19 @@ func getStartTimeKey(directory string) []byte {
 // GetDirectoryStartTime returns when the directory that NewMapping received was first imported or exported, in nanoseconds since the
 // Unix epoch. That is the current time at its first use, and zero if release 0.3 may have used it.
 func (r Record) GetDirectoryStartTime(ctx context.Context, objects object.Reader, mapping Mapping) (int64, error) {
-	hasFiles := false
-	for _, err := range tree.Scan(ctx, objects, r.Files, []byte(mapping.prefix+mapping.subdirectory[1:])) {
-		if err != nil {
-			return 0, err
-		}
-		hasFiles = true
-		break
-	}
-	for directory := range listAncestors(mapping.subdirectory) {
-		if ref, found, err := tree.Get(ctx, objects, r.StartTimes, getStartTimeKey(directory)); found || err != nil {
-			return int64(binary.LittleEndian.Uint64(ref.Hash[:])), err
-		}
-		if !hasFiles { // no use of a parent has included the directory
-			return time.Now().UnixNano(), nil
-		}
+	if ref, found, err := tree.Get(ctx, objects, r.StartTimes, getStartTimeKey(mapping.subdirectory)); found || err != nil {
+		return int64(binary.LittleEndian.Uint64(ref.Hash[:])), err
 	}
 	if r.StartTime == 0 {
-		return 0, nil
+		if hasFiles, err := tree.HasPrefix(ctx, objects, r.Files, mapping.prefix+mapping.subdirectory[1:]); hasFiles || err != nil {
+			return 0, err
+		}
 	}
 	return time.Now().UnixNano(), nil
 }
 
 // recordStartTime stores the result of GetDirectoryStartTime. It must precede the versions of the directory's files.
 func (r *Record) recordStartTime(ctx context.Context, objects object.ReadWriter, mapping Mapping) error {
-	for _, prefix := range mapping.SelectedPrefixes {
-		selected := mapping
-		selected.subdirectory, selected.SelectedPrefixes = mapping.subdirectory+prefix[:strings.LastIndex(prefix, "/")+1], nil
-		if err := r.recordStartTime(ctx, objects, selected); err != nil {
-			return err
-		}
-	}
 	startTime, err := r.GetDirectoryStartTime(ctx, objects, mapping)
 	if err != nil || startTime == 0 {
 		return err
