@@ -222,12 +222,10 @@ func TestPushesAfterAURLChangeDoNotKeepReadingTheBranchesThatHaveMoved(t *testin
 	urls := replaceSecondServer(t, servers, operator, lab)
 	ExpectRepair(t, operator, bkv.RepairOptions{Quick: true}, nil)
 	moveBranches(servers.CloneFrom(urls...), "second")
-	var byteCounts []int64
-	for index := range 2 {
-		CommitKey(t, lab, "own", fmt.Sprint(index))
-		byteCounts = append(byteCounts, MustReturn(lab.Push(t.Context(), bkv.PushOptions{})).IndexBytes)
-	}
-	if byteCounts[1] > byteCounts[0]/2 {
-		t.Errorf("the pushes read %d bytes of index, expected only the first to read the other branches", byteCounts)
+	SaveNewCommit(t, lab, "own")
+	moveBranches(servers.CloneFrom(urls...), "third")
+	CommitKey(t, lab, "own", "later")
+	if byteCount := MustReturn(lab.Push(t.Context(), bkv.PushOptions{})).IndexBytes; byteCount > 20_000 {
+		t.Errorf("the push read %d bytes of index, expected at most 20,000", byteCount)
 	}
 }
