@@ -6,7 +6,7 @@
 
 **Cause.** The gap is recorded although the other server is intact. It is a regression of the fix of XO3.
 
-**Fix.** A step records no gap if both servers have the same heads, and the other one has no unrecorded restore, no gap and no push of release 0.1, which does not flag a missed move.
+**Fix.** A step records no gap if both servers have the same heads, and the other one has no unrecorded restore, no earlier loss and no push of release 0.1, which does not flag a missed move.
 
 **Test.** `TestCompleteBackupOfOneServerLeavesNoGap` fails without the fix. `TestServerThatHasRecordedItsRestoreDoesNotConfirmABackup` guards the date of a lost push. The script passes.
 

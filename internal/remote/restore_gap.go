@@ -65,7 +65,8 @@ func (s *Server) MarkRestoreRecorded(ctx context.Context, restoreTime int64) err
 }
 
 // MayHideLostEntries reports whether a server with the same heads as this one could lack entries without a trace. That is so after
-// a gap or a restore of this one, and after a push of a release that sets no FlagCatchUp. It reads the whole length record.
+// any loss of this one, which may have been healed from the other, and after a push of a release that sets no FlagCatchUp.
+// It reads the whole length record.
 func (s *Server) MayHideLostEntries(ctx context.Context) (bool, error) {
 	// The cursor is read first, since it is written after the loss markers.
 	_, mayHide, err := s.FindUnrecordedRestore(ctx)
@@ -75,7 +76,7 @@ func (s *Server) MayHideLostEntries(ctx context.Context) (bool, error) {
 	var summary lengthlog.Summary
 	err = s.ScanRecords(ctx, lengthlog.Position{}, -1, func(record *lengthlog.Record) error {
 		_, isAnnotated := DecodeAnnotation(record.Push)
-		mayHide = GetLossMarker(summary, record) == GapMarker || record.After.DamageOffset != 0 || (len(record.Updates) > 0 && !isAnnotated)
+		mayHide = GetLossMarker(summary, record) != "" || record.After.DamageOffset != 0 || (len(record.Updates) > 0 && !isAnnotated)
 		if summary = record.After; mayHide {
 			return ErrEndOfRange
 		}

@@ -62,7 +62,12 @@ func (s *Server) resumeSyncFailure(ctx context.Context) (isUnrepaired bool, err 
 	isOfRepair := func(m epochMarker) bool {
 		return isLater(m) && (!m.isAdmission() || m.generation > generation || s.view.format.Count == 1)
 	}
-	if slices.ContainsFunc(markers, isOfRepair) {
+	known := parseEpochMarkers(s.State.EpochMarkers, s.view.format.Index)
+	followsRestore := func(m epochMarker) bool {
+		return int64(m.epoch) <= s.State.MarkerEpoch && !slices.ContainsFunc(known, m.isSameEpoch)
+	}
+	isSingleRepaired := s.view.format.Count == 1 && s.GetSummary().Position.Epoch > epoch // earlier releases create no marker
+	if isSingleRepaired || slices.ContainsFunc(markers, isOfRepair) || slices.ContainsFunc(markers, followsRestore) {
 		s.setSyncFailureEpoch(0)
 		return false, nil
 	}

@@ -10,13 +10,17 @@ import (
 	"testing/synctest"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
 
 // runAfterUnrecordedSyncFailure calls check after a push of lab whose link to the last server fails right after a failed fsync.
-func runAfterUnrecordedSyncFailure(t *testing.T, check func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault)) {
+func runAfterUnrecordedSyncFailure(
+	t *testing.T, check func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault),
+	beforeFailure ...func(t *testing.T, servers *Remote, lab *bkv.Repository),
+) {
 	for serverCount := 1; serverCount <= 2; serverCount++ {
 		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -30,6 +34,9 @@ func runAfterUnrecordedSyncFailure(t *testing.T, check func(t *testing.T, server
 					return nil
 				}))
 				operator := servers.CloneFrom()
+				for _, prepare := range beforeFailure {
+					prepare(t, servers, lab)
+				}
 				fault.onFailure = func() error {
 					isDown.Store(true)
 					return transport.ErrSyncFailed
@@ -83,4 +90,40 @@ func TestRepairSupersedesAnUnrecordedSyncFailure(t *testing.T) {
 			})
 		})
 	}
+}
+
+// pushAfterRepairWithoutMarkers returns the error of a push of lab after a repair like that of release 0.3.
+func pushAfterRepairWithoutMarkers(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault) error {
+	fault.evictPages()
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	for _, root := range servers.Roots {
+		MustSucceed(os.RemoveAll(filepath.Join(root, "packs", "epochs")))
+	}
+	_, err := lab.Push(t.Context(), bkv.PushOptions{})
+	return err
+}
+
+func TestKnownIssueEarlierRepairOfAPairDoesNotSupersedeASyncFailure(t *testing.T) {
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, operator *bkv.Repository, fault *syncFault) {
+		if err := pushAfterRepairWithoutMarkers(t, servers, lab, operator, fault); len(servers.Roots) == 2 {
+			knownissue.ExpectFailure(t, "YP3", "has lost data", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestRestoreThatRepeatsAnEpochSupersedesAnUnrecordedSyncFailure(t *testing.T) {
+	var restoreBackups func(indexes ...int)
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, _ *bkv.Repository, _ *syncFault) {
+		restoreBackups()
+		ExpectRepair(t, servers.CloneFrom(), bkv.RepairOptions{}, nil)
+		if _, err := lab.Sync(t.Context(), bkv.SyncOptions{}); err != nil {
+			t.Error(err)
+		}
+	}, func(t *testing.T, servers *Remote, lab *bkv.Repository) {
+		restoreBackups = servers.TakeBackups()
+		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		SaveNewCommit(t, lab, "repaired")
+	})
 }

@@ -151,3 +151,41 @@ func TestKnownIssueDeletionOfDerivedFilesExtendsTheGapOfARestore(t *testing.T) {
 		knownissue.ExpectFailure(t, "XV3", "gap", d.checkDateResolves(later.formatAbsolute()))
 	})
 }
+
+// fillSecondServerWithoutAGap loses a push, fills the second server from a backup of the first as release 0.3 does, which ignores
+// packs/restored, and repairs again. It returns the revision with the date of that push.
+func (d *datedRemote) fillSecondServerWithoutAGap(t *testing.T) string {
+	d.pushVersion(d.openSkewedClone(0))
+	restoreFirst, restoreSecond := d.backUpForRestore(0), d.backUpWithTimes(1)
+	lost := d.pushVersion(d.openSkewedClone(0))
+	restoreFirst()
+	restoreSecond()
+	operator, marker, hidden := d.CloneFrom(), filepath.Join(d.Roots[0], "packs", "restored"), filepath.Join(t.TempDir(), "restored")
+	d.ReplaceDisk(1, "")
+	MustSucceed(os.Rename(marker, hidden))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	MustSucceed(os.Rename(hidden, marker))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	return lost.formatAbsolute()
+}
+
+func TestServerThatWasFilledFromABackupDoesNotConfirmIt(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		revision, operator := d.fillSecondServerWithoutAGap(t), d.CloneFrom()
+		d.ReplaceDisk(1, "")
+		ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+		if err := d.checkDateResolves(revision); !errors.Is(err, bkv.ErrInvalid) {
+			t.Errorf("the date of a lost push gives %v, expected ErrInvalid", err)
+		}
+	})
+}
+
+func TestKnownIssueEarlierRepairFromABackupLeavesNoGap(t *testing.T) {
+	runDatedRemote(t, "pair", 2, func(t *testing.T, d *datedRemote) {
+		var failure error
+		if d.checkDateResolves(d.fillSecondServerWithoutAGap(t)) == nil {
+			failure = errors.New("the date of a lost push resolves")
+		}
+		knownissue.ExpectFailure(t, "YP4", "the date of a lost push resolves", failure)
+	})
+}
