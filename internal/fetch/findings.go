@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"time"
 
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -51,8 +52,13 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 		return false, nil
 	}
 	if findings.NeedsEpoch { // an upgrade and a quick repair start an epoch too, but no pass of the scrub
-		var pass struct{ Epoch int64 }
-		if _, err := m.ReadCursor(ctx, remote.ScrubCursorName, &pass); err != nil || pass.Epoch <= findings.Epoch {
+		var pass struct {
+			Epoch    int64
+			PassTime time.Time
+		}
+		// A restore can lower the epoch, and a deleted cursor shows no pass.
+		_, err := m.ReadCursor(ctx, remote.ScrubCursorName, &pass)
+		if err != nil || (pass.Epoch <= findings.Epoch && !pass.PassTime.IsZero() && pass.PassTime.UnixNano() < findings.Time) {
 			return false, err
 		}
 	}

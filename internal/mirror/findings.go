@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
@@ -23,6 +24,8 @@ type Findings struct {
 	Objects []object.Hash `json:",omitempty"`
 	// Epoch is the latest epoch in which a problem was found. A repair starts a later one.
 	Epoch int64
+	// Time is when the last problem was stored, in Unix nanoseconds.
+	Time int64 `json:",omitzero"`
 	// NeedsEpoch is set if Objects does not describe every problem.
 	NeedsEpoch bool `json:",omitzero"`
 }
@@ -86,6 +89,7 @@ func (s *Session) addFindings(m *Member, hashes []object.Hash, needsEpoch bool) 
 		findings.Objects = append(findings.Objects, stored.Objects...)
 		findings.Epoch, findings.NeedsEpoch = max(findings.Epoch, stored.Epoch), needsEpoch || stored.NeedsEpoch
 	}
+	findings.Time = time.Now().UnixNano()
 	slices.SortFunc(findings.Objects, object.Hash.Compare)
 	if findings.Objects = slices.Compact(findings.Objects); len(findings.Objects) > maxCorruptCount {
 		findings.Objects, findings.NeedsEpoch = findings.Objects[:maxCorruptCount], true

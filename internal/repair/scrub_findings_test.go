@@ -61,6 +61,28 @@ func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
 	expectLostCount("the repair", 0)
 }
 
+func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 1)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	restoreBackups, slice := servers.TakeBackups(), servers.ListSlices(0)[0]
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	servers.EditFiles(0, remote.GetIndexPath(slice.Pack), func(data []byte) []byte {
+		data[slice.IndexOffset] ^= 1
+		return data
+	})
+	if _, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err == nil {
+		t.Fatal("verify has missed the corrupt header")
+	}
+	restoreBackups()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	if lost := mirror.ListLostServers(GetStore(lab), bkv.DefaultRemote, servers.URLs); len(lost) > 0 {
+		t.Errorf("the lost servers are %v, expected none", lost)
+	}
+}
+
 func TestFetchWarnsOfATagThatTheNewURLLacks(t *testing.T) {
 	ctx, servers := t.Context(), StartOnHTTP(t, 1)
 	var warningCount atomic.Int64
