@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -36,4 +37,26 @@ func TestClonesContinueAfterABackupIsRestoredOnTheOtherMachine(t *testing.T) {
 			SaveNewCommit(t, lab, "later")
 		})
 	}
+}
+
+func TestKnownIssueExchangedServersWithOneNewURLAreRefused(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 2)
+	lab, operator := servers.CloneFrom(), createEmptyClone(servers)
+	SaveNewCommit(t, lab, "first")
+	servers.ReplaceDisk(0, servers.BackUp(1))
+	urls := []string{servers.URLs[0], t.TempDir()}
+	MustSucceed(operator.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	syncWithURLs := func(urls ...string) error {
+		MustSucceed(lab.SetRemoteURLs(ctx, bkv.DefaultRemote, urls...))
+		_, err := lab.Sync(ctx, bkv.SyncOptions{})
+		return err
+	}
+
+	failure := syncWithURLs(urls...)
+	if err := syncWithURLs(urls[1]); !errors.Is(err, bkv.ErrPartial) {
+		t.Fatalf("the sync with only the new URL = %v, expected ErrPartial", err)
+	}
+	MustSucceed(syncWithURLs(urls...))
+	knownissue.ExpectFailure(t, "YP1", "are not the two servers of one pair", failure)
 }

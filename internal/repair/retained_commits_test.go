@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -106,4 +107,30 @@ func TestLazyCloneSyncsItsLostTagOnceABranchHasTheCommitAgain(t *testing.T) {
 		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
 		ExpectRevision(t, servers.CloneLazily(), "release", commit)
 	})
+}
+
+func TestKnownIssueSyncOfAnotherBranchDoesNotPushBackAKeptTag(t *testing.T) {
+	ctx, servers := t.Context(), StartOnHTTP(t, 1)
+	writer := servers.CloneFrom()
+	first := SaveNewCommit(t, writer, "first")
+	restoreBackups := servers.TakeBackups()
+	commit := pushVersions(t, writer, "tagged")["tagged"]
+	lab := servers.CloneLazily()
+	MustReturn(lab.CreateTag(ctx, "release", commit.String()))
+	MustReturn(lab.Push(ctx, bkv.PushOptions{Tags: true}))
+	MustSucceed(SwitchTo(ctx, lab, "lab", first.String()))
+	restoreBackups()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	lab, writer = reopenClone(servers, lab), reopenClone(servers, writer)
+	if _, err := lab.Sync(ctx, bkv.SyncOptions{}); err == nil {
+		t.Fatal("the sync has succeeded, expected it to report the lost commit")
+	}
+	SaveNewCommit(t, writer, "later")
+
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+	var failure error
+	if tables, _ := servers.ReplayRecord(0); tables.Refs["tags/release"].Head != commit {
+		failure = fmt.Errorf("the server lacks the tag of commit %s", commit)
+	}
+	knownissue.ExpectFailure(t, "YP5", "the server lacks the tag", failure)
 }
