@@ -16,6 +16,8 @@ const (
 	maxRetainedIndexSize = 256 << 20
 	// maxAbortedSize bounds the remains of aborted appends that it skips before an extent.
 	maxAbortedSize = 16 << 20
+	// maxSearchedHeaderSize bounds a header of format 1 that follows such remains.
+	maxSearchedHeaderSize = 4 << 10
 )
 
 // ListRetainedSlices returns the slices that it finds beyond the lengths in packs, in each retained pack or, on a stale server,
@@ -44,9 +46,7 @@ func (s *Server) appendRetainedSlices(ctx context.Context, found []lengthlog.Sli
 		if len(entries) == 0 {
 			break
 		}
-		// Only a header of format 2 can be found behind the remains of an aborted append.
-		digest := lengthlog.ComputeDigest(index[start:end])
-		headerStart := min(max(bytes.LastIndex(index[:start], append([]byte(format2Prefix), digest[:]...)), MarkerSize), start)
+		headerStart := findHeader(index[:start], lengthlog.ComputeDigest(index[start:end]), pack.SumLengths(entries))
 		slice := lengthlog.Slice{
 			Pack: id, HeaderDigest: lengthlog.ComputeDigest(index[headerStart:start]), IndexOffset: offsets.Index + int64(headerStart),
 			HeaderLength: int64(start - headerStart), TableLength: int64(end - start), DataLength: pack.SumLengths(entries),
@@ -65,6 +65,19 @@ func (s *Server) appendRetainedSlices(ctx context.Context, found []lengthlog.Sli
 		index, offsets.Index = index[end:], offsets.Index+int64(end)
 	}
 	return found, err
+}
+
+// findHeader returns the offset of the header with which data ends, or len(data). The remains of aborted appends may precede it.
+func findHeader(data []byte, tableDigest lengthlog.ID, dataLength int64) int {
+	if offset := bytes.LastIndex(data, append([]byte(format2Prefix), tableDigest[:]...)); offset >= 0 {
+		return offset
+	}
+	for offset := MarkerSize; offset < len(data); offset = max(offset+1, len(data)-maxSearchedHeaderSize) {
+		if isWholeHeader(lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data[offset:]), DataLength: dataLength}, data[offset:]) {
+			return offset
+		}
+	}
+	return len(data)
 }
 
 // isWholeHeader reports whether data is a header of slice, without further bytes.

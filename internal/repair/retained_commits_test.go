@@ -31,7 +31,7 @@ func TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten(t *testing.T) {
 	for _, test := range []struct {
 		serverCount, version            int
 		hasLaterPush, hasAbortedAppends bool
-	}{{1, 1, false, false}, {2, 1, true, false}, {2, 2, false, false}, {1, 2, true, true}} {
+	}{{1, 1, false, false}, {2, 1, true, false}, {2, 2, false, false}, {1, 2, true, true}, {1, 1, false, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			servers := StartWithFormat(t, test.serverCount, test.version)
 			SaveNewCommit(t, servers.CloneFrom(), "first")

@@ -1,0 +1,13 @@
+# YP6: in format 1, a retained push behind an aborted append is not restored
+
+**Found by** the tester of the later fixes of restores.
+
+**How it showed.** `repair` exited 8, and `--accept-loss` discarded its intact values.
+
+**Cause.** The search of [YO4](bug-YO4-lazy-clone-forgets-a-retained-push.md) expected such a header directly after the previous table.
+
+**Fix.** It also tries each offset in the 4 KiB before the header's own table.
+
+**Test.** `TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten` fails without the fix. The script passes.
+
+**Cost.** Up to 4,096 decodings for each such header.
