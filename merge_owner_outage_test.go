@@ -348,8 +348,11 @@ func TestExclusionRefusesACommitOfAnUnfetchedBranchThatMatches(t *testing.T) {
 	MustReturn(lab03.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
 	SaveNewCommit(t, lab03, "run")
 	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{Branches: []string{"lab/03", "lab/16"}}))
-	_, err := analyst.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{Exclude: []string{"origin/lab/1*"}})
-	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "excluded origin/lab/17") {
-		t.Errorf("the merge returned %v, expected ErrInvalid that names lab/17", err)
+	for _, hasOutage := range []bool{false, true} {
+		servers.Servers[0].IsDown.Store(hasOutage)
+		_, err := analyst.Merge(ctx, []string{"origin/lab/*"}, bkv.MergeOptions{Exclude: []string{"origin/lab/1*"}})
+		if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "excluded origin/lab/17") {
+			t.Errorf("with hasOutage = %t, the merge returned %v, expected ErrInvalid that names lab/17", hasOutage, err)
+		}
 	}
 }

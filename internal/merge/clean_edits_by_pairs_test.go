@@ -39,6 +39,7 @@ func TestResolutionKeepsCleanEditsIfAHeadDisablesTheRule(t *testing.T) {
 	const disputed = "id,v\n1,b\n2,y\n"
 	for name, changes := range map[string]contents{
 		"removed rule":    {"t.csv": disputed, RulesKey: "# none"},
+		"changed rule":    {"t.csv": disputed, RulesKey: "[[rule]]\npattern = '*'\nmerge = 'json'\n"},
 		"malformed rules": {"t.csv": disputed, RulesKey: "[[["},
 		"large value":     {"t.csv": disputed + strings.Repeat("x", rules.MaxValueSize)},
 	} {
