@@ -232,3 +232,24 @@ Each page has the reasons under "Review".
 | XS5, without a later entry | Holds for a clone that has not seen the saved head. |
 | GR2, TA7, PR4, XC2, XN3, XT2 | No such claim. |
 | PR6, XN6, GP12, XS3, XT8, the rest of GP11 | No such claim, and no fix was tried. |
+
+## From 96c288a to dd58e91
+
+A second reader accepted the changed tests, except that `TestWatcherRetriesOneLeftBranchForEachPartialSync` had to count two saved branches. It now does.
+
+## From dd58e91 to 1fae51f
+
+Another model, which wrote none of these changes, read the diff of every existing test and fixture. The simulation and the history checker are unchanged.
+The old tests of `internal/rules`, and each expected failure that changed, also ran on the code of 39c4a55. "Fixed" means that the old test then reported that its bug no longer fails.
+
+| test | change | verdict |
+|---|---|---|
+| "one row" of `TestMergeRowsWithoutUniqueKeys` | A cell is `8.5` instead of `8`. | Weaker, with need: the old table merged, and now conflicts (WM9). `TestDelimiterOrKeyShowsTwoColumnsOfIntegers` keeps integers, with a delimiter or a key. No other passing test of the rules fails. |
+| The expected failures of XN6, XU6, GP11, GP12, XV1 and XV4 | They became tests. | Right. Fixed. They keep their faults, and most add cases. |
+| Those of WM9 and XT8, and the array of XT2 | Cases of other tests replace them. | Right. Fixed. XT8 accepts a conflict or the one right order. |
+| That of PR6 | 16 seeds instead of up to 64, with pairs and later pushes. | Right. The old loop ended at seed 0, and a second iteration panics in `t.Parallel`. Its 64 seeds pass as subtests. |
+| Those of PR5, XS5, XV2 and XM6 | The old case must pass, and another one is the expected failure. | Right. The old cases are fixed, and the README states the new ones. |
+| That of XS3 | Shares a fixture, and models only an earlier release. | Right. The old test still fails for its reason. This release's token has two tests. |
+| That of XT2 | A new case. | Right, but it records a regression: the fix of XT8 made those appends conflict. |
+| `TestWatcherRetriesOneLeftBranchForEachPartialSync`, `TestDecimalCommasOfOneColumnConflict`, `TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn`, `loseMergeWithItsHeader`, `readAfterLostRace` | More cases or assertions. | Stricter. |
+| The expected failure of XT5; `setAccessControlList` | Extracted functions. | Right. The reason and the entries are the same. |
