@@ -1,4 +1,4 @@
-# YP2: after a restore and a repair, a lab keeps `saved: false`
+# YP2: after a restore and a repair, a lab keeps `saved: false` (one case open)
 
 **Found by** the tester of the later fixes of restores.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The finding waited for a pass of the scrub in a later epoch, and the repair had reused an epoch number.
 
-**Fix.** After a new epoch, the finding stays only if the cursor shows that its last complete pass precedes the finding.
+**Fix.** After a new epoch, the finding also ends once a pass has ended after it.
 
 **Test.** `TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair` fails without the fix. The script passes.
 
-**Cost.** As before the fix of YO7, any later epoch ends the finding if the cursor shows no complete pass, or one that a wrong clock dates after it.
-A `repair` by release 0.1 may not end it. The lab's own `verify` does.
+**Cost.** That pass may have hashed the slice before its corruption, or a wrong clock may date it too late. The report then ends early.
+
+**Open.** A repair leaves no such evidence if `buckets/` is deleted after it, or if release 0.1 runs it. Ending the finding without a cursor hid real corruption (YQ1).
+`TestKnownIssueFindingOutlastsARepairWhoseScrubCursorIsDeleted` is the expected failure.

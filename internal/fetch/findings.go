@@ -56,9 +56,9 @@ func checkRepaired(ctx context.Context, m *mirror.Member, findings *mirror.Findi
 			Epoch    int64
 			PassTime time.Time
 		}
-		// A restore can lower the epoch, and a deleted cursor shows no pass.
+		// A restore can lower the epoch.
 		_, err := m.ReadCursor(ctx, remote.ScrubCursorName, &pass)
-		if err != nil || (pass.Epoch <= findings.Epoch && !pass.PassTime.IsZero() && pass.PassTime.UnixNano() < findings.Time) {
+		if err != nil || (pass.Epoch <= findings.Epoch && pass.PassTime.Before(time.Unix(0, findings.Time))) {
 			return false, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -129,6 +130,18 @@ func TestRefusedPushThatWasMergedGetsNoRecoveredBranch(t *testing.T) {
 	if heads := listRecoveredHeads(servers); len(heads) > 0 {
 		t.Errorf("the recovered branches have the heads %v, expected none", heads)
 	}
+}
+
+func TestKnownIssueRefusedPushGetsTheBranchIfTheWinnerIsIncomplete(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+	winner := MustReturn(object.ReadCommit(t.Context(), GetStore(lab), MustReturn(lab.Resolve(t.Context(), "main~1"))))
+	corruptObject(servers, winner.Tree, 0, 1)
+	zeroWinner()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
+	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
+	knownissue.ExpectFailure(t, "YQ5", `key "second" not found`, err)
 }
 
 func TestKnownIssueRefusedPushGetsTheBranchAfterAnEarlierRepair(t *testing.T) {

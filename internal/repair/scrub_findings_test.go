@@ -1,11 +1,14 @@
 package repair_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -61,10 +64,12 @@ func TestFindingOutlastsCommandsThatRepairNothing(t *testing.T) {
 	expectLostCount("the repair", 0)
 }
 
-func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
+// findCorruptHeader lets a lab verify a server whose slice header is corrupted after a backup and a repair. hasFinding syncs that lab.
+func findCorruptHeader(t *testing.T) (servers *Remote, restoreBackups func(...int), hasFinding func() bool) {
 	ctx, servers := t.Context(), StartOnHTTP(t, 1)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "first")
+	SaveNewCommit(t, lab, "second")
 	restoreBackups, slice := servers.TakeBackups(), servers.ListSlices(0)[0]
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	servers.EditFiles(0, remote.GetIndexPath(slice.Pack), func(data []byte) []byte {
@@ -74,13 +79,39 @@ func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
 	if _, err := lab.VerifyRemote(ctx, "", bkv.VerifyRemoteOptions{}); err == nil {
 		t.Fatal("verify has missed the corrupt header")
 	}
+	return servers, restoreBackups, func() bool {
+		MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
+		return len(mirror.ListLostServers(GetStore(lab), bkv.DefaultRemote, servers.URLs)) > 0
+	}
+}
+
+func TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair(t *testing.T) {
+	servers, restoreBackups, hasFinding := findCorruptHeader(t)
 	restoreBackups()
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
-
-	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-	if lost := mirror.ListLostServers(GetStore(lab), bkv.DefaultRemote, servers.URLs); len(lost) > 0 {
-		t.Errorf("the lost servers are %v, expected none", lost)
+	if hasFinding() {
+		t.Error("the finding outlasts the repair")
 	}
+}
+
+func TestFindingOutlastsAQuickRepairWithoutAScrubCursor(t *testing.T) {
+	servers, _, hasFinding := findCorruptHeader(t)
+	MustSucceed(os.Remove(servers.GlobFiles(0, "buckets/cursors/scrub")[0]))
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{Quick: true}, nil)
+	if !hasFinding() {
+		t.Error("the finding has ended without a scrub")
+	}
+}
+
+func TestKnownIssueFindingOutlastsARepairWhoseScrubCursorIsDeleted(t *testing.T) {
+	servers, _, hasFinding := findCorruptHeader(t)
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	MustSucceed(os.Remove(servers.GlobFiles(0, "buckets/cursors/scrub")[0]))
+	var failure error
+	if hasFinding() {
+		failure = errors.New("the finding outlasts the repair")
+	}
+	knownissue.ExpectFailure(t, "YP2", "the finding outlasts the repair", failure)
 }
 
 func TestFetchWarnsOfATagThatTheNewURLLacks(t *testing.T) {
