@@ -356,3 +356,42 @@ func TestExclusionRefusesACommitOfAnUnfetchedBranchThatMatches(t *testing.T) {
 		}
 	}
 }
+
+// pullMainWithBackup returns a repository that has pulled only main from servers, and also has the empty remote "backup".
+func pullMainWithBackup(t *testing.T, servers *Remote, remoteName string) *bkv.Repository {
+	repository, backupURL := MustReturn(bkv.Init(t.TempDir(), bkv.Options{})), t.TempDir()
+	t.Cleanup(func() { MustSucceed(repository.Close()) })
+	MustSucceed(bkv.InitRemote(t.Context(), []string{backupURL}, bkv.RemoteOptions{}))
+	MustSucceed(repository.AddRemote(t.Context(), "backup", backupURL))
+	MustSucceed(repository.AddRemote(t.Context(), remoteName, servers.Roots...))
+	MustReturn(repository.Pull(t.Context(), bkv.PullOptions{Remote: remoteName, Branch: "main"}))
+	return repository
+}
+
+func TestRevertedRangeReadsEveryRemoteWithoutADefault(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	before := SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	SaveNewCommit(t, lab17, "calibration")
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	end := SaveNewCommit(t, lab18, "run")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*"}))
+	SaveNewCommit(t, analyst, "report")
+	_, err := pullMainWithBackup(t, servers, "store").Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{})
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "of lab/17") {
+		t.Errorf("the revert returned %v, expected ErrInvalid that names lab/17", err)
+	}
+}
+
+func TestKnownIssueBackupRemoteRefusesARevertedRange(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	before := SaveNewCommit(t, servers.CloneFrom(), "base")
+	end := SaveNewCommit(t, cloneLab(t, servers, "lab/17"), "run")
+	analyst := pullMainWithBackup(t, servers, bkv.DefaultRemote)
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	MustSucceed(SwitchTo(ctx, analyst, "report"))
+	MustReturn(analyst.Push(ctx, bkv.PushOptions{Remote: "backup", Branches: []string{"main", "report"}}))
+	_, err := analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{})
+	knownissue.ExpectFailure(t, "YN2", "an unknown branch", err)
+}

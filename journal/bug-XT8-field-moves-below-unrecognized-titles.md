@@ -13,8 +13,8 @@ and the first starts a record: it has a line of a lower level above fields, repe
 and ignores the padding and quotes of a heading.
 
 **Test.** `TestUnionKeepsAnAppendedFieldInItsRecord` fails without the fix. The tester's script passes. In 40,000 generated merges of 18 kinds of titles,
-2,384 results were wrong before, and 9 are now, which is [WM10](bug-WM10-field-moves-to-a-nested-record.md). No right one became a conflict.
-The fix helps less if titles look like fields, as `pump:` does, and with closing lines their appends can now conflict (XT2). YM2, YM5 and YM6 corrected it.
+2,384 results were wrong before, and 11 are now, which is [WM10](bug-WM10-field-moves-to-a-nested-record.md). No right one became a conflict.
+The fix helps less if titles look like fields, as `pump:` does, and with closing lines their appends can now conflict (XT2). With six such kinds added, 265 of 40,000 results are wrong, and 326 right ones conflict. YM2, YM5, YM6, YN3 and YN7 corrected it.
 
 **Cost.** Appends to generated logs of mixed one-line entries conflict as before in 11 of 16 formats. In the worst other one, which mixes prose, items and settings at random, 17% conflict, against 13%.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `conflict_id` covered only the set of values in contention, but `take` and `prefer` name a head.
 
-**Fix.** The ID has a second part for the value of each named side. A resolution that names a side must match that side's value too. A side that was not listed cannot be taken. One with a value or a hash
+**Fix.** The ID has a second part for the value of each named side. A resolution that names a side must match that side's value too. A side that was not listed cannot be taken or preferred. One with a value or a hash
 still applies on any branch.
 
 **Test.** `TestResolutionIsOutdatedOnceItsSideHasAnotherValue` fails without the fix. The tester's script passes.

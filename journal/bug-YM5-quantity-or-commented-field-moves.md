@@ -6,8 +6,7 @@
 
 **Cause.** A line that starts with a digit counted as an entry of a log, and a comment as a title.
 
-**Fix.** A quantity can name a field. A comment is skipped unless the other insertion has one. `10 kHz=0.7` stays open under WM3, so the tester's script still fails in that case.
+**Fix.** A comment above a field is skipped unless the other insertion has one. Reading quantities as names caused [YN3](bug-YN3-date-read-as-a-field.md), and was undone.
+Those cases stay open under WM10 and WM3, and the tester's script fails.
 
-**Test.** `TestUnionKeepsAnAppendedFieldInItsRecord` and `TestUnionRefusesTwoValuesOfASettingWithAnyName` fail without the fix.
-
-**Cost.** None measured.
+**Test.** `TestUnionKeepsAnAppendedFieldInItsRecord` fails without the fix. `TestKnownIssueFieldThatStartsWithANumberMoves` and `TestKnownIssueUnspacedQuantityIsKeptTwice` are expected failures.

@@ -1,9 +1,11 @@
 package merge
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -55,4 +57,30 @@ func TestResolutionTakesOnlyTheReportedBase(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPreferenceOfAnUnlistedSideIsOutdated(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{RulesKey: tableRules, "t.csv": "id,v\n1,x\n"})
+	ours, equal, other := f.addCommit(contents{"t.csv": "id,v\n1,a\n"}, root), f.addCommit(contents{"t.csv": "id,v\n1,a\n", "k": "1"}, root), f.addCommit(contents{"t.csv": "id,v\n1,b\n"}, root)
+	id := f.expectConflict(Options{}, "t.csv", "", ours, equal, other).Conflicts[0].ID
+	options := Options{Resolutions: map[string]Resolution{"t.csv": {Partial: &PartialResolution{Prefer: []string{"head-0"}}, ConflictID: id}}}
+	f.expectConflict(options, "t.csv", "changed the key since", ours, f.addCommit(contents{"t.csv": "id,v\n1,b\n"}, equal), other)
+}
+
+func TestKnownIssueUnrelatedCommitsOutdateAResolution(t *testing.T) {
+	f := newFixture(t)
+	older := f.addCommit(contents{"k": "9.80"})
+	newer := f.addCommit(contents{"k": "1.00"}, older)
+	ours, a, b := f.addCommit(contents{"other": "1"}, newer), f.addCommit(contents{"k": "0.97"}, older), f.addCommit(contents{"k": "0.98"}, newer)
+	id := f.expectConflict(Options{}, "k", "", ours, a, b).Conflicts[0].ID
+	var failure error
+	for index := range 24 {
+		a, b = f.addCommit(contents{"a": fmt.Sprint(index)}, a), f.addCommit(contents{"b": fmt.Sprint(index)}, b)
+		result, err := f.runMerge(Options{Resolutions: map[string]Resolution{"k": {Take: "head-0", ConflictID: id}}}, ours, a, b)
+		if f.check(err); result.Status == StatusConflict {
+			failure = errors.New(result.Conflicts[0].Reason)
+		}
+	}
+	knownissue.ExpectFailure(t, "YN8", "changed the key since", failure)
 }

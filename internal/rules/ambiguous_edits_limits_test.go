@@ -179,7 +179,6 @@ func TestUnionRefusesTwoValuesOfASettingWithAnyName(t *testing.T) {
 		{"[gains]\n1=0.5\n", "3%s=%d\n"}, {"[ 1]\nx = 1\n[ 2]\nx = 2\n", "y%s = %d\n"}, {"gain: 1\n", "y%s: %[2]d\nrange%[2]d (V): 0 to 5\n"},
 		{"gains:\n  1: 0.5\n", "  3%s: %d\n"}, {"gains:\n  1002345: 0.5\n", "  1002347%s: %d\n"},
 		{"[gains]\n1 kHz = 1\n", "10%s kHz = %d\n"}, {"gains:\n  20 °C: 1\n", "  25%s °C: %d\n"}, {"[gains]\n-10C = 1\n", "-20%sC = %d\n"},
-		{"[gains]\n1 kHz = 1\n", "4-20%s mA = %d\n"}, {"[gains]\n1 kHz = 1\n", "2,5%s V range = %d\n"},
 		{"gains:\n  1002345: [1, 1]\n", "  1002347%s: [%d, 1]\n"},
 		{"[gains]\n0-5V = 1\n", "4-20mA%s = %d\n"}, {"[gains]\n20°C = 1\n", "25%s°C = %d\n"},
 		{"## Sensor A\nx = 1\n## Sensor B\nx = 2\n", "y%s = %d mV\n"}, {"import numpy\n## Calibration\nx = 1\n", "y%s = [%d, 2]\n"},

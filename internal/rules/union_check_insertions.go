@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -37,9 +38,6 @@ var (
 func classifyLine(text string) (level int, name string) {
 	if getItemPattern().MatchString(text) {
 		return itemLevel, "-"
-	}
-	if match := getQuantitySettingPattern().FindStringSubmatch(text); match != nil {
-		return fieldLevel, match[1]
 	}
 	if name = getSettingName(text); name == "" {
 		match := getFieldPattern().FindStringSubmatch(text)
@@ -95,8 +93,9 @@ func (m *unionMerger) checkAdjacentInsertions() error {
 	getOccurrences := sync.OnceValue(func() map[string]firstOccurrence { return findFirstOccurrences(baseTexts) })
 	for _, insertions := range m.adjacentInsertions {
 		above := baseTexts[max(0, insertions.baseLineIndex-maxRecordLength):insertions.baseLineIndex]
-		if !slices.ContainsFunc(insertions.first, isComment) { // otherwise a comment may be a title
-			insertions.second = slices.DeleteFunc(slices.Clone(insertions.second), isComment)
+		// If the first insertion has a comment, that may be a title.
+		if texts := slices.DeleteFunc(slices.Clone(insertions.second), isComment); findFirstText(texts) != "" && !slices.ContainsFunc(insertions.first, isComment) {
+			insertions.second = texts
 		}
 		text := findFirstText(insertions.second)
 		if text == "" || len(above) == 0 {
@@ -157,9 +156,13 @@ func (a adjacentInsertions) repeatsRecord(above []string, getOccurrences func() 
 		return false
 	}
 	key := newNames[keyIndex]
-	if index := slices.Index(listLineNames(a.second, indentation), key); index > 0 && opensBlock(start) || index == 1 && hasNamedTitles(oldNames, key) {
+	_, nextName := classifyLine(findFirstText(a.second[slices.Index(a.second, start)+1:]))
+	if nextName == key && (opensBlock(start) || hasNamedTitles(oldNames, key)) {
 		return false
 	}
+	// More indented lines start no record, but are part of one.
+	oldNames, newNames = listLineNames(above, math.MaxInt), listLineNames(a.first, math.MaxInt)
+	keyIndex = slices.Index(newNames, key)
 	var record, lastRecord []string
 	for index, name := range slices.Concat(oldNames, newNames[:min(len(newNames), maxRecordLength)]) {
 		switch {

@@ -15,7 +15,7 @@ var (
 	// getAnySettingPattern has as its group 1 any text that precedes "=", or ": " and one word, list or string. A digit starts only a single word.
 	getAnySettingPattern = compileOnFirstUse(`^\s*([^\s\d\[{<:=-][^\t:=]*?|-?\d[^\s,;:=]*)\s*(=|:\s+(\S+|[\[{"].*[\]}"])\s*(\s#.*)?$)`)
 	// getQuantitySettingPattern is for a name that is a number and its unit, as in "10 kHz = 0.7". The entry "10 T=21" does not match.
-	getQuantitySettingPattern = compileOnFirstUse(`^\s*(-?\d[\d.,-]{0,6}(?: [^\s\d,;:=]+){1,3})(\s+=|:\s+[-+.\d\[])`)
+	getQuantitySettingPattern = compileOnFirstUse(`^\s*(-?\d[\d.]{0,7} [^\s\d,;:=]+)(\s+=|:\s+[-+.\d\[])`)
 	getTimePattern            = compileOnFirstUse(`( |\dT)\d\d?:\d$`)
 	// getShortSettingPattern matches "name = value" and "name: word", which are less likely entries of a log or a list.
 	getShortSettingPattern = compileOnFirstUse(`^[^:=]*(=|:$|:\s+(\S*|["'\[].*)\s*(\s#.*)?$)`)

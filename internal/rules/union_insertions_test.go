@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 // The order of two insertions depends on their bytes, so each case tries several fields.
@@ -20,7 +22,10 @@ func TestUnionKeepsAnAppendedFieldInItsRecord(t *testing.T) {
 		"items":             {"", "Sample @\n- weighed @\n- weighed again @\nEND\n", "- %s\n"},
 		"no titles":         {"Operator: Ann\n", "type: x\nid: @\ngain: 1\n", "%s: invalid\n"},
 		"numbered names":    {"Lab log\n", "Run @: ok\ngain: @\nEND\n", "%s: invalid\n"},
-		"quantities":        {"", "\nSample @\n=====\n1 kHz: 0.@\n10 kHz: 1.@\n", "20 %s: 0.7\n"},
+		"dated titles":      {"", "1@ March: 2 samples\nmass: 1.@\n", "%s: invalid\n"},
+		"indented fields":   {"", "sensor: PT100\n  gain: 1.@\n  offset: 0.@\n", "%s: invalid\n"},
+		"block and record":  {"", "type: x\ngain: 1.@\noffset: 0.@\n", "%s:\n  - bad\ntype: x\ngain: 9\noffset: 9\n"},
+		"only a comment":    {"", "\nCalibration\n=====\ngain 0.@\n", "# %s\n"},
 		"commented field":   {"", "\npart@:\nmass: @\nvol: 1@\n", "# checked later\n%s: invalid\n"},
 		"padded headings":   {"", "[[ sensor ]]\nid = @\n[sensor.cal]\ngain = @\n", "[sensor.%s]\nlow = 1\n"},
 		"quoted headings":   {"", "[[\"sensor\"]]\nid = @\n", "[sensor.%s]\nlow = 1\n"},
@@ -72,4 +77,11 @@ func TestUnionMergesAppendedRecordsThatStartWithAField(t *testing.T) {
 			t.Errorf("%q: %v", format, err)
 		}
 	}
+}
+
+// "20 kHz: 0.7" also reads as an entry of a log, like "15 March: 2 samples".
+func TestKnownIssueFieldThatStartsWithANumberMoves(t *testing.T) {
+	const base, record, field = "Sample 1\n=====\n1 kHz: 0.1\n10 kHz: 0.2\n", "\nSample 2\n=====\n1 kHz: 0.3\n10 kHz: 0.4\n", "20 kHz: 0.7\n"
+	failure := expectCleanMerge(t, &Rule{Strategy: Union}, base, base+record, base+field, base+record+field)
+	knownissue.ExpectFailure(t, "WM10", "without a conflict", failure)
 }
