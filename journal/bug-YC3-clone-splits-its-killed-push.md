@@ -1,4 +1,4 @@
-# YC3: a clone splits its own killed push of several branches
+# YC3: a clone splits its own killed push of several branches (open)
 
 **Found by** the sixth tester of the core. It is a rest of [LIM9](bug-LIM9-later-push-splits-partial-push.md).
 
@@ -6,8 +6,7 @@
 
 **Cause.** The check of groups needs the token of the entry, which the killed push had not stored.
 
-**Fix.** A push stores the heads of an entry of several refs before it sends it, and deletes them once it knows the outcome. While that server is unreachable, a push of only some of them exits 6.
+**Attempt, undone.** A push stored the heads of an entry of several refs until it knew the outcome, and a push of only some of them exited 6 while that server was unreachable. The script passed,
+but a tester then found [YQ2](bug-YQ2-undecided-group-blocks-a-lab.md). The clone cannot know whether the entry arrived.
 
-**Test.** `TestCloneDoesNotSplitItsOwnInterruptedPush` fails without the fix. The script passes.
-
-**Cost.** No request. The push also exits 6 if the interrupted entry never arrived. If that had a new tag, the branch waits for the server.
+**Test.** `TestKnownIssueCloneSplitsItsOwnInterruptedPush` is the expected failure.

@@ -95,37 +95,11 @@ func (p *pairPush) checkRefGroups(ctx context.Context, m *mirror.Member) error {
 			if peerRefs[headIndex].IsOwn && slices.ContainsFunc(p.attempts[peer].unsavedRanges, isOwnRange) && includesAll() {
 				continue
 			}
-			return newSplitGroupError(head.Name, peer)
+			return failure.Errorf(errSplitGroup, "it may lack a push of %q together with other refs, "+
+				"which must arrive whole; push those refs together, or push again once %s is back", head.Name, peer.URL)
 		}
 	}
-	return p.checkUndecidedGroup(ctx, m)
-}
-
-func newSplitGroupError(name string, peer *mirror.Member) error {
-	return failure.Errorf(errSplitGroup, "it may lack a push of %q together with other refs, "+
-		"which must arrive whole; push those refs together, or push again once %s is back", name, peer.URL)
-}
-
-// checkUndecidedGroup is checkRefGroups for an interrupted push of this clone, whose token it has not stored. If m already has one
-// of those heads, the push has either reached m whole, or was never accepted.
-func (p *pairPush) checkUndecidedGroup(ctx context.Context, m *mirror.Member) error {
-	peer, nextHeads := p.GetPeer(m), map[string]object.Hash{}
-	for _, update := range p.attempts[m].updates {
-		nextHeads[update.Name] = update.Head
-	}
-	var included []string
-	for _, head := range p.attempts[peer].undecidedGroup {
-		if known := p.attempts[m].knownRefs[head.Name]; known.Epoch != 0 && p.isKnownAncestor(ctx, head.Commit, known.Head) {
-			return nil
-		}
-		if next, found := nextHeads[head.Name]; found && p.isKnownAncestor(ctx, head.Commit, next) {
-			included = append(included, head.Name)
-		}
-	}
-	if len(included) == 0 || len(included) == len(p.attempts[peer].undecidedGroup) {
-		return nil
-	}
-	return newSplitGroupError(included[0], peer)
+	return nil
 }
 
 // includesLaggingRefs reports whether m will have, after the commit, every head that this clone has seen on the other server.
