@@ -66,8 +66,11 @@ func (s *Server) resumeSyncFailure(ctx context.Context) (isUnrepaired bool, err 
 	followsRestore := func(m epochMarker) bool {
 		return int64(m.epoch) <= s.State.MarkerEpoch && !slices.ContainsFunc(known, m.isSameEpoch)
 	}
+	isRemoved := func(m epochMarker) bool { return !slices.ContainsFunc(markers, m.isSameEpoch) }
+	// Overlapping repairs also create unknown markers, but only a restore removes one.
+	isRestored := slices.ContainsFunc(known, isRemoved) && slices.ContainsFunc(markers, followsRestore)
 	isSingleRepaired := s.view.format.Count == 1 && s.GetSummary().Position.Epoch > epoch // earlier releases create no marker
-	if isSingleRepaired || slices.ContainsFunc(markers, isOfRepair) || slices.ContainsFunc(markers, followsRestore) {
+	if isSingleRepaired || slices.ContainsFunc(markers, isOfRepair) || isRestored {
 		s.setSyncFailureEpoch(0)
 		return false, nil
 	}

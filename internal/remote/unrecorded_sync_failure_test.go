@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
@@ -125,5 +127,37 @@ func TestRestoreThatRepeatsAnEpochSupersedesAnUnrecordedSyncFailure(t *testing.T
 		restoreBackups = servers.TakeBackups()
 		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 		SaveNewCommit(t, lab, "repaired")
+	})
+}
+
+func TestLateEpochMarkerDoesNotSupersedeAnUnrecordedSyncFailure(t *testing.T) {
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, _ *Remote, lab, _ *bkv.Repository, _ *syncFault) {
+		_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it must not heal the server
+		if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
+			t.Error("a push has succeeded without a repair")
+		}
+	}, func(t *testing.T, servers *Remote, lab *bkv.Repository) {
+		ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+		SaveNewCommit(t, lab, "repaired")
+		index := len(servers.Roots) - 1
+		name := fmt.Sprintf("%d-2-%016x-%016x", index, 1, 0) // from a repair that overlapped the first
+		MustSucceed(os.Mkdir(filepath.Join(servers.Roots[index], "packs", "epochs", name), 0o755))
+	})
+}
+
+func TestKnownIssueChangeOfURLDiscardsAnUnrecordedSyncFailure(t *testing.T) {
+	runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, _ *bkv.Repository, _ *syncFault) {
+		urls, index := slices.Clone(servers.URLs), len(servers.URLs)-1
+		urls[index] = filepath.Join(t.TempDir(), "renamed")
+		MustSucceed(os.Rename(servers.Roots[index], urls[index]))
+		// The transports of servers accept only the original URLs.
+		GetOptions(lab).Remote = bkv.RemoteOptions{StartUpkeep: func(string, string, time.Duration) error { return nil }}
+		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, urls...))
+		_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should not heal the server
+		var failure error
+		if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
+			failure = errors.New("a push has succeeded without a repair")
+		}
+		knownissue.ExpectFailure(t, "YQ4", "has succeeded without a repair", failure)
 	})
 }
