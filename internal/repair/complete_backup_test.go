@@ -64,3 +64,20 @@ func TestKnownIssueRestoreOfBothServersDoesNotRetireTheMovedOne(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "PR5", "saved on the replaced server", failure)
 }
+
+func TestKnownIssueRehearsalThatHealsASpareRetiresTheIntactServer(t *testing.T) {
+	servers := StartWithSmallPacks(t, 2)
+	lab := servers.CloneFrom()
+	SaveNewCommit(t, lab, "first")
+	older := restoreAtNewURL(servers, 0)
+	SaveNewCommit(t, lab, "second")
+	SaveNewCommit(t, lab, "third")
+	newer, operator := restoreAtNewURL(servers, 1), servers.CloneFrom()
+	MustSucceed(operator.SetRemoteURLs(t.Context(), bkv.DefaultRemote, older, newer))
+	ExpectRepair(t, operator, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, lab, "fourth")
+	servers.ReplaceDisk(1, newer)
+	_, _ = lab.Sync(t.Context(), bkv.SyncOptions{}) // it reports the loss
+	_, failure := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
+	knownissue.ExpectFailure(t, "YQ6", "has lost data", failure)
+}
