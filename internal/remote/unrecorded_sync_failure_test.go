@@ -28,6 +28,7 @@ func runAfterUnrecordedSyncFailure(
 			synctest.Test(t, func(t *testing.T) {
 				servers := NewLocal(t, serverCount)
 				servers.Options.Remote.AllowPartial = false
+				servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 				var isDown atomic.Bool
 				lab, fault := cloneWithSyncFault(t, servers.WithRequestErrors(serverCount-1, func(transport.Request) error {
 					if isDown.Load() {
@@ -151,7 +152,7 @@ func TestKnownIssueChangeOfURLDiscardsAnUnrecordedSyncFailure(t *testing.T) {
 		urls[index] = filepath.Join(t.TempDir(), "renamed")
 		MustSucceed(os.Rename(servers.Roots[index], urls[index]))
 		// The transports of servers accept only the original URLs.
-		GetOptions(lab).Remote = bkv.RemoteOptions{StartUpkeep: func(string, string, time.Duration) error { return nil }}
+		GetOptions(lab).Remote = bkv.RemoteOptions{StartUpkeep: servers.Options.Remote.StartUpkeep}
 		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, urls...))
 		_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should not heal the server
 		var failure error
