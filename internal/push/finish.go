@@ -30,6 +30,10 @@ func (p *pairPush) verifyOrWithdraw(ctx context.Context) {
 	isSaved := func() bool { return p.IsEveryServerUsable() && len(holders) == len(p.Members) }
 	if isSaved() {
 		completeUnsavedCommits(ctx, p.Session, p.heads)
+	} else if !p.wasRefused {
+		p.RunOn(ctx, slices.DeleteFunc(slices.Clone(holders), func(m *mirror.Member) bool {
+			return m.GetError() != nil || !p.attempts[m].followsInterruption
+		}), p.completeInterruptedCommits)
 	}
 	p.runIgnoringFailures(ctx, func(ctx context.Context, m *mirror.Member) error {
 		current := p.attempts[m]

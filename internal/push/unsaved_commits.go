@@ -33,10 +33,7 @@ func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads 
 	unsaved := map[*mirror.Member][]remote.UnsavedRange{}
 	for _, m := range session.Members {
 		session.RunOn(ctx, []*mirror.Member{m}, func(ctx context.Context, _ *mirror.Member) (err error) {
-			unsaved[m], err = m.State.ListUnsavedRangesOf(ctx, session.Local, listCommits(heads))
-			for index := 0; err == nil && index < len(unsaved[m]); index++ {
-				err = findBases(ctx, m.Server, session.Local, &unsaved[m][index])
-			}
+			unsaved[m], err = listUnsavedRanges(ctx, session, m, heads)
 			return err
 		})
 	}
@@ -63,6 +60,32 @@ func completeUnsavedCommits(ctx context.Context, session *mirror.Session, heads 
 			m.State.DeleteReadProgress(heads)
 		}
 	}
+}
+
+// listUnsavedRanges returns the unsaved ranges of m in the history of heads, with their bases.
+func listUnsavedRanges(ctx context.Context, session *mirror.Session, m *mirror.Member, heads []remote.Head) ([]remote.UnsavedRange, error) {
+	unsaved, err := m.State.ListUnsavedRangesOf(ctx, session.Local, listCommits(heads))
+	for index := 0; err == nil && index < len(unsaved); index++ {
+		err = findBases(ctx, m.Server, session.Local, &unsaved[index])
+	}
+	return unsaved, err
+}
+
+// completeInterruptedCommits is the check of completeUnsavedCommits for a partial push that follows an interrupted one. No verdict has
+// covered the uploads of that push. The ranges stay unsaved.
+func (p *pairPush) completeInterruptedCommits(ctx context.Context, m *mirror.Member) error {
+	unsaved, err := listUnsavedRanges(ctx, p.Session, m, p.heads)
+	if err != nil {
+		return err
+	}
+	ranges := make([]remote.CommitRange, len(unsaved))
+	for index, next := range unsaved {
+		ranges[index] = next.CommitRange
+	}
+	if err := p.attempts[m].readBack.CompleteCommits(ctx, ranges); !errors.Is(err, remote.ErrPackSealed) {
+		return err
+	}
+	return errLostDuringPush
 }
 
 // deleteRefusedMerge deletes the range of a leader's refused merge, which no push will ever save.
