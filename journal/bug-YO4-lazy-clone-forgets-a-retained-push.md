@@ -14,5 +14,5 @@ unless a bit of its header had been flipped, and `verify` never had a new proble
 
 **Cost.** Such a repair reads the uncommitted bytes of those packs.
 
-**Limits.** It searches 256 MiB of each index file, and skips 16 MiB of aborted appends before an extent. In format 1 it misses a header of over 4 KiB that directly follows an
+**Limits.** It searches 256 MiB of each index file, and skips 16 MiB of aborted appends before an extent. In format 1 it misses a header of over 4 KiB, or without a dependency or a commit, that directly follows an
 aborted append. The clone must have the commits between its head and the retained push.

@@ -6,7 +6,8 @@
 
 **Cause.** The search of [YO4](bug-YO4-lazy-clone-forgets-a-retained-push.md) expected such a header directly after the previous table.
 
-**Fix.** It also tries each offset in the 4 KiB before the header's own table.
+**Fix.** It also tries each offset, backwards, in the 4 KiB before the header's own table. The header's commits must begin at a record of that table,
+since a byte of the marker can otherwise read as a part of their length (`TestHeaderOfFormat1IsFoundAfterAnyMarker`).
 
 **Test.** `TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten` fails without the fix. The script passes.
 

@@ -46,7 +46,7 @@ func (s *Server) appendRetainedSlices(ctx context.Context, found []lengthlog.Sli
 		if len(entries) == 0 {
 			break
 		}
-		headerStart := findHeader(index[:start], lengthlog.ComputeDigest(index[start:end]), pack.SumLengths(entries))
+		headerStart := findHeader(index[:start], lengthlog.ComputeDigest(index[start:end]), entries)
 		slice := lengthlog.Slice{
 			Pack: id, HeaderDigest: lengthlog.ComputeDigest(index[headerStart:start]), IndexOffset: offsets.Index + int64(headerStart),
 			HeaderLength: int64(start - headerStart), TableLength: int64(end - start), DataLength: pack.SumLengths(entries),
@@ -58,7 +58,7 @@ func (s *Server) appendRetainedSlices(ctx context.Context, found []lengthlog.Sli
 		}
 		if slice.DataOffset > 0 {
 			offsets.Data = slice.GetLengths().Data
-			if isWholeHeader(slice, index[headerStart:start]) {
+			if isWholeHeader(slice, index[headerStart:start], entries) {
 				found = append(found, slice)
 			}
 		}
@@ -68,20 +68,30 @@ func (s *Server) appendRetainedSlices(ctx context.Context, found []lengthlog.Sli
 }
 
 // findHeader returns the offset of the header with which data ends, or len(data). The remains of aborted appends may precede it.
-func findHeader(data []byte, tableDigest lengthlog.ID, dataLength int64) int {
+func findHeader(data []byte, tableDigest lengthlog.ID, entries []pack.Entry) int {
 	if offset := bytes.LastIndex(data, append([]byte(format2Prefix), tableDigest[:]...)); offset >= 0 {
 		return offset
 	}
-	for offset := MarkerSize; offset < len(data); offset = max(offset+1, len(data)-maxSearchedHeaderSize) {
-		if isWholeHeader(lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data[offset:]), DataLength: dataLength}, data[offset:]) {
+	dataLength := pack.SumLengths(entries)
+	getSlice := func(offset int) lengthlog.Slice {
+		return lengthlog.Slice{HeaderDigest: lengthlog.ComputeDigest(data[offset:]), DataLength: dataLength}
+	}
+	if len(data) > MarkerSize && isWholeHeader(getSlice(MarkerSize), data[MarkerSize:], entries) {
+		return MarkerSize
+	}
+	// The search runs backwards, since bytes of the marker can read as further fields. A mere suffix has no dependency.
+	for offset := len(data) - 1; offset > max(MarkerSize, len(data)-maxSearchedHeaderSize); offset-- {
+		slice := getSlice(offset)
+		header, err := DecodeHeader(slice, data[offset:])
+		if err == nil && len(header.Dependencies) > 0 && header.CommitLength > 0 && isWholeHeader(slice, data[offset:], entries) {
 			return offset
 		}
 	}
 	return len(data)
 }
 
-// isWholeHeader reports whether data is a header of slice, without further bytes.
-func isWholeHeader(slice lengthlog.Slice, data []byte) bool {
+// isWholeHeader reports whether data is a header of slice, whose table has entries, without further bytes.
+func isWholeHeader(slice lengthlog.Slice, data []byte, entries []pack.Entry) bool {
 	header, err := DecodeHeader(slice, data)
 	if err != nil {
 		return false
@@ -92,7 +102,9 @@ func isWholeHeader(slice lengthlog.Slice, data []byte) bool {
 			return false
 		}
 	}
-	return true
+	// A preceding byte can extend the encoding of CommitLength.
+	isFirstCommit := func(entry pack.Entry) bool { return entry.Offset == slice.DataLength-header.CommitLength }
+	return header.CommitLength == 0 || slices.ContainsFunc(entries, isFirstCommit)
 }
 
 // findExtent returns the first offset from minOffset on at which the pack id has the first and the last of entries, or 0.
