@@ -19,3 +19,4 @@ was lost with its disk. The servers' files then do not show which of them has th
 So that refusal is the safe answer, but it is an outage that this history does not need. The expected failure,
 `TestKnownIssueOldBackupWithALostPushTakesTheOtherServerOutOfService`, has the lost push, and checks that `repair` ends the outage. No test has the corrupt record.
 An entry that arrives after the restore [no longer counts as corruption](bug-SM5-late-entry-flags-the-intact-server.md) here.
+Seed 901158066 at ea4d92f reaches this limit with a push that the restored server accepts while the other is unreachable.
