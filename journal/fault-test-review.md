@@ -237,7 +237,7 @@ Each page has the reasons under "Review".
 
 A second reader accepted the changed tests, except that `TestWatcherRetriesOneLeftBranchForEachPartialSync` had to count two saved branches. It now does.
 
-## From dd58e91 to 1fae51f
+## From dd58e91 to d361ecb
 
 Another model, which wrote none of these changes, read the diff of every existing test and fixture. The simulation and the history checker are unchanged.
 The old tests of `internal/rules`, and each expected failure that changed, also ran on the code of 39c4a55. "Fixed" means that the old test then reported that its bug no longer fails.
@@ -253,3 +253,14 @@ The old tests of `internal/rules`, and each expected failure that changed, also 
 | That of XT2 | A new case. | Right, but it records a regression: the fix of XT8 made those appends conflict. |
 | `TestWatcherRetriesOneLeftBranchForEachPartialSync`, `TestDecimalCommasOfOneColumnConflict`, `TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn`, `loseMergeWithItsHeader`, `readAfterLostRace` | More cases or assertions. | Stricter. |
 | The expected failure of XT5; `setAccessControlList` | Extracted functions. | Right. The reason and the entries are the same. |
+
+These tests were added in that range, and then changed. The verdicts are by reading.
+
+| test | change | verdict |
+|---|---|---|
+| The test of YC3; three cases with quantities such as `4-20 mA` | Their fixes were undone. | Weaker, with need (YQ2, YN3). YC3 and the moved field are expected failures. The two settings only fall under that of WM3, which has another text. |
+| Three tests of `tracking`, and those of unrecorded fsync failures | No background maintenance. | Accepted. `StartOnHTTP` and `RunOnLinks` run none either, and the faults and assertions are the same. None of them now covers a step that overlaps a change of URLs. |
+| `TestFindingEndsAfterARestoreToAnEarlierEpochAndARepair` | A shared fixture, with one more push. | Right. The assertion is the same. |
+
+`TestRepairFindsARetainedPushWhoseSliceTheCloneHasForgotten` failed in 8 of 12 runs, because the search took random bytes of a marker for the start of a header (YP6).
+The product was corrected, and the test is unchanged.
