@@ -40,6 +40,7 @@ func TestResolutionKeepsCleanEditsIfAHeadDisablesTheRule(t *testing.T) {
 	for name, changes := range map[string]contents{
 		"removed rule":    {"t.csv": disputed, RulesKey: "# none"},
 		"changed rule":    {"t.csv": disputed, RulesKey: "[[rule]]\npattern = '*'\nmerge = 'json'\n"},
+		"conflict rule":   {"t.csv": disputed, RulesKey: "[[rule]]\npattern = '*'\nmerge = 'conflict'\n"},
 		"malformed rules": {"t.csv": disputed, RulesKey: "[[["},
 		"large value":     {"t.csv": disputed + strings.Repeat("x", rules.MaxValueSize)},
 	} {

@@ -47,7 +47,10 @@ func TestPartialPushRestoresTheCorruptUploadOfAnInterruptedOne(t *testing.T) {
 
 	_, _ = author.Fetch(t.Context(), bkv.FetchOptions{}) // it is partial, and shows the head, so that the push uploads nothing
 	ExpectPush(t, author, bkv.PushPartial, bkv.ErrPartial)
-	reader, _, _ := bkv.Clone(t.Context(), servers.URLs, t.TempDir(), bkv.CloneOptions{Options: servers.Options, Lazy: true})
+	reader, _, err := bkv.Clone(t.Context(), servers.URLs, t.TempDir(), bkv.CloneOptions{Options: servers.Options, Lazy: true})
+	if reader == nil {
+		t.Fatalf("Clone = %v, expected a clone of the reachable server", err)
+	}
 	defer reader.Close()
 	if actual, err := reader.Get(t.Context(), "main", "new/0"); err != nil || string(actual) != expected {
 		t.Errorf("the server returned %d bytes and %v, expected the pushed value", len(actual), err)

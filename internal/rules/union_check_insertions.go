@@ -160,9 +160,14 @@ func (a adjacentInsertions) repeatsRecord(above []string, getOccurrences func() 
 	if nextName == key && (opensBlock(start) || hasNamedTitles(oldNames, key)) {
 		return false
 	}
-	// More indented lines start no record, but are part of one.
-	oldNames, newNames = listLineNames(above, math.MaxInt), listLineNames(a.first, math.MaxInt)
-	keyIndex = slices.Index(newNames, key)
+	// More indented lines start no record. They may be its only fields, or repeat a name within it.
+	return repeatsNames(oldNames, newNames, key, startName, getOccurrences) ||
+		repeatsNames(listLineNames(above, math.MaxInt), listLineNames(a.first, math.MaxInt), key, startName, getOccurrences)
+}
+
+// repeatsNames is repeatsRecord for the names of above and a.first, whose records start with key. startName is that of a.second.
+func repeatsNames(oldNames, newNames []string, key, startName string, getOccurrences func() map[string]firstOccurrence) bool {
+	keyIndex := slices.Index(newNames, key)
 	var record, lastRecord []string
 	for index, name := range slices.Concat(oldNames, newNames[:min(len(newNames), maxRecordLength)]) {
 		switch {
