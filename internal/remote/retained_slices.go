@@ -79,15 +79,22 @@ func findHeader(data []byte, tableDigest lengthlog.ID, entries []pack.Entry) int
 	if len(data) > MarkerSize && isWholeHeader(getSlice(MarkerSize), data[MarkerSize:], entries) {
 		return MarkerSize
 	}
-	// The search runs backwards, since bytes of the marker can read as further fields. A mere suffix has no dependency.
+	// The search runs backwards, since bytes of the marker can read as further fields. A mere suffix has no dependency,
+	// so a header without one, as that of a root commit, counts only if there is no other.
+	rootOffset := len(data)
 	for offset := len(data) - 1; offset > max(MarkerSize, len(data)-maxSearchedHeaderSize); offset-- {
 		slice := getSlice(offset)
 		header, err := DecodeHeader(slice, data[offset:])
-		if err == nil && len(header.Dependencies) > 0 && header.CommitLength > 0 && isWholeHeader(slice, data[offset:], entries) {
+		if err != nil || header.CommitLength == 0 || !isWholeHeader(slice, data[offset:], entries) {
+			continue
+		}
+		if len(header.Dependencies) > 0 {
 			return offset
+		} else if rootOffset == len(data) {
+			rootOffset = offset
 		}
 	}
-	return len(data)
+	return rootOffset
 }
 
 // isWholeHeader reports whether data is a header of slice, whose table has entries, without further bytes.

@@ -19,3 +19,14 @@ func TestHeaderOfFormat1IsFoundAfterAnyMarker(t *testing.T) {
 		}
 	}
 }
+
+func TestHeaderOfARootCommitIsFoundAfterAnyMarker(t *testing.T) {
+	header := Header{CommitLength: 200}
+	entries := []pack.Entry{{Length: 50_000}, {Offset: 50_000, Length: 200}}
+	for lastByte := range 256 {
+		prefix := append(bytes.Repeat([]byte{0x7f}, 30), byte(lastByte))
+		if offset := findHeader(append(prefix, header.Encode()...), lengthlog.ID{3}, entries); offset != len(prefix) {
+			t.Fatalf("after the byte %#x, the offset is %d, expected %d", lastByte, offset, len(prefix))
+		}
+	}
+}
