@@ -83,6 +83,15 @@ func (r *Repository) isEmpty() (bool, error) {
 	return len(refs) == 0 && head.stagedTree.IsZero(), errors.Join(refsErr, headErr)
 }
 
+// checkCloneIsFinished fails while the branch may be empty only because Clone has not set it.
+func (r *Repository) checkCloneIsFinished() error {
+	config, err := r.readConfig()
+	if err == nil && config.IsCloning {
+		return failure.Errorf(ErrInvalid, "the clone in %s is unfinished; wait for `bkv clone`, or run it again", r.directory)
+	}
+	return err
+}
+
 // openForClone creates a repository, or opens one that an interrupted Clone left. Once that has a branch or a staged
 // change, only its own urls continue it.
 func openForClone(directory string, urls []string, options Options) (r *Repository, isResumed bool, err error) {

@@ -44,6 +44,9 @@ func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapsh
 	return readAtRevision(ctx, func(ctx context.Context) (*Snapshot, error) {
 		if revision == Staged {
 			head, err := r.readHead(ctx)
+			if err == nil && head.Commit.IsZero() && !head.hasStagedChanges() {
+				err = r.checkCloneIsFinished()
+			}
 			if err != nil {
 				return nil, err
 			}

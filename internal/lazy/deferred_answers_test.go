@@ -130,3 +130,17 @@ func TestImportOfAnEditedFileNeedsNoDeferredHistory(t *testing.T) {
 	CommitKey(t, lazy, "other", "1")
 	servers.RunOffline(lazy, func(lazy *bkv.Repository) { importLog(lazy, "run 1\nrun 2\n", false) })
 }
+
+func TestInterruptedCloneReportsNoKeyAsAbsent(t *testing.T) {
+	servers, ctx, directory := StartOnHTTP(t, 1), t.Context(), t.TempDir()
+	SaveNewCommit(t, servers.CloneFrom(), "key")
+	failing := servers.WithReadHook(0, func(string) error { return transport.ErrRejected })
+	repository := MustReturn(bkv.Init(directory, servers.Options)) // a failed clone into it is not removed
+	defer repository.Close()
+	if _, _, err := bkv.Clone(ctx, servers.URLs, directory, bkv.CloneOptions{Options: failing.Options}); err == nil {
+		t.Fatal("the clone succeeded")
+	}
+	if _, err := repository.Get(ctx, bkv.Staged, "key"); !errors.Is(err, bkv.ErrInvalid) {
+		t.Errorf("Get = %v, expected an error for the unfinished clone", err)
+	}
+}
