@@ -34,11 +34,11 @@ append had two entries, so its repetition needed entry copies, which the auditor
 | A push over another push's lost slice | 2 | The choice that a push reads back only what it changes. |
 | Old heads in a read of only a restored server | 4 | A restored server looks current. |
 | A late truncate is a new loss | 0 | KB15. |
-| A saved commit on another ref during a split; a head that only a lazy clone has fetched | 0; 0 | The choice that a push uses one server while the other is down ([LIM12](bug-LIM12-replaced-head.md)). |
+| A saved commit on another ref during a split; a head that only a lazy clone has fetched | 0; 0 | The choice that a push uses one server while the other is down ([LIM12](bugs/bug-LIM12-replaced-head.md)). |
 | Release 0.1 refuses a fenced server | 7 | That release cannot be changed. |
 
 **One remainder is not forced by the servers.** In seed 1938 a clone saved a tag and lost power, and the only server was then restored. The
-record of that save is written without an fsync, so the clone kept its tag but did not push it back. That is now fixed: see [PR6](bug-PR6-power-loss-forgets-a-saved-tag.md).
+record of that save is written without an fsync, so the clone kept its tag but did not push it back. That is now fixed: see [PR6](bugs/bug-PR6-power-loss-forgets-a-saved-tag.md).
 
 ## History checker
 

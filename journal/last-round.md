@@ -1,11 +1,11 @@
 # The corrections of 0.4
 
-This page says what is open, what is done, and what the testers found. Each bug has a file `bug-ID-*.md`. The testers and the reviewers were
+This page says what is open, what is done, and what the testers found. Each bug has a file `bugs/bug-ID-*.md`. The testers and the reviewers were
 models that wrote none of the code under test.
 
 ## Open
 
-The README's [known issues](../README.md#known-issues) list the open bugs with their expected failures. In the order to take them:
+The [known issues](../docs/known-issues.md) list the open bugs with their expected failures. In the order to take them:
 
 1. **Lost data or wrong answers with a fix left to try.** No fix was tried for YQ5, YP4, YP5, YS5, the rests of XS5, YL4 and YQ4, or the shapes that WM3 and WM10 have
    gained. Fixes of YC3, PR4, TA7, the rest of XC2, TN5 and XL1 were built and dropped. KB14 and YG5 belong here too.
@@ -40,7 +40,7 @@ The 30 scripts of 0.1 and 0.2, and the 128 of 0.3, pass at d361ecb. `make test` 
 ## The simulation
 
 The seeds from 900000000 up have run on the newest commit of their time. A seed replays only at its commit. The analysed ones are the bugs SM3 and higher.
-From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by SM8 before its fix, and one by UO7. [SM11](bug-SM11-seeds-with-wrong-expectations.md) has the diagnoses.
+From 900550000 to 900780000, eight failed: six with the violation of SM12, all before its fix, one by SM8 before its fix, and one by UO7. [SM11](bugs/bug-SM11-seeds-with-wrong-expectations.md) has the diagnoses.
 From there to 901020000, 49 failed through a regression of `remote upgrade` that 9d88685 has fixed, and one through GP14.
 From there to 901260000, three failed. 901133517 is SM13, and the trace of 901158066 looks like UO7. In 901178258, a pack keeps 610 bytes that the checker takes for
 uncommitted, after bit rot has hit their entry in `lengths`. A checkpoint probably still commits them, so that the check is wrong, but that is not confirmed.

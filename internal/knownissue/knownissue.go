@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the open bugs, which README.md lists as known issues.
+// Package knownissue marks the tests of the open bugs, which docs/known-issues.md lists as known issues.
 package knownissue
 
 import (
@@ -14,7 +14,7 @@ func ExpectFailure(t testing.TB, bugID, reason string, failure error) {
 	case reason == "":
 		t.Errorf("known issue %s states no reason", bugID)
 	case failure == nil:
-		t.Errorf("known issue %s no longer fails: make this a regular test, and remove the issue from README.md", bugID)
+		t.Errorf("known issue %s no longer fails: make this a regular test, and remove the issue from docs/known-issues.md", bugID)
 	case !strings.Contains(failure.Error(), reason):
 		t.Errorf("known issue %s fails with %q, expected %q", bugID, failure, reason)
 	default:

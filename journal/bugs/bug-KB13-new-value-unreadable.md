@@ -7,7 +7,7 @@ the base of a delta, through a reuse path, or as an unchanged chunk. A byte of t
 
 **Cause.** A push relied on bytes that it had neither sent nor read.
 
-**Fix.** A push sends or reads back every byte of each value that it changes ([architecture](../docs/architecture.md#every-byte-of-a-changed-value)).
+**Fix.** A push sends or reads back every byte of each value that it changes ([architecture](../../docs/architecture.md#every-byte-of-a-changed-value)).
 That covers dependents, reuse paths, resumed parts, refused uploads, and the commits of interrupted and partial pushes. It replaces
 `ancestorCheck`, which guessed from the loss markers. A copy in uncommitted bytes does not count, as a rollback may remove it.
 

@@ -16,5 +16,5 @@ truncate then arrives. `verify` exits 8, and `repair` in the pushing clone resto
 
 The push could send its data again after every pause. But no promise may depend on a clock, so any push may have been taken for paused, and the second upload as well.
 
-**So truncation is a choice.** An [append-only server](../docs/setup.md#protect-saved-data-from-a-stolen-key) refuses the truncate, and has no such fault while its
+**So truncation is a choice.** An [append-only server](../../docs/setup.md#protect-saved-data-from-a-stolen-key) refuses the truncate, and has no such fault while its
 attributes are set. A repair after the restore seals the pack, and a pair records the seal's position on the other server.

@@ -1,6 +1,6 @@
 # PR6: after a power loss, a clone does not push its saved tag back
 
-**Found by** the simulation, with seed 1938 at 86d6ed6, in the review of its [allowances](allowances.md).
+**Found by** the simulation, with seed 1938 at 86d6ed6, in the review of its [allowances](../allowances.md).
 
 **How it showed.** A clone saved a tag and lost power. The only server was then restored to before the tag. `sync` and `repair` exited 0 without it. `push --tags` restores it.
 

@@ -1,6 +1,6 @@
 # KB6 and KB36: a renumbered row can look like an edited one
 
-Known from a generator of renumberings; see [merges-never-guess.md](merges-never-guess.md). The other side's edit merged into
+Known from a generator of renumberings; see [merges-never-guess.md](../merges-never-guess.md). The other side's edit merged into
 the wrong row (KB6), and independent edits conflicted as a renumbering (KB36).
 
 **Cause.** The check asked only whether a changed row resembles another more than itself.

@@ -19,7 +19,7 @@ commit that wrote the key, unless a concurrent resolution had kept an overwritte
 | the newest value | 36 | 0 |
 
 A lab that keeps its own value rejects the update, so the next update must conflict. In the second row, all 36 are keys on which the merge bases
-conflict. [merging.md](../docs/merging.md#what-a-merge-does) promises that those merge only if the heads agree, and version 1 of the algorithm specifies it.
+conflict. [merging.md](../../docs/merging.md#what-a-merge-does) promises that those merge only if the heads agree, and version 1 of the algorithm specifies it.
 The rule therefore needs a new version, and must read every write of the key. It was not adopted.
 
 **Test.** `TestResolvedConflictOfADailyUpdatedKeyDoesNotRecur` is an expected failure.
