@@ -11,8 +11,9 @@ import (
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
-	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // Ref is a branch or a tag, and the commit that it points at.
@@ -21,14 +22,23 @@ type Ref struct {
 	Commit Hash   `json:"commit,omitzero"`
 }
 
-// listRefs returns the refs in namespace in byte order, named without it.
+// The namespaces of refs in the store.
+const (
+	branchNamespace = repo.BranchNamespace
+	tagNamespace    = repo.TagNamespace
+	remoteNamespace = repo.RemoteNamespace
+)
+
 func (r *Repository) listRefs(namespace string) ([]Ref, error) {
-	stored, err := r.store.ListRefs(namespace)
-	refs := make([]Ref, len(stored))
-	for index, ref := range stored {
-		refs[index] = Ref{Name: strings.TrimPrefix(ref.Name, namespace), Commit: ref.Hash}
-	}
-	return refs, err
+	return publishRefs(r.core.ListRefs(namespace))
+}
+
+func publishRefs(refs []repo.Ref, err error) ([]Ref, error) {
+	return sliceutil.Map(refs, func(ref repo.Ref) Ref { return Ref(ref) }), err
+}
+
+func collectCommits(refs []Ref) []Hash {
+	return sliceutil.Map(refs, func(ref Ref) Hash { return ref.Commit })
 }
 
 // ListBranches returns the local branches that have a commit, in byte order.
@@ -37,7 +47,7 @@ func (r *Repository) ListBranches() ([]Ref, error) { return r.listRefs(branchNam
 // ListRemoteBranches returns the branches of remotes as last seen, named REMOTE/BRANCH, in byte order. It
 // omits REMOTE/recovered/BRANCH-HASH once REMOTE/BRANCH contains it.
 func (r *Repository) ListRemoteBranches() ([]Ref, error) {
-	return r.listVisibleRefs(context.Background(), remoteNamespace)
+	return publishRefs(r.core.ListVisibleRefs(context.Background(), remoteNamespace))
 }
 
 // ListTags returns the tags in byte order.
@@ -45,14 +55,14 @@ func (r *Repository) ListTags() ([]Ref, error) { return r.listRefs(tagNamespace)
 
 // GetCurrentBranch returns the branch that commits are added to. Its Commit is zero if it has none yet.
 func (r *Repository) GetCurrentBranch() (Ref, error) {
-	head, err := r.readHeadRef()
+	head, err := r.core.ReadHeadRef()
 	return Ref{Name: head.Branch, Commit: head.Commit}, err
 }
 
 // CreateBranch creates a branch at revision. Branch and tag names follow git's rules, are
 // case-sensitive, and have at most 255 bytes. If the branch exists, it returns ErrExists.
 func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (Ref, error) {
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -62,14 +72,14 @@ func (r *Repository) CreateBranch(ctx context.Context, name, revision string) (R
 		return Ref{}, err
 	}
 	if name == head.Branch { // the current branch has no commit yet, but may have staged changes
-		return branch, r.moveHead(ctx, head, name, branch.Commit)
+		return branch, r.core.MoveHead(ctx, head, name, branch.Commit)
 	}
 	return branch, r.createRef(ctx, branchNamespace+name, branch.Commit)
 }
 
 // CreateTag creates a tag at revision. A tag never moves: if it exists, CreateTag returns ErrExists.
 func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref, error) {
-	_, unlock, err := r.lockHead(ctx)
+	_, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -94,7 +104,7 @@ func (r *Repository) prepareRef(ctx context.Context, namespace, name, revision s
 	if err := r.checkNameUnused(namespace, name); err != nil {
 		return Ref{}, err
 	}
-	commit, err := r.resolveRevision(ctx, revision, true)
+	commit, err := r.revisions.ResolveRevision(ctx, revision, true)
 	return Ref{Name: name, Commit: commit}, err
 }
 
@@ -116,7 +126,7 @@ func (r *Repository) checkNameUnused(namespace, name string) error {
 // from there. Staged changes are carried over; if the two branches differ in a staged key, Switch
 // returns ErrInvalid.
 func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -139,7 +149,7 @@ func (r *Repository) Switch(ctx context.Context, name string) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
-	return Ref{Name: name, Commit: commit}, r.moveHead(ctx, head, name, commit)
+	return Ref{Name: name, Commit: commit}, r.core.MoveHead(ctx, head, name, commit)
 }
 
 // findRemoteBranch returns the commit of the remote branches called name, or zero if there are none.
@@ -160,7 +170,7 @@ func (r *Repository) findRemoteBranch(name string) (commit Hash, err error) {
 // SwitchToNewBranch is CreateBranch and Switch in one step. Revision "HEAD" is accepted even before
 // the first commit.
 func (r *Repository) SwitchToNewBranch(ctx context.Context, name, revision string) (Ref, error) {
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -174,13 +184,13 @@ func (r *Repository) SwitchToNewBranch(ctx context.Context, name, revision strin
 	if err != nil {
 		return Ref{}, err
 	}
-	return branch, r.moveHead(ctx, head, name, branch.Commit)
+	return branch, r.core.MoveHead(ctx, head, name, branch.Commit)
 }
 
 // DeleteBranch deletes a local branch other than the current one, and returns it. Unless force is
 // set, it returns ErrInvalid if no other branch, remote branch or tag contains the branch's commits.
 func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) (Ref, error) {
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -227,12 +237,4 @@ func (r *Repository) isInAnyRef(ctx context.Context, commit Hash, refs []store.R
 		return false, err
 	}
 	return r.graph.IsAncestorOfAny(ctx, commit, undecided)
-}
-
-// listVisibleRefs is listRefs for listings and patterns, which omit merged recovered branches.
-func (r *Repository) listVisibleRefs(ctx context.Context, namespace string) ([]Ref, error) {
-	refs, err := r.listRefs(namespace)
-	return slices.DeleteFunc(refs, func(ref Ref) bool {
-		return tracking.IsMergedRecoveredBranch(ctx, r.objects, namespace+ref.Name, ref.Commit)
-	}), err
 }

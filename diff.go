@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -45,7 +46,7 @@ func (r *Repository) DiffCommit(ctx context.Context, commit Commit, prefix strin
 	if len(commit.Parents) > 0 {
 		parent = commit.Parents[0]
 	}
-	parentTree, err := r.readTree(ctx, parent)
+	parentTree, err := r.core.ReadTree(ctx, parent)
 	if err != nil {
 		return pipeline.Fail[Change](err)
 	}
@@ -54,13 +55,17 @@ func (r *Repository) DiffCommit(ctx context.Context, commit Commit, prefix strin
 
 // DiffStaged is Diff from the current branch's newest commit, if it has one, to the staged state.
 func (r *Repository) DiffStaged(ctx context.Context, prefix string) iter.Seq2[Change, error] {
-	head, err := r.readHead(ctx)
+	head, err := r.core.ReadHead(ctx)
 	if err != nil {
 		return pipeline.Fail[Change](err)
 	}
-	return r.diffTrees(ctx, head.tree, head.stagedTree, prefix)
+	return r.diffTrees(ctx, head.Tree, head.StagedTree, prefix)
 }
 
 func (r *Repository) diffTrees(ctx context.Context, oldRoot, newRoot Hash, prefix string) iter.Seq2[Change, error] {
 	return pipeline.Convert(tree.Diff(ctx, r.objects, oldRoot, newRoot, []byte(prefix)), describeChange)
+}
+
+func describeChange(change tree.Change) Change {
+	return Change{Key: string(change.Key), Kind: ChangeKind(repo.GetChangeKind(change)), OldSize: change.Old.Size, NewSize: change.New.Size}
 }

@@ -18,7 +18,7 @@ func TestBatchWhoseLockWasDeletedUndoesNoChange(t *testing.T) {
 			other := mustReturn(Open(repository.Directory(), Options{}))
 			defer other.Close()
 			err := repository.Update(ctx, func(batch *Batch) error {
-				mustSucceed(batch.lockHead(ctx))
+				mustSucceed(batch.batch.LockHead(ctx))
 				mustSucceed(os.Remove(filepath.Join(getStoreDirectory(repository.Directory()), "locks", "write.lock")))
 				changeHead(other)
 				return batch.PutBytes("run", []byte("1"))

@@ -115,7 +115,7 @@ func checkCorruptedClone(t *testing.T, disk vfs.FS, corruptPath string, head Has
 	packBefore, _ := vfs.ReadFile(disk, packPath) // It may be the deleted file.
 	r := mustReturn(Open(corruptedClone, Options{fileSystem: disk}))
 	defer r.Close()
-	if actual := mustReturn(r.readHeadRef()).Commit; actual != head {
+	if actual := mustReturn(r.core.ReadHeadRef()).Commit; actual != head {
 		t.Fatalf("HEAD is %s, expected %s", actual, head)
 	}
 	readErr := compareValues(t, r, values)

@@ -107,7 +107,7 @@ func runDailyMerges(b *testing.B, valueCount int) {
 		mustReturn(source.CreateBranch(ctx, fmt.Sprint("head/", index), parent.hash.String()))
 	}
 	mustReturn(source.Push(ctx, PushOptions{Branches: []string{"head/*"}}))
-	expectedTree := mustReturn(source.readTree(ctx, analysts[analystCount-1].hash))
+	expectedTree := mustReturn(source.core.ReadTree(ctx, analysts[analystCount-1].hash))
 	for _, isLazy := range []bool{false, true} {
 		b.Run(fmt.Sprint("lazy=", isLazy), func(b *testing.B) {
 			for b.Loop() {
@@ -116,7 +116,7 @@ func runDailyMerges(b *testing.B, valueCount int) {
 				mustSucceed(err)
 				b.StartTimer()
 				result := mustReturn(clone.Merge(ctx, []string{"origin/head/*"}, MergeOptions{}))
-				if actual := mustReturn(clone.readTree(ctx, result.Commit)); actual != expectedTree {
+				if actual := mustReturn(clone.core.ReadTree(ctx, result.Commit)); actual != expectedTree {
 					b.Fatalf("the merged tree is %s, expected %s", actual, expectedTree)
 				}
 				mustSucceed(clone.Close())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -148,37 +149,27 @@ func (r *Repository) compareValues(ctx context.Context, change tree.Change, rule
 // readRoots returns the trees of two revisions, either of which may be Staged.
 func (r *Repository) readRoots(ctx context.Context, oldRevision, newRevision string) (roots [2]Hash, err error) {
 	revisions := []string{oldRevision, newRevision}
-	var head headState
+	var head repo.Head
 	hasStaged := slices.Contains(revisions, Staged)
 	if hasStaged { // A pull between two reads would look like a staged change.
-		if head, err = r.readHead(ctx); err != nil {
+		if head, err = r.core.ReadHead(ctx); err != nil {
 			return roots, err
 		}
 	}
 	for index, revision := range revisions {
 		if revision == Staged {
-			roots[index] = head.stagedTree
+			roots[index] = head.StagedTree
 			continue
 		}
 		if hasStaged && !head.Commit.IsZero() && slices.Contains([]string{"HEAD", "@", head.Branch, branchNamespace + head.Branch}, revision) {
-			roots[index] = head.tree
+			roots[index] = head.Tree
 			continue
 		}
 		snapshot, err := r.OpenSnapshot(ctx, revision)
 		if err != nil {
 			return roots, err
 		}
-		roots[index] = snapshot.root
+		roots[index] = snapshot.core.Root
 	}
 	return roots, nil
-}
-
-func describeChange(change tree.Change) Change {
-	kind := Modified
-	if change.Old.IsZero() {
-		kind = Added
-	} else if change.New.IsZero() {
-		kind = Deleted
-	}
-	return Change{Key: string(change.Key), Kind: kind, OldSize: change.Old.Size, NewSize: change.New.Size}
 }

@@ -178,7 +178,7 @@ func (r *Repository) storeResolvedValue(ctx context.Context, resolution Resoluti
 		return value.Ref{}, failure.Errorf(ErrInvalid, "the resolution of key %q: %w", resolution.Key, err)
 	}
 	defer file.Close()
-	if err := r.protectInput(file); err != nil {
+	if err := r.worktree.ProtectInput(file); err != nil {
 		return value.Ref{}, err
 	}
 	return value.Write(r.objects, pipeline.NewContextReader(ctx, file))

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -57,7 +59,7 @@ func (r *Repository) Revert(ctx context.Context, revision string, options PickOp
 // pickedChange is the difference from ancestor to commit. ancestor is zero for a first commit.
 type pickedChange struct {
 	ancestor Hash
-	commit   Commit
+	commit   repo.Commit
 }
 
 // String describes the change for a commit message.
@@ -75,7 +77,7 @@ func (r *Repository) readPickedChange(ctx context.Context, revision, mainline st
 		}
 		return r.readPickedRange(ctx, revision)
 	}
-	commit, err := r.readSourceCommit(ctx, revision)
+	commit, err := r.revisions.ReadSourceCommit(ctx, revision)
 	if err != nil {
 		return pickedChange{}, err
 	}
@@ -88,12 +90,12 @@ func (r *Repository) readPickedChange(ctx context.Context, revision, mainline st
 }
 
 func (r *Repository) readPickedRange(ctx context.Context, revisionRange string) (pickedChange, error) {
-	included, excluded := splitRanges([]string{revisionRange})
-	commit, err := r.readSourceCommit(ctx, included[0])
+	included, excluded := rev.SplitRanges([]string{revisionRange})
+	commit, err := r.revisions.ReadSourceCommit(ctx, included[0])
 	if err != nil {
 		return pickedChange{}, err
 	}
-	start, err := r.readSourceCommit(ctx, excluded[0])
+	start, err := r.revisions.ReadSourceCommit(ctx, excluded[0])
 	if err != nil {
 		return pickedChange{}, err
 	}
@@ -115,20 +117,20 @@ func (r *Repository) readPickedRange(ctx context.Context, revisionRange string) 
 // proper ancestor of commit. If mainline is empty, it returns the only parent, or for a merge the
 // ancestor from which all its parents diverged. That is zero if there is none.
 func (r *Repository) ResolveMainline(ctx context.Context, commit Commit, mainline string) (Hash, error) {
-	return r.resolveMainline(ctx, commit, mainline, true)
+	return r.resolveMainline(ctx, repo.Commit(commit), mainline, true)
 }
 
 func (r *Repository) resolveMainline(
-	ctx context.Context, commit Commit, mainline string, followsMerges bool,
+	ctx context.Context, commit repo.Commit, mainline string, followsMerges bool,
 ) (Hash, error) {
 	if mainline == "" {
 		return r.findCommonAncestor(ctx, commit.Parents)
 	}
 	// A number that is too short for a hash prefix is git's parent number.
-	if len(mainline) < minHashPrefixLength && strings.Trim(mainline, "0123456789") == "" {
-		return Hash{}, newParentNumberError(mainline)
+	if len(mainline) < rev.MinHashPrefixLength && strings.Trim(mainline, "0123456789") == "" {
+		return Hash{}, rev.NewParentNumberError(mainline)
 	}
-	ancestor, err := r.resolveRevision(ctx, mainline, followsMerges)
+	ancestor, err := r.revisions.ResolveRevision(ctx, mainline, followsMerges)
 	if err != nil || slices.Contains(commit.Parents, ancestor) {
 		return ancestor, err
 	}
@@ -181,7 +183,7 @@ func (r *Repository) commitChange(
 	}
 	var changes []Change
 	var changeCount int64
-	result, err := r.updateHead(ctx, options.DryRun, func(head headState) (merge.Result, error) {
+	result, err := r.updateHead(ctx, options.DryRun, func(head repo.Head) (merge.Result, error) {
 		computed, err := merge.ApplyChange(ctx, r.objects, head.Commit, base, merge.Head(target), converted)
 		if computed.Status == MergeUpToDate {
 			computed.Commit = head.Commit
@@ -191,14 +193,14 @@ func (r *Repository) commitChange(
 		}
 		// A resolution or a rule can take values from base too, which for a revert is the newer commit.
 		for _, source := range []Hash{target.Commit, base} {
-			if err := r.objects.DownloadCopied(ctx, source, computed.Tree, head.tree); err != nil {
+			if err := r.objects.DownloadCopied(ctx, source, computed.Tree, head.Tree); err != nil {
 				return computed, err
 			}
 		}
 		if changes, changeCount, err = listPlannedChanges(ctx, computed, head); err != nil {
 			return computed, err
 		}
-		computed.Commit, err = r.writeCommit(ctx, computed.Tree, head.Commit, message)
+		computed.Commit, err = r.core.WriteCommit(ctx, computed.Tree, head.Commit, message)
 		return computed, err
 	})
 	switch {
@@ -213,9 +215,9 @@ func (r *Repository) commitChange(
 
 // explainNoChange says why the change from the commit base to target leaves the commit ours as it is.
 func (r *Repository) explainNoChange(ctx context.Context, ours, base, target Hash) (string, error) {
-	ourTree, oursErr := r.readTree(ctx, ours)
-	baseTree, baseErr := r.readTree(ctx, base)
-	targetTree, targetErr := r.readTree(ctx, target)
+	ourTree, oursErr := r.core.ReadTree(ctx, ours)
+	baseTree, baseErr := r.core.ReadTree(ctx, base)
+	targetTree, targetErr := r.core.ReadTree(ctx, target)
 	if err := cmp.Or(oursErr, baseErr, targetErr); err != nil {
 		return "", err
 	}

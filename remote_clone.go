@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
@@ -65,7 +66,7 @@ func Clone(ctx context.Context, urls []string, directory string, options CloneOp
 
 // lockIfUnused takes the write lock, unless another command holds it or has stored a ref or a staged change. It then returns nil.
 func (r *Repository) lockIfUnused() (unlock func()) {
-	unlock, err := r.store.TryLock(writeLock)
+	unlock, err := r.store.TryLock(repo.WriteLock)
 	if err != nil {
 		return nil
 	}
@@ -79,8 +80,8 @@ func (r *Repository) lockIfUnused() (unlock func()) {
 // isEmpty reports whether r has neither a ref nor a staged change.
 func (r *Repository) isEmpty() (bool, error) {
 	refs, refsErr := r.store.ListRefs("")
-	head, headErr := r.readHeadRef()
-	return len(refs) == 0 && head.stagedTree.IsZero(), errors.Join(refsErr, headErr)
+	head, headErr := r.core.ReadHeadRef()
+	return len(refs) == 0 && head.StagedTree.IsZero(), errors.Join(refsErr, headErr)
 }
 
 // checkCloneIsFinished fails while the branch may be empty only because Clone has not set it.
@@ -106,9 +107,9 @@ func openForClone(directory string, urls []string, options Options) (r *Reposito
 	isEmpty, stateErr := r.isEmpty()
 	isUnused := len(config.Remotes) == 0 && isEmpty
 	branches, branchesErr := r.store.ListRefs(branchNamespace)
-	head, headErr := r.readHeadRef()
+	head, headErr := r.core.ReadHeadRef()
 	index := config.findIndex(DefaultRemote)
-	canContinue := config.IsCloning && (len(branches) == 0 && head.stagedTree.IsZero() || index >= 0 && slices.Equal(config.Remotes[index].URLs, urls))
+	canContinue := config.IsCloning && (len(branches) == 0 && head.StagedTree.IsZero() || index >= 0 && slices.Equal(config.Remotes[index].URLs, urls))
 	if errors.Join(configErr, stateErr, branchesErr, headErr) != nil || (!canContinue && !isUnused) {
 		return nil, false, errors.Join(initErr, r.Close())
 	}
@@ -167,7 +168,7 @@ func getCloneBranch(origin Remote) string {
 
 // renameUnbornBranch makes name the current branch, unless the current branch has a commit.
 func (r *Repository) renameUnbornBranch(ctx context.Context, name string) error {
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -175,13 +176,13 @@ func (r *Repository) renameUnbornBranch(ctx context.Context, name string) error 
 	if !head.Commit.IsZero() {
 		return nil
 	}
-	return r.setHead(ctx, head, name, Hash{})
+	return r.core.SetHead(ctx, head, name, Hash{})
 }
 
 // checkOutClone makes name the current branch, at its head among branches.
 func (t *transfer) checkOutClone(ctx context.Context, name string, branches []RemoteRef) error {
 	r := t.repository
-	head, unlock, err := r.lockHead(ctx)
+	head, unlock, err := r.core.LockHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -195,7 +196,7 @@ func (t *transfer) checkOutClone(ctx context.Context, name string, branches []Re
 	} else if name != DefaultBranch {
 		r.options.Remote.warn(fmt.Sprintf("the remote has no branch %s yet, so it starts empty", name))
 	}
-	err = r.moveHead(ctx, head, name, commit)
+	err = r.core.MoveHead(ctx, head, name, commit)
 	otherCommit, hasOtherHead := t.FindOtherHead(branchNamespace+name, commit)
 	if !errors.Is(err, ErrCorrupt) || !hasOtherHead || !r.objects.IsLazy() {
 		return err
@@ -203,5 +204,5 @@ func (t *transfer) checkOutClone(ctx context.Context, name string, branches []Re
 	// The fetch of a full clone would have found the corruption, and used only the other server.
 	r.options.Remote.warn(fmt.Sprintf("branch %s starts from the other server's head, "+
 		"because its unsaved commit %.12s cannot be read: %v", name, commit, err))
-	return r.moveHead(ctx, head, name, otherCommit)
+	return r.core.MoveHead(ctx, head, name, otherCommit)
 }

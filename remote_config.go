@@ -57,7 +57,7 @@ func (r *Repository) readConfig() (config remoteConfig, err error) {
 
 // updateConfig applies change, and the ref updates that it returns, in one durable step.
 func (r *Repository) updateConfig(ctx context.Context, change func(*remoteConfig) ([]store.RefUpdate, error)) error {
-	unlock, err := r.acquireLock(ctx, configLock)
+	unlock, err := r.core.AcquireLock(ctx, configLock)
 	if err != nil {
 		return err
 	}

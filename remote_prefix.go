@@ -24,13 +24,13 @@ func (t *transfer) downloadPrefixes(ctx context.Context, refs []RemoteRef, optio
 			refs = append(refs, RemoteRef{Name: ref.Name, Commit: ref.Commit})
 		}
 	}
-	head, err := r.readHead(ctx)
+	head, err := r.core.ReadHead(ctx)
 	if err != nil {
 		return err
 	}
-	roots := []Hash{head.tree, head.stagedTree}
+	roots := []Hash{head.Tree, head.StagedTree}
 	for _, ref := range refs {
-		root, err := r.readTree(ctx, ref.Commit)
+		root, err := r.core.ReadTree(ctx, ref.Commit)
 		if err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func (s *syncMerger) mergeListing(ctx context.Context, listing RemoteListing) er
 
 // restoreBranch moves the local branch from mergedHead back to unmergedHead.
 func (s *syncMerger) restoreBranch(ctx context.Context) error {
-	head, unlock, err := s.repository.lockHead(ctx)
+	head, unlock, err := s.repository.core.LockHead(ctx)
 	if err != nil {
 		return err
 	}
@@ -92,5 +92,5 @@ func (s *syncMerger) restoreBranch(ctx context.Context) error {
 	if head.Commit != s.mergedHead {
 		return errors.New("another command has since committed")
 	}
-	return s.repository.moveHead(ctx, head, s.branch, s.unmergedHead)
+	return s.repository.core.MoveHead(ctx, head, s.branch, s.unmergedHead)
 }

@@ -20,7 +20,7 @@ func TestCommandRepeatedAfterKillIsDurable(t *testing.T) {
 	mustSucceed(repository.PutBytes(ctx, "b", []byte("1")))
 	mustSucceed(repository.Close())
 	describeState := func(r *Repository) string {
-		return fmt.Sprint(mustReturn(r.readHeadRef()).Branch, readAllValues(t, r, Staged))
+		return fmt.Sprint(mustReturn(r.core.ReadHeadRef()).Branch, readAllValues(t, r, Staged))
 	}
 	for name, runCommand := range map[string]func(*Repository) error{
 		"put":    func(r *Repository) error { return r.PutBytes(ctx, "a", []byte("3")) },

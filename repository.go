@@ -10,22 +10,25 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/vfs"
+	"github.com/cuvela/bkv/internal/worktree"
 )
 
 // MaxKeySize is the longest key in bytes.
 const MaxKeySize = tree.MaxKeySize
 
-// DefaultBranch is the current branch of a new repository.
-const DefaultBranch = "main"
+// DefaultBranch, "main", is the current branch of a new repository.
+const DefaultBranch = repo.DefaultBranch
 
 // Hash is the address of a commit or a value: a SHA-256 digest in a [32]byte. It is printed and marshalled as 64
 // hexadecimal digits. Its methods are String, IsZero, Compare, MarshalText and UnmarshalText.
@@ -57,14 +60,16 @@ type Repository struct {
 	graph     *graph.Graph
 	objects   *lazy.Store
 	options   Options
+	// core has the four fields above. revisions and worktree build on it.
+	core      *repo.Repository
+	revisions *rev.Resolver
+	worktree  *worktree.Worktree
 	scheduler *maintenance.Scheduler
 	// connections outlive the operations that opened them.
 	connections *agent.Pool
 }
 
-func getStoreDirectory(directory string) string {
-	return filepath.Join(directory, filetree.RepositoryDirectory)
-}
+func getStoreDirectory(directory string) string { return repo.GetStoreDirectory(directory) }
 
 // Init creates an empty repository in directory, which need not exist and may hold other files, and
 // opens it. If directory is already a repository, it returns ErrExists.
@@ -94,12 +99,19 @@ func Open(directory string, options Options) (*Repository, error) {
 		options.GetTime = time.Now
 	}
 	r := &Repository{directory: directory, store: localStore, options: options, scheduler: maintenance.NewScheduler()}
-	localStore.SetWaitOptions(r.newLock().GetWaitOptions("a write"))
+	lock := tracking.Lock{Store: localStore, Directory: directory, RetryTimeout: options.Remote.RetryTimeout}
+	localStore.SetWaitOptions(lock.GetWaitOptions("a write"))
 	r.connections = agent.NewPool(getStoreDirectory(directory), options.Remote.getTransportOptions(nil))
 	r.objects = r.newLazyStore()
 	r.graph = graph.Open(options.getFileSystem(), getStoreDirectory(directory), r.objects, localStore.IsAbsent)
 	r.graph.WithLosses(loss.OpenSet(localStore, r.graph.Contains)).WithOwnChanges(r.areUnpublished)
 	r.objects.Graph = r.graph
+	r.core = &repo.Repository{
+		Directory: directory, Store: localStore, Graph: r.graph, Objects: r.objects, Lock: lock,
+		GetAuthor: r.getAuthor, GetTime: options.GetTime, Warn: options.Remote.warn,
+	}
+	r.revisions = &rev.Resolver{Repository: r.core, ResolveDate: r.resolveDate, CheckComplete: r.checkComplete}
+	r.worktree = &worktree.Worktree{Resolver: r.revisions}
 	return r, nil
 }
 

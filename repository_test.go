@@ -187,7 +187,7 @@ func TestLogListsEachAncestorOnceBeforeItsParents(t *testing.T) {
 				commit.Parents, commit.Generation = append(commit.Parents, parent.Hash), max(commit.Generation, parent.Generation+1)
 			}
 		}
-		commits = append(commits, mustReturn(repository.loadCommit(ctx, mustReturn(repository.objects.Write(object.KindCommit, commit.Encode())))))
+		commits = append(commits, Commit(mustReturn(repository.core.LoadCommit(ctx, mustReturn(repository.objects.Write(object.KindCommit, commit.Encode()))))))
 	}
 	head := commits[len(commits)-1].Hash
 	mustSucceed(repository.store.UpdateRefs([]store.RefUpdate{{Name: "heads/random", New: head}}))
@@ -278,7 +278,7 @@ func TestVerifyReportsMissingValue(t *testing.T) {
 	defer repository.Close()
 	missing := object.ComputeHash(object.KindBlob, []byte("x"))
 	mustSucceed(repository.Update(ctx, func(batch *Batch) error {
-		mustSucceed(batch.addEdit(tree.Entry{Key: []byte("k"), Value: value.Ref{Hash: missing, Size: 1}}))
+		mustSucceed(batch.batch.AddEdit(tree.Entry{Key: []byte("k"), Value: value.Ref{Hash: missing, Size: 1}}))
 		_, err := batch.Commit(ctx, "refers to an absent blob")
 		return err
 	}))
@@ -319,11 +319,18 @@ func TestHashOfIncompleteCommitIsNotFound(t *testing.T) {
 	root := mustReturn(tree.Apply(ctx, repository.objects, tree.EmptyRoot, func(yield func(tree.Entry, error) bool) {
 		yield(tree.Entry{Key: []byte("k"), Value: ref}, nil)
 	}))
-	commit := mustReturn(repository.writeCommit(ctx, root, Hash{}, "as an interrupted fetch leaves it"))
+	commit := mustReturn(repository.core.WriteCommit(ctx, root, Hash{}, "as an interrupted fetch leaves it"))
 	mustSucceed(repository.store.Flush())
 	if _, err := repository.CreateBranch(ctx, "partial", commit.String()); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("CreateBranch = %v, expected ErrNotFound", err)
 	}
 	mustReturn(value.WriteBytes(repository.objects, []byte("x")))
 	mustReturn(repository.CreateBranch(ctx, "complete", commit.String()))
+}
+
+func expectStaged(t *testing.T, repository *Repository, expected map[string]string) {
+	t.Helper()
+	if actual := readAllValues(t, repository, Staged); !maps.Equal(actual, expected) {
+		t.Fatalf("the staged values are %+q, expected %+q", actual, expected)
+	}
 }

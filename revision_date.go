@@ -111,7 +111,7 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 		return Hash{}, failure.Errorf(ErrRevisionNotFound, "remote %s has no record of branch %s at %q; "+
 			"`bkv reflog` lists its moves", source.Name, branch, dateText)
 	}
-	commit, err := r.resolveHashPrefix(ctx, head.String())
+	commit, err := r.revisions.ResolveHashPrefix(ctx, head.String())
 	if errors.Is(err, ErrRevisionNotFound) {
 		err = failure.Errorf(ErrRevisionNotFound, "branch %s was at commit %.12s then, which is not here; "+
 			"run `bkv fetch %s %[1]s`", branch, head, source.Name)

@@ -5,8 +5,8 @@ import (
 	"io"
 	"iter"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -22,12 +22,7 @@ const MaxGetSize = 1 << 30
 // concurrent use, and valid until its Repository is closed.
 type Snapshot struct {
 	repository *Repository
-	root       Hash
-	// committedRoot is the tree to which the staged changes apply. It is zero for the snapshot of a commit.
-	committedRoot Hash
-	// commit has the tree root, or else committedRoot.
-	commit Hash
-	name   string // for error messages
+	core       *repo.Snapshot
 }
 
 // Entry describes a key and its value.
@@ -43,25 +38,21 @@ type Entry struct {
 func (r *Repository) OpenSnapshot(ctx context.Context, revision string) (*Snapshot, error) {
 	return readAtRevision(ctx, func(ctx context.Context) (*Snapshot, error) {
 		if revision == Staged {
-			head, err := r.readHead(ctx)
-			if err == nil && head.Commit.IsZero() && !head.hasStagedChanges() {
+			head, err := r.core.ReadHead(ctx)
+			if err == nil && head.Commit.IsZero() && !head.HasStagedChanges() {
 				err = r.checkCloneIsFinished()
 			}
 			if err != nil {
 				return nil, err
 			}
-			return r.newStagedSnapshot(head), nil
+			return &Snapshot{r, r.core.NewStagedSnapshot(head)}, nil
 		}
 		commit, err := r.ReadCommit(ctx, revision)
 		if err != nil {
 			return nil, err
 		}
-		return &Snapshot{repository: r, root: commit.Tree, commit: commit.Hash, name: "at " + revision}, nil
+		return &Snapshot{r, &repo.Snapshot{Objects: r.objects, Root: commit.Tree, Commit: commit.Hash, Name: "at " + revision}}, nil
 	})
-}
-
-func (r *Repository) newStagedSnapshot(head headState) *Snapshot {
-	return &Snapshot{repository: r, root: head.stagedTree, committedRoot: head.tree, commit: head.Commit, name: "on branch " + head.Branch}
 }
 
 // Get returns the value of key at revision, which may be Staged. If key does not exist, it returns
@@ -76,26 +67,15 @@ func (r *Repository) Get(ctx context.Context, revision, key string) ([]byte, err
 	})
 }
 
-func (s *Snapshot) findValue(ctx context.Context, key string) (value.Ref, error) {
-	if err := tree.ValidateKey([]byte(key)); err != nil {
-		return value.Ref{}, err
-	}
-	ref, found, err := tree.Get(ctx, s.repository.objects, s.root, []byte(key))
-	if err == nil && !found {
-		err = failure.Errorf(ErrKeyNotFound, "key %q not found %s", key, s.name)
-	}
-	return ref, err
-}
-
 // Stat describes key without reading its value. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
-	ref, err := s.findValue(ctx, key)
+	ref, err := s.core.FindValue(ctx, key)
 	return Entry{Key: key, Size: ref.Size, Hash: ref.Hash}, err
 }
 
 // Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Get(ctx context.Context, key string) ([]byte, error) {
-	ref, err := s.findValue(ctx, key)
+	ref, err := s.core.FindValue(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +84,7 @@ func (s *Snapshot) Get(ctx context.Context, key string) ([]byte, error) {
 
 // CopyValue streams the value of key to output. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) CopyValue(ctx context.Context, output io.Writer, key string) error {
-	ref, err := s.findValue(ctx, key)
+	ref, err := s.core.FindValue(ctx, key)
 	if err != nil {
 		return err
 	}
@@ -114,13 +94,19 @@ func (s *Snapshot) CopyValue(ctx context.Context, output io.Writer, key string) 
 // List yields the keys that start with prefix in byte order, without reading their values. An error
 // ends the sequence.
 func (s *Snapshot) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
-	return pipeline.Convert(s.scanEntries(ctx, prefix), describeEntry)
+	return pipeline.Convert(s.core.ScanEntries(ctx, prefix), describeEntry)
+}
+
+// ListMatching is List for the keys that also match one of patterns, if there are any. A pattern
+// covers the whole key: * matches any characters, including "/", and ? matches one.
+func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...string) iter.Seq2[Entry, error] {
+	selection, err := repo.NewKeySelection([]string{prefix}, patterns)
+	if err != nil {
+		return pipeline.Fail[Entry](err)
+	}
+	return pipeline.Convert(s.core.ScanSelection(ctx, selection), describeEntry)
 }
 
 func describeEntry(entry tree.Entry) Entry {
 	return Entry{Key: string(entry.Key), Size: entry.Value.Size, Hash: entry.Value.Hash}
-}
-
-func (s *Snapshot) scanEntries(ctx context.Context, prefix string) iter.Seq2[tree.Entry, error] {
-	return tree.Scan(ctx, s.repository.objects, s.root, []byte(prefix))
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -26,11 +27,11 @@ type Item struct {
 // in batches. Large values are streamed, so memory does not depend on the number or size of the values.
 // An error ends the sequence. Reading an Item's Value can fail too.
 func (s *Snapshot) Scan(ctx context.Context, prefix string, patterns ...string) iter.Seq2[Item, error] {
-	selection, err := newKeySelection([]string{prefix}, patterns)
+	selection, err := repo.NewKeySelection([]string{prefix}, patterns)
 	if err != nil {
 		return pipeline.Fail[Item](err)
 	}
-	items := pipeline.Flatten(staging.MapValues(ctx, s.repository.objects, s.scanSelection(ctx, selection), s.readSmallValues))
+	items := pipeline.Flatten(staging.MapValues(ctx, s.repository.objects, s.core.ScanSelection(ctx, selection), s.readSmallValues))
 	return func(yield func(Item, error) bool) {
 		items(func(item Item, err error) bool {
 			if err == nil && item.Value == nil {
@@ -46,7 +47,7 @@ func (s *Snapshot) Scan(ctx context.Context, prefix string, patterns ...string) 
 // OpenValue returns a reader of the value of key, which may have any size. ctx also applies to the reads.
 // The caller must close the reader before the Repository. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) OpenValue(ctx context.Context, key string) (io.ReadCloser, error) {
-	ref, err := s.findValue(ctx, key)
+	ref, err := s.core.FindValue(ctx, key)
 	if err != nil {
 		return nil, err
 	}

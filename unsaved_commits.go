@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
@@ -37,7 +38,7 @@ func (r *Repository) listUnsavedCommits(
 func (r *Repository) listLocalUnsavedCommits(
 	ctx context.Context, head Hash, saved []Hash, deferredAncestors map[Hash]Hash,
 ) (unsaved []Hash, isComplete bool, err error) {
-	var queue []Commit
+	var queue []repo.Commit
 	isSaved, unsavedCount := map[Hash]bool{}, 0
 	isAbsentSaved := map[Hash]bool{}
 	enqueueCommits := func(hashes []Hash, areSaved bool) error {
@@ -49,14 +50,14 @@ func (r *Repository) listLocalUnsavedCommits(
 				}
 				continue
 			}
-			commit, err := r.loadCommit(ctx, hash)
+			commit, err := r.core.LoadCommit(ctx, hash)
 			if errors.Is(err, object.ErrMissing) {
 				isAbsentSaved[hash] = isAbsentSaved[hash] || areSaved
 				continue
 			} else if err != nil {
 				return err
 			}
-			index, _ := slices.BinarySearchFunc(queue, commit, func(a, b Commit) int { return cmp.Compare(a.Generation, b.Generation) })
+			index, _ := slices.BinarySearchFunc(queue, commit, func(a, b repo.Commit) int { return cmp.Compare(a.Generation, b.Generation) })
 			if queue, isSaved[hash] = slices.Insert(queue, index, commit), areSaved; !areSaved {
 				unsavedCount++
 			}
@@ -80,10 +81,10 @@ func (r *Repository) listLocalUnsavedCommits(
 // countDeferredUnsaved returns a lower bound on the number of ancestors of head, inclusive, that none of saved contains. head has
 // an ancestor of every lower generation, so the bound is exact for a linear history.
 func (r *Repository) countDeferredUnsaved(ctx context.Context, head Hash, saved []Hash) (int, error) {
-	commit, err := r.loadCommit(ctx, head)
+	commit, err := r.core.LoadCommit(ctx, head)
 	count := commit.Generation
 	for _, hash := range saved {
-		savedCommit, err := r.loadCommit(ctx, hash)
+		savedCommit, err := r.core.LoadCommit(ctx, hash)
 		if errors.Is(err, object.ErrMissing) {
 			return 0, nil
 		} else if err != nil {
@@ -119,11 +120,11 @@ func (r *Repository) findOldestTime(ctx context.Context, commits []Hash) (oldest
 }
 
 // loadCommitOrGap is loadCommit. For a commit whose loss has been accepted, it returns no time, and its known ancestors as parents.
-func (r *Repository) loadCommitOrGap(ctx context.Context, hash Hash) (Commit, error) {
+func (r *Repository) loadCommitOrGap(ctx context.Context, hash Hash) (repo.Commit, error) {
 	if gap, isGap := r.graph.GetLosses().FindGap(hash); isGap {
-		return Commit{Hash: hash, Parents: gap.Ancestors}, nil
+		return repo.Commit{Hash: hash, Parents: gap.Ancestors}, nil
 	}
-	return r.loadCommit(ctx, hash)
+	return r.core.LoadCommit(ctx, hash)
 }
 
 // findNewestTime returns the latest time among parents. For a merge, which has no time, it uses that merge's parents.

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -78,7 +79,7 @@ func (r *Repository) verifyObjects(ctx context.Context, isDiscarded map[Hash]boo
 		reported[problem.Hash] = true
 		result.addProblem(Problem{Object: problem.Hash, Path: problem.Path, Message: problem.Err.Error()})
 	}
-	groups := pipeline.Group(checker.listVersions(ctx, &result.CommitCount), commitsPerTask, func(version) int64 { return 1 })
+	groups := pipeline.Group(checker.listVersions(ctx, &result.CommitCount), rev.CommitsPerTask, func(version) int64 { return 1 })
 	for problem, err := range pipeline.Flatten(pipeline.Map(ctx, groups, checker.checkVersions)) {
 		if err != nil {
 			return result, err
@@ -111,14 +112,14 @@ type version struct {
 // listVersions yields the staged state and every commit that a ref reaches, and counts the commits.
 func (c *referenceChecker) listVersions(ctx context.Context, commitCount *int64) iter.Seq2[version, error] {
 	return func(yield func(version, error) bool) {
-		head, headErr := c.repository.readHeadRef()
+		head, headErr := c.repository.core.ReadHeadRef()
 		refs, err := c.repository.listRefs("")
 		if err = errors.Join(headErr, err); err != nil {
 			yield(version{}, err)
 			return
 		}
-		if !head.stagedTree.IsZero() {
-			staged := &object.Commit{Tree: head.stagedTree}
+		if !head.StagedTree.IsZero() {
+			staged := &object.Commit{Tree: head.StagedTree}
 			if !head.Commit.IsZero() {
 				staged.Parents = []Hash{head.Commit}
 			}

@@ -11,3 +11,12 @@ func RemoveDuplicates[T comparable](values []T) []T {
 		return isDuplicate
 	})
 }
+
+// Map returns the result of convert for each of values.
+func Map[T, R any](values []T, convert func(T) R) []R {
+	results := make([]R, len(values))
+	for index, value := range values {
+		results[index] = convert(value)
+	}
+	return results
+}

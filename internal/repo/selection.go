@@ -1,0 +1,66 @@
+package repo
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// KeySelection selects the keys that start with one of prefixes and, unless patterns is empty, match
+// one of patterns.
+type KeySelection struct {
+	// Prefixes is ascending, and none starts with another.
+	Prefixes []string
+	patterns []string
+}
+
+// NewKeySelection returns ErrInvalid for a malformed pattern.
+func NewKeySelection(prefixes, patterns []string) (KeySelection, error) {
+	if len(patterns) == 0 {
+		return KeySelection{Prefixes: tree.ReducePrefixes(prefixes)}, nil
+	}
+	// The text before a pattern's first wildcard limits the keys to scan, as a prefix does.
+	var intersections []string
+	for _, pattern := range patterns {
+		if pattern == "" {
+			return KeySelection{}, failure.Errorf(failure.ErrInvalid, `a key pattern is empty; "*" matches every key`)
+		}
+		literal := pattern
+		if index := strings.IndexAny(pattern, "*?"); index >= 0 {
+			literal = pattern[:index]
+		}
+		for _, prefix := range prefixes {
+			if strings.HasPrefix(literal, prefix) {
+				intersections = append(intersections, literal)
+			} else if strings.HasPrefix(prefix, literal) {
+				intersections = append(intersections, prefix)
+			}
+		}
+	}
+	return KeySelection{Prefixes: tree.ReducePrefixes(intersections), patterns: patterns}, nil
+}
+
+// MatchesPatterns reports whether key, which starts with one of the prefixes, is selected.
+func (k KeySelection) MatchesPatterns(key string) bool {
+	matchesKey := func(pattern string) bool { return refname.Match(pattern, key) }
+	return len(k.patterns) == 0 || slices.ContainsFunc(k.patterns, matchesKey)
+}
+
+// ScanSelection yields the selected entries in byte order.
+func (s *Snapshot) ScanSelection(ctx context.Context, selection KeySelection) iter.Seq2[tree.Entry, error] {
+	scans := make([]iter.Seq2[tree.Entry, error], len(selection.Prefixes))
+	for index, prefix := range selection.Prefixes {
+		scans[index] = s.ScanEntries(ctx, prefix)
+	}
+	entries := pipeline.Concat(scans...)
+	if len(selection.patterns) == 0 {
+		return entries
+	}
+	return pipeline.Filter(entries, func(entry tree.Entry) bool { return selection.MatchesPatterns(string(entry.Key)) })
+}

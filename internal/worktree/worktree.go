@@ -1,0 +1,14 @@
+// Package worktree changes the staged state of a repository, in batches of edits or by importing files, and exports
+// snapshots to files. It records the version of each imported or exported file with package baseline.
+package worktree
+
+import (
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/rev"
+)
+
+// Hash is the address of an object.
+type Hash = object.Hash
+
+// Worktree is safe for concurrent use.
+type Worktree struct{ *rev.Resolver }
