@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/store"
+	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // Ref is a branch or a tag, and the commit that it points at.
@@ -88,15 +89,15 @@ func (r *Repository) CreateTag(ctx context.Context, name, revision string) (Ref,
 	if err != nil {
 		return Ref{}, err
 	}
-	return tag, r.createRef(ctx, tagNamespace+name, tag.Commit)
+	return tag, r.createRef(ctx, tagNamespace+name, tag.Commit, tracking.MarkUnpublished(tagNamespace+name))
 }
 
 // createRef creates the ref fullName at commit. The caller holds the write lock.
-func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash) error {
+func (r *Repository) createRef(ctx context.Context, fullName string, commit Hash, options ...store.UpdateOption) error {
 	if err := r.objects.DownloadUnsaved(ctx, commit); err != nil {
 		return err
 	}
-	return r.store.UpdateRefs([]store.RefUpdate{{Name: fullName, Old: &Hash{}, New: commit}})
+	return r.store.UpdateRefs([]store.RefUpdate{{Name: fullName, Old: &Hash{}, New: commit}}, options...)
 }
 
 // prepareRef checks that name is valid and unused in namespace, and resolves revision.

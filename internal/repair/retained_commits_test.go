@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
@@ -109,7 +108,7 @@ func TestLazyCloneSyncsItsLostTagOnceABranchHasTheCommitAgain(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSyncOfAnotherBranchDoesNotPushBackAKeptTag(t *testing.T) {
+func TestSyncOfAnotherBranchPushesBackAKeptTag(t *testing.T) {
 	ctx, servers := t.Context(), StartOnHTTP(t, 1)
 	writer := servers.CloneFrom()
 	first := SaveNewCommit(t, writer, "first")
@@ -125,12 +124,11 @@ func TestKnownIssueSyncOfAnotherBranchDoesNotPushBackAKeptTag(t *testing.T) {
 	if _, err := lab.Sync(ctx, bkv.SyncOptions{}); err == nil {
 		t.Fatal("the sync has succeeded, expected it to report the lost commit")
 	}
+	MustReturn(lab.Sync(ctx, bkv.SyncOptions{})) // a further attempt at the tag must not fail the sync
 	SaveNewCommit(t, writer, "later")
 
 	MustReturn(lab.Sync(ctx, bkv.SyncOptions{}))
-	var failure error
 	if tables, _ := servers.ReplayRecord(0); tables.Refs["tags/release"].Head != commit {
-		failure = fmt.Errorf("the server lacks the tag of commit %s", commit)
+		t.Errorf("the server lacks the tag of commit %s", commit)
 	}
-	knownissue.ExpectFailure(t, "YP5", "the server lacks the tag", failure)
 }

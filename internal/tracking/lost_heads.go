@@ -15,7 +15,7 @@ import (
 // RestoreLostHeads follows an operation that has loaded the servers, and has used only some refs. If the servers may have
 // lost another head that this clone has seen, it compares them all, and fetches the lost ones, which pushes them back.
 func (s *Session) RestoreLostHeads(ctx context.Context) error {
-	if err := s.queueCompletedTags(ctx); err != nil {
+	if err := s.queueIncompleteTags(); err != nil {
 		return err
 	}
 	state, err := s.Store.GetState()
@@ -57,20 +57,16 @@ func (s *Session) RestoreLostHeads(ctx context.Context) error {
 	return nil
 }
 
-// queueCompletedTags moves from keptHeads to pendingHeads each tag of incompleteHeads whose commit a remote branch has again.
-func (s *Session) queueCompletedTags(ctx context.Context) error {
+// queueIncompleteTags moves each tag of incompleteHeads from keptHeads to pendingHeads, as the remote may have its commit again.
+func (s *Session) queueIncompleteTags() error {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return err
 	}
 	var updates []store.RefUpdate
 	for _, tag := range incompleteHeads.listHeads(state, s.RemoteName) {
-		includesTag := func(tracked remote.Head) bool {
-			isIncluded, err := s.isFastForward(ctx, fetch.Ref{Head: tag.Commit}, tracked.Commit)
-			return isIncluded && err == nil // after a failure, the next call tries again
-		}
 		if lengthlog.IsTag(tag.Name) && s.Servers.IsEveryServerUsable() && keptHeads.containsHead(state, s.RemoteName, tag) &&
-			!s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Commit) && slices.ContainsFunc(listTrackingHeads(state, s.RemoteName), includesTag) {
+			!s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Commit) {
 			updates = append(updates, keptHeads.deleteHead(s.RemoteName, tag), pendingHeads.addHead(s.RemoteName, tag))
 		}
 	}

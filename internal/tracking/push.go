@@ -28,6 +28,9 @@ func (s *Session) Push(ctx context.Context, request push.Request) (push.Result, 
 	keepDroppedHeads := s.watchSavedHeads(request.Tracked)
 	result, err := s.runPush(ctx, request)
 	keepDroppedHeads()
+	if result.Status != push.Refused && result.Status != push.Unknown {
+		s.markPublished(state, request.Heads)
+	}
 	err = s.explainDiscardedHeads(ctx, request.Heads, err)
 	if result.Status == push.Refused || result.Status == push.Unknown {
 		return result, err

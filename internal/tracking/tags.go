@@ -29,6 +29,35 @@ const deletedTagMetadata = "deleted-tag/"
 // can remove the remote's own list of accepted losses.
 const discardedTagMetadata = "discarded-tag/"
 
+// unpublishedTagMetadata, followed by a tag's full name, is set from the tag's creation until a remote has accepted it. Such a tag
+// is only a proposal, which a saved tag of that name replaces.
+const unpublishedTagMetadata = "unpublished-tag/"
+
+// MarkUnpublished returns the option for the update that creates the tag with the full name.
+func MarkUnpublished(name string) store.UpdateOption {
+	return store.WithMetadata(unpublishedTagMetadata+name, []byte{1})
+}
+
+func isUnpublished(state store.State, name string) bool {
+	return len(state.GetMetadata(unpublishedTagMetadata+name)) > 0
+}
+
+// markPublished deletes the unpublishedTagMetadata of heads.
+func (s *Session) markPublished(state store.State, heads []remote.Head) {
+	var options []store.UpdateOption
+	for _, head := range heads {
+		if isUnpublished(state, head.Name) {
+			options = append(options, store.WithMetadata(unpublishedTagMetadata+head.Name, nil))
+		}
+	}
+	if len(options) == 0 {
+		return
+	}
+	if err := s.Store.UpdateRefs(nil, options...); err != nil {
+		s.Warn("cannot record that the tags were pushed: " + err.Error())
+	}
+}
+
 // getProvisionalSource returns the remote of the tag with the full name, or "" if the tag is not provisional.
 func getProvisionalSource(state store.State, name string) string {
 	return string(state.GetMetadata(provisionalMetadata + name))
@@ -46,7 +75,7 @@ type tagChanges struct {
 	readLosses func() ([]loss.Entry, error)
 }
 
-// storeTags updates the local tags from a fetch of patterns. It moves only emptied ones. reusedErr matches
+// storeTags updates the local tags from a fetch of patterns. It moves only emptied and unpublished ones. reusedErr matches
 // failure.ErrRefused if the fetch therefore lacks a tag that has replaced a provisional one.
 func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
 	state, err := s.Store.GetState()
@@ -130,6 +159,14 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
 	}
 	switch {
+	case isSaved && tag.SplitHead.IsZero() && isUnpublished(c.state, tag.Name):
+		if previous != tag.Head {
+			kept := keptHeads.addHead(c.RemoteName, remote.Head{Name: tag.Name, Commit: previous})
+			c.warnOfTag(tag.Name, "was saved at commit %.12s by another clone; the local tag is renamed to %s", tag.Head, kept.Name)
+			c.updates = append(c.updates, kept)
+			c.setTag(tag.Name, tag.Head, false)
+		}
+		c.options = append(c.options, store.WithMetadata(unpublishedTagMetadata+tag.Name, nil))
 	case wasFetched && previous != tag.Head && tag.SplitHead.IsZero():
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -75,7 +74,7 @@ func TestFetchedTagIsProvisionalUntilItIsSeenOnBothServers(t *testing.T) {
 
 // createRefusedTag returns a clone whose push of the tag v1 was refused, and the commit of the saved v1.
 func createRefusedTag(t *testing.T) (*bkv.Repository, bkv.Hash) {
-	pair := StartLocal(t, 2)
+	pair := StartOnHTTP(t, 2)
 	first := pair.CloneFrom()
 	SaveNewCommit(t, first, "base")
 	second := pair.CloneFrom()
@@ -85,8 +84,12 @@ func createRefusedTag(t *testing.T) (*bkv.Repository, bkv.Hash) {
 	return second, saved
 }
 
-func TestFetchOfATagFailsIfTheLocalOneHasAnotherCommit(t *testing.T) {
+func TestFetchOfATagFailsIfAnotherRemoteHasTheLocalOne(t *testing.T) {
 	lab, saved := createRefusedTag(t)
+	backup := []string{t.TempDir()}
+	MustSucceed(bkv.InitRemote(t.Context(), backup, bkv.RemoteOptions{}))
+	MustSucceed(lab.AddRemote(t.Context(), "backup", backup...))
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Remote: "backup", Tags: true}))
 	for _, options := range []bkv.FetchOptions{{Branches: []string{"v1"}}, {Tags: true}} {
 		_, err := lab.Fetch(t.Context(), options)
 		if !errors.Is(err, bkv.ErrRefused) || !strings.Contains(err.Error(), saved.String()) {
@@ -98,11 +101,10 @@ func TestFetchOfATagFailsIfTheLocalOneHasAnotherCommit(t *testing.T) {
 	MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{}))
 }
 
-func TestKnownIssueRefusedTagHidesTheSavedOne(t *testing.T) {
+func TestSavedTagReplacesARefusedOne(t *testing.T) {
 	lab, saved := createRefusedTag(t)
-	var failure error
-	if _, err := lab.Fetch(t.Context(), bkv.FetchOptions{}); err == nil && MustReturn(lab.Resolve(t.Context(), "v1")) != saved {
-		failure = errors.New("the fetch has left the refused commit")
-	}
-	knownissue.ExpectFailure(t, "YL4", "has left the refused commit", failure)
+	refused := MustReturn(lab.Resolve(t.Context(), "v1"))
+	expectTagAfterFetch(t, lab, saved)
+	ExpectRevision(t, lab, "kept/origin/tags/v1-"+refused.String()[:12], refused)
+	MustReturn(lab.Push(t.Context(), bkv.PushOptions{Tags: true, Branches: []string{"v1"}}))
 }

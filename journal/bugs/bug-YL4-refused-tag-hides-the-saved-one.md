@@ -1,4 +1,4 @@
-# YL4: a refused local tag hides the saved tag of that name (one case open)
+# YL4: a refused local tag hides the saved tag of that name
 
 **Found by** the sixth tester of the clients.
 
@@ -13,3 +13,6 @@ refused commit's value. Every later `push --tags` exited 3.
 
 **What remains.** A plain `fetch` or `pull` only warns, and the local tag stays: `TestKnownIssueRefusedTagHidesTheSavedOne`. Failing those would end their use in that clone for good, after
 an everyday race. Moving the tag would change what it has already returned, and it may be saved on another remote.
+
+**Closed later.** The clone now stores that a tag is unpublished, from its creation until a push of it exits 0 or 5. A saved tag replaces such a
+tag, which moves to `kept/`: `TestSavedTagReplacesARefusedOne`. Tags of earlier releases have no such flag, and stay.
