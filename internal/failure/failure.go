@@ -34,7 +34,18 @@ var (
 	ErrKeyNotFound = Errorf(ErrNotFound, "key not found")
 	// ErrRevisionNotFound marks a branch, tag or commit that does not exist.
 	ErrRevisionNotFound = Errorf(ErrNotFound, "revision not found")
+	// ErrServerLost marks a server that has lost data, or whose repair is unfinished.
+	ErrServerLost = Errorf(ErrCorrupt, "the server has lost data")
 )
+
+// ErrNoIntactCopy accompanies ErrCorrupt if every server has answered a download, and has only corrupt copies or none.
+var ErrNoIntactCopy = errors.New("no intact copy")
+
+// IsUnavailable reports whether err says that an object or an upload is corrupt or missing, as opposed to a failure of a
+// server as a whole.
+func IsUnavailable(err error) bool {
+	return errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrServerLost)
+}
 
 type classifiedError struct {
 	class error

@@ -1,0 +1,106 @@
+// Package backend is the interface between a repository and a whole remote: one server, or a mirrored pair. Each storage
+// format implements it, and no other package knows the files, records or requests of a format.
+//
+// A Protocol opens a Session, whose methods are grouped by job in the small interfaces that it embeds. The terms are:
+//
+//   - A head is seen once a server has shown it, with its whole closure. It is provisional until it is saved.
+//   - A head is saved once it is durable on every server of the remote.
+//   - A server is usable unless it has failed in the current operation, or has lost data.
+//
+// Every error matches a class of package failure, or is the cause of the context. An error that concerns one server
+// begins with its URL. Any operation on a server of another format fails with a *FormatError, and has changed nothing.
+package backend
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// Protocol is the client of one storage format. None of its methods contacts a server.
+type Protocol interface {
+	// Open fails with failure.ErrInvalid if config is invalid, or if a URL is malformed.
+	Open(config Config) (Session, error)
+	// ReadSeenState returns what the sessions with config.Name have stored about config.URLs. It reads no commit.
+	ReadSeenState(config Config) (SeenState, error)
+	// ReadSavedState returns what is known to be saved, from the stored state and config.Local. It downloads nothing.
+	ReadSavedState(ctx context.Context, config Config) (SavedState, error)
+	// ChangeURLs durably prepares the stored state for a change from config.URLs to next. Either list is empty for a remote
+	// that is added or removed. The state stays valid for config.URLs, in case of a crash. A new URL must hold a server of the
+	// same remote, but may hold an older copy of it.
+	ChangeURLs(ctx context.Context, config Config, next []string) (URLChange, error)
+}
+
+// Session runs operations on one remote, one at a time. Each operation tries every server again, unless its comment says
+// that it follows another. An exclusive session stores its state before an operation returns.
+type Session interface {
+	Fetcher
+	Pusher
+	Syncer
+	ObjectSource
+	HistoryReader
+	Inspector
+	Repairer
+	Maintainer
+
+	// Create makes an empty remote of the format version in directories that are absent or empty. It fails with
+	// failure.ErrInvalid for any other directory, or if both URLs lead to one. A missing parent is fs.ErrNotExist.
+	Create(ctx context.Context, version int) error
+	// IsEveryServerUsable follows an operation, and reports whether that has used every server of the remote.
+	IsEveryServerUsable() bool
+	// CheckReadComplete follows a successful read of heads. It returns a *failure.PartialError unless that read has
+	// compared every server of the remote, or Config.AllowPartial is set. Otherwise it warns of each server that has failed.
+	CheckReadComplete() error
+	// GetSeenState is Protocol.ReadSeenState, including what this session has seen. It sends no request.
+	GetSeenState() SeenState
+	// GetCounters returns the totals of all servers. It is safe for concurrent use, and valid after Close.
+	GetCounters() Counters
+	// Close stores any evidence of a data loss, also if the session is not exclusive, and closes the connections.
+	Close()
+}
+
+// FormatError reports a server whose format file has a version that the Protocol does not implement. It matches
+// transport.ErrRejected.
+type FormatError struct {
+	Version int
+	// Advice tells a user how to proceed.
+	Advice string
+}
+
+func (e *FormatError) Error() string {
+	return fmt.Sprintf("the remote has format version %d, and %s", e.Version, e.Advice)
+}
+
+func (e *FormatError) Unwrap() error { return transport.ErrRejected }
+
+// Counters are the totals of a transfer.
+type Counters struct {
+	// ObjectCount and DataBytes count the records that were sent or received.
+	ObjectCount int64 `json:"object_count"`
+	DataBytes   int64 `json:"data_bytes"`
+	// IndexBytes counts every other byte received, except those that were read only to be hashed.
+	IndexBytes   int64 `json:"index_bytes"`
+	RequestCount int64 `json:"request_count"`
+	RetryCount   int64 `json:"retry_count"`
+}
+
+// Add adds other to c.
+func (c *Counters) Add(other Counters) {
+	c.ObjectCount += other.ObjectCount
+	c.DataBytes += other.DataBytes
+	c.IndexBytes += other.IndexBytes
+	c.RequestCount += other.RequestCount
+	c.RetryCount += other.RetryCount
+}
+
+// Subtract returns the growth of c since earlier.
+func (c Counters) Subtract(earlier Counters) Counters {
+	return Counters{
+		ObjectCount:  c.ObjectCount - earlier.ObjectCount,
+		DataBytes:    c.DataBytes - earlier.DataBytes,
+		IndexBytes:   c.IndexBytes - earlier.IndexBytes,
+		RequestCount: c.RequestCount - earlier.RequestCount,
+		RetryCount:   c.RetryCount - earlier.RetryCount,
+	}
+}

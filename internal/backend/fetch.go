@@ -1,0 +1,103 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/refname"
+)
+
+// Fetcher reads the heads of a remote. A read shows every push that was saved before it began. It succeeds if one server is
+// usable, so its caller ends with Session.CheckReadComplete.
+type Fetcher interface {
+	// ListRefs returns the selected refs in name order, and stores no object. It omits a recovered branch that its original
+	// branch contains, unless patterns name it. It warns of the seen heads that no server has.
+	ListRefs(ctx context.Context, patterns Patterns) ([]Ref, error)
+	// Fetch makes the selected heads of every usable server durable in Local.Store, each with its verified closure, and adds
+	// them to Local.Graph. A lazy clone gets only commits, and a long history may stay deferred. Fetch moves no local ref.
+	// expected are earlier heads of the selected refs. If the corruption of some refs makes it fail, the error is a
+	// *CorruptRefsError.
+	Fetch(ctx context.Context, patterns Patterns, expected []Head) (FetchResult, error)
+	// ForgetMissingHeads follows a Fetch, once the caller has durably stored its Missing. A tag has no tracking ref, so until then
+	// the session's state is the only evidence of a missing one, and each Fetch reports it again.
+	ForgetMissingHeads(missing []Head)
+	// RestoreLostHeads follows an operation that has used every server, but only some refs. Unless isForced is set, it returns
+	// without a request if nothing suggests that the remote has lost one of expected, or another seen head. Otherwise it calls
+	// restore with those that neither their ref nor their recovered branch contains on any server, which may be none. restore
+	// may use the session. Once it has succeeded, the same evidence causes no further comparison.
+	RestoreLostHeads(ctx context.Context, expected []Head, isForced bool, restore func(lost []Head) error) error
+}
+
+// FetchResult is the result of Fetcher.Fetch.
+type FetchResult struct {
+	// Refs are in name order.
+	Refs []Ref
+	// Missing are the selected heads, expected or seen, that their ref contains on no usable server.
+	Missing []MissingHead
+	// IsComplete is set if every server of the remote was usable.
+	IsComplete bool
+	// IsCompared is set if IsComplete is, or if the other server has answered and has lost data. Missing are then lost.
+	IsCompared bool
+}
+
+// MissingHead is a head that the remote once had.
+type MissingHead struct {
+	Head
+	// WasSaved is set if this client has seen the head on every server. Without it, the head may still have been saved.
+	WasSaved bool
+	// WasDurable is set if the head was also durable, so that only a loss of data explains its absence.
+	WasDurable bool
+}
+
+func (r FetchResult) findRef(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(r.Refs, name, func(ref Ref, name string) int { return cmp.Compare(ref.Name, name) })
+}
+
+// GetRef returns the named ref. Its Head is zero if no usable server has it.
+func (r FetchResult) GetRef(name string) Ref {
+	if index, found := r.findRef(name); found {
+		return r.Refs[index]
+	}
+	return Ref{Name: name}
+}
+
+// SetRef adds ref to r.Refs, or replaces the ref of the same name.
+func (r *FetchResult) SetRef(ref Ref) {
+	if index, found := r.findRef(ref.Name); found {
+		r.Refs[index] = ref
+	} else {
+		r.Refs = slices.Insert(r.Refs, index, ref)
+	}
+}
+
+// maxReportedRefCount bounds the names in the message of a CorruptRefsError.
+const maxReportedRefCount = 10
+
+// CorruptRefsError is the failure of a fetch in which some heads lead to missing or corrupt objects.
+type CorruptRefsError struct {
+	// Corrupt has the names of those refs, and Intact those of the servers' other selected refs.
+	Corrupt, Intact []string
+	// Cause matches failure.ErrCorrupt.
+	Cause error
+}
+
+// SelectIntact returns the patterns of the failed fetch as names, without those of the corrupt refs.
+func (e *CorruptRefsError) SelectIntact(patterns Patterns) Patterns {
+	names := slices.DeleteFunc(slices.Concat(patterns, e.Intact), func(name string) bool {
+		return refname.IsPattern(name) || slices.Contains(e.Corrupt, name)
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (e *CorruptRefsError) Error() string {
+	names := fmt.Sprintf("%q", e.Corrupt[:min(len(e.Corrupt), maxReportedRefCount)])
+	if len(e.Corrupt) > maxReportedRefCount {
+		names += fmt.Sprintf(" and %d more", len(e.Corrupt)-maxReportedRefCount)
+	}
+	return fmt.Sprintf("cannot fetch the refs %s: %v", names, e.Cause)
+}
+
+func (e *CorruptRefsError) Unwrap() error { return e.Cause }

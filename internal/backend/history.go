@@ -1,0 +1,46 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"github.com/cuvela/bkv/internal/object"
+)
+
+// HistoryReader reads the earlier heads of refs. It succeeds if one server is usable, so its caller ends with
+// Session.CheckReadComplete.
+type HistoryReader interface {
+	// ListMoves returns the moves of the selected refs, newest first. A push that both servers have is one move.
+	ListMoves(ctx context.Context, patterns Patterns) ([]Move, error)
+	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave
+	// that in doubt, it fails with failure.ErrInvalid and names the candidates.
+	FindHeadAtDate(ctx context.Context, name string, date Date) (object.Hash, error)
+}
+
+// Move is an accepted change of a branch, or the creation of a tag.
+type Move struct {
+	Head
+	// Previous is zero if the ref was created.
+	Previous object.Hash
+	// Author and Time are as the pushing client stated them.
+	Author string
+	Time   time.Time
+	// URLs are the servers on which the ref has had the commit as its head.
+	URLs []string
+	// FollowsGap is set if the ref may have had other heads between Previous and this one.
+	FollowsGap bool
+}
+
+// Date is an absolute date, or one relative to the present, for which a server's clock may be better than the client's.
+type Date struct {
+	// Text is the date as the user wrote it, for messages.
+	Text string
+	// Resolve returns the date if the current time is now.
+	Resolve func(now time.Time) time.Time
+}
+
+// IsRelative reports whether d depends on the current time.
+func (d Date) IsRelative() bool { return !d.Resolve(time.Unix(0, 0)).Equal(d.Resolve(time.Unix(1, 0))) }
+
+// IsNow reports whether d is the current time, which follows every move whatever the clocks show.
+func (d Date) IsNow() bool { return d.IsRelative() && d.Resolve(time.Unix(0, 0)).Unix() == 0 }

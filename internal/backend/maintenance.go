@@ -1,0 +1,59 @@
+package backend
+
+import (
+	"context"
+	"time"
+)
+
+// Maintainer does the work that keeps a remote fast and whole: indexes, rollbacks, healing and scrubbing. The caller decides
+// when, and runs one step at a time for each clone. A step is safe beside any operation of any client, and may be cancelled at
+// any point.
+type Maintainer interface {
+	// FinishTransfer follows the last operation of an exclusive session. It deletes the stored evidence of losses that have been
+	// repaired, and reports whether the operations call for a step. Only a session that has pushed or synced does that.
+	FinishTransfer(ctx context.Context) MaintenanceNeed
+	// SelectWork decides whether this client serves a MaintenanceNeed with a StepUrgent, and with a StepBounded. On a busy remote
+	// it samples, so that the work of all clients does not grow with the rate of pushes.
+	SelectWork(ctx context.Context) (runsUrgentStep, runsBoundedStep bool)
+	// RunStep reports whether another step should follow at once. Without write access it does nothing, and succeeds.
+	RunStep(ctx context.Context, step Step) (hasMore bool, err error)
+}
+
+// MaintenanceNeed says whether the operations of a session call for a maintenance step.
+type MaintenanceNeed struct {
+	IsDue bool
+	// MissedCount is the number of steps that were due earlier, for any client, and have not run.
+	MissedCount int64
+	// IsContended is set if other clients pushed at the same time.
+	IsContended bool
+}
+
+// StepKind selects the work of a step.
+type StepKind int
+
+// The kinds of steps.
+const (
+	// StepBounded does some of all the work, unless another client holds the remote's lease. It does not fail because one
+	// server of a pair is unreachable, since every transfer reports that.
+	StepBounded StepKind = iota
+	// StepUrgent does only the short work whose delay slows every transfer. It ignores the lease.
+	StepUrgent
+	// StepHealing only copies what a server lacks. It ignores the lease.
+	StepHealing
+	// StepComplete does all the work without a time limit, and ignores the lease. It fails with failure.ErrPartial unless it has
+	// used every server.
+	StepComplete
+)
+
+// Step is the argument of Maintainer.RunStep.
+type Step struct {
+	Kind StepKind
+	// Duration is about how long each part of a StepBounded or StepHealing may use the link.
+	Duration time.Duration
+	// MayWait is set if no user waits for the step, which may then wait for the lock timeout.
+	MayWait bool
+	// LeaseContext is that of the lease's requests. Unlike the step's context, it does not end when the step yields to a transfer.
+	LeaseContext context.Context
+	// ListTracked returns RepairRequest.Tracked.
+	ListTracked func() ([]Head, error)
+}

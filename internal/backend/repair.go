@@ -1,0 +1,70 @@
+package backend
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/loss"
+)
+
+// Repairer restores two intact copies of a remote, on an operator's request.
+type Repairer interface {
+	// Repair brings an empty, stale or corrupt server up to date from the other server and from Local, and rolls back abandoned
+	// pushes. It runs in a session that is not exclusive, and continues where an interrupted one stopped. The error matches
+	// failure.ErrCorrupt if problems remain, and otherwise failure.ErrPartial if a server of a pair was unreachable.
+	Repair(ctx context.Context, request RepairRequest) (RepairResult, error)
+	// AdoptRepair stores, in an exclusive session, what the last Repair of the session repaired has learned, even if that failed.
+	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow.
+	AdoptRepair(ctx context.Context, repaired Session) error
+	// IsEmpty reports whether every server answers that its directory holds no remote.
+	IsEmpty(ctx context.Context) bool
+	// ReadLosses follows an operation, and returns the losses that an operator has accepted.
+	ReadLosses(ctx context.Context) ([]loss.Entry, error)
+	// DownloadRestored stores the objects of the clone's accepted losses that a server has again.
+	DownloadRestored(ctx context.Context) error
+}
+
+// RepairMode selects how much a repair does.
+type RepairMode int
+
+// The modes of a repair.
+const (
+	// RepairFull hashes every object.
+	RepairFull RepairMode = iota
+	// RepairQuick hashes only the objects that it copies, and those of a server that is known to have lost data.
+	RepairQuick
+	// RepairStart only admits an empty server, which maintenance then fills.
+	RepairStart
+)
+
+// RepairRequest is the argument of Repairer.Repair.
+type RepairRequest struct {
+	Mode RepairMode
+	// Tracked are the heads that the clone has seen on the remote. Repair restores those that no server has.
+	Tracked []Head
+	// SavedHeads are further heads, which the clone has seen on every server, and of which it may lack objects.
+	SavedHeads []Head
+	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
+	AcceptsLoss bool
+}
+
+// RepairResult is the result of Repairer.Repair, which is also meaningful with an error.
+type RepairResult struct {
+	Servers []ServerRepair
+	// Splits are the refs on which the two servers have diverged.
+	Splits []string
+	// Problems are what could not be repaired.
+	Problems []Problem
+}
+
+// ServerRepair says what a repair did on one server.
+type ServerRepair struct {
+	URL string
+	// Loss describes the data loss that was detected on the server, if any.
+	Loss string
+	// IsInService is false if clients must not use the server yet.
+	IsInService   bool
+	CheckedBytes  int64
+	MovedRefCount int
+	// ReplacedCount is the number of corrupt or missing uploads that were written again.
+	ReplacedCount int
+}
