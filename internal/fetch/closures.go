@@ -13,12 +13,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// closureBatchSize is the number of objects whose presence is checked at once.
-const closureBatchSize = 4096
-
-// maxParallelBatchCount bounds the batches of one commit that are checked at once.
-const maxParallelBatchCount = 8
-
 // graphBatchSize is the number of commits that are added to the graph at once.
 const graphBatchSize = 1 << 17
 
@@ -120,34 +114,4 @@ func listUnindexed(
 		seen[hash], commits, stack = struct{}{}, append(commits, datedCommit{hash, commit.Time}), append(stack, commit.Parents...)
 	}
 	return commits, nil
-}
-
-// DownloadCommit prefetches the objects that commit adds to its parents.
-func DownloadCommit(ctx context.Context, reader object.Reader, commit object.Hash) error {
-	return DownloadWalked(ctx, reader, func(ctx context.Context, visit ObjectVisitor) error {
-		return remote.WalkCommit(ctx, reader, commit, visit)
-	})
-}
-
-// An ObjectVisitor receives the objects of a walk.
-type ObjectVisitor = func(object.Hash, object.Kind) error
-
-// DownloadWalked prefetches the objects that walk visits, in concurrent batches.
-func DownloadWalked(ctx context.Context, reader object.Reader, walk func(context.Context, ObjectVisitor) error) error {
-	var batch []object.Hash
-	fullBatches, batchContext := errgroup.WithContext(ctx)
-	fullBatches.SetLimit(maxParallelBatchCount)
-	err := walk(batchContext, func(hash object.Hash, _ object.Kind) error {
-		batch = append(batch, hash)
-		if len(batch) == closureBatchSize {
-			full := batch
-			batch = nil
-			fullBatches.Go(func() error { return reader.Prefetch(batchContext, full) })
-		}
-		return nil
-	})
-	if err == nil {
-		err = reader.Prefetch(batchContext, batch)
-	}
-	return cmp.Or(fullBatches.Wait(), err)
 }

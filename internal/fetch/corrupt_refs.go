@@ -3,45 +3,14 @@ package fetch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 )
-
-// maxReportedRefCount bounds the names in the message of a CorruptRefsError.
-const maxReportedRefCount = 10
-
-// CorruptRefsError is the failure of a fetch in which some heads lead to missing or corrupt objects.
-type CorruptRefsError struct {
-	// corrupt has the names of those refs, and intact those of the servers' other selected refs.
-	corrupt, intact []string
-	cause           error
-}
-
-// SelectIntact returns the patterns of the failed fetch as names, without those of the corrupt refs.
-func (e *CorruptRefsError) SelectIntact(patterns Patterns) Patterns {
-	names := slices.DeleteFunc(slices.Concat(patterns, e.intact), func(name string) bool {
-		return refname.IsPattern(name) || slices.Contains(e.corrupt, name)
-	})
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-func (e *CorruptRefsError) Error() string {
-	names := fmt.Sprintf("%q", e.corrupt[:min(len(e.corrupt), maxReportedRefCount)])
-	if len(e.corrupt) > maxReportedRefCount {
-		names += fmt.Sprintf(" and %d more", len(e.corrupt)-maxReportedRefCount)
-	}
-	return fmt.Sprintf("cannot fetch the refs %s: %v", names, e.cause)
-}
-
-func (e *CorruptRefsError) Unwrap() error { return e.cause }
 
 // hasCorruptObject reports whether m has failed on a corrupt or missing object.
 func hasCorruptObject(m *mirror.Member) bool {
@@ -50,7 +19,7 @@ func hasCorruptObject(m *mirror.Member) bool {
 
 // diagnoseFetchFailure returns the error of a fetch of refs that has left no server usable.
 func diagnoseFetchFailure(ctx context.Context, session *mirror.Session, refs serverRefs) error {
-	result := &CorruptRefsError{cause: session.GetFailure(ctx)}
+	result := &CorruptRefsError{Cause: session.GetFailure(ctx)}
 	downloader := NewQuietDownloader(session, session.Local.Store)
 	isCorrupt := map[string]bool{}
 	for _, m := range session.Members {
@@ -65,13 +34,13 @@ func diagnoseFetchFailure(ctx context.Context, session *mirror.Session, refs ser
 	}
 	for _, name := range slices.Sorted(maps.Keys(isCorrupt)) {
 		if isCorrupt[name] {
-			result.corrupt = append(result.corrupt, name)
+			result.Corrupt = append(result.Corrupt, name)
 		} else {
-			result.intact = append(result.intact, name)
+			result.Intact = append(result.Intact, name)
 		}
 	}
-	if len(result.corrupt) == 0 {
-		return result.cause
+	if len(result.Corrupt) == 0 {
+		return result.Cause
 	}
 	return result
 }

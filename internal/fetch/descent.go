@@ -13,16 +13,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-// MissingHead is a head that the remote once had, and that the ref of no usable server contains now.
-type MissingHead struct {
-	remote.Head
-	// WasSaved is set if this client has seen the head on every server. Without it, the head may still
-	// have been saved.
-	WasSaved bool
-	// WasDurable is set if the head was also durable, so that only a loss of data explains its absence.
-	WasDurable bool
-}
-
 // NewHeadSet returns the set of the heads in missing.
 func NewHeadSet(missing []MissingHead) map[remote.Head]bool {
 	heads := map[remote.Head]bool{}

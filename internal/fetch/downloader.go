@@ -23,15 +23,6 @@ import (
 // minSplitCount is the number of objects from which a download uses both servers.
 const minSplitCount = 256
 
-// Cache holds downloaded objects. Its Read never downloads.
-type Cache interface {
-	object.Reader
-	Has(hash object.Hash) (bool, error)
-	// WriteRecord and ReadDelta are those of remote.Store.
-	WriteRecord(hash object.Hash, record []byte) error
-	ReadDelta(hash object.Hash) []byte
-}
-
 // Downloader is an object.Reader that downloads into a cache what the cache lacks, from either
 // server (I6a). It is safe for concurrent use, also concurrently with the session's operations.
 type Downloader struct {
@@ -122,22 +113,6 @@ func (d *Downloader) downloadRecords(ctx context.Context, missing []object.Hash)
 	return cmp.Or(err, unavailableErrors[0], unavailableErrors[1])
 }
 
-// ListAbsent returns the distinct hashes that cache lacks, in their order.
-func ListAbsent(cache Cache, hashes []object.Hash) (absent []object.Hash, err error) {
-	var seen map[object.Hash]bool
-	for _, hash := range hashes {
-		if found, err := cache.Has(hash); err != nil {
-			return nil, err
-		} else if !found && !seen[hash] {
-			if seen == nil {
-				seen = map[object.Hash]bool{}
-			}
-			seen[hash], absent = true, append(absent, hash)
-		}
-	}
-	return absent, nil
-}
-
 // sortSources returns the sources with first, or else one that has not failed, in front.
 func (d *Downloader) sortSources(first *mirror.Member) []*source {
 	order := slices.Clone(d.sources)
@@ -162,9 +137,6 @@ func (d *Downloader) downloadHeads(ctx context.Context, m *mirror.Member, refs [
 	}
 	return group.Wait()
 }
-
-// ErrNoIntactCopy marks a download for which every server has answered, and has found only corrupt copies or none.
-var ErrNoIntactCopy = errors.New("no intact copy")
 
 // download asks each source in turn for what is still missing. hints are slices on the first.
 func (d *Downloader) download(

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,39 +15,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
-
-// Result is the result of Run.
-type Result struct {
-	// Refs are in name order.
-	Refs []Ref
-	// Missing are the selected heads, tracked or recorded as saved, that no server that was read contains.
-	Missing []MissingHead
-	// IsComplete is set if every server of the remote was read.
-	IsComplete bool
-	// IsCompared is set if IsComplete is, or if the other server has lost data and its record was compared.
-	IsCompared bool
-}
-
-func (r Result) findRef(name string) (index int, found bool) {
-	return slices.BinarySearchFunc(r.Refs, name, func(ref Ref, name string) int { return cmp.Compare(ref.Name, name) })
-}
-
-// GetRef returns the named ref. Its Head is zero if no server that was read has it.
-func (r Result) GetRef(name string) Ref {
-	if index, found := r.findRef(name); found {
-		return r.Refs[index]
-	}
-	return Ref{Name: name}
-}
-
-// SetRef adds ref to r.Refs, or replaces the ref of the same name.
-func (r *Result) SetRef(ref Ref) {
-	if index, found := r.findRef(ref.Name); found {
-		r.Refs[index] = ref
-	} else {
-		r.Refs = slices.Insert(r.Refs, index, ref)
-	}
-}
 
 // Run makes the heads of the selected refs durable in the local store, with their closures unless
 // that is lazy. It succeeds if one server can be read; see CheckReadComplete. tracked are earlier heads

@@ -119,7 +119,7 @@ func recordMissingHeads(session *mirror.Session, missing []MissingHead) {
 	}
 }
 
-// NewLoss returns the error that reports h.
-func (h MissingHead) NewLoss() error {
+// DescribeLoss returns the error that reports h.
+func DescribeLoss(h MissingHead) error {
 	return fmt.Errorf("%q no longer has commit %s; run `bkv sync` in this clone to push it back", h.Name, h.Commit)
 }

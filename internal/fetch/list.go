@@ -14,7 +14,6 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -24,47 +23,18 @@ const maxParallelRefCount = 32
 // maxListingPassCount bounds the passes of ListRefs, each of which needs another lost entry.
 const maxListingPassCount = 10
 
-// Ref is a ref of the remote as a whole.
-type Ref struct {
-	// Name includes lengthlog.BranchPrefix or lengthlog.TagPrefix.
-	Name string
-	// Head is the newest of the servers' heads. If they have diverged, Head is the first server's
-	// and SplitHead the second's.
-	Head, SplitHead object.Hash
-}
-
-// Patterns select refs by full name or by glob, as refname.Match defines it.
-type Patterns []string
-
-func (p Patterns) getSelection() lengthlog.Selection {
-	if slices.ContainsFunc(p, refname.IsPattern) {
+func getSelection(p Patterns) lengthlog.Selection {
+	if p.HasGlob() {
 		return lengthlog.Selection{AllRefs: true}
 	}
 	return lengthlog.Selection{Refs: p}
-}
-
-// NewMatcher returns a function that reports whether p selects the ref name. Its cost grows only with the number
-// of globs, since p may name each ref of a remote.
-func (p Patterns) NewMatcher() func(name string) bool {
-	isNamed := map[string]bool{}
-	var globs []string
-	for _, pattern := range p {
-		if refname.IsPattern(pattern) {
-			globs = append(globs, pattern)
-		} else {
-			isNamed[pattern] = true
-		}
-	}
-	return func(name string) bool {
-		return isNamed[name] || slices.ContainsFunc(globs, func(glob string) bool { return refname.Match(glob, name) })
-	}
 }
 
 // serverRefs are the selected refs of each server.
 type serverRefs map[*mirror.Member]map[string]lengthlog.Ref
 
 func selectRefs(ctx context.Context, m *mirror.Member, patterns Patterns) (map[string]lengthlog.Ref, error) {
-	state, err := m.Resolve(ctx, patterns.getSelection())
+	state, err := m.Resolve(ctx, getSelection(patterns))
 	isSelected := patterns.NewMatcher()
 	maps.DeleteFunc(state.Refs, func(name string, _ lengthlog.Ref) bool { return !isSelected(name) })
 	return state.Refs, err
@@ -72,7 +42,7 @@ func selectRefs(ctx context.Context, m *mirror.Member, patterns Patterns) (map[s
 
 // loadRefs begins an operation, and returns the selected refs of the usable servers.
 func loadRefs(ctx context.Context, session *mirror.Session, patterns Patterns) (serverRefs, error) {
-	if err := session.Load(ctx, patterns.getSelection()); err != nil {
+	if err := session.Load(ctx, getSelection(patterns)); err != nil {
 		return nil, err
 	}
 	selected := make([]map[string]lengthlog.Ref, len(session.Members))

@@ -4,60 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 )
-
-// Health is the condition of a server.
-type Health string
-
-// The conditions of a server.
-const (
-	Healthy Health = "ok"
-	// Behind means that the other server has a newer head, and Split that a ref has diverged.
-	Behind Health = "behind"
-	Split  Health = "split"
-	// Lost means that the server has lost data, or that its repair has not finished.
-	Lost Health = "lost"
-	// Unreachable means that the server did not answer, or that it refused the requests.
-	Unreachable Health = "unreachable"
-)
-
-// ServerStatus describes one server.
-type ServerStatus struct {
-	URL    string `json:"url"`
-	Health Health `json:"health"`
-	// Reason is set if the server is lost or unreachable. The fields after it may then be zero.
-	Reason string `json:"reason,omitempty"`
-	// Format is the format version.
-	Format int `json:"format"`
-	// Epoch is 1, plus the number of times that the server has been repaired or upgraded.
-	Epoch    int64 `json:"epoch"`
-	RefCount int   `json:"ref_count"`
-	// BehindRefs and SplitRefs are full names, such as heads/main.
-	BehindRefs []string `json:"behind_refs,omitempty"`
-	SplitRefs  []string `json:"split_refs,omitempty"`
-	Usage
-	RepairProgress
-}
-
-// RepairProgress says how far the maintenance that keeps two verified copies has come on one server.
-type RepairProgress struct {
-	// ReplicatedPercent is the part of the other server's length record that has been copied. It is 100
-	// if the server lacks no head.
-	ReplicatedPercent int `json:"replicated_percent"`
-	// ScrubbedPercent is the part of the server's own record whose objects the current pass has hashed.
-	ScrubbedPercent int `json:"scrubbed_percent"`
-	// LastScrubTime is when a pass last ended, on the clock of the client that ended it.
-	LastScrubTime time.Time `json:"last_scrub_time,omitzero"`
-	// MissingCommitCount is the number of commits of which the pass has found no intact copy, and of lost
-	// heads that keep the server out of service.
-	MissingCommitCount int `json:"missing_commit_count"`
-}
 
 // A ProgressFunc reads the RepairProgress of server. peer is the other server, or nil.
 type ProgressFunc func(ctx context.Context, server, peer *remote.Server) (RepairProgress, error)
@@ -92,7 +44,7 @@ func GetStatus(ctx context.Context, session *mirror.Session, readProgress Progre
 				status.BehindRefs = append(status.BehindRefs, ref.Name)
 			}
 		}
-		status.setHealth(m.GetError())
+		setHealth(status, m.GetError())
 		addRepairProgress(ctx, session, m, status, readProgress)
 	}
 	addLostHeads(ctx, session, statuses, expected) // last, because an unreadable history makes its server unusable
@@ -108,11 +60,11 @@ func addLostHeads(ctx context.Context, session *mirror.Session, statuses []Serve
 	for index, m := range session.Members {
 		switch status := &statuses[index]; {
 		case len(lost) > 0:
-			status.Health, status.Reason = Lost, lost[0].NewLoss().Error()
+			status.Health, status.Reason = Lost, DescribeLoss(lost[0]).Error()
 		case err != nil && remote.IsUnavailable(m.GetError()):
 			status.Health, status.Reason = Lost, errors.Unwrap(m.GetError()).Error()
 		case err != nil && m.GetError() != nil:
-			status.setHealth(m.GetError())
+			setHealth(status, m.GetError())
 		}
 	}
 }
@@ -142,7 +94,7 @@ func orderReadableRefs(ctx context.Context, session *mirror.Session, refs server
 	return combined, nil
 }
 
-func (s *ServerStatus) setHealth(err error) {
+func setHealth(s *ServerStatus, err error) {
 	var loss *remote.LossError
 	switch {
 	case errors.As(err, &loss):

@@ -34,7 +34,7 @@ func settleUnsavedTags(ctx context.Context, session *mirror.Session, m *mirror.M
 	} else if err != nil {
 		return err
 	}
-	state, err := m.ResolveDurablePrefix(ctx, patterns.getSelection())
+	state, err := m.ResolveDurablePrefix(ctx, getSelection(patterns))
 	if err != nil {
 		return err
 	}

@@ -8,23 +8,6 @@ import (
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-// Usage describes a server's packs, locks and derived files.
-type Usage struct {
-	PackCount      int   `json:"pack_count"`
-	CommittedBytes int64 `json:"committed_bytes"`
-	// UncommittedBytes belong to pushes that are in progress, or have not been rolled back yet.
-	UncommittedBytes int64 `json:"uncommitted_bytes"`
-	// MissingBytes are committed, but beyond the ends of their files, and no repair has replaced them.
-	MissingBytes int64 `json:"missing_bytes"`
-	// LockCount includes StaleLockCount, the locks without progress for the lock timeout.
-	LockCount      int `json:"lock_count"`
-	StaleLockCount int `json:"stale_lock_count"`
-	// CheckpointLagBytes and IndexLagBytes are the bytes of the length record after the latest checkpoint,
-	// and after the end of the object index. Maintenance keeps both at a few KiB.
-	CheckpointLagBytes int64 `json:"checkpoint_lag_bytes"`
-	IndexLagBytes      int64 `json:"index_lag_bytes"`
-}
-
 // readUsage lists the packs and locks. It writes nothing, so it judges the age of a lock by this
 // machine's clock, unless the server's is known to be later. The state must have been loaded.
 // If a pack is short, it returns the usage with a *remote.LossError.

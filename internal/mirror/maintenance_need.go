@@ -4,17 +4,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
 // MaintenanceNeed says whether the operations of a session call for a maintenance step.
-type MaintenanceNeed struct {
-	IsDue bool
-	// MissedCount is the number of steps that were due earlier, for any client, and have not run.
-	MissedCount int64
-	// IsContended is set if other clients pushed at the same time.
-	IsContended bool
-}
+type MaintenanceNeed = backend.MaintenanceNeed
 
 // AddMaintenanceNeed adds what an operation has found to the next result of TakeMaintenanceNeed.
 func (s *Session) AddMaintenanceNeed(added MaintenanceNeed) {

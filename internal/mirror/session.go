@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -88,11 +89,8 @@ func (m *Member) ClearError() { m.failure.Store(nil) }
 
 // Open returns a session. It does not contact the servers.
 func Open(config Config) (*Session, error) {
-	if count := len(config.URLs); count < 1 || count > 2 || (count == 2 && config.URLs[0] == config.URLs[1]) {
-		return nil, failure.Errorf(failure.ErrInvalid, "a remote has one URL, or two different ones")
-	}
-	if config.Environment.LockTimeout < 0 || config.Environment.RetryTimeout < 0 {
-		return nil, failure.Errorf(failure.ErrInvalid, "LockTimeout and RetryTimeout must not be negative")
+	if err := (backend.Config{URLs: config.URLs, Environment: config.Environment}).Validate(); err != nil {
+		return nil, err
 	}
 	s := &Session{config: config, Local: config.Local, maintenanceNeed: &MaintenanceNeed{}}
 	s.Local.SaveState = func(server *remote.Server) error {

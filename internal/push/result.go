@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -14,28 +15,20 @@ import (
 	"github.com/cuvela/bkv/internal/transport"
 )
 
-// Status is the result of a push.
-type Status string
+// Status and Result are those of every format.
+type (
+	Status = backend.PushStatus
+	Result = backend.PushResult
+)
 
 // The results of a push.
 const (
-	// Saved means that every server durably has every head, and UpToDate that each had before.
-	Saved    Status = "saved"
-	UpToDate Status = "up-to-date"
-	// Refused means that the push would drop a commit, and that no ref moved.
-	Refused Status = "refused"
-	// Partial means that one server of a pair has the heads.
-	Partial Status = "partial"
-	// Unknown means that no server is known to have the heads.
-	Unknown Status = "unknown"
+	Saved    = backend.Saved
+	UpToDate = backend.UpToDate
+	Refused  = backend.Refused
+	Partial  = backend.Partial
+	Unknown  = backend.Unknown
 )
-
-// Result is the result of Run, which is also meaningful with an error.
-type Result struct {
-	Status Status
-	// WasRefused is set if some server refused, so that only a merge can complete the push.
-	WasRefused bool
-}
 
 func (p *pairPush) getResult(ctx context.Context) (Result, error) {
 	result := Result{Status: UpToDate, WasRefused: p.isRefused()}

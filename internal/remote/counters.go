@@ -8,26 +8,6 @@ func (s *Server) RecordReceived(objectCount int, byteCount int64) {
 	s.ReportProgress(byteCount, 0)
 }
 
-// Counters are the totals of a transfer.
-type Counters struct {
-	// ObjectCount and DataBytes count the records that were sent or received.
-	ObjectCount int64 `json:"object_count"`
-	DataBytes   int64 `json:"data_bytes"`
-	// IndexBytes counts every other byte received.
-	IndexBytes   int64 `json:"index_bytes"`
-	RequestCount int64 `json:"request_count"`
-	RetryCount   int64 `json:"retry_count"`
-}
-
-// Add adds other to c.
-func (c *Counters) Add(other Counters) {
-	c.ObjectCount += other.ObjectCount
-	c.DataBytes += other.DataBytes
-	c.IndexBytes += other.IndexBytes
-	c.RequestCount += other.RequestCount
-	c.RetryCount += other.RetryCount
-}
-
 // GetCounters returns the session's totals. It is safe for concurrent use.
 func (s *Server) GetCounters() Counters {
 	counters := s.Client.GetCounters()
@@ -37,17 +17,6 @@ func (s *Server) GetCounters() Counters {
 		IndexBytes:   counters.ReceivedBytes - s.receivedDataBytes.Load(),
 		RequestCount: counters.Requests,
 		RetryCount:   counters.Retries,
-	}
-}
-
-// Subtract returns the growth of c since earlier.
-func (c Counters) Subtract(earlier Counters) Counters {
-	return Counters{
-		ObjectCount:  c.ObjectCount - earlier.ObjectCount,
-		DataBytes:    c.DataBytes - earlier.DataBytes,
-		IndexBytes:   c.IndexBytes - earlier.IndexBytes,
-		RequestCount: c.RequestCount - earlier.RequestCount,
-		RetryCount:   c.RetryCount - earlier.RetryCount,
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
 // LatestVersion is the newest format version that this program reads and writes.
@@ -110,9 +109,6 @@ func IsEmptyDirectory(err error) bool { return errors.Is(err, errEmptyDirectory)
 
 // IsUninitialized reports whether err is the error of ReadFormat for a missing file.
 func IsUninitialized(err error) bool { return errors.Is(err, errNoFormat) }
-
-// Probe checks that a server's storage is safe for appends.
-type Probe func(ctx context.Context, client *reliable.Client) error
 
 // ProbeStorage runs the probe, unless this client has run it before. A repair may use the reserve for it.
 func (s *Server) ProbeStorage(ctx context.Context) error {

@@ -1,11 +1,9 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/object"
 )
 
 // HasEntry reports whether the loaded record has, in its current epoch, the entry that set known.
@@ -55,18 +53,6 @@ func (s *Server) CheckKnownRef(ctx context.Context, name string) error {
 func (s *Server) IsEntryLost(ref lengthlog.Ref) bool {
 	count := s.view.replay.CountRecordsBefore(ref.End)
 	return ref.End > s.view.replay.Base.Position.Offset && (count == 0 || s.view.replay.Records[count-1].Nonce != ref.Token)
-}
-
-// Compare orders heads by name, then by commit.
-func (h Head) Compare(other Head) int {
-	return cmp.Or(cmp.Compare(h.Name, other.Name), h.Commit.Compare(other.Commit))
-}
-
-// Head is a ref with the commit that it should point at.
-type Head struct {
-	// Name includes lengthlog.BranchPrefix or lengthlog.TagPrefix.
-	Name   string
-	Commit object.Hash
 }
 
 // IsReportedDurable reports whether this client or another one has verified that ref's entry is durable. peer

@@ -140,11 +140,11 @@ func storeFindings(session *mirror.Session, m *mirror.Member, loss error, proble
 // addLostHeads returns result with a problem for each of lost, and the error of the verification.
 func addLostHeads(result Result, url string, lost []fetch.MissingHead) (Result, error) {
 	for _, head := range lost {
-		problem := (&remote.LossError{Cause: head.NewLoss()}).GetProblem()
+		problem := (&remote.LossError{Cause: fetch.DescribeLoss(head)}).GetProblem()
 		problem.Object = head.Commit
 		result.Problems = append(result.Problems, mirror.Problem{URL: url, Problem: problem})
 	}
-	return result, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all: %s", len(result.Problems), lost[0].NewLoss().Error())
+	return result, failure.Errorf(failure.ErrCorrupt, "the remote has problems, %d in all: %s", len(result.Problems), fetch.DescribeLoss(lost[0]).Error())
 }
 
 // compareIntactServers is compareObjects. An object index that is incomplete is no corruption, but a quick

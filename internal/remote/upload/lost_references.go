@@ -18,16 +18,6 @@ import (
 // ErrLostParentNode means that a commit replaces a tree node of its parent, which the clone has and the server has lost.
 var ErrLostParentNode = failure.Errorf(failure.ErrCorrupt, "%w: a commit changes the keys of a lost tree node", object.ErrMissing)
 
-// UnsendableCommitError is an ErrLostParentNode of Commit, or of one of its ancestors that the server lacks.
-type UnsendableCommitError struct {
-	Commit object.Hash
-	cause  error
-}
-
-func (e *UnsendableCommitError) Error() string { return e.cause.Error() }
-
-func (e *UnsendableCommitError) Unwrap() error { return e.cause }
-
 // errLostChunkList makes a step start again without the chunk lists in lostReferenceReader.isHidden.
 var errLostChunkList = errors.New("the server has lost the chunk list of a replaced value")
 

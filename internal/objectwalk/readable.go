@@ -1,11 +1,11 @@
-package fetch
+package objectwalk
 
 import (
 	"context"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -30,7 +30,7 @@ func AppendValueObjects(ctx context.Context, reader object.Reader, hashes []obje
 		return hashes, nil
 	}
 	body, err := object.ReadBody(ctx, reader, next.Hash, next.Kind)
-	if remote.IsUnavailable(err) {
+	if failure.IsUnavailable(err) {
 		return hashes, nil
 	} else if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ type nodeRecorder struct {
 
 // Prefetch implements object.Reader. It leaves it to Read to report an unavailable node.
 func (n *nodeRecorder) Prefetch(ctx context.Context, hashes []object.Hash) error {
-	if err := n.Reader.Prefetch(ctx, hashes); !remote.IsUnavailable(err) {
+	if err := n.Reader.Prefetch(ctx, hashes); !failure.IsUnavailable(err) {
 		return err
 	}
 	return nil
