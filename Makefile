@@ -5,19 +5,13 @@ LDFLAGS = -X github.com/cuvela/bkv/internal/version.release=$(VERSION)
 EXE := $(shell go env GOEXE)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-RACE_PACKAGES = agent branchsync fetch fileserver filetree graph lazy maintenance mergequeue mirror objectindex \
-	pipeline push remote/... repair staging store timeline tracking transport/... verify vfs
-# These are slow under the race detector, and other tests cover the concurrency of their code.
-SEQUENTIAL_TESTS = TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|MatchesModel|MatchModel
-
-REMOTE_PACKAGES = branchsync fetch lazy maintenance mergequeue mirror push remote/... repair sim timeline tracking verify
-# The seeds of these tests choose their own formats.
-SEEDED_TESTS = Test(FailedSync|Report)?Schedules|TestReplay$$|TestChecksCatch
+PACKAGES ?= ./...
+PASSES ?= default
 
 SEEDS ?= 0:10000
 WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)
 
-.PHONY: build install dist test test-format-1 race simulate lint demo
+.PHONY: build install dist test simulate lint demo
 
 # Linux caches the linker's output in small pages, and a copy in large ones. The copy starts about
 # 1 ms sooner (journal/process-start.md).
@@ -41,18 +35,11 @@ dist:
 	done
 	cd dist && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) *.tar.gz > SHA256SUMS
 
+# Runs the tests of PACKAGES in each of PASSES, such as default,format-1,race (CONTRIBUTING.md).
 test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
-	go test -timeout 60m ./...
-
-# Repeats the tests of remotes on format 1, which a remote keeps until it is upgraded.
-test-format-1:
-	BKV_TEST_FORMAT=1 go test -timeout 60m -skip '$(SEEDED_TESTS)' $(addprefix ./internal/,$(REMOTE_PACKAGES))
-
-# Runs the packages that use goroutines under the race detector, which needs a C compiler.
-race:
-	CGO_ENABLED=1 go test -race -timeout 60m -skip '$(SEQUENTIAL_TESTS)' . $(addprefix ./internal/,$(RACE_PACKAGES))
+	@go run ./internal/testrunner -passes '$(PASSES)' $(TESTFLAGS) $(PACKAGES)
 
 # Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).
 simulate:

@@ -167,8 +167,12 @@ func mustBuildSimulator(t *testing.T, executable string, sources overlay) {
 	mustRunGo(t, "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", writeFile("overlay.json", encoded), "-o", executable)
 }
 
-// mustGetSimulator returns the path of the simulator, which it builds unless this is the simulator.
+// mustGetSimulator returns the path of the simulator, which it builds unless this is the simulator, or
+// BKV_TEST_SIMULATOR names one.
 func mustGetSimulator(t *testing.T) string {
+	if executable := os.Getenv("BKV_TEST_SIMULATOR"); executable != "" {
+		return executable
+	}
 	if seedRuntime != nil {
 		executable, err := os.Executable()
 		if err != nil {
@@ -181,7 +185,7 @@ func mustGetSimulator(t *testing.T) string {
 	return executable
 }
 
-// TestBuildSimulator writes the simulator to -output, for long runs.
+// TestBuildSimulator writes the simulator to -output, for `make test` and `make simulate`.
 func TestBuildSimulator(t *testing.T) {
 	if *outputFlag == "" {
 		t.Skip("needs -output")

@@ -24,7 +24,7 @@ import (
 
 var (
 	seedsFlag   = flag.String("seeds", "0:400", "the seeds of TestSchedules, as FIRST:END with END excluded")
-	workersFlag = flag.Int("workers", max(2, runtime.NumCPU()/4), "the number of worker processes of TestSchedules")
+	workersFlag = flag.Int("workers", max(2, runtime.GOMAXPROCS(0)/4), "the number of worker processes of TestSchedules")
 	seedFlag    = flag.Int64("seed", -1, "the seed whose trace TestTrace prints")
 	workerFlag  = flag.Bool("worker", false, "make TestWorker run -seeds and print each outcome as JSON")
 )

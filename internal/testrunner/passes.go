@@ -1,0 +1,58 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+)
+
+// A pass runs the tests in one configuration. Its patterns match a package's directory, relative to the module's
+// root, or the name of a top-level test. A nil pattern has no effect.
+type pass struct {
+	name                               string
+	isRace                             bool
+	environment                        []string
+	includedPackages, excludedPackages *regexp.Regexp
+	excludedTests                      *regexp.Regexp
+}
+
+var allPasses = []pass{
+	{name: "default"},
+	{
+		// A remote keeps format 1 until it is upgraded. The excluded tests draw the format from their seeds.
+		name:             "format-1",
+		environment:      []string{"BKV_TEST_FORMAT=1"},
+		includedPackages: matchTrees("branchsync fetch lazy maintenance mergequeue mirror push remote repair sim timeline tracking verify"),
+		excludedTests:    regexp.MustCompile(`Test(FailedSync|Report)?Schedules|TestReplay$|TestChecksCatch`),
+	},
+	{
+		// The excluded packages and tests are slow under the race detector, and their code is sequential, or other
+		// tests cover its concurrency.
+		name:             "race",
+		isRace:           true,
+		environment:      []string{"GORACE=atexit_sleep_ms=0"}, // the default delays the exit of every shard by 1 s
+		excludedPackages: matchTrees("bkv-bench merge model rules sim"),
+		excludedTests:    regexp.MustCompile(`TestFileCountStaysSmall|TestPowerLossAtEveryOperation|TestCorruptionOfAnyLocalFile|Match(es)?Model`),
+	},
+}
+
+var (
+	// Each of unshardedPackages runs in one process, because its tests are parallel and mostly wait for timers, or
+	// because its TestMain builds programs.
+	unshardedPackages = matchTrees("agent bkv-bench testrunner")
+	// slowTests start first, so that none of them runs alone at the end. The order affects only the duration.
+	slowTests = regexp.MustCompile(`ManyPushes|ScrubCouldNotList|LargePushOfAStale|OmitsValuesThatAnAncestor|AtEveryOperation|BeforeEachRequest|Schedules|ChecksCatch`)
+)
+
+// matchTrees matches the space-separated directories of internal/ or cmd/, and their subdirectories.
+func matchTrees(directories string) *regexp.Regexp {
+	return regexp.MustCompile(`^(internal|cmd)/(` + strings.ReplaceAll(directories, " ", "|") + `)(/|$)`)
+}
+
+func (p pass) includesPackage(directory string) bool {
+	return (p.includedPackages == nil || p.includedPackages.MatchString(directory)) &&
+		(p.excludedPackages == nil || !p.excludedPackages.MatchString(directory))
+}
+
+func (p pass) includesTest(name string) bool {
+	return p.excludedTests == nil || !p.excludedTests.MatchString(name)
+}
