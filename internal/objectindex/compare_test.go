@@ -47,6 +47,7 @@ func newSortedEntrySet(entries []Entry) Set {
 }
 
 func TestCompareMatchesModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		forkOffset, duplicateInterval := random.Int64N(6000), []int64{0, 5, 300}[seed%3]
@@ -73,6 +74,7 @@ func TestCompareMatchesModel(t *testing.T) {
 }
 
 func TestCompareCost(t *testing.T) {
+	t.Parallel()
 	record := testRecord{duplicateInterval: 50}
 	server := newMemoryServer()
 	x := mustOpen(t, server, record)
@@ -94,6 +96,7 @@ func TestCompareCost(t *testing.T) {
 }
 
 func TestCompareWithDamage(t *testing.T) {
+	t.Parallel()
 	record := testRecord{}
 	original, x := mustBuild(t, record, 2000, 2000)
 	r := x.view.Load().runs[0]
@@ -113,6 +116,7 @@ func TestCompareWithDamage(t *testing.T) {
 }
 
 func TestCompareFollowsConcurrentMerge(t *testing.T) {
+	t.Parallel()
 	record := testRecord{}
 	server, x := mustBuild(t, record, 4000, 70)
 	stale := mustOpen(t, server, record).NewSet(x.GetCursor(), nil)
@@ -121,6 +125,7 @@ func TestCompareFollowsConcurrentMerge(t *testing.T) {
 }
 
 func TestSortedSetRejectsDisorder(t *testing.T) {
+	t.Parallel()
 	err := Compare(t.Context(), NewSortedSet(iterateHashes([]object.Hash{{2}, {1}})), newSortedEntrySet(nil), nil)
 	if !errors.Is(err, failure.ErrInvalid) {
 		t.Errorf("Compare returned %v, expected ErrInvalid", err)

@@ -9,6 +9,7 @@ import (
 // Bit rot in the length record invalidates a cursor that is not the manifest's last one. The run that starts
 // there is then lost, and upkeep cannot read the record from that cursor.
 func TestUpkeepDoesNotStartAtADamagedCursor(t *testing.T) {
+	t.Parallel()
 	const damagedOffset = 10
 	for name, endOffset := range map[string]int64{"last run": 20, "inner run": 30} {
 		t.Run(name, func(t *testing.T) {

@@ -130,6 +130,7 @@ func (s *faultyServer) runSession(ctx context.Context, record testRecord, endOff
 
 // The seed fixes the sequence of faults. The order of simultaneous requests still varies.
 func TestConcurrentUpkeepWithFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -16,6 +16,7 @@ import (
 const manifestPath = Directory + "/" + manifestName
 
 func TestLookupReturnsEveryLocation(t *testing.T) {
+	t.Parallel()
 	record := testRecord{duplicateInterval: 7}
 	server, x := mustBuild(t, record, 9000, 13)
 	entries := record.getEntries(0, 9000)
@@ -41,6 +42,7 @@ func TestLookupReturnsEveryLocation(t *testing.T) {
 }
 
 func TestUpkeepIsBounded(t *testing.T) {
+	t.Parallel()
 	record, server := testRecord{}, newMemoryServer()
 	x := mustOpen(t, server, record)
 	for end := int64(5); end <= 12000; end += 5 {
@@ -53,6 +55,7 @@ func TestUpkeepIsBounded(t *testing.T) {
 }
 
 func TestLookupCost(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		record, server := testRecord{}, newMemoryServer()
 		x := mustOpen(t, server, record)
@@ -73,6 +76,7 @@ func TestLookupCost(t *testing.T) {
 }
 
 func TestManifestLossNeedsNoEntries(t *testing.T) {
+	t.Parallel()
 	record := testRecord{}
 	original, x := mustBuild(t, record, 1000, 20)
 	oldManifest := original.files[manifestPath]
@@ -91,6 +95,7 @@ func TestManifestLossNeedsNoEntries(t *testing.T) {
 }
 
 func TestLossOfAnyRunIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	record := testRecord{duplicateInterval: 9}
 	original, x := mustBuild(t, record, 2990, 23)
 	mustSucceed(t, x.RemoveSuperseded(t.Context()))
@@ -118,6 +123,7 @@ func TestLossOfAnyRunIsReportedAndRepaired(t *testing.T) {
 }
 
 func TestVerifyFindsDamagedDigests(t *testing.T) {
+	t.Parallel()
 	record := testRecord{}
 	server, x := mustBuild(t, record, 2000, 2000)
 	data := server.files[path.Join(Directory, x.view.Load().runs[1].getName())]
@@ -133,6 +139,7 @@ func TestVerifyFindsDamagedDigests(t *testing.T) {
 }
 
 func TestRunsOfAnotherRecordAreDiscarded(t *testing.T) {
+	t.Parallel()
 	server, x := mustBuild(t, testRecord{}, 3000, 3000)
 	mustGrow(t, x, testRecord{}, 3300, 20)
 
@@ -150,6 +157,7 @@ func TestRunsOfAnotherRecordAreDiscarded(t *testing.T) {
 }
 
 func TestSkewedHashes(t *testing.T) {
+	t.Parallel()
 	record, server := testRecord{}, newMemoryServer()
 	x := mustOpen(t, server, record)
 	entries := record.getEntries(0, 3000)
@@ -167,6 +175,7 @@ func TestSkewedHashes(t *testing.T) {
 }
 
 func TestAddValidatesArguments(t *testing.T) {
+	t.Parallel()
 	record, server := testRecord{}, newMemoryServer()
 	x := mustOpen(t, server, record)
 	for _, err := range []error{

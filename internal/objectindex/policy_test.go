@@ -3,6 +3,7 @@ package objectindex
 import "testing"
 
 func TestOverlappingRunsAreMergedAtOnce(t *testing.T) {
+	t.Parallel()
 	for secondFrom, expectedDue := range map[int64]bool{100: false, 90: true} {
 		current, err := newView([]*run{
 			{fromOffset: 0, to: Cursor{Offset: 100}, entryCount: 3000},

@@ -22,6 +22,7 @@ func (s *countingStore) Read(ctx context.Context, hash object.Hash) (object.Kind
 
 // An import of many commits stores values before the parents of their commits.
 func TestLongUploadStopsTreatingEarlyStoredValuesAsOld(t *testing.T) {
+	t.Parallel()
 	const commitCount, size, maxReadCount = 100, 20_000, 80
 	lab := startRemote(t, 1).CloneFrom()
 	for revision := range commitCount {

@@ -11,6 +11,7 @@ import (
 
 // A repair finishes an interrupted upgrade only if both servers are in service. Until then it copies to format 1.
 func TestRepairCopiesDeltasAndOmittedValuesToFormat1(t *testing.T) {
+	t.Parallel()
 	const size = 20_000
 	servers := StartWithFormat(t, 2, 1)
 	administrator := servers.CloneFrom()

@@ -20,6 +20,7 @@ func deleteDerivedFiles(t *testing.T, servers *Remote) {
 }
 
 func TestPushSendsAValueThatARepairCouldNotRestore(t *testing.T) {
+	t.Parallel()
 	const size = 20_000
 	// Revision 0 is a copy of the lost value, and revision 1 an edit of it.
 	for revision, key := range []string{"copy", "table"} {

@@ -20,6 +20,7 @@ func pushLostValue(t *testing.T, lab *bkv.Repository) {
 
 // The administrator's clone has the lost commit and its tree, so the closure check finds no gap in the commit's child.
 func TestPushSendsAValueOfAPackWhoseLossWasAccepted(t *testing.T) {
+	t.Parallel()
 	for _, serverCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("servers=", serverCount), func(t *testing.T) {
 			servers := startRemote(t, serverCount)
@@ -46,6 +47,7 @@ func TestPushSendsAValueOfAPackWhoseLossWasAccepted(t *testing.T) {
 }
 
 func TestRefilledServerHasTheMarkerOfAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{"disk": "*", "packs": "packs/*"} {
 		t.Run(name, func(t *testing.T) {
 			servers := startRemote(t, 2)

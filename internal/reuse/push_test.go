@@ -63,6 +63,7 @@ func measurePush(t *testing.T, servers *Remote, lab *bkv.Repository) int64 {
 }
 
 func TestPushOmitsValuesThatAnAncestorHas(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []string{"rename", "copy", "revert", "restore"} {
 		t.Run(operation, func(t *testing.T) {
 			ForEachCloneKind(t, func(t *testing.T, isLazy bool) {
@@ -111,6 +112,7 @@ func TestPushOmitsValuesThatAnAncestorHas(t *testing.T) {
 }
 
 func TestRenamedAndEditedValueKeepsItsChunks(t *testing.T) {
+	t.Parallel()
 	servers := startRemote(t, 1)
 	lab := servers.CloneFrom()
 	CommitRandomValues(t, lab, "data", 1, 3_000_000)
@@ -123,6 +125,7 @@ func TestRenamedAndEditedValueKeepsItsChunks(t *testing.T) {
 }
 
 func TestPushSendsValuesThatOnlyAnotherBranchHas(t *testing.T) {
+	t.Parallel()
 	servers := startRemote(t, 1)
 	lab := servers.CloneFrom()
 	base := SaveNewCommit(t, lab, "base")
@@ -137,6 +140,7 @@ func TestPushSendsValuesThatOnlyAnotherBranchHas(t *testing.T) {
 }
 
 func TestPushToFormat1SendsRenamedValues(t *testing.T) {
+	t.Parallel()
 	servers := StartWithFormat(t, 1, 1)
 	lab := servers.CloneFrom()
 	values, totalSize := commitStoredValues(t, lab)
@@ -149,6 +153,7 @@ func TestPushToFormat1SendsRenamedValues(t *testing.T) {
 }
 
 func TestRepairCopiesARenameWithoutItsValues(t *testing.T) {
+	t.Parallel()
 	servers := startRemote(t, 2)
 	lab, administrator := servers.CloneFrom(), servers.CloneFrom()
 	values, totalSize := commitStoredValues(t, lab)
@@ -173,6 +178,7 @@ func TestRepairCopiesARenameWithoutItsValues(t *testing.T) {
 }
 
 func TestPushSendsAValueWhoseLossWasAccepted(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []string{"rename", "edit"} {
 		t.Run(operation, func(t *testing.T) {
 			servers := startRemote(t, 2)
@@ -211,6 +217,7 @@ func TestPushSendsAValueWhoseLossWasAccepted(t *testing.T) {
 }
 
 func TestSmallRenameTakesTheRoundTripsOfAnyPush(t *testing.T) {
+	t.Parallel()
 	servers := StartMetered(t).SetReadBackSize(0)
 	lab := servers.CloneFrom()
 	SaveNewCommit(t, lab, "data")
@@ -234,6 +241,7 @@ func TestSmallRenameTakesTheRoundTripsOfAnyPush(t *testing.T) {
 }
 
 func TestSmallPushHasASmallHeader(t *testing.T) {
+	t.Parallel()
 	const pushCount = 128
 	servers := startRemote(t, 1)
 	PushCommits(t, servers.CloneFrom(), "results", pushCount, 1)
