@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/cuvela/bkv/internal/tracking"
 )
 
 const labTableRowCount = 8
@@ -191,12 +189,4 @@ func TestTakeIsRefusedExactlyIfItDiscardsCleanSide(t *testing.T) {
 			t.Errorf("taking %s with the editors %v: %v, expected %v", taken, scenario.editors, err, expected)
 		}
 	})
-}
-
-func TestExclusionSelectsBothHeadsOfSplitBranch(t *testing.T) {
-	heads := []Ref{{Name: "origin/lab/2"}, {Name: "origin/lab/2" + tracking.SplitSuffix}, {Name: "origin/lab/22"}}
-	kept, _, err := partitionHeads(heads, []string{"lab/2"}, "origin/")
-	if err != nil || !slices.Equal(kept, heads[2:]) {
-		t.Errorf("kept = %v, %v; expected only origin/lab/22", kept, err)
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/mergecommand"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/rules"
 	"github.com/cuvela/bkv/internal/tree"
@@ -117,7 +118,7 @@ func validateResolution(resolution Resolution) error {
 	return nil
 }
 
-func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (merge.Options, error) {
+func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptions) (mergecommand.Options, error) {
 	converted := merge.Options{
 		Rules:             options.Rules.getSet(),
 		Resolutions:       map[string]merge.Resolution{},
@@ -128,7 +129,7 @@ func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptio
 	}
 	for _, resolution := range options.Resolutions {
 		if err := validateResolution(resolution); err != nil {
-			return merge.Options{}, err
+			return mergecommand.Options{}, err
 		}
 		next := merge.Resolution{Take: resolution.Take, ConflictID: resolution.ConflictID}
 		var err error
@@ -138,11 +139,11 @@ func (r *Repository) convertMergeOptions(ctx context.Context, options MergeOptio
 			next.Value, err = r.storeResolvedValue(ctx, resolution)
 		}
 		if err != nil {
-			return merge.Options{}, err
+			return mergecommand.Options{}, err
 		}
 		converted.Resolutions[resolution.Key] = next
 	}
-	return converted, nil
+	return mergecommand.Options{Options: converted, FastForwardOnly: options.FastForwardOnly}, nil
 }
 
 // addPartialResolution combines resolution with the cells and preferred sides of the key's earlier one.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -46,6 +47,9 @@ func TestRevertedRangesHaveOnlyTheirOwnersCommits(t *testing.T) {
 				}
 				_, err := labs[index].Push(ctx, bkv.PushOptions{})
 				expectOutageError(t, err)
+				if step%4 == 3 {
+					checkExclusions(t, analyst, len(labs), true)
+				}
 			}
 			for _, server := range servers.Servers {
 				server.IsDown.Store(false)
@@ -61,8 +65,10 @@ func TestRevertedRangesHaveOnlyTheirOwnersCommits(t *testing.T) {
 			if seed%2 == 1 {
 				servers.ReplaceDisk(random.IntN(2), "")
 				ExpectRepair(t, servers.CloneFrom(), bkv.RepairOptions{}, nil)
+				checkExclusions(t, analyst, len(labs), true)
 				pushAll()
 			}
+			checkExclusions(t, analyst, len(labs), seed%2 == 1)
 			MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*"}))
 			for index, lab := range labs {
 				checkRevertedRanges(t, analyst, lab, index, owners)
@@ -92,6 +98,24 @@ func checkRevertedRanges(t *testing.T, analyst, lab *bkv.Repository, labIndex in
 		_, err = analyst.Revert(t.Context(), end+"~1.."+end, bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}})
 		if err != nil && !errors.Is(err, bkv.ErrInvalid) || err == nil && owner != labIndex {
 			t.Errorf("the revert of %s, a commit of lab %d, returned %v", end, owner, err)
+		}
+	}
+}
+
+// checkExclusions checks that a pull without a lab adds no key of that lab. Unless hasFault is set, a refusal must name a commit.
+func checkExclusions(t *testing.T, analyst *bkv.Repository, labCount int, hasFault bool) {
+	for index := range labCount {
+		options := bkv.MergeOptions{Exclude: []string{fmt.Sprint("lab/", index)}, DryRun: true}
+		result, err := analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*", Merge: options})
+		if !errors.Is(err, bkv.ErrInvalid) {
+			expectOutageError(t, err)
+		} else if !hasFault && !strings.Contains(err.Error(), "would arrive") {
+			t.Errorf("without a fault, the pull without lab %d returned %v", index, err)
+		}
+		for _, change := range result.Changes {
+			if strings.HasPrefix(change.Key, fmt.Sprint(index, "/")) {
+				t.Errorf("the pull without lab %d adds the key %s", index, change.Key)
+			}
 		}
 	}
 }

@@ -3,13 +3,13 @@ package bkv_test
 import (
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	. "github.com/cuvela/bkv/internal/remotetest"
 )
 
@@ -54,7 +54,7 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 		t.Run("the second lab's author is "+author, func(t *testing.T) {
 			analyst := losePulledPush(t, author, nil)
 			MustReturn(analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*"}))
-			MustSucceed(revertLab(t, analyst, "lab/19"))
+			MustReturn(analyst.Revert(t.Context(), "origin/lab/19", bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}}))
 			if err := revertLab(t, analyst, "lab/18"); !errors.Is(err, bkv.ErrInvalid) {
 				t.Errorf("the revert of lab/18 returned %v, expected ErrInvalid", err)
 			}
@@ -62,37 +62,52 @@ func TestRevertedRangeLeavesACommitWhosePushIsLost(t *testing.T) {
 	}
 }
 
+// expectRefusalThroughLab18 checks the error of a merge that would bring in a commit of lab/17.
+func expectRefusalThroughLab18(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18") {
+		t.Fatalf("the merge returned %v, expected ErrInvalid that names lab/18", err)
+	}
+}
+
+// No stored fact shows that the commit of lab/19 is not the lost one, so only ExcludeFetchedOnly merges it.
 func TestExclusionRefusesACommitWhosePushIsLost(t *testing.T) {
 	for name, afterRepair := range map[string]func(*bkv.Repository){
 		"push before the loss":  nil,
 		"push after the repair": func(lab *bkv.Repository) { SaveNewCommit(t, lab, "run") },
 		"sync after the repair": func(lab *bkv.Repository) { MustReturn(lab.Sync(t.Context(), bkv.SyncOptions{})) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			analyst := losePulledPush(t, "lab/18", afterRepair)
-			options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
-			if _, err := analyst.Pull(t.Context(), options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
-				t.Fatalf("the pull returned %v, expected ErrInvalid that names lab/18", err)
-			}
-			options.Merge.Exclude = append(options.Merge.Exclude, "lab/18")
-			MustReturn(analyst.Pull(t.Context(), options))
-			if values := ReadAllValues(t, analyst, "HEAD"); values["calibration/0"] != "" || values["unshared/0"] == "" {
-				t.Errorf("merged %q, expected only the commit of lab/19", slices.Sorted(maps.Keys(values)))
-			}
-		})
+		for _, author := range []string{"lab/18", "lab/17"} {
+			t.Run(name+" by "+author, func(t *testing.T) {
+				analyst := losePulledPush(t, author, afterRepair)
+				options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
+				_, err := analyst.Pull(t.Context(), options)
+				expectRefusalThroughLab18(t, err)
+				options.Merge = bkv.MergeOptions{Exclude: []string{"lab/17", "lab/18"}, ExcludeFetchedOnly: true}
+				MustReturn(analyst.Pull(t.Context(), options))
+				if values := ReadAllValues(t, analyst, "HEAD"); values["calibration/0"] != "" || values["unshared/0"] == "" {
+					t.Errorf("merged %q, expected only the commit of lab/19", slices.Sorted(maps.Keys(values)))
+				}
+			})
+		}
 	}
 }
 
-func TestKnownIssueExclusionMergesALostPushOfASharedAuthor(t *testing.T) {
-	options := bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}
-	analyst := losePulledPush(t, "lab/17", nil)
-	_, err := analyst.Pull(t.Context(), options)
-	if errors.Is(err, bkv.ErrInvalid) {
-		err = nil
-	} else if err == nil && ReadAllValues(t, analyst, "HEAD")["calibration/0"] != "" {
-		err = errors.New("the commit of lab/17 was merged")
-	}
-	knownissue.ExpectFailure(t, "TN5", "the commit of lab/17 was merged", err)
+// Once each lab's first push after the loss is merged, no later commit can be of a lost push.
+func TestLossStopsRestrictingExclusionsAndReverts(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, lab18, "first")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*"}))
+	ExpectPush(t, analyst, bkv.PushSaved, nil)
+	SaveNewCommit(t, lab18, "second")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}}))
+	MustSucceed(revertLab(t, analyst, "lab/18"))
 }
 
 func TestExclusionAfterAReplacementAcceptsLabsWithOneAuthor(t *testing.T) {
@@ -146,9 +161,7 @@ func losePulledPushWithoutRepair(t *testing.T, author string, pushesBeforeLoss b
 func TestExclusionRefusesALostPushBeforeTheRepair(t *testing.T) {
 	analyst, _ := losePulledPushWithoutRepair(t, "lab/18", true)
 	_, err := analyst.Pull(t.Context(), bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
-	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
-		t.Errorf("the pull returned %v, expected ErrInvalid that names lab/18", err)
-	}
+	expectRefusalThroughLab18(t, err)
 }
 
 // The analyst has seen the head of lab/18 on both servers, and the push of lab/17 on neither.
@@ -167,9 +180,7 @@ func TestExclusionRefusesAPushOnAnUnreachableServer(t *testing.T) {
 	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/18", Merge: bkv.MergeOptions{DryRun: true}}))
 	servers.Servers[0].IsDown.Store(true)
 	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
-	if !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
-		t.Errorf("the pull returned %v, expected ErrInvalid that names lab/18", err)
-	}
+	expectRefusalThroughLab18(t, err)
 }
 
 // After the loss, another clone of lab/17 pushes a commit that conflicts.
@@ -229,6 +240,7 @@ func TestOwnerIsKnownAfterTheAcceptedLossOfAnotherBranchsHead(t *testing.T) {
 	ExpectRepair(t, analyst, bkv.RepairOptions{AcceptLoss: true}, nil)
 	SaveNewCommit(t, lab18, "run")
 
+	MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
 	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/18"}))
 	MustSucceed(revertLab(t, analyst, "lab/18"))
 }
@@ -256,16 +268,17 @@ func TestExclusionRefusesAnUnfetchedPush(t *testing.T) {
 			MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{Branches: []string{"lab/18"}}))
 			servers.Servers[0].IsDown.Store(hasOutage)
 			options := bkv.MergeOptions{Exclude: []string{"origin/lab/17"}}
-			if _, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
-				t.Fatalf("the merge returned %v, expected ErrInvalid that names lab/18", err)
-			}
+			_, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options)
+			expectRefusalThroughLab18(t, err)
+			servers.Servers[0].IsDown.Store(false)
+			MustReturn(analyst.Fetch(ctx, bkv.FetchOptions{}))
 			options.Exclude = append(options.Exclude, "origin/lab/18")
 			MustReturn(analyst.Merge(ctx, []string{"origin/lab/*"}, options))
 		})
 	}
 }
 
-func TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss(t *testing.T) {
+func TestOfflineExclusionRefusesAPossiblyLostPush(t *testing.T) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	analyst := servers.CloneFrom()
 	SaveNewCommit(t, analyst, "base")
@@ -286,10 +299,9 @@ func TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss(t *testing.
 		server.IsDown.Store(true)
 	}
 	options := bkv.MergeOptions{Exclude: []string{"origin/lab/17"}}
-	if _, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options); !errors.Is(err, bkv.ErrInvalid) || !strings.Contains(err.Error(), "through origin/lab/18;") {
-		t.Fatalf("the merge returned %v, expected ErrInvalid that names lab/18", err)
-	}
-	options.Exclude = append(options.Exclude, "origin/lab/18")
+	_, err := analyst.Merge(ctx, []string{"origin/lab/*"}, options)
+	expectRefusalThroughLab18(t, err)
+	options.Exclude, options.ExcludeFetchedOnly = append(options.Exclude, "origin/lab/18"), true
 	MustReturn(analyst.Merge(ctx, []string{"origin/lab/*"}, options))
 }
 
@@ -384,7 +396,7 @@ func TestRevertedRangeReadsEveryRemoteWithoutADefault(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBackupRemoteRefusesARevertedRange(t *testing.T) {
+func TestBackupRemoteRefusesNoRevertedRange(t *testing.T) {
 	ctx, servers := t.Context(), StartLocal(t, 2)
 	before := SaveNewCommit(t, servers.CloneFrom(), "base")
 	end := SaveNewCommit(t, cloneLab(t, servers, "lab/17"), "run")
@@ -392,6 +404,7 @@ func TestKnownIssueBackupRemoteRefusesARevertedRange(t *testing.T) {
 	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
 	MustSucceed(SwitchTo(ctx, analyst, "report"))
 	MustReturn(analyst.Push(ctx, bkv.PushOptions{Remote: "backup", Branches: []string{"main", "report"}}))
-	_, err := analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{})
-	knownissue.ExpectFailure(t, "YN2", "an unknown branch", err)
+	MustReturn(analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{MergeOptions: bkv.MergeOptions{DryRun: true}}))
+	MustSucceed(os.RemoveAll(MustReturn(analyst.GetRemote("backup")).URLs[0]))
+	MustReturn(analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{}))
 }

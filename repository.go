@@ -14,6 +14,7 @@ import (
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/maintenance"
+	"github.com/cuvela/bkv/internal/mergecommand"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rev"
@@ -60,10 +61,11 @@ type Repository struct {
 	graph     *graph.Graph
 	objects   *lazy.Store
 	options   Options
-	// core has the four fields above. revisions and worktree build on it.
+	// core has the four fields above. revisions, worktree and merger build on it.
 	core      *repo.Repository
 	revisions *rev.Resolver
 	worktree  *worktree.Worktree
+	merger    *mergecommand.Merger
 	scheduler *maintenance.Scheduler
 	// connections outlive the operations that opened them.
 	connections *agent.Pool
@@ -112,6 +114,7 @@ func Open(directory string, options Options) (*Repository, error) {
 	}
 	r.revisions = &rev.Resolver{Repository: r.core, ResolveDate: r.resolveDate, CheckComplete: r.checkComplete}
 	r.worktree = &worktree.Worktree{Resolver: r.revisions}
+	r.merger = &mergecommand.Merger{Resolver: r.revisions, Remotes: mergeRemotes{r}}
 	return r, nil
 }
 

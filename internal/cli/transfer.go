@@ -137,7 +137,7 @@ func newPullCommand(a *app) *cobra.Command {
 	flags := addMergeFlags(command)
 	flags.addHistoryFlags(command)
 	flags.addDryRunFlag(command)
-	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "do not merge the REMOTE/BRANCH names that match `PATTERN`; may be repeated")
+	flags.addExclusionFlags(command)
 	command.RunE = a.withTransfer("Fetching", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		mergeOptions, err := flags.readOptions()
 		if err != nil {

@@ -1,4 +1,4 @@
-# TN5: `--exclude` mistakes the owner after an outage and a replacement (open in part)
+# TN5: `--exclude` mistakes the owner after an outage and a replacement
 
 **Found by** the second tester of the merge fixes.
 
@@ -36,3 +36,5 @@ then passed, but labs with one author could exclude nothing while either server 
 
 Two other parts are fixed. The check runs during every outage, whatever the author of the fetched head (`TestExclusionRefusesAnUnfetchedPush`). Offline after a loss, a commit by the
 excluded head's author is refused (`TestOfflineExclusionRefusesACommitOfTheExcludedAuthorAfterALoss`), so labs with one author then need a server.
+
+**Outcome.** Fixed by replacing the mechanism; see [commit-ownership.md](../commit-ownership.md). The text above describes release 0.4.

@@ -1,36 +1,35 @@
-package bkv
+package mergecommand
 
 import (
 	"context"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // exclusionSearch finds the heads to exclude from a conflicted merge, and checks them by dry runs.
 type exclusionSearch struct {
-	repository *Repository
-	checker    *exclusionChecker
-	ours       Hash
-	heads      []Ref
-	options    MergeOptions
+	merger  *Merger
+	checker *exclusionChecker
+	ours    Hash
+	heads   []repo.Ref
+	options Options
 	// participants are the heads that took part in a conflict of some merge.
 	participants []Hash
 }
 
 // adviseExclusions sets ConflictingBranches and MergeableBranchCount in result, which describes the
-// merge of heads into branch. computed is that merge.
-func (r *Repository) adviseExclusions(
-	ctx context.Context, result *MergeResult, computed merge.Result, branch string, heads []Ref, options MergeOptions,
-) {
+// merge of heads into branch.
+func (m *Merger) adviseExclusions(ctx context.Context, result *Result, branch string, heads []repo.Ref, options Options) {
 	// The heads may share commits of the remote branch that ours lacks. Those belong to none of them.
-	target, _ := r.GetRemote("")
-	upstream, _, _ := r.store.GetRef(tracking.GetPrefix(target.Name) + branch)
+	_, defaultRemote, _ := m.Remotes.ListNames()
+	upstream, _, _ := m.Store.GetRef(tracking.GetPrefix(defaultRemote) + branch)
 	options.DryRun = true
-	checker := r.newExclusionChecker(result.Previous, upstream)
-	search := exclusionSearch{r, checker, result.Previous, heads, options, computed.ListConflictingCommits()}
-	candidates := selectExclusions(computed, heads)
+	checker := m.newExclusionChecker(Exclusion{}, result.Previous, upstream)
+	search := exclusionSearch{m, checker, result.Previous, heads, options, result.ListConflictingCommits()}
+	candidates := selectExclusions(result.Result, heads)
 	excludedCommits, hasChanges, err := search.findExclusions(ctx, candidates)
 	if err != nil { // as when a resolution names an excluded head; the conflict is still the error to report
 		excludedCommits = candidates
@@ -98,8 +97,10 @@ func (s *exclusionSearch) deleteIndirectlyMerged(ctx context.Context, excludedCo
 // in excludedCommits. That is far quicker than one with every head.
 func (s *exclusionSearch) hasConflictAmongParticipants(ctx context.Context, commit Hash, excludedCommits []Hash) (bool, error) {
 	kept, _ := s.splitHeads(excludedCommits)
-	kept = slices.DeleteFunc(kept, func(head Ref) bool { return head.Commit != commit && !slices.Contains(s.participants, head.Commit) })
-	computed, err := s.repository.computeMerge(ctx, s.ours, kept, s.options)
+	kept = slices.DeleteFunc(kept, func(head repo.Ref) bool {
+		return head.Commit != commit && !slices.Contains(s.participants, head.Commit)
+	})
+	computed, err := s.merger.Compute(ctx, s.ours, kept, s.options)
 	return computed.Status == merge.StatusConflict, err
 }
 
@@ -113,22 +114,22 @@ func (s *exclusionSearch) tryMerge(
 		return nil, false, err
 	}
 	if len(indirectMerges) > 0 {
-		return collectCommits(indirectMerges[0].containingHeads), false, nil
+		return repo.CollectCommits(indirectMerges[0].containingHeads), false, nil
 	}
-	computed, err := s.repository.computeMerge(ctx, s.ours, kept, s.options)
+	computed, err := s.merger.Compute(ctx, s.ours, kept, s.options)
 	s.participants = append(s.participants, computed.ListConflictingCommits()...)
 	return selectExclusions(computed, kept), computed.Status != merge.StatusUpToDate, err
 }
 
 // selectExclusions returns the heads to exclude from the merge computed. If its conflicts name none, that is all of
 // heads, of which findExclusions then keeps as many as it can.
-func selectExclusions(computed merge.Result, heads []Ref) []Hash {
+func selectExclusions(computed merge.Result, heads []repo.Ref) []Hash {
 	if excluded := computed.SelectExclusions(); len(excluded) > 0 || computed.Status != merge.StatusConflict {
 		return excluded
 	}
-	return collectCommits(heads)
+	return repo.CollectCommits(heads)
 }
 
-func (s *exclusionSearch) splitHeads(excludedCommits []Hash) (kept, excluded []Ref) {
-	return splitRefs(s.heads, func(head Ref) bool { return slices.Contains(excludedCommits, head.Commit) })
+func (s *exclusionSearch) splitHeads(excludedCommits []Hash) (kept, excluded []repo.Ref) {
+	return splitRefs(s.heads, func(head repo.Ref) bool { return slices.Contains(excludedCommits, head.Commit) })
 }

@@ -1,0 +1,208 @@
+package mergecommand
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/tracking"
+)
+
+// Remotes is all that the merge commands know of remotes.
+type Remotes interface {
+	// ListNames returns the names of the remotes, and that of the default one, which may be empty.
+	ListNames() (names []string, defaultName string, err error)
+	// ReadRecords describes each server of remote, and returns nil if there is no remote of that name. Unless isOnline is set, it
+	// contacts no server, and each ReadErr is set.
+	ReadRecords(ctx context.Context, remote string, isOnline bool) ([]ServerRecord, error)
+}
+
+// ServerRecord is what one server has recorded about the refs.
+type ServerRecord struct {
+	URL string
+	// LastSeenHeads, by branch, and HasSeenLoss are what the clone has stored. HasSeenLoss is set if a server of the remote has ever lost data.
+	LastSeenHeads map[string]Hash
+	HasSeenLoss   bool
+	// ReadErr is set if the server was not read. The fields below are then empty.
+	ReadErr error
+	// Moves has the moves of all refs, by ascending Order.
+	Moves []Move
+	// LossCount is 0 unless the record shows that a server of the remote has lost data.
+	LossCount int
+}
+
+// Move is one accepted change of a ref.
+type Move struct {
+	// Branch is empty for a tag.
+	Branch string
+	Commit Hash
+	// Order is less for an earlier move of any ref. It is equal if the record does not show which of two refs moved first.
+	Order int
+	// LossCount is 0 if the move precedes every loss of data, and ServerRecord.LossCount if it follows every loss.
+	LossCount int
+}
+
+// remoteBranch is a branch of a remote. remote may also be the first component of a local branch's name.
+type remoteBranch struct{ remote, name string }
+
+func parseBranch(revision string) remoteBranch {
+	revision = strings.TrimPrefix(strings.TrimPrefix(revision, "refs/"), repo.RemoteNamespace)
+	remote, name, _ := strings.Cut(strings.TrimSuffix(revision, tracking.SplitSuffix), "/")
+	return remoteBranch{remote, name}
+}
+
+// describeUnreadServer returns "" if every server of records was read.
+func describeUnreadServer(records []ServerRecord) string {
+	for _, record := range records {
+		if record.ReadErr != nil {
+			return fmt.Sprintf("the server %s cannot be read (%v)", record.URL, record.ReadErr)
+		}
+	}
+	return ""
+}
+
+// listHeads returns the heads that the first moveCount moves give branch, oldest first.
+func (r ServerRecord) listHeads(branch string, moveCount int) (heads []Hash) {
+	for _, move := range r.Moves[:moveCount] {
+		if move.Branch == branch && !move.Commit.IsZero() {
+			heads = append(heads, move.Commit)
+		}
+	}
+	return heads
+}
+
+// findLossRange returns the indexes such that Moves[:start] precede every loss, and Moves[end:] follow every loss.
+func (r ServerRecord) findLossRange() (start, end int) {
+	for _, move := range r.Moves {
+		if move.LossCount == 0 {
+			start++
+		}
+		if move.LossCount < r.LossCount {
+			end++
+		}
+	}
+	return start, end
+}
+
+// findRecordOfLosses returns the one of records that shows a loss, and has the most moves before it. That is the surviving server's.
+func findRecordOfLosses(records []ServerRecord) (best ServerRecord, found bool) {
+	bestStart := -1
+	for _, record := range records {
+		if start, _ := record.findLossRange(); record.LossCount > 0 && start > bestStart {
+			best, bestStart = record, start
+		}
+	}
+	return best, bestStart >= 0
+}
+
+// findHeadsAfterLosses returns the first head of each branch after the last loss. A clone pulls a push only before that push is
+// lost, so this head has each lost push that the branch has pulled directly.
+func (r ServerRecord) findHeadsAfterLosses() map[string]Hash {
+	heads := map[string]Hash{}
+	_, end := r.findLossRange()
+	for _, move := range slices.Backward(r.Moves[end:]) {
+		heads[move.Branch] = move.Commit
+	}
+	return heads
+}
+
+// unknownBranch stands for any branch among the possible owners of a commit. It is no valid branch name.
+const unknownBranch = "an unknown branch"
+
+// findOwners returns, for each of commits that a fetched head in records contains, the branches that may have been the first to contain
+// it. commits lists parents first. Every server of records was read.
+func (m *Merger) findOwners(ctx context.Context, records []ServerRecord, commits []Hash) (map[Hash][]string, error) {
+	firstMoves := map[Hash][]Move{}
+	for _, record := range records {
+		if err := m.addFirstMoves(ctx, firstMoves, record, commits); err != nil {
+			return nil, err
+		}
+	}
+	lossRecord, hasLoss := findRecordOfLosses(records)
+	headsAfterLosses, owners := lossRecord.findHeadsAfterLosses(), map[Hash][]string{}
+	for commit, moves := range firstMoves {
+		for _, move := range moves {
+			// A pull takes a whole head. So of two first moves, the one whose head descends from the other's has pulled the commit.
+			var otherHeads []Hash
+			for _, other := range moves {
+				if other.Branch != "" && other.Commit != move.Commit {
+					otherHeads = append(otherHeads, other.Commit)
+				}
+			}
+			hasPulled, err := m.containsAny(ctx, move.Commit, otherHeads)
+			if err != nil {
+				return nil, err
+			} else if hasPulled {
+				continue
+			}
+			mayFollowLostPush := hasLoss
+			if limit := headsAfterLosses[move.Branch]; m.Graph.Contains(limit) {
+				if mayFollowLostPush, err = m.Graph.IsAncestor(ctx, commit, limit); err != nil {
+					return nil, err
+				}
+			}
+			if owners[commit] = append(owners[commit], cmp.Or(move.Branch, unknownBranch)); mayFollowLostPush {
+				owners[commit] = append(owners[commit], unknownBranch)
+			}
+		}
+		slices.Sort(owners[commit])
+		owners[commit] = slices.Compact(owners[commit])
+	}
+	return owners, nil
+}
+
+// addFirstMoves adds to firstMoves the earliest moves of record whose heads contain each of commits. A tag counts only without a branch.
+func (m *Merger) addFirstMoves(ctx context.Context, firstMoves map[Hash][]Move, record ServerRecord, commits []Hash) error {
+	// A head contains one of commits only if it contains one of roots, which have no parent among them.
+	var roots []Hash
+	isListed := map[Hash]bool{}
+	for _, hash := range commits {
+		commit, err := m.LoadCommit(ctx, hash)
+		if err != nil && !errors.Is(err, object.ErrMissing) { // an accepted loss
+			return err
+		}
+		if isListed[hash] = true; !slices.ContainsFunc(commit.Parents, func(parent Hash) bool { return isListed[parent] }) {
+			roots = append(roots, hash)
+		}
+	}
+	found := map[Hash][]Move{}
+	for _, move := range record.Moves {
+		if !m.Graph.Contains(move.Commit) {
+			continue
+		}
+		hasRoot, err := m.containsAny(ctx, move.Commit, roots)
+		for index := 0; hasRoot && err == nil && index < len(commits); index++ {
+			if earlier := found[commits[index]]; len(earlier) == 0 || earlier[0].Order == move.Order {
+				var isContained bool
+				if isContained, err = m.Graph.IsAncestor(ctx, commits[index], move.Commit); isContained {
+					found[commits[index]] = append(earlier, move)
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for commit, moves := range found {
+		if slices.ContainsFunc(moves, func(move Move) bool { return move.Branch != "" }) {
+			moves = slices.DeleteFunc(moves, func(move Move) bool { return move.Branch == "" })
+		}
+		firstMoves[commit] = append(firstMoves[commit], moves...)
+	}
+	return nil
+}
+
+// containsAny reports whether one of commits is head or an ancestor of head.
+func (m *Merger) containsAny(ctx context.Context, head Hash, commits []Hash) (bool, error) {
+	for _, commit := range commits {
+		if isAncestor, err := m.Graph.IsAncestor(ctx, commit, head); isAncestor || err != nil {
+			return isAncestor, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,169 @@
+package mergecommand
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/rev"
+)
+
+// revertAdvice names the commands that undo no commit of another branch.
+const revertAdvice = "undo one author's commits with `bkv revert --author NAME --since DATE --until DATE`, or single commits with `bkv revert COMMIT`"
+
+// rangeChecker holds a reverted range.
+type rangeChecker struct {
+	*Merger
+	picked pickedChange
+	// commits lists the range, parents first.
+	commits []Hash
+	// currentBranch is the current branch. endBranch is the branch that the end of the range names, or empty.
+	currentBranch, endBranch string
+}
+
+// checkRevertedRange returns ErrInvalid if picked, a range that ends at the revision end, may have commits of another
+// branch than that of end. A range of the current branch's own history includes whatever that branch merged.
+func (m *Merger) checkRevertedRange(ctx context.Context, picked pickedChange, end string) error {
+	current, headErr := m.ReadHeadRef()
+	local, localErr := m.ListRefs(repo.BranchNamespace)
+	fetched, fetchedErr := m.ListRefs(repo.RemoteNamespace)
+	remotes, defaultRemote, remotesErr := m.Remotes.ListNames()
+	if err := cmp.Or(headErr, localErr, fetchedErr, remotesErr); err != nil {
+		return err
+	}
+	name, _ := rev.SplitAtOperator(end)
+	name, _, _ = strings.Cut(name, "@{")
+	c, named := &rangeChecker{Merger: m, picked: picked, currentBranch: current.Branch}, parseBranch(name)
+	if slices.ContainsFunc(local, func(ref repo.Ref) bool { return ref.Name == name }) {
+		c.endBranch = name
+	} else if slices.Contains(remotes, named.remote) && hasBranch(fetched, name) {
+		c.endBranch, remotes, defaultRemote = named.name, []string{named.remote}, named.remote
+	}
+	if name == "" || name == "HEAD" || name == "@" || c.endBranch == current.Branch {
+		return nil
+	}
+	heads := append(repo.CollectCommits(slices.Concat(local, fetched)), picked.commit.Hash)
+	if err := m.Objects.EnsureHistory(ctx, heads...); err != nil {
+		return err
+	}
+	m.Objects.IndexCommits(ctx, heads...)
+	var err error
+	if c.commits, _, err = m.Graph.ListNew(ctx, []Hash{picked.commit.Hash}, []Hash{picked.ancestor}); err != nil {
+		return err
+	}
+	// The default remote decides, unless the commits have reached it only with the current branch.
+	isPushed := map[Hash]bool{}
+	for index, remote := range append([]string{defaultRemote}, remotes...) {
+		if index > 0 && defaultRemote != "" {
+			others := slices.DeleteFunc(slices.Clone(fetched), func(ref repo.Ref) bool {
+				branch := parseBranch(ref.Name)
+				return branch.remote != remote || remote == defaultRemote || branch.name == current.Branch
+			})
+			if shared, err := c.findSharedCommits(ctx, others); err != nil {
+				return err
+			} else if len(shared) == 0 {
+				continue
+			}
+		}
+		if isDecided, err := c.checkRemote(ctx, remote, isPushed); err != nil {
+			return err
+		} else if isDecided && index == 0 {
+			break
+		}
+	}
+	return c.checkLocalBranches(ctx, local, isPushed)
+}
+
+// checkRemote checks the range against the records of remote, and adds the commits that those have to isPushed. isDecided is set if
+// one branch other than the current one has pushed them.
+func (c *rangeChecker) checkRemote(ctx context.Context, remote string, isPushed map[Hash]bool) (isDecided bool, _ error) {
+	records, err := c.Remotes.ReadRecords(ctx, remote, true)
+	for _, record := range records {
+		err = cmp.Or(err, record.ReadErr)
+	}
+	if err != nil {
+		return false, fmt.Errorf("nothing was reverted, because only the remote's reflog shows whose commits the range has; %s: %w", revertAdvice, err)
+	}
+	owners, err := c.findOwners(ctx, records, c.commits)
+	if err != nil {
+		return false, err
+	}
+	for commit := range owners {
+		isPushed[commit] = true
+	}
+	expected := []string{c.endBranch}
+	if c.endBranch == "" {
+		if expected = owners[c.picked.commit.Hash]; len(expected) == 0 || slices.Contains(expected, c.currentBranch) {
+			return false, nil
+		}
+	}
+	for _, commit := range c.commits {
+		for _, branch := range owners[commit] {
+			if branch == unknownBranch || !slices.Contains(expected, branch) {
+				return false, c.newForeignCommitError(commit, branch)
+			}
+		}
+	}
+	for _, record := range records {
+		if branch, found := c.findUnfetchedEarlierBranch(record, expected); found && len(owners) > 0 {
+			return false, failure.Errorf(failure.ErrInvalid, "nothing was reverted, because the range may have commits of %s/%s, which is not fetched; "+
+				"run `bkv fetch %[1]s '*'`, or %[3]s", remote, branch, revertAdvice)
+		}
+	}
+	return len(owners) > 0, nil
+}
+
+// findUnfetchedEarlierBranch returns a branch that has moved, before the last fetched move of one of owners, beyond its fetched head.
+func (c *rangeChecker) findUnfetchedEarlierBranch(record ServerRecord, owners []string) (branch string, found bool) {
+	isFetched, precedesOwner := map[string]bool{}, false
+	for _, move := range slices.Backward(record.Moves) {
+		isLocal := move.Commit.IsZero() || c.Graph.Contains(move.Commit)
+		isFetched[move.Branch] = isFetched[move.Branch] || isLocal
+		if slices.Contains(owners, move.Branch) {
+			precedesOwner = precedesOwner || isLocal
+		} else if precedesOwner && move.Branch != "" && !isFetched[move.Branch] {
+			return move.Branch, true
+		}
+	}
+	return "", false
+}
+
+// checkLocalBranches refuses a range of which another local branch has only a part, unless isPushed has that part.
+func (c *rangeChecker) checkLocalBranches(ctx context.Context, local []repo.Ref, isPushed map[Hash]bool) error {
+	shared, err := c.findSharedCommits(ctx, slices.DeleteFunc(local, func(ref repo.Ref) bool { return ref.Name == c.endBranch || ref.Name == c.currentBranch }))
+	if err != nil || c.endBranch == "" && shared[c.picked.commit.Hash] == "" { // no other branch contains the end
+		return err
+	}
+	for _, commit := range c.commits {
+		if branch := shared[commit]; branch != "" && !isPushed[commit] && commit != c.picked.commit.Hash {
+			return c.newForeignCommitError(commit, branch)
+		}
+	}
+	return nil
+}
+
+// findSharedCommits returns the commits of the range that are a merge base with one of heads, each with the name of such a head.
+func (c *rangeChecker) findSharedCommits(ctx context.Context, heads []repo.Ref) (map[Hash]string, error) {
+	shared := map[Hash]string{}
+	for _, head := range heads {
+		bases, err := c.Graph.FindMergeBases(ctx, c.picked.commit.Hash, head.Commit)
+		if err != nil {
+			return nil, err
+		}
+		for _, base := range bases {
+			if (shared[base] == "" || base == head.Commit) && slices.Contains(c.commits, base) {
+				shared[base] = head.Name
+			}
+		}
+	}
+	return shared, nil
+}
+
+func (c *rangeChecker) newForeignCommitError(commit Hash, branch string) error {
+	return failure.Errorf(failure.ErrInvalid, "nothing was reverted, because the range also has commit %.12s of %s; `bkv log %.12s..%.12s` lists the range; %s",
+		commit, branch, c.picked.ancestor, c.picked.commit.Hash, revertAdvice)
+}

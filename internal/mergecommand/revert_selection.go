@@ -1,0 +1,148 @@
+package mergecommand
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/merge"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// CommitSelection has the fields of bkv.CommitSelection, which documents them.
+type CommitSelection struct {
+	Author       string
+	Since, Until time.Time
+	Prefix       string
+}
+
+// RevertSelection commits the inverse of the selected changes onto the current branch.
+func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection, options PickOptions) (Result, error) {
+	if selection.Author == "" || options.Mainline != "" {
+		return Result{}, failure.Errorf(failure.ErrInvalid, "a revert of selected commits needs an author, and takes no mainline")
+	}
+	commits, err := m.selectCommits(ctx, selection)
+	if err != nil {
+		return Result{}, err
+	}
+	changes, commits, err := m.combineChanges(ctx, commits, selection.Prefix)
+	if err != nil {
+		return Result{}, err
+	}
+	if len(changes) == 0 {
+		return Result{}, failure.Errorf(failure.ErrKeyNotFound, "no commit by %q in that period changes a key that starts with %q", selection.Author, selection.Prefix)
+	}
+	const maxListedCommits = 1000
+	message := fmt.Sprintf("Revert %d commits by %.200s\n\nThis reverts the changes under the prefix %q of:", len(commits), selection.Author, selection.Prefix)
+	for _, commit := range commits[:min(len(commits), maxListedCommits)] {
+		message += "\n" + commit.Hash.String()
+	}
+	result, err := m.commitTree(ctx, message, options, func(head repo.Head) (merge.Result, error) { return m.undoChanges(ctx, head, changes, options.Options) })
+	if result.Status == merge.StatusUpToDate {
+		result.Reason = "the branch already lacks the changes of the selected commits"
+	}
+	return result, err
+}
+
+// selectCommits returns the selected ancestors of HEAD, children first.
+func (m *Merger) selectCommits(ctx context.Context, selection CommitSelection) (commits []repo.Commit, _ error) {
+	otherAuthors := map[string]bool{}
+	err := m.WalkHistory(ctx, []string{"HEAD"}, func(commit repo.Commit) bool {
+		switch {
+		case len(commit.Parents) > 1 || commit.Time.Before(selection.Since) || !selection.Until.IsZero() && commit.Time.After(selection.Until):
+		case refname.Match(selection.Author, commit.Author):
+			commits = append(commits, commit)
+		case len(otherAuthors) < maxListedNames:
+			otherAuthors[commit.Author] = true
+		}
+		return true
+	})
+	if err == nil && len(commits) == 0 {
+		err = failure.Errorf(failure.ErrRevisionNotFound, "the current branch has no commit by %q in that period, whose authors include %q",
+			selection.Author, slices.Sorted(maps.Keys(otherAuthors)))
+	}
+	return commits, err
+}
+
+// combineChanges returns the changes that commits, which lists children first, make to each key under prefix, newest first. Consecutive
+// changes of a key are combined, so a key has several only if another commit has changed it in between. changing has the commits with a change.
+func (m *Merger) combineChanges(ctx context.Context, commits []repo.Commit, prefix string) (changes map[string][]tree.Change, changing []repo.Commit, _ error) {
+	changes = map[string][]tree.Change{}
+	for _, commit := range commits {
+		parentTree, err := m.ReadTree(ctx, cmp.Or(commit.Parents...))
+		if err != nil {
+			return nil, nil, err
+		}
+		hasChange := false
+		for change, err := range tree.Diff(ctx, m.Objects, parentTree, commit.Tree, []byte(prefix)) {
+			if err != nil {
+				return nil, nil, err
+			}
+			key := string(change.Key)
+			if later := changes[key]; len(later) > 0 && later[len(later)-1].Old == change.New {
+				later[len(later)-1].Old = change.Old
+			} else {
+				changes[key] = append(later, tree.Change{Old: change.Old, New: change.New})
+			}
+			hasChange = true
+		}
+		if hasChange {
+			changing = append(changing, commit)
+		}
+	}
+	return changes, changing, nil
+}
+
+// undoChanges merges the inverse of changes into head, in rounds that each take the newest remaining change of every key. Each
+// value that it takes is in the history of the current branch, so a lazy clone has it, or the remote has saved it.
+func (m *Merger) undoChanges(ctx context.Context, head repo.Head, changes map[string][]tree.Change, options merge.Options) (result merge.Result, _ error) {
+	options.DryRun = false // a round reads the tree of the previous one
+	ours, unusedKeys := head.Commit, slices.Sorted(maps.Keys(options.Resolutions))
+	for keys, round := slices.Sorted(maps.Keys(changes)), 0; len(keys) > 0; round++ {
+		var newEntries, oldEntries []tree.Entry
+		for _, key := range keys {
+			newEntries = append(newEntries, tree.Entry{Key: []byte(key), Value: changes[key][round].New})
+			oldEntries = append(oldEntries, tree.Entry{Key: []byte(key), Value: changes[key][round].Old})
+		}
+		base, baseErr := m.writeScratchCommit(ctx, tree.EmptyRoot, newEntries)
+		target, targetErr := m.writeScratchCommit(ctx, tree.EmptyRoot, oldEntries)
+		err := cmp.Or(baseErr, targetErr)
+		if err == nil {
+			result, err = merge.ApplyChange(ctx, m.Objects, ours, base, merge.Head{Name: "before the commits", Commit: target}, options)
+		}
+		if err != nil || result.Status == merge.StatusConflict {
+			return result, err
+		}
+		isUnused := func(key string) bool { _, found := slices.BinarySearch(result.UnusedResolutions, key); return found }
+		unusedKeys = slices.DeleteFunc(unusedKeys, func(key string) bool { return !isUnused(key) })
+		keys = slices.DeleteFunc(keys, func(key string) bool {
+			resolution, isResolved := options.Resolutions[key]
+			return len(changes[key]) == round+1 || isResolved && resolution.Partial == nil && !isUnused(key) // a whole value is final
+		})
+		if len(keys) > 0 {
+			if ours, err = m.writeScratchCommit(ctx, result.Tree, nil); err != nil {
+				return result, err
+			}
+		}
+	}
+	if result.Status, result.UnusedResolutions = merge.StatusMerged, unusedKeys; result.Tree == head.Tree {
+		result.Status = merge.StatusUpToDate
+	}
+	return result, nil
+}
+
+// writeScratchCommit stores a commit without parents of the tree root with edits, as an input of merge.ApplyChange. No ref reaches it.
+func (m *Merger) writeScratchCommit(ctx context.Context, root Hash, edits []tree.Entry) (Hash, error) {
+	root, err := tree.Apply(ctx, m.Objects, root, pipeline.IterateSlice(edits))
+	if err != nil {
+		return Hash{}, err
+	}
+	return m.WriteCommit(ctx, root, Hash{}, "")
+}
