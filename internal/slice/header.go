@@ -1,0 +1,104 @@
+package slice
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/reuse"
+)
+
+// Link names a slice that another one depends on.
+type Link struct {
+	// Address is zero if Commit is in the legacy set of an upgraded remote.
+	Address Address
+	// Commit is the start of the hash of the commit that is needed. It is zero for a part of the same upload.
+	Commit codec.ID
+	// Ref is the digest of the name of a ref whose move with number Sequence names Address. It is zero if no move does.
+	Ref      codec.ID
+	IsTag    bool
+	Sequence int64
+}
+
+// IsPart reports whether l names a part of the same upload.
+func (l Link) IsPart() bool { return l.Commit.IsZero() }
+
+// Header describes a slice.
+type Header struct {
+	// Nonce is random, so that a writer cannot take another writer's equal but unsynced bytes for its own.
+	Nonce       codec.ID
+	TableDigest codec.ID
+	// The sections follow the header in this order. Nodes include chunk lists.
+	CommitLength, NodeLength, BlobLength, TableLength int64
+	Links                                             []Link
+	// ReusePaths are keyed by the start of the hash of a commit of the upload.
+	ReusePaths map[codec.ID]reuse.Path
+}
+
+// GetRecordsLength returns the total length of the records, which is also the offset of the table from the first one.
+func (h *Header) GetRecordsLength() int64 { return h.CommitLength + h.NodeLength + h.BlobLength }
+
+func (h *Header) encode() []byte {
+	buffer := slices.Concat(h.Nonce[:], h.TableDigest[:])
+	for _, length := range []int64{h.CommitLength, h.NodeLength, h.BlobLength, h.TableLength} {
+		buffer = codec.AppendInt(buffer, length)
+	}
+	buffer = codec.AppendInt(buffer, len(h.Links))
+	for _, link := range h.Links {
+		buffer = append(append(AppendAddress(buffer, link.Address), link.Commit[:]...), link.Ref[:]...)
+		buffer = codec.AppendInt(codec.AppendBool(buffer, link.IsTag), link.Sequence)
+	}
+	buffer = codec.AppendInt(buffer, len(h.ReusePaths))
+	for _, commit := range slices.SortedFunc(maps.Keys(h.ReusePaths), func(a, b codec.ID) int { return bytes.Compare(a[:], b[:]) }) {
+		buffer = codec.AppendInt(append(buffer, commit[:]...), len(h.ReusePaths[commit]))
+		for _, member := range h.ReusePaths[commit] {
+			buffer = append(buffer, member[:]...)
+		}
+	}
+	return buffer
+}
+
+// DecodeHeader verifies and decodes the header of the slice at address. data starts with the marker, whose
+// corruption does not matter to a reader that has the address.
+func DecodeHeader(address Address, data []byte) (*Header, error) {
+	end := address.GetRecordsOffset()
+	if int64(len(data)) < end || codec.ComputeDigest(data[MarkerSize:end]) != address.Digest {
+		return nil, failure.Errorf(failure.ErrCorrupt, "the header of %s does not match its digest", address)
+	}
+	decoder := codec.NewDecoder(data[MarkerSize:end])
+	h := &Header{
+		Nonce: decoder.ReadID(), TableDigest: decoder.ReadID(),
+		CommitLength: decoder.ReadInt(), NodeLength: decoder.ReadInt(), BlobLength: decoder.ReadInt(), TableLength: decoder.ReadInt(),
+	}
+	for range decoder.ReadCount(2 * codec.IDSize) {
+		h.Links = append(h.Links, Link{ReadAddress(decoder), decoder.ReadID(), decoder.ReadID(), decoder.ReadBool(), decoder.ReadInt()})
+	}
+	h.ReusePaths = readReusePaths(decoder)
+	if h.CommitLength != address.CommitLength || end+h.GetRecordsLength()+h.TableLength+TrailerSize != address.Length {
+		decoder.Fail()
+	}
+	return h, decoder.Finish("header of " + address.String())
+}
+
+func readReusePaths(decoder *codec.Decoder) (paths map[codec.ID]reuse.Path) {
+	remainingLength := reuse.MaxTotalPathLength
+	for range decoder.ReadCount(codec.IDSize) {
+		commit := decoder.ReadID()
+		path := make(reuse.Path, decoder.ReadBounded(remainingLength))
+		remainingLength -= len(path)
+		for index := range path {
+			decoder.ReadInto(path[index][:])
+		}
+		if paths == nil {
+			paths = map[codec.ID]reuse.Path{}
+		}
+		paths[commit] = path
+	}
+	return paths
+}
+
+// Abbreviate returns the start of hash, by which links, reuse paths and moves name a commit.
+func Abbreviate(hash object.Hash) codec.ID { return codec.ID(hash[:codec.IDSize]) }
