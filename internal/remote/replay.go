@@ -66,14 +66,18 @@ func countReleasableRecords(replay *lengthlog.Replay) int {
 }
 
 // ReadRecordWindow returns the records after from: at least one unless none ends by endOffset, and those
-// of about windowSize bytes. It does not change the view.
+// of about windowSize bytes. It does not change the view. A window with a gap extends to the entry which shows whether that is a
+// torn append or a lost entry, since the replay of a later window cannot check positions before its base.
 func (s *Server) ReadRecordWindow(ctx context.Context, from lengthlog.Summary, endOffset, windowSize int64,
 ) ([]lengthlog.Record, error) {
-	replay := lengthlog.Replay{Base: from}
+	replay, gaps, count := lengthlog.Replay{Base: from}, gapTracker{endOffset: from.Position.Offset}, 0
 	for replay.GetLength() < endOffset {
 		// The second copy of the last record may follow, so that record is left to the next window.
-		if count := len(replay.Records); count > 1 {
-			return replay.Records[:count-1], nil
+		for ; count < len(replay.Records)-1; count++ {
+			gaps.addRecord(&replay.Records[count])
+		}
+		if count > 0 && (!gaps.hasUnconfirmedGap() || replay.Records[count-1].After.DamageOffset != 0) {
+			return replay.Records[:count], nil
 		}
 		data, err := s.ReadLengths(ctx, replay.GetLength(), min(windowSize, endOffset-replay.GetLength()))
 		if err != nil {

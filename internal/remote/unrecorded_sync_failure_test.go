@@ -146,7 +146,7 @@ func TestLateEpochMarkerDoesNotSupersedeAnUnrecordedSyncFailure(t *testing.T) {
 	})
 }
 
-func TestKnownIssueChangeOfURLDiscardsAnUnrecordedSyncFailure(t *testing.T) {
+func TestChangeOfURLKeepsAnUnrecordedSyncFailure(t *testing.T) {
 	runAfterUnrecordedSyncFailure(t, func(t *testing.T, servers *Remote, lab, _ *bkv.Repository, _ *syncFault) {
 		urls, index := slices.Clone(servers.URLs), len(servers.URLs)-1
 		urls[index] = filepath.Join(t.TempDir(), "renamed")
@@ -155,10 +155,8 @@ func TestKnownIssueChangeOfURLDiscardsAnUnrecordedSyncFailure(t *testing.T) {
 		GetOptions(lab).Remote = bkv.RemoteOptions{StartUpkeep: servers.Options.Remote.StartUpkeep}
 		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, urls...))
 		_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should not heal the server
-		var failure error
 		if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
-			failure = errors.New("a push has succeeded without a repair")
+			t.Error("a push has succeeded without a repair")
 		}
-		knownissue.ExpectFailure(t, "YQ4", "has succeeded without a repair", failure)
 	})
 }

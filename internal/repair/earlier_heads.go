@@ -162,16 +162,20 @@ func salvageHeads(ctx context.Context, r *replica) (candidates []candidate, err 
 	if err != nil {
 		return nil, err
 	}
+	replay := newLenientReplay(r.tables)
 	if r.scrub.IsRecordCorrupt {
-		replay := newLenientReplay(r.tables)
 		if err := r.server.ScanRecords(ctx, lengthlog.Position{}, r.summary.Position.Offset, replay.applyRecord); err != nil {
 			return nil, err
 		}
+		replay.proveByCheckpoints(tables)
 		tables = slices.Insert(tables, 0, replay.listRefTables()...)
 	}
 	for _, refs := range tables {
 		for _, name := range slices.Sorted(maps.Keys(refs)) {
-			candidates = append(candidates, newCandidate(r, name, refs[name]))
+			next := newCandidate(r, name, refs[name])
+			next.isUnproven = replay.isUnproven(refs[name].Token)
+			next.isOptional = next.isUnproven
+			candidates = append(candidates, next)
 		}
 	}
 	return candidates, nil

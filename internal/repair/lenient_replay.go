@@ -3,8 +3,10 @@ package repair
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cuvela/bkv/internal/lengthlog"
+	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -27,6 +29,10 @@ type lenientReplay struct {
 	// receipts has the entries of refs and undecided by the nonces of their receipts, and confirmed the last refs of confirmEntry.
 	receipts  map[lengthlog.ID][]refToken
 	confirmed map[string]lengthlog.Ref
+	// unprovenHeads has, by token, the heads of each entry whose race a missing one may have won, and that nothing shows to be
+	// accepted. unprovenByReceipt has those tokens by the nonces of their receipts.
+	unprovenHeads     map[lengthlog.ID][]object.Hash
+	unprovenByReceipt map[lengthlog.ID]lengthlog.ID
 	// offset is the end of the last record, and gapEnd that of the last bytes that are no entry.
 	offset, gapEnd int64
 }
@@ -40,6 +46,7 @@ func newLenientReplay(packs lengthlog.Tables) *lenientReplay {
 	return &lenientReplay{
 		packs: packs, refs: map[string]lengthlog.Ref{}, undecided: map[string][]lengthlog.Ref{},
 		receipts: map[lengthlog.ID][]refToken{}, confirmed: map[string]lengthlog.Ref{}, cancellationAuthors: map[lengthlog.ID]string{},
+		unprovenHeads: map[lengthlog.ID][]object.Hash{}, unprovenByReceipt: map[lengthlog.ID]lengthlog.ID{},
 	}
 }
 
@@ -111,11 +118,58 @@ func (l *lenientReplay) dropCancelledHeads(name, author string) {
 	})
 }
 
+func listAllReceiptNonces(token lengthlog.ID) []lengthlog.ID {
+	return append(remote.ListReceiptNonces(token, remote.ReceiptSaved), remote.NewReceipt(token, remote.ReceiptPrompt).Nonce)
+}
+
+func (l *lenientReplay) isUnproven(token lengthlog.ID) bool { return len(l.unprovenHeads[token]) > 0 }
+
+func (l *lenientReplay) proveToken(token lengthlog.ID) {
+	if l.isUnproven(token) {
+		delete(l.unprovenHeads, token)
+		for _, nonce := range listAllReceiptNonces(token) {
+			delete(l.unprovenByReceipt, nonce)
+		}
+	}
+}
+
+// proveByCheckpoints takes the refs of checkpoints from before the loss.
+func (l *lenientReplay) proveByCheckpoints(checkpoints []map[string]lengthlog.Ref) {
+	for _, refs := range checkpoints {
+		for _, ref := range refs {
+			l.proveToken(ref.Token)
+		}
+	}
+}
+
+// updateUnproven precedes the application of record. The entry of a repair proves nothing, since it may expect the token of a
+// corrupt replay. If it only gives an unproven head another slice, it is unproven too.
+func (l *lenientReplay) updateUnproven(record *lengthlog.Record) {
+	l.proveToken(l.unprovenByReceipt[record.Nonce])
+	for _, update := range record.Updates {
+		if !strings.HasPrefix(record.Author, lengthlog.CopyAuthor) {
+			l.proveToken(update.Expected)
+		}
+		var previousEnd int64
+		if previous := l.refs[update.Name]; previous.Token == update.Expected {
+			previousEnd = previous.End
+		}
+		isDecided := l.seen.contains(record.Nonce) || l.gapEnd <= previousEnd
+		if (!isDecided && remote.ExpectsReceipt(record.Nonce)) || slices.Contains(l.unprovenHeads[update.Expected], update.Head) {
+			l.unprovenHeads[record.Nonce] = append(l.unprovenHeads[record.Nonce], update.Head)
+			for _, nonce := range listAllReceiptNonces(record.Nonce) {
+				l.unprovenByReceipt[nonce] = record.Nonce
+			}
+		}
+	}
+}
+
 func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 	if record.Start > l.offset {
 		l.gapEnd = record.Start
 	}
 	l.offset = record.After.Position.Offset
+	l.updateUnproven(record)
 	l.seen.add(record.Nonce)
 	for _, entry := range l.receipts[record.Nonce] {
 		l.confirmEntry(entry)
@@ -123,7 +177,9 @@ func (l *lenientReplay) applyRecord(record *lengthlog.Record) error {
 	isAccepted := l.packs.HasCommitted(record) || (record.Void && record.Epoch > record.After.Position.Epoch)
 	for _, update := range record.Updates {
 		head := remote.Head{Name: update.Name, Commit: update.Head}
-		l.confirmEntry(refToken{update.Name, update.Expected})
+		if !l.isUnproven(update.Expected) {
+			l.confirmEntry(refToken{update.Name, update.Expected})
+		}
 		if record.Mergeable {
 			l.offered.add(head)
 		}

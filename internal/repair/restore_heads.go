@@ -20,6 +20,8 @@ type candidate struct {
 	name string
 	// isOptional is set for a head that may never have been saved, so that its loss is no problem.
 	isOptional bool
+	// isUnproven is set for a head that may have lost a race to a saved one, so that it gets only a recovered branch.
+	isUnproven bool
 }
 
 func newCandidate(server *replica, name string, ref lengthlog.Ref) candidate {
@@ -106,6 +108,10 @@ func (s *step) planUpdate(
 		return nil
 	}
 	delete(target.lostHeads, head)
+	if next.isUnproven {
+		plan.addRecoveredBranch(head, held)
+		return nil
+	}
 	if order == isDescendant {
 		if !isWithholding || target.isPeerHead(remote.Head{Name: head.Name, Commit: plan.refs[head.Name].Head}) {
 			plan.moveRef(head, held)

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/remote"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -95,8 +95,8 @@ func TestRefusedPushDoesNotGetTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost(t *testing.T) {
-	knownissue.ExpectFailure(t, "XS5", `key "second" not found`, readAfterLostRace(t, 1, 1, "heads/main", "tags/release"))
+func TestRefusedPushWithATagDoesNotGetTheBranch(t *testing.T) {
+	MustSucceed(readAfterLostRace(t, 1, 1, "heads/main", "tags/release"))
 }
 
 func TestRefusedPushDoesNotGetTheBranchIfTheLastSavedHeadIsIncomplete(t *testing.T) {
@@ -132,7 +132,7 @@ func TestRefusedPushThatWasMergedGetsNoRecoveredBranch(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRefusedPushGetsTheBranchIfTheWinnerIsIncomplete(t *testing.T) {
+func TestRefusedPushDoesNotGetTheBranchIfTheWinnerIsIncomplete(t *testing.T) {
 	servers := StartWithSmallPacks(t, 2)
 	lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
 	winner := MustReturn(object.ReadCommit(t.Context(), GetStore(lab), MustReturn(lab.Resolve(t.Context(), "main~1"))))
@@ -141,10 +141,10 @@ func TestKnownIssueRefusedPushGetsTheBranchIfTheWinnerIsIncomplete(t *testing.T)
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, bkv.ErrCorrupt)
 	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
 	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
-	knownissue.ExpectFailure(t, "YQ5", `key "second" not found`, err)
+	MustSucceed(err)
 }
 
-func TestKnownIssueRefusedPushGetsTheBranchAfterAnEarlierRepair(t *testing.T) {
+func TestRefusedPushDoesNotGetTheBranchAfterAnEarlierRepair(t *testing.T) {
 	servers := StartWithSmallPacks(t, 1)
 	lab, zeroWinner := createLostRace(t, servers, 1, "heads/main")
 	servers.EditFiles(0, "format", func([]byte) []byte { return nil })
@@ -152,7 +152,7 @@ func TestKnownIssueRefusedPushGetsTheBranchAfterAnEarlierRepair(t *testing.T) {
 	zeroWinner()
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	_, err := servers.CloneFrom().Get(t.Context(), "main", "second")
-	knownissue.ExpectFailure(t, "YG5", `key "second" not found`, err)
+	MustSucceed(err)
 }
 
 func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) {
@@ -201,4 +201,15 @@ func TestSecondRepairDoesNotReplaceASavedHeadByAnOlderPartialPush(t *testing.T) 
 	for index := range servers.URLs {
 		servers.ExpectHeads(index, map[string]bkv.Hash{"main": saved})
 	}
+}
+
+func TestRepairKeepsAHeadThatAnEarlierRepairHasPublished(t *testing.T) {
+	servers := StartWithSmallPacks(t, 1)
+	_, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+	tables, _ := servers.ReplayRecord(0)
+	saved := tables.Refs["heads/main"]
+	servers.AppendUpdate(0, remote.GetRecoveredName(remote.Head{Name: "heads/main", Commit: saved.Head}), saved.Head, saved.Slice)
+	zeroWinner()
+	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
+	servers.ExpectHeads(0, map[string]bkv.Hash{"main": tables.Refs["heads/rival"].Head})
 }

@@ -91,6 +91,10 @@ func listMutationsByFirstSeed() map[uint64][]mutation {
 			{"accepted loss: discard the descendants of an incomplete commit", "^accepted loss: .* intact commit",
 				"internal/repair/head_selector.go", "ancestors, err := h.listInferredAncestors(ctx, heads)", "h.omitsIncomplete, intactHeads = true, nil"},
 		},
+		firstCorruptRecordSeed: {
+			{"corrupt record: take its replay as evidence", "^promise 3: .* has the refused commit",
+				"internal/repair/refused_heads.go", "if previous := f.previous[name];", "f.replay.unprovenHeads = nil"},
+		},
 		firstRestoreReportSeed: {
 			{"report: trust the refs of an earlier epoch", "^report: the status .* is saved",
 				"internal/mirror/unconfirmed_refs.go", "for name, known := range state.Refs", "return false"},

@@ -108,6 +108,10 @@ func TestRestoreReportSchedules(t *testing.T) {
 
 func TestLastCopySchedules(t *testing.T) { runSchedules(t, firstLastCopySeed, firstLastCopySeed+200) }
 
+func TestCorruptRecordSchedules(t *testing.T) {
+	runSchedules(t, firstCorruptRecordSeed, firstCorruptRecordSeed+100)
+}
+
 // In this schedule a server seems to have every saved commit, although its heads lack an object.
 func TestAcceptedLossKeepsTheCommitsOfAServerThatSeemsIntact(t *testing.T) {
 	const seed = firstLastCopySeed + 1_100_029
@@ -155,7 +159,9 @@ func runSchedules(t *testing.T, first, end uint64) {
 	}
 	t.Logf("%d schedules, %d failed, in %s%s", end-first, failureCount, time.Since(start).Round(time.Second), &report)
 	required, minSeedCount := requiredCoverage, uint64(400)
-	if first >= firstLastCopySeed {
+	if first >= firstCorruptRecordSeed {
+		required, minSeedCount = []string{"fault: corrupt record on every server"}, 1
+	} else if first >= firstLastCopySeed {
 		required, minSeedCount = []string{"fault: lost end of the record", "fault: objects lost on every server"}, 200
 	} else if first >= firstReportSeed {
 		required, minSeedCount = []string{"report: remote without a problem", "report: status (saved: true)", "report: status (saved: false)"}, 200

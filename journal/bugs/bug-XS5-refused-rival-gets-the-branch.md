@@ -1,4 +1,4 @@
-# XS5: a refused push gets the branch if its rival's entry is lost (some cases open)
+# XS5: a refused push gets the branch if its rival's entry is lost
 
 **Found by** the second tester of the fixes of remotes.
 
@@ -21,3 +21,5 @@ repaired copies of the same files. With the fix, `main` had more of the saved co
 
 **Open.** No entry deletes a ref, so a refused push that has created a tag or a branch cannot be undone whole. Without a later receipt, the record has the same
 valid bytes as one in which the refused push won. `TestKnownIssueRefusedPushGetsTheBranchIfItsRivalsEntryIsLost` is the expected failure.
+
+**Closed later.** `repair` now gives a branch only to a proven head: see [unproven-heads.md](../unproven-heads.md).

@@ -1,4 +1,4 @@
-# YG5: after an earlier repair, a refused push still gets the branch (open)
+# YG5: after an earlier repair, a refused push still gets the branch
 
 **Found by** the tester of the fixes of GP11, XS3 and XS5.
 
@@ -10,3 +10,5 @@
 record cannot show that it has not. A fix without it replaced a saved head (XU7).
 
 **Test.** `TestKnownIssueRefusedPushGetsTheBranchAfterAnEarlierRepair` is the expected failure.
+
+**Closed later.** `repair` now gives a branch only to a proven head: see [unproven-heads.md](../unproven-heads.md).

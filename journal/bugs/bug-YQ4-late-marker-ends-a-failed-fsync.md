@@ -1,4 +1,4 @@
-# YQ4: a lab forgets a failed fsync after overlapping repairs (one case open)
+# YQ4: a lab forgets a failed fsync after overlapping repairs
 
 **Found by** the tester of the fix of [YP3](bug-YP3-remembered-fsync-outlives-a-repair.md), of which it is a regression.
 
@@ -12,3 +12,5 @@
 
 **What remains.** The clone stores the failure by URL, so `set-url` to another address of that server discards it: `TestKnownIssueChangeOfURLDiscardsAnUnrecordedSyncFailure`. No fix was tried.
 A new URL may also be a replacement with a sound disk.
+
+**Closed later.** `set-url` copies the unrecorded failure to the new URL of the same server: `TestChangeOfURLKeepsAnUnrecordedSyncFailure`.

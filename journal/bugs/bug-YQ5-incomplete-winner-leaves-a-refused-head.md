@@ -1,4 +1,4 @@
-# YQ5: on a pair, the refused push gets the branch if the winner has lost an object (open)
+# YQ5: on a pair, the refused push gets the branch if the winner has lost an object
 
 **Found by** the tester of the last fixes.
 
@@ -9,3 +9,5 @@
 **Why it is open.** It was found too late for a tested fix, and none was tried.
 
 **Test.** `TestKnownIssueRefusedPushGetsTheBranchIfTheWinnerIsIncomplete` is the expected failure.
+
+**Closed later.** `repair` now gives a branch only to a proven head: see [unproven-heads.md](../unproven-heads.md).
