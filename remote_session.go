@@ -30,6 +30,8 @@ type RemoteOptions struct {
 	TokenServers []string
 	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
 	SSHKeyPath, KnownHostsPath string
+	// ProFTPDHasNoHardQuota permits writes to a server that identifies as ProFTPD, whose hard quotas delete saved data.
+	ProFTPDHasNoHardQuota bool
 	// LockTimeout is how long another client's push may make no progress before this client rolls it
 	// back. The default is 60 seconds.
 	LockTimeout time.Duration
@@ -69,7 +71,7 @@ const maxAuthorLength = 64
 
 func (o RemoteOptions) getTransportOptions(onReceive func(int)) transport.Options {
 	return transport.Options{
-		Token: o.Token, TokenServers: o.TokenServers,
+		Token: o.Token, TokenServers: o.TokenServers, ProFTPDHasNoHardQuota: o.ProFTPDHasNoHardQuota,
 		SSHKeyPath: o.SSHKeyPath, KnownHostsPath: o.KnownHostsPath, OnReceive: onReceive,
 	}
 }

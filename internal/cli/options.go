@@ -20,6 +20,7 @@ func (a *app) readOptions() (bkv.Options, error) {
 		OnWarning:      a.printWarning,
 		StartUpkeep:    startDetachedMaintenance,
 	}
+	remote.ProFTPDHasNoHardQuota = os.Getenv("BKV_PROFTPD_NO_HARD_QUOTA") == "1"
 	remote.OnPartialRevision = func(err error) { a.partialRevisionErr = err }
 	if label := a.transferLabel; label != "" && a.showsProgress() {
 		remote.OnProgress = func(transferredBytes, totalBytes int64) {

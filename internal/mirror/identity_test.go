@@ -8,6 +8,7 @@ import (
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 func TestCorrectedURLMarksNoServerAsStale(t *testing.T) {
@@ -51,6 +52,21 @@ func TestInitRemoteRefusesUnsuitableDirectories(t *testing.T) {
 		t.Errorf("listing an empty directory gave %v, expected ErrInvalid", err)
 	}
 	MustSucceed(bkv.InitRemote(t.Context(), []string{empty}, bkv.RemoteOptions{}))
+}
+
+func TestFailedInitIsRepeatable(t *testing.T) {
+	for failingIndex := range 2 {
+		servers := NewLocal(t, 2)
+		for index := range servers.Roots {
+			servers.ReplaceDisk(index, "")
+		}
+		failing := servers.WithAppendHook(failingIndex, func(string, []byte) error { return transport.ErrNoSpace })
+		if err := bkv.InitRemote(t.Context(), servers.URLs, failing.Options.Remote); !errors.Is(err, transport.ErrNoSpace) {
+			t.Fatalf("InitRemote = %v, expected ErrNoSpace", err)
+		}
+		MustSucceed(bkv.InitRemote(t.Context(), servers.URLs, servers.Options.Remote))
+		SaveNewCommit(t, servers.CloneFrom(), "first")
+	}
 }
 
 func TestNegativeTimeoutsAreRefused(t *testing.T) {

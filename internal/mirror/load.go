@@ -36,6 +36,11 @@ func (s *Session) Create(ctx context.Context, version int) error {
 	}
 	for index, m := range s.Members {
 		if m.SetError(m.Create(ctx, remote.NewFormat(version, repository, index, len(s.Members)), 1)); m.GetError() != nil {
+			for _, created := range s.Members {
+				if !errors.Is(created.GetError(), failure.ErrUnreachable) {
+					created.UndoCreate(ctx, repository)
+				}
+			}
 			return m.GetError()
 		}
 	}

@@ -81,6 +81,8 @@ type Options struct {
 	// SSHKeyPath and KnownHostsPath override OpenSSH's default files.
 	SSHKeyPath     string
 	KnownHostsPath string
+	// ProFTPDHasNoHardQuota permits writes to a server that identifies as ProFTPD.
+	ProFTPDHasNoHardQuota bool
 	// OnReceive, if not nil, is called for each reply, and for each part of a long one. byteCount is the
 	// number of file or listing bytes since the last call. A Transport that is not Observable also reports
 	// its first connection, handshakes and resets, with 0.

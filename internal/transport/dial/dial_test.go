@@ -47,7 +47,29 @@ func (a *extensionAdvertiser) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
+// filterArgument makes the test binary copy SFTP requests from stdin to stdout, with a missing path in each OPEN of a directory.
+const filterArgument = "break-directory-opens"
+
+func breakDirectoryOpens() {
+	const typeOpen, pathOffset = 3, 9
+	for length := uint32(0); binary.Read(os.Stdin, binary.BigEndian, &length) == nil; {
+		packet := make([]byte, length)
+		_, _ = io.ReadFull(os.Stdin, packet)
+		if packet[0] == typeOpen {
+			path := packet[pathOffset:][:binary.BigEndian.Uint32(packet[pathOffset-4:])]
+			if info, err := os.Stat(string(path)); err == nil && info.IsDir() {
+				path[len(path)-1] = '!'
+			}
+		}
+		_, _ = os.Stdout.Write(append(binary.BigEndian.AppendUint32(nil, length), packet...))
+	}
+}
+
 func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == filterArgument {
+		breakDirectoryOpens()
+		return
+	}
 	if len(os.Args) > 1 && os.Args[1] == subsystemArgument {
 		server, err := sftp.NewServer(struct {
 			io.Reader
@@ -148,6 +170,18 @@ func TestProbeRefusesServerThatDeniesRequests(t *testing.T) {
 		ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected)
 		expectEmptyDirectory(t, directory)
 	}
+}
+
+func TestProbeRefusesServerThatFailsToSyncADirectory(t *testing.T) {
+	const serverPath = "/usr/lib/openssh/sftp-server"
+	if _, err := os.Stat(serverPath); err != nil {
+		t.Skip(err)
+	}
+	executable, err := os.Executable()
+	MustSucceed(t, err)
+	server, directory := sshtest.MustStart(t, sshtest.Config{Subsystem: executable + " " + filterArgument + " | " + serverPath}), t.TempDir()
+	ExpectError(t, probeLocation(t, server.GetURL(directory), server.GetOptions()), transport.ErrRejected, "fails to sync a directory")
+	expectEmptyDirectory(t, directory)
 }
 
 // defectiveStorage has one of the defects of `rclone serve sftp`.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,11 +33,15 @@ const (
 	subsystemRoundTripCount = 3
 )
 
+var proFTPDPattern = regexp.MustCompile(`(?i)proftpd|mod_sftp`)
+
 // Features are what the handshake has found out about a server.
 type Features struct {
 	Extensions            map[string]bool
 	HasPredictableHandles bool
 	PacketDataSize        int
+	// IsProFTPD is set if the server's version string or an extension matches proFTPDPattern.
+	IsProFTPD bool
 	// RoundTripTime is that of the login, when the path probably had no queue.
 	RoundTripTime time.Duration
 }
@@ -125,6 +132,8 @@ func startSubsystem(connection *sshconn.Connection, onSignal func(transport.Sign
 	if err != nil {
 		return Channel{}, fmt.Errorf("start the SFTP subsystem: %w", err)
 	}
+	names := slices.AppendSeq([]string{string(connection.ServerVersion())}, maps.Keys(features.Extensions))
+	features.IsProFTPD = slices.ContainsFunc(names, proFTPDPattern.MatchString)
 	return Channel{&trackedStream{stream: stream, connection: connection}, features}, nil
 }
 

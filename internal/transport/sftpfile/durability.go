@@ -87,7 +87,7 @@ func (t *Transport) runWrite(ctx context.Context, operation, name string, action
 		if name == "." && operation != "mkdir" {
 			return failure.Errorf(transport.ErrRejected, "not permitted on the root directory")
 		}
-		if err := s.checkExtensions(); err != nil {
+		if err := s.checkWriteSafety(); err != nil {
 			return err
 		}
 		err := action(s)
@@ -98,7 +98,11 @@ func (t *Transport) runWrite(ctx context.Context, operation, name string, action
 	})
 }
 
-func (s *session) checkExtensions() error {
+func (s *session) checkWriteSafety() error {
+	if s.mayHaveHardQuota { // no probe can detect that setting
+		return failure.Errorf(transport.ErrRejected, "this server could lose data: it is ProFTPD, which deletes the whole file "+
+			"whose append exceeds a hard quota; if it has no such quota, set BKV_PROFTPD_NO_HARD_QUOTA=1")
+	}
 	// In read-only mode, OpenSSH offers only the extensions that change nothing.
 	if s.extensions[fstatvfsExtension] && !s.extensions[fsyncExtension] && !s.extensions[renameExtension] {
 		return failure.Errorf(transport.ErrRejected,

@@ -56,6 +56,19 @@ func TestReadOnlyKeyIsNamed(t *testing.T) {
 	ExpectError(t, client.Append(t.Context(), "file", []byte("data")), transport.ErrRejected, "read-only")
 }
 
+func TestWritesToProFTPDNeedAStatementOnItsQuota(t *testing.T) {
+	server, directory := sshtest.MustStart(t, sshtest.Config{Directives: []string{"VersionAddendum mod_sftp"}}), t.TempDir()
+	confirmed := mustOpen(t, server.Endpoint, directory, nil)
+	confirmed.options.ProFTPDHasNoHardQuota = true
+	MustSucceed(t, confirmed.Append(t.Context(), "file", []byte("data")))
+
+	client := mustOpen(t, server.Endpoint, directory, nil)
+	ExpectError(t, client.Append(t.Context(), "file", []byte("more")), transport.ErrRejected, "BKV_PROFTPD_NO_HARD_QUOTA=1")
+	if data, err := client.Read(t.Context(), "file", 0, 64); err != nil || string(data) != "data" {
+		t.Errorf("Read = %q, %v, expected %q", data, err, "data")
+	}
+}
+
 func TestPiecesAreSmallUntilTheRateIsKnown(t *testing.T) {
 	ctx, data := t.Context(), GenerateBytes(1, 32*minPieceSize)
 	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)

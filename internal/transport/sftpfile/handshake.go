@@ -34,6 +34,7 @@ func (t *Transport) startSession() *session {
 			return
 		}
 		s.extensions = channel.Extensions
+		s.mayHaveHardQuota = channel.IsProFTPD && !t.options.ProFTPDHasNoHardQuota
 		s.hasPredictableHandles = channel.HasPredictableHandles
 		s.packetDataSize = channel.PacketDataSize
 		s.maxIdleLatency = channel.RoundTripTime * 3 / 2

@@ -8,13 +8,13 @@ import (
 	"io"
 )
 
-// FindStorageDefect tests the server's append, truncate, rename and mkdir in one batch, and returns
+// FindStorageDefect tests the server's append, truncate, rename, mkdir and directory sync in one batch, and returns
 // a description of the first defect, or "". The batch creates the three named paths and deletes them
 // again. onStart is called before it is sent: after an error, the paths may remain only if it was.
 func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile, directory string, onStart func()) (defect string, err error) {
 	err = t.runOperation(ctx, "probe", ".", func(s *session) error {
 		// This comes first because some servers without the extensions never answer the batch.
-		if err := s.checkExtensions(); err != nil {
+		if err := s.checkWriteSafety(); err != nil {
 			return err
 		}
 		firstPath, secondPath, directoryPath := t.getServerPath(firstFile), t.getServerPath(secondFile), t.getServerPath(directory)
@@ -50,6 +50,8 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 		requests.addPathRequest(typeRemove, firstPath) // It exists only if the rename failed.
 		cleanupIndex := requests.addPathRequest(typeRemove, secondPath)
 		requests.addPathRequest(typeRmdir, directoryPath)
+		syncIndex := len(requests)
+		requests.addDirectorySync(t.basePath)
 
 		onStart()
 		replies, err := s.runBatch(ctx, requests)
@@ -70,10 +72,13 @@ func (t *Transport) FindStorageDefect(ctx context.Context, firstFile, secondFile
 		}
 		if err = checkContent(0, appendIndex, "AAAABCDE", "appends through two handles"); err == nil && defect == "" {
 			err = cmp.Or(checkContent(appendIndex+1, truncateIndex, "AAAAB", "a truncate and a rename"),
-				replies[mkdirIndex-1].getError(typeStatus), getFirstError(requests[cleanupIndex:], replies[cleanupIndex:]))
+				replies[mkdirIndex-1].getError(typeStatus), getFirstError(requests[cleanupIndex:], replies[cleanupIndex:syncIndex]))
 		}
 		if err == nil && defect == "" && replies[mkdirIndex].getError(typeStatus) == nil {
 			defect = "mkdir succeeded on an existing directory"
+		}
+		if err == nil && defect == "" && getDirectorySyncError(requests[syncIndex:], replies[syncIndex:]) != nil {
+			defect = "the server fails to sync a directory"
 		}
 		if errors.Is(err, errGenericFailure) {
 			return t.diagnoseFailure(ctx, s, "probe", firstFile, err)

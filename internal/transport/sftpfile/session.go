@@ -23,8 +23,9 @@ type session struct {
 	isSyncing   atomic.Bool
 	activeCount atomic.Int64 // operations in progress
 
-	// ready is closed when the handshake has succeeded, and the next four fields are final.
+	// ready is closed when the handshake has succeeded, and the fields of this paragraph are final.
 	ready                 chan struct{}
+	mayHaveHardQuota      bool
 	extensions            map[string]bool
 	hasPredictableHandles bool
 	packetDataSize        int

@@ -81,7 +81,7 @@ func TestRoundTripsAndSyncsOfEachOperation(t *testing.T) {
 		}
 	}
 	defect, err := client.FindStorageDefect(ctx, "x", "y", "z", func() {})
-	if expectCounts(err, 1, 0); defect != "" {
+	if expectCounts(err, 1, 1); defect != "" {
 		t.Errorf("OpenSSH has the defect %q", defect)
 	}
 	data := make([]byte, 700_000)

@@ -59,7 +59,7 @@ func resolveHostConfig(ctx context.Context, target Target, options transport.Opt
 	if alias := values.getValue("hostkeyalias"); alias != "" {
 		config.hostKeyAddress = net.JoinHostPort(alias, defaultPort)
 	}
-	expansions := newTokens(config, account, target.Host, values.getValue("hostkeyalias"))
+	expansions := newTokens(config, account, target.Host, values)
 	config.jumpHosts = expansions.expandJumpHosts(config.jumpHosts)
 	config.setPaths(values, expansions)
 	if options.KnownHostsPath != "" {

@@ -136,7 +136,7 @@ func TestTokensAreExpandedAsByOpenSSH(t *testing.T) {
 	account, err := user.Current()
 	MustSucceed(t, err)
 	for _, text := range []string{"/%L-%l-%i-%k", "/%%h-%h-%n-%p-%r-%u", "/%C", "/${LAB_NAME}", "~" + account.Username + "/key"} {
-		f.writeFile("config", fmt.Sprintf("HostName store.example\nPort 2222\nUser lab\nIdentityFile %s\nControlPath %[1]s\n", text))
+		f.writeFile("config", fmt.Sprintf("HostName store.example\nPort 2222\nUser lab\nProxyJump gateway\nIdentityFile %s\nControlPath %[1]s\n", text))
 		output, err := exec.Command("ssh", "-G", "-T", "-F", filepath.Join(f.sshDirectory, "config"), "s1").Output()
 		MustSucceed(t, err)
 		config, err := resolveHostConfig(t.Context(), Target{Host: "s1"}, transport.Options{})

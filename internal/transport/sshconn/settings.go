@@ -67,7 +67,8 @@ func loadSettings(ctx context.Context, target Target, account localAccount) (set
 	if !needsEvaluation(userPath, userDirectory, 0) && !needsEvaluation(systemPath, filepath.Dir(systemPath), 0) {
 		return nil, nil
 	}
-	arguments := []string{"-G", "-T"}
+	// The input of the token %C depends on OpenSSH's version, so ssh computes it, as the value of "controlpath".
+	arguments := []string{"-G", "-T", "-o", "ControlPath=%C"}
 	if account.isHomeOverridden {
 		knownHostsPath := strings.ReplaceAll(filepath.Join(userDirectory, "known_hosts"), "%", "%%")
 		configPath, err := writeTemporaryFile(fmt.Appendf(nil, "Include %q\nInclude %q\nUserKnownHostsFile %q %q\n",

@@ -2,8 +2,6 @@ package sshconn
 
 import (
 	"cmp"
-	"crypto/sha1" //nolint:gosec // ssh_config(5) defines %C with SHA-1, as a file name.
-	"encoding/hex"
 	"net/url"
 	"os"
 	"os/user"
@@ -18,15 +16,14 @@ var expansionPattern = regexp.MustCompile(`%.|\$\{[^}]+\}`)
 // tokens maps the tokens of ssh_config(5) to their values.
 type tokens map[string]string
 
-// newTokens returns the tokens for config. alias is the host as the URL names it, and hostKeyAlias may be empty.
-func newTokens(config *hostConfig, account localAccount, alias, hostKeyAlias string) tokens {
+// newTokens returns the tokens for config. alias is the host as the URL names it.
+func newTokens(config *hostConfig, account localAccount, alias string, values settings) tokens {
 	localHostName, _ := os.Hostname() // Only a path with its token then names no file.
 	shortHostName, _, _ := strings.Cut(localHostName, ".")
-	digest := sha1.Sum([]byte(localHostName + config.hostName + config.port + config.user)) //nolint:gosec // See the import.
 	return tokens{
-		"%%": "%", "%C": hex.EncodeToString(digest[:]), "%d": account.homeDirectory, "%h": config.hostName,
-		"%i": strconv.Itoa(os.Getuid()), "%j": config.jumpHosts, "%k": cmp.Or(hostKeyAlias, alias), "%L": shortHostName, "%l": localHostName,
-		"%n": alias, "%p": config.port, "%r": config.user, "%u": account.name,
+		"%%": "%", "%C": values.getValue("controlpath"), "%d": account.homeDirectory, "%h": config.hostName,
+		"%i": strconv.Itoa(os.Getuid()), "%j": config.jumpHosts, "%k": cmp.Or(values.getValue("hostkeyalias"), alias),
+		"%L": shortHostName, "%l": localHostName, "%n": alias, "%p": config.port, "%r": config.user, "%u": account.name,
 	}
 }
 
