@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/fileserver"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
 )
@@ -17,7 +17,7 @@ type fullServer struct{ transport.Transport }
 
 func (fullServer) Append(context.Context, string, []byte) error { return transport.ErrNoSpace }
 
-func dialFullServers(environment *remote.Environment) {
+func dialFullServers(environment *backend.Environment) {
 	environment.Dial = func(root string, _ func(int)) (transport.Transport, error) {
 		return fullServer{local.NewUnsynced(root, transport.Options{})}, nil
 	}

@@ -89,3 +89,18 @@ func TestDeterministicPackagesImportNoSourceOfInput(t *testing.T) {
 		}
 	}
 }
+
+// The packages of formats 1 and 2 are replaced as a whole, so the rest of the program reaches them only through package backend.
+func TestOnlyTheLegacyBackendImportsItsProtocol(t *testing.T) {
+	const legacyPackages = `backend/legacy|closure|fetch|lease|lengthlog|mergequeue|mirror|push|remote|repair|timeline|verify`
+	isLegacy := regexp.MustCompile(`^` + modulePath + `/internal/(` + legacyPackages + `)(/|$)`)
+	isExempt := regexp.MustCompile(`^` + modulePath + `/internal/(bench|remotetest|` + legacyPackages + `)(/|$)`)
+	for importerPath, importedPaths := range listImports() {
+		for _, importedPath := range importedPaths {
+			isSelection := importerPath == modulePath && importedPath == modulePath+"/internal/backend/legacy"
+			if isLegacy.MatchString(importedPath) && !isExempt.MatchString(importerPath) && !isSelection {
+				t.Errorf("%s imports %s, expected only package backend", importerPath, importedPath)
+			}
+		}
+	}
+}

@@ -3,10 +3,9 @@ package bkv
 import (
 	"context"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/maintenance"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
@@ -77,8 +76,8 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 	return &maintenance.Runner{
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
-		OpenSession:  func() (*mirror.Session, error) { return r.openBackgroundSession(remoteName) },
-		ListTracked: func() ([]remote.Head, error) {
+		OpenSession:  func() (backend.Session, error) { return r.openBackgroundSession(remoteName) },
+		ListTracked: func() ([]backend.Head, error) {
 			target, err := r.GetRemote(remoteName)
 			if err != nil {
 				return nil, err
@@ -90,7 +89,7 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 
 // scheduleMaintenance follows each transfer, and arranges for a step if one is due. A failure is only a
 // warning, as it loses nothing.
-func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string, need mirror.MaintenanceNeed) {
+func (r *Repository) scheduleMaintenance(ctx context.Context, remoteName string, need backend.MaintenanceNeed) {
 	runner, options := r.newMaintenanceRunner(remoteName), r.options.Remote
 	if message := runner.TakeFailure(); message != "" {
 		options.warn("background maintenance has failed, and will be repeated: " + message)

@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/mergecommand"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
@@ -33,20 +30,20 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnli
 	} else if err != nil {
 		return nil, err
 	}
-	states, err := mirror.ReadStates(r.store, target.Name, target.URLs)
+	seen, err := r.readSeenState(target)
 	if err != nil {
 		return nil, err
 	}
-	records := make([]mergecommand.ServerRecord, len(states))
-	for index, state := range states {
-		records[index] = mergecommand.ServerRecord{URL: target.URLs[index], LastSeenHeads: map[string]Hash{}, HasSeenLoss: state.HasSeenLoss(), ReadErr: errNotContacted}
-		for name, ref := range state.Refs {
+	records := make([]mergecommand.ServerRecord, len(seen.Servers))
+	for index, heads := range seen.Servers {
+		records[index] = mergecommand.ServerRecord{URL: target.URLs[index], LastSeenHeads: map[string]Hash{}, HasSeenLoss: seen.HasSeenLoss, ReadErr: errNotContacted}
+		for name, head := range heads {
 			if branch, isBranch := strings.CutPrefix(name, branchNamespace); isBranch {
-				records[index].LastSeenHeads[branch] = ref.Head
+				records[index].LastSeenHeads[branch] = head
 			}
 		}
 	}
-	if len(states) < states[0].Format.Count {
+	if len(records) < seen.ServerCount {
 		records = append(records, mergecommand.ServerRecord{URL: "of the pair", ReadErr: failure.Errorf(ErrPartial, "this clone lacks its URL")})
 	}
 	if !isOnline {
@@ -57,23 +54,23 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnli
 		return nil, err
 	}
 	defer session.Close()
-	reflogs, err := fetch.ListMovesByServer(ctx, session, fetch.Patterns{branchNamespace + "*", tagNamespace + "*"})
-	for _, member := range session.Members {
-		record := &records[slices.Index(target.URLs, member.URL)]
-		if record.ReadErr = err; err == nil && !slices.Contains(session.ListUsable(), member) {
+	reflogs, err := session.ListServerMoves(ctx)
+	for index := range target.URLs {
+		record := &records[index]
+		if record.ReadErr = err; err == nil && !reflogs[index].IsUsable {
 			record.ReadErr = cmp.Or(session.CheckReadComplete(), failure.Errorf(ErrUnreachable, "it is unreachable, or has lost data"))
 		}
 		if record.ReadErr != nil {
 			continue
 		}
-		reflog := reflogs[slices.Index(session.Members, member)]
+		reflog := reflogs[index]
 		record.LossCount = reflog.LossCount
 		for _, move := range reflog.Moves {
 			branch, isBranch := strings.CutPrefix(move.Name, branchNamespace)
 			if !isBranch {
 				branch = ""
 			}
-			record.Moves = append(record.Moves, mergecommand.Move{Branch: branch, Commit: move.Commit, Order: move.EntryID, LossCount: move.LossCount})
+			record.Moves = append(record.Moves, mergecommand.Move{Branch: branch, Commit: move.Commit, Order: move.Order, LossCount: move.LossCount})
 		}
 	}
 	return records, ctx.Err()

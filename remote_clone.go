@@ -10,7 +10,6 @@ import (
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/store"
-	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/vfs"
 )
 
@@ -133,7 +132,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 			config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		}
 		*config = remoteConfig{Remotes: append([]Remote{origin}, config.Remotes...), IsLazy: isLazy, IsCloning: true}
-		return tracking.ChangeURLs(ctx, r.objects, origin.Name, previousURLs, origin.URLs)
+		return r.changeURLs(ctx, origin.Name, previousURLs, origin.URLs)
 	})
 	if err != nil {
 		return result, err
@@ -197,12 +196,13 @@ func (t *transfer) checkOutClone(ctx context.Context, name string, branches []Re
 		r.options.Remote.warn(fmt.Sprintf("the remote has no branch %s yet, so it starts empty", name))
 	}
 	err = r.core.MoveHead(ctx, head, name, commit)
-	otherCommit, hasOtherHead := t.FindOtherHead(branchNamespace+name, commit)
-	if !errors.Is(err, ErrCorrupt) || !hasOtherHead || !r.objects.IsLazy() {
+	servers := t.GetSeenState().Servers
+	otherIndex := slices.IndexFunc(servers, func(heads map[string]Hash) bool { return heads[branchNamespace+name] != commit })
+	if !errors.Is(err, ErrCorrupt) || otherIndex < 0 || !t.IsEveryServerUsable() || !r.objects.IsLazy() {
 		return err
 	}
 	// The fetch of a full clone would have found the corruption, and used only the other server.
 	r.options.Remote.warn(fmt.Sprintf("branch %s starts from the other server's head, "+
 		"because its unsaved commit %.12s cannot be read: %v", name, commit, err))
-	return r.core.MoveHead(ctx, head, name, otherCommit)
+	return r.core.MoveHead(ctx, head, name, servers[otherIndex][branchNamespace+name])
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
@@ -97,7 +97,10 @@ func (r *Repository) newLazyStore() *lazy.Store {
 			}
 			return sources, err
 		},
-		OpenSession:  r.openReadOnlySession,
+		OpenSession: r.openReadOnlySession,
+		ReadSeenState: func(source lazy.Remote) (backend.SeenState, error) {
+			return r.readSeenState(Remote{Name: source.Name, URLs: source.URLs})
+		},
 		ListOwnHeads: tracking.ListOwnHeads,
 	})
 }
@@ -132,7 +135,7 @@ func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, e
 		}
 		normalized = append(normalized, url)
 	}
-	session, err := mirror.Open(mirror.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
+	session, err := protocol.Open(backend.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +160,7 @@ func (r *Repository) AddRemote(ctx context.Context, name string, urls ...string)
 			return nil, failure.Errorf(ErrExists, "remote %q already exists; change its URLs with `bkv remote set-url`", name)
 		}
 		config.Remotes = append(config.Remotes, Remote{Name: name, URLs: urls})
-		return tracking.ChangeURLs(ctx, r.objects, name, nil, urls)
+		return r.changeURLs(ctx, name, nil, urls)
 	})
 }
 
@@ -171,7 +174,7 @@ func (r *Repository) SetRemoteURLs(ctx context.Context, name string, urls ...str
 	return r.changeRemote(ctx, name, func(config *remoteConfig, index int) ([]store.RefUpdate, error) {
 		previous := config.Remotes[index].URLs
 		config.Remotes[index].URLs = urls
-		return tracking.ChangeURLs(ctx, r.objects, name, previous, urls)
+		return r.changeURLs(ctx, name, previous, urls)
 	})
 }
 
@@ -189,10 +192,24 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		if keptCount > 0 {
 			r.options.Remote.warn(fmt.Sprintf("%d heads of %s are on no local branch, and stay as revisions that begin with kept/%[2]s/", keptCount, name))
 		}
-		_, err = mirror.ChangeURLs(r.store, name, config.Remotes[index].URLs, nil)
+		_, err = protocol.ChangeURLs(ctx, r.getBackendConfig(config.Remotes[index]), nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err
 	})
+}
+
+// changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that go with it.
+func (r *Repository) changeURLs(ctx context.Context, name string, previous, next []string) ([]store.RefUpdate, error) {
+	change, err := protocol.ChangeURLs(ctx, r.getBackendConfig(Remote{Name: name, URLs: previous}), next)
+	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
+	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
+		return nil, err
+	}
+	return tracking.ListURLChangeUpdates(r.store, name, change)
+}
+
+func (r *Repository) readSeenState(target Remote) (backend.SeenState, error) {
+	return protocol.ReadSeenState(r.getBackendConfig(target))
 }
 
 // changeRemote is updateConfig for an existing remote, once its transfers have ended.

@@ -1,6 +1,6 @@
 package bkv
 
-import "github.com/cuvela/bkv/internal/remote"
+import "github.com/cuvela/bkv/internal/backend"
 
 // TransferCounters are the totals of an operation on all servers.
 type TransferCounters struct {
@@ -15,10 +15,10 @@ type TransferCounters struct {
 
 // Add adds other to c.
 func (c *TransferCounters) Add(other TransferCounters) {
-	(*remote.Counters)(c).Add(remote.Counters(other))
+	(*backend.Counters)(c).Add(backend.Counters(other))
 }
 
 // Subtract returns the growth of c since earlier.
 func (c TransferCounters) Subtract(earlier TransferCounters) TransferCounters {
-	return TransferCounters(remote.Counters(c).Subtract(remote.Counters(earlier)))
+	return TransferCounters(backend.Counters(c).Subtract(backend.Counters(earlier)))
 }

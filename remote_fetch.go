@@ -7,11 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -31,7 +29,7 @@ type RemoteListing struct {
 	Tags     []RemoteRef `json:"tags,omitempty"`
 }
 
-func newRemoteListing(refs []fetch.Ref) (listing RemoteListing) {
+func newRemoteListing(refs []backend.Ref) (listing RemoteListing) {
 	for _, ref := range refs {
 		if name, isBranch := strings.CutPrefix(ref.Name, branchNamespace); isBranch {
 			listing.Branches = append(listing.Branches, RemoteRef{name, ref.Head, ref.SplitHead})
@@ -62,9 +60,9 @@ func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteL
 	return listAndClose(ctx, session)
 }
 
-func listAndClose(ctx context.Context, session *mirror.Session) (RemoteListing, error) {
+func listAndClose(ctx context.Context, session backend.Session) (RemoteListing, error) {
 	defer session.Close()
-	refs, err := fetch.ListRefs(ctx, session, fetch.Patterns{"*"})
+	refs, err := session.ListRefs(ctx, backend.Patterns{"*"})
 	if err != nil {
 		return RemoteListing{}, err
 	}
@@ -140,7 +138,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 // can be read and has the named branches.
 func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (TransferCounters, error) {
 	return r.runTransfer(ctx, options.Remote, func(t *transfer) error {
-		refs, err := fetch.ListRefs(ctx, t.Session, t.getPatterns(options.Branches))
+		refs, err := t.ListRefs(ctx, t.getPatterns(options.Branches))
 		if err != nil {
 			return err
 		}
@@ -179,10 +177,10 @@ func validateBranchPatterns(patterns []string) error {
 }
 
 // getPatterns returns the refs that branches select, or those of a plain fetch if it is empty.
-func (t *transfer) getPatterns(branches []string) (patterns fetch.Patterns) {
+func (t *transfer) getPatterns(branches []string) (patterns backend.Patterns) {
 	if len(branches) == 0 {
 		if branches = t.remote.Branches; len(branches) == 0 {
-			return fetch.Patterns{"*"}
+			return backend.Patterns{"*"}
 		}
 	}
 	for _, branch := range branches {
@@ -213,7 +211,7 @@ func (t *transfer) requireStoredTags(listing RemoteListing, options FetchOptions
 		isNamed := slices.Contains(options.Branches, tag.Name) &&
 			!slices.ContainsFunc(listing.Branches, func(branch RemoteRef) bool { return branch.Name == tag.Name })
 		local, found := state.GetRef(tagNamespace + tag.Name)
-		isEmptied := remote.Head{Name: tagNamespace + tag.Name, Commit: tag.Commit}.IsEmptiedTag() // a repair can restore it
+		isEmptied := backend.Head{Name: tagNamespace + tag.Name, Commit: tag.Commit}.IsEmptiedTag() // a repair can restore it
 		if (options.Tags || isNamed) && found && !isEmptied && local != tag.Commit && local != tag.SplitCommit {
 			err = errors.Join(err, failure.Errorf(ErrRefused, "tag %q is at commit %.12s in this clone, and at %s on remote %s; "+
 				"tags never move, so use that hash, or clone again", tag.Name, local, tag.Commit, t.remote.Name))
@@ -234,7 +232,7 @@ func (t *transfer) warnOfUnmatchedGlobs(names []string, branches []RemoteRef) {
 }
 
 // fetch is tracking.Session.Fetch, and also returns the branches that moved.
-func (t *transfer) fetch(ctx context.Context, patterns fetch.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
+func (t *transfer) fetch(ctx context.Context, patterns backend.Patterns) (listing RemoteListing, updated []RemoteRef, err error) {
 	before, err := t.repository.store.GetState()
 	if err != nil {
 		return listing, nil, err

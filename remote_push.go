@@ -5,28 +5,27 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/push"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // PushStatus is the outcome of a push: the string "saved", "up-to-date", "refused", "partial" or "unknown".
-type PushStatus = push.Status
+type PushStatus = backend.PushStatus
 
 // The outcomes of a push.
 const (
 	// PushSaved means that every server of the remote durably has the commits.
-	PushSaved PushStatus = push.Saved
+	PushSaved PushStatus = backend.Saved
 	// PushUpToDate means that every server had them already.
-	PushUpToDate PushStatus = push.UpToDate
+	PushUpToDate PushStatus = backend.UpToDate
 	// PushRefused goes with ErrRefused: the push would have dropped a commit, and moved no branch.
-	PushRefused PushStatus = push.Refused
+	PushRefused PushStatus = backend.Refused
 	// PushPartial goes with ErrPartial: one server of a pair has the commits.
-	PushPartial PushStatus = push.Partial
+	PushPartial PushStatus = backend.Partial
 	// PushUnknown goes with any other error of the transfer. Pushing again is safe.
-	PushUnknown PushStatus = push.Unknown
+	PushUnknown PushStatus = backend.Unknown
 )
 
 // PushOptions configures Push. The zero value pushes the current branch to the default remote.
@@ -59,14 +58,14 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})
 			}
 		}
-		pushed, err := t.tracker.Push(ctx, push.Request{Heads: heads})
+		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads})
 		result.Status = pushed.Status
 		return err
 	})
 	return result, err
 }
 
-func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head, err error) {
+func (r *Repository) selectPushedHeads(options PushOptions) (heads []backend.Head, err error) {
 	state, err := r.store.GetState()
 	if err != nil {
 		return nil, err
@@ -106,8 +105,8 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []remote.Head
 		if err := refname.Validate(name); err != nil { // an earlier release could create such a branch
 			return nil, err
 		}
-		heads = append(heads, remote.Head{Name: ref.Name, Commit: ref.Hash})
+		heads = append(heads, backend.Head{Name: ref.Name, Commit: ref.Hash})
 	}
-	slices.SortFunc(heads, func(a, b remote.Head) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(heads, func(a, b backend.Head) int { return strings.Compare(a.Name, b.Name) })
 	return slices.Compact(heads), nil
 }

@@ -11,11 +11,9 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/agent"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/repair"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
@@ -57,7 +55,7 @@ type RemoteOptions struct {
 	// goroutine, which Close cancels. If steps keep failing to run, a transfer ends with a short one itself.
 	StartUpkeep func(directory, remoteName string, delay time.Duration) error
 
-	adjustEnvironment func(*remote.Environment) // nil except in tests, which replace the network
+	adjustEnvironment func(*backend.Environment) // nil except in tests, which replace the network
 }
 
 func (o RemoteOptions) warn(message string) {
@@ -76,12 +74,12 @@ func (o RemoteOptions) getTransportOptions(onReceive func(int)) transport.Option
 	}
 }
 
-func (o RemoteOptions) getEnvironment(author string, open dial.Opener) remote.Environment {
-	environment := remote.Environment{
+func (o RemoteOptions) getEnvironment(author string, open dial.Opener) backend.Environment {
+	environment := backend.Environment{
 		Dial: func(url string, onReceive func(int)) (transport.Transport, error) {
 			return open(url, o.getTransportOptions(onReceive))
 		},
-		GetProbe: func(url string) remote.Probe {
+		GetProbe: func(url string) backend.Probe {
 			if dial.NeedsProbe(url) {
 				return dial.Probe
 			}
@@ -107,52 +105,55 @@ func (o RemoteOptions) getEnvironment(author string, open dial.Opener) remote.En
 }
 
 // openURLs returns a session that belongs to no repository.
-func openURLs(urls []string, options RemoteOptions) (*mirror.Session, error) {
+func openURLs(urls []string, options RemoteOptions) (backend.Session, error) {
 	urls, err := normalizeURLs(urls, options)
 	if err != nil {
 		return nil, err
 	}
-	return mirror.Open(mirror.Config{
-		URLs: urls, Environment: options.getEnvironment("", dial.Open), AllowPartial: options.AllowPartial,
-	})
+	return protocol.Open(backend.Config{URLs: urls, Environment: options.getEnvironment("", dial.Open), AllowPartial: options.AllowPartial})
 }
 
-// openSession returns a session with a remote. files is the store, for a caller that holds the
-// remote's lock, or else a read-only view of it.
-func (r *Repository) openSession(target Remote, files mirror.Files, class agent.Class) (*mirror.Session, error) {
-	return r.openSessionWithOptions(target, files, class, r.options.Remote)
+var protocol backend.Protocol = legacy.Protocol{}
+
+// getBackendConfig returns the part of the configuration of a session that the offline methods of backend.Protocol need.
+func (r *Repository) getBackendConfig(target Remote) backend.Config {
+	return backend.Config{
+		Name: target.Name, URLs: target.URLs, Files: r.store, AllowPartial: r.options.Remote.AllowPartial,
+		Local: backend.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.objects.IsLazy()},
+	}
 }
 
-func (r *Repository) openSessionWithOptions(target Remote, files mirror.Files, class agent.Class, options RemoteOptions) (*mirror.Session, error) {
-	environment := options.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
-	return mirror.Open(mirror.Config{
-		URLs: target.URLs, Environment: environment, Files: files, Name: target.Name,
-		AllowPartial: r.options.Remote.AllowPartial,
-		Local:        remote.Local{Store: r.store, Graph: r.graph, Reader: r.objects, IsLazy: r.objects.IsLazy()},
-	})
+// openSession returns a session with a remote. isExclusive is set if the caller holds the remote's lock.
+func (r *Repository) openSession(target Remote, isExclusive bool, class agent.Class) (backend.Session, error) {
+	config := r.getBackendConfig(target)
+	config.Environment = r.options.Remote.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
+	if config.IsExclusive = isExclusive; isExclusive {
+		config.RunStep = r.newMaintenanceRunner(target.Name).RunForTransfer
+	}
+	return protocol.Open(config)
 }
 
 // openReadOnlySession returns a session that waits for no other, and stores only the evidence of a data loss.
-func (r *Repository) openReadOnlySession(remoteName string) (*mirror.Session, error) {
+func (r *Repository) openReadOnlySession(remoteName string) (backend.Session, error) {
 	return r.openReadOnlySessionInClass(remoteName, agent.Foreground)
 }
 
 // openBackgroundSession is openReadOnlySession for bulk work, which must not occupy the connections of a push.
-func (r *Repository) openBackgroundSession(remoteName string) (*mirror.Session, error) {
+func (r *Repository) openBackgroundSession(remoteName string) (backend.Session, error) {
 	return r.openReadOnlySessionInClass(remoteName, agent.Background)
 }
 
-func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.Class) (*mirror.Session, error) {
+func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.Class) (backend.Session, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return r.openSession(target, mirror.ReadOnlyFiles{Files: r.store}, class)
+	return r.openSession(target, false, class)
 }
 
 // listExpectedHeads is tracking.ListHeads and ListIncompleteHeads for the named remote, or the default one if remoteName is
 // empty.
-func (r *Repository) listExpectedHeads(remoteName string) ([]remote.Head, error) {
+func (r *Repository) listExpectedHeads(remoteName string) ([]backend.Head, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return nil, err
@@ -167,17 +168,14 @@ func (r *Repository) listExpectedHeads(remoteName string) ([]remote.Head, error)
 
 // transfer is a session that holds its remote's lock.
 type transfer struct {
-	*mirror.Session
+	backend.Session
 	repository *Repository
 	remote     Remote
 	tracker    *tracking.Session
 }
 
-func (r *Repository) newTracker(session *mirror.Session, remoteName string) *tracking.Session {
-	return &tracking.Session{
-		Servers: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn,
-		RestoreFoundCommits: repair.RestoreFoundCommits,
-	}
+func (r *Repository) newTracker(session backend.Session, remoteName string) *tracking.Session {
+	return &tracking.Session{Remote: session, RemoteName: remoteName, Store: r.objects, Warn: r.options.Remote.warn}
 }
 
 // lockRemote waits until the other transfers with the named remote have ended.
@@ -194,7 +192,7 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 	if err != nil {
 		return TransferCounters{}, err
 	}
-	var need mirror.MaintenanceNeed
+	var need backend.MaintenanceNeed
 	defer func(name string) { r.scheduleMaintenance(ctx, name, need) }(target.Name) // after unlock
 	unlock, err := r.lockRemote(ctx, target.Name)
 	if err != nil {
@@ -205,18 +203,15 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 		return TransferCounters{}, err
 	}
 	r.graph.Refresh() // A push reads the history of an unindexed head from the servers.
-	session, err := r.openSession(target, r.store, agent.Foreground)
+	session, err := r.openSession(target, true, agent.Foreground)
 	if err != nil {
 		return TransferCounters{}, err
 	}
 	defer session.Close()
-	session.Replicate = r.newMaintenanceRunner(target.Name).RunForTransfer
 	before := r.objects.GetCounters()
 	tracker := r.newTracker(session, target.Name)
 	err = run(&transfer{Session: session, repository: r, remote: target, tracker: tracker})
-	tracker.RecordReplacedHeads(ctx)
-	fetch.RecheckFindings(ctx, session)
-	need = session.TakeMaintenanceNeed()
+	need = session.FinishTransfer(ctx)
 	counters := r.objects.GetCounters().Subtract(before)
 	counters.Add(session.GetCounters())
 	return TransferCounters(counters), err

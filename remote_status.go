@@ -7,12 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/repair"
 )
 
 // ServerStatus describes one server.
@@ -66,18 +63,18 @@ type RepairProgress struct {
 }
 
 // ServerHealth is the condition of a server: the string "ok", "behind", "split", "lost" or "unreachable".
-type ServerHealth = fetch.Health
+type ServerHealth = backend.Health
 
 // The conditions of a server.
 const (
-	ServerHealthy ServerHealth = fetch.Healthy
+	ServerHealthy ServerHealth = backend.Healthy
 	// ServerBehind means that the other server has a newer head, which Repair copies.
-	ServerBehind ServerHealth = fetch.Behind
+	ServerBehind ServerHealth = backend.Behind
 	// ServerSplit means that a ref has diverged between the servers. Sync merges a branch.
-	ServerSplit ServerHealth = fetch.Split
+	ServerSplit ServerHealth = backend.Split
 	// ServerLost means that the server has lost data, or that its repair has not finished.
-	ServerLost        ServerHealth = fetch.Lost
-	ServerUnreachable ServerHealth = fetch.Unreachable
+	ServerLost        ServerHealth = backend.Lost
+	ServerUnreachable ServerHealth = backend.Unreachable
 )
 
 // GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
@@ -106,8 +103,8 @@ func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]
 	return readServerStatuses(ctx, session, expected)
 }
 
-func readServerStatuses(ctx context.Context, session *mirror.Session, expected []remote.Head) (converted []ServerStatus, err error) {
-	statuses, err := fetch.GetStatus(ctx, session, repair.ReadProgress, expected)
+func readServerStatuses(ctx context.Context, session backend.Session, expected []backend.Head) (converted []ServerStatus, err error) {
+	statuses, err := session.ReadStatus(ctx, expected)
 	for _, status := range statuses {
 		converted = append(converted, ServerStatus{
 			URL: status.URL, Health: status.Health, Reason: status.Reason, Format: status.Format, Epoch: status.Epoch,
@@ -146,7 +143,7 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 		return nil, err
 	}
 	defer session.Close()
-	moves, err := fetch.ListRefMoves(ctx, session, (&transfer{}).getPatterns(branches))
+	moves, err := session.ListMoves(ctx, (&transfer{}).getPatterns(branches))
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +152,7 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 		_, name, _ := strings.Cut(move.Name, "/")
 		entries[index] = ReflogEntry{
 			Name: name, IsTag: strings.HasPrefix(move.Name, tagNamespace), Commit: move.Commit, Previous: move.Previous,
-			Author: move.Author, Time: time.Unix(move.Time, 0).UTC(), URLs: move.URLs, FollowsGap: move.FollowsGap,
+			Author: move.Author, Time: move.Time.UTC(), URLs: move.URLs, FollowsGap: move.FollowsGap,
 		}
 	}
 	for _, pattern := range branches {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -27,7 +27,7 @@ type syncMerger struct {
 // fetchBranch is branchsync.Request.Fetch.
 func (s *syncMerger) fetchBranch(ctx context.Context) (err error) {
 	s.result.RoundCount++
-	s.listing, _, err = s.fetch(ctx, fetch.Patterns{branchNamespace + s.branch})
+	s.listing, _, err = s.fetch(ctx, backend.Patterns{branchNamespace + s.branch})
 	return err
 }
 

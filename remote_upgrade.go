@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/cuvela/bkv/internal/remote"
-	"github.com/cuvela/bkv/internal/repair"
+	"github.com/cuvela/bkv/internal/backend/legacy"
 )
 
 // LatestFormat is the format version of a new remote, and of one after UpgradeRemote.
-const LatestFormat = remote.LatestVersion
+const LatestFormat = legacy.LatestVersion
 
 // UpgradeRemote converts a remote to LatestFormat, after which releases that lack that format cannot use it. The
 // empty name selects the default remote. No stored object is rewritten, and other clients continue meanwhile.
@@ -22,10 +21,7 @@ func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error
 		return err
 	}
 	defer session.Close()
-	upgradeErr := repair.Upgrade(ctx, session)
-	_, memoryErr := r.runTransfer(ctx, remoteName, func(t *transfer) error {
-		t.RecordPositions(session)
-		return nil
-	})
+	upgradeErr := session.(*legacy.Session).Upgrade(ctx)
+	_, memoryErr := r.runTransfer(ctx, remoteName, func(t *transfer) error { return t.AdoptRepair(ctx, session) })
 	return cmp.Or(upgradeErr, memoryErr)
 }

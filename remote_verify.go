@@ -5,8 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/verify"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // VerifyRemoteOptions configures VerifyRemote.
@@ -43,7 +42,7 @@ func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOption
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	return verifyAndClose(ctx, session, verify.Options{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
+	return verifyAndClose(ctx, session, backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
 }
 
 var errWalkStopped = errors.New("the walk was stopped")
@@ -52,14 +51,14 @@ var errWalkStopped = errors.New("the walk was stopped")
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
 	expected, err := r.listExpectedHeads(remoteName)
-	var session *mirror.Session
+	var session backend.Session
 	if err == nil {
 		session, err = r.openBackgroundSession(remoteName)
 	}
 	if err != nil {
 		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
 	}
-	request := verify.Options{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), ExpectedHeads: expected}
+	request := backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), ExpectedHeads: expected}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
 		err := r.store.WalkHashes(ctx, func(hash Hash) error {
 			if !yield(hash, nil) {
@@ -74,12 +73,9 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 	return verifyAndClose(ctx, session, request)
 }
 
-func verifyAndClose(ctx context.Context, session *mirror.Session, request verify.Options) (RemoteVerifyResult, error) {
+func verifyAndClose(ctx context.Context, session backend.Session, request backend.VerifyRequest) (RemoteVerifyResult, error) {
 	defer session.Close()
-	for _, server := range session.ListServers() {
-		server.ForbidFences()
-	}
-	verified, err := verify.Run(ctx, session, request)
+	verified, err := session.Verify(ctx, request)
 	counters := session.GetCounters()
 	return RemoteVerifyResult{
 		VerifyResult: VerifyResult{
@@ -91,7 +87,7 @@ func verifyAndClose(ctx context.Context, session *mirror.Session, request verify
 }
 
 // convertProblems returns the first MaxProblems of problems. The result is never nil.
-func convertProblems(problems []mirror.Problem) []Problem {
+func convertProblems(problems []backend.Problem) []Problem {
 	converted := make([]Problem, min(len(problems), MaxProblems))
 	for index := range converted {
 		problem := problems[index]

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"os"
 	"regexp"
 	"slices"
@@ -13,11 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/refname"
-	"github.com/cuvela/bkv/internal/timeline"
 )
 
 // ParseDate reads "2027-01-31" (the start of that day), "2027-01-31 14:00", the same with seconds or a
@@ -98,7 +94,10 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 		return Hash{}, err
 	}
 	defer session.Close()
-	head, err := findHeadAtDate(ctx, session, branch, dateText)
+	head, err := session.FindHeadAtDate(ctx, branchNamespace+branch, backend.Date{Text: dateText, Resolve: func(now time.Time) time.Time {
+		date, _ := ParseDate(dateText, now) // the text is valid
+		return date
+	}})
 	if err != nil {
 		return Hash{}, err
 	}
@@ -117,70 +116,6 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 			"run `bkv fetch %s %[1]s`", branch, head, source.Name)
 	}
 	return commit, err
-}
-
-// findHeadAtDate returns the head of branch at the valid date dateText, or zero if the branch did not exist.
-func findHeadAtDate(ctx context.Context, session *mirror.Session, branch, dateText string) (Hash, error) {
-	isRelative := boundDate(dateText, timeline.NewInstant(0)) != boundDate(dateText, timeline.NewInstant(1))
-	records, err := fetch.ReadTimelines(ctx, session, branchNamespace+branch, isRelative)
-	if err != nil {
-		return Hash{}, err
-	}
-	date := boundDate(dateText, timeline.BoundCurrentTime(records))
-	candidates, err := fetch.FindCandidates(ctx, session, records, date)
-	if err != nil || candidates.IsCertain() {
-		return candidates.Heads[0], err
-	}
-	return Hash{}, failure.Errorf(ErrInvalid, "the head of branch %s at %q is ambiguous: %s. It may have been %s; "+
-		"choose a commit with `bkv reflog` or `bkv log`",
-		branch, dateText, describeAmbiguity(candidates, date), formatCandidates(candidates))
-}
-
-// boundDate returns the times that the valid date dateText stands for while the current time is in now.
-func boundDate(dateText string, now timeline.Interval) timeline.Interval {
-	first, _ := ParseDate(dateText, time.Unix(now.Earliest, 0))
-	last, _ := ParseDate(dateText, time.Unix(now.Latest, 0))
-	next, _ := ParseDate(dateText, time.Unix(now.Latest+1, 0))
-	if last.Unix() == now.Latest && next.Unix() == now.Latest+1 {
-		return timeline.NewInstant(math.MaxInt64) // "now" follows every move, whatever the clocks show
-	}
-	return timeline.NewInstant(first.Unix()).Extend(last.Unix())
-}
-
-func describeAmbiguity(candidates timeline.Candidates, date timeline.Interval) string {
-	switch {
-	case date.Earliest != date.Latest:
-		formatTime := func(seconds int64) string { return time.Unix(seconds, 0).Format(time.RFC3339) }
-		return fmt.Sprintf("no server's clock confirms this machine's, so that relative date lies between %s and %s",
-			formatTime(date.Earliest), formatTime(date.Latest))
-	case candidates.IsSplit:
-		return "the two servers had diverged on it"
-	case candidates.HasGap:
-		return "after an outage or a restore, the usable servers have a gap in their record of that time"
-	}
-	return "the clocks of the machines that pushed around that time contradict each other, or the server's, " +
-		"or a push was delayed"
-}
-
-func formatCandidates(candidates timeline.Candidates) string {
-	const maxListedCount = 8
-	var names []string
-	for _, head := range candidates.Heads[:min(len(candidates.Heads), maxListedCount)] {
-		if head.IsZero() {
-			names = append(names, "absent")
-		} else {
-			names = append(names, fmt.Sprintf("%.12s", head))
-		}
-	}
-	if omittedCount := len(candidates.Heads) - len(names); omittedCount > 0 {
-		names = append(names, fmt.Sprintf("one of %d later heads", omittedCount))
-	}
-	if candidates.HasGap && !slices.Contains(candidates.Heads, candidates.AfterGap) {
-		names = append(names, fmt.Sprintf("any commit up to %.12s", candidates.AfterGap))
-	} else if candidates.HasGap {
-		names = append(names, "a commit that the servers have lost")
-	}
-	return strings.Join(names, " or ")
 }
 
 // splitRemoteBranch splits "REMOTE/BRANCH". Any other name is a branch of the default remote, and

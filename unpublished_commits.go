@@ -2,11 +2,11 @@ package bkv
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // areUnpublished reports whether the commits that heads add to bases are in local branches, and no remote can have had them.
@@ -39,7 +39,7 @@ func (r *Repository) listOwnAndPublishedHeads() (own, published []Hash, err erro
 		return nil, nil, err
 	}
 	for _, ref := range refs {
-		if strings.HasPrefix(ref.Name, lengthlog.BranchPrefix) {
+		if strings.HasPrefix(ref.Name, backend.BranchPrefix) {
 			own = append(own, ref.Hash)
 		} else if strings.Contains(ref.Name, "/") {
 			published = append(published, ref.Hash)
@@ -47,18 +47,14 @@ func (r *Repository) listOwnAndPublishedHeads() (own, published []Hash, err erro
 	}
 	remotes, err := r.ListRemotes()
 	for _, source := range remotes {
-		states, err := mirror.ReadStates(r.store, source.Name, source.URLs)
+		seen, err := r.readSeenState(source)
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, state := range states {
-			for _, known := range state.Refs {
-				published = append(published, known.Head)
-			}
-			for _, unsaved := range state.UnsavedCommits {
-				published = append(published, unsaved.Head)
-			}
+		for _, heads := range seen.Servers {
+			published = slices.AppendSeq(published, maps.Values(heads))
 		}
+		published = append(published, seen.SentCommits...)
 	}
 	return own, slices.DeleteFunc(published, r.store.IsAbsent), err
 }

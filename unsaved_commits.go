@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/repo"
-	"github.com/cuvela/bkv/internal/tracking"
 )
 
 // unknownCommitTime stands for the time of a commit that a lazy clone lacks. No commit is older.
@@ -19,7 +19,7 @@ var unknownCommitTime = time.Unix(0, 0).UTC()
 // listUnsavedCommits returns the ancestors of head, inclusive, that none of state.SeenHeads contains. isComplete is false if a
 // lazy clone may lack some of them.
 func (r *Repository) listUnsavedCommits(
-	ctx context.Context, head Hash, state tracking.SavedState,
+	ctx context.Context, head Hash, state backend.SavedState,
 ) (unsaved []Hash, isComplete bool, err error) {
 	saved := state.SeenHeads
 	// ListNew does not search the history of a member of saved that is not indexed.

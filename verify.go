@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/rev"
 	"github.com/cuvela/bkv/internal/tree"
@@ -197,7 +197,7 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 		})
 		if errors.Is(err, object.ErrMissing) && !c.isLazy && !c.repository.graph.GetLosses().IsEmpty() {
 			var hashes []Hash
-			hashes, err = fetch.ListReadableObjects(ctx, localStore, checked.commit.Tree, append(bases, tree.EmptyRoot)[0])
+			hashes, err = objectwalk.ListReadableObjects(ctx, localStore, checked.commit.Tree, append(bases, tree.EmptyRoot)[0])
 			if slices.ContainsFunc(hashes, func(hash Hash) bool { return !yield(hash, nil) }) {
 				return
 			}
@@ -209,7 +209,7 @@ func (c *referenceChecker) checkVersion(ctx context.Context, checked version, re
 	// The walk is sequential, so the index lookups, which cost more, run beside it.
 	groups := pipeline.Group(added, lookupsPerTask, func(Hash) int64 { return 1 })
 	for hash, err := range pipeline.Flatten(pipeline.Map(ctx, groups, func(_ context.Context, hashes []Hash) ([]Hash, error) {
-		absent, err := fetch.ListAbsent(localStore, hashes)
+		absent, err := objectwalk.ListAbsent(localStore, hashes)
 		return append(absent, slices.DeleteFunc(slices.Clone(hashes), func(hash Hash) bool { return c.corruptErrors[hash] == nil })...), err
 	})) {
 		if err != nil {

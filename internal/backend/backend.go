@@ -47,6 +47,8 @@ type Session interface {
 	// Create makes an empty remote of the format version in directories that are absent or empty. It fails with
 	// failure.ErrInvalid for any other directory, or if both URLs lead to one. A missing parent is fs.ErrNotExist.
 	Create(ctx context.Context, version int) error
+	// GetURLs returns Config.URLs.
+	GetURLs() []string
 	// IsEveryServerUsable follows an operation, and reports whether that has used every server of the remote.
 	IsEveryServerUsable() bool
 	// CheckReadComplete follows a successful read of heads. It returns a *failure.PartialError unless that read has

@@ -83,6 +83,8 @@ type Store interface {
 
 // DeferredHistory is implemented by the Local.Reader of a clone that may have deferred the history of some commits.
 type DeferredHistory interface {
+	// EnsureHistory fetches all deferred ancestors of commits.
+	EnsureHistory(ctx context.Context, commits ...object.Hash) error
 	// LacksHistoryUntil reports whether the ancestors of commits lead into deferred history, other than through known.
 	// Graph.ListNew would then return commits that known have, up to the whole history.
 	LacksHistoryUntil(ctx context.Context, commits, known []object.Hash) (bool, error)

@@ -12,6 +12,8 @@ import (
 type HistoryReader interface {
 	// ListMoves returns the moves of the selected refs, newest first. A push that both servers have is one move.
 	ListMoves(ctx context.Context, patterns Patterns) ([]Move, error)
+	// ListServerMoves returns what each of Config.URLs has recorded about all refs, for the search of the ref that had a commit first.
+	ListServerMoves(ctx context.Context) ([]ServerMoves, error)
 	// FindHeadAtDate returns the head that the branch name had at date, or zero if it did not exist. If the servers' records leave
 	// that in doubt, it fails with failure.ErrInvalid and names the candidates.
 	FindHeadAtDate(ctx context.Context, name string, date Date) (object.Hash, error)
@@ -29,6 +31,25 @@ type Move struct {
 	URLs []string
 	// FollowsGap is set if the ref may have had other heads between Previous and this one.
 	FollowsGap bool
+}
+
+// ServerMoves is the record of one server.
+type ServerMoves struct {
+	// IsUsable is false if the server was not read. The other fields are then zero.
+	IsUsable bool
+	// Moves are in ascending Order.
+	Moves []OrderedMove
+	// LossCount is 0 unless the record shows that a server of the remote has lost data.
+	LossCount int
+}
+
+// OrderedMove is a move with its position among those of all refs.
+type OrderedMove struct {
+	Head
+	// Order is less for a move that is known to be earlier. It is equal if the record does not show which of two refs moved first.
+	Order int
+	// LossCount is 0 if the move precedes every loss of data, and ServerMoves.LossCount if it follows every loss.
+	LossCount int
 }
 
 // Date is an absolute date, or one relative to the present, for which a server's clock may be better than the client's.

@@ -46,6 +46,9 @@ const (
 	Unknown PushStatus = "unknown"
 )
 
+// IsAccepted reports whether some server is known to have the heads.
+func (s PushStatus) IsAccepted() bool { return s == Saved || s == UpToDate || s == Partial }
+
 // PushResult is the result of Pusher.Push, which is also meaningful with an error.
 type PushResult struct {
 	// Status is empty if the push has failed before its first request.

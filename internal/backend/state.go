@@ -12,8 +12,10 @@ import (
 type SeenState struct {
 	// Servers has, for each URL, the last seen head of each ref by name.
 	Servers []map[string]object.Hash
-	// HasEveryServer is set if the URLs are known to be those of all servers of the remote.
-	HasEveryServer bool
+	// ServerCount is the number of servers of the remote, or 0 if that is unknown. A pair may have been given one URL.
+	ServerCount int
+	// HasSeenLoss is set if a server has ever been seen to return to service after a loss of data.
+	HasSeenLoss bool
 	// SentCommits are the heads of this clone's unsaved pushes, which a server may have accepted.
 	SentCommits []object.Hash
 	// AtomicTags are unsaved tags that one atomic push has sent together with a tracked branch. Only formats 1 and 2 have such pushes.

@@ -2,39 +2,37 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/objectindex"
+	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
 
-// redundancy says how safely a remote holds the closure of a commit.
-type redundancy int
-
-// The levels of redundancy, in increasing order.
-const (
-	// absent means that no reachable server has the commit.
-	absent redundancy = iota
-	// unsaved means that one server of a pair lacks it, or that it is provisional on a single server.
-	unsaved
-	// unconfirmed means that its push was sent to both servers, of which only one is usable now.
-	unconfirmed
-	saved
-)
-
-// commitState is what a remote shows about one commit.
-type commitState struct {
-	redundancy redundancy
-	// slice holds the commit on server. Both are set only if that is the only usable server of its remote,
-	// and the commit is not saved.
-	server *mirror.Member
+// sliceUpload implements backend.Upload.
+type sliceUpload struct {
+	server *remote.Server
 	slice  lengthlog.Slice
 }
 
-// redundancyReader reads the commitState of commits from the servers of one remote.
+func (u sliceUpload) ReadSize(ctx context.Context) (size int64, found bool, err error) {
+	if size, err = download.ReadUploadSize(ctx, u.server, u.slice); errors.Is(err, remote.ErrCorruptHeader) {
+		return 0, false, nil
+	}
+	return size, err == nil, err
+}
+
+// NewCommitLocator returns a locator that records the failures of servers in session.
+func NewCommitLocator(session *mirror.Session) backend.CommitLocator {
+	return &redundancyReader{session: session}
+}
+
+// redundancyReader locates commits on the servers of one remote.
 type redundancyReader struct {
 	session *mirror.Session
 	// histories is nil until the servers are loaded.
@@ -54,9 +52,9 @@ func (r *redundancyReader) loadServers(ctx context.Context) error {
 	return r.loadErr
 }
 
-// readStates returns the state of each of commits. A server that has a commit also has its closure, because
+// LocateCommits returns the state of each of commits. A server that has a commit also has its closure, because
 // an upload stores each commit after the objects that it leads to.
-func (r *redundancyReader) readStates(ctx context.Context, commits []object.Hash) ([]commitState, error) {
+func (r *redundancyReader) LocateCommits(ctx context.Context, commits []object.Hash) ([]backend.CommitLocation, error) {
 	s := r.session
 	if err := r.loadServers(ctx); err != nil {
 		return nil, err
@@ -66,11 +64,11 @@ func (r *redundancyReader) readStates(ctx context.Context, commits []object.Hash
 		locations[slices.Index(s.Members, m)], err = r.histories[m].LocateCommits(ctx, commits)
 		return err
 	})
-	states := make([]commitState, len(commits))
+	states := make([]backend.CommitLocation, len(commits))
 	if len(s.ListUsable()) == 2 {
 		for index := range commits {
 			copyCount := min(len(locations[0][index]), 1) + min(len(locations[1][index]), 1)
-			states[index].redundancy = [...]redundancy{absent, unsaved, saved}[copyCount]
+			states[index].Redundancy = [...]backend.Redundancy{backend.RedundancyAbsent, backend.RedundancyUnsaved, backend.RedundancySaved}[copyCount]
 		}
 		return states, nil
 	}
@@ -91,7 +89,7 @@ func (r *redundancyReader) readStates(ctx context.Context, commits []object.Hash
 // readStateFromRecord returns the state of the commit at locations on m, the only usable server.
 func (r *redundancyReader) readStateFromRecord(
 	ctx context.Context, m *mirror.Member, locations []objectindex.Location,
-) (state commitState, err error) {
+) (state backend.CommitLocation, err error) {
 	isPair := m.GetFormat().Count == 2
 	for _, location := range locations {
 		upload, err := r.histories[m].FindUpload(ctx, location)
@@ -99,11 +97,11 @@ func (r *redundancyReader) readStateFromRecord(
 		case err != nil:
 			return state, err
 		case upload == nil || (!isPair && !upload.IsProvisional):
-			return commitState{redundancy: saved}, nil
+			return backend.CommitLocation{Redundancy: backend.RedundancySaved}, nil
 		case isPair && !upload.IsSingleCopy:
-			state = commitState{redundancy: unconfirmed, server: m, slice: upload.Slice}
-		case state.redundancy == absent:
-			state = commitState{redundancy: unsaved, server: m, slice: upload.Slice}
+			state = backend.CommitLocation{Redundancy: backend.RedundancyUnconfirmed, Upload: sliceUpload{m.Server, upload.Slice}}
+		case state.Redundancy == backend.RedundancyAbsent:
+			state = backend.CommitLocation{Redundancy: backend.RedundancyUnsaved, Upload: sliceUpload{m.Server, upload.Slice}}
 		}
 	}
 	return state, nil

@@ -4,9 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/objectwalk"
 )
 
 const (
@@ -32,7 +31,7 @@ func (r *absenceRecorder) Read(ctx context.Context, hash object.Hash) (object.Ki
 }
 
 func (r *absenceRecorder) Prefetch(_ context.Context, hashes []object.Hash) error {
-	absent, err := fetch.ListAbsent(r.cache, hashes)
+	absent, err := objectwalk.ListAbsent(r.cache, hashes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.absent = append(r.absent, absent...); len(r.absent) > maxAbsentCount {
@@ -49,7 +48,7 @@ func (s *Store) prefetchAddedObjects(ctx context.Context, commits []object.Hash)
 		var absent []object.Hash
 		for _, commit := range commits {
 			recorder := &absenceRecorder{cache: downloadCache{s}}
-			_ = remote.WalkCommit(ctx, recorder, commit, func(hash object.Hash, _ object.Kind) error {
+			_ = objectwalk.WalkCommit(ctx, recorder, commit, func(hash object.Hash, _ object.Kind) error {
 				return recorder.Prefetch(ctx, []object.Hash{hash})
 			})
 			absent = append(absent, recorder.absent...)

@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -58,8 +57,8 @@ func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash)
 			s.prefetchAddedObjects(ctx, commits[index:min(index+commitBatchSize, len(commits))])
 		}
 		group.Go(func() error {
-			return s.downloadWalked(ctx, func(ctx context.Context, visit fetch.ObjectVisitor) error {
-				return remote.WalkCommit(ctx, s, commit, visit)
+			return s.downloadWalked(ctx, func(ctx context.Context, visit objectwalk.Visitor) error {
+				return objectwalk.WalkCommit(ctx, s, commit, visit)
 			})
 		})
 	}
@@ -67,8 +66,8 @@ func (s *Store) downloadAddedObjects(ctx context.Context, commits []object.Hash)
 }
 
 // downloadWalked downloads the objects that walk visits.
-func (s *Store) downloadWalked(ctx context.Context, walk func(context.Context, fetch.ObjectVisitor) error) error {
-	if err := fetch.DownloadWalked(ctx, s, walk); err != nil {
+func (s *Store) downloadWalked(ctx context.Context, walk func(context.Context, objectwalk.Visitor) error) error {
+	if err := objectwalk.DownloadWalked(ctx, s, walk); err != nil {
 		return fmt.Errorf("download the unsaved commits that this lazy clone would build on: %w", err)
 	}
 	return nil

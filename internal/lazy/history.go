@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 )
 
 // A lazy clone defers a long history, and fetches it in bulk when a command first needs it. The
@@ -31,7 +29,7 @@ func (s *Store) EnsureHistory(ctx context.Context, commits ...object.Hash) error
 		if openErr != nil {
 			return openErr
 		}
-		err = fetch.CompleteHistory(ctx, session, commits)
+		err = session.CompleteHistory(ctx, commits)
 		session.Close()
 		s.addCounters(session.GetCounters())
 		if err == nil {
@@ -70,18 +68,9 @@ func (s *Store) EnsureMergeHistory(ctx context.Context, heads ...object.Hash) er
 	return s.EnsureHistory(ctx, heads...)
 }
 
-// EnsurePushHistory is EnsureHistoryUntil for heads, and the heads that any server of session is known to have.
-func (s *Store) EnsurePushHistory(ctx context.Context, session *mirror.Session, heads []remote.Head) error {
-	commits := make([]object.Hash, len(heads))
-	for index, head := range heads {
-		commits[index] = head.Commit
-	}
-	return s.EnsureHistoryUntil(ctx, commits, fetch.ListKnownHeads(session))
-}
+var _ backend.DeferredHistory = (*Store)(nil)
 
-var _ remote.DeferredHistory = (*Store)(nil)
-
-// LacksHistoryUntil implements remote.DeferredHistory.
+// LacksHistoryUntil implements backend.DeferredHistory.
 func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.Hash) (bool, error) {
 	if !s.IsLazy() || !slices.ContainsFunc(known, func(head object.Hash) bool { return !s.Graph.Contains(head) }) {
 		return false, nil
@@ -100,7 +89,7 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 	return false, err
 }
 
-// EnsureHistoryUntil implements remote.DeferredHistory.
+// EnsureHistoryUntil implements backend.DeferredHistory.
 func (s *Store) EnsureHistoryUntil(ctx context.Context, commits, known []object.Hash) error {
 	if isLacking, err := s.LacksHistoryUntil(ctx, commits, known); !isLacking {
 		return err

@@ -5,16 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 )
 
 // downloaderSet has a session and a downloader for each remote of one configuration.
 type downloaderSet struct {
 	remotes     []Remote
-	sessions    []*mirror.Session
-	downloaders []*fetch.Downloader
+	sessions    []backend.Session
+	downloaders []backend.Downloader
 	// firstIndex is that of the remote which served the last download, and is tried first.
 	firstIndex atomic.Int64
 	// referenceCount is the number of downloads in progress.
@@ -25,14 +23,14 @@ type transferDownloaderKey struct{}
 
 // transferDownloader downloads on the connections of a transfer.
 type transferDownloader struct {
-	*fetch.Downloader
-	session *mirror.Session
+	backend.Downloader
+	session backend.Session
 }
 
 // WithSession returns a context, valid until session is closed, under which s reads that remote on the connections
 // of session. Other connections would each need a login, and wait again for an unreachable server.
-func (s *Store) WithSession(ctx context.Context, session *mirror.Session) context.Context {
-	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{fetch.NewDownloader(session, downloadCache{s}), session})
+func (s *Store) WithSession(ctx context.Context, session backend.Session) context.Context {
+	return context.WithValue(ctx, transferDownloaderKey{}, transferDownloader{session.NewDownloader(downloadCache{s}), session})
 }
 
 // getTransferDownloader returns the downloader that WithSession has added to ctx for target.
@@ -42,7 +40,7 @@ func getTransferDownloader(ctx context.Context, target Remote) (_ transferDownlo
 }
 
 // getDownloader returns the downloader for the remote at index: that of ctx, or else that of set.
-func (set *downloaderSet) getDownloader(ctx context.Context, index int) *fetch.Downloader {
+func (set *downloaderSet) getDownloader(ctx context.Context, index int) backend.Downloader {
 	if borrowed, found := getTransferDownloader(ctx, set.remotes[index]); found {
 		return borrowed.Downloader
 	}
@@ -65,7 +63,7 @@ func (s *Store) acquireDownloaders() (*downloaderSet, error) {
 			return nil, err
 		}
 		for _, session := range set.sessions {
-			set.downloaders = append(set.downloaders, fetch.NewDownloader(session, downloadCache{s}))
+			set.downloaders = append(set.downloaders, session.NewDownloader(downloadCache{s}))
 		}
 		s.downloaderSets = append(s.downloaderSets, set)
 	}
@@ -94,7 +92,7 @@ func (s *Store) releaseDownloaders(released *downloaderSet) {
 }
 
 // openSessions calls Config.OpenSession for each of remotes.
-func (s *Store) openSessions(remotes []Remote) (sessions []*mirror.Session, err error) {
+func (s *Store) openSessions(remotes []Remote) (sessions []backend.Session, err error) {
 	for _, target := range remotes {
 		session, err := s.config.OpenSession(target.Name)
 		if err != nil {
@@ -107,7 +105,7 @@ func (s *Store) openSessions(remotes []Remote) (sessions []*mirror.Session, err 
 }
 
 // closeSessions closes sessions, and returns the sum of their counters.
-func closeSessions(sessions []*mirror.Session) (total remote.Counters) {
+func closeSessions(sessions []backend.Session) (total backend.Counters) {
 	for _, session := range sessions {
 		session.Close()
 		total.Add(session.GetCounters())
@@ -116,7 +114,7 @@ func closeSessions(sessions []*mirror.Session) (total remote.Counters) {
 }
 
 // GetCounters returns the totals of all downloads on demand so far.
-func (s *Store) GetCounters() remote.Counters {
+func (s *Store) GetCounters() backend.Counters {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	total := s.closedCounters
@@ -128,7 +126,7 @@ func (s *Store) GetCounters() remote.Counters {
 	return total
 }
 
-func (s *Store) addCounters(counters remote.Counters) {
+func (s *Store) addCounters(counters backend.Counters) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closedCounters.Add(counters)

@@ -1,13 +1,14 @@
-package lazy
+package lazy_test
 
 import (
 	"errors"
 	"maps"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/legacy"
+	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/local"
@@ -34,15 +35,15 @@ func TestChangeOfURLsClosesTheDownloadSessions(t *testing.T) {
 
 	var urls []string
 	isOpen := map[string]bool{}
-	environment := remote.Environment{Dial: func(url string, _ func(int)) (transport.Transport, error) {
+	environment := backend.Environment{Dial: func(url string, _ func(int)) (transport.Transport, error) {
 		isOpen[url] = true
 		return closeObserver{local.NewUnsynced(url, transport.Options{}), func() { delete(isOpen, url) }}, nil
 	}}
-	objects := NewStore(localStore, Config{
+	objects := lazy.NewStore(localStore, lazy.Config{
 		IsLazy:      func() bool { return true },
-		ListRemotes: func() ([]Remote, error) { return []Remote{{Name: "origin", URLs: urls}}, nil },
-		OpenSession: func(string) (*mirror.Session, error) {
-			return mirror.Open(mirror.Config{URLs: urls, Environment: environment})
+		ListRemotes: func() ([]lazy.Remote, error) { return []lazy.Remote{{Name: "origin", URLs: urls}}, nil },
+		OpenSession: func(string) (backend.Session, error) {
+			return legacy.Protocol{}.Open(backend.Config{URLs: urls, Environment: environment})
 		},
 	})
 	for range 5 {

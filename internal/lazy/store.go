@@ -7,12 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
 	"github.com/cuvela/bkv/internal/graph"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -32,7 +31,9 @@ type Config struct {
 	// ListRemotes returns the remotes, in the order in which a download tries them.
 	ListRemotes func() ([]Remote, error)
 	// OpenSession returns a session with the named remote that waits for no lock.
-	OpenSession func(remoteName string) (*mirror.Session, error)
+	OpenSession func(remoteName string) (backend.Session, error)
+	// ReadSeenState returns what the repository has last seen of a remote.
+	ReadSeenState func(Remote) (backend.SeenState, error)
 	// ListOwnHeads returns the heads in state for which the repository has called DownloadUnsaved.
 	ListOwnHeads func(state store.State) []object.Hash
 }
@@ -52,7 +53,7 @@ type Store struct {
 	// downloaderSets are the open ones, oldest first. Only the last takes new downloads.
 	downloaderSets []*downloaderSet
 	// closedCounters are the totals of the closed sessions that have downloaded on demand.
-	closedCounters remote.Counters
+	closedCounters backend.Counters
 }
 
 // NewStore returns a Store on local. It performs no I/O.
@@ -103,7 +104,7 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	if len(hashes) == 0 || ctx.Value(offlineKey{}) != nil || (!s.isProbablyLazy() && !s.hasLosses()) {
 		return nil
 	}
-	absent, err := fetch.ListAbsent(s, hashes)
+	absent, err := objectwalk.ListAbsent(s, hashes)
 	if err != nil || len(absent) == 0 {
 		return err
 	}
@@ -142,7 +143,7 @@ func (s *Store) WriteRecord(hash object.Hash, record []byte) error {
 	return nil
 }
 
-// downloadCache is the fetch.Cache of a Store.
+// downloadCache is the backend.Cache of a Store.
 type downloadCache struct{ *Store }
 
 // Read implements object.Reader, without a download.

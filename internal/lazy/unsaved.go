@@ -3,12 +3,13 @@ package lazy
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -30,9 +31,9 @@ func (s *Store) DownloadUnsaved(ctx context.Context, commits ...object.Hash) err
 		return fmt.Errorf("check whether the commits that this lazy clone would build on are saved: %w", err)
 	}
 	err = s.downloadAddedObjects(ctx, unsaved)
-	if losses := s.Graph.GetLosses(); remote.IsUnavailable(err) && !losses.IsEmpty() {
+	if losses := s.Graph.GetLosses(); failure.IsUnavailable(err) && !losses.IsEmpty() {
 		for _, commit := range unsaved {
-			if err := fetch.DownloadRemaining(ctx, s, losses, commit); err != nil {
+			if err := objectwalk.DownloadRemaining(ctx, s, losses, commit); err != nil {
 				return fmt.Errorf("download the unsaved commit %.12s, on which this lazy clone would build: %w", commit, err)
 			}
 		}
@@ -55,18 +56,14 @@ func (s *Store) listUnsaved(ctx context.Context, commits []object.Hash) ([]objec
 		return nil, err
 	}
 	defer func() { s.addCounters(closeSessions(sessions)) }()
-	search := fetch.UnsavedSearch{
-		Sessions:     slices.Clone(sessions),
-		Local:        remote.Local{Store: s.Store, Graph: s.Graph, Reader: s},
-		IsKnownSafe:  func(commit object.Hash) bool { return safe.containsCommit(ctx, commit) },
-		FetchHistory: s.EnsureHistory,
-	}
-	for index, target := range remotes {
-		if borrowed, found := getTransferDownloader(ctx, target); found {
-			search.Sessions[index] = borrowed.session.ForkReader()
+	search := unsavedSearch{store: s, safe: safe, locations: map[object.Hash]backend.CommitLocation{}, visited: map[object.Hash]bool{}}
+	for index, session := range sessions {
+		if borrowed, found := getTransferDownloader(ctx, remotes[index]); found {
+			session = borrowed.session
 		}
+		search.locators = append(search.locators, session.NewCommitLocator())
 	}
-	return search.ListUnsaved(ctx, commits)
+	return search.listUnsaved(ctx, commits)
 }
 
 // DownloadCopied makes a lazy clone hold the objects that the tree root adds to base, unless source, the
@@ -79,7 +76,7 @@ func (s *Store) DownloadCopied(ctx context.Context, source, root, base object.Ha
 	if err != nil || safe.containsCommit(ctx, source) {
 		return err
 	}
-	return s.downloadWalked(ctx, func(ctx context.Context, visit fetch.ObjectVisitor) error {
+	return s.downloadWalked(ctx, func(ctx context.Context, visit objectwalk.Visitor) error {
 		return tree.WalkAdded(ctx, s, root, []object.Hash{base}, visit)
 	})
 }
@@ -100,26 +97,20 @@ func (s *Store) readSafeHeads() (*safeHeads, error) {
 	safe := &safeHeads{local: newAncestorSet(s, s.config.ListOwnHeads(state))}
 	remotes, err := s.config.ListRemotes()
 	for _, source := range remotes {
-		serverStates, err := mirror.ReadStates(s.Store, source.Name, source.URLs)
+		seen, err := s.config.ReadSeenState(source)
 		if err != nil {
 			return nil, err
 		}
-		if serverStates[0].Format.Count == len(serverStates) {
-			safe.remotes = append(safe.remotes, s.listSeenHeads(serverStates))
+		if seen.ServerCount == len(seen.Servers) {
+			safe.remotes = append(safe.remotes, s.listSeenHeads(seen))
 		}
 	}
 	return safe, err
 }
 
-func (s *Store) listSeenHeads(serverStates []*remote.ServerState) (sets []*ancestorSet) {
-	for _, serverState := range serverStates {
-		var heads []object.Hash
-		for _, known := range serverState.Refs {
-			if known.Epoch != 0 {
-				heads = append(heads, known.Head)
-			}
-		}
-		sets = append(sets, newAncestorSet(s, heads))
+func (s *Store) listSeenHeads(seen backend.SeenState) (sets []*ancestorSet) {
+	for _, heads := range seen.Servers {
+		sets = append(sets, newAncestorSet(s, slices.Collect(maps.Values(heads))))
 	}
 	return sets
 }

@@ -7,8 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 	"github.com/cuvela/bkv/internal/vfs"
 )
@@ -31,7 +30,7 @@ var errYielded = errors.New("maintenance has yielded the link to a transfer")
 
 // Store is the part of the local repository that a Runner uses.
 type Store interface {
-	mirror.Files
+	backend.Files
 	TryLock(name string) (unlock func(), err error)
 }
 
@@ -41,9 +40,9 @@ type Runner struct {
 	// TransferLock names the lock of Store that the remote's pushes and fetches hold.
 	TransferLock string
 	// OpenSession returns a session that needs no lock.
-	OpenSession func() (*mirror.Session, error)
+	OpenSession func() (backend.Session, error)
 	// ListTracked returns the heads that the repository has seen on the remote.
-	ListTracked func() ([]remote.Head, error)
+	ListTracked func() ([]backend.Head, error)
 }
 
 // getName returns the name of the Runner's lock and of its file.
@@ -59,20 +58,14 @@ func (r *Runner) ServeRequest(ctx context.Context) error {
 	return err
 }
 
-// AdmitRequest renews overdue checkpoints, and reports whether a step should follow. A long tail makes every transfer
-// slow, and only a new checkpoint ends that. So the renewal needs no lease, runs beside a step that is waiting for an
-// idle link, and yields only after maxOverlap.
+// AdmitRequest runs the urgent step, and reports whether a bounded one should follow. Its delay would slow every transfer, so the
+// urgent step runs beside a step that is waiting for an idle link, and yields only after maxOverlap.
 func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) {
-	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(session *mirror.Session) error {
-		var renewsCheckpoints bool
-		if renewsCheckpoints, isAdmitted = selectWork(ctx, session); renewsCheckpoints {
-			// A step reports any lasting error.
-			_, _ = r.runYielding(ctx, maxOverlap, func(ctx context.Context) (bool, error) {
-				if err := LoadServers(ctx, session); err != nil {
-					return false, err
-				}
-				return false, MaintainServers(ctx, session, Scope{OnlyCheckpoint: true})
-			})
+	err = r.runExclusively(ctx, "checkpoint-"+r.TransferLock, func(session backend.Session) error {
+		var runsUrgentStep bool
+		if runsUrgentStep, isAdmitted = session.SelectWork(ctx); runsUrgentStep {
+			// The next step reports any lasting error.
+			_, _ = r.runYielding(ctx, maxOverlap, r.bindStep(ctx, session, backend.Step{Kind: backend.StepUrgent}))
 		}
 		return nil
 	})
@@ -82,11 +75,8 @@ func (r *Runner) AdmitRequest(ctx context.Context) (isAdmitted bool, err error) 
 // RunSteps runs a step, and further ones for up to maxSeriesDuration while work remains. It yields to
 // transfers, and reports whether work still remains.
 func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
-	err = r.runExclusively(ctx, r.getName(), func(session *mirror.Session) error {
-		scope := Scope{Duration: backgroundDuration, MayWait: true}
-		hasMore, err = r.repeatStep(ctx, func(stepContext context.Context) (bool, error) {
-			return r.runStep(stepContext, ctx, session, scope)
-		})
+	err = r.runExclusively(ctx, r.getName(), func(session backend.Session) error {
+		hasMore, err = r.repeatStep(ctx, r.bindStep(ctx, session, backend.Step{Duration: backgroundDuration, MayWait: true}))
 		return err
 	})
 	return hasMore, err
@@ -95,10 +85,8 @@ func (r *Runner) RunSteps(ctx context.Context) (hasMore bool, err error) {
 // RunInline runs one short step, for a caller that waits for it.
 func (r *Runner) RunInline(ctx context.Context) error {
 	defer r.recordServed(ctx)
-	return r.runExclusively(ctx, r.getName(), func(session *mirror.Session) error {
-		_, err := r.runYielding(ctx, minOverlap, func(stepContext context.Context) (bool, error) {
-			return r.runStep(stepContext, ctx, session, Scope{Duration: inlineDuration})
-		})
+	return r.runExclusively(ctx, r.getName(), func(session backend.Session) error {
+		_, err := r.runYielding(ctx, minOverlap, r.bindStep(ctx, session, backend.Step{Duration: inlineDuration}))
 		if errors.Is(err, errYielded) {
 			return nil
 		}
@@ -107,24 +95,34 @@ func (r *Runner) RunInline(ctx context.Context) error {
 }
 
 // RunForTransfer is RunInline for a transfer that cannot continue without the step, which therefore does not yield to it.
-// With ignoresLease it runs a longer repair step instead, since the holder of the lease may be paused or slow.
+// With ignoresLease it runs a longer healing step instead, since the holder of the lease may be paused or slow.
 func (r *Runner) RunForTransfer(ctx context.Context, ignoresLease bool) (hasMore bool, err error) {
 	session, err := r.OpenSession()
 	if err != nil {
 		return false, err
 	}
 	defer session.Close()
-	if !ignoresLease {
-		return r.runStep(ctx, ctx, session, Scope{Duration: inlineDuration})
+	step := backend.Step{Duration: inlineDuration}
+	if ignoresLease {
+		step = backend.Step{Kind: backend.StepHealing, Duration: 10 * inlineDuration}
 	}
-	if err := LoadServers(ctx, session); err != nil {
-		return false, err
-	}
-	return r.runRepairStep(ctx, session, 10*inlineDuration)
+	return r.bindStep(ctx, session, step)(ctx)
+}
+
+// RunComplete does all the work in session, without a time limit.
+func (r *Runner) RunComplete(ctx context.Context, session backend.Session) error {
+	_, err := r.bindStep(ctx, session, backend.Step{Kind: backend.StepComplete, MayWait: true})(ctx)
+	return err
+}
+
+// bindStep returns the function that runs step in session.
+func (r *Runner) bindStep(leaseContext context.Context, session backend.Session, step backend.Step) stepFunc {
+	step.LeaseContext, step.ListTracked = leaseContext, r.ListTracked
+	return func(ctx context.Context) (bool, error) { return session.RunStep(ctx, step) }
 }
 
 // runExclusively calls run with a new session, unless the repository's lock lockName is held.
-func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(*mirror.Session) error) error {
+func (r *Runner) runExclusively(ctx context.Context, lockName string, run func(backend.Session) error) error {
 	unlock, err := r.Store.TryLock(lockName)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil

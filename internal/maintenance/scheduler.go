@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/transport/reliable"
 )
 
@@ -22,7 +22,7 @@ const (
 func addJitter(mean time.Duration) time.Duration { return mean - mean/3 + rand.N(2*mean/3) }
 
 // GetDelay returns how long the background step for need should wait.
-func GetDelay(need mirror.MaintenanceNeed) time.Duration {
+func GetDelay(need backend.MaintenanceNeed) time.Duration {
 	if need.IsContended {
 		return addJitter(contendedDelay)
 	}

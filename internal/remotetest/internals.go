@@ -5,6 +5,8 @@ import (
 	"reflect"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -51,8 +53,17 @@ func GetStore(repository *bkv.Repository) *lazy.Store {
 	return *getField[*lazy.Store](repository, "objects")
 }
 
-// OpenSession returns a session with the named remote of repository, which takes no lock and stores no state.
+// OpenSession is OpenBackend for a remote of format 1 or 2.
 func OpenSession(repository *bkv.Repository, remoteName string) (*mirror.Session, error) {
+	session, err := OpenBackend(repository, remoteName)
+	if err != nil {
+		return nil, err
+	}
+	return session.(*legacy.Session).Servers, nil
+}
+
+// OpenBackend returns a session with the named remote of repository, which takes no lock and stores no state.
+func OpenBackend(repository *bkv.Repository, remoteName string) (backend.Session, error) {
 	return getField[lazy.Config](GetStore(repository), "config").OpenSession(remoteName)
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/maintenance"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -31,7 +31,7 @@ func StartMetered(t *testing.T) *Remote {
 		runner := maintenance.Runner{
 			Store:        store,
 			TransferLock: tracking.GetLockName(remoteName),
-			OpenSession:  func() (*mirror.Session, error) { return OpenSession(repository, remoteName) },
+			OpenSession:  func() (backend.Session, error) { return OpenBackend(repository, remoteName) },
 			ListTracked:  func() ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
 		}
 		return runner.RunInline(t.Context())

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
-	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/backend"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/tracking"
 )
@@ -38,12 +38,12 @@ func TestLostTagIsPushedBackAfterAPushHasPlannedOnIt(t *testing.T) {
 func TestLostTagIsPushedBackAfterAnInterruptedFetch(t *testing.T) {
 	servers := StartLocal(t, 2)
 	author := loseBranchAndTag(t, servers)
-	session, names := MustReturn(OpenSession(author, bkv.DefaultRemote)), fetch.Patterns{"heads/copy", "tags/v1"}
+	session, names := MustReturn(OpenBackend(author, bkv.DefaultRemote)), backend.Patterns{"heads/copy", "tags/v1"}
 	defer session.Close()
-	// This updates ServerState and moves no local ref, like a fetch that is killed between the two.
-	MustReturn(fetch.Run(t.Context(), session, names, nil))
+	// This updates the session's state and moves no local ref, like a fetch that is killed between the two.
+	MustReturn(session.Fetch(t.Context(), names, nil))
 
-	tracker := tracking.Session{Servers: session, RemoteName: bkv.DefaultRemote, Store: GetStore(author), Warn: func(string) {}}
+	tracker := tracking.Session{Remote: session, RemoteName: bkv.DefaultRemote, Store: GetStore(author), Warn: func(string) {}}
 	MustReturn(tracker.Fetch(t.Context(), names))
 	expectLastUpdate(t, servers, "heads/copy", "tags/v1")
 }

@@ -5,50 +5,45 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // ListDiscardedHeads returns the heads that keepDiscardedHead has kept. The clone may have values of those that the clone
 // which has accepted their loss lacked.
-func (s *Session) ListDiscardedHeads() ([]remote.Head, error) {
+func (s *Session) ListDiscardedHeads() ([]backend.Head, error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(keptHeads.listHeads(state, s.RemoteName), func(head remote.Head) bool {
+	return slices.DeleteFunc(keptHeads.listHeads(state, s.RemoteName), func(head backend.Head) bool {
 		return !s.Store.Graph.GetLosses().IsDiscarded(head.Name, head.Commit)
 	}), nil
 }
 
 // ListDiscardedTags returns the local tags whose commits an accepted loss has discarded.
-func (s *Session) ListDiscardedTags() (tags []remote.Head, err error) {
+func (s *Session) ListDiscardedTags() (tags []backend.Head, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
-		if s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Hash) && s.isTagEmptied(tag.Name) {
-			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
+	seen := s.Remote.GetSeenState()
+	for _, tag := range state.ListRefs(backend.TagPrefix) {
+		// The clone's list of losses is that of all its remotes, so this remote must have emptied the tag too.
+		isEmptied := func(heads map[string]object.Hash) bool {
+			return backend.Head{Name: tag.Name, Commit: heads[tag.Name]}.IsEmptiedTag()
+		}
+		if s.Store.Graph.GetLosses().IsDiscarded(tag.Name, tag.Hash) && slices.ContainsFunc(seen.Servers, isEmptied) {
+			tags = append(tags, backend.Head{Name: tag.Name, Commit: tag.Hash})
 		}
 	}
 	return tags, nil
 }
 
-// isTagEmptied reports whether the tag with the full name was last seen without keys on a server of s. The clone's list of
-// losses is that of all its remotes.
-func (s *Session) isTagEmptied(name string) bool {
-	return slices.ContainsFunc(s.Servers.ListServers(), func(server *remote.Server) bool {
-		return remote.Head{Name: name, Commit: server.State.Refs[name].Head}.IsEmptiedTag()
-	})
-}
-
 // explainDiscardedHeads adds advice to err, the failure of a push of heads, if one of them has built on a discarded commit.
-func (s *Session) explainDiscardedHeads(ctx context.Context, heads []remote.Head, err error) error {
+func (s *Session) explainDiscardedHeads(ctx context.Context, heads []backend.Head, err error) error {
 	if !isObjectLost(err) {
 		return err
 	}
@@ -69,7 +64,7 @@ func (s *Session) explainDiscardedHeads(ctx context.Context, heads []remote.Head
 
 // keepDiscardedHead moves head, whose loss has been accepted, to keptHeads. The servers may also lack ancestors that only this
 // clone can restore, so each newest complete one becomes a pending recovered branch.
-func (r *recovery) keepDiscardedHead(ctx context.Context, head fetch.MissingHead, fetched fetch.Result) error {
+func (r *recovery) keepDiscardedHead(ctx context.Context, head backend.MissingHead, fetched backend.FetchResult) error {
 	tips, err := r.listCompleteAncestors(ctx, head.Head, fetched)
 	if err != nil {
 		return err
@@ -77,7 +72,7 @@ func (r *recovery) keepDiscardedHead(ctx context.Context, head fetch.MissingHead
 	kept := keptHeads.addHead(r.RemoteName, head.Head)
 	updates := []store.RefUpdate{kept, pendingHeads.deleteHead(r.RemoteName, head.Head)}
 	for _, tip := range tips {
-		recovered := remote.Head{Name: remote.GetRecoveredName(remote.Head{Name: head.Name, Commit: tip}), Commit: tip}
+		recovered := backend.Head{Name: backend.GetRecoveredName(backend.Head{Name: head.Name, Commit: tip}), Commit: tip}
 		updates, r.recoveredNames = append(updates, pendingHeads.addHead(r.RemoteName, recovered)), append(r.recoveredNames, recovered.Name)
 	}
 	r.warnOfHead(head, "that loss has been accepted, and this clone keeps it as "+kept.Name+
@@ -86,7 +81,7 @@ func (r *recovery) keepDiscardedHead(ctx context.Context, head fetch.MissingHead
 }
 
 // listCompleteAncestors returns the newest ancestors of head that the refs of fetched lack, and that can be pushed.
-func (r *recovery) listCompleteAncestors(ctx context.Context, head remote.Head, fetched fetch.Result) (tips []object.Hash, err error) {
+func (r *recovery) listCompleteAncestors(ctx context.Context, head backend.Head, fetched backend.FetchResult) (tips []object.Hash, err error) {
 	commits, err := r.listUnsent(ctx, head, fetched)
 	if isObjectLost(err) {
 		return nil, nil // the clone has only the newest commits of head

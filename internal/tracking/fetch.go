@@ -8,23 +8,21 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // Fetch fetches and returns the selected refs, moves their tracking refs, stores their tags, and pushes back the heads
 // that the remote has lost. If some refs are corrupt, it updates and returns the others, with failure.ErrCorrupt.
-func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.Ref, error) {
+func (s *Session) Fetch(ctx context.Context, patterns backend.Patterns) ([]backend.Ref, error) {
 	if !s.Store.IsLazy() {
 		s.Store.IndexRefs(ctx)
 	}
-	recovery := &recovery{Session: s, wasSaved: map[remote.Head]bool{}}
+	recovery := &recovery{Session: s, wasSaved: map[backend.Head]bool{}}
 	fetched, err := recovery.fetchAndRecover(ctx, patterns)
 	var corruptionErr error
-	if corrupt, isCorrupt := errors.AsType[*fetch.CorruptRefsError](err); isCorrupt {
+	if corrupt, isCorrupt := errors.AsType[*backend.CorruptRefsError](err); isCorrupt {
 		corruptionErr, patterns = err, corrupt.SelectIntact(patterns)
 		fetched, err = recovery.fetchAndRecover(ctx, patterns)
 	}
@@ -35,12 +33,12 @@ func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.R
 	if err != nil {
 		return nil, errors.Join(corruptionErr, err, recovery.lossErr)
 	}
-	refs := slices.DeleteFunc(fetched.Refs, func(ref fetch.Ref) bool {
+	refs := slices.DeleteFunc(fetched.Refs, func(ref backend.Ref) bool {
 		name, isBranch := s.getTrackingName(ref.Name)
 		return isBranch && IsMergedRecoveredBranch(ctx, s.Store, name, ref.Head) && !slices.Contains(patterns, ref.Name)
 	})
 	for _, ref := range refs {
-		if branch, isBranch := strings.CutPrefix(ref.Name, lengthlog.BranchPrefix); isBranch && !ref.SplitHead.IsZero() {
+		if branch, isBranch := strings.CutPrefix(ref.Name, backend.BranchPrefix); isBranch && !ref.SplitHead.IsZero() {
 			s.Warn("the two servers have diverged on branch " + branch + "; `bkv sync` on that branch merges them")
 		}
 	}
@@ -49,21 +47,23 @@ func (s *Session) Fetch(ctx context.Context, patterns fetch.Patterns) ([]fetch.R
 
 // fetchAndTrack fetches the selected refs and moves their tracking refs. The result's Missing lists only
 // the heads that are now in pendingHeads.
-func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (fetch.Result, error) {
+func (s *Session) fetchAndTrack(ctx context.Context, patterns backend.Patterns) (backend.FetchResult, error) {
 	changes, err := s.newTrackingChanges()
 	if err != nil {
-		return fetch.Result{}, err
+		return backend.FetchResult{}, err
 	}
-	s.markTagsOfBranches(changes.state)
 	isSelected := patterns.NewMatcher()
-	expected := slices.DeleteFunc(listExpectedHeads(changes.state, s.RemoteName), func(head remote.Head) bool {
+	expected := slices.DeleteFunc(listExpectedHeads(changes.state, s.RemoteName), func(head backend.Head) bool {
 		return !isSelected(head.Name)
 	})
-	fetched, err := fetch.Run(ctx, s.Servers, patterns, expected)
+	fetched, err := s.Remote.Fetch(ctx, patterns, expected)
 	if err != nil {
 		return fetched, err
 	}
-	isMissing := fetch.NewHeadSet(fetched.Missing)
+	isMissing := map[backend.Head]bool{}
+	for _, head := range fetched.Missing {
+		isMissing[head.Head] = true
+	}
 	refs := slices.Clone(fetched.Refs)
 	for _, head := range expected {
 		if !isMissing[head] {
@@ -83,27 +83,16 @@ func (s *Session) fetchAndTrack(ctx context.Context, patterns fetch.Patterns) (f
 	if err := changes.commitUpdates(); err != nil {
 		return fetched, err
 	}
-	s.deleteMissingTags(isMissing)
+	if len(isMissing) > 0 {
+		s.Remote.ForgetMissingHeads(slices.SortedFunc(maps.Keys(isMissing), backend.Head.Compare))
+	}
 	return fetched, nil
-}
-
-// deleteMissingTags deletes the tags in isMissing from each ServerState, once pendingHeads holds them.
-func (s *Session) deleteMissingTags(isMissing map[remote.Head]bool) {
-	if len(isMissing) == 0 {
-		return
-	}
-	for _, server := range s.Servers.ListServers() {
-		maps.DeleteFunc(server.State.Refs, func(name string, known remote.KnownRef) bool {
-			return known.IsMissing && isMissing[remote.Head{Name: name, Commit: known.Head}]
-		})
-	}
-	s.Servers.SaveStates()
 }
 
 // addPendingHeads adds to pendingHeads, and returns, those of missing that this clone may push back. expected is sorted.
 func (c *trackingChanges) addPendingHeads(
-	ctx context.Context, missing []fetch.MissingHead, expected []remote.Head,
-) (pending []fetch.MissingHead, err error) {
+	ctx context.Context, missing []backend.MissingHead, expected []backend.Head,
+) (pending []backend.MissingHead, err error) {
 	for _, head := range missing {
 		if keptHeads.containsHead(c.state, c.RemoteName, head.Head) {
 			c.warnOfKeptHead(ctx, head.Head)
@@ -132,28 +121,28 @@ func (c *trackingChanges) addPendingHeads(
 
 // mayPushBack reports whether head is a tag, or is contained in one of expected with the same name.
 //
-// A branch head that only ServerState has does not qualify. A push adds and replaces those one at a time, so they may
+// A branch head that only the session's state has does not qualify. A push adds and replaces those one at a time, so they may
 // be a subset of the refs that one entry moved. Tracking refs move in one transaction.
-func (s *Session) mayPushBack(ctx context.Context, head remote.Head, expected []remote.Head) (bool, error) {
-	if strings.HasPrefix(head.Name, lengthlog.TagPrefix) {
+func (s *Session) mayPushBack(ctx context.Context, head backend.Head, expected []backend.Head) (bool, error) {
+	if strings.HasPrefix(head.Name, backend.TagPrefix) {
 		return true, nil
 	}
-	index, _ := slices.BinarySearchFunc(expected, remote.Head{Name: head.Name}, remote.Head.Compare)
+	index, _ := slices.BinarySearchFunc(expected, backend.Head{Name: head.Name}, backend.Head.Compare)
 	for ; index < len(expected) && expected[index].Name == head.Name; index++ {
 		if expected[index] == head {
 			return true, nil
 		}
-		if isContained, err := s.isFastForward(ctx, fetch.Ref{Head: head.Commit}, expected[index].Commit); isContained || err != nil {
+		if isContained, err := s.isFastForward(ctx, backend.Ref{Head: head.Commit}, expected[index].Commit); isContained || err != nil {
 			return isContained, err
 		}
 	}
 	return false, nil
 }
 
-func (c *trackingChanges) warnOfKeptHead(ctx context.Context, head remote.Head) {
+func (c *trackingChanges) warnOfKeptHead(ctx context.Context, head backend.Head) {
 	keptName := keptHeads.getRefName(c.RemoteName, head)
 	advice := fmt.Sprintf("to save it, merge the revision %s and push", keptName)
-	if localHead, found := c.state.GetRef(head.Name); found && !lengthlog.IsTag(head.Name) {
+	if localHead, found := c.state.GetRef(head.Name); found && !backend.IsTag(head.Name) {
 		if isAncestor, err := c.Store.Graph.IsAncestor(lazy.WithoutDownloads(ctx), head.Commit, localHead); isAncestor && err == nil {
 			advice = "it is kept as " + keptName + ", and the local branch contains it, so a push or sync of that branch saves it"
 		}
@@ -164,13 +153,13 @@ func (c *trackingChanges) warnOfKeptHead(ctx context.Context, head remote.Head) 
 
 // trackFetched moves the tracking refs of ref, whose Head is zero if the servers that were read lack it.
 func (c *trackingChanges) trackFetched(
-	ctx context.Context, ref fetch.Ref, isMissing map[remote.Head]bool, isCompared bool,
+	ctx context.Context, ref backend.Ref, isMissing map[backend.Head]bool, isCompared bool,
 ) error {
 	name, isBranch := c.getTrackingName(ref.Name)
 	if !isBranch {
 		return nil
 	}
-	previous := remote.Head{Name: ref.Name}
+	previous := backend.Head{Name: ref.Name}
 	previous.Commit, _ = c.state.GetRef(name)
 
 	// A tracking ref stays ahead of the servers if the unread one, or this clone, has its objects.
@@ -180,8 +169,8 @@ func (c *trackingChanges) trackFetched(
 			return err
 		}
 	}
-	c.releaseHead(remote.Head{Name: ref.Name, Commit: ref.Head})
-	c.releaseHead(remote.Head{Name: ref.Name, Commit: ref.SplitHead})
+	c.releaseHead(backend.Head{Name: ref.Name, Commit: ref.Head})
+	c.releaseHead(backend.Head{Name: ref.Name, Commit: ref.SplitHead})
 	c.addUpdate(store.RefUpdate{Name: name, New: ref.Head})
 	c.addUpdate(store.RefUpdate{Name: name + SplitSuffix, New: ref.SplitHead})
 	return nil

@@ -1,12 +1,12 @@
 package tracking
 
 import (
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // ListIncompleteHeads returns the saved heads that the named remote has lost, and that this lazy clone could not push back.
-func ListIncompleteHeads(local *store.Store, remoteName string) ([]remote.Head, error) {
+func ListIncompleteHeads(local *store.Store, remoteName string) ([]backend.Head, error) {
 	state, err := local.GetState()
 	if err != nil {
 		return nil, err
@@ -15,7 +15,7 @@ func ListIncompleteHeads(local *store.Store, remoteName string) ([]remote.Head, 
 }
 
 // DeleteIncompleteHeads follows a repair that has restored heads, a result of ListIncompleteHeads, or accepted their loss.
-func (s *Session) DeleteIncompleteHeads(heads []remote.Head) error {
+func (s *Session) DeleteIncompleteHeads(heads []backend.Head) error {
 	changes, err := s.newTrackingChanges()
 	if err != nil {
 		return err

@@ -3,17 +3,19 @@ package tracking
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"time"
 
-	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // GetLockName returns the name of the store's lock that the transfers with a remote hold.
 func GetLockName(remoteName string) string {
-	return "remote-" + lengthlog.ComputeDigest([]byte(remoteName)).String()
+	digest := sha256.Sum256([]byte(remoteName))
+	return "remote-" + hex.EncodeToString(digest[:8])
 }
 
 // Lock orders the transfers of one repository with one remote, across processes.
@@ -39,5 +41,5 @@ func (l Lock) AcquireByName(ctx context.Context, lockName, activity string) (unl
 
 // GetWaitOptions returns the options of a wait for a holder that is busy with activity.
 func (l Lock) GetWaitOptions(activity string) store.WaitOptions {
-	return store.WaitOptions{Directory: l.Directory, Activity: activity, Timeout: cmp.Or(l.RetryTimeout, remote.DefaultRetryTimeout)}
+	return store.WaitOptions{Directory: l.Directory, Activity: activity, Timeout: cmp.Or(l.RetryTimeout, backend.DefaultRetryTimeout)}
 }

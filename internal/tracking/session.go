@@ -3,23 +3,19 @@ package tracking
 import (
 	"context"
 
-	"github.com/cuvela/bkv/internal/fetch"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lazy"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
 // Session runs fetches and pushes, and keeps the tracking refs of their remote. Its caller holds the remote's Lock.
 type Session struct {
-	Servers    *mirror.Session
+	Remote     backend.Session
 	RemoteName string
 	Store      *lazy.Store
 	// Warn receives the problems that do not make an operation fail.
 	Warn func(message string)
-	// RestoreFoundCommits is repair.RestoreFoundCommits.
-	RestoreFoundCommits func(context.Context, *mirror.Session) error
 }
 
 // trackingChanges collects the changes that a fetch or a push makes to the tracking refs.
@@ -28,7 +24,7 @@ type trackingChanges struct {
 	state   store.State
 	updates []store.RefUpdate
 	// isHeld has the heads that are in pendingHeads or keptHeads in state.
-	isHeld map[remote.Head]bool
+	isHeld map[backend.Head]bool
 }
 
 func (s *Session) newTrackingChanges() (*trackingChanges, error) {
@@ -36,7 +32,7 @@ func (s *Session) newTrackingChanges() (*trackingChanges, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := &trackingChanges{Session: s, state: state, isHeld: map[remote.Head]bool{}}
+	changes := &trackingChanges{Session: s, state: state, isHeld: map[backend.Head]bool{}}
 	for _, namespace := range []headNamespace{pendingHeads, keptHeads} {
 		for _, head := range namespace.listHeads(state, s.RemoteName) {
 			changes.isHeld[head] = true
@@ -59,7 +55,7 @@ func (c *trackingChanges) commitUpdates(options ...store.UpdateOption) error {
 }
 
 // releaseHead deletes the refs that hold head, which the remote is known to contain.
-func (c *trackingChanges) releaseHead(head remote.Head) {
+func (c *trackingChanges) releaseHead(head backend.Head) {
 	if !c.isHeld[head] {
 		return
 	}
@@ -69,7 +65,7 @@ func (c *trackingChanges) releaseHead(head remote.Head) {
 }
 
 // isFastForward reports whether commit contains every head of ref. History that no server has counts as a no.
-func (s *Session) isFastForward(ctx context.Context, ref fetch.Ref, commit object.Hash) (bool, error) {
+func (s *Session) isFastForward(ctx context.Context, ref backend.Ref, commit object.Hash) (bool, error) {
 	for _, head := range []object.Hash{ref.Head, ref.SplitHead} {
 		if head.IsZero() {
 			continue

@@ -8,12 +8,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
-	"github.com/cuvela/bkv/internal/fetch"
-	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/store"
 )
 
@@ -43,7 +41,7 @@ func isUnpublished(state store.State, name string) bool {
 }
 
 // markPublished deletes the unpublishedTagMetadata of heads.
-func (s *Session) markPublished(state store.State, heads []remote.Head) {
+func (s *Session) markPublished(state store.State, heads []backend.Head) {
 	var options []store.UpdateOption
 	for _, head := range heads {
 		if isUnpublished(state, head.Name) {
@@ -77,21 +75,16 @@ type tagChanges struct {
 
 // storeTags updates the local tags from a fetch of patterns. It moves only emptied and unpublished ones. reusedErr matches
 // failure.ErrRefused if the fetch therefore lacks a tag that has replaced a provisional one.
-func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns fetch.Patterns) (reusedErr, err error) {
+func (s *Session) storeTags(ctx context.Context, fetched backend.FetchResult, patterns backend.Patterns) (reusedErr, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
 	changes := &tagChanges{Session: s, state: state}
-	changes.readLosses = sync.OnceValues(func() (entries []loss.Entry, err error) {
-		if usable := s.Servers.ListUsable(); len(usable) > 0 {
-			entries, _, err = usable[0].ReadLosses(ctx, 0)
-		}
-		return entries, err
-	})
+	changes.readLosses = sync.OnceValues(func() ([]loss.Entry, error) { return s.Remote.ReadLosses(ctx) })
 	isListed := map[string]bool{}
 	for _, ref := range fetched.Refs {
-		if strings.HasPrefix(ref.Name, lengthlog.TagPrefix) {
+		if strings.HasPrefix(ref.Name, backend.TagPrefix) {
 			isListed[ref.Name] = true
 			changes.storeDiscardedCommits(ref)
 			if hasReturned, err := changes.hasReturned(ref); err != nil {
@@ -111,7 +104,7 @@ func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns 
 	}
 	if fetched.IsComplete && s.Store.IsLazy() {
 		// A lazy clone lacks the objects of a lost tag, so it could neither read nor push it.
-		for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
+		for _, tag := range state.ListRefs(backend.TagPrefix) {
 			if !isListed[tag.Name] && isSelected(tag.Name) && changes.isProvisional(tag.Name) {
 				changes.warnOfTag(tag.Name, "at commit %.12s was never saved, and is deleted", tag.Hash)
 				changes.setTag(tag.Name, object.Hash{}, false)
@@ -126,8 +119,8 @@ func (s *Session) storeTags(ctx context.Context, fetched fetch.Result, patterns 
 }
 
 // storeDiscardedCommits sets the discardedTagMetadata of tag if that is emptied. After a failed read, the next fetch tries again.
-func (c *tagChanges) storeDiscardedCommits(tag fetch.Ref) {
-	if !(remote.Head{Name: tag.Name, Commit: tag.Head}).IsEmptiedTag() || len(c.state.GetMetadata(discardedTagMetadata+tag.Name)) > 0 {
+func (c *tagChanges) storeDiscardedCommits(tag backend.Ref) {
+	if !(backend.Head{Name: tag.Name, Commit: tag.Head}).IsEmptiedTag() || len(c.state.GetMetadata(discardedTagMetadata+tag.Name)) > 0 {
 		return
 	}
 	entries, _ := c.readLosses()
@@ -138,8 +131,8 @@ func (c *tagChanges) storeDiscardedCommits(tag fetch.Ref) {
 }
 
 // hasReturned reports whether the local tag is an emptied one, and this remote has returned it to a commit that it had discarded.
-func (c *tagChanges) hasReturned(tag fetch.Ref) (bool, error) {
-	local := remote.Head{Name: tag.Name}
+func (c *tagChanges) hasReturned(tag backend.Ref) (bool, error) {
+	local := backend.Head{Name: tag.Name}
 	local.Commit, _ = c.state.GetRef(tag.Name)
 	if !local.IsEmptiedTag() || local.Commit == tag.Head || !tag.SplitHead.IsZero() {
 		return false, nil
@@ -151,9 +144,9 @@ func (c *tagChanges) hasReturned(tag fetch.Ref) (bool, error) {
 	return loss.NewSet(entries...).IsDiscarded(tag.Name, tag.Head), err
 }
 
-func (c *tagChanges) applyFetched(tag fetch.Ref) {
+func (c *tagChanges) applyFetched(tag backend.Ref) {
 	previous, found := c.state.GetRef(tag.Name)
-	isSaved := fetch.IsSavedTag(c.Servers, remote.Head{Name: tag.Name, Commit: tag.Head})
+	isSaved := tag.IsSavedTag
 	wasFetched := found && c.isProvisional(tag.Name)
 	if !found {
 		wasFetched = copy(previous[:], c.state.GetMetadata(deletedTagMetadata+tag.Name)) > 0
@@ -161,7 +154,7 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 	switch {
 	case isSaved && tag.SplitHead.IsZero() && isUnpublished(c.state, tag.Name):
 		if previous != tag.Head {
-			kept := keptHeads.addHead(c.RemoteName, remote.Head{Name: tag.Name, Commit: previous})
+			kept := keptHeads.addHead(c.RemoteName, backend.Head{Name: tag.Name, Commit: previous})
 			c.warnOfTag(tag.Name, "was saved at commit %.12s by another clone; the local tag is renamed to %s", tag.Head, kept.Name)
 			c.updates = append(c.updates, kept)
 			c.setTag(tag.Name, tag.Head, false)
@@ -171,7 +164,7 @@ func (c *tagChanges) applyFetched(tag fetch.Ref) {
 		c.reusedErr = errors.Join(c.reusedErr, failure.Errorf(failure.ErrRefused,
 			"the remote has lost the unsaved tag %q at commit %.12s, and now has that name at %s; tags never move, so "+
 				"use that hash and name the branches to fetch, or clone again",
-			strings.TrimPrefix(tag.Name, lengthlog.TagPrefix), previous, tag.Head))
+			strings.TrimPrefix(tag.Name, backend.TagPrefix), previous, tag.Head))
 	case !tag.SplitHead.IsZero() || (previous != tag.Head && (found || wasFetched)):
 		c.warnOfTag(tag.Name, "names different commits here and on the servers, and is left as it is")
 	case !found:
@@ -197,59 +190,25 @@ func (c *tagChanges) setTag(name string, commit object.Hash, isProvisional bool)
 }
 
 func (c *tagChanges) warnOfTag(name, format string, args ...any) {
-	shortName := strings.TrimPrefix(name, lengthlog.TagPrefix)
+	shortName := strings.TrimPrefix(name, backend.TagPrefix)
 	c.Warn("tag " + shortName + " " + fmt.Sprintf(format, args...))
-}
-
-// markTagsOfBranches sets KnownRef.IsPushedWithBranch, so that a lost partial push is pushed back with its tags. It precedes
-// each operation that can replace the known refs, whose tokens show the refs of one entry.
-func (s *Session) markTagsOfBranches(state store.State) {
-	for _, m := range s.Servers.Members {
-		listTokens := sync.OnceValues(func() (map[lengthlog.ID]bool, bool) {
-			isTracked, hasUnknownGroup := map[lengthlog.ID]bool{}, false
-			for _, head := range listTrackingHeads(state, s.RemoteName) {
-				if token := m.State.Refs[head.Name].Token; m.State.HasSeenHead(head) {
-					isTracked[token] = true
-					hasUnknownGroup = hasUnknownGroup || remote.GetGroupSize(token) == remote.UnknownGroupSize
-				}
-			}
-			return isTracked, hasUnknownGroup
-		})
-		for name, known := range m.State.Refs {
-			tag, peer := remote.Head{Name: name, Commit: known.Head}, s.Servers.GetPeer(m)
-			if !lengthlog.IsTag(name) || known.IsPushedWithBranch || peer == nil || peer.State.HasLastSeenHead(tag) {
-				continue
-			}
-			isTracked, hasUnknownGroup := listTokens()
-			known.IsPushedWithBranch = isTracked[known.Token] || (hasUnknownGroup && remote.GetGroupSize(known.Token) > 1)
-			m.State.SetRef(name, known)
-		}
-	}
 }
 
 // ListSavedTags returns the clone's tags that it has seen on a server of s, except for provisional ones that were pushed
 // without a tracked branch.
-func (s *Session) ListSavedTags() (tags []remote.Head, err error) {
+func (s *Session) ListSavedTags() (tags []backend.Head, err error) {
 	state, err := s.Store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	s.markTagsOfBranches(state)
-	var serverStates []*remote.ServerState
-	for _, server := range s.Servers.ListServers() {
-		serverStates = append(serverStates, server.State)
-	}
-	return listSavedTags(state, serverStates), nil
+	return listSavedTags(state, s.Remote.GetSeenState()), nil
 }
 
-func listSavedTags(state store.State, serverStates []*remote.ServerState) (tags []remote.Head) {
-	for _, tag := range state.ListRefs(lengthlog.TagPrefix) {
-		hasHadTag := func(serverState *remote.ServerState) bool {
-			known := serverState.Refs[tag.Name]
-			return known.Head == tag.Hash && (known.IsPushedWithBranch || getProvisionalSource(state, tag.Name) == "")
-		}
-		if slices.ContainsFunc(serverStates, hasHadTag) {
-			tags = append(tags, remote.Head{Name: tag.Name, Commit: tag.Hash})
+func listSavedTags(state store.State, seen backend.SeenState) (tags []backend.Head) {
+	for _, ref := range state.ListRefs(backend.TagPrefix) {
+		tag := backend.Head{Name: ref.Name, Commit: ref.Hash}
+		if seen.HasSeenHead(tag) && (getProvisionalSource(state, tag.Name) == "" || slices.Contains(seen.AtomicTags, tag)) {
+			tags = append(tags, tag)
 		}
 	}
 	return tags
@@ -257,7 +216,7 @@ func listSavedTags(state store.State, serverStates []*remote.ServerState) (tags 
 
 // ListOwnHeads returns the commits of the local branches, and of the tags that are not provisional.
 func ListOwnHeads(state store.State) (heads []object.Hash) {
-	for _, ref := range slices.Concat(state.ListRefs(lengthlog.BranchPrefix), state.ListRefs(lengthlog.TagPrefix)) {
+	for _, ref := range slices.Concat(state.ListRefs(backend.BranchPrefix), state.ListRefs(backend.TagPrefix)) {
 		if getProvisionalSource(state, ref.Name) == "" {
 			heads = append(heads, ref.Hash)
 		}

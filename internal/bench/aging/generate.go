@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/bench"
-	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/remote"
 )
 
@@ -82,10 +82,10 @@ func pushAll(ctx context.Context, environment *bench.Environment, options Option
 				return err
 			case upkeep.TryLock():
 				defer upkeep.Unlock()
-				return maintenance.MaintainServers(ctx, pusher.session, maintenance.Scope{Duration: time.Minute})
+				return legacy.MaintainServers(ctx, pusher.session, legacy.Scope{Duration: time.Minute})
 			case checkpoint.TryLock():
 				defer checkpoint.Unlock()
-				return maintenance.MaintainServers(ctx, pusher.session, maintenance.Scope{OnlyCheckpoint: true})
+				return legacy.MaintainServers(ctx, pusher.session, legacy.Scope{OnlyCheckpoint: true})
 			}
 			return nil
 		})

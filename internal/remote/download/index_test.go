@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/maintenance"
+	"github.com/cuvela/bkv/internal/backend/legacy"
 	. "github.com/cuvela/bkv/internal/remotetest"
 	"github.com/cuvela/bkv/internal/transport"
 )
@@ -31,8 +31,8 @@ func TestReadErrorLeavesAGapInTheObjectIndex(t *testing.T) {
 	}{{true, 2}, {false, 1}} {
 		isUnreadable.Store(expected.isUnreadable)
 		session := MustReturn(OpenSession(maintainer, ""))
-		MustSucceed(maintenance.LoadServers(ctx, session))
-		MustSucceed(maintenance.MaintainServers(ctx, session, maintenance.Scope{IsComplete: true}))
+		MustSucceed(legacy.LoadServers(ctx, session))
+		MustSucceed(legacy.MaintainServers(ctx, session, legacy.Scope{IsComplete: true}))
 		session.Close()
 		for index := range 3 {
 			if _, err := servers.CloneLazily().Get(ctx, "main", fmt.Sprintf("push%d/0", index)); err != nil {

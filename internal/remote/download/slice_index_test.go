@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend/legacy"
 	"github.com/cuvela/bkv/internal/lengthlog"
-	"github.com/cuvela/bkv/internal/maintenance"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -40,7 +40,7 @@ func TestSliceIndexFindsSlicesThatWereUnreadableWhenItWasExtended(t *testing.T) 
 			})
 			session := MustReturn(OpenSession(maintainer, ""))
 			defer session.Close()
-			MustSucceed(maintenance.LoadServers(ctx, session))
+			MustSucceed(legacy.LoadServers(ctx, session))
 			server := session.ListServers()[0]
 			tables := MustReturn(server.ResolveDurable(ctx))
 

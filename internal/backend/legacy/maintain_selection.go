@@ -1,4 +1,4 @@
-package maintenance
+package legacy
 
 import (
 	"context"
@@ -18,8 +18,9 @@ const (
 	growthSampleTime        = 250 * time.Millisecond
 )
 
-// selectWork returns whether this client renews overdue checkpoints, and whether it then runs a whole step.
-func selectWork(ctx context.Context, session *mirror.Session) (renewsCheckpoints, runsStep bool) {
+// SelectWork implements backend.Maintainer. The urgent step renews overdue checkpoints.
+func (s *Session) SelectWork(ctx context.Context) (runsUrgentStep, runsBoundedStep bool) {
+	session := s.Servers
 	first := session.Members[0]
 	requestsPerSecond := measureGrowthRate(ctx, session) / float64(first.GetSizes().CheckpointInterval)
 	rank := first.GenerateDuration(time.Second).Seconds() * requestsPerSecond

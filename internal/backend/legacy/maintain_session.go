@@ -1,4 +1,4 @@
-package maintenance
+package legacy
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package branchsync
+package legacy
 
 import (
 	"context"
@@ -31,16 +31,16 @@ const (
 
 var errCatchingUp = failure.Errorf(failure.ErrUnreachable, "another client is still copying the commits that this server lacks")
 
-// fetchAfterCatchUp calls Fetch. If a server lags on the branch, it acquires the catch-up lease or waits for its holder,
-// and calls Fetch again. If the lease is still held after maxCatchUpWait, it makes the lagging server unusable.
-func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
-	servers := s.tracker.Servers
+// fetchAfterCatchUp calls fetchBranch. If a server lags on the branch, it acquires the catch-up lease or waits for its holder,
+// and calls fetchBranch again. If the lease is still held after maxCatchUpWait, it makes the lagging server unusable.
+func (s *branchSync) fetchAfterCatchUp(ctx context.Context, fetchBranch func(context.Context) error) error {
+	servers := s.servers
 	for {
-		err := s.Fetch(ctx)
-		if err != nil || s.releaseLease != nil || !s.hasOtherWriters() || !fetch.HasLag(ctx, servers, s.Name) {
+		err := fetchBranch(ctx)
+		if err != nil || s.releaseLease != nil || !s.hasOtherWriters() || !fetch.HasLag(ctx, servers, s.name) {
 			return err
 		}
-		catchUp := lease.NewForRef(servers, servers.ListUsable()[0], "catch-up", s.Name, maxCatchUpDuration)
+		catchUp := lease.NewForRef(servers, servers.ListUsable()[0], "catch-up", s.name, maxCatchUpDuration)
 		catchUp.GetContent = newRateReport(servers)
 		if release, isAcquired := catchUp.Acquire(ctx, mirror.OptionalWriteTimeout); isAcquired {
 			s.releaseLease = release
@@ -66,8 +66,8 @@ func (s *syncRun) fetchAfterCatchUp(ctx context.Context) error {
 }
 
 // startProbe sets s.hasServerReturned once a server that is now unreachable answers. A sync starts at most one probe.
-func (s *syncRun) startProbe(ctx context.Context) {
-	for _, m := range s.tracker.Servers.Members {
+func (s *branchSync) startProbe(ctx context.Context) {
+	for _, m := range s.servers.Members {
 		if err := m.GetError(); s.hasProbed || !errors.Is(err, failure.ErrUnreachable) || errors.Is(err, errCatchingUp) {
 			continue
 		}
@@ -86,19 +86,19 @@ func (s *syncRun) startProbe(ctx context.Context) {
 }
 
 // excludeLaggingServer makes the result of findLaggingServer unusable.
-func (s *syncRun) excludeLaggingServer(ctx context.Context) error {
+func (s *branchSync) excludeLaggingServer(ctx context.Context) error {
 	lagging, err := s.findLaggingServer(ctx)
 	lagging.SetError(errCatchingUp)
 	return err
 }
 
 // findLaggingServer returns the server whose head is an ancestor of the other's, or else the second one.
-func (s *syncRun) findLaggingServer(ctx context.Context) (_ *mirror.Member, err error) {
-	members := slices.Clone(s.tracker.Servers.Members)
-	first, second := members[0].State.Refs[s.Name].Head, members[1].State.Refs[s.Name].Head
+func (s *branchSync) findLaggingServer(ctx context.Context) (_ *mirror.Member, err error) {
+	members := slices.Clone(s.servers.Members)
+	first, second := members[0].State.Refs[s.name].Head, members[1].State.Refs[s.name].Head
 	isFirstLagging := first.IsZero()
 	if !first.IsZero() && !second.IsZero() {
-		isFirstLagging, err = s.tracker.Store.Graph.IsAncestor(ctx, first, second)
+		isFirstLagging, err = s.session.store.Graph.IsAncestor(ctx, first, second)
 	}
 	if isFirstLagging {
 		slices.Reverse(members)
@@ -107,9 +107,9 @@ func (s *syncRun) findLaggingServer(ctx context.Context) (_ *mirror.Member, err 
 }
 
 // hasOtherWriters follows a fetch, and reports whether another client has recently written the branch.
-func (s *syncRun) hasOtherWriters() bool {
-	return slices.ContainsFunc(s.tracker.Servers.ListUsable(), func(m *mirror.Member) bool {
-		known, found := m.State.Refs[s.Name]
+func (s *branchSync) hasOtherWriters() bool {
+	return slices.ContainsFunc(s.servers.ListUsable(), func(m *mirror.Member) bool {
+		known, found := m.State.Refs[s.name]
 		return found && (!known.IsOwn || known.IsShared)
 	})
 }

@@ -1,4 +1,4 @@
-package tracking
+package legacy
 
 import (
 	"context"
@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
@@ -15,31 +15,18 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// SavedState is what the stored state of every server says about a remote.
-type SavedState struct {
-	// Heads has the newest commit of each branch that is known to be durable on every server.
-	Heads map[string]object.Hash
-	// SeenHeads is Heads and the tags, except that the entry on the second server of a pair may be provisional. No client of
-	// an earlier release reports that one as durable.
-	SeenHeads []object.Hash
-	// DeferredAncestors is that field of all remote.ServerState.
-	DeferredAncestors map[object.Hash]object.Hash
-	// SavedAt is when a push last ended as saved, or zero.
-	SavedAt time.Time
-}
-
-// ReadSavedState does not contact the remote.
-func ReadSavedState(ctx context.Context, local *lazy.Store, remoteName string, urls []string) (SavedState, error) {
-	states, err := mirror.ReadCurrentStates(local, remoteName, urls)
+// ReadSavedState implements backend.Protocol.
+func (Protocol) ReadSavedState(ctx context.Context, config backend.Config) (backend.SavedState, error) {
+	states, err := mirror.ReadCurrentStates(config.Files, config.Name, config.URLs)
 	if err != nil {
-		return SavedState{}, err
+		return backend.SavedState{}, err
 	}
-	saved := SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: map[object.Hash]object.Hash{}, SavedAt: states[0].SavedAt}
+	saved := backend.SavedState{Heads: map[string]object.Hash{}, DeferredAncestors: map[object.Hash]object.Hash{}, SavedAt: states[0].SavedAt}
 	for _, state := range states {
 		maps.Copy(saved.DeferredAncestors, state.DeferredAncestors)
 	}
 	ctx = lazy.WithoutDownloads(ctx)
-	clone := remote.Local{Store: local.Store, Graph: local.Graph, IsLazy: local.IsLazy()}
+	clone := remote.Local{Store: config.Local.Store, Graph: config.Local.Graph, IsLazy: config.Local.IsLazy}
 	for _, name := range slices.Sorted(maps.Keys(states[0].Refs)) {
 		if branch, isBranch := strings.CutPrefix(name, lengthlog.BranchPrefix); isBranch {
 			if head := findSavedHead(ctx, clone, states, name, false); !head.IsZero() {
@@ -50,6 +37,7 @@ func ReadSavedState(ctx context.Context, local *lazy.Store, remoteName string, u
 			saved.SeenHeads = append(saved.SeenHeads, head)
 		}
 	}
+	saved.LostServers = mirror.ListLostServers(config.Files, config.Name, config.URLs)
 	return saved, context.Cause(ctx)
 }
 

@@ -1,4 +1,4 @@
-package branchsync
+package legacy
 
 import (
 	"context"
@@ -43,12 +43,12 @@ func newRateReport(servers *mirror.Session) func() []byte {
 }
 
 // takeOverCatchUp sets s.releaseLease if this sync uploads to lagging minRateRatio times as fast as the holder of catchUp.
-func (s *syncRun) takeOverCatchUp(ctx context.Context, catchUp lease.Lease, lagging *mirror.Member) {
+func (s *branchSync) takeOverCatchUp(ctx context.Context, catchUp lease.Lease, lagging *mirror.Member) {
 	holderRate, err := strconv.ParseInt(string(catchUp.ReadHolderContent(ctx)), 10, 64)
 	if err != nil || holderRate <= 0 || holderRate > maxProbeSize/minRateRatio {
 		return
 	}
-	takeover := lease.NewForRef(catchUp.Session, catchUp.Server, "faster-catch-up", s.Name, maxCatchUpDuration)
+	takeover := lease.NewForRef(catchUp.Session, catchUp.Server, "faster-catch-up", s.name, maxCatchUpDuration)
 	release, isAcquired := takeover.Acquire(ctx, mirror.OptionalWriteTimeout)
 	probeContext, cancel := context.WithDeadline(ctx, s.catchUpDeadline)
 	defer cancel()

@@ -1,4 +1,4 @@
-package maintenance
+package legacy
 
 import (
 	"context"
@@ -97,3 +97,6 @@ func beginWrites(ctx context.Context, server *remote.Server) error {
 	}
 	return err
 }
+
+// minMissedCount is the number of checkpoint intervals after which a checkpoint is overdue.
+const minMissedCount = 3
