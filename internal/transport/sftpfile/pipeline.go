@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
@@ -31,20 +32,20 @@ type pipelinedOperation struct {
 func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
 	first, others := requests[0], requests[1:]
 	for index, next := range requests {
-		if index > 0 && next.Operation == transport.OperationAppend {
-			return nil, failure.Errorf(transport.ErrRejected, "request %d of a pipeline is an append; only the first may be", index)
+		if index > 0 && next.IsBulk {
+			return nil, failure.Errorf(transport.ErrRejected, "request %d of a pipeline is a bulk append; only the first may be", index)
 		}
 		if err := errors.Join(remotepath.Validate(next.Path), remotepath.ValidateRange(next.Offset, next.Length)); err != nil {
 			return nil, err
 		}
 	}
 	run := t.runOperation
-	if first.Operation.IsWrite() {
+	if slices.ContainsFunc(requests, func(next transport.Request) bool { return next.Operation.IsWrite() }) {
 		run = t.runWrite
 	}
 	var laterErr error // run would describe it as a failure of the first request
 	err = run(ctx, string(first.Operation), first.Path, func(s *session) (err error) {
-		if first.Operation == transport.OperationAppend {
+		if first.Operation == transport.OperationAppend && !first.IsUnsynced {
 			replies, err = t.runAppend(ctx, s, first, others)
 		} else {
 			replies, err = t.finishPipeline(ctx, s, pipeline{}, requests)
@@ -60,32 +61,44 @@ func (t *Transport) RunPipeline(ctx context.Context, requests []transport.Reques
 // errDeletedDuringAppend replaces fs.ErrNotExist, which would mean that the append could not begin.
 var errDeletedDuringAppend = errors.New("the file was deleted during the append")
 
+var errLateEntrySync = errors.New("the requests ran before the directory entry of the preceding append was durable")
+
+// addAppendOpen opens serverPath in slot 1 with the options of write, and returns the index of that request.
+func (b *batch) addAppendOpen(serverPath string, write transport.Request) int {
+	if write.CreatesParent {
+		b.addPathRequest(typeMkdir, path.Dir(serverPath)) // The open shows whether a failure matters.
+	}
+	if write.MustExist {
+		return b.addOpen(1, serverPath, appendFlags&^openCreate)
+	}
+	return b.addOpen(1, serverPath, appendFlags)
+}
+
 // runAppend is RunPipeline for an append and the requests that follow it.
 func (t *Transport) runAppend(ctx context.Context, s *session, write transport.Request, following []transport.Request,
 ) (replies []transport.Reply, err error) {
 	start := time.Now()
-	flags := uint32(appendFlags)
-	if write.MustExist {
-		flags &^= openCreate
-	}
 	isCached, _ := t.entries.getEntry(write.Path)
 	hasDurableEntry := isCached || write.HasDurableEntry
 	var initial transport.FileInfo
 	sendSegment := func(next segment) (err error) {
 		var requests batch
-		requests.addOpen(1, t.getServerPath(write.Path), flags)
+		write.CreatesParent = write.CreatesParent && next.offset == 0
+		openIndex := requests.addAppendOpen(t.getServerPath(write.Path), write)
 		statIndex := requests.addRequest(request{packetType: typeFstat, handleSlot: 1})
 		if write.IsBulk {
 			requests.addPieces(next, s.packetDataSize)
 		} else {
 			requests.addWrites(1, 0, next.data, s.packetDataSize)
 		}
-		if write.WindowSize > 0 && s.hasPredictableHandles {
+		if write.WindowSize > 0 && s.hasPredictableHandles && !write.SyncsEachHandle {
 			requests = requests.insertReopens(t.getServerPath(write.Path), write.WindowSize)
 		}
 		var pipelined []transport.Request
 		if next.isLast {
 			pipelined = following
+		}
+		if next.isLast || write.SyncsEachHandle {
 			requests.addSyncAndClose()
 		} else {
 			requests.addClose(1)
@@ -101,7 +114,7 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 			}
 			// An empty file may have been deleted, and created again by this append.
 			hasDurableEntry = syncsEntry || (hasDurableEntry && info.Size > 0)
-			appendErr := getFirstError(requests, replies[:entrySyncIndex])
+			appendErr := getFirstError(requests[openIndex:], replies[openIndex:entrySyncIndex])
 			if err == nil && errors.Is(appendErr, fs.ErrNotExist) {
 				appendErr = errDeletedDuringAppend
 			}
@@ -129,17 +142,20 @@ func (t *Transport) runAppend(ctx context.Context, s *session, write transport.R
 	if err := t.writeDurably(ctx, s, nil, write.Path); err != nil {
 		return nil, err
 	}
-	// The following requests have run before the append was durable, so they are repeated.
+	// The following requests have run before the append was durable, so they are repeated, unless one is an append.
+	if slices.ContainsFunc(following, func(next transport.Request) bool { return next.Operation == transport.OperationAppend }) {
+		return replies[:1], errLateEntrySync
+	}
 	repeated, err := t.finishPipeline(ctx, s, pipeline{}, following)
 	return append(replies[:1], repeated...), err
 }
 
-// finishPipeline runs p followed by requests, none of which is an append. It returns the replies that precede the
+// finishPipeline runs p followed by requests, none of which is a bulk append. It returns the replies that precede the
 // first failure, and that failure.
 func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, requests []transport.Request,
 ) (results []transport.Reply, err error) {
 	for _, next := range requests {
-		p.addOperation(s, t.getServerPath(next.Path), next)
+		t.addOperation(&p, s, next)
 	}
 	if len(p.requests) == 0 {
 		return nil, nil
@@ -161,10 +177,36 @@ func (t *Transport) finishPipeline(ctx context.Context, s *session, p pipeline, 
 
 var errLongListing = errors.New("the directory has too many entries for a pipelined listing")
 
-// addOperation adds any operation but an append.
-func (p *pipeline) addOperation(s *session, serverPath string, next transport.Request) {
+// addAppend adds an append of one segment to requests, and returns the decoder of its replies.
+func (t *Transport) addAppend(requests *batch, s *session, write transport.Request) func([]reply) (transport.Reply, error) {
+	var own batch
+	openIndex := own.addAppendOpen(t.getServerPath(write.Path), write)
+	statIndex := own.addRequest(request{packetType: typeFstat, handleSlot: 1})
+	own.addWrites(1, 0, write.Data, s.packetDataSize)
+	if write.IsUnsynced {
+		own.addClose(1)
+	} else {
+		own.addSyncAndClose()
+	}
+	entrySyncIndex := len(own)
+	if !write.IsUnsynced && (!write.MustExist || !write.HasDurableEntry) {
+		t.addEntrySyncs(&own, write.Path)
+	}
+	*requests = append(*requests, own...)
+	return func(replies []reply) (transport.Reply, error) {
+		info, err := replies[statIndex].decodeAttributes()
+		return transport.Reply{Info: info}, cmp.Or(getFirstError(own[openIndex:], replies[openIndex:entrySyncIndex]), err,
+			getDirectorySyncError(own[entrySyncIndex:], replies[entrySyncIndex:]))
+	}
+}
+
+// addOperation adds any operation but a bulk append to p.
+func (t *Transport) addOperation(p *pipeline, s *session, next transport.Request) {
+	serverPath := t.getServerPath(next.Path)
 	var decodeReplies func([]reply) (transport.Reply, error)
 	switch next.Operation {
+	case transport.OperationAppend:
+		decodeReplies = t.addAppend(&p.requests, s, next)
 	case transport.OperationStat:
 		p.requests.addPathRequest(typeStat, serverPath)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {
@@ -188,9 +230,10 @@ func (p *pipeline) addOperation(s *session, serverPath string, next transport.Re
 			return transport.Reply{Data: data}, err
 		}
 	case transport.OperationCreateFile:
-		p.requests.addOpen(1, serverPath, appendFlags)
+		p.requests.addAppendOpen(serverPath, next)
 		p.requests.addClose(1)
 		decodeReplies = func(replies []reply) (transport.Reply, error) {
+			replies = replies[len(replies)-2:]
 			return transport.Reply{}, cmp.Or(replies[0].getError(typeHandle), replies[1].getError(typeStatus))
 		}
 	case transport.OperationDeleteFile:
@@ -213,5 +256,7 @@ func (p *pipeline) addOperation(s *session, serverPath string, next transport.Re
 			return transport.Reply{}, err
 		}
 	}
-	p.operations = append(p.operations, pipelinedOperation{len(p.requests), decodeReplies})
+	p.operations = append(p.operations, pipelinedOperation{len(p.requests), func(replies []reply) (transport.Reply, error) {
+		return next.AllowAbsence(decodeReplies(replies))
+	}})
 }

@@ -78,3 +78,19 @@ func TestAssumedEntryIsSyncedOnlyIfTheFileIsEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestPipelineContinuesAfterAnAbsentOptionalPathAndAppendsAgain(t *testing.T) {
+	client := mustOpen(t, sshtest.MustStart(t, sshtest.Config{}).Endpoint, t.TempDir(), nil)
+	replies, err := client.RunPipeline(t.Context(), []transport.Request{
+		{Operation: transport.OperationAppend, Path: "a/file", Data: []byte("one"), CreatesParent: true},
+		{Operation: transport.OperationRead, Path: "absent", Length: 1, IsOptional: true},
+		{Operation: transport.OperationAppend, Path: "a/file", Data: []byte("two"), CreatesParent: true},
+		{Operation: transport.OperationAppend, Path: "a/file", Data: []byte("three"), IsUnsynced: true},
+		transport.NewReadRequest("a/file", 0, 100),
+		{Operation: transport.OperationAppend, Path: "absent", Data: []byte("four"), MustExist: true},
+	})
+	ExpectError(t, err, fs.ErrNotExist)
+	if len(replies) != 5 || !replies[1].IsAbsent || replies[3].Info.Size != 6 || string(replies[4].Data) != "onetwothree" {
+		t.Errorf("RunPipeline returned %+v, expected an absent path and three appends", replies)
+	}
+}

@@ -1,0 +1,72 @@
+package packstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+// Seal durably marks a pack, so that no append which is completed later counts.
+func (s Store) Seal(ctx context.Context, packID codec.ID) error {
+	return s.replaceFile(ctx, s.GetPackPath(packID, SealSuffix), nil)
+}
+
+// Unlock marks a pack as closed.
+func (s Store) Unlock(ctx context.Context, packID codec.ID) error {
+	return s.Client.Delete(ctx, s.GetLockPath(packID))
+}
+
+// RollBack seals a pack, truncates an incomplete last slice, and deletes the lock. It never removes a slice that was
+// whole at the seal, so it is safe at any time and for any client, however late its truncate arrives.
+func (s Store) RollBack(ctx context.Context, packID codec.ID) (removedBytes int64, err error) {
+	if err := s.Seal(ctx, packID); err != nil {
+		return 0, fmt.Errorf("seal pack %s: %w", packID, err)
+	}
+	dataPath := s.GetPackPath(packID, DataSuffix)
+	info, err := s.Client.Stat(ctx, dataPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	length, err := s.findRollbackLength(ctx, packID, info.Size)
+	if err == nil && length < info.Size {
+		err = s.Client.Truncate(ctx, dataPath, length)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("roll back pack %s: %w", packID, err)
+	}
+	return info.Size - length, s.Unlock(ctx, packID)
+}
+
+// findRollbackLength follows the markers of a data file with size bytes. It returns the rollback copy of an incomplete
+// slice, and otherwise size: a mismatch may be bit rot in front of saved slices.
+func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, size int64) (int64, error) {
+	// One read covers the markers of many small slices.
+	const smallReadSize = 256 << 10
+	var data []byte
+	for offset, readSize := int64(0), int64(smallReadSize); offset < size; {
+		if size-offset < slice.MarkerSize {
+			return offset, nil
+		}
+		if len(data) < slice.MarkerSize {
+			var err error
+			if data, err = s.Client.ReadImmutable(ctx, s.GetPackPath(packID, DataSuffix), offset, readSize); err != nil {
+				return 0, err
+			}
+		}
+		address, isValid := slice.DecodeMarker(data)
+		if !isValid || address.Pack != packID || address.Offset != offset {
+			break
+		} else if address.GetEnd() > size {
+			return offset, nil
+		}
+		offset, data, readSize = address.GetEnd(), data[min(address.Length, int64(len(data))):], smallReadSize
+		if address.Length > smallReadSize/4 {
+			readSize = slice.MarkerSize
+		}
+	}
+	return size, nil
+}

@@ -1,0 +1,77 @@
+package packstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+// ErrDisplaced means that an acknowledged append does not count: the slice is not at its address, or the pack has a seal.
+var ErrDisplaced = errors.New("the pack has been sealed or changed by another writer")
+
+// AppendOptions tune the transfer of a slice, as the fields of transport.Request do.
+type AppendOptions struct {
+	BytesPerSecond int64
+	WindowSize     int
+}
+
+// Append sends a slice to its pack once, in one round trip. A slice at offset 0 creates the pack and its lock. After
+// nil, the slice is durable, and no rollback removes it. After any error, the caller must never append to that pack again.
+func (s Store) Append(ctx context.Context, next *slice.Slice, options AppendOptions) error {
+	address := next.Address
+	dataPath, isNew := s.GetPackPath(address.Pack, DataSuffix), address.Offset == 0
+	requests := []transport.Request{
+		{
+			Operation: transport.OperationAppend, Path: dataPath, Offset: address.Offset, Data: next.Data,
+			CreatesParent: isNew, MustExist: !isNew, HasDurableEntry: !isNew, SyncsEachHandle: true,
+			IsBulk: true, BytesPerSecond: options.BytesPerSecond, WindowSize: options.WindowSize,
+		},
+		{Operation: transport.OperationAppend, Path: s.GetPackPath(address.Pack, IndexSuffix), Data: next.EncodeIndex(), IsUnsynced: true},
+		transport.NewReadRequest(dataPath, address.Offset, slice.MarkerSize),
+		transport.NewReadRequest(dataPath, address.GetEnd()-slice.TrailerSize, slice.TrailerSize),
+		// A rollback seals before it reads, and this append was whole before the stat, so the order of the reads is free.
+		{Operation: transport.OperationStat, Path: s.GetPackPath(address.Pack, SealSuffix), IsOptional: true},
+	}
+	var locked chan error
+	if isNew {
+		// The lock is sent concurrently, since an interrupted append would prevent a later request of its batch.
+		locked = make(chan error, 1)
+		go func() {
+			locked <- s.Client.RunWrite(ctx, transport.Request{Operation: transport.OperationCreateFile, Path: s.GetLockPath(address.Pack)})
+		}()
+	}
+	replies, err := s.Client.RunBatch(ctx, 0, requests...)
+	if isNew {
+		err = errors.Join(err, <-locked)
+	}
+	if err == nil && (!bytes.Equal(replies[2].Data, slice.EncodeMarker(address)) || !bytes.Equal(replies[3].Data, slice.EncodeTrailer(address)) ||
+		!replies[4].IsAbsent) {
+		err = ErrDisplaced
+	}
+	if err != nil {
+		return fmt.Errorf("append %s: %w", address, err)
+	}
+	return nil
+}
+
+// WriteSideFile durably stores the whole slice data in a file of its own, with retries. It is safe at any time and for any client.
+func (s Store) WriteSideFile(ctx context.Context, address slice.Address, data []byte) error {
+	return s.replaceFile(ctx, s.GetSidePath(address), data)
+}
+
+// replaceFile replaces a file of a pack, and creates its directory if necessary.
+func (s Store) replaceFile(ctx context.Context, filePath string, data []byte) error {
+	err := s.Client.Replace(ctx, filePath, data)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = s.Client.Mkdir(ctx, path.Dir(filePath)); err == nil || errors.Is(err, fs.ErrExist) {
+			err = s.Client.Replace(ctx, filePath, data)
+		}
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package reliable
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cuvela/bkv/internal/transport"
+)
+
+func isWrite(request transport.Request) bool { return request.Operation.IsWrite() }
+
+// RunBatch runs requests so that each begins after every earlier write has succeeded. Reads without a write between
+// them run in any order. A transport.Pipeliner takes one round trip, and another server one for each write.
+//
+// It returns the replies that precede the first failure, and that failure. A write is sent once. After a failure the
+// server may still execute the later requests. Reads that follow the last write are repeated until they get a definite
+// answer. Each of the caller's attemptCount earlier attempts doubles the time after which an append counts as stalled.
+func (c *Client) RunBatch(ctx context.Context, attemptCount int, requests ...transport.Request) (replies []transport.Reply, _ error) {
+	for len(replies) < len(requests) {
+		var next []transport.Reply
+		var err error
+		remaining := requests[len(replies):]
+		switch writeIndex := slices.IndexFunc(remaining, isWrite); {
+		case writeIndex < 0:
+			next, err = c.runReads(ctx, remaining)
+		case c.CanPipeline():
+			if next, err = c.runPipeline(ctx, remaining); !slices.ContainsFunc(remaining[len(next):], isWrite) {
+				err = nil
+			}
+		case writeIndex > 0:
+			next, err = c.runReads(ctx, remaining[:writeIndex])
+		case remaining[0].Operation == transport.OperationAppend:
+			var startSize atomic.Int64
+			startSize.Store(remaining[0].Offset)
+			next, err = c.AppendMonitored(ctx, remaining[:1], &startSize, attemptCount)
+		default:
+			next, err = []transport.Reply{{}}, c.RunWrite(ctx, remaining[0])
+			if err != nil {
+				next = nil
+			}
+		}
+		if replies = append(replies, next...); err != nil {
+			return replies, err
+		}
+	}
+	return replies, nil
+}
+
+func (c *Client) runPipeline(ctx context.Context, requests []transport.Request) (replies []transport.Reply, err error) {
+	size := 0
+	for _, request := range requests {
+		size += len(request.Data)
+	}
+	err = c.writeOnce(ctx, size, func(ctx context.Context, server transport.Transport) (err error) {
+		replies, err = server.(transport.Pipeliner).RunPipeline(ctx, requests)
+		return err
+	})
+	if err == nil {
+		c.transferCount.Add(1)
+	}
+	return replies, err
+}
+
+// runReads returns a reply to each of requests, or none.
+func (c *Client) runReads(ctx context.Context, requests []transport.Request) ([]transport.Reply, error) {
+	replies := make([]transport.Reply, len(requests))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRequestCount)
+	for index, request := range requests {
+		group.Go(func() (err error) {
+			replies[index], err = transport.SendRequest(ctx, c, request)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return replies, nil
+}
