@@ -24,6 +24,7 @@ const (
 	skipsInvalidBytes      mutation = "invalid bytes do not cause a listing"
 	ignoresInvalidTail     mutation = "invalid bytes cause a listing only before a valid note"
 	ignoresInterleavedTail mutation = "interleaved notes cause a listing only before a valid note"
+	skipsOldInvalidBytes   mutation = "only new invalid bytes cause a listing"
 	consumesIncompleteTail mutation = "the cursor passes an incomplete tail"
 	takesCursorLast        mutation = "the cursor is taken after the listing"
 	storesCursorFirst      mutation = "the cursor is stored before the heads"
@@ -34,6 +35,7 @@ const (
 
 type feedScope struct {
 	refIndexes []uint8 // the ref of each writer
+	retryCount uint8   // of all writers together
 	faults     faultCounts
 	mutation   mutation
 }
@@ -83,6 +85,7 @@ type feedState struct {
 	lateRequests [2]lateRequest
 	reader       feedReader
 	faults       faultCounts
+	retryCount   uint8
 	savedCommits uint8
 }
 
@@ -91,7 +94,7 @@ func (m feedScope) buildSpec(isControl bool) model.Spec[feedState] {
 		m.mutation = ""
 	}
 	return model.Spec[feedState]{
-		Initial: feedState{faults: m.faults},
+		Initial: feedState{faults: m.faults, retryCount: m.retryCount},
 		Next: func(s *feedState, successors *model.Successors[feedState]) {
 			for index := range m.refIndexes {
 				m.addWriterSteps(s, uint8(index), successors)
@@ -200,7 +203,8 @@ func (s *feedState) finishStep(index uint8) {
 	case !w.hasFailed:
 		s.savedCommits |= 1 << index
 		*w = feedWriter{step: feedWriterDone}
-	case w.attemptCount == 0:
+	case w.attemptCount == 0 && s.retryCount > 0:
+		s.retryCount--
 		*w = feedWriter{attemptCount: 1, hasNote: w.hasNote}
 	default:
 		*w = feedWriter{step: feedWriterDone}
@@ -302,6 +306,16 @@ func (m feedScope) getAnchor(feed *file, offset uint8) uint8 {
 	return feed.cells[offset-1].value
 }
 
+func (m feedScope) skipsInvalidCell(feed *file, cursor *feedCursor, offset uint8) bool {
+	switch m.mutation {
+	case ignoresInvalidTail, ignoresInterleavedTail:
+		return offset >= m.buildCursor(feed, false).offset
+	case skipsOldInvalidBytes:
+		return offset < cursor.offset+cursor.tailSize
+	}
+	return m.mutation == skipsInvalidBytes
+}
+
 // readFeed chooses the records to read, and the next cursor.
 func (m feedScope) readFeed(feed *file, r *feedReader) {
 	offset := r.cursor.offset
@@ -312,7 +326,7 @@ func (m feedScope) readFeed(feed *file, r *feedReader) {
 			r.unreadRefs |= 1 << refIndex
 			offset += 2
 		} else {
-			r.isListing = m.mutation != skipsInvalidBytes && (m.mutation != ignoresInvalidTail && m.mutation != ignoresInterleavedTail || offset < m.buildCursor(feed, false).offset)
+			r.isListing = !m.skipsInvalidCell(feed, &r.cursor, offset)
 			offset++
 		}
 	}
@@ -364,32 +378,33 @@ func TestPatternFetchSeesSavedPushes(t *testing.T) {
 	one, distinct, shared := []uint8{0}, []uint8{0, 1}, []uint8{0, 0}
 	timeout, powerLoss := faultCounts{timeouts: 1}, faultCounts{powerLosses: 1}
 	scenarios := []scenario[feedState]{
-		{name: "one writer, every fault", scope: feedScope{one, faultCounts{timeouts: 1, failedSyncs: 1, powerLosses: 1, kills: 1}, ""}},
-		{name: "two refs, timeout", scope: feedScope{distinct, timeout, ""}},
-		{name: "two refs, power loss", scope: feedScope{distinct, powerLoss, ""}, isLarge: true},
-		{name: "two refs, corruption", scope: feedScope{distinct, faultCounts{corruptions: 1}, ""}},
-		{name: "two refs, failed fsync", scope: feedScope{distinct, faultCounts{failedSyncs: 1}, ""}, isLarge: true},
-		{name: "one ref, power loss", scope: feedScope{shared, powerLoss, ""}, isLarge: true},
-		{name: "two refs, timeout, power loss", scope: feedScope{distinct, faultCounts{timeouts: 1, powerLosses: 1}, ""}, isLarge: true},
-		{name: "two refs, failed fsync, power loss", scope: feedScope{distinct, faultCounts{failedSyncs: 1, powerLosses: 1}, ""}, isLarge: true},
+		{name: "one writer, every fault", scope: feedScope{one, 1, faultCounts{timeouts: 1, failedSyncs: 1, powerLosses: 1, kills: 1}, ""}},
+		{name: "two refs, timeout", scope: feedScope{distinct, 1, timeout, ""}},
+		{name: "two refs, power loss", scope: feedScope{distinct, 2, powerLoss, ""}, isLarge: true},
+		{name: "two refs, corruption", scope: feedScope{distinct, 0, faultCounts{corruptions: 1}, ""}},
+		{name: "two refs, failed fsync", scope: feedScope{distinct, 0, faultCounts{failedSyncs: 1}, ""}, isLarge: true},
+		{name: "one ref, power loss", scope: feedScope{shared, 2, powerLoss, ""}, isLarge: true},
+		{name: "two refs, timeout, power loss", scope: feedScope{distinct, 0, faultCounts{timeouts: 1, powerLosses: 1}, ""}, isLarge: true},
+		{name: "two refs, failed fsync, power loss", scope: feedScope{distinct, 0, faultCounts{failedSyncs: 1, powerLosses: 1}, ""}, isLarge: true},
 	}
 	for _, scope := range []feedScope{
-		{one, faultCounts{}, sendsNoteFirst},
-		{one, powerLoss, omitsNoteSync},
-		{one, timeout, ignoresNoteFailure},
-		{one, timeout, keepsEarlierNote},
-		{one, timeout, trustsVisibleHead},
-		{one, faultCounts{timeouts: 1, powerLosses: 1}, reusesNonce},
-		{one, faultCounts{timeouts: 1, powerLosses: 1}, omitsCursorAnchor},
-		{one, faultCounts{timeouts: 1, powerLosses: 1}, passesInvalidBytes},
-		{one, faultCounts{timeouts: 1, failedSyncs: 1, powerLosses: 1}, comparesTailSize},
-		{distinct, faultCounts{}, skipsInvalidBytes},
-		{one, faultCounts{corruptions: 1}, ignoresInvalidTail},
-		{distinct, faultCounts{}, ignoresInterleavedTail},
-		{one, faultCounts{}, consumesIncompleteTail},
-		{one, faultCounts{}, takesCursorLast},
-		{one, faultCounts{kills: 1}, storesCursorFirst},
-		{shared, faultCounts{powerLosses: 1, kills: 1}, trustsProvisionalSize},
+		{one, 1, faultCounts{}, sendsNoteFirst},
+		{one, 1, powerLoss, omitsNoteSync},
+		{one, 1, timeout, ignoresNoteFailure},
+		{one, 1, timeout, keepsEarlierNote},
+		{one, 1, timeout, trustsVisibleHead},
+		{one, 1, faultCounts{timeouts: 1, powerLosses: 1}, reusesNonce},
+		{one, 1, faultCounts{timeouts: 1, powerLosses: 1}, omitsCursorAnchor},
+		{one, 1, faultCounts{timeouts: 1, powerLosses: 1}, passesInvalidBytes},
+		{one, 1, faultCounts{timeouts: 1, failedSyncs: 1, powerLosses: 1}, comparesTailSize},
+		{distinct, 0, faultCounts{}, skipsInvalidBytes},
+		{distinct, 0, faultCounts{}, skipsOldInvalidBytes},
+		{one, 1, faultCounts{corruptions: 1}, ignoresInvalidTail},
+		{distinct, 0, faultCounts{}, ignoresInterleavedTail},
+		{one, 1, faultCounts{}, consumesIncompleteTail},
+		{one, 1, faultCounts{}, takesCursorLast},
+		{one, 1, faultCounts{kills: 1}, storesCursorFirst},
+		{shared, 0, faultCounts{powerLosses: 1, kills: 1}, trustsProvisionalSize},
 	} {
 		scenarios = append(scenarios, scenario[feedState]{mutation: scope.mutation, scope: scope, expectedViolation: missedPush})
 	}

@@ -23,6 +23,9 @@ const (
 	reusesIdentity       mutation = "an admission keeps an existing identity"
 	keepsStaleSurvivor   mutation = "a stale server may be the survivor of an admission"
 	omitsIdentityCheck   mutation = "a repair does not check the identities after its copy"
+	clearsOnOldBase      mutation = "the flag is cleared on a base from before the copy"
+	copiesAnySnapshot    mutation = "a client copies any newer snapshot"
+	lowersGeneration     mutation = "a repair overwrites a later generation that does not count"
 	dropsTiedFlags       mutation = "a tie keeps only one snapshot's flags"
 
 	staleMemberServes   = "a pair is in service although one member lacks a saved commit of the other"
@@ -43,6 +46,7 @@ type membershipScope struct {
 // snapshot is the last entry of a state file. Identities are bits, so members and staleMembers are sets.
 type snapshot struct {
 	generation, version, nonce uint8
+	epoch                      uint8 // the nonce of the last return to service
 	members, staleMembers      uint8
 }
 
@@ -50,7 +54,8 @@ type directory struct {
 	identity uint8
 	snapshot snapshot
 	commits  uint8
-	// isExempt marks an unannounced restore that leaves the state file as it was, or equal to the peer's. Only receipts reveal that.
+	barriers uint8 // in the state file: the operations that have finished their copy
+	// isExempt marks an unannounced restore of a member in service that leaves the state file as it was, or equal to the peer's. Only receipts reveal that.
 	isExempt bool
 }
 
@@ -184,6 +189,7 @@ func (m membershipScope) startOperation(s *membershipState, o *operation, pair [
 	if m.mutation == healsNonMembers && !isAdmission && m.getRank(source) > 0 && target.identity != 0 && !isPair(source, target, planned.members) {
 		planned.members, planned.generation = source.identity|target.identity, planned.generation+1
 	}
+	lastGeneration := max(planned.generation, source.snapshot.generation, target.snapshot.generation)
 	switch {
 	case isAdmission && source.identity&planned.members == 0,
 		isAdmission && source.identity&planned.staleMembers != 0 && m.mutation != keepsStaleSurvivor:
@@ -192,10 +198,12 @@ func (m membershipScope) startOperation(s *membershipState, o *operation, pair [
 		if o.newIdentity = 16 << index; m.mutation == reusesIdentity && target.identity != 0 {
 			o.newIdentity = target.identity
 		}
-		o.step, planned.generation, planned.members = operationWriteIdentity, planned.generation+1, source.identity|o.newIdentity
+		o.step, planned.generation, planned.members = operationWriteIdentity, lastGeneration+1, source.identity|o.newIdentity
 		planned.staleMembers = o.newIdentity
 		s.intact &= source.identity
 		s.survivors |= source.identity
+	case planned.generation < lastGeneration && m.mutation != lowersGeneration && m.mutation != ordersByVersionOnly:
+		return false
 	case !isPair(source, target, planned.members), target.identity&s.intact != 0 && planned.staleMembers&target.identity == 0:
 		return false
 	default:
@@ -223,15 +231,18 @@ func (m membershipScope) advanceOperation(s *membershipState, o *operation) {
 		if hasMembers && source.snapshot == o.snapshot && target.snapshot == o.snapshot {
 			target.commits |= source.commits
 			source.commits, source.isExempt, target.isExempt = target.commits, false, false
+			source.barriers |= 1 << o.snapshot.nonce
+			target.barriers |= 1 << o.snapshot.nonce
 		} else {
 			o.step = operationDone
 		}
 		o.snapshot.version++
-		o.snapshot.staleMembers = 0
+		o.snapshot.staleMembers, o.snapshot.epoch = 0, o.snapshot.nonce
 	default:
 		side := [...]int{operationFlagTarget: 1, operationClearTarget: 1}[step]
 		d := &s.directories[o.directories[side]]
-		if d.snapshot != o.bases[side] && (m.mutation != clearsWithoutSwap || step < operationCopy) {
+		hasBarrier := step < operationCopy || d.barriers>>o.snapshot.nonce&1 == 1 || m.mutation == clearsOnOldBase
+		if (d.snapshot != o.bases[side] || !hasBarrier) && (m.mutation != clearsWithoutSwap || step < operationCopy) {
 			o.step = operationDone
 			break
 		}
@@ -248,6 +259,13 @@ func (m membershipScope) advanceOperation(s *membershipState, o *operation) {
 	}
 }
 
+// mayCopySnapshot reports whether the newer snapshot of source only adds stale reasons to that of target.
+func (m membershipScope) mayCopySnapshot(source, target *directory) bool {
+	newer, older := source.snapshot, target.snapshot
+	return m.getRank(source) > m.getRank(target) && isPair(source, target, newer.members) && newer.members == older.members &&
+		(newer.epoch == older.epoch && older.staleMembers&^newer.staleMembers == 0 || m.mutation == copiesAnySnapshot)
+}
+
 func (m membershipScope) addSteps(s *membershipState, successors *model.Successors[membershipState]) {
 	for index := range uint8(len(s.operations)) {
 		step := s.operations[index].step
@@ -262,6 +280,11 @@ func (m membershipScope) addSteps(s *membershipState, successors *model.Successo
 		}
 	}
 	for _, pair := range m.listPairs() {
+		if m.mayCopySnapshot(&s.directories[pair[0]], &s.directories[pair[1]]) {
+			next := *s
+			next.directories[pair[1]].snapshot = s.directories[pair[0]].snapshot
+			successors.Add(next, "a client copies the snapshot of %d to %d", pair[0], pair[1])
+		}
 		if pair[0] == 0 && m.isInService(s, pair) {
 			next := *s
 			next.directories[0].commits |= 1 << pair[1]
@@ -307,7 +330,8 @@ func (m membershipScope) addRestores(s *membershipState, index uint8, successors
 	if s.remaining.unannouncedRestores > 0 && s.backupIndex == 1+index {
 		unannounced := next
 		unannounced.remaining.unannouncedRestores--
-		unannounced.directories[index].isExempt = slices.ContainsFunc(s.directories[:], func(d directory) bool { return d.snapshot == restored.snapshot })
+		unannounced.directories[index].isExempt = restored.snapshot.staleMembers&restored.identity == 0 &&
+			slices.ContainsFunc(s.directories[:], func(d directory) bool { return d.snapshot == restored.snapshot })
 		unannounced.hasUndoneChanges = s.hasUndoneChanges || restored.snapshot.members&s.retired != 0
 		successors.Add(unannounced, "restore %d unannounced", index)
 	}
@@ -327,6 +351,7 @@ func TestMembershipChangesOnlyByAdmission(t *testing.T) {
 		{name: "repair, admission, both restores", scope: membershipScope{3, 1, 1, 1, 1, ""}},
 		{name: "rehearsal", scope: membershipScope{4, 1, 1, 1, 0, ""}},
 		{name: "repair, two admissions, both restores", scope: membershipScope{3, 1, 2, 1, 1, ""}, isLarge: true},
+		{mutation: lowersGeneration, scope: membershipScope{3, 1, 2, 0, 1, lowersGeneration}, expectedViolation: retiredMemberServes, isLarge: true},
 		{name: "two repairs, admission, both restores", scope: membershipScope{3, 2, 1, 1, 1, ""}, isLarge: true},
 	}
 	for violation, scopes := range map[string][]membershipScope{
@@ -335,6 +360,8 @@ func TestMembershipChangesOnlyByAdmission(t *testing.T) {
 			{3, 1, 1, 0, 1, acceptsOlderSnapshot},
 			{3, 1, 1, 0, 1, clearsWithoutSwap},
 			{3, 1, 1, 0, 1, dropsTiedFlags},
+			{3, 0, 1, 0, 1, copiesAnySnapshot},
+			{3, 0, 1, 0, 1, clearsOnOldBase},
 			{3, 1, 1, 1, 0, reusesIdentity},
 		},
 

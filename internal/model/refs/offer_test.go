@@ -20,6 +20,7 @@ const (
 	omitsClaimCheck       mutation = "the leader does not read the offers again"
 	ignoresMissingOffer   mutation = "the leader does not need to see the offer again"
 	ignoresLostOffer      mutation = "the follower does not need to see its offers"
+	ignoresOfferOrder     mutation = "a cancellation may precede its offer"
 	ignoresRivalClaim     mutation = "the follower ignores a claim or a head"
 	fencesFirstOnly       mutation = "the follower fences only the first server"
 	trustsVisibleMerge    mutation = "a follower that finds its commit in both heads exits 0"
@@ -131,6 +132,22 @@ func (s *offerState) findItems(kind uint8) (followers uint8) {
 	return followers
 }
 
+// findCancellations returns the followers whose last offer precedes a cancellation, since a leader reads nothing
+// before the offer, and the followers with a claim that no such cancellation precedes.
+func (s *offerState) findCancellations() (cancelled, claimed uint8) {
+	for _, c := range s.offers.getCells() {
+		switch followers := c.value & 0xf; c.value &^ followers {
+		case itemOffer:
+			cancelled &^= followers
+		case itemCancellation:
+			cancelled |= followers
+		case itemClaim:
+			claimed |= followers &^ cancelled
+		}
+	}
+	return cancelled, claimed
+}
+
 func (s *offerState) countItems(value uint8) (count uint8) {
 	for _, c := range s.offers.getCells() {
 		if c.value == value {
@@ -212,12 +229,15 @@ func (m offerScope) addFollowerSteps(s *offerState, index uint8, successors *mod
 		})
 	case followerDecide:
 		add("exit 4, or 6 if the commit may be merged", followerDone, func(next *offerState, f *follower) {
-			merged := s.findItems(itemClaim)
+			cancelled, merged := s.findCancellations()
+			if m.mutation == ignoresOfferOrder {
+				cancelled = s.findItems(itemCancellation)
+			}
 			if m.usesFences {
 				merged = s.records[0].getHead() | s.records[1].getHead()
 			}
 			seesOffers := s.countItems(itemOffer|commit) == f.offerCount || m.mutation == ignoresLostOffer
-			if seesOffers && s.findItems(itemCancellation)&commit != 0 && (merged&commit == 0 || m.mutation == ignoresRivalClaim) {
+			if seesOffers && cancelled&commit != 0 && (merged&commit == 0 || m.mutation == ignoresRivalClaim) {
 				next.conflicts |= commit
 			}
 		})
@@ -226,7 +246,8 @@ func (m offerScope) addFollowerSteps(s *offerState, index uint8, successors *mod
 
 func (m offerScope) addLeaderSteps(s *offerState, index uint8, successors *model.Successors[offerState]) {
 	step := s.leaders[index].step
-	pending := s.findItems(itemOffer) &^ s.findItems(itemCancellation|itemReceipt)
+	cancelled, _ := s.findCancellations()
+	pending := s.findItems(itemOffer) &^ cancelled &^ s.findItems(itemReceipt)
 	if step == leaderDone || step == leaderReadOffers && pending == 0 {
 		return
 	}
@@ -252,7 +273,7 @@ func (m offerScope) addLeaderSteps(s *offerState, index uint8, successors *model
 		}
 	case leaderCheckOffers:
 		isLost := l.offers&^s.findItems(itemOffer) != 0 && m.mutation != ignoresMissingOffer || !m.usesFences && s.countItems(itemClaim|l.offers) == 0
-		if (isLost || l.offers&s.findItems(itemCancellation) != 0) && m.mutation != omitsClaimCheck {
+		if (isLost || l.offers&cancelled != 0) && m.mutation != omitsClaimCheck {
 			l.step = leaderDone
 		}
 	case leaderWriteFirst, leaderWriteSecond:
@@ -345,6 +366,7 @@ func TestOffersArePublishedOnlyAsReported(t *testing.T) {
 			{1, 1, false, deletion, ignoresMissingOffer},
 			{1, 1, false, deletion, ignoresLostOffer},
 			{1, 1, false, faultCounts{}, ignoresRivalClaim},
+			{1, 1, false, faultCounts{timeouts: 1}, ignoresOfferOrder},
 			{1, 1, true, outage, fencesFirstOnly},
 		},
 		unsavedSync: {

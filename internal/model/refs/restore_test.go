@@ -300,7 +300,7 @@ func TestPushesNoticeRestores(t *testing.T) {
 		{name: "three pushes, two receipts, every fault", scope: restoreScope{3, 2, false, faultCounts{restores: 2, powerLosses: 1, outages: 1}, ""}, isLarge: true},
 		{name: "notes, two quotes, two pushes", scope: restoreScope{2, 2, true, faultCounts{restores: 1, outages: 1}, ""}},
 		{name: "limit: notes, two quotes, three pushes", scope: restoreScope{3, 2, true, restore, ""}, expectedViolation: unnoticedLoss},
-		{name: "four pushes, two receipts", scope: restoreScope{4, 2, false, restore, ""}, isLarge: true},
+		{name: "four pushes, last receipt", scope: restoreScope{4, 1, false, restore, ""}, isLarge: true},
 	}
 	for violation, scopes := range map[string][]restoreScope{
 		unnoticedLoss: {

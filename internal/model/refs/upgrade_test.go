@@ -17,7 +17,8 @@ const (
 	indexesEarly         mutation = "the legacy index is completed before the fence"
 	sharesLegacyIndex    mutation = "the legacy index stays where release 0.4 writes"
 	assumesEqualSets     mutation = "a commit of one legacy set gets no slice"
-	overwritesRecord     mutation = "an upgrader writes into a record that has an entry"
+	overwritesRecord     mutation = "an upgrader writes into a record that has the last old move"
+	skipsStartedRecord   mutation = "an upgrader skips a record that has any entry"
 	replacesIdentity     mutation = "each upgrader writes its own identity"
 	writesStateEarly     mutation = "the state is written before the records"
 
@@ -38,6 +39,7 @@ const (
 	upgradeFence
 	upgradeReadHead
 	upgradeIndex
+	upgradeWriteHistory
 	upgradeWriteRecord
 	upgradeIdentity
 	upgradeWriteState
@@ -48,16 +50,17 @@ const (
 )
 
 type upgradeServer struct {
-	lengths                 file
-	oldIndex, legacyIndex   uint8 // the commits that each index locates
-	head, slices            uint8 // of format 3
-	identity, namedIdentity uint8
-	hasNewFormat, hasRecord bool
+	lengths                             file
+	oldIndex, legacyIndex               uint8 // the commits that each index locates
+	head, slices                        uint8 // of format 3
+	identity, namedIdentity             uint8
+	hasNewFormat, hasEntry, hasLastMove bool
 }
 
 type upgrader struct {
-	step  uint8
-	heads [2]uint8
+	step        uint8
+	heads       [2]uint8
+	skipsRecord [2]bool
 }
 
 type oldWriter struct {
@@ -141,7 +144,7 @@ func (m upgradeScope) addSteps(s *upgradeState, successors *model.Successors[upg
 		for index := range next.servers {
 			next.servers[index].head |= newCommit
 			next.servers[index].slices |= newCommit
-			next.servers[index].hasRecord = true
+			next.servers[index].hasLastMove = true
 		}
 		successors.Add(next, "a push of format 3 exits 0")
 	}
@@ -185,13 +188,13 @@ func (s *upgradeState) addOldWriterSteps(index uint8, successors *model.Successo
 func (m upgradeScope) getStepOrder() [upgradeStepCount]uint8 {
 	switch m.mutation {
 	case readsHeadsEarly:
-		return [...]uint8{upgradeFormat, upgradeReadHead, upgradeFence, upgradeIndex, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
+		return [...]uint8{upgradeFormat, upgradeReadHead, upgradeFence, upgradeIndex, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
 	case indexesEarly:
-		return [...]uint8{upgradeFormat, upgradeIndex, upgradeFence, upgradeReadHead, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
+		return [...]uint8{upgradeFormat, upgradeIndex, upgradeFence, upgradeReadHead, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
 	case writesStateEarly:
-		return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeIdentity, upgradeWriteState, upgradeWriteRecord}
+		return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeIdentity, upgradeWriteState, upgradeWriteHistory, upgradeWriteRecord}
 	}
-	return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
+	return [...]uint8{upgradeFormat, upgradeFence, upgradeReadHead, upgradeIndex, upgradeWriteHistory, upgradeWriteRecord, upgradeIdentity, upgradeWriteState}
 }
 
 func (m upgradeScope) advanceUpgrader(s *upgradeState, index uint8) string {
@@ -213,12 +216,14 @@ func (m upgradeScope) advanceUpgrader(s *upgradeState, index uint8) string {
 		u.heads[serverIndex] = server.replayLengths()
 	case upgradeIndex:
 		server.oldIndex, server.legacyIndex = server.replayLengths(), server.replayLengths()
+	case upgradeWriteHistory:
+		u.skipsRecord[serverIndex], server.hasEntry = server.hasEntry && m.mutation == skipsStartedRecord, true
 	case upgradeWriteRecord:
 		if m.mutation != assumesEqualSets {
 			server.slices |= u.heads[0] ^ u.heads[1]
 		}
-		if !server.hasRecord || m.mutation == overwritesRecord {
-			server.head, server.hasRecord = u.heads[0]|u.heads[1], true
+		if !server.hasLastMove && !u.skipsRecord[serverIndex] || m.mutation == overwritesRecord {
+			server.head, server.hasLastMove = u.heads[0]|u.heads[1], true
 		}
 	case upgradeIdentity:
 		if server.identity == 0 || m.mutation == replacesIdentity {
@@ -229,7 +234,7 @@ func (m upgradeScope) advanceUpgrader(s *upgradeState, index uint8) string {
 			server.namedIdentity = server.identity
 		}
 	}
-	return [...]string{"replace the format", "fence", "read the head", "complete the index", "write the record", "write the identity", "write the state"}[step]
+	return [...]string{"replace the format", "fence", "read the head", "complete the index", "write the early moves", "write the last move", "write the identity", "write the state"}[step]
 }
 
 func TestUpgradeKeepsSavedCommits(t *testing.T) {
@@ -244,12 +249,13 @@ func TestUpgradeKeepsSavedCommits(t *testing.T) {
 			{1, 1, faultCounts{powerLosses: 2}, omitsLegacyFenceSync},
 			{1, 1, faults, readsHeadsEarly},
 			{0, 2, faults, overwritesRecord},
+			{1, 1, faults, writesStateEarly},
+			{1, 2, faultCounts{}, skipsStartedRecord},
 		},
 		upgradeDanglingHead: {
 			{1, 1, faults, indexesEarly},
 			{1, 1, faults, sharesLegacyIndex},
 			{1, 1, faults, assumesEqualSets},
-			{1, 1, faults, writesStateEarly},
 		},
 		upgradeLosesMember: {{0, 2, faults, replacesIdentity}},
 	} {
