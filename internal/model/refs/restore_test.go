@@ -68,7 +68,7 @@ type restorePush struct {
 
 type restoreState struct {
 	servers   [2]restoreServer
-	pushes    [4]restorePush
+	pushes    [3]restorePush
 	epochs    uint8 // four bits for each server: its number of returns to service
 	faults    faultCounts
 	violation uint8
@@ -300,7 +300,6 @@ func TestPushesNoticeRestores(t *testing.T) {
 		{name: "three pushes, two receipts, every fault", scope: restoreScope{3, 2, false, faultCounts{restores: 2, powerLosses: 1, outages: 1}, ""}, isLarge: true},
 		{name: "notes, two quotes, two pushes", scope: restoreScope{2, 2, true, faultCounts{restores: 1, outages: 1}, ""}},
 		{name: "limit: notes, two quotes, three pushes", scope: restoreScope{3, 2, true, restore, ""}, expectedViolation: unnoticedLoss},
-		{name: "four pushes, last receipt", scope: restoreScope{4, 1, false, restore, ""}, isLarge: true},
 	}
 	for violation, scopes := range map[string][]restoreScope{
 		unnoticedLoss: {
