@@ -147,6 +147,27 @@ func TestStoredRules(t *testing.T) {
 	f.mustMerge(Options{Resolutions: map[string]Resolution{RulesKey: {Take: TakeOurs}}}, withRules, otherRules)
 }
 
+func TestInvalidStoredRuleMakesOnlyItsKeysConflict(t *testing.T) {
+	f := newFixture(t)
+	const invalidRules = "[[rule]]\npattern = 'strict.csv'\nmerge = 'tables'\n" + tableRules
+	root := f.addCommit(contents{RulesKey: invalidRules, "t.csv": "id\n1\n", "strict.csv": "id\n1\n"})
+	a, b := f.addCommit(contents{"t.csv": "id\n1\n2\n"}, root), f.addCommit(contents{"t.csv": "id\n1\n3\n"}, root)
+	f.mustMerge(Options{}, a, b)
+	a, b = f.addCommit(contents{"strict.csv": "id\n1\n2\n"}, a), f.addCommit(contents{"strict.csv": "id\n1\n3\n"}, b)
+	if result := f.expectConflict(Options{}, "strict.csv", `rule 1: merge is "tables"`, a, b); result.ConflictCount != 1 {
+		t.Errorf("conflicts = %+v, expected one", result.Conflicts)
+	}
+	f.mustMerge(Options{}, f.addCommit(contents{RulesKey: strings.Replace(invalidRules, "tables", "log", 1)}, a), b)
+}
+
+func TestDeclaringAnUndeclaredTextNeedsNoAcceptance(t *testing.T) {
+	f := newFixture(t)
+	root := f.addCommit(contents{RulesKey: strings.Replace(logRules, "'log'", "'union'", 1), "n.log": "first\n"})
+	a, b := f.addCommit(contents{"n.log": "first\na\n"}, root), f.addCommit(contents{"n.log": "first\nb\n"}, root)
+	f.expectConflict(Options{}, "n.log", `declare what the text is: merge = "log"`, a, b)
+	f.expectContents(f.mustMerge(Options{}, f.addCommit(contents{RulesKey: logRules}, a), b), contents{RulesKey: logRules, "n.log": "first\na\nb\n"})
+}
+
 func formatTable(rowCount, changedRow int, text string) string {
 	table := "id,v\n"
 	for row := range rowCount {
@@ -290,14 +311,14 @@ func TestGoldenHashes(t *testing.T) {
 	labs := slices.Repeat([]object.Hash{root}, 3)
 	f.addLabCommits(labs, 0, 2000)
 	a := f.addCommit(contents{"t.csv": "id,v\r\n1,0.50\r\n2,a\r\n4,a\r\n", "d.json": "{\n  \"a\": 1.0,\n  \"x\": 1\n}\n", "n.log": "first\na\n", "k": "a"}, root)
-	b := f.addCommit(contents{"t.csv": "id,v\r\n1,0.50\r\n2,0\r\n3,b\r\n", "d.json": "{\n  \"a\": 1.0,\n  \"y\": 2\n}\n", "n.log": "first\nb\n", "k": "b"}, root)
+	b := f.addCommit(contents{"t.csv": "id,v\r\n1,0.50\r\n2,0\r\n3,b\r\n", "d.json": "{\n  \"a\": 1.0,\n  \"y\": 2\n}\n", "n.log": "first\na\nb\n", "k": "b"}, root)
 	for _, test := range []struct {
 		actual   object.Hash
 		expected string
 	}{
 		{f.mustMerge(Options{}, labs[0], labs[1]), "d8d4977fdbf96f3f53056613721318ffc40d1da50c5926f880adac18332520d0"},
 		{f.mustMerge(Options{}, root, labs...), "5a05d366edd731f7d951ef9d479d723077cf47ba3b3c971ebb8409fdf0f870ba"},
-		{f.mustMerge(Options{Resolutions: map[string]Resolution{"k": {Take: TakeOurs}}}, a, b), "87801aa3b205654ad611bd02fed6c30dcefcc7dad90058344797124dc989023f"},
+		{f.mustMerge(Options{Resolutions: map[string]Resolution{"k": {Take: TakeOurs}}}, a, b), "f643c8fa38567e21357854352df92e2ccff5ca7bdec53088f65d47748bf29ba8"},
 	} {
 		if test.actual.String() != test.expected {
 			t.Errorf("hash = %s, expected %s", test.actual, test.expected)

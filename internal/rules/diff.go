@@ -19,11 +19,6 @@ type hunk struct{ oldStart, oldEnd, newStart, newEnd int }
 func (h hunk) getOldCount() int { return h.oldEnd - h.oldStart }
 func (h hunk) getNewCount() int { return h.newEnd - h.newStart }
 
-// touches reports whether two hunks of one old sequence overlap or are adjacent.
-func (h hunk) touches(other hunk) bool {
-	return h.oldStart <= other.oldEnd && other.oldStart <= h.oldEnd
-}
-
 // precedes reports whether h lies before other. Neither of two insertions at one index does.
 func (h hunk) precedes(other hunk) bool {
 	return h.oldEnd <= other.oldStart && h.oldStart < other.oldEnd

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +122,14 @@ func (g goldenGenerator) generateList(side int) string {
 	return g.joinLines(side, lines)
 }
 
+func (g goldenGenerator) generateSettings(side int) string {
+	var lines []string
+	for _, row := range g.generateRows(side) {
+		lines = append(lines, "", "section "+row[0], "a="+row[1], "b="+row[2], "c="+row[3])
+	}
+	return g.joinLines(side, lines)
+}
+
 // mergeWithFinalLineBreaks terminates the last line of each text, as the conflict for a truncated table advises, and
 // returns their merge without its final line break.
 func mergeWithFinalLineBreaks(rule *Rule, texts versions[[]byte]) ([]byte, error) {
@@ -131,9 +141,8 @@ func mergeWithFinalLineBreaks(rule *Rule, texts versions[[]byte]) ([]byte, error
 	return bytes.TrimRight(merged, "\r\n"), err
 }
 
-// TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests,
-// except that each of the 386 unions which now conflict counts as empty, as does each table in which it dropped or
-// doubled a blank row. The digest therefore pins those too.
+// TestReleasedMergesKeepTheirBytes pins what commit hashes depend on. The first release computed the digests of tables
+// and JSON, except that each table in which it dropped or doubled a blank row counts as empty. So does a text that conflicts.
 func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 	const maxTruncationCount, expectedBlankRowCount = 142, 28
 	truncationCount, blankRowCount := 0, 0
@@ -145,7 +154,9 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 		{"merge='csv'\nkey='id'", goldenGenerator.generateTable, "139f1ee93cbe3f3a"},
 		{"merge='csv'\nkey=1\nheader=false\ndelimiter=' '", goldenGenerator.generateHeaderless, "ae2ad05e962d7b84"},
 		{"merge='json'", goldenGenerator.generateJSON, "365b5cad3e1e46b7"},
-		{"merge='union'", goldenGenerator.generateList, "dee770e361b5589b"},
+		{"merge='log'", goldenGenerator.generateList, "c88436abefe6f2c1"},
+		{"merge='set'", goldenGenerator.generateList, "39b6a8d6b90673dc"},
+		{"merge='settings'\nseparator='='\nrecord_start='^section'", goldenGenerator.generateSettings, "ca2741290762b3fd"},
 	} {
 		set, err := Parse([]byte("[[rule]]\npattern='*'\n" + test.settings))
 		if err != nil {
@@ -166,7 +177,7 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 			}
 			if err != nil && strings.Contains(err.Error(), "blank row") {
 				blankRowCount++
-			} else if err != nil && set[0].Strategy != Union {
+			} else if err != nil && !set[0].IsText() {
 				t.Fatalf("%q, seed %d: %q: %v", test.settings, seed, texts, err)
 			}
 			fmt.Fprintf(digest, "%q", merged)
@@ -180,5 +191,45 @@ func TestReleasedMergesKeepTheirBytes(t *testing.T) {
 	}
 	if truncationCount > maxTruncationCount {
 		t.Errorf("%d tables needed a final line break, expected at most %d", truncationCount, maxTruncationCount)
+	}
+}
+
+// generateUndeclaredText returns the versions of a list in which each side often only appends, or only changes the format.
+func generateUndeclaredText(seed uint64) (texts versions[[]byte]) {
+	generator := goldenGenerator{rand.New(rand.NewPCG(seed, 1)), 2 + int(seed%9)}
+	pool := []string{"a", "b", "", "[s]", "x = 1", "x = 2", "  y: 1", "---", "10%\r50%", "run 1"}
+	lines, baseCount := make([]string, 9), generator.IntN(5)
+	for index := range lines {
+		lines[index] = pool[generator.IntN(len(pool))]
+	}
+	for side := range texts {
+		version := slices.Clone(lines[:baseCount+min(side, 1)*generator.IntN(5)])
+		if generator.isDrawn(side, 4) && len(version) > 0 {
+			version[generator.IntN(len(version))] = pool[generator.IntN(len(pool))]
+		}
+		if texts[side] = []byte(generator.joinLines(side, version)); seed%10 == 0 {
+			texts[side] = []byte(generator.generateList(side))
+		}
+	}
+	return texts
+}
+
+// Release 0.4 wrote testdata/union-0.4.txt. For each seed, it has the CRC-32 of the merge, or "-" for a conflict.
+func TestUndeclaredTextKeepsTheBytesOfRelease04OrConflicts(t *testing.T) {
+	data, err := os.ReadFile("testdata/union-0.4.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cleanCount := 0
+	for seed, expected := range strings.Fields(string(data)) {
+		texts := generateUndeclaredText(uint64(seed))
+		if merged, err := (&Rule{Strategy: Union}).Merge(texts[baseIndex], texts[leftIndex], texts[rightIndex]); err == nil {
+			if cleanCount++; expected != "-" && fmt.Sprintf("%08x", crc32.ChecksumIEEE(merged)) != expected {
+				t.Errorf("seed %d: %q merged to %q, and in release 0.4 to %s", seed, texts, merged, expected)
+			}
+		}
+	}
+	if cleanCount < 1000 {
+		t.Errorf("only %d merges were clean", cleanCount)
 	}
 }

@@ -122,13 +122,15 @@ func mutateText(random *rand.Rand, text string) string {
 func TestMalformedInputMergesDeterministically(t *testing.T) {
 	const table = "#t\nid,a,a,b\n01,1,2,3\n2,1.0,,x\n2,4,5\n3,1,2,3\n"
 	for settings, sample := range map[string]string{
-		"merge='csv'\nkey='id'":                 table,
-		"merge='csv'\nkey=1\ncompare='numeric'": table,
-		"merge='csv'\nrows='position'":          table,
-		"merge='csv'\nkey=2\nheader=false":      table,
-		"merge='csv'\nkey='id'\ndelimiter=' '":  "# id a  b\n 1 2  3\n 2 4 15\n",
-		"merge='json'":                          `{"a":{"b":1,"c":10},"d":101}`,
-		"merge='union'":                         "a\n0\n0\n\nid\n",
+		"merge='csv'\nkey='id'":                               table,
+		"merge='csv'\nkey=1\ncompare='numeric'":               table,
+		"merge='csv'\nrows='position'":                        table,
+		"merge='csv'\nkey=2\nheader=false":                    table,
+		"merge='csv'\nkey='id'\ndelimiter=' '":                "# id a  b\n 1 2  3\n 2 4 15\n",
+		"merge='json'":                                        `{"a":{"b":1,"c":10},"d":101}`,
+		"merge='log'":                                         "a\n0\n0\n\nid\n",
+		"merge='settings'\nseparator=','\nrecord_start='^id'": "a,0\n\nid\nb,1\n",
+		"merge='union'":                                       "a\n0\n0\n\nid\n",
 	} {
 		rule := mustParseRule(t, settings)
 		for seed := range uint64(1000) {

@@ -39,9 +39,11 @@ func TestRowReplacedInItsPositionKeepsItsEdit(t *testing.T) {
 
 // First history: one side exchanges the numbers of two rows. Second: it edits one cell of each.
 func TestEditsThatResembleRenumberingMerge(t *testing.T) {
-	_, err := newTableRule("id").Merge([]byte("id,gain,status\n1,1,ok\n2,2,ok\n"), []byte("id,gain,status\n1,2,ok\n2,1,ok\n"),
-		[]byte("id,gain,status\n1,1,faulty\n2,2,ok\n"))
-	knownissue.ExpectFailure(t, "KB36", "renumbered", err)
+	const base, left, right = "id,gain,status\n1,1,ok\n2,2,ok\n", "id,gain,status\n1,2,ok\n2,1,ok\n", "id,gain,status\n1,1,faulty\n2,2,ok\n"
+	runMergeCases(t, newTableRule("id"), []mergeCase{{"first history", base, left, right, "conflict: set stable_rows = true"}})
+	runMergeCases(t, mustParseRule(t, "merge='csv'", "key='id'", "stable_rows=true"), []mergeCase{
+		{"second history", base, left, right, "id,gain,status\n1,2,faulty\n2,1,ok\n"},
+	})
 }
 
 // First history: one side deletes the last row. Second: a copy of the file ends after the second row.

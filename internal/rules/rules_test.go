@@ -133,7 +133,7 @@ func TestPreferredHeadSettlesOnlyDisputedFields(t *testing.T) {
 }
 
 func TestMergeLines(t *testing.T) {
-	runMergeCases(t, &Rule{Strategy: Union}, []mergeCase{
+	runMergeCases(t, newLogRule(""), []mergeCase{
 		{"appended", "a\n", "a\nc\nd\n", "a\nb\n", "a\nb\nc\nd\n"},
 		{"deleted", "a\nb\n", "b\n", "a\nb\nc\n", "b\nc\n"},
 		{"same line added", "a\n", "a\nb\n", "a\nb\nc\n", "a\nb\nc\n"},
@@ -279,23 +279,31 @@ func TestParse(t *testing.T) {
 	}
 	const start = "[[rule]]\npattern = '*'\n"
 	for text, expected := range map[string]string{
-		"[[rule]\n":                                            "line 1",
-		"[[rules]]\npattern = '*'":                             `unknown setting "rules"`,
-		start + "merg = 'csv'":                                 "line 3: unknown setting",
-		"[[rule]]\nmerge = 'json'":                             "pattern is missing",
-		start + "merge = 'ours'":                               "expected conflict, json",
-		start + "merge = 'csv'":                                "key must name",
-		start + "merge = 'csv'\nkey = []":                      "key must name",
-		start + "merge = 'csv'\nkey = 0":                       "numbered from 1",
-		start + "merge = 'csv'\nkey = [1, 'a']":                "mixes column names",
-		start + "merge = 'csv'\nkey = 1\nrows = 'position'":    "does not apply",
-		start + "merge = 'csv'\nrows = 'index'":                "expected key or position",
-		start + "merge = 'json'\ncompare = 'float'":            "expected text or numeric",
-		start + "merge = 'union'\ncompare = 'numeric'":         "only to csv, tsv and json",
-		start + "merge = 'json'\nkey = 'id'":                   "only to csv and tsv",
-		start + "merge = 'csv'\nkey = 'id'\ndelimiter = '\\t'": "one ASCII character",
-		"a = " + strings.Repeat("[", 500_000):                  "invalid rules",
-		strings.Repeat("#", MaxFileSize+1):                     "larger than",
+		"[[rule]\n":                                                    "line 1",
+		"[[rules]]\npattern = '*'":                                     `unknown setting "rules"`,
+		start + "merg = 'csv'":                                         `rule 1: unknown setting "merg"`,
+		"[[rule]]\nmerge = 'json'":                                     "pattern is missing",
+		start + "merge = 'settings'":                                   "needs a separator",
+		start + "merge = 'log'\nseparator = '='":                       "needs a separator",
+		start + "merge = 'log'\nrecord_start = '['":                    "missing closing ]",
+		start + "merge = 'union'\nrecord_start = 'a'":                  "only to log, set and settings",
+		start + "merge = 'csv'\nrows = 'position'\nstable_rows = true": "with a key",
+		start + "merge = 'csv'\nkey = 1\nheader = 'no'":                "expected true or false",
+		start + "merge = 1":                                            "expected a string",
+		start + "merge = 'json'\nMerge = 'log'":                        "merge is set twice",
+		start + "merge = 'ours'":                                       "expected conflict, json",
+		start + "merge = 'csv'":                                        "key must name",
+		start + "merge = 'csv'\nkey = []":                              "key must name",
+		start + "merge = 'csv'\nkey = 0":                               "numbered from 1",
+		start + "merge = 'csv'\nkey = [1, 'a']":                        "mixes column names",
+		start + "merge = 'csv'\nkey = 1\nrows = 'position'":            "does not apply",
+		start + "merge = 'csv'\nrows = 'index'":                        "expected key or position",
+		start + "merge = 'json'\ncompare = 'float'":                    "expected text or numeric",
+		start + "merge = 'union'\ncompare = 'numeric'":                 "only to csv, tsv and json",
+		start + "merge = 'json'\nkey = 'id'":                           "only to csv and tsv",
+		start + "merge = 'csv'\nkey = 'id'\ndelimiter = '\\t'":         "one ASCII character",
+		"a = " + strings.Repeat("[", 500_000):                          "invalid rules",
+		strings.Repeat("#", MaxFileSize+1):                             "larger than",
 	} {
 		if _, err := Parse([]byte(text)); !errors.Is(err, failure.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%.60q) = %v, expected %q", text, err, expected)
@@ -306,7 +314,7 @@ func TestParse(t *testing.T) {
 func TestEverySettingChangesTheDigest(t *testing.T) {
 	settingsByDigest := map[[32]byte]string{}
 	for _, settings := range []string{
-		"key='1'", "key=1", "key=''", "rows='position'", "key=1\ncompare='numeric'", "key=1\ndelimiter='whitespace'",
+		"key='1'", "key=1", "key=''", "rows='position'", "key=1\ncompare='numeric'", "key=1\ndelimiter='whitespace'", "key=1\nstable_rows=true",
 	} {
 		digest := Set{*mustParseRule(t, "merge='csv'", settings)}.ComputeDigest()
 		if other, isTaken := settingsByDigest[digest]; isTaken {
@@ -318,9 +326,16 @@ func TestEverySettingChangesTheDigest(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("[[rule]]\npattern = '*'\nmerge = 'csv'\nkey = ['a']"))
+	f.Add([]byte("rule = [{pattern = '*', merge = 'settings', separator = '=', record_start = '^a'}, {x = nan}]"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := Parse(data); err != nil && !errors.Is(err, failure.ErrInvalid) {
 			t.Errorf("unclassified error: %v", err)
+		}
+		set, _ := ParseStored(data)
+		for index := range set {
+			if rule := set[index:].Find(set[index].Pattern); rule != nil { // a valid rule must not panic
+				_, _ = rule.Merge([]byte("a=1\n"), data, []byte("a=1\nb=2\n"))
+			}
 		}
 	})
 }
@@ -328,17 +343,18 @@ func FuzzParse(f *testing.F) {
 // FuzzMerge checks that a merge with an unchanged side keeps the content of the other.
 func FuzzMerge(f *testing.F) {
 	f.Add([]byte("id,a\n1,x\n"), []byte("T\nid;a\r\n1;\"y\"\r\n\r\n2"), []byte("a,id\nz,3\n"))
+	f.Add([]byte("[a]\nx=1\n\n"), []byte("# c\r\n[a]\r\nx=2\r\n\r\n[b]"), []byte("[a]\ny=1\nx=1\n"))
 	f.Add([]byte(`{"a":{"b":1}}`), []byte(`{"a":{"b":2} , "c":[]}`), []byte(` {"d":null}`))
 	f.Fuzz(func(t *testing.T, base, left, right []byte) {
-		for _, rule := range []*Rule{newTableRule("id"), {Strategy: JSON}, {Strategy: Union}} {
+		for _, rule := range []*Rule{newTableRule("id"), {Strategy: JSON}, {Strategy: Union}, newLogRule(""), newLogRule("^[a-z]*$"), {Strategy: RecordSet}, newSettingsRule("=")} {
 			if merged, err := rule.Merge(base, left, right); err == nil && rule.Strategy == JSON {
 				if text, _, _ := decodeText(merged); !json.Valid([]byte(maskNonFinite(text))) {
 					t.Errorf("merged to invalid JSON %q", merged)
 				}
 			}
 			if merged, err := rule.Merge(base, base, left); err == nil {
-				if differences, err := rule.Compare(left, merged); err != nil || len(differences) > 0 {
-					t.Errorf("%s: merged to %q: %v, %v", rule.Strategy, merged, differences, err)
+				if !rule.HasSameContent(left, merged) {
+					t.Errorf("%s: merged to %q", rule.Strategy, merged)
 				}
 			}
 		}

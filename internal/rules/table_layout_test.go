@@ -140,7 +140,7 @@ func TestConvertedLineEndingsAreAdopted(t *testing.T) {
 		}
 	}
 	for _, terminator := range []string{"\r\n", "\r\r\n"} {
-		for _, rule := range []*Rule{newTableRule("id"), mustParseRule(t, "merge='union'")} {
+		for _, rule := range []*Rule{newTableRule("id"), mustParseRule(t, "merge='union'"), newLogRule("")} {
 			for _, edited := range []string{table + "4,d\n", withoutRow, strings.Replace(table, "b", "x", 1)} {
 				expectAdopted(rule, table, terminator, edited)
 			}

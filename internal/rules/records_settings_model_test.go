@@ -103,7 +103,7 @@ func mergeSettingsByIdentity(base settingsFile, heads []settingsFile) (_ []strin
 	return slices.Compact(slices.Sorted(slices.Values(lines))), true
 }
 
-func TestUnionKeepsTheIdentityOfSettings(t *testing.T) {
+func TestSettingsKeepTheirIdentity(t *testing.T) {
 	cleanCount, mergeCount := 0, 0
 	for seed := range uint64(6000) {
 		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{1, 2, 9}[seed%3]
@@ -119,7 +119,7 @@ func TestUnionKeepsTheIdentityOfSettings(t *testing.T) {
 		texts := mapSlice(heads, settingsFile.formatText)
 		for range texts {
 			texts, mergeCount = append(texts[1:], texts[0]), mergeCount+1
-			outcome, err := mergeTexts(&Rule{Strategy: Union}, base.formatText(), texts, Resolution{})
+			outcome, err := mergeTexts(&Rule{Strategy: Settings, Separator: "=", RecordStart: `^\[`}, base.formatText(), texts, Resolution{})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -133,7 +133,7 @@ func TestUnionKeepsTheIdentityOfSettings(t *testing.T) {
 			}
 		}
 	}
-	if 2*cleanCount < mergeCount {
+	if t.Log(cleanCount, "of", mergeCount, "are clean"); 2*cleanCount < mergeCount {
 		t.Errorf("only %d of %d merges were clean", cleanCount, mergeCount)
 	}
 }

@@ -75,13 +75,12 @@ func (e *sectionEditor) findMisplacedSetting(text string) string {
 	return ""
 }
 
-func TestUnionKeepsEachSettingInItsSection(t *testing.T) {
+func TestMergeKeepsEachSettingInItsSection(t *testing.T) {
 	const seedCount = 1000
 	for _, formats := range [][2]string{
 		{"[s%d]\n", "%s=%s\n"}, {"\n[s%d]\n", "%s = %s\n"}, {"sensor: %d\n", "%s: %s\n"},
 		{"s%d:\n", "  %s: %s\n"}, {"## Day %d\n", "- %s %s\n"}, {"## Day %d\n", "%s %s\n"},
 	} {
-		cleanCount := 0
 		for seed := range uint64(seedCount) {
 			editor := sectionEditor{Rand: rand.New(rand.NewPCG(seed, 0)), headingFormat: formats[0], settingFormat: formats[1]}
 			base := []section{editor.newSection(), editor.newSection(), editor.newSection()}[:1+seed%3]
@@ -90,22 +89,20 @@ func TestUnionKeepsEachSettingInItsSection(t *testing.T) {
 				left, right = editor.editSections(left), editor.editSections(right)
 			}
 			texts := mapVersions(versions[[]section]{base, left, right}, editor.formatSections)
-			merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, texts[baseIndex], texts[leftIndex], texts[rightIndex])
-			if err != nil {
-				continue
+			merged, err := mergeSymmetrically(t, &Rule{Strategy: Log, RecordStart: `^(\[s|sensor: |s|## Day )\d+`}, texts[baseIndex], texts[leftIndex], texts[rightIndex])
+			if err != nil && !mayRecordsConflict(mapVersions(versions[[]section]{base, left, right}, func(sections []section) []string {
+				return mapSlice(sections, func(current section) string { return fmt.Sprint(current) })
+			})) {
+				t.Errorf("seed %d: %q conflict: %v", seed, texts, err)
 			}
-			cleanCount++
 			if line := editor.findMisplacedSetting(merged); line != "" {
 				t.Errorf("seed %d: %q merged to %q, where %q is in another section", seed, texts, merged, line)
 			}
 		}
-		if cleanCount < seedCount*72/100 {
-			t.Errorf("%q: only %d of %d merges were clean", formats, cleanCount, seedCount)
-		}
 	}
 }
 
-func TestUnionMergesInsertionsThatStartNoSection(t *testing.T) {
+func TestLogMergesInsertionsThatStartNoSection(t *testing.T) {
 	for _, texts := range []versions[string]{
 		{"a=0\n", "b=1\nc=2\n", "d=3\n"},
 		{"build/\n", "*.tmp\n.cache\n", "dist/\n"},
@@ -118,7 +115,7 @@ func TestUnionMergesInsertionsThatStartNoSection(t *testing.T) {
 		{"# Log\n", "\n## Day 1\n### Gain\n- 1\n", "## Day 2\n- 2\n"},
 	} {
 		base, left, right := texts[baseIndex], texts[leftIndex], texts[rightIndex]
-		merged, err := mergeSymmetrically(t, &Rule{Strategy: Union}, base, base+left, base+right)
+		merged, err := mergeSymmetrically(t, newLogRule(""), base, base+left, base+right)
 		if err != nil || merged != base+left+right {
 			t.Errorf("%q merged to %q, %v", texts, merged, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -60,18 +61,17 @@ func (f recordFormat) convertToSettings(text string) (converted string) {
 	return converted
 }
 
-func TestUnionKeepsTheIdentityOfRecordsInAnyFormat(t *testing.T) {
+func TestLogKeepsTheIdentityOfRecordsInAnyFormat(t *testing.T) {
 	expectRecordIdentity(t, recordFormats)
 }
 
-func TestUnionKeepsTheIdentityOfRecordsBelowATitle(t *testing.T) {
+func TestLogKeepsTheIdentityOfRecordsBelowATitle(t *testing.T) {
 	expectRecordIdentity(t, titledRecordFormats)
 }
 
 func expectRecordIdentity(t *testing.T, formats []recordFormat) {
 	t.Helper()
 	const seedCount = 6000
-	cleanCount := 0
 	for seed := range uint64(seedCount) {
 		random, valueCount := rand.New(rand.NewPCG(seed, 0)), []int{1, 2, 9}[seed%3]
 		format, base := formats[int(seed/3)%len(formats)], settingsFile{sections: map[int]map[int]int{}}
@@ -81,24 +81,25 @@ func expectRecordIdentity(t *testing.T, formats []recordFormat) {
 		heads := []settingsFile{base.editSettings(random, valueCount, 10), base.editSettings(random, valueCount, 20)}
 		expected, isClean := mergeSettingsByIdentity(base, heads)
 		texts := mapSlice(heads, format.formatLog)
-		outcome, err := mergeTexts(&Rule{Strategy: Union}, format.formatLog(base), texts, Resolution{})
+		outcome, err := mergeTexts(&Rule{Strategy: Log, RecordStart: "^" + regexp.QuoteMeta(format.start[:4])}, format.formatLog(base), texts, Resolution{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		if outcome.ConflictCount > 0 {
+			if !mayRecordsConflict(mapVersions(versions[settingsFile]{base, heads[0], heads[1]}, func(log settingsFile) []string {
+				return mapSlice(log.order, func(id int) string { return fmt.Sprint(id, log.sections[id]) })
+			})) {
+				t.Fatalf("seed %d: %q and %q conflict: %s", seed, format.formatLog(base), texts, outcome.DescribeConflicts())
+			}
 			continue
 		}
-		cleanCount++
 		if !isClean || !slices.Equal(slices.Compact(listSettings(format.convertToSettings(string(outcome.Value)))), expected) {
 			t.Fatalf("seed %d: %q and %q merged to %q", seed, format.formatLog(base), texts, outcome.Value)
 		}
 	}
-	if cleanCount < seedCount*85/100 {
-		t.Errorf("only %d of %d merges were clean", cleanCount, seedCount)
-	}
 }
 
-func TestUnionMergesAnAppendWithARotationInAnyFormat(t *testing.T) {
+func TestLogMergesAnAppendWithARotationInAnyFormat(t *testing.T) {
 	for _, format := range []string{"Run %[1]d started\n  result %[2]s\n", "result: %[2]s\nrun: %[1]d\n", "---\nrun: %[1]d\nresult: %[2]s\n\n"} {
 		formatLog := func(ids ...int) (log []byte) {
 			for _, id := range ids {
@@ -106,14 +107,14 @@ func TestUnionMergesAnAppendWithARotationInAnyFormat(t *testing.T) {
 			}
 			return log
 		}
-		merged, err := (&Rule{Strategy: Union}).Merge(formatLog(1, 2, 3, 4), formatLog(2, 3, 4, 5), formatLog(1, 2, 3, 4, 6))
+		merged, err := (&Rule{Strategy: Log, RecordStart: "^" + format[:3]}).Merge(formatLog(1, 2, 3, 4), formatLog(2, 3, 4, 5), formatLog(1, 2, 3, 4, 6))
 		if string(merged) != string(formatLog(2, 3, 4, 5, 6)) && string(merged) != string(formatLog(2, 3, 4, 6, 5)) {
 			t.Errorf("%q: Merge = %q, %v; expected the records 2 to 6", format, merged, err)
 		}
 	}
 }
 
-func TestUnionMergesAppendsToALogOfOneLineEntries(t *testing.T) {
+func TestLogMergesAppendsToALogOfOneLineEntries(t *testing.T) {
 	for seed := range uint64(3000) {
 		random, lineCount := rand.New(rand.NewPCG(seed, 0)), 0
 		format := []string{"%s:root:sample %d\n", "[%s] sample %d\n", "- %s sample %d\n"}[seed%3]
@@ -132,14 +133,14 @@ func TestUnionMergesAppendsToALogOfOneLineEntries(t *testing.T) {
 			kept = base[random.IntN(3):] // the left side also drops the oldest lines
 		}
 		joinLines := func(parts ...[]string) []byte { return []byte(strings.Join(slices.Concat(parts...), "")) }
-		merged, err := (&Rule{Strategy: Union}).Merge(joinLines(base), joinLines(kept, left), joinLines(base, right))
+		merged, err := (&Rule{Strategy: Log}).Merge(joinLines(base), joinLines(kept, left), joinLines(base, right))
 		if string(merged) != string(joinLines(kept, left, right)) && string(merged) != string(joinLines(kept, right, left)) {
 			t.Fatalf("seed %d: the appends %q and %q to %q merge to %q, %v", seed, left, right, base, merged, err)
 		}
 	}
 }
 
-func TestUnionMovesNoIndentedField(t *testing.T) {
+func TestLogMovesNoIndentedField(t *testing.T) {
 	const log = "## Results\nRun 0 started\n  c 1\nRun 1 started\n  b 1\n%s  d 1\nRun 2 started\n  a 1\n%s"
 	const run = "Run 10 started\n  a 1\n  b 1\n  c 1\n"
 	const list = "runs:\n  - id: 0\n    b : %d\n%s    d : 8\n  - id: 1\n    b : 5\n    c : 8\n  - id: 2\n    a : 1\n%s"
@@ -150,7 +151,7 @@ func TestUnionMovesNoIndentedField(t *testing.T) {
 			fmt.Sprintf(list, 6, "    c : 9\n", ""), fmt.Sprintf(list, 2, "    c : 9\n", "    b : 6\n"),
 		},
 	} {
-		merged, err := (&Rule{Strategy: Union}).Merge([]byte(texts[baseIndex]), []byte(texts[leftIndex]), []byte(texts[rightIndex]))
+		merged, err := (&Rule{Strategy: Log, RecordStart: "^Run|^  -"}).Merge([]byte(texts[baseIndex]), []byte(texts[leftIndex]), []byte(texts[rightIndex]))
 		if expected := texts[3]; err == nil && string(merged) != expected {
 			t.Errorf("Merge = %q; expected %q or a conflict", merged, expected)
 		}
