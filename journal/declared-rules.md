@@ -25,6 +25,7 @@ right for a log and wrong for settings, with the same bytes.
 | `ok a b` rotated to `a b ok`, against `a b`, lost the new `ok` | reading | A deleted record that the other side has out of order conflicts. |
 | A nested YAML heading could land under the other side's new parent | reading | Nested headings conflict, and the merged text is parsed again. |
 | Without the check of moves, an equal move and its revert could merge under `union` | reading | Replacing an equal change of a `union` key always conflicts. |
+| Two sides could add `gain` and `Gain` | a variant of the sample file with upper-case names | A conflict. |
 | It added a table check | The design allows none. | Removed; see below. |
 
 My own wrong guess was to attach blank lines only to the following record. A first record that moves then has none, and runs into its

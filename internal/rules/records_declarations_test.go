@@ -57,13 +57,14 @@ func TestLogLosesNoRepeatedEvent(t *testing.T) {
 	})
 }
 
-func TestSettingsRefuseNesting(t *testing.T) {
+func TestSettingsKeepTheirStructure(t *testing.T) {
 	const nested = "lab:\n  ch1:\n    gain: 1\n"
 	runMergeCases(t, newSettingsRule(":"), []mergeCase{
 		{"nested headings", nested, nested + "lab2:\n  ch5:\n", nested + "  ch2:\n", "conflict: nested heading"},
 		{"two indentations", "a:\n", "a:\n  x: 1\n", "a:\ny: 1\n", "conflict: another indentation"},
 		{"deleted section", "a:\nx: 1\nb:\ny: 1\n", "a:\nx: 1\n", "a:\nx: 1\nb:\ny: 1\nz: 1\n", "conflict: deleted the section"},
 		{"section after a deleted one", "a:\nx: 1\n\nb:\ny: 1\n", "a:\nx: 1\n", "a:\nx: 1\n\nb:\ny: 1\n\nc:\n", "a:\nx: 1\n\nc:\n"},
+		{"two spellings", "x: 1\n", "x: 1\ngain: 1\n", "x: 1\nGain: 2\n", "conflict: one side added the setting"},
 		{"comments", "x: 1\n", "# gain\nx: 1\n", "x: 2\n; end\n", "# gain\nx: 2\n; end\n"},
 	})
 }

@@ -99,6 +99,16 @@ func mergeSection(sections versions[*recordSequence], writer *recordWriter) erro
 			sections[index] = &recordSequence{}
 		}
 	}
+	// Many programs ignore the case of a name, so two sides must not add two spellings of one.
+	leftSpellings := map[string]string{}
+	for _, name := range listUnshared(sections[leftIndex], sections[baseIndex]) {
+		leftSpellings[strings.ToLower(name)] = name
+	}
+	for _, name := range listUnshared(sections[rightIndex], sections[baseIndex]) {
+		if spelling, isAdded := leftSpellings[strings.ToLower(name)]; isAdded && !sections[leftIndex].hasElement(name) && !strings.HasPrefix(name, "\n") {
+			return fmt.Errorf("one side added the setting %.40q, and the other %.40q", spelling, name)
+		}
+	}
 	for _, name := range mergeOrder(sections) {
 		records := findVersions(sections, name)
 		source, isClean := selectVersion(mapVersions(records, (*textRecord).getContent))
