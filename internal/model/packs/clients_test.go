@@ -31,6 +31,8 @@ const (
 	trustsOldMirror         mutation = "the healer trusts an acknowledgement from before a restore"
 	copiesSideFileIntoCopy  mutation = "the healer copies a side file only as a part of .copy"
 	copiesLastEntryIntoCopy mutation = "the admission writes no side file for the last entry of a record"
+	seedsDataFiles          mutation = "a file copy of the peer seeds .data"
+	ignoresCorruptSideFile  mutation = "the healer ignores the name of a corrupt side file"
 	trustsLastEntry         mutation = "the admission trusts the last entry of a record"
 	backsUpPacksFirst       mutation = "the backup copies the packs before the records"
 	omitsClosureCheck       mutation = "the admission does not check the restored heads"
@@ -78,7 +80,7 @@ func (w *writer) startUpload(serverIndex uint8) {
 }
 
 func (p packScope) addWriterSteps(s *packState, index uint8, successors *packSuccessors) {
-	endsPack := s.faults.restores > 0 && p.mutation != keepsPackAfterRestore
+	endsPack := s.faults.restores > 0 && !p.lacksRule(keepsPackAfterRestore)
 	if step := s.writers[index].step; step == writerDone || step == writerBegin && endsPack {
 		return
 	}
@@ -136,7 +138,7 @@ func (p packScope) addWriterSteps(s *packState, index uint8, successors *packSuc
 		action = "append the entry"
 		if !w.skippedServers.contains(serverIndex) && w.bases[serverIndex] == target.fenceCount {
 			target.referenced |= newSet(slice)
-			if serverIndex == 0 && w.skippedServers == 0 && (w.restoreCount == s.faults.restores || p.mutation == trustsOldMirror) {
+			if serverIndex == 0 && w.skippedServers == 0 && (w.restoreCount == s.faults.restores || p.lacksRule(trustsOldMirror)) {
 				next.servers[0].mirrored |= newSet(slice)
 				next.servers[1].mirrored |= newSet(slice)
 			}
@@ -310,7 +312,7 @@ func (p packScope) addAdmissionSteps(s *packState, successors *packSuccessors) {
 		if s.servers[serverIndex].isStale {
 			next := *s
 			target := &next.servers[serverIndex]
-			if p.mutation != omitsFence {
+			if !p.lacksRule(omitsFence) {
 				target.fenceCount++
 			}
 			next.healers[admitterIndex] = healer{step: healerSealSource, server: serverIndex, membership: s.getMembership(),
@@ -331,6 +333,9 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 	var action string
 	switch h.step++; h.step - 1 {
 	case healerSealSource:
+		if action = "seal nothing"; p.usesRangeFiles {
+			break
+		}
 		h.hasSeal = source.isSealed || p.mutation == omitsSourceSeal
 		if !h.hasSeal {
 			successors.Add(next, "healer %d, server %d: leave the source unsealed", index, serverIndex)
@@ -341,6 +346,9 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 	case healerReadSource:
 		action = "read the source"
 		h.packSlices, h.sideSlices = source.data.getSlices()|source.visible.copySlices, source.visible.sideSlices
+		if p.mutation != ignoresCorruptSideFile {
+			h.sideSlices |= source.visible.corruptSideSlices & h.packSlices
+		}
 		h.unreadableOffsets = source.data.getUnreadableOffsets() | source.visible.corruptCopyOffsets
 	case healerReadTargetFiles:
 		action = "read the target's .copy and side files"
@@ -357,9 +365,9 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 		switch {
 		case p.mutation == trustsVisibleData:
 			h.trusted |= slices
-		case isAdmission && p.mutation != trustsLastEntry:
+		case isAdmission && !p.lacksRule(trustsLastEntry):
 			h.trusted |= slices & (target.backedUp | target.mirrored)
-			if p.mutation != copiesLastEntryIntoCopy {
+			if !p.lacksRule(copiesLastEntryIntoCopy) {
 				h.sideSlices |= slices & target.referenced &^ target.backedUp
 			}
 		default:
@@ -371,6 +379,7 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 	case healerReplace:
 		action = "replace the files"
 		target.visible.sideSlices |= h.sideSlices
+		target.visible.corruptSideSlices &^= h.sideSlices
 		if h.packSlices != 0 && writesData {
 			target.data = newDataFile(h.packSlices)
 		} else if h.packSlices != 0 {
@@ -390,7 +399,7 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 		action, target.data = "delete .data", dataFile{}
 	case healerTakeBase:
 		action, h.base = "take the base, and check the membership", target.fenceCount
-		if h.membership != s.getMembership() && p.mutation != omitsCheckAfterWrite {
+		if h.membership != s.getMembership() && !p.lacksRule(omitsCheckAfterWrite) {
 			*h = healer{step: healerDone}
 		}
 		h.membership = membership{}
@@ -415,7 +424,7 @@ func (p packScope) addHealerStep(s *packState, index uint8, successors *packSucc
 // addHealerPlans chooses between side files and .copy. Only side files are always permitted.
 func (p packScope) addHealerPlans(s *packState, index uint8, successors *packSuccessors) {
 	before := s.healers[index]
-	if before.membership != s.getMembership() && p.mutation != omitsCheckAfterRead {
+	if before.membership != s.getMembership() && !p.lacksRule(omitsCheckAfterRead) {
 		s.healers[index] = healer{step: healerDone}
 		successors.Add(*s, "healer %d: the membership has changed", index)
 		return

@@ -88,8 +88,8 @@ func (f *dataFile) findTornSlice() (offset uint8, found bool) {
 
 // replacedFiles are the files that an atomic replace writes. Their content is durable before their name is visible.
 type replacedFiles struct {
-	sideSlices, copySlices set
-	corruptCopyOffsets     set
+	sideSlices, copySlices                set
+	corruptSideSlices, corruptCopyOffsets set
 }
 
 // server has the pack's files, and an abstraction of the length records: an entry is accepted unless a fence has been
@@ -144,7 +144,13 @@ type packScope struct {
 	isOneWay                              bool // only server 0 is omitted or healed, and only server 1 has bit rot or a restore, which keeps its entries
 	// restoreSteps, unless zero, permits a restore only while the two healers are at these steps. It shortens the search
 	// for a deep counterexample.
-	restoreSteps     [2]uint8
+	restoreSteps [2]uint8
+	// renamesStore selects a simpler design: a restore renames the store directory, so that every older request fails.
+	// The rules for late requests on a restored server are then removed, and any backup or a copy of the peer is permitted.
+	renamesStore bool
+	// usesRangeFiles selects a simpler design without .copy: a side file may have several slices, and its name determines
+	// its content. The healer then seals nothing.
+	usesRangeFiles   bool
 	hasCopiedClone   bool
 	reusesFailedPack bool  // the owner does not retire the pack after a failed append
 	initialPushCount uint8 // the other clients and the faults of servers wait for this many pushes of the owner
@@ -152,10 +158,23 @@ type packScope struct {
 	mutation         mutation
 }
 
+// lacksRule reports whether the rule that removal removes is absent from the scope.
+func (p packScope) lacksRule(removal mutation) bool {
+	switch removal {
+	case omitsFence, trustsLastEntry, copiesLastEntryIntoCopy, trustsOldMirror, backsUpPacksFirst, seedsDataFiles:
+		return p.renamesStore || p.mutation == removal
+	case omitsCheckAfterRead:
+		return p.renamesStore || p.usesRangeFiles || p.mutation == removal
+	case omitsCheckAfterWrite, keepsPackAfterRestore:
+		return p.renamesStore && p.usesRangeFiles || p.mutation == removal
+	}
+	return p.mutation == removal
+}
+
 type packSuccessors = model.Successors[packState]
 
 func (p packScope) search() model.Result {
-	return model.Search(model.Spec[packState]{Next: p.addSuccessors, Check: p.checkState, MaxStates: 150_000_000})
+	return model.Search(model.Spec[packState]{Next: p.addSuccessors, Check: p.checkState, MaxStates: 100_000_000})
 }
 
 func (p packScope) checkState(s *packState) string {
@@ -296,8 +315,10 @@ func (p packScope) addCorruptions(s *packState, index uint8, successors *packSuc
 			successors.Add(next, "server %d: bit rot in slice %d of .copy", index, slice)
 		}
 		if before.durable.sideSlices.contains(slice) {
-			damaged.servers[index].durable.sideSlices &^= newSet(slice)
-			damaged.servers[index].visible.sideSlices &^= newSet(slice)
+			for _, files := range []*replacedFiles{&damaged.servers[index].durable, &damaged.servers[index].visible} {
+				files.sideSlices &^= newSet(slice)
+				files.corruptSideSlices |= newSet(slice)
+			}
 			successors.Add(damaged, "server %d: bit rot in the side file of slice %d", index, slice)
 		}
 	}
@@ -313,13 +334,25 @@ func (p packScope) addRestores(s *packState, index uint8, successors *packSucces
 	if p.restoreSteps != [2]uint8{} && p.restoreSteps != [2]uint8{s.healers[0].step, s.healers[1].step} {
 		return
 	}
+	restored := *s
+	restored.faults.restores++
+	if p.renamesStore {
+		restored.failRequests(index)
+	}
+	if p.lacksRule(seedsDataFiles) {
+		next := restored
+		target := &next.servers[index]
+		*target = s.servers[1-index]
+		target.fenceCount, target.backedUp, target.mirrored = s.servers[index].fenceCount, target.referenced, 0
+		target.data.durableSize, target.data.failedOffsets, target.durable, target.isStale = target.data.size, 0, target.visible, true
+		successors.Add(next, "server %d: copy the peer's files", index)
+	}
 	for size := range s.servers[index].data.size + 1 {
 		for removed := range set(8) {
-			if removed.contains(1) && !removed.contains(2) && p.mutation != backsUpPacksFirst || removed.contains(2) && p.isOneWay {
+			if removed.contains(1) && !removed.contains(2) && !p.lacksRule(backsUpPacksFirst) || removed.contains(2) && p.isOneWay {
 				continue
 			}
-			next := *s
-			next.faults.restores++
+			next := restored
 			target := &next.servers[index]
 			target.data.truncate(size)
 			target.isSealed = target.isSealed && !removed.contains(0)
@@ -329,12 +362,38 @@ func (p packScope) addRestores(s *packState, index uint8, successors *packSucces
 			if removed.contains(2) {
 				target.referenced = 0
 			}
-			if target.backedUp = target.referenced; p.mutation != trustsOldMirror {
+			if target.backedUp = target.referenced; !p.lacksRule(trustsOldMirror) {
 				target.mirrored = 0
 			}
 			target.data.durableSize, target.data.failedOffsets, target.durable, target.isStale = size, 0, target.visible, true
 			successors.Add(next, "server %d: restore %d cells (seal %t, side files %03b, .copy %03b, entries %03b)",
 				index, size, target.isSealed, target.visible.sideSlices, target.visible.copySlices, target.referenced)
+		}
+	}
+}
+
+// failRequests makes every request fail that a running client sends to a server from now on.
+func (s *packState) failRequests(serverIndex uint8) {
+	for index := range s.writers {
+		if w := &s.writers[index]; w.step != writerBegin && w.step != writerDone {
+			if w.skippedServers |= newSet(serverIndex); w.server == serverIndex && w.step != writerAppendEntry {
+				w.startUpload(serverIndex)
+			}
+		}
+	}
+	for index, r := range s.rollbacks {
+		if r.step != rollbackSeal && r.server == serverIndex {
+			s.rollbacks[index] = rollback{step: rollbackDone}
+		}
+	}
+	for index, h := range s.healers {
+		if h.step != healerBegin && (h.server == serverIndex || h.step <= healerReadSource) {
+			s.healers[index] = healer{step: healerDone}
+		}
+	}
+	for index, late := range s.late {
+		if late.server == serverIndex {
+			s.late[index] = lateAppend{}
 		}
 	}
 }

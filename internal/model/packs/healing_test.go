@@ -29,6 +29,12 @@ func (p packScope) getName() string {
 	if p.restoreSteps != [2]uint8{} {
 		name += ",timedRestore"
 	}
+	if p.renamesStore {
+		name += ",renamesStore"
+	}
+	if p.usesRangeFiles {
+		name += ",usesRangeFiles"
+	}
 	if p.isOneWay {
 		name += ",oneWay"
 	}
@@ -64,7 +70,7 @@ func TestReferencedSlicesStayDurable(t *testing.T) {
 		},
 		{
 			scope:     packScope{pushCount: 1, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}},
-			mutations: []mutation{forbidsProgress, keepsPackAfterRestore, omitsFence, trustsLastEntry, trustsOldMirror, backsUpPacksFirst, omitsClosureCheck},
+			mutations: []mutation{forbidsProgress, keepsPackAfterRestore, omitsFence, trustsLastEntry, trustsOldMirror, backsUpPacksFirst, omitsClosureCheck, seedsDataFiles},
 		},
 		{
 			scope:     packScope{pushCount: 2, initialPushCount: 1, healerCount: 2, limits: faultCounts{timeouts: 1, outages: 1}},
@@ -98,12 +104,27 @@ func TestReferencedSlicesStayDurable(t *testing.T) {
 			mutations: []mutation{copiesLastEntryIntoCopy},
 			isLarge:   true,
 		},
-		{isLarge: true, scope: packScope{pushCount: 2, initialPushCount: 1, healerCount: 2, limits: faultCounts{outages: 1, restores: 1}}},
-		{isLarge: true, scope: packScope{pushCount: 2, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
-		{isLarge: true, scope: packScope{pushCount: 2, rollbackCount: 1, healerCount: 1, reusesFailedPack: true, limits: faultCounts{timeouts: 2, outages: 1, failedWritebacks: 1, powerLosses: 1}}},
-		{isLarge: true, scope: packScope{pushCount: 2, initialPushCount: 1, rollbackCount: 1, healerCount: 2, limits: faultCounts{timeouts: 1, outages: 1, corruptions: 1}}},
+		{
+			scope:     packScope{pushCount: 2, initialPushCount: 2, healerCount: 2, isOneWay: true, limits: faultCounts{timeouts: 1, outages: 1, corruptions: 1}},
+			mutations: []mutation{ignoresCorruptSideFile},
+		},
+		{scope: packScope{renamesStore: true, usesRangeFiles: true, pushCount: 1, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{renamesStore: true, usesRangeFiles: true, pushCount: 2, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{renamesStore: true, usesRangeFiles: true, pushCount: 2, initialPushCount: 1, healerCount: 2, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{usesRangeFiles: true, pushCount: 2, initialPushCount: 1, rollbackCount: 1, healerCount: 2, limits: faultCounts{timeouts: 1, outages: 1, corruptions: 1}}},
+		{isLarge: true, scope: packScope{usesRangeFiles: true, pushCount: 2, initialPushCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, initialPushCount: 2, healerCount: 2, isOneWay: true, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{scope: packScope{renamesStore: true, pushCount: 1, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{renamesStore: true, pushCount: 2, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{renamesStore: true, pushCount: 2, initialPushCount: 1, healerCount: 2, limits: faultCounts{outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, initialPushCount: 1, healerCount: 2, isOneWay: true, limits: faultCounts{outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 1, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, rollbackCount: 1, healerCount: 1, reusesFailedPack: true, limits: faultCounts{timeouts: 1, outages: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1, failedWritebacks: 1, powerLosses: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 2, initialPushCount: 2, rollbackCount: 1, healerCount: 2, limits: faultCounts{timeouts: 1, outages: 1, corruptions: 1}}},
 		{isLarge: true, scope: packScope{pushCount: 1, hasCopiedClone: true, rollbackCount: 1, healerCount: 1, limits: faultCounts{timeouts: 1, outages: 1}}},
-		{isLarge: true, scope: packScope{pushCount: 1, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, failedWritebacks: 1, powerLosses: 1, restores: 1, killedAdmissions: 1}}},
+		{isLarge: true, scope: packScope{pushCount: 1, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, powerLosses: 1, restores: 1, killedAdmissions: 1}}},
 		{isLarge: true, scope: packScope{pushCount: 1, rollbackCount: 1, limits: faultCounts{timeouts: 1, outages: 1, restores: 2}}},
 	} {
 		cases = append(cases, searchCase{name: group.scope.getName(), search: group.scope.search, isLarge: group.isLarge})
