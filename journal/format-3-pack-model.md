@@ -145,6 +145,7 @@ Two other designs failed:
 - Liveness and costs. Every claim about stuck states is reasoned.
 - The records. An entry is accepted unless a fence follows its base; model 3 also lets an entry vanish. Refs never diverge.
 - A restore that nobody announces. The models know of a restore at once, as from a deleted `identity`. After a silent rollback of a disk snapshot, KB15 remains on that server.
+- Damage that shortens `.data` on a server in service. A saved slice then looks torn, and the rollback would remove its remaining bytes.
 - The three models together: uploads are atomic in models 2 and 3, and model 3 has no restore.
 - Readers, `.index`, locks, bucket digests, parts, deltas, temporary files, full disks and the legacy set.
 - An append through several handles that each sync their bytes. A seal and a truncate are durable at once.
