@@ -39,6 +39,7 @@ Both runs shared a 32-core AMD EPYC machine with other load, at load averages of
 **The time on 32 idle cores has not been measured.** The second run's shards add up to 6,516 s elapsed, or 204 s for each of 32 jobs. The longest
 test, `TestAcceptedLossOfManyPushesKeepsTheIntactOnes` under the race detector, took 133 s in the first run and 226 s in the second.
 With the build, that extrapolates to at most 350 s. On 2 cores, the CPU time extrapolates to 55 minutes for CI, and 13 for `make test` without the build.
+Only a subset was run on 2 cores, and its 345 tests passed: the root, `bkv-bench`, `agent`, `cli`, `fileserver`, the transports, `maintenance`, `mergequeue` and 11 tests of `sim`.
 
 CPU seconds of the second run, including child processes and excluding the runner's builds:
 
