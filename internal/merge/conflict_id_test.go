@@ -1,11 +1,11 @@
 package merge
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"github.com/cuvela/bkv/internal/knownissue"
 	"github.com/cuvela/bkv/internal/object"
 )
 
@@ -68,19 +68,54 @@ func TestPreferenceOfAnUnlistedSideIsOutdated(t *testing.T) {
 	f.expectConflict(options, "t.csv", "changed the key since", ours, f.addCommit(contents{"t.csv": "id,v\n1,b\n"}, equal), other)
 }
 
-func TestKnownIssueUnrelatedCommitsOutdateAResolution(t *testing.T) {
+func TestUnrelatedCommitsOutdateNoResolution(t *testing.T) {
 	f := newFixture(t)
 	older := f.addCommit(contents{"k": "9.80"})
 	newer := f.addCommit(contents{"k": "1.00"}, older)
 	ours, a, b := f.addCommit(contents{"other": "1"}, newer), f.addCommit(contents{"k": "0.97"}, older), f.addCommit(contents{"k": "0.98"}, newer)
 	id := f.expectConflict(Options{}, "k", "", ours, a, b).Conflicts[0].ID
-	var failure error
 	for index := range 24 {
 		a, b = f.addCommit(contents{"a": fmt.Sprint(index)}, a), f.addCommit(contents{"b": fmt.Sprint(index)}, b)
-		result, err := f.runMerge(Options{Resolutions: map[string]Resolution{"k": {Take: "head-0", ConflictID: id}}}, ours, a, b)
-		if f.check(err); result.Status == StatusConflict {
-			failure = errors.New(result.Conflicts[0].Reason)
+		f.mustMerge(Options{Resolutions: map[string]Resolution{"k": {Take: "head-0", ConflictID: id}}}, ours, a, b)
+	}
+}
+
+// Heads fork from any earlier commit. Further commits change the order of the steps, which is by hash.
+func TestConflictIDChangesOnlyWithTheKey(t *testing.T) {
+	t.Parallel()
+	conflictCount, outdatedCount := 0, 0
+	for seed := range uint64(300) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		commits := []object.Hash{f.addCommit(contents{"k": "initial"})}
+		for index := range 6 {
+			commits = append(commits, f.addCommit(contents{"k": fmt.Sprint(index)}, commits[random.IntN(len(commits))]))
+		}
+		var heads []object.Hash
+		for index := range 3 + random.IntN(3) {
+			heads = append(heads, f.addCommit(contents{fmt.Sprint("own", index): "0"}, commits[random.IntN(len(commits))]))
+		}
+		result, err := f.runMerge(Options{}, heads[0], heads[1:]...)
+		if f.check(err); result.Status != StatusConflict {
+			continue
+		}
+		options := Options{Resolutions: map[string]Resolution{"k": {Take: TakeOurs, ConflictID: result.Conflicts[0].ID}}}
+		for round := range 4 {
+			for index := range heads {
+				heads[index] = f.addCommit(contents{fmt.Sprint("own", index): fmt.Sprint(round + 1)}, heads[index])
+			}
+			result, err = f.runMerge(options, heads[0], heads[1:]...)
+			f.check(err)
+			if conflictCount++; result.Status == StatusConflict {
+				outdatedCount++
+			}
+		}
+		for index := range heads {
+			changed := slices.Clone(heads)
+			changed[index] = f.addCommit(contents{"k": "unseen"}, heads[index])
+			f.expectConflict(options, "k", "changed the key since", changed[0], changed[1:]...)
 		}
 	}
-	knownissue.ExpectFailure(t, "YN8", "changed the key since", failure)
+	if conflictCount == 0 || outdatedCount > 0 {
+		t.Errorf("%d of %d resolutions were outdated by commits to other keys", outdatedCount, conflictCount)
+	}
 }
