@@ -209,7 +209,7 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 	}
 	commit, canDelete := refs[index].Hash, force
 	if !force {
-		if canDelete, err = r.isInAnyRef(ctx, commit, slices.Delete(refs, index, index+1)); err != nil {
+		if canDelete, err = r.isInAnyHead(ctx, commit, sliceutil.Map(slices.Delete(refs, index, index+1), func(ref store.Ref) Hash { return ref.Hash })); err != nil {
 			return Ref{}, err
 		}
 	}
@@ -219,14 +219,14 @@ func (r *Repository) DeleteBranch(ctx context.Context, name string, force bool) 
 	return Ref{Name: name, Commit: commit}, r.store.UpdateRefs([]store.RefUpdate{{Name: branchNamespace + name, Old: &commit}})
 }
 
-// isInAnyRef reports whether one of refs contains commit. A lazy clone downloads its deferred history, in bulk, only if
+// isInAnyHead reports whether one of heads contains commit. A lazy clone downloads its deferred history, in bulk, only if
 // the commits that it has do not show that.
-func (r *Repository) isInAnyRef(ctx context.Context, commit Hash, refs []store.Ref) (bool, error) {
+func (r *Repository) isInAnyHead(ctx context.Context, commit Hash, heads []Hash) (bool, error) {
 	var undecided []Hash
-	for _, ref := range refs {
-		isAncestor, err := r.graph.IsAncestor(lazy.WithoutDownloads(ctx), commit, ref.Hash)
+	for _, head := range heads {
+		isAncestor, err := r.graph.IsAncestor(lazy.WithoutDownloads(ctx), commit, head)
 		if errors.Is(err, object.ErrMissing) {
-			undecided = append(undecided, ref.Hash)
+			undecided = append(undecided, head)
 		} else if err != nil || isAncestor {
 			return isAncestor, err
 		}

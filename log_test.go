@@ -1,13 +1,10 @@
 package bkv
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cuvela/bkv/internal/knownissue"
 )
 
 func TestLogFilterSelectsMergesBetweenTheirNeighbors(t *testing.T) {
@@ -60,7 +57,7 @@ func TestWrongClockHidesNoMergeFromALogFilter(t *testing.T) {
 		"late parent":               {900, 110, LogFilter{Until: time.Unix(105, 0)}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			isSelected := isMergeSelected(t, test.parentSeconds, []int64{test.childSeconds, 120}, test.filter)
+			isSelected, _ := isMergeSelected(t, test.parentSeconds, []int64{test.childSeconds, 120}, test.filter)
 			if isSelected != test.isSelected {
 				t.Errorf("isSelected = %t, expected %t", isSelected, test.isSelected)
 			}
@@ -69,7 +66,7 @@ func TestWrongClockHidesNoMergeFromALogFilter(t *testing.T) {
 }
 
 // isMergeSelected reports whether filter selects a merge whose parents are dated at 90 and parentSeconds.
-func isMergeSelected(t *testing.T, parentSeconds int64, descendantSeconds []int64, filter LogFilter) bool {
+func isMergeSelected(t *testing.T, parentSeconds int64, descendantSeconds []int64, filter LogFilter) (isSelected bool, warnings []string) {
 	seconds := int64(90)
 	repository := initRepositoryAt(t, &seconds)
 	commitKey(t, repository, "gain", "base")
@@ -82,18 +79,20 @@ func isMergeSelected(t *testing.T, parentSeconds int64, descendantSeconds []int6
 	for _, seconds = range descendantSeconds {
 		commitKey(t, repository, "child", fmt.Sprint(seconds))
 	}
-	isSelected := false
+	repository.core.Warn = func(message string) { warnings = append(warnings, message) }
 	for commit, err := range repository.LogFiltered(t.Context(), filter, "main") {
 		mustSucceed(err)
 		isSelected = isSelected || commit.Hash == merged
 	}
-	return isSelected
+	return isSelected, warnings
 }
 
-func TestKnownIssueOneEarlyCommitListsEveryMergeBehindIt(t *testing.T) {
-	var failure error
-	if isMergeSelected(t, 100, []int64{110, 5, 120}, LogFilter{Until: time.Unix(50, 0)}) {
-		failure = errors.New("the later merge is listed")
+// Either the commit dated at 5 had a wrong clock, or the three before it had. The commits are equal in both histories, and in the second the merge is early.
+func TestMergeThatContradictingClocksSelectHasAWarning(t *testing.T) {
+	if isSelected, warnings := isMergeSelected(t, 100, []int64{110, 5, 120}, LogFilter{Until: time.Unix(50, 0)}); !isSelected || len(warnings) != 1 {
+		t.Errorf("isSelected = %t with the warnings %q, expected the merge and one warning", isSelected, warnings)
 	}
-	knownissue.ExpectFailure(t, "YH3", "the later merge is listed", failure)
+	if isSelected, warnings := isMergeSelected(t, 100, []int64{110, 120}, LogFilter{Until: time.Unix(50, 0)}); isSelected || len(warnings) != 0 {
+		t.Errorf("without the early commit, isSelected = %t with the warnings %q, expected neither", isSelected, warnings)
+	}
 }

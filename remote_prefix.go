@@ -2,8 +2,10 @@ package bkv
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -46,4 +48,21 @@ func (t *transfer) downloadPrefixes(ctx context.Context, refs []RemoteRef, optio
 		}
 	}
 	return r.store.Flush()
+}
+
+// prepareSharedBranchPull makes the clone lazy before a pull of DefaultBranch, if the clone was limited to other branches and has never
+// fetched that one. Such a clone belongs to one lab, and DefaultBranch has the values of every lab.
+func (r *Repository) prepareSharedBranchPull(ctx context.Context, options PullOptions) (counters TransferCounters, _ error) {
+	source, err := r.GetRemote(options.Remote)
+	includesDefault := func(pattern string) bool { return refname.Match(pattern, DefaultBranch) }
+	if err != nil || !includesDefault(options.Branch) || len(source.Branches) == 0 || slices.ContainsFunc(source.Branches, includesDefault) || r.objects.IsLazy() {
+		return counters, err
+	}
+	if _, isFetched, err := r.store.GetRef(tracking.GetPrefix(source.Name) + DefaultBranch); isFetched || err != nil {
+		return counters, err
+	}
+	if counters, err = r.convertToLazy(ctx, FetchOptions{Remote: options.Remote, Branches: []string{options.Branch}, Lazy: true}); err == nil {
+		r.options.Remote.warn(fmt.Sprintf("this clone is limited to other branches, so it is now lazy, and downloads a value of %s only when it is read", DefaultBranch))
+	}
+	return counters, err
 }

@@ -98,7 +98,7 @@ func (s *Snapshot) List(ctx context.Context, prefix string) iter.Seq2[Entry, err
 }
 
 // ListMatching is List for the keys that also match one of patterns, if there are any. A pattern
-// covers the whole key: * matches any characters, including "/", and ? matches one.
+// covers the whole key: * matches any characters, including "/", ? matches one, [a-z] one of a set, and {a,b} an alternative.
 func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...string) iter.Seq2[Entry, error] {
 	selection, err := repo.NewKeySelection([]string{prefix}, patterns)
 	if err != nil {

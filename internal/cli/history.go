@@ -70,7 +70,13 @@ func newLogCommand(a *app) *cobra.Command {
 		if filter.Until, err = parseOptionalDate(flags.until); err != nil {
 			return err
 		}
-		commits := repository.LogFiltered(ctx, filter, revisions...)
+		var isEmpty bool
+		commits := observeItems(repository.LogFiltered(ctx, filter, revisions...), &isEmpty)
+		defer func() {
+			if isEmpty && filter.Key != nil {
+				a.printWarning(fmt.Sprintf("found no selected commit that changes the key %q; --key takes a whole key, and no prefix or pattern", flags.key))
+			}
+		}()
 		var drawer graphDrawer
 		return printList(a, limitCount(commits, flags.maxCount), func(commit bkv.Commit) {
 			text := formatCommit(commit, refNames[commit.Hash], flags.oneLine)
@@ -200,6 +206,7 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 				changes := concatenateChanges(getPrefixes(), func(prefix string) iter.Seq2[bkv.Change, error] {
 					return repository.DiffStaged(ctx, prefix)
 				})
+				a.warnOfUnmatchedPrefixesAt(ctx, repository, getPrefixes(), bkv.Staged)
 				return printList(a, changes, contents.getKeyPrinter(a))
 			}
 			args = []string{"HEAD"}
@@ -210,12 +217,13 @@ Under a modified table or JSON value, list the changed cells or fields.`,
 				return err
 			}
 		}
-		if len(args) == 2 && len(getPrefixes()) > 1 {
+		if len(args) == 2 && getPrefixes()[0] != "" {
 			var err error
 			if args, err = pinRevisions(ctx, repository, args...); err != nil {
 				return err
 			}
 		}
+		a.warnOfUnmatchedPrefixesAt(ctx, repository, getPrefixes(), getArgument(args, 1, bkv.Staged), args[0])
 		for _, prefix := range getPrefixes() {
 			err := a.printDiff(ctx, repository, contents, args[0], getArgument(args, 1, bkv.Staged), prefix)
 			if err != nil {

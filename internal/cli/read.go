@@ -107,9 +107,10 @@ func newListCommand(a *app) *cobra.Command {
 	markTextOnly(command, "null")
 	addMatchFlag(command, &patterns)
 	command.RunE = a.withSnapshot(command, func(ctx context.Context, snapshot *bkv.Snapshot, args []string) error {
-		a.warnAboutPatterns(ctx, snapshot, args)
+		var isEmpty bool
+		defer func() { a.warnOfUnmatchedSelection(ctx, snapshot, args, patterns, isEmpty) }()
 		terminator := string(getKeyTerminator(endWithNull))
-		entries := snapshot.ListMatching(ctx, getArgument(args, 0, ""), patterns...)
+		entries := observeItems(snapshot.ListMatching(ctx, getArgument(args, 0, ""), patterns...), &isEmpty)
 		if a.json && !a.stdoutIsTerminal {
 			return a.writeEntries(entries)
 		}

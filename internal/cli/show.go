@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/sliceutil"
 )
 
 // maxShownChanges is the number of changes that the one object of `show --json` lists at most.
@@ -43,6 +45,8 @@ ancestor from which all its parents diverged, so the changes of every merged bra
 		if err != nil {
 			return err
 		}
+		compared := slices.DeleteFunc([]bkv.Hash{commit.Hash, ancestor}, bkv.Hash.IsZero)
+		a.warnOfUnmatchedPrefixesAt(ctx, repository, getPrefixes(), sliceutil.Map(compared, bkv.Hash.String)...)
 		report := showReport{Commit: commit, ComparedWith: ancestor, Changes: []bkv.Change{}}
 		changes := concatenateChanges(getPrefixes(), func(prefix string) iter.Seq2[bkv.Change, error] {
 			return repository.DiffCommit(ctx, bkv.Commit{Tree: commit.Tree, Parents: []bkv.Hash{ancestor}}, prefix)

@@ -198,6 +198,7 @@ Without --at, this discards the staged changes to the selected keys.`,
 		if len(keys)+len(prefixes) == 0 {
 			return newUsageError("name a KEY or a --prefix; `bkv reset` discards all staged changes")
 		}
+		a.warnOfUnmatchedPrefixesAt(ctx, repository, prefixes, bkv.Staged, string(*revision))
 		result, err := repository.StageRestore(ctx, string(*revision), keys, prefixes)
 		return a.printResult(result, err, func() {
 			a.printSummary("Restored %s from %s", formatCount(result.KeyCount, "key"), *revision)
@@ -208,16 +209,35 @@ Without --at, this discards the staged changes to the selected keys.`,
 }
 
 func newResetCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:               "reset",
-		Short:             "Discard all staged changes",
-		Example:           "  bkv reset",
-		Args:              acceptArguments(0, 0),
-		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: a.withRepository(func(ctx context.Context, repository *bkv.Repository, _ []string) error {
-			return a.printResult(struct{}{}, repository.Reset(ctx), nil)
-		}),
+	var options bkv.ResetOptions
+	command := &cobra.Command{
+		Use:   "reset [--hard | --soft] [REV]",
+		Short: "Discard staged changes, and commits that were never pushed",
+		Long: `Discard all staged changes, and move the current branch back to REV. It refuses to drop a commit that
+may have reached a server; ` + "`bkv revert`" + ` undoes such a commit. No file is changed.`,
+		Example: `  bkv reset
+  bkv reset --soft HEAD~1 && bkv rm lab/17/.env && bkv commit -m "Add the runs"
+  bkv reset --hard origin/lab/17`,
+		Args:              acceptArguments(0, 1),
+		ValidArgsFunction: a.completeArguments(completeRevisions),
 	}
+	command.Flags().Bool("hard", false, "discard the changes of the dropped commits, and the staged ones (default)")
+	command.Flags().BoolVar(&options.KeepChanges, "soft", false, "keep the changes of the dropped commits, and the staged ones, staged")
+	command.MarkFlagsMutuallyExclusive("hard", "soft")
+	command.RunE = a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
+		if len(args) == 0 && options.KeepChanges {
+			return newUsageError("--soft needs the REV to go back to, such as HEAD~1")
+		} else if len(args) == 0 {
+			return a.printResult(struct{}{}, repository.Reset(ctx), nil)
+		}
+		result, err := repository.ResetTo(ctx, args[0], options)
+		return a.printResult(result, err, func() {
+			if result.DroppedCount > 0 {
+				a.printSummary("Dropped %s; `bkv branch NAME %.12s` brings them back", formatCount(result.DroppedCount, "commit"), result.Previous)
+			}
+		})
+	})
+	return command
 }
 
 func newCommitCommand(a *app) *cobra.Command {

@@ -73,7 +73,7 @@ func (m *Merger) readPickedChange(ctx context.Context, revision, mainline string
 		return pickedChange{}, err
 	}
 	if mainline == "" && len(commit.Parents) > 1 {
-		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "%s is a merge; give --mainline the head that the "+
+		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "%s is a merge; to select the changes of all the branches that it merged, give --mainline the head that the "+
 			"branch had before it, which `bkv reflog` lists if it was pushed", revision)
 	}
 	ancestor, err := m.ResolveMainline(ctx, commit, mainline, false)
@@ -95,8 +95,8 @@ func (m *Merger) readPickedRange(ctx context.Context, revisionRange string) (pic
 	case err != nil:
 		return pickedChange{}, err
 	case len(bases) != 1:
-		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "the ends of %s have %d merge bases; "+
-			"name one commit, and its ancestor by --mainline", revisionRange, len(bases))
+		return pickedChange{}, failure.Errorf(failure.ErrInvalid, "the ends of %s have %d merge bases, so the range is ambiguous; "+
+			"name single commits, which `bkv log %[1]s` lists", revisionRange, len(bases))
 	case bases[0] == commit.Hash:
 		return pickedChange{}, failure.Errorf(failure.ErrInvalid,
 			"the range %s is empty, because %s contains %s", revisionRange, excluded[0], included[0])

@@ -12,8 +12,8 @@ import (
 	"github.com/cuvela/bkv/internal/rev"
 )
 
-// revertAdvice names the commands that undo no commit of another branch.
-const revertAdvice = "undo one author's commits with `bkv revert --author NAME --since DATE --until DATE`, or single commits with `bkv revert COMMIT`"
+// revertAdvice names the forms of the command that undo no commit of another branch.
+const revertAdvice = "revert single commits, or one author's with --author, --since and --until"
 
 // rangeChecker holds a reverted range.
 type rangeChecker struct {

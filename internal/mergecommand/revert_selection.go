@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/glob"
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -53,11 +53,11 @@ func (m *Merger) RevertSelection(ctx context.Context, selection CommitSelection,
 
 // selectCommits returns the selected ancestors of HEAD, children first.
 func (m *Merger) selectCommits(ctx context.Context, selection CommitSelection) (commits []repo.Commit, _ error) {
-	otherAuthors := map[string]bool{}
+	otherAuthors, matchesAuthor := map[string]bool{}, glob.Compile(selection.Author)
 	err := m.WalkHistory(ctx, []string{"HEAD"}, func(commit repo.Commit) bool {
 		switch {
 		case len(commit.Parents) > 1 || commit.Time.Before(selection.Since) || !selection.Until.IsZero() && commit.Time.After(selection.Until):
-		case refname.Match(selection.Author, commit.Author):
+		case matchesAuthor(commit.Author):
 			commits = append(commits, commit)
 		case len(otherAuthors) < maxListedNames:
 			otherAuthors[commit.Author] = true

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/glob"
 )
 
 // MaxLength is the longest name in bytes, without a namespace such as "heads/".
@@ -54,32 +55,10 @@ func isBlankOrControl(character rune) bool {
 	return unicode.IsControl(character) || unicode.IsSpace(character) || unicode.Is(unicode.Bidi_Control, character)
 }
 
-// IsPattern reports whether text contains a wildcard of Match.
-func IsPattern(text string) bool { return strings.ContainsAny(text, "*?") }
+// IsPattern reports whether text selects refs as a glob, and is not only a name.
+func IsPattern(text string) bool { return glob.IsPattern(text) }
 
-// Match reports whether name matches pattern, in which * stands for any run of characters,
-// including "/", and ? for one character.
+// Match reports whether name matches pattern, which is a name or a glob.
 func Match(pattern, name string) bool {
-	// After a mismatch, matching resumes behind the latest *, which absorbs one more character.
-	var resumePattern, resumeName string
-	hasStar := false
-	for name != "" {
-		_, width := utf8.DecodeRuneInString(name)
-		switch {
-		case strings.HasPrefix(pattern, "*"):
-			pattern = pattern[1:]
-			resumePattern, resumeName, hasStar = pattern, name, true
-		case strings.HasPrefix(pattern, "?"):
-			pattern, name = pattern[1:], name[width:]
-		case strings.HasPrefix(pattern, name[:width]):
-			pattern, name = pattern[width:], name[width:]
-		case hasStar:
-			_, width = utf8.DecodeRuneInString(resumeName)
-			resumeName = resumeName[width:]
-			pattern, name = resumePattern, resumeName
-		default:
-			return false
-		}
-	}
-	return strings.Trim(pattern, "*") == ""
+	return pattern == name || IsPattern(pattern) && glob.Match(pattern, name)
 }

@@ -2,8 +2,6 @@ package refname
 
 import (
 	"errors"
-	"math/rand/v2"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -22,24 +20,6 @@ func TestValidate(t *testing.T) {
 	} {
 		if err := Validate(name); !errors.Is(err, failure.ErrInvalid) {
 			t.Errorf("Validate(%q) = %v, expected ErrInvalid", name, err)
-		}
-	}
-}
-
-func TestMatchAgreesWithRegexp(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	generateText := func(alphabet []rune) string {
-		text := make([]rune, random.IntN(7))
-		for index := range text {
-			text[index] = alphabet[random.IntN(len(alphabet))]
-		}
-		return string(text)
-	}
-	for range 20000 {
-		pattern, name := generateText([]rune("aé/*?")), generateText([]rune("aéè/"))
-		expression := "^" + strings.NewReplacer("*", ".*", "?", ".").Replace(pattern) + "$"
-		if expected := regexp.MustCompile(expression).MatchString(name); Match(pattern, name) != expected {
-			t.Fatalf("Match(%q, %q) = %t, expected %t", pattern, name, !expected, expected)
 		}
 	}
 }

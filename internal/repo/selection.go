@@ -7,17 +7,18 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/glob"
 	"github.com/cuvela/bkv/internal/pipeline"
-	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
-// KeySelection selects the keys that start with one of prefixes and, unless patterns is empty, match
-// one of patterns.
+// KeySelection selects the keys that start with one of prefixes and, unless matchers is empty, match
+// one of those.
 type KeySelection struct {
 	// Prefixes is ascending, and none starts with another.
 	Prefixes []string
-	patterns []string
+	matchers []func(key string) bool
 }
 
 // NewKeySelection returns ErrInvalid for a malformed pattern.
@@ -31,10 +32,7 @@ func NewKeySelection(prefixes, patterns []string) (KeySelection, error) {
 		if pattern == "" {
 			return KeySelection{}, failure.Errorf(failure.ErrInvalid, `a key pattern is empty; "*" matches every key`)
 		}
-		literal := pattern
-		if index := strings.IndexAny(pattern, "*?"); index >= 0 {
-			literal = pattern[:index]
-		}
+		literal := glob.GetLiteralPrefix(pattern)
 		for _, prefix := range prefixes {
 			if strings.HasPrefix(literal, prefix) {
 				intersections = append(intersections, literal)
@@ -43,13 +41,12 @@ func NewKeySelection(prefixes, patterns []string) (KeySelection, error) {
 			}
 		}
 	}
-	return KeySelection{Prefixes: tree.ReducePrefixes(intersections), patterns: patterns}, nil
+	return KeySelection{Prefixes: tree.ReducePrefixes(intersections), matchers: sliceutil.Map(patterns, glob.Compile)}, nil
 }
 
 // MatchesPatterns reports whether key, which starts with one of the prefixes, is selected.
 func (k KeySelection) MatchesPatterns(key string) bool {
-	matchesKey := func(pattern string) bool { return refname.Match(pattern, key) }
-	return len(k.patterns) == 0 || slices.ContainsFunc(k.patterns, matchesKey)
+	return len(k.matchers) == 0 || slices.ContainsFunc(k.matchers, func(matchKey func(string) bool) bool { return matchKey(key) })
 }
 
 // ScanSelection yields the selected entries in byte order.
@@ -59,7 +56,7 @@ func (s *Snapshot) ScanSelection(ctx context.Context, selection KeySelection) it
 		scans[index] = s.ScanEntries(ctx, prefix)
 	}
 	entries := pipeline.Concat(scans...)
-	if len(selection.patterns) == 0 {
+	if len(selection.matchers) == 0 {
 		return entries
 	}
 	return pipeline.Filter(entries, func(entry tree.Entry) bool { return selection.MatchesPatterns(string(entry.Key)) })

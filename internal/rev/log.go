@@ -133,7 +133,7 @@ func (r *Resolver) filterByTime(
 ) iter.Seq2[repo.Commit, error] {
 	return func(yield func(repo.Commit, error) bool) {
 		boundsByCommit, earliestTimes := map[Hash]descendantTimes{}, map[Hash]time.Time{}
-		currentTime := r.GetTime()
+		currentTime, hasWarned := r.GetTime(), false
 		for commit, err := range commits {
 			bounds, found := boundsByCommit[commit.Hash]
 			if delete(boundsByCommit, commit.Hash); !found {
@@ -154,7 +154,11 @@ func (r *Resolver) filterByTime(
 			}
 			isLate := !until.IsZero() && earliest.After(until)
 			if err == nil && isLate && commit.Time.IsZero() && bounds.first.Before(earliest) {
-				isLate, err = r.hasParentBetween(ctx, commit, until, bounds.first, earliestTimes)
+				if isLate, err = r.hasParentBetween(ctx, commit, until, bounds.first, earliestTimes); !isLate && !hasWarned {
+					hasWarned = true
+					r.Warn(fmt.Sprintf("merges such as %.12s are listed although they may be too late: it has an ancestor dated %s, and must precede %s, "+
+						"so a clock was wrong", commit.Hash, earliest.Format(time.RFC3339), bounds.first.UTC().Format(time.RFC3339)))
+				}
 			}
 			for _, parent := range commit.Parents {
 				inherited := bounds
