@@ -29,7 +29,10 @@ func (x *Index) LockExport(mapping Mapping) (unlock func(), err error) {
 
 // AddClaims records that an export may give its files the entries of the tree versions. The record of mapping exists.
 func (x *Index) AddClaims(ctx context.Context, mapping Mapping, versions object.Hash) error {
-	if err := x.forgetAliases(ctx, mapping, versions, tree.Scan(ctx, x.Objects, versions, nil)); err != nil {
+	bind := func(record *Record) error {
+		return x.bindDirectories(ctx, record, mapping, versions, tree.Scan(ctx, x.Objects, versions, nil))
+	}
+	if err := x.editRecord(ctx, mapping.id, tree.EmptyRoot, bind); err != nil {
 		return err
 	}
 	return x.editClaims(ctx, mapping, versions, func(version value.Ref, current claim) claim {

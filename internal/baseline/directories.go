@@ -3,7 +3,6 @@ package baseline
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"iter"
 	"maps"
 	"path"
@@ -19,20 +18,10 @@ import (
 )
 
 // A key of Record.Directories is "/" and then the part of its files' keys that follows the prefix of the Mapping, such
-// as "/day/7/". Its value is no address: the hash holds a filetree.DirectoryID, and the size may be deletedSize.
+// as "/day/7/". Its value is no address: the hash refers to a binding, and the size may be deletedSize.
 
 // deletedSize marks a directory that was gone when the deletion of its last file was recorded.
 const deletedSize = 1
-
-func encodeDirectoryID(id filetree.DirectoryID) (ref value.Ref) {
-	_, _ = binary.Encode(ref.Hash[:], binary.LittleEndian, id) // a hash is longer than an ID
-	return ref
-}
-
-func decodeDirectoryID(ref value.Ref) (id filetree.DirectoryID) {
-	_, _ = binary.Decode(ref.Hash[:], binary.LittleEndian, &id) // a hash is longer than an ID
-	return id
-}
 
 // getDirectoryPath returns the path of directory, which is a key of Record.Directories.
 func (m Mapping) getDirectoryPath(names *filetree.NameMap, directory string) string {
@@ -40,66 +29,84 @@ func (m Mapping) getDirectoryPath(names *filetree.NameMap, directory string) str
 	return filepath.Join(m.directory, path.Dir(names.GetPath(directory[1:]+anyFileName)))
 }
 
-// getDirectoryID returns the current ID of directory.
-func (m Mapping) getDirectoryID(names *filetree.NameMap, directory string) filetree.DirectoryID {
-	return filetree.GetDirectoryID(m.getDirectoryPath(names, directory) + string(filepath.Separator)) // a regular file then has no ID
+// Unmarked holds the directories whose markers could not be written. Another clone may have imported their files.
+type Unmarked struct {
+	mapping    Mapping
+	isUnmarked map[string]bool
 }
 
-// getAccessedID returns the ID that directory had when its files were read or written.
-func (m Mapping) getAccessedID(names *filetree.NameMap, directory string) filetree.DirectoryID {
-	if id, found := m.Directories.GetID(m.getDirectoryPath(names, directory)); found {
-		return id
-	}
-	return m.getDirectoryID(names, directory)
+// Contains reports whether the innermost existing directory above the file of key is in u.
+func (u Unmarked) Contains(key []byte) bool {
+	return findInnermost(u.isUnmarked, u.mapping.getRootedPath(key))
 }
 
 // ForgetReplacedDirectories sets to Unknown the version of each file in a directory that is not the recorded one. That
 // one may return, as when a disk is mounted again, so the stored record changes only with a version in the new directory.
-func (r *Record) ForgetReplacedDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping) error {
-	return r.forgetDirectories(ctx, objects, mapping, []string{"/"})
+// The result is empty if the directory of mapping was declared exclusive.
+func (x *Index) ForgetReplacedDirectories(ctx context.Context, r *Record, mapping Mapping) (Unmarked, error) {
+	statuses, err := x.forgetDirectories(ctx, r, mapping, []string{"/"})
+	unmarked := Unmarked{mapping, map[string]bool{}}
+	for _, status := range statuses {
+		if status.exists && !r.IsExclusive && !mapping.IsExclusive {
+			unmarked.isUnmarked[status.name] = status.isValid && status.token != status.Marker
+		}
+	}
+	return unmarked, err
 }
 
-// forgetDirectories forgets the versions and IDs, under one of prefixes, whose innermost existing directory with a recorded
-// ID has been replaced. A directory therefore keeps its versions if only its parent is another.
-func (r *Record) forgetDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, prefixes []string) error {
-	scanPrefixes := func(root object.Hash, prefixes []string, getPrefix func(directory string) string) iter.Seq2[tree.Entry, error] {
+// forgetDirectories forgets the versions, listings and entries of Directories, under one of prefixes, whose innermost existing
+// directory with an entry is not valid. A directory therefore keeps its versions if only its parent is another.
+func (x *Index) forgetDirectories(ctx context.Context, r *Record, mapping Mapping, prefixes []string) ([]directoryStatus, error) {
+	scanPrefixes := func(root object.Hash, keyPrefix string, prefixes []string) iter.Seq2[tree.Entry, error] {
 		var scans []iter.Seq2[tree.Entry, error]
 		for _, directory := range tree.ReducePrefixes(prefixes) {
-			scans = append(scans, tree.Scan(ctx, objects, root, []byte(getPrefix(directory))))
+			scans = append(scans, tree.Scan(ctx, x.Objects, root, []byte(keyPrefix+directory[1:])))
 		}
 		return pipeline.Concat(scans...)
 	}
-	keepPrefix := func(directory string) string { return directory }
-	names := mapping.newNameMap(ctx, objects, r.Files)
-	var replaced []string
-	isReplaced, isDeleted := map[string]bool{}, map[string]bool{}
-	for entry, err := range scanPrefixes(r.Directories, prefixes, keepPrefix) {
+	var entries []tree.Entry
+	for entry, err := range scanPrefixes(r.Directories, "/", prefixes) {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		directory := string(entry.Key)
-		isDeleted[directory] = entry.Value.Size == deletedSize
-		if id := mapping.getDirectoryID(names, directory); id != (filetree.DirectoryID{}) {
-			if isReplaced[directory] = id.DiffersFrom(decodeDirectoryID(entry.Value)); isReplaced[directory] {
-				replaced = append(replaced, directory)
+		entries = append(entries, entry)
+	}
+	statuses, err := x.checkDirectories(ctx, mapping, mapping.newNameMap(ctx, x.Objects, r.Files), entries)
+	if err != nil {
+		return nil, err
+	}
+	var replaced []string
+	// A file that returns in a new directory, after the deletion of the old one was recorded, is an addition. So isReplacedIfAbsent
+	// lacks those directories.
+	isReplaced, isReplacedIfAbsent, unlisted := map[string]bool{}, map[string]bool{}, map[string]value.Ref{}
+	for _, status := range statuses {
+		if !status.exists {
+			continue
+		}
+		if isReplaced[status.name] = !status.isValid; !status.isValid {
+			replaced = append(replaced, status.name)
+		}
+		if status.entry.Size != deletedSize {
+			if isReplacedIfAbsent[status.name] = !status.isValid; !status.isValid {
+				unlisted[status.name] = unlistedEntry
 			}
 		}
 	}
-	// A file that returns in a new directory, after the deletion of the old one was recorded, is an addition.
-	isForgotten := func(entryPath string, isAbsent bool) bool {
-		for directory := range listAncestors(entryPath) {
-			if isReplaced, exists := isReplaced[directory]; exists && (!isAbsent || !isDeleted[directory]) {
-				return isReplaced
-			}
+	files := pipeline.Filter(scanPrefixes(r.Files, mapping.prefix, replaced), func(file tree.Entry) bool {
+		if file.Value == Absent {
+			return findInnermost(isReplacedIfAbsent, mapping.getRootedPath(file.Key))
 		}
-		return false
+		return findInnermost(isReplaced, mapping.getRootedPath(file.Key))
+	})
+	deleteForgotten := func(root *object.Hash) error {
+		isForgotten := func(directory tree.Entry) bool { return findInnermost(isReplaced, string(directory.Key)) }
+		return setValues(ctx, x.Objects, root, pipeline.Filter(scanPrefixes(*root, "/", replaced), isForgotten), value.Ref{})
 	}
-	files := pipeline.Filter(scanPrefixes(r.Files, replaced, func(directory string) string { return mapping.prefix + directory[1:] }),
-		func(file tree.Entry) bool { return isForgotten(mapping.getRootedPath(file.Key), file.Value == Absent) })
-	directories := pipeline.Filter(scanPrefixes(r.Directories, replaced, keepPrefix),
-		func(directory tree.Entry) bool { return isForgotten(string(directory.Key), false) })
-	return cmp.Or(names.Err(), r.forgetVersions(ctx, objects, files),
-		setValues(ctx, objects, &r.Directories, directories, value.Ref{}))
+	if err := cmp.Or(r.forgetVersions(ctx, x.Objects, files), deleteForgotten(&r.Directories), deleteForgotten(&r.Listings)); err != nil {
+		return nil, err
+	}
+	r.Listings, err = tree.Apply(ctx, x.Objects, r.Listings, iterateEdits(unlisted))
+	return statuses, err
 }
 
 // getRootedPath returns key in the form of the keys of Record.Directories.
@@ -116,39 +123,82 @@ func listAncestors(rootedPath string) iter.Seq[string] {
 	}
 }
 
-// recordDirectories stores the IDs of the directories above the files of versions, which are about to be recorded and
-// are in the tree root. It forgets the other versions in each of those directories that has been replaced.
-func (r *Record) recordDirectories(ctx context.Context, objects object.ReadWriter, mapping Mapping, root object.Hash,
-	versions iter.Seq2[tree.Entry, error]) error {
-	r.PrefixLength = int64(len(mapping.prefix))
-	if r.Directories == tree.EmptyRoot { // release 0.3 recorded no IDs
-		versions = pipeline.Concat(versions, tree.Scan(ctx, objects, r.Files, nil))
-	}
-	directories, err := mapping.listDirectories(versions)
+// bindDirectories replaces the markers of the directories above the files of versions, which are about to be recorded or
+// written, and are in the tree root. It forgets the other versions in each of those directories that is not valid.
+func (x *Index) bindDirectories(ctx context.Context, r *Record, mapping Mapping, root object.Hash, versions iter.Seq2[tree.Entry, error]) error {
+	changed, err := mapping.listDirectories(versions)
 	if err != nil {
 		return err
 	}
-	recordedIDs, err := tree.GetMany(ctx, objects, r.Directories, directories)
+	names := mapping.newNameMap(ctx, x.Objects, root, r.Files)
+	statuses, err := x.selectDirectoriesToBind(ctx, r, mapping, names, changed)
 	if err != nil {
 		return err
 	}
-	names := mapping.newNameMap(ctx, objects, root, r.Files)
 	var replaced []string
-	var edits []tree.Entry
-	for _, directory := range directories {
-		id := mapping.getAccessedID(names, directory)
-		if id.DiffersFrom(decodeDirectoryID(recordedIDs[directory])) {
-			replaced = append(replaced, directory)
+	var marked []*directoryStatus
+	edits := map[string]value.Ref{}
+	for index, status := range statuses {
+		// The user has not named a directory above mapping.subdirectory, so it gets no first marker.
+		isAbove := !strings.HasPrefix(status.name, mapping.subdirectory)
+		if status.exists && !status.isValid && !status.entry.IsZero() && (!isAbove || status.entry != unboundEntry) {
+			replaced = append(replaced, status.name)
 		}
-		if id != (filetree.DirectoryID{}) {
-			edits = append(edits, tree.Entry{Key: []byte(directory), Value: encodeDirectoryID(id)})
+		switch {
+		case status.wasReplacedAfterAccess(mapping) || (isAbove && status.exists && !status.isValid):
+			edits[status.name] = unboundEntry
+		case status.exists && (!isAbove || !isLegacyEntry(status.entry)):
+			marked = append(marked, &statuses[index])
 		}
 	}
-	if err := cmp.Or(names.Err(), r.forgetDirectories(ctx, objects, mapping, replaced)); err != nil {
+	if _, err := x.forgetDirectories(ctx, r, mapping, replaced); err != nil {
 		return err
 	}
-	r.Directories, err = tree.Apply(ctx, objects, r.Directories, pipeline.IterateSlice(edits))
+	r.IsExclusive, r.HasBindings = r.IsExclusive || mapping.IsExclusive, true
+	if r.IsExclusive {
+		mapping.ReportUnmarked = nil
+	}
+	if err := x.replaceMarkers(ctx, mapping, marked); err != nil {
+		return err
+	}
+	for _, status := range marked {
+		edits[status.name] = status.binding.getEntry()
+	}
+	r.Directories, err = tree.Apply(ctx, x.Objects, r.Directories, iterateEdits(edits))
 	return err
+}
+
+// selectDirectoriesToBind returns the statuses of changed, and of the directories of mapping that have no binding yet.
+func (x *Index) selectDirectoriesToBind(ctx context.Context, r *Record, mapping Mapping, names *filetree.NameMap,
+	changed []string) ([]directoryStatus, error) {
+	recorded, err := tree.GetMany(ctx, x.Objects, r.Directories, append([]string{mapping.subdirectory}, changed...))
+	if err != nil {
+		return nil, err
+	}
+	selected := map[string]value.Ref{}
+	if recorded[mapping.subdirectory].IsZero() {
+		selected[mapping.subdirectory] = value.Ref{}
+	}
+	for _, name := range changed {
+		selected[name] = recorded[name]
+	}
+	for entry, err := range tree.Scan(ctx, x.Objects, r.Directories, []byte(mapping.subdirectory)) {
+		if err != nil {
+			return nil, err
+		}
+		if isLegacyEntry(entry.Value) || entry.Value == unboundEntry {
+			selected[string(entry.Key)] = entry.Value
+		}
+	}
+	var entries []tree.Entry
+	for name, entry := range selected {
+		entries = append(entries, tree.Entry{Key: []byte(name), Value: entry})
+	}
+	statuses, err := x.checkDirectories(ctx, mapping, names, entries)
+	return slices.DeleteFunc(statuses, func(status directoryStatus) bool { // the recorded directory may return
+		_, isChanged := slices.BinarySearch(changed, status.name)
+		return !isChanged && isLegacyEntry(status.entry) && !status.isValid
+	}), err
 }
 
 // markDeletedDirectories marks each directory above versions that is gone, together with all of its recorded files.
@@ -166,7 +216,8 @@ func (r *Record) markDeletedDirectories(ctx context.Context, objects object.Read
 	names := mapping.newNameMap(ctx, objects, r.Files)
 	var deletions []tree.Entry
 	for _, directory := range directories {
-		isDeleted := mapping.getDirectoryID(names, directory) == filetree.DirectoryID{}
+		_, exists := filetree.ReadDirectoryState(mapping.getDirectoryPath(names, directory))
+		isDeleted := !exists
 		for version, err := range tree.Scan(ctx, objects, r.Files, []byte(mapping.prefix+directory[1:])) {
 			if err != nil {
 				return err
@@ -195,67 +246,4 @@ func (m Mapping) listDirectories(entries iter.Seq2[tree.Entry, error]) ([]string
 		}
 	}
 	return slices.Sorted(maps.Keys(isAncestor)), nil
-}
-
-// forgetAliases sets to Unknown each entry that contradicts versions, which are in the tree root, in another record of the
-// file's directory. Such a record was made under another path, to which the directory may return, or at which it is also mounted.
-func (x *Index) forgetAliases(ctx context.Context, mapping Mapping, root object.Hash, versions iter.Seq2[tree.Entry, error]) error {
-	directories, err := mapping.listDirectories(versions)
-	if err != nil || len(directories) == 0 {
-		return err
-	}
-	names := mapping.newNameMap(ctx, x.Objects, root)
-	directoriesByID := map[object.Hash]string{}
-	for _, directory := range directories {
-		directoriesByID[encodeDirectoryID(mapping.getAccessedID(names, directory)).Hash] = directory
-	}
-	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(recordPrefix)) {
-		if err != nil {
-			return err
-		}
-		id := string(entry.Key[len(recordPrefix):])
-		if id == mapping.id {
-			continue
-		}
-		other := NewRecord(tree.EmptyRoot)
-		if err := decodeValue(ctx, x.Objects, entry.Value, &other); err != nil {
-			return err
-		}
-		isShared := map[string]bool{}
-		for directory, err := range tree.Scan(ctx, x.Objects, other.Directories, nil) {
-			if err != nil {
-				return err
-			}
-			// A key names the same file in both records only if both give the directory the same key prefix. The first
-			// PrefixLength bytes need no comparison, because every key of other.Files starts with its own prefix.
-			name, found := directoriesByID[directory.Value.Hash]
-			if found && len(mapping.prefix)+len(name) == int(other.PrefixLength)+len(directory.Key) &&
-				strings.HasSuffix(mapping.prefix+name[1:], string(directory.Key[1:])) {
-				isShared[name] = true
-			}
-		}
-		if len(isShared) == 0 {
-			continue
-		}
-		shared := pipeline.Filter(versions, func(version tree.Entry) bool {
-			return slices.ContainsFunc(slices.Collect(listAncestors(mapping.getRootedPath(version.Key))), func(name string) bool { return isShared[name] })
-		})
-		if err := x.editRecord(ctx, id, tree.EmptyRoot, func(record *Record) error { return record.forgetOutdated(ctx, x.Objects, shared) }); err != nil {
-			return err
-		}
-	}
-	return names.Err()
-}
-
-// forgetOutdated sets to Unknown each entry of Files that has another known version in versions.
-func (r *Record) forgetOutdated(ctx context.Context, objects object.ReadWriter, versions iter.Seq2[tree.Entry, error]) error {
-	files := r.Files
-	outdated := convertInGroups(ctx, versions, func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
-		recorded, err := tree.GetMany(ctx, objects, files, keys)
-		return slices.DeleteFunc(group, func(version tree.Entry) bool {
-			old := recorded[string(version.Key)]
-			return old.IsZero() || old == version.Value || version.Value == Unknown
-		}), err
-	})
-	return r.forgetVersions(ctx, objects, outdated)
 }

@@ -36,13 +36,12 @@ type Import struct {
 
 // StageImport adds imported to the record of mapping, which exists. DiscardImports can undo that until CommitImports.
 func (x *Index) StageImport(ctx context.Context, mapping Mapping, imported Import) error {
-	if err := cmp.Or(x.forgetAliases(ctx, mapping, imported.Versions, tree.Scan(ctx, x.Objects, imported.Versions, nil)),
-		x.followMerges(ctx, imported)); err != nil {
+	if err := x.followMerges(ctx, imported); err != nil {
 		return err
 	}
 	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) (err error) {
 		entries := tree.Scan(ctx, x.Objects, imported.Versions, nil)
-		if err := cmp.Or(record.recordDirectories(ctx, x.Objects, mapping, imported.Versions, entries),
+		if err := cmp.Or(x.bindDirectories(ctx, record, mapping, imported.Versions, entries),
 			setValues(ctx, x.Objects, &record.Merged, entries, value.Ref{}), x.dropClaims(ctx, mapping, record, entries)); err != nil {
 			return err
 		}
@@ -84,48 +83,6 @@ func (x *Index) followMerges(ctx context.Context, imported Import) error {
 				return slices.DeleteFunc(results, func(result tree.Entry) bool {
 					return cmp.Or(merged[string(result.Key)], files[string(result.Key)]) != inputs[string(result.Key)]
 				}), cmp.Or(inputsErr, filesErr, mergedErr)
-			}))
-		return err
-	})
-}
-
-// HasLegacyImports reports whether a record has staged imports in the format of release 0.3.
-func (x *Index) HasLegacyImports(ctx context.Context) bool {
-	for _, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(uncommittedPrefix)) {
-		return err == nil
-	}
-	return false
-}
-
-// LegacyImport is a file that release 0.3 has staged. A zero version is absent.
-type LegacyImport struct {
-	Key string
-	// Previous and File are the versions of the file before and after its import. Staged is the value of its key.
-	Previous, File, Staged value.Ref
-}
-
-// MigrateImports finds the merges among the imports that release 0.3 has staged, because that release recorded none. isMerged
-// reports whether Staged contains the change from Previous to File. It must precede any other change of stagedTree.
-func (x *Index) MigrateImports(ctx context.Context, reader object.Reader, stagedTree object.Hash, isMerged func(LegacyImport) bool) error {
-	return x.editStaged(ctx, func(record *Record) (err error) {
-		before := *record
-		unknown := pipeline.Filter(tree.Scan(ctx, x.Objects, before.Merged, nil), func(merged tree.Entry) bool { return merged.Value == Unknown })
-		record.Merged, err = tree.Apply(ctx, x.Objects, before.Merged, convertInGroups(ctx, unknown,
-			func(ctx context.Context, group []tree.Entry, keys []string) ([]tree.Entry, error) {
-				previous, previousErr := tree.GetMany(ctx, x.Objects, before.Staged, keys)
-				files, filesErr := tree.GetMany(ctx, x.Objects, before.Files, keys)
-				staged, stagedErr := tree.GetMany(ctx, reader, stagedTree, keys)
-				for index, key := range keys {
-					imported := LegacyImport{Key: key, Previous: previous[key], File: files[key], Staged: staged[key]}
-					if imported.Previous == noEntry || imported.Previous == Absent {
-						imported.Previous = value.Ref{}
-					}
-					group[index].Value = value.Ref{}
-					if imported.File != Absent && !imported.Staged.IsZero() && imported.Staged != imported.File && isMerged(imported) {
-						group[index].Value = imported.Staged
-					}
-				}
-				return group, cmp.Or(previousErr, filesErr, stagedErr, ctx.Err())
 			}))
 		return err
 	})
@@ -266,15 +223,32 @@ func (r *Record) selectStaged(ctx context.Context, objects object.ReadWriter, he
 
 // editStaged applies edit to each record that has a staged import.
 func (x *Index) editStaged(ctx context.Context, edit func(*Record) error) error {
-	for _, prefix := range []string{stagedPrefix, uncommittedPrefix} {
-		for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(prefix)) {
-			if err == nil {
-				err = x.editRecord(ctx, string(entry.Key[len(prefix):]), tree.EmptyRoot, edit)
-			}
-			if err != nil {
-				return err
-			}
+	for entry, err := range tree.Scan(ctx, x.Objects, x.Root, []byte(stagedPrefix)) {
+		if err == nil {
+			err = x.editRecord(ctx, string(entry.Key[len(stagedPrefix):]), tree.EmptyRoot, edit)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// FindOverwrittenImport returns a key whose uncommitted import a change of the staged tree from before to after replaces with
+// another value, or nil.
+func (x *Index) FindOverwrittenImport(ctx context.Context, head Head, before, after object.Hash) (key []byte, _ error) {
+	err := x.editStaged(ctx, func(record *Record) error {
+		replaced := pipeline.Filter(tree.Diff(ctx, head.Reader, before, after, nil), func(change tree.Change) bool { return !change.New.IsZero() })
+		oldValues := pipeline.Convert(replaced, func(change tree.Change) tree.Entry { return tree.Entry{Key: change.Key, Value: change.Old} })
+		overwritten, err := record.selectStaged(ctx, x.Objects, head, oldValues, false)
+		if err != nil {
+			return err
+		}
+		for entry, err := range tree.Scan(ctx, x.Objects, overwritten, nil) {
+			key = entry.Key
+			return err
+		}
+		return nil
+	})
+	return key, err
 }

@@ -23,7 +23,8 @@ a.csv
 	}
 }
 
-func TestImportKeepsKeysOfUnreadableEntries(t *testing.T) {
+// newUnprivilegedShell returns a shell in which file permissions apply to each command that starts with $DROP_CAPABILITIES.
+func newUnprivilegedShell(t *testing.T) *testShell {
 	shell := newTestShell(t)
 	if os.Geteuid() == 0 {
 		const dropCapabilities = "setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search"
@@ -32,7 +33,11 @@ func TestImportKeepsKeysOfUnreadableEntries(t *testing.T) {
 		}
 		shell.environment = []string{"DROP_CAPABILITIES=" + dropCapabilities}
 	}
-	output := shell.runScript(`bkv init -q; mkdir -p results/lost+found
+	return shell
+}
+
+func TestImportKeepsKeysOfUnreadableEntries(t *testing.T) {
+	output := newUnprivilegedShell(t).runScript(`bkv init -q; mkdir -p results/lost+found
 touch results/lost+found/x results/private results/old; bkv import -q results
 rm results/old; touch results/new; chmod 0 results/lost+found results/private
 $DROP_CAPABILITIES bkv import results --delete --json; bkv ls; chmod 700 results/lost+found`)
@@ -45,5 +50,35 @@ $DROP_CAPABILITIES bkv import results --delete --json; bkv ls; chmod 700 results
 		if !strings.Contains(output, expected) {
 			t.Errorf("the output lacks %q:\n%s", expected, output)
 		}
+	}
+}
+
+func TestUnwritableSubdirectoryEndsNoExport(t *testing.T) {
+	t.Parallel()
+	output := newUnprivilegedShell(t).runScript(`bkv init -q
+put_all() { for key in a/x locked/x z/x; do bkv put $key $1; done; bkv commit -q -m values; }
+bkv put locked/old 1; bkv put z/old 1; put_all 1; bkv export -q out
+bkv rm locked/old; bkv rm z/old; bkv put locked/new/x 2; put_all 2; chmod 555 out/locked
+$DROP_CAPABILITIES bkv export out --delete --json; cat out/*/x; echo; ls -A out out/z
+chmod 755 out/locked; bkv export -q out --delete; cat out/*/x; ls out/locked`)
+	for _, expected := range []string{
+		`"key_count":2,"unchanged_count":0,"deleted_count":1,"skipped_count":3`,
+		`{"key":"locked/old","reason":"the file system refuses its path: permission denied"}`,
+		`"exit_code":1}` + "\n212\nout:\na\nlocked\nz\n\nout/z:\nx\n222new\nx\n",
+	} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the output lacks %q:\n%s", expected, output)
+		}
+	}
+}
+
+func TestEditInReadOnlyDirectoryNeedsOneDeclaration(t *testing.T) {
+	t.Parallel()
+	output := newUnprivilegedShell(t).runScript(`bkv init -q; mkdir results; echo 1 > results/gain; chmod 555 results
+import_gain() { echo $1 > results/gain; shift; $DROP_CAPABILITIES bkv import -q results "$@" 2> errors; echo "$? $(grep -c -e --exclusive errors) $(bkv get gain)"; }
+import_gain 1; import_gain 2; import_gain 2 --exclusive; import_gain 3
+cp -a results copy; chmod 755 results; rm -r results; mv copy results; import_gain 1; chmod 755 results`)
+	if expected := "0 1 1\n9 1 1\n0 0 2\n0 0 3\n9 0 3\n"; output != expected {
+		t.Errorf("output:\n%s\nexpected:\n%s", output, expected)
 	}
 }

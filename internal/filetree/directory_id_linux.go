@@ -25,5 +25,8 @@ func GetDirectoryID(path string) (id DirectoryID) {
 	if slices.Contains(stableInodeTypes, uint32(fileSystem.Type)) {
 		id.Inode = status.Ino
 	}
+	if uint32(fileSystem.Type) == unix.BTRFS_SUPER_MAGIC {
+		id.Subvolume = uint64(uint32(fileSystem.Fsid.Val[0]))<<32 | uint64(uint32(fileSystem.Fsid.Val[1]))
+	}
 	return id
 }

@@ -42,7 +42,7 @@ func parseDisplacedName(displacedName string) (digests []string, name string) {
 	return fields[2:4], fields[4]
 }
 
-// checkUnmodified returns ErrEdited unless name is still the file that expected describes, and has no writer.
+// checkUnmodified returns an ErrKept unless name is still the file that expected describes, and has no writer.
 func (d *Destination) checkUnmodified(ctx context.Context, parent *os.Root, name string, expected fs.FileInfo) error {
 	file, err := openForReading(ctx, parent.OpenFile, name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,8 +51,10 @@ func (d *Destination) checkUnmodified(ctx context.Context, parent *os.Root, name
 		return ErrEdited
 	}
 	defer file.Close()
-	hasWriter := d.writers.hasWriter(file, name) // first, so that Stat sees the writes of one that has closed the file
-	if actual, err := file.Stat(); hasWriter || err != nil || !os.SameFile(expected, actual) || !isSameVersion(expected, actual) {
+	if d.writers.hasWriter(file, name) { // first, so that Stat sees the writes of one that has closed the file
+		return errOpenForWriting
+	}
+	if actual, err := file.Stat(); err != nil || !os.SameFile(expected, actual) || !isSameVersion(expected, actual) {
 		return ErrEdited
 	}
 	return nil
@@ -80,12 +82,19 @@ func (d *Destination) isDisposable(parent *os.Root, displacedName string) bool {
 	return err == nil && isSameVersion(info, after)
 }
 
-// releaseDisplaced deletes the displaced file if it is disposable. Otherwise it gives it a permanent name.
+// areSameFile reports whether two names denote one file.
+func areSameFile(stat func(string) (fs.FileInfo, error), name, otherName string) bool {
+	info, err := stat(name)
+	otherInfo, otherErr := stat(otherName)
+	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
+}
+
+// releaseDisplaced deletes the displaced file if it is disposable, or is only a link to the original. Otherwise it gives it a permanent name.
 func (d *Destination) releaseDisplaced(parent *os.Root, displacedName string) error {
-	if d.isDisposable(parent, displacedName) {
+	_, name := parseDisplacedName(displacedName)
+	if areSameFile(parent.Lstat, displacedName, name) || d.isDisposable(parent, displacedName) {
 		return parent.Remove(displacedName)
 	}
-	_, name := parseDisplacedName(displacedName)
 	preservedName := preservedPrefix + rand.Text()[:8] + "-" + name
 	if err := parent.Rename(displacedName, preservedName); err != nil {
 		return err
@@ -181,8 +190,8 @@ func (d *Destination) removeUnmodified(ctx context.Context, parent *os.Root, nam
 	if err != nil {
 		return err
 	}
-	if !hasVersion(ctx, parent, info, version) {
-		return cmp.Or(ctx.Err(), ErrEdited)
+	if err := checkVersion(ctx, parent, info, version); err != nil {
+		return err
 	}
 	d.reportStep()
 	if err := d.checkUnmodified(ctx, parent, name, info); err != nil {

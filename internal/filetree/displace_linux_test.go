@@ -108,11 +108,11 @@ func (r exportRace) runExport(t *testing.T, directory string) (finishWrite func(
 		_, err = d.DeleteObsolete(t.Context(), []string{""}, DeleteOptions{
 			SelectObsolete: func(_ context.Context, paths []string) ([]string, error) { return paths, nil },
 			GetDeletable:   getRecorded,
-			ReportResult:   func(_ string, isDeleted bool) { isReported = !isDeleted },
+			ReportResult:   func(_, reason string) { isReported = reason != "" },
 		})
 	} else {
 		_, err = d.Write(t.Context(), objects, pipeline.IterateSlice([]tree.Entry{{Key: []byte(racedName), Value: exported}}), WriteOptions{
-			GetReplaceable: getRecorded, AddProgress: func(int64) {}, ReportSkipped: func(string, string) { isReported = true },
+			GetReplaceable: getRecorded, AddProgress: func(int64) {}, ReportSkipped: func(string, string, bool) { isReported = true },
 		})
 	}
 	if err = errors.Join(err, d.Close()); !isKilled {

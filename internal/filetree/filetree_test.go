@@ -48,7 +48,7 @@ func writeKeysWithForce(t *testing.T, directory string, keys []string, isForced 
 			return hashFile(ctx, os.OpenFile, filepath.Join(directory, key)), nil
 		},
 		AddProgress:   func(int64) {},
-		ReportSkipped: func(key, _ string) { skipped = append(skipped, key) },
+		ReportSkipped: func(key, _ string, _ bool) { skipped = append(skipped, key) },
 	})
 	mustSucceed(t, err, destination.Close())
 	if int(result.WrittenCount+result.UnchangedCount)+len(skipped) != len(keys) {

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,6 +35,17 @@ func hashContent(ctx context.Context, content io.Reader) value.Ref {
 func hasVersion(ctx context.Context, parent *os.Root, info fs.FileInfo, version value.Ref) bool {
 	return !version.IsZero() && info.Mode().IsRegular() && info.Size() == version.Size &&
 		hashFile(ctx, parent.OpenFile, info.Name()) == version
+}
+
+// checkVersion returns the reason to keep the entry of parent that info describes, unless it has the bytes of version.
+func checkVersion(ctx context.Context, parent *os.Root, info fs.FileInfo, version value.Ref) error {
+	switch {
+	case version.IsZero():
+		return ErrUnrecorded
+	case hasVersion(ctx, parent, info, version):
+		return nil
+	}
+	return cmp.Or(ctx.Err(), ErrEdited)
 }
 
 // HasContent reports whether relativePath is a regular file under directory with the bytes of expected.

@@ -14,7 +14,8 @@ import (
 // NameMap converts between the paths under a directory and their keys without the prefix, with the result of
 // chooseKeyNames. It lists a directory at the first lookup of a name with other forms. It is safe for concurrent use.
 type NameMap struct {
-	listNames func(pathPrefix, keyPrefix string) (directoryNames, error)
+	listNames     func(pathPrefix, keyPrefix string) (directoryNames, error)
+	hasOtherForms func(text string) bool
 
 	mutex       sync.Mutex
 	directories map[string]directoryNames
@@ -26,15 +27,17 @@ type directoryNames struct{ keyNames, fileNames map[string]string }
 
 // NewNameMap returns the NameMap of directory, whose keys start with prefix. roots is as in chooseKeyNames.
 func NewNameMap(ctx context.Context, reader object.Reader, roots []object.Hash, directory, prefix string) *NameMap {
+	ignoresCase := sync.OnceValue(func() bool { return isCaseIgnored(directory) })
+	hasOtherForms := func(text string) bool { return ignoresCase() || mayHaveOtherForms(text) }
 	listNames := func(pathPrefix, keyPrefix string) (directoryNames, error) {
 		var entries []fs.DirEntry
 		for entry, err := range listDirectory(filepath.Join(directory, pathPrefix)) {
-			if err == nil && mayHaveOtherForms(entry.Name()) { // a directory that cannot be listed has no converted name
+			if err == nil && hasOtherForms(entry.Name()) { // a directory that cannot be listed has no converted name
 				entries = append(entries, entry)
 			}
 		}
 		names := directoryNames{map[string]string{}, map[string]string{}}
-		keyNames, err := chooseKeyNames(ctx, reader, roots, prefix+keyPrefix, entries, func(string) {})
+		keyNames, err := chooseKeyNames(ctx, reader, roots, prefix+keyPrefix, entries, ignoresCase(), func(string) {})
 		for index, keyName := range keyNames {
 			fileName := getListedName(entries[index])
 			if entries[index].IsDir() {
@@ -46,7 +49,7 @@ func NewNameMap(ctx context.Context, reader object.Reader, roots []object.Hash, 
 		}
 		return names, err
 	}
-	return &NameMap{listNames: listNames, directories: map[string]directoryNames{}}
+	return &NameMap{listNames: listNames, hasOtherForms: hasOtherForms, directories: map[string]directoryNames{}}
 }
 
 // GetPath returns the relative path of the file of relativeKey.
@@ -69,14 +72,14 @@ func (m *NameMap) Err() error {
 }
 
 func (m *NameMap) convertNames(text string, isKey bool) (filePath, relativeKey string) {
-	if m == nil || !mayHaveOtherForms(text) || checkNames(text) != "" {
+	if m == nil || !m.hasOtherForms(text) || checkNames(text) != "" {
 		return text, text
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for name := range strings.SplitAfterSeq(text, "/") {
 		names, isListed := m.directories[filePath]
-		if !isListed && mayHaveOtherForms(name) {
+		if !isListed && m.hasOtherForms(name) {
 			var err error
 			names, err = m.listNames(filePath, relativeKey)
 			m.directories[filePath], m.err = names, cmp.Or(m.err, err)

@@ -27,6 +27,7 @@ const (
 type SkippedFile struct {
 	// Path is relative to the imported directory.
 	Path   string
+	Key    string
 	Cause  SkipCause
 	Reason string
 }

@@ -131,18 +131,11 @@ func (d *Destination) createLock() {
 	}
 }
 
-func (d *Destination) removeLock() {
-	if d.unlock != nil {
-		d.unlock()
-	}
-	_ = d.root.Remove(d.lockName) // otherwise the next export removes it
-}
-
 // cleanKilledExports deletes the temporary files of each export whose lock file is no longer locked.
 // After an error, the lock file remains for the next export.
 func (d *Destination) cleanKilledExports() {
 	for entry, err := range listDirectory(d.directory) {
-		if err != nil {
+		if d.hadEntries = d.hadEntries || err != nil || !isOwnName(entry.Name()); err != nil {
 			return
 		}
 		identifier, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix)
@@ -167,6 +160,13 @@ func (d *Destination) cleanKilledExports() {
 func (d *Destination) deleteTemporaryFiles(lockName string) error {
 	isTemporary := func(filePath string) bool { return strings.HasPrefix(path.Base(filePath), lockName+".") }
 	paths := pipeline.Filter(d.listFiles(func(string) bool { return true }), isTemporary)
-	_, err := d.deleteFiles(context.Background(), paths, d.cleanTemporary)
-	return err
+	var firstErr error
+	_, err := d.deleteFiles(context.Background(), paths, func(filePath string) (bool, error) {
+		err := d.cleanTemporary(filePath)
+		if !errors.Is(err, fs.ErrNotExist) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+		return err == nil, nil
+	})
+	return cmp.Or(firstErr, err)
 }

@@ -187,12 +187,6 @@ func (s *Store) Close() error {
 // GetPackDirectory returns the path of the directory that holds the packs.
 func (s *Store) GetPackDirectory() string { return s.getPath(packDirectory) }
 
-// GetManifestLockPath returns the path of an empty file that is created with the store, and never written.
-func (s *Store) GetManifestLockPath() string { return s.getLockPath(manifestLock) }
-
-// GetFirstPackPath returns the path of the pack that is created with the store's first object.
-func (s *Store) GetFirstPackPath() string { return s.getNumberedPath(packDirectory, 0) }
-
 // GetNamedLockPath returns the path of the file that the first call of Lock with name creates.
 func (s *Store) GetNamedLockPath(name string) string {
 	return s.getLockPath(escapeName(name) + ".lock")

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"iter"
 
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
-	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
@@ -27,20 +26,40 @@ const (
 // baselineEdit changes the record of exported and imported versions.
 type baselineEdit func(*baseline.Index) error
 
+func (w *Worktree) readBaselineRoot() (Hash, error) {
+	state, err := w.Store.GetState()
+	return getBaselineRoot(state), err
+}
+
+func getBaselineRoot(state store.State) Hash {
+	root := tree.EmptyRoot
+	copy(root[:], state.GetMetadata(baselineMetadata))
+	return root
+}
+
+// readBaselineIndex identifies the store by the directory of its packs, since a backup may be restored into an emptied .bkv.
 func (w *Worktree) readBaselineIndex() (*baseline.Index, error) {
-	index := &baseline.Index{Objects: w.Store, Root: tree.EmptyRoot, Locks: w.Store}
-	root, err := w.Store.GetMetadata(baselineMetadata)
-	copy(index.Root[:], root)
-	return index, err
+	root, err := w.readBaselineRoot()
+	return &baseline.Index{
+		Objects: w.Store, Root: root, Locks: w.Store, ReadStoredRoot: w.readBaselineRoot,
+		StoreID: filetree.GetDirectoryID(w.Store.GetPackDirectory()),
+	}, err
+}
+
+// replaceBaselineRoot returns the options that store newRoot in place of oldRoot.
+func replaceBaselineRoot(oldRoot, newRoot Hash) []store.UpdateOption {
+	return []store.UpdateOption{store.WithMetadata(baselineMetadata, newRoot[:]), store.WithCondition(func(state store.State) error {
+		if getBaselineRoot(state) != oldRoot {
+			return repo.ErrLockLost
+		}
+		return nil
+	})}
 }
 
 // updateBaseline applies edits. It passes their result, unless nothing has changed, to write, which can make
 // other changes durable in the same step.
 func (w *Worktree) updateBaseline(ctx context.Context, edits []baselineEdit,
 	write func(...store.UpdateOption) error) error {
-	if index, err := w.readBaselineIndex(); err == nil && index.HasLegacyImports(ctx) {
-		edits = append([]baselineEdit{func(index *baseline.Index) error { return w.migrateImports(ctx, index) }}, edits...)
-	}
 	if len(edits) == 0 {
 		return write()
 	}
@@ -54,7 +73,15 @@ func (w *Worktree) updateBaseline(ctx context.Context, edits []baselineEdit,
 		return err
 	}
 	oldRoot := index.Root
-	if err := w.detectRestore(ctx, index); err != nil && !errors.Is(err, failure.ErrCorrupt) { // openBaseline reports corruption
+	index.ReadStoredRoot = nil
+	index.WriteAhead = func(edits iter.Seq2[tree.Entry, error]) error {
+		root, err := tree.Apply(ctx, w.Store, oldRoot, edits)
+		if err == nil {
+			err = w.Store.UpdateRefs(nil, replaceBaselineRoot(oldRoot, root)...)
+		}
+		if err == nil {
+			oldRoot = root
+		}
 		return err
 	}
 	for _, edit := range edits {
@@ -65,59 +92,7 @@ func (w *Worktree) updateBaseline(ctx context.Context, edits []baselineEdit,
 	if index.Root == oldRoot {
 		return write()
 	}
-	return write(store.WithMetadata(baselineMetadata, index.Root[:]), store.WithCondition(func(state store.State) error {
-		currentRoot := tree.EmptyRoot
-		if copy(currentRoot[:], state.GetMetadata(baselineMetadata)); currentRoot != oldRoot {
-			return repo.ErrLockLost
-		}
-		return nil
-	}))
-}
-
-// detectRestore applies Index.SetStoreID. The directory of the packs identifies the store, since a backup may be restored into
-// an emptied .bkv.
-func (w *Worktree) detectRestore(ctx context.Context, index *baseline.Index) error {
-	id := filetree.GetDirectoryID(w.Store.GetPackDirectory())
-	return index.SetStoreID(ctx, id, func(commit Hash) bool {
-		return filetree.IsCopyWithTimes(w.Store.GetManifestLockPath()) || (id.BirthTime != 0 && !w.isRecordOriginal(ctx, commit, id.BirthTime))
-	})
-}
-
-// isRecordOriginal reports whether release 0.3 is known to have written a record with commit after the store's birthTime, which
-// is in nanoseconds since the Unix epoch.
-func (w *Worktree) isRecordOriginal(ctx context.Context, commit Hash, birthTime int64) bool {
-	// A copy creates the lock files consecutively. One that omits them has a pack before they are created again.
-	manifestLockPath := w.Store.GetManifestLockPath()
-	if filetree.GetDirectoryID(manifestLockPath).BirthTime <= filetree.GetDirectoryID(w.Store.GetFirstPackPath()).BirthTime &&
-		filetree.HasFileBornBetween(repo.GetStoreDirectory(w.Directory), manifestLockPath, w.Store.GetNamedLockPath(baselineLock)) {
-		return true
-	}
-	ctx = lazy.WithoutDownloads(ctx)
-	recorded, err := w.LoadCommit(ctx, commit)
-	if err != nil {
-		return false
-	}
-	commitTime, err := w.FindEarliestTime(ctx, recorded, map[Hash]time.Time{})
-	const maxBirthTimeLag = time.Second                                     // file systems use a coarse clock
-	copyTime := max(birthTime, filetree.GetLastWriteTime(manifestLockPath)) // a copy over an earlier one keeps birthTime
-	return err == nil && commitTime.After(time.Unix(0, copyTime).Add(maxBirthTimeLag))
-}
-
-// migrateImports applies Index.MigrateImports to the stored staged tree. Unreadable data is left to the next import or export to report.
-func (w *Worktree) migrateImports(ctx context.Context, index *baseline.Index) error {
-	head, err := w.ReadHead(ctx)
-	if err == nil {
-		merger := w.newFileMerger(ctx, head, &directoryBaseline{}, Hash{}, false)
-		err = index.MigrateImports(ctx, w.Objects, head.StagedTree, func(imported baseline.LegacyImport) bool {
-			// A value contains an edit if merging that edit again changes nothing.
-			outcome, err := merger.mergeContents(ctx, imported.Key, [3]value.Ref{imported.Previous, imported.Staged, imported.File})
-			return err == nil && outcome.staged == imported.Staged
-		})
-	}
-	if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrUnreachable) {
-		return nil
-	}
-	return err
+	return write(replaceBaselineRoot(oldRoot, index.Root)...)
 }
 
 // writeBaseline durably applies edit.
@@ -141,7 +116,7 @@ func explainCorruptBaseline(err error) error {
 // editExistingBaseline adds edit to b, unless the repository has no record yet. A corrupt
 // record does not fail the batch; the next import or export reports it.
 func (b *Batch) editExistingBaseline(edit baselineEdit) {
-	if index, err := b.worktree.readBaselineIndex(); err == nil && index.Root == tree.EmptyRoot {
+	if root, err := b.worktree.readBaselineRoot(); err == nil && root == tree.EmptyRoot {
 		return
 	}
 	b.baselineEdits = append(b.baselineEdits, func(index *baseline.Index) error {
@@ -159,6 +134,26 @@ func (b *Batch) discardImports(ctx context.Context) {
 	})
 }
 
+// checkImportsAreKept refuses a change of the staged tree from earlierTree that replaces an uncommitted import. No later
+// import could tell which of the file's edits the new value contains. A corrupt record is left to the next import to report.
+func (b *Batch) checkImportsAreKept(ctx context.Context, earlierTree Hash) error {
+	if b.mayReplaceImports || earlierTree == b.after.StagedTree || b.after.Commit != b.before.Commit || !b.before.HasStagedChanges() {
+		return nil
+	}
+	index, err := b.worktree.readBaselineIndex()
+	if err != nil {
+		return err
+	}
+	key, err := index.FindOverwrittenImport(ctx, b.worktree.describeHead(b.before), earlierTree, b.after.StagedTree)
+	if key != nil {
+		return failure.Errorf(failure.ErrInvalid, "key %q has an imported file that is not committed yet; "+
+			"run `bkv commit` first, or discard that import with `bkv restore KEY`", key)
+	} else if errors.Is(err, failure.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
 func (w *Worktree) describeHead(head repo.Head) baseline.Head {
 	return baseline.Head{Reader: w.Objects, Commit: head.Commit, Tree: head.Tree}
 }
@@ -166,17 +161,17 @@ func (w *Worktree) describeHead(head repo.Head) baseline.Head {
 // commitImports makes b record the commit that contains the staged imports. Besides a new commit, that is the current
 // one whenever nothing is staged, as after a merge that has brought the same values.
 func (b *Batch) commitImports(ctx context.Context) {
-	AddEdit := func(head repo.Head) {
+	addEdit := func(head repo.Head) {
 		b.editExistingBaseline(func(index *baseline.Index) error { return index.CommitImports(ctx, b.worktree.describeHead(head)) })
 	}
 	if !b.before.HasStagedChanges() {
 		laterEdits := b.baselineEdits
 		b.baselineEdits = nil
-		AddEdit(b.before)
+		addEdit(b.before)
 		b.baselineEdits = append(b.baselineEdits, laterEdits...)
 	}
 	if b.after.Commit != b.before.Commit || !b.after.HasStagedChanges() {
-		AddEdit(b.after)
+		addEdit(b.after)
 	}
 }
 
@@ -188,14 +183,21 @@ type directoryBaseline struct {
 	// stored is the record as it was last read or written, without the versions that are in doubt. record is the
 	// working copy.
 	stored, record baseline.Record
-	// hasRecord is unset at the first use of the directory.
-	hasRecord bool
+	unmarked       baseline.Unmarked
+	listings       baseline.Listings
+}
+
+// baselineOptions configures openBaseline.
+type baselineOptions struct {
+	// dropsCorrupt replaces a corrupt record by a new one.
+	dropsCorrupt bool
+	isExclusive  bool
 }
 
 // openBaseline reads the record of the files under directory whose keys start with prefix. root is the
-// tree that a new record starts from. With dropCorrupt, a corrupt record is replaced by a new one.
+// tree that a new record starts from.
 func (w *Worktree) openBaseline(ctx context.Context, directory, prefix string, root Hash,
-	dropCorrupt bool) (*directoryBaseline, error) {
+	options baselineOptions) (*directoryBaseline, error) {
 	mapping, err := baseline.NewMapping(w.Directory, directory, prefix)
 	if err != nil {
 		return nil, err
@@ -204,7 +206,7 @@ func (w *Worktree) openBaseline(ctx context.Context, directory, prefix string, r
 	if err != nil {
 		return nil, err
 	}
-	if dropCorrupt {
+	if options.dropsCorrupt {
 		drop := func(index *baseline.Index) error { return index.DropCorrupt(ctx) }
 		oldRoot := index.Root
 		if err = drop(index); err == nil && index.Root != oldRoot {
@@ -218,28 +220,21 @@ func (w *Worktree) openBaseline(ctx context.Context, directory, prefix string, r
 	if err != nil {
 		return nil, err
 	}
-	// The next change of the record stores these three edits; see updateBaseline and Batch.commitImports.
-	if index.Root != tree.EmptyRoot {
-		err = w.detectRestore(ctx, index)
-	}
-	if err == nil && index.HasLegacyImports(ctx) {
-		err = w.migrateImports(ctx, index)
-	}
-	if err == nil && !head.HasStagedChanges() {
+	if !head.HasStagedChanges() { // the next change of the record stores this edit; see Batch.commitImports
 		err = index.CommitImports(ctx, w.describeHead(head))
 	}
 	if err != nil {
 		return nil, explainCorruptBaseline(err)
 	}
-	record, err := index.ReadRecord(ctx, mapping, root)
+	mapping.IsExclusive = options.isExclusive
+	opened := &directoryBaseline{mapping: mapping, index: index}
+	if opened.stored, err = index.ReadRecord(ctx, mapping, root); err == nil {
+		opened.unmarked, err = index.ForgetReplacedDirectories(ctx, &opened.stored, mapping)
+	}
 	if err == nil {
-		err = record.ForgetReplacedDirectories(ctx, w.Store, mapping)
+		opened.listings, err = opened.stored.ReadListings(ctx, w.Store, mapping)
 	}
 	if err != nil {
-		return nil, explainCorruptBaseline(err)
-	}
-	opened := &directoryBaseline{mapping: mapping, index: index, stored: record}
-	if opened.hasRecord, err = index.HasRecord(ctx, mapping); err != nil {
 		return nil, explainCorruptBaseline(err)
 	}
 	opened.record, err = opened.stored.RecoverExport(ctx, w.Store, mapping)

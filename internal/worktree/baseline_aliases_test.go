@@ -32,10 +32,10 @@ func TestDiscardedDeletionKeepsDirectoryID(t *testing.T) {
 	w.importFiles(ImportOptions{}, "day/a:conflict")
 }
 
-func TestPutFileGivesRecordOfRelease03AllDirectoryIDs(t *testing.T) {
+func TestPutFileMakesNoVersionOfRelease03Valid(t *testing.T) {
 	w := newWorkingDirectory(t)
 	restoreCopy := w.prepareOutdatedCopy()
-	w.convertToRelease03(mustReturn(w.repository.Resolve(t.Context(), "HEAD")), Hash{})
+	w.convertToRelease03(Hash{})
 	mustSucceed(w.repository.PutFile(t.Context(), "notes", filepath.Join(w.path, "notes"), strings.NewReader("0")))
 	restoreCopy()
 	w.importFiles(ImportOptions{}, "day/a:conflict")

@@ -185,8 +185,9 @@ func (m *fileModel) runCommand() {
 		m.exportFiles(d, []string{Staged, Staged, commit}[m.random.IntN(3)], hasFlag)
 	case "put":
 		content, _ := m.editCell(key, staged[key])
-		addCells(m.overwritten, staged[key])
-		err = m.lab.PutBytes(ctx, key, []byte(content))
+		if err = m.lab.PutBytes(ctx, key, []byte(content)); err == nil {
+			addCells(m.overwritten, staged[key])
+		}
 	case "rm":
 		err = m.lab.Delete(ctx, key)
 	case "restore":

@@ -3,7 +3,6 @@ package worktree_test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	. "github.com/cuvela/bkv"
@@ -49,7 +48,8 @@ func TestSlowExportKeepsOriginOfConcurrentImport(t *testing.T) {
 	w.importFiles(ImportOptions{})
 	w.writeFile("notes", "only copy")
 	w.importFiles(ImportOptions{})
-	w.commitValue("notes", "other")
+	w.overwriteImport("notes", "other")
+	w.commitStaged()
 	mustSucceed(x.WriteRecord(ctx, func(index *baseline.Index) error {
 		return index.RecordFound(ctx, *x.GetMapping(), found, x.GetSnapshot().Commit)
 	}))
@@ -81,50 +81,4 @@ func TestKilledExportUnderAnotherPathIsNoEdit(t *testing.T) {
 	w.commitValue("notes", "0")
 	mustSucceed(os.Rename(moved.path, w.path))
 	w.importFiles(ImportOptions{}, "notes:conflict")
-}
-
-// stageImportAsRelease03 imports an edit of the file "notes", calls changeStaged, and stores the record as release 0.3 does.
-func (w *workingDirectory) stageImportAsRelease03(content string, changeStaged func()) {
-	commit, committedFiles := mustReturn(w.repository.Resolve(w.t.Context(), "HEAD")), w.readRecord().Files
-	w.writeFile("notes", content)
-	w.importFiles(ImportOptions{})
-	changeStaged()
-	w.convertToRelease03(commit, committedFiles)
-}
-
-func TestExportKeepsOverwrittenImportOfRelease03(t *testing.T) {
-	for _, isExportedFirst := range []bool{false, true} {
-		w := newWorkingDirectory(t)
-		w.stageImportAsRelease03("only copy", func() {})
-		if isExportedFirst {
-			mustReturn(w.exportFiles(ExportOptions{}))
-		}
-		w.commitValue("notes", "other")
-		w.expectKeptByExport(ExportOptions{}, "notes", "only copy")
-	}
-}
-
-func TestExportKeepsImportThatRelease03Overwrote(t *testing.T) {
-	w := newWorkingDirectory(t)
-	w.stageImportAsRelease03("only copy", func() { mustSucceed(w.repository.Put(t.Context(), "notes", strings.NewReader("other"))) })
-	w.commitStaged()
-	w.expectKeptByExport(ExportOptions{}, "notes", "only copy")
-}
-
-func TestTableThatRelease03ImportedIsReplacedOnlyIfItsEditIsCommitted(t *testing.T) {
-	const editedTable = "id,gain\n1,0\n2,0\n3,33\n"
-	for stagedTable, containsEdit := range map[string]bool{"id,gain\n1,11\n2,0\n3,33\n": true, "id,gain\n1,11\n2,0\n3,0\n": false} {
-		w := newWorkingDirectory(t)
-		commit, committedFiles := mustReturn(w.repository.Resolve(t.Context(), "HEAD")), w.readRecord().Files
-		w.writeFile("cal.csv", editedTable)
-		w.importFiles(ImportOptions{})
-		mustSucceed(w.repository.Put(t.Context(), "cal.csv", strings.NewReader(stagedTable)))
-		w.convertToRelease03(commit, committedFiles)
-		w.commitStaged()
-		if !containsEdit {
-			w.expectKeptByExport(ExportOptions{}, "cal.csv", editedTable)
-		} else if mustReturn(w.exportFiles(ExportOptions{})); w.readFile("cal.csv") != stagedTable {
-			t.Errorf("the file is %q, expected the merged table", w.readFile("cal.csv"))
-		}
-	}
 }

@@ -210,6 +210,7 @@ func TestRandomEditsOfFileAndKeyAreAllKept(t *testing.T) {
 			switch random.IntN(6) {
 			case 0:
 				keyGain = step
+				w.commitStaged() // a put cannot replace a staged import
 				w.commitValue("cal.csv", setGain(string(mustReturn(w.repository.Get(t.Context(), Staged, "cal.csv"))), 1, step))
 			case 1:
 				fileGain = random.IntN(3) // also returns to earlier versions

@@ -24,6 +24,8 @@ type Batch struct {
 	sorters []*staging.Sorter
 	// baselineEdits take effect together with the staged state.
 	baselineEdits []baselineEdit
+	// mayReplaceImports is set if baselineEdits account for each staged import that the batch replaces.
+	mayReplaceImports bool
 	// unlock, before and after are set once the batch holds the write lock.
 	unlock        func()
 	before, after repo.Head
@@ -48,7 +50,7 @@ func (w *Worktree) Update(ctx context.Context, fill func(*Batch) error) error {
 	if err := fill(batch); err != nil {
 		return err
 	}
-	if err := batch.applyEdits(ctx, batch.sorter.Drain()); err != nil {
+	if err := batch.applyValues(ctx, batch.sorter.Drain()); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
@@ -122,7 +124,7 @@ func (b *Batch) AddEdit(edit tree.Entry) error {
 
 // Commit implements the method of package bkv that has the same name.
 func (b *Batch) Commit(ctx context.Context, message string) (Hash, error) {
-	if err := b.applyEdits(ctx, b.sorter.Drain()); err != nil {
+	if err := b.applyValues(ctx, b.sorter.Drain()); err != nil {
 		return Hash{}, err
 	}
 	commit, err := b.worktree.WriteCommit(ctx, b.after.StagedTree, b.after.Commit, message)
@@ -148,6 +150,16 @@ func (b *Batch) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, erro
 	if b.LockHead(ctx) == nil {
 		objects := b.worktree.Objects
 		b.after.StagedTree, b.err = tree.ApplyAndCount(ctx, objects, b.after.StagedTree, edits, &b.changeCounts)
+	}
+	return b.err
+}
+
+// applyValues is applyEdits for values that may not replace a staged import.
+func (b *Batch) applyValues(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
+	if b.LockHead(ctx) == nil {
+		if earlierTree := b.after.StagedTree; b.applyEdits(ctx, edits) == nil {
+			b.err = b.checkImportsAreKept(ctx, earlierTree)
+		}
 	}
 	return b.err
 }

@@ -53,14 +53,15 @@ type SkippedKey struct {
 
 // exporter is the state of one export.
 type exporter struct {
-	worktree       *Worktree
-	snapshot       *repo.Snapshot
-	options        ExportOptions
-	selection      repo.KeySelection
-	strippedPrefix string
-	storeInfo      os.FileInfo
-	result         ExportResult
-	skippedMutex   sync.Mutex // guards the skipped keys of result
+	worktree         *Worktree
+	snapshot         *repo.Snapshot
+	options          ExportOptions
+	selection        repo.KeySelection
+	strippedPrefix   string
+	storeInfo        os.FileInfo
+	result           ExportResult
+	skippedMutex     sync.Mutex // guards the skipped keys of result
+	hasUnwritableKey bool
 	// recorder and hasKeys, which says whether a key is selected, are set for an export to a directory.
 	hasKeys  bool
 	recorder *exportRecorder
@@ -136,8 +137,7 @@ func (w *Worktree) ExportDirectory(ctx context.Context, s *repo.Snapshot, direct
 	if err == nil && e.result.SkippedCount > 0 {
 		err = fmt.Errorf("%d of %d keys were skipped under %s",
 			e.result.SkippedCount, e.result.SkippedCount+e.result.KeyCount, directory)
-		isInvalidPath := func(skipped SkippedKey) bool { return skipped.Reason != filetree.ErrEdited.Error() }
-		if slices.ContainsFunc(e.result.Skipped, isInvalidPath) {
+		if e.hasUnwritableKey {
 			err = fmt.Errorf("%w; a .jsonl file can hold every key", err)
 		}
 	}
@@ -154,7 +154,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Des
 		e.hasKeys = true
 		break
 	}
-	opened, recordErr := worktree.openBaseline(ctx, directory, e.strippedPrefix, e.snapshot.Root, e.options.Force)
+	opened, recordErr := worktree.openBaseline(ctx, directory, e.strippedPrefix, e.snapshot.Root, baselineOptions{dropsCorrupt: e.options.Force})
 	if isUnwritable(recordErr) { // the record could not be brought up to date, so no file has a known version
 		opened = &directoryBaseline{record: baseline.NewRecord(e.snapshot.Root)}
 	} else if recordErr != nil {
@@ -164,6 +164,7 @@ func (e *exporter) writeAndRecord(ctx context.Context, destination *filetree.Des
 	e.recorder = &exportRecorder{
 		directoryBaseline: opened,
 		pending:           tree.EmptyRoot,
+		wasEmpty:          destination.WasEmpty(),
 		unwritableErr:     recordErr,
 		worktree:          e.worktree,
 		snapshot:          e.snapshot,
@@ -207,9 +208,11 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 		Names:          e.recorder.names,
 		IsPrivate:      e.isPrivate(),
 		StoreInfo:      e.storeInfo,
-		ReportSkipped: func(key, reason string) {
-			if e.addSkippedKey(key, reason); reason == filetree.ErrEdited.Error() {
+		ReportSkipped: func(key, reason string, isKept bool) {
+			if e.addSkippedKey(key, reason); isKept {
 				e.recorder.addKeptFile(ctx, key)
+			} else {
+				e.hasUnwritableKey = true
 			}
 		},
 		RecordPending: func(ctx context.Context, entries []tree.Entry) error {
@@ -276,11 +279,11 @@ func (e *exporter) deleteObsoleteFiles(ctx context.Context, destination *filetre
 			return e.recorder.getReplaceable(ctx, e.getKey(path))
 		},
 		IsForced: e.options.Force,
-		ReportResult: func(path string, isDeleted bool) {
-			if isDeleted {
+		ReportResult: func(path, reason string) {
+			if reason == "" {
 				e.recorder.correctVersion(e.getKey(path), baseline.Absent)
 			} else {
-				e.addSkippedKey(e.getKey(path), filetree.ErrEdited.Error())
+				e.addSkippedKey(e.getKey(path), reason)
 			}
 		},
 	})

@@ -28,13 +28,12 @@ type exportRecorder struct {
 	names    *filetree.NameMap
 	// selected is the tree of the exported keys, and pending that of the entries that this export has added to Record.Exporting.
 	selected, pending Hash
+	// wasEmpty is set if the directory had no files before the export.
+	wasEmpty bool
 	// unlockExport, once it is set, ends the lock that shows this export as running.
 	unlockExport func()
 	// unwritableErr, once it is set, ends the recording.
 	unwritableErr error
-	// legacyTrees are the trees of the newest ancestors of Record.Commit and of HEAD. legacyTreesOnce reads them.
-	legacyTrees     []Hash
-	legacyTreesOnce sync.Once
 
 	mutex sync.Mutex
 	// corrections are the edits that turn selected into what the export has done.
@@ -132,7 +131,7 @@ func (x *exportRecorder) recordEnd(ctx context.Context, isAbsent func(key string
 	// A directory may be another by now. Either the export has created it in place of a deleted one, or a user has replaced it.
 	earlierFiles := x.record.Files
 	for _, record := range []*baseline.Record{&x.stored, &x.record} {
-		if err := record.ForgetReplacedDirectories(ctx, localStore, x.mapping); err != nil {
+		if _, err := x.index.ForgetReplacedDirectories(ctx, record, x.mapping); err != nil {
 			return err
 		}
 	}
@@ -142,8 +141,7 @@ func (x *exportRecorder) recordEnd(ctx context.Context, isAbsent func(key string
 	if x.record.Files, err = baseline.Overlay(ctx, localStore, tree.EmptyRoot, x.record.Files, written); err != nil {
 		return err
 	}
-	hasDirectoryIDs := x.record.Directories != tree.EmptyRoot || x.record.Files == tree.EmptyRoot
-	if x.hasRecord && x.record == x.stored && x.pending == tree.EmptyRoot && hasDirectoryIDs {
+	if x.record.HasBindings && x.record == x.stored && x.pending == tree.EmptyRoot {
 		return nil
 	}
 	found, err := tree.Apply(ctx, localStore, tree.EmptyRoot, x.foundVersions.Drain())
@@ -152,6 +150,11 @@ func (x *exportRecorder) recordEnd(ctx context.Context, isAbsent func(key string
 	}
 	return x.writeRecord(ctx, func(index *baseline.Index) error {
 		x.releaseLock()
+		if x.wasEmpty {
+			if err := index.RecordListing(ctx, x.mapping, x.listings, nil); err != nil {
+				return err
+			}
+		}
 		return cmp.Or(index.RecordFound(ctx, x.mapping, found, x.snapshot.Commit), index.ReleaseClaims(ctx, x.mapping, x.pending, written),
 			index.DropUnusedClaims(ctx, x.mapping))
 	})
@@ -218,9 +221,15 @@ func (x *exportRecorder) getReplaceable(ctx context.Context, key string) (value.
 	if err := cmp.Or(recordedErr, stagedErr, explainCorruptBaseline(originsErr), x.names.Err()); err != nil {
 		return value.Ref{}, err
 	}
+	if recorded == baseline.Absent || recorded == baseline.Unknown {
+		return value.Ref{}, nil
+	}
 	isContained := staged.IsZero() && !origins[key].IsOverwritten
 	if commit := x.record.Commit; isContained && !commit.IsZero() && origins[key] == (baseline.Origin{Commit: commit}) {
-		isContained = x.isLegacyVersionCommitted(ctx, key, recorded)
+		// Release 0.3 did not record that an import was overwritten. After an error, the current commit decides.
+		root, _ := worktree.ReadTree(ctx, commit)
+		committed, _, _ := tree.Get(ctx, worktree.Objects, root, []byte(key))
+		isContained = committed == recorded
 	}
 	if isContained {
 		return recorded, nil
@@ -234,37 +243,4 @@ func (x *exportRecorder) getReplaceable(ctx context.Context, key string) (value.
 		return value.Ref{}, err
 	}
 	return recorded, err
-}
-
-// maxLegacyTreeCount bounds the search of isLegacyVersionCommitted. A file whose version is older is kept.
-const maxLegacyTreeCount = 1000
-
-// isLegacyVersionCommitted reports whether key is known to have had version in Record.Commit, HEAD or an ancestor. Release 0.3 did
-// not record that an import was overwritten while it was staged. An unreadable commit or tree ends the search.
-func (x *exportRecorder) isLegacyVersionCommitted(ctx context.Context, key string, version value.Ref) bool {
-	if version.IsZero() || version == baseline.Absent || version == baseline.Unknown {
-		return true // there is no content to lose
-	}
-	worktree := x.worktree
-	hasVersion := func(roots ...Hash) bool {
-		for _, root := range roots {
-			if committed, _, err := tree.Get(ctx, worktree.Objects, root, []byte(key)); err != nil || committed == version {
-				return err == nil
-			}
-		}
-		return false
-	}
-	if root, err := worktree.ReadTree(ctx, x.record.Commit); err == nil && hasVersion(root) {
-		return true
-	}
-	x.legacyTreesOnce.Do(func() {
-		for _, revisions := range [][]string{{x.record.Commit.String()}, {x.record.Commit.String() + "..HEAD"}} {
-			maxCount := len(x.legacyTrees) + maxLegacyTreeCount
-			_ = worktree.WalkHistory(ctx, revisions, func(commit repo.Commit) bool {
-				x.legacyTrees = append(x.legacyTrees, commit.Tree)
-				return len(x.legacyTrees) < maxCount
-			})
-		}
-	})
-	return hasVersion(x.legacyTrees...)
 }

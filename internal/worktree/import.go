@@ -22,6 +22,8 @@ type ImportOptions struct {
 	DeleteMissing  bool
 	MaxDeleteCount *int64
 	Force          bool
+	AddNew         bool
+	Exclusive      bool
 	Exclude        []string
 	MinAge         time.Duration
 	MaxSize        int64
@@ -65,9 +67,9 @@ func (w *Worktree) ImportDirectory(ctx context.Context, directory string,
 
 // ImportJSONLines implements the method of package bkv that has the same name.
 func (w *Worktree) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
-	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force {
+	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force || options.AddNew || options.Exclusive {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid,
-			"exclude patterns, a minimum age, a maximum size and --force apply to a directory, not to JSON Lines")
+			"exclude patterns, a minimum age, a maximum size, --force, --add-new and --exclusive apply to a directory, not to JSON Lines")
 	}
 	if err := w.ProtectInput(input); err != nil {
 		return ImportResult{}, err
@@ -164,7 +166,7 @@ func (i *importer) listEdits(ctx context.Context, isMissing func(key string) boo
 
 // applyEdits stages edits, and counts the changes.
 func (i *importer) applyEdits(ctx context.Context, edits iter.Seq2[tree.Entry, error]) error {
-	if err := i.batch.applyEdits(ctx, edits); err != nil {
+	if err := i.batch.applyValues(ctx, edits); err != nil {
 		return err
 	}
 	i.result.AddedCount = i.batch.changeCounts.Added.Load()

@@ -21,11 +21,10 @@ const (
 	maxDownloadedTreeCount = 10_000
 )
 
-// checkNewFiles turns into a conflict each of outcomes that adds a file which is older than the record of its directory, and whose key
-// the history has had. That file may predate the deletion of its key. A younger one was added since, as a new or restored file.
-// Sibling directories can share a record, so the younger files that predate the first use of their directory are checked too, if the history is available.
+// checkNewFiles turns into a conflict each of outcomes that adds a file which may predate the deletion of its key, unless the
+// history shows that the key has never existed. A file at a listed path was created since the last import, and needs no search.
 func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq2[fileOutcome, error]) iter.Seq2[fileOutcome, error] {
-	if d.options.Force || d.batch.after.Commit.IsZero() {
+	if d.options.Force || d.options.AddNew || d.batch.after.Commit.IsZero() {
 		return outcomes
 	}
 	listTrees := sync.OnceValues(func() ([]Hash, error) { return d.listHistoryTrees(ctx) })
@@ -51,20 +50,9 @@ func (d *directoryImporter) checkNewFiles(ctx context.Context, outcomes iter.Seq
 func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []fileOutcome, listTrees func() ([]Hash, error)) error {
 	keysByIndex := map[int][]string{}
 	var keys []string
-	directoryStartTime, err := d.record.GetDirectoryStartTime(ctx, d.worktree.Store, d.mapping)
-	if err != nil {
-		return explainCorruptBaseline(err)
-	}
-	mayPredateDirectory := d.source.NewAgeFilter(ctx, directoryStartTime)
-	needsSearch := map[int]bool{}
-	mayPredate := d.source.NewAgeFilter(ctx, d.record.StartTime)
 	for index, outcome := range outcomes {
-		path := d.getPath(outcome.file.Key)
-		if outcome.isNew && (outcome.isRecordedElsewhere || !d.hasRecord || mayPredate(path)) {
-			needsSearch[index] = true
-		}
-		if needsSearch[index] || (outcome.isNew && mayPredateDirectory(path)) {
-			for _, form := range filetree.ListNormalForms(path) {
+		if key := outcome.file.Key; outcome.isNew && (outcome.isDiscarded || !d.listings.IsListed(key) || d.unmarked.Contains(key)) {
+			for _, form := range filetree.ListNormalForms(d.getPath(key)) {
 				keysByIndex[index] = append(keysByIndex[index], d.options.Prefix+form)
 			}
 			keys = append(keys, keysByIndex[index]...)
@@ -78,23 +66,18 @@ func (d *directoryImporter) skipDeletedKeys(ctx context.Context, outcomes []file
 	if searchErr == nil {
 		hasExisted, searchErr = tree.FindKeysInTrees(ctx, d.worktree.Objects, roots, keys, func(string, value.Ref) bool { return true })
 	}
-	if searchErr != nil && len(needsSearch) < len(keysByIndex) {
-		d.addWarning(fmt.Sprintf("the history cannot be searched (%v), so a file of this new directory may add a deleted key again", searchErr))
-	}
 	for index, keys := range keysByIndex {
 		file := outcomes[index].file
-		if searchErr != nil && needsSearch[index] { // without a recorded version, the next import searches again
+		if searchErr != nil { // its path stays unlisted, so the next import searches again
 			outcomes[index] = fileOutcome{file: file, skipCause: SkipConflict, skipReason: fmt.Sprintf("it may be older than a deletion of its key, "+
-				"and the history cannot be searched (%v); import it again once that is solved, or add it with %s", searchErr, newFileAdvice)}
+				"and the history cannot be searched (%v); import it again once that is solved, or accept new keys with --add-new", searchErr)}
 		} else if slices.ContainsFunc(keys, func(key string) bool { return hasExisted[key] }) {
 			outcomes[index] = fileOutcome{file: file, isFound: true, skipCause: SkipConflict, skipReason: "its key was deleted before this clone " +
-				"recorded the file, as `bkv log --key KEY` shows; move the file out of the directory, or add it again with " + newFileAdvice}
+				"recorded the file, as `bkv log --key KEY` shows; " + deletedKeyAdvice}
 		}
 	}
 	return ctx.Err()
 }
-
-const newFileAdvice = "`bkv put KEY --file FILE`; `bkv import --force` stages every file as it is, and `bkv diff` shows the result"
 
 // listHistoryTrees returns the trees of the current commit and its ancestors.
 func (d *directoryImporter) listHistoryTrees(ctx context.Context) (roots []Hash, _ error) {

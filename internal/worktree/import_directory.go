@@ -22,8 +22,10 @@ type directoryImporter struct {
 	*directoryBaseline
 	worktree *Worktree
 	source   *filetree.Source
-	// directories holds the ID that each directory had before its files were read.
+	// directories holds the state that each directory had before its files were read.
 	directories filetree.DirectoryLog
+	// skippedKeys holds the keys of all skipped files and directories.
+	skippedKeys []string
 	// The sorters collect the trees of a baseline.Import, and the edits of Record.Files that precede it, and those of Record.Observed.
 	versionEdits, committedEdits, mergedEdits, mergeInputEdits, unknownEdits, observations *staging.Sorter
 }
@@ -45,7 +47,7 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 		GetHistory:     d.getHistory,
 		ListOtherRoots: sync.OnceValues(func() ([]Hash, error) { return d.listOtherRoots(ctx) }),
 		Directories:    &d.directories,
-		ReportSkipped:  i.addSkippedFile,
+		ReportSkipped:  d.skipFile,
 		ReportWarning:  i.addWarning,
 		AddProgress:    ensureCallback(i.options.AddProgress),
 	})
@@ -53,7 +55,8 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 		return err
 	}
 	// The record is read before the files. Otherwise a file that a concurrent export replaces would look edited.
-	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, i.options.Prefix, i.target.Root, i.options.Force)
+	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, i.options.Prefix, i.target.Root,
+		baselineOptions{dropsCorrupt: i.options.Force, isExclusive: i.options.Exclusive})
 	if err != nil {
 		return err
 	}
@@ -79,10 +82,18 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	}
 	// Another command may have changed the record while the files were read.
 	earlierFiles := d.record.Files
-	if d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root, false); err != nil {
+	d.directoryBaseline, err = d.worktree.openBaseline(ctx, directory, d.options.Prefix, d.target.Root, baselineOptions{isExclusive: d.options.Exclusive})
+	if err != nil {
 		return err
 	}
+	d.batch.mayReplaceImports = true
 	d.mapping.Directories = &d.directories
+	var warning sync.Once
+	d.mapping.ReportUnmarked = func(path string, err error) {
+		warning.Do(func() {
+			d.addWarning(fmt.Sprintf("cannot write a marker to %q (%v), so later edits of its files will conflict; %s", path, err, exclusiveAdvice))
+		})
+	}
 	if err := d.addSkippedKeys(ctx); err != nil {
 		return err
 	}
@@ -91,7 +102,7 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 		recorded = pipeline.Filter(recorded, func(entry tree.Entry) bool { return entry.Value != baseline.Absent })
 		files = staging.AddDeletions(files, recorded, d.source.IsMissing)
 	}
-	merger := d.worktree.newFileMerger(ctx, d.batch.after, d.directoryBaseline, earlierFiles, d.options.Force)
+	merger := d.worktree.newFileMerger(ctx, d.batch.after, d.directoryBaseline, earlierFiles, d.options)
 	if err := d.applyEdits(ctx, d.reconcileFiles(ctx, merger, files)); err != nil {
 		return err
 	}
@@ -121,6 +132,11 @@ func (d *directoryImporter) addSkippedKeys(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (d *directoryImporter) skipFile(file filetree.SkippedFile) {
+	d.skippedKeys = append(d.skippedKeys, file.Key)
+	d.addSkippedFile(file)
 }
 
 func (d *directoryImporter) getPath(key []byte) string { return string(key[len(d.options.Prefix):]) }
@@ -183,7 +199,7 @@ func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
 		if outcome.file.Value.IsZero() {
 			d.keptCount++
 		}
-		d.addSkippedFile(filetree.SkippedFile{Path: d.getPath(outcome.file.Key), Cause: outcome.skipCause, Reason: outcome.skipReason})
+		d.skipFile(filetree.SkippedFile{Path: d.getPath(outcome.file.Key), Key: string(outcome.file.Key), Cause: outcome.skipCause, Reason: outcome.skipReason})
 		return nil
 	}
 	if outcome.isUnseenDeletion { // only Force allows that
@@ -227,6 +243,9 @@ func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
 	}
 	d.batch.baselineEdits = append(d.batch.baselineEdits,
 		func(index *baseline.Index) error { return index.UpdateRecord(ctx, d.mapping, d.stored, d.record) },
-		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, imported) })
+		func(index *baseline.Index) error { return index.StageImport(ctx, d.mapping, imported) },
+		func(index *baseline.Index) error {
+			return index.RecordListing(ctx, d.mapping, d.listings, d.skippedKeys)
+		})
 	return nil
 }

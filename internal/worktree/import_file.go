@@ -2,6 +2,7 @@ package worktree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
@@ -27,9 +29,19 @@ func (w *Worktree) PutFile(ctx context.Context, key, filePath string, content io
 	if err := filetree.ProtectStore(repo.GetStoreDirectory(w.Directory), filePath, info); err != nil {
 		return fmt.Errorf("%s: %w", filePath, err)
 	}
+	index, err := w.readBaselineIndex()
+	if err != nil {
+		return err
+	}
+	mapping, found, err := w.findMapping(ctx, index, filePath, key)
+	if err != nil && !errors.Is(err, failure.ErrCorrupt) { // the next import reports a corrupt record
+		return err
+	}
 	return w.Update(ctx, func(batch *Batch) error {
 		file := tree.Entry{Key: []byte(key)}
-		batch.editExistingBaseline(func(index *baseline.Index) error { return w.recordFile(ctx, index, filePath, file, batch.after.Commit) })
+		if batch.mayReplaceImports = found; found {
+			batch.editExistingBaseline(func(index *baseline.Index) error { return w.recordFile(ctx, index, mapping, file, batch.after.Commit) })
+		}
 		return batch.setValue(key, func() (_ value.Ref, err error) {
 			file.Value, err = value.Write(w.Objects, pipeline.NewContextReader(ctx, content))
 			return file.Value, err
@@ -58,13 +70,8 @@ func (w *Worktree) ProtectInput(input io.Reader) error {
 	return nil
 }
 
-// recordFile records file as the imported version of filePath, if its directory was exported or imported
-// with that key. commit is the current one.
-func (w *Worktree) recordFile(ctx context.Context, index *baseline.Index, filePath string, file tree.Entry, commit Hash) error {
-	mapping, found, err := w.findMapping(ctx, index, filePath, string(file.Key))
-	if err != nil || !found {
-		return err
-	}
+// recordFile records file as an imported version of mapping. commit is the current one.
+func (w *Worktree) recordFile(ctx context.Context, index *baseline.Index, mapping baseline.Mapping, file tree.Entry, commit Hash) error {
 	versions, err := tree.Apply(ctx, w.Store, tree.EmptyRoot, pipeline.IterateSlice([]tree.Entry{file}))
 	if err != nil {
 		return err
@@ -88,8 +95,8 @@ func (w *Worktree) findMapping(ctx context.Context, index *baseline.Index, fileP
 		if err != nil {
 			return mapping, false, err
 		}
-		if record, err := index.ReadRecord(ctx, mapping, Hash{}); err != nil || !record.Initial.IsZero() {
-			return mapping, true, err
+		if found, err := index.HasRecord(ctx, mapping); found || err != nil {
+			return mapping, found, err
 		}
 	}
 	return baseline.Mapping{}, false, err

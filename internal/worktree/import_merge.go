@@ -1,7 +1,6 @@
 package worktree
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,16 +20,16 @@ import (
 // fileMerger decides what an import stages for each file. That is a three-way merge of the file and its key,
 // whose base is the version that was last exported or imported. It is safe for concurrent use.
 type fileMerger struct {
-	worktree *Worktree
-	head     repo.Head
-	record   baseline.Record
-	isForced bool
-	getRules func() (rules.Set, error)
-	index    *baseline.Index
+	worktree          *Worktree
+	head              repo.Head
+	record            baseline.Record
+	unmarked          baseline.Unmarked
+	isForced, addsNew bool
+	getRules          func() (rules.Set, error)
+	index             *baseline.Index
 	// earlierFiles is Record.Files before the files were read.
-	earlierFiles      Hash
-	forks             *forkFinder
-	listRecentCommits func() ([]repo.Commit, error)
+	earlierFiles Hash
+	forks        *forkFinder
 	// contentMutex limits the values in memory to those of one key.
 	contentMutex sync.Mutex
 }
@@ -53,8 +52,8 @@ type fileOutcome struct {
 	isFound, isUnseenDeletion bool
 	// isNew is set if the file is staged, and has had neither a key nor a recorded version.
 	isNew bool
-	// isRecordedElsewhere is that of keyVersions.
-	isRecordedElsewhere bool
+	// isDiscarded is set if the file is new again, because its first import was discarded.
+	isDiscarded bool
 }
 
 // keyVersions holds the versions of one key. A zero value is absent.
@@ -65,21 +64,19 @@ type keyVersions struct {
 	recorded, earlier value.Ref
 	// base is the newest version that both the file's author and the current branch have seen, or baseline.Unknown.
 	base value.Ref
-	// isRecordedElsewhere is set for a new file whose key another directory has had.
-	isRecordedElsewhere bool
+	// isDiscarded is set if the file has no recorded version, because its first import was discarded.
+	isDiscarded bool
 	// isOverwritten is set if another value has replaced the import of recorded before its commit.
 	isOverwritten bool
-	// previous was recorded before that import.
-	previous value.Ref
 }
 
 func (w *Worktree) newFileMerger(ctx context.Context, head repo.Head, directory *directoryBaseline,
-	earlierFiles Hash, isForced bool) *fileMerger {
+	earlierFiles Hash, options ImportOptions) *fileMerger {
 	m := &fileMerger{
 		worktree: w, head: head, record: directory.record, index: directory.index, earlierFiles: earlierFiles,
-		isForced: isForced, forks: &forkFinder{worktree: w, head: head.Commit, record: directory.record, forks: map[Hash]*branchFork{}},
+		unmarked: directory.unmarked, isForced: options.Force, addsNew: options.AddNew,
+		forks: &forkFinder{worktree: w, head: head.Commit, record: directory.record, forks: map[Hash]*branchFork{}},
 	}
-	m.listRecentCommits = sync.OnceValues(func() ([]repo.Commit, error) { return w.listRecentCommits(ctx, head.Commit) })
 	m.getRules = sync.OnceValues(func() (rules.Set, error) {
 		ref, err := m.getValue(ctx, head.StagedTree, []byte(merge.RulesKey))
 		if err != nil {
@@ -112,7 +109,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 			return nil, err
 		}
 		outcome.file = tree.Entry{Key: []byte(versions.key), Value: versions.file}
-		outcome.current, outcome.isRecordedElsewhere = versions.current, versions.isRecordedElsewhere
+		outcome.current, outcome.isDiscarded = versions.current, versions.isDiscarded
 		outcome.isCommitted = versions.file == outcome.staged && versions.file == versions.committed
 		outcome.isFound = versions.recorded.IsZero() && (versions.file == versions.current || versions.base == baseline.Unknown)
 		outcome.isNew = outcome.skipCause == "" && !versions.file.IsZero() && versions.recorded.IsZero() && versions.current.IsZero()
@@ -120,7 +117,7 @@ func (m *fileMerger) mergeFiles(ctx context.Context, files []tree.Entry) (outcom
 			(versions.recorded.IsZero() || versions.recorded == baseline.Unknown)
 		outcomes = append(outcomes, outcome)
 	}
-	return outcomes, m.skipRepeatedEdits(ctx, outcomes)
+	return outcomes, nil
 }
 
 // readVersions returns the versions of those of files that differ from their key, or that can be recorded and are not.
@@ -184,33 +181,21 @@ func (m *fileMerger) findBases(ctx context.Context, allVersions []*keyVersions) 
 			versions.base = baseline.Unknown
 		}
 	}
-	// A new file whose key another directory has had may be a copy from before the deletion of that key. If it is
-	// the source of that key, only the history can show a deletion.
+	// A new file whose key another directory has had may be a copy from before the deletion of that key. If its
+	// own import was discarded, it is the source of that key, and only the history can show a deletion.
 	isRecordedElsewhere, recordedErr := m.index.SelectRecordedKeys(ctx, listKeys(newFiles))
-	isSource, sourceErr := m.record.SelectDiscardedAdditions(ctx, m.worktree.Store, listKeys(newFiles))
+	isDiscarded, discardedErr := m.record.SelectDiscardedAdditions(ctx, m.worktree.Store, listKeys(newFiles))
 	origins, originsErr := m.record.GetOrigins(ctx, m.worktree.Store, listKeys(changedKeys))
 	staged, stagedErr := tree.GetMany(ctx, m.worktree.Store, m.record.Staged, listKeys(changedKeys))
 	merged, mergedErr := tree.GetMany(ctx, m.worktree.Store, m.record.Merged, listKeys(changedKeys))
-	if err := cmp.Or(recordedErr, sourceErr, originsErr, stagedErr, mergedErr); err != nil {
+	if err := cmp.Or(recordedErr, discardedErr, originsErr, stagedErr, mergedErr); err != nil {
 		return explainCorruptBaseline(err)
 	}
 	for _, versions := range changedKeys {
-		key, origin := versions.key, origins[versions.key]
-		if !staged[key].IsZero() {
-			origin = baseline.Origin{PreviousFiles: m.record.Staged, PreviousOrigins: m.record.Origins, IsOverwritten: versions.current != merged[key]}
-		}
-		if versions.isOverwritten, versions.previous = origin.IsOverwritten, baseline.Unknown; origin.IsOverwritten && !origin.PreviousFiles.IsZero() {
-			previous, _, err := m.record.GetPrevious(ctx, m.worktree.Store, origin, []string{key})
-			if err != nil {
-				return explainCorruptBaseline(err)
-			}
-			if versions.previous = previous[key]; versions.previous == baseline.Absent {
-				versions.previous = value.Ref{}
-			}
-		}
+		versions.isOverwritten = origins[versions.key].IsOverwritten || (!staged[versions.key].IsZero() && versions.current != merged[versions.key])
 	}
 	for _, versions := range newFiles {
-		if versions.isRecordedElsewhere = isRecordedElsewhere[versions.key]; versions.isRecordedElsewhere && !isSource[versions.key] {
+		if versions.isDiscarded = isDiscarded[versions.key]; isRecordedElsewhere[versions.key] && !versions.isDiscarded && !m.addsNew {
 			versions.base = baseline.Unknown
 		}
 	}
@@ -223,75 +208,25 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 	switch {
 	case versions.earlier != versions.recorded:
 		return fileOutcome{skipCause: filetree.SkipChanging, skipReason: "another command changed its recorded version during the import; import it again"}, nil
-	case m.isForced || current == file || current == base:
+	case m.isForced || current == file:
 		return fileOutcome{staged: file}, nil
 	case base == file:
 		return newStaleOutcome(tree.Change{Old: base, New: current}), nil
 	case base == baseline.Unknown:
-		return newUnknownBaseOutcome(file), nil
+		return newUnknownBaseOutcome(file, current), nil
+	case !versions.recorded.IsZero() && m.unmarked.Contains([]byte(versions.key)):
+		return fileOutcome{skipCause: SkipConflict, skipReason: "it has changed, and its directory is read-only to bkv, " +
+			"so another clone may have imported that change already; " + exclusiveAdvice}, nil
+	case current == base:
+		return fileOutcome{staged: file}, nil
 	case current.IsZero():
 		return newConflictOutcome("the key was deleted"), nil
 	case file.IsZero():
 		return fileOutcome{skipCause: SkipConflict, skipReason: "it was deleted, and its key has changed; " + missingFileAdvice}, nil
 	case versions.isOverwritten && base == versions.recorded:
-		// Unless the key contains that import, a merge would delete lines that are in no commit.
-		if isContained, err := m.containsImport(ctx, versions); err != nil || !isContained {
-			return newConflictOutcome("its last import was overwritten before a commit"), err
-		}
+		return newConflictOutcome("its last import was overwritten before a commit"), nil // a merge would delete lines that are in no commit
 	}
 	return m.mergeContents(ctx, versions.key, [3]value.Ref{base, current, file})
-}
-
-// containsImport reports whether merging the recorded import again leaves the key unchanged, or the key has each line of that
-// import, and none that it has deleted.
-func (m *fileMerger) containsImport(ctx context.Context, versions *keyVersions) (bool, error) {
-	refs := [3]value.Ref{versions.previous, versions.current, versions.recorded}
-	repeated, err := m.mergeContents(ctx, versions.key, refs)
-	if err != nil || repeated.staged == versions.current {
-		return err == nil, err
-	}
-	m.contentMutex.Lock()
-	defer m.contentMutex.Unlock()
-	contents, isTooLarge, err := m.readContents(ctx, refs) // baseline.Unknown is too large as well
-	return err == nil && !isTooLarge && containsEdit(contents[0], contents[1], contents[2]), err
-}
-
-// containsEdit reports whether current has every line of edited, in order, and no further line that the edit has deleted from previous.
-func containsEdit(previous, current, edited []byte) bool {
-	trimLine := func(line []byte) string { return string(bytes.TrimRight(line, "\r\n")) }
-	deletedCounts := map[string]int{}
-	for line := range bytes.Lines(previous) {
-		deletedCounts[trimLine(line)]++
-	}
-	var remaining []string
-	for line := range bytes.Lines(edited) {
-		remaining = append(remaining, trimLine(line))
-		deletedCounts[trimLine(line)]--
-	}
-	for line := range bytes.Lines(current) {
-		if text := trimLine(line); len(remaining) > 0 && text == remaining[0] {
-			remaining = remaining[1:]
-		} else if deletedCounts[text] > 0 {
-			return false
-		}
-	}
-	return len(remaining) == 0
-}
-
-// readContents reads versions, unless one exceeds the limit of a rule. The caller holds contentMutex.
-func (m *fileMerger) readContents(ctx context.Context, versions [3]value.Ref) (contents [3][]byte, isTooLarge bool, err error) {
-	for index, version := range versions {
-		if version.Size > rules.MaxValueSize {
-			return contents, true, nil
-		}
-		if version.IsZero() {
-			continue
-		}
-		if contents[index], err = value.ReadAll(ctx, m.worktree.Objects, version, rules.MaxValueSize); err != nil {
-			return contents, false, err
-		}
-	}
-	return contents, false, nil
 }
 
 // mergeContents applies the rule of key to versions: the base, the key's value and the file's.
@@ -308,11 +243,16 @@ func (m *fileMerger) mergeContents(ctx context.Context, key string, versions [3]
 	}
 	m.contentMutex.Lock()
 	defer m.contentMutex.Unlock()
-	contents, isTooLarge, err := m.readContents(ctx, versions)
-	if err != nil {
-		return fileOutcome{}, err
-	} else if isTooLarge {
-		return newConflictOutcome(fmt.Sprintf("a rule merges at most %d bytes", rules.MaxValueSize)), nil
+	var contents [3][]byte
+	for index, version := range versions {
+		if version.Size > rules.MaxValueSize {
+			return newConflictOutcome(fmt.Sprintf("a rule merges at most %d bytes", rules.MaxValueSize)), nil
+		} else if version.IsZero() {
+			continue
+		}
+		if contents[index], err = value.ReadAll(ctx, m.worktree.Objects, version, rules.MaxValueSize); err != nil {
+			return fileOutcome{}, err
+		}
 	}
 	merged, conflict := rule.Merge(contents[0], contents[1], contents[2])
 	if conflict != nil {
@@ -335,19 +275,22 @@ func newStaleOutcome(change tree.Change) fileOutcome {
 // The safe ways to settle a conflict.
 const (
 	existingFileAdvice = "combine them in the file and run `bkv put KEY --file FILE`, or move the file out of the directory and export again"
+	exclusiveAdvice    = "if only this clone imports the directory, declare that once with `bkv import --exclusive`"
+	deletedKeyAdvice   = "move the file out of the directory, or add it again with `bkv put KEY --file FILE`"
 	missingFileAdvice  = "`bkv rm KEY` deletes the key, and `bkv export` writes the file"
 )
 
 func newConflictOutcome(detail string) fileOutcome {
-	return fileOutcome{skipCause: SkipConflict, skipReason: fmt.Sprintf("it and its key have both changed (%s); %s", detail, existingFileAdvice)}
+	return fileOutcome{skipCause: SkipConflict, skipReason: fmt.Sprintf("the file and the stored value have both changed since the last import or export (%s); %s", detail, existingFileAdvice)}
 }
 
-func newUnknownBaseOutcome(file value.Ref) fileOutcome {
-	difference, advice := "it differs from its key", existingFileAdvice
+func newUnknownBaseOutcome(file, current value.Ref) fileOutcome {
+	difference, advice := "it differs from the stored value", existingFileAdvice
 	if file.IsZero() {
 		difference, advice = "it is absent, but its key exists", missingFileAdvice
+	} else if current.IsZero() {
+		difference, advice = "its key was deleted", deletedKeyAdvice
 	}
-	return fileOutcome{skipCause: SkipConflict, skipReason: fmt.Sprintf("%s, and no common version is recorded for this directory "+
-		"and branch, as for a copied, renamed or generated directory; %s; if the directory is the newer side, "+
-		"`bkv import --force` stages it as it is, and `bkv diff` shows what that replaces", difference, advice)}
+	return fileOutcome{skipCause: SkipConflict, skipReason: fmt.Sprintf("%s, and this clone does not know which is newer, as after the directory "+
+		"was copied, restored or used by another clone; %s; `bkv import --force` stages every file as it is", difference, advice)}
 }

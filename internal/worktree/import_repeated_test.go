@@ -96,15 +96,3 @@ func (w *workingDirectory) commitCorruptTree() {
 	setHead(parent)
 	w.t.Cleanup(func() { setHead(head.Hash) }) // an earlier cleanup verifies the repository
 }
-
-func TestUnreadableTreeBeforeTheImportHidesNoRepeatedEdit(t *testing.T) {
-	w := &workingDirectory{t, mustInit(t), createDirectory(t, map[string]string{"gain": "1.00"})}
-	w.commitValue("other", "1")
-	w.commitCorruptTree()
-	w.importFiles(ImportOptions{Force: true})
-	w.commitStaged()
-	w.writeFile("gain", "9.80")
-	w.commitValue("gain", "9.80")
-	w.commitValue("gain", "1.00")
-	w.importFiles(ImportOptions{}, "gain:conflict")
-}

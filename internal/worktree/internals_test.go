@@ -39,12 +39,12 @@ func (w *Worktree) OpenRecorder(t *testing.T, directory string) (*ExportRecorder
 			t.Error(err)
 		}
 	})
-	x.directoryBaseline, err = w.openBaseline(t.Context(), directory, "", x.snapshot.Root, false)
+	x.directoryBaseline, err = w.openBaseline(t.Context(), directory, "", x.snapshot.Root, baselineOptions{})
 	return x, err
 }
 
 func (w *Worktree) ReadRecord(ctx context.Context, directory string) (baseline.Record, error) {
-	opened, err := w.openBaseline(ctx, directory, "", Hash{}, false)
+	opened, err := w.openBaseline(ctx, directory, "", Hash{}, baselineOptions{})
 	if err != nil {
 		return baseline.Record{}, err
 	}

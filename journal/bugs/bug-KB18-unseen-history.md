@@ -1,4 +1,4 @@
-# KB18: an import undoes a change that its clone never saw with the directory (one case open)
+# KB18: an import undoes a change that its clone never saw with the directory
 
 **Found by** the developers of release 0.3, as a known fault. Its other cases are fixed with [KB2](bug-KB2-copied-directory.md), UL4 and UL5.
 
@@ -22,3 +22,5 @@ Only a record in the directory could distinguish them, and instruments' director
 **Fix of (a) after a pull.** An edited file is a conflict if a descendant of the commit of its recorded version has exactly its value.
 `TestImportAfterAPullRepeatsNoRevertedImportOfAnotherClone` fails without that, and `TestFileMayReturnToAValueFromBeforeItsRecordedVersion` shows that a file can still alternate.
 The search covers the newest 1,000 commits, and a lazy clone downloads nothing for it, so that daily imports work offline. It misses a deletion, a file that was edited further, and one whose version was exported (YF1).
+
+**Ended after 0.4.** A marker in each directory, which every recorded change replaces (`journal/directory-markers.md`). `TestImportOfAnotherCloneMakesEachDifferenceAConflict`, `TestCloneThatIsRolledBackInPlaceUndoesNoRevert`. A read-only directory conflicts unless it is declared with `--exclusive`.

@@ -1,4 +1,4 @@
-# WG4: a clone that was moved under 0.3 counts as a restored backup (open)
+# WG4: a clone that was moved under 0.3 counts as a restored backup
 
 **Found by** the tester of the latest fixes of files.
 
@@ -9,3 +9,5 @@
 **Why it is open.** A backup that `rsync -a` refreshes has the same files and times, and trusting it would undo a revert. The refusal is the safe answer. No fix was built.
 
 **Test.** `TestKnownIssueMovedCloneOfRelease03LosesItsVersions` is the expected failure.
+
+**Ended after 0.4.** It is now the upgrade step of every clone of release 0.3, and not a fix: one `import --force`. `TestRecordOfRelease03NeedsOneForcedImport`.

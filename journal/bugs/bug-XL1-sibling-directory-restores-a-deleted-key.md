@@ -1,4 +1,4 @@
-# XL1: the first import of a sibling directory restores a deleted key (open without the history)
+# XL1: the first import of a sibling directory restores a deleted key
 
 **Found by** the tester of the clients.
 
@@ -18,3 +18,5 @@ said that the two clones have the same bytes, but their hashes differ.
 
 **Attempt, not kept.** With that refusal, the test's first directory, whose key never existed, is refused too. So a lazy lab that imports a new directory each day would commit
 nothing during an outage, and need `--force` every day once it lacks the trees of 10,000 commits. `--force` turns off every other check of an import.
+
+**Ended after 0.4.** A failed search is a conflict for every file that needs one, and `--add-new` accepts them. `TestOfflineImportOfASiblingDirectoryRestoresNoDeletedKey`.

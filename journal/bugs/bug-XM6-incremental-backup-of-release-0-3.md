@@ -1,4 +1,4 @@
-# XM6: an incremental backup of a clone of 0.3 undoes a revert (open)
+# XM6: an incremental backup of a clone of 0.3 undoes a revert
 
 **Found by** the tester of the latest fixes of merges and files.
 
@@ -14,3 +14,5 @@ Before a pull, only distrust of every record of 0.3 would refuse it, and then ea
 **Review.** Costly, not impossible: that distrust is safe in both histories, and costs one `--force`.
 
 **Fix after a pull.** The history then shows that the file's value was reverted, and the search of [KB18](bug-KB18-unseen-history.md) finds it. The test now requires that, and expects the failure before the pull.
+
+**Ended after 0.4.** No record of release 0.3 is trusted. `TestBackupOfRelease03UndoesNoRevert`.

@@ -11,3 +11,5 @@
 **Test.** `TestLogGrowsAfterAPutHasKeptEveryImportedLine` fails without the fix.
 
 **Open.** If a later commit has also changed one of those lines before the next import, the file still conflicts. `TestKnownIssueCorrectionAfterAnEditedImportConflicts` is the expected failure.
+
+**Ended after 0.4.** `put` refuses a key with a staged import, so the import gets its own commit. `TestEditMergesAfterCorrectionsOfAnImport`.

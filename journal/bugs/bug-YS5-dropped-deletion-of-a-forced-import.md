@@ -1,4 +1,4 @@
-# YS5: a `put` that drops the deletion of a forced or second import is no conflict (one case open)
+# YS5: a `put` that drops the deletion of a forced or second import is no conflict
 
 **Found by** the tester of the fixes of XU1 to XU9.
 
@@ -12,3 +12,5 @@
 
 **Open.** The record keeps no version between two staged imports. The merge keeps the line that `put` has committed, so no edit is lost.
 `TestKnownIssuePutThatDropsTheDeletionOfASecondImportMerges` is the expected failure.
+
+**Ended after 0.4.** `put` refuses a key with a staged import. After any other overwrite, an edit conflicts. `TestPutCannotDropTheDeletionOfASecondImport`.

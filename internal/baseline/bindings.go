@@ -1,0 +1,200 @@
+package baseline
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// A version is valid only while its directory has the filetree.Marker that this clone wrote last. Each change of a record
+// replaces the markers of the directories above the changed files. So another clone's use of a directory, an older copy
+// or snapshot of it, and a rollback of the clone all leave a marker that the Index does not expect.
+//
+// The expected marker belongs to the path and not to the record, because several prefixes may map to one directory.
+
+const (
+	// bindingPrefix and the hash of a path are the key of a binding in an Index.
+	bindingPrefix = "binding/"
+	// legacyStoreKey holds the filetree.DirectoryID of the store in which release 0.4 last changed the Index.
+	legacyStoreKey = "store"
+)
+
+// binding is what the Index expects of the directory at one path. It is encoded as the hash of a value.Ref.
+type binding struct {
+	// ID changes whenever the directory is found with an unexpected marker. Record.Directories refers to it.
+	ID [8]byte
+	// Pending is durable before it is written to the directory, so a crash leaves one of the two markers.
+	Current, Pending filetree.Marker
+}
+
+func (b binding) isExpected(marker filetree.Marker) bool {
+	return marker != filetree.Marker{} && (marker == b.Current || marker == b.Pending)
+}
+
+// getEntry returns the value of Record.Directories that refers to b. Its last byte distinguishes it from a DirectoryID.
+func (b binding) getEntry() (entry value.Ref) {
+	copy(entry.Hash[:], b.ID[:])
+	entry.Hash[len(entry.Hash)-1] = 1
+	return entry
+}
+
+// unboundEntry is the value of Record.Directories that matches no directory.
+var unboundEntry = binding{ID: [8]byte{1}}.getEntry()
+
+// anyDirectoryEntry is an entry of release 0.4 whose DirectoryID is zero, and so differs from none.
+var anyDirectoryEntry = value.Ref{Hash: object.Hash{30: 1}}
+
+// isLegacyEntry reports whether entry holds the DirectoryID that release 0.4 recorded.
+func isLegacyEntry(entry value.Ref) bool {
+	return !entry.IsZero() && entry.Hash[len(entry.Hash)-1] == 0
+}
+
+// encodeAsRef returns a Ref whose hash holds the fixed-size source.
+func encodeAsRef(source any) (ref value.Ref) {
+	_, _ = binary.Encode(ref.Hash[:], binary.LittleEndian, source) // no source is longer than a hash
+	return ref
+}
+
+func decodeFromRef[T any](ref value.Ref) (target T) {
+	_, _ = binary.Decode(ref.Hash[:], binary.LittleEndian, &target) // no target is longer than a hash
+	return target
+}
+
+// directoryStatus compares a directory with its entry in Record.Directories.
+type directoryStatus struct {
+	filetree.DirectoryState
+	// name is the key of entry, and bindingKey that of binding.
+	name, path, bindingKey string
+	entry                  value.Ref
+	binding                binding
+	exists                 bool
+	// token is the marker that binding expects: that of the directory, or else its substitute. It is zero if binding expects neither.
+	token filetree.Marker
+	// isValid is set if the versions that were recorded with entry describe this directory.
+	isValid bool
+}
+
+// getSubstitute returns what a binding expects of a directory whose marker cannot be replaced. It changes if the
+// file system reports another directory or another store, but not if another clone imports the directory.
+func (x *Index) getSubstitute(status directoryStatus) filetree.Marker {
+	hash := sha256.Sum256(fmt.Append(nil, status.Marker, filetree.GetDirectoryID(status.path), x.StoreID))
+	return filetree.Marker(hash[:])
+}
+
+// checkDirectories returns the status of each of entries, which belong to Record.Directories.
+func (x *Index) checkDirectories(ctx context.Context, mapping Mapping, names *filetree.NameMap, entries []tree.Entry) ([]directoryStatus, error) {
+	statuses, keys := make([]directoryStatus, len(entries)), make([]string, len(entries))
+	for index, entry := range entries {
+		status := directoryStatus{name: string(entry.Key), entry: entry.Value, path: mapping.getDirectoryPath(names, string(entry.Key))}
+		hash := sha256.Sum256([]byte(getPortablePath(mapping.repositoryDirectory, status.path)))
+		status.bindingKey = bindingPrefix + hex.EncodeToString(hash[:])
+		status.DirectoryState, status.exists = filetree.ReadDirectoryState(status.path)
+		statuses[index], keys[index] = status, status.bindingKey
+	}
+	// A concurrent command may have replaced a marker after Root was read. It has stored the new one before.
+	roots, err := x.listBindingRoots()
+	if err != nil {
+		return nil, err
+	}
+	for _, root := range roots {
+		refs, err := tree.GetMany(ctx, x.Objects, root, keys)
+		if err != nil {
+			return nil, err
+		}
+		for index := range statuses {
+			if status := &statuses[index]; status.exists && status.token == (filetree.Marker{}) {
+				x.compareBinding(status, decodeFromRef[binding](refs[status.bindingKey]))
+			}
+		}
+	}
+	if !slices.ContainsFunc(entries, func(entry tree.Entry) bool { return isLegacyEntry(entry.Value) }) {
+		return statuses, names.Err()
+	}
+	var storeID filetree.DirectoryID
+	found, err := x.readEntry(ctx, legacyStoreKey, &storeID)
+	for index, status := range statuses {
+		if status.exists && isLegacyEntry(status.entry) {
+			statuses[index].isValid = found && !x.StoreID.DiffersFrom(storeID) && (status.Marker == filetree.Marker{} || status.token != filetree.Marker{}) &&
+				!filetree.GetDirectoryID(status.path).DiffersFrom(decodeFromRef[filetree.DirectoryID](status.entry))
+		}
+	}
+	return statuses, cmp.Or(err, names.Err())
+}
+
+func (x *Index) listBindingRoots() ([]object.Hash, error) {
+	if x.ReadStoredRoot == nil {
+		return []object.Hash{x.Root}, nil
+	}
+	root, err := x.ReadStoredRoot()
+	return slices.Compact([]object.Hash{x.Root, root}), err
+}
+
+func (x *Index) compareBinding(status *directoryStatus, expected binding) {
+	if status.binding = expected; expected.isExpected(status.Marker) {
+		status.token = status.Marker
+	} else if expected != (binding{}) && expected.Current == x.getSubstitute(*status) {
+		status.token = expected.Current
+	}
+	status.isValid = status.token != filetree.Marker{} && status.entry.Hash == expected.getEntry().Hash
+}
+
+// wasReplacedAfterAccess reports whether the files that the command has accessed may have been in another directory, or
+// another clone has marked the directory since.
+func (s directoryStatus) wasReplacedAfterAccess(mapping Mapping) bool {
+	accessed, found := mapping.Directories.GetState(s.path)
+	return found && (!s.exists || !os.SameFile(accessed.Info, s.Info) || (accessed.Marker != s.Marker && s.token == filetree.Marker{}))
+}
+
+// replaceMarkers gives each of statuses a new marker, and updates its binding. The caller must make Root durable.
+func (x *Index) replaceMarkers(ctx context.Context, mapping Mapping, statuses []*directoryStatus) error {
+	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *directoryStatus) bool { return x.markedPaths[status.path] })
+	markers := map[string]filetree.Marker{}
+	pendingEdits, edits := map[string]value.Ref{}, map[string]value.Ref{}
+	for _, status := range statuses {
+		if status.token == (filetree.Marker{}) {
+			rand.Read(status.binding.ID[:])
+		}
+		status.binding.Current = status.token
+		rand.Read(status.binding.Pending[:])
+		markers[status.path] = status.binding.Pending
+		if status.isValid || status.token != (filetree.Marker{}) { // otherwise a crash has no versions to lose
+			pendingEdits[status.bindingKey] = encodeAsRef(status.binding)
+		}
+	}
+	if len(pendingEdits) > 0 {
+		if err := x.WriteAhead(iterateEdits(pendingEdits)); err != nil {
+			return err
+		}
+	}
+	errorsByPath, err := filetree.WriteMarkers(ctx, markers)
+	if err != nil {
+		return err
+	}
+	if x.markedPaths == nil {
+		x.markedPaths = map[string]bool{}
+	}
+	for _, status := range statuses {
+		status.binding.Current, status.binding.Pending = status.binding.Pending, filetree.Marker{}
+		if err := errorsByPath[status.path]; err != nil {
+			status.binding.Current = x.getSubstitute(*status)
+			if mapping.ReportUnmarked != nil {
+				mapping.ReportUnmarked(status.path, err)
+			}
+		}
+		x.markedPaths[status.path] = true
+		edits[status.bindingKey] = encodeAsRef(status.binding)
+	}
+	x.Root, err = tree.Apply(ctx, x.Objects, x.Root, iterateEdits(edits))
+	return err
+}

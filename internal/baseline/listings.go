@@ -1,0 +1,99 @@
+package baseline
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+// A path is listed if a command has seen everything at and below it, since its directory was bound. A file at a listed path
+// that has no version was therefore created later. Any other file may predate the deletion of its key.
+//
+// A key of Record.Listings is a path in the form of the keys of Record.Directories, also for a file. The longest one that
+// is a prefix of a path decides. Without one, the path is not listed.
+var (
+	listedEntry   = value.Ref{Hash: object.Hash{0: 4}}
+	unlistedEntry = value.Ref{Hash: object.Hash{0: 5}}
+)
+
+// Listings is the content of Record.Listings.
+type Listings struct {
+	mapping Mapping
+	entries map[string]value.Ref
+}
+
+// ReadListings returns the listings of r.
+func (r *Record) ReadListings(ctx context.Context, objects object.Reader, mapping Mapping) (Listings, error) {
+	listings := Listings{mapping, map[string]value.Ref{}}
+	for entry, err := range tree.Scan(ctx, objects, r.Listings, nil) {
+		if err != nil {
+			return listings, err
+		}
+		listings.entries[string(entry.Key)] = entry.Value
+	}
+	return listings, nil
+}
+
+// IsListed reports whether the path of key is listed. That is false at the first use of a directory, even within a listed one.
+func (l Listings) IsListed(key []byte) bool {
+	return l.entries[l.mapping.subdirectory] == listedEntry && findInnermost(l.entries, l.mapping.getRootedPath(key)+"/") == listedEntry
+}
+
+// RecordListing records that a command has seen every entry of the directory of mapping, except those of skippedKeys.
+// before is the state of the listings when the command started.
+func (x *Index) RecordListing(ctx context.Context, mapping Mapping, before Listings, skippedKeys []string) error {
+	return x.editRecord(ctx, mapping.id, tree.EmptyRoot, func(record *Record) error {
+		entry, _, err := tree.Get(ctx, x.Objects, record.Directories, []byte(mapping.subdirectory))
+		if err != nil {
+			return err
+		}
+		statuses, err := x.checkDirectories(ctx, mapping, mapping.newNameMap(ctx, x.Objects, record.Files),
+			[]tree.Entry{{Key: []byte(mapping.subdirectory), Value: entry}})
+		if err != nil || !statuses[0].isValid {
+			return err
+		}
+		edits, isSkipped := map[string]value.Ref{}, map[string]bool{}
+		for _, key := range skippedKeys {
+			path := mapping.getRootedPath([]byte(key)) + "/"
+			if isSkipped[path] = true; !before.IsListed([]byte(key)) && tree.ValidateKey([]byte(path)) == nil {
+				edits[path] = unlistedEntry
+			}
+		}
+		stored, err := record.ReadListings(ctx, x.Objects, mapping)
+		if err != nil {
+			return err
+		}
+		for path, entry := range stored.entries {
+			if entry == unlistedEntry && strings.HasPrefix(path, mapping.subdirectory) && !findInnermost(isSkipped, path) {
+				edits[path] = value.Ref{}
+			}
+		}
+		edits[mapping.subdirectory] = listedEntry
+		record.Listings, err = tree.Apply(ctx, x.Objects, record.Listings, iterateEdits(edits))
+		return err
+	})
+}
+
+// iterateEdits yields the entries of edits in key order.
+func iterateEdits(edits map[string]value.Ref) iter.Seq2[tree.Entry, error] {
+	return pipeline.Convert(pipeline.IterateSlice(slices.Sorted(maps.Keys(edits))), func(key string) tree.Entry {
+		return tree.Entry{Key: []byte(key), Value: edits[key]}
+	})
+}
+
+// findInnermost returns the value of the longest key of values that ends in "/" and starts rootedPath, or zero.
+func findInnermost[T any](values map[string]T, rootedPath string) (innermost T) {
+	for directory := range listAncestors(rootedPath) {
+		if innermost, found := values[directory]; found {
+			return innermost
+		}
+	}
+	return innermost
+}

@@ -1,0 +1,184 @@
+package worktree_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/tree"
+	"github.com/cuvela/bkv/internal/worktree"
+)
+
+func readMarker(directory string) filetree.Marker {
+	state, _ := filetree.ReadDirectoryState(directory)
+	return state.Marker
+}
+
+// takeSnapshot returns a function that restores the files and markers of w in place, so that inodes and birth times stay.
+func (w *workingDirectory) takeSnapshot(subdirectories ...string) (restore func()) {
+	copied, markers := w.copyDirectory(), map[string]filetree.Marker{}
+	for _, subdirectory := range subdirectories {
+		markers[filepath.Join(w.path, subdirectory)] = readMarker(filepath.Join(w.path, subdirectory))
+	}
+	return func() {
+		for _, key := range []string{"notes", "day/a"} {
+			if content, err := os.ReadFile(filepath.Join(copied.path, key)); err == nil {
+				w.writeFile(key, string(content))
+			}
+		}
+		if errorsByPath := mustReturn(filetree.WriteMarkers(w.t.Context(), markers)); len(errorsByPath) > 0 {
+			w.t.Fatal(errorsByPath)
+		}
+	}
+}
+
+func TestImportOfAnotherCloneMakesEachDifferenceAConflict(t *testing.T) {
+	t.Parallel()
+	urls, ctx := mustInitRemote(t), t.Context()
+	first := &workingDirectory{t, mustClone(t, urls), createDirectory(t, map[string]string{"gain": "1.00"})}
+	first.importFiles(ImportOptions{})
+	first.commitStaged()
+	mustReturn(first.repository.Push(ctx, PushOptions{}))
+	second := &workingDirectory{t, mustClone(t, urls), first.path}
+	second.importFiles(ImportOptions{})
+	second.writeFile("gain", "9.80")
+	second.importFiles(ImportOptions{})
+	second.commitStaged()
+	mustReturn(second.repository.Revert(ctx, "HEAD", PickOptions{}))
+	mustReturn(second.repository.Push(ctx, PushOptions{}))
+	first.importFiles(ImportOptions{}, "gain:conflict")
+	first.expectValue("gain", "1.00")
+}
+
+func TestCloneThatIsRolledBackInPlaceUndoesNoRevert(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	earlierRoot := Hash(mustReturn(getWorktree(w.repository).Store.GetMetadata(worktree.BaselineMetadata)))
+	w.writeFile("notes", "withdrawn")
+	w.importFiles(ImportOptions{})
+	w.commitStaged()
+	w.commitValue("notes", "0")
+	mustSucceed(getWorktree(w.repository).WriteBaseline(t.Context(), func(index *baseline.Index) error {
+		index.Root = earlierRoot
+		return nil
+	}))
+	w.importFiles(ImportOptions{}, "notes:conflict")
+}
+
+func TestRestoredSnapshotUndoesNoLaterVersion(t *testing.T) {
+	t.Parallel()
+	for name, recordVersion := range map[string]func(*workingDirectory){
+		"import": func(w *workingDirectory) { w.writeFile("day/a", "1.07"); w.importFiles(ImportOptions{}) },
+		"export": func(w *workingDirectory) { w.commitValue("day/a", "1.07"); mustReturn(w.exportFiles(ExportOptions{})) },
+	} {
+		for _, subdirectories := range [][]string{{".", "day"}, {"day"}} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorkingDirectory(t)
+				w.commitValue("day/a", "1.00")
+				mustReturn(w.exportFiles(ExportOptions{}))
+				restore := w.takeSnapshot(subdirectories...)
+				recordVersion(w)
+				restore()
+				w.importFiles(ImportOptions{}, "day/a:conflict")
+			})
+		}
+	}
+}
+
+func TestRestoredSnapshotDeletesNoLaterSubdirectory(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	restore := w.takeSnapshot(".")
+	mustSucceed(os.Mkdir(filepath.Join(w.path, "later"), 0o777))
+	w.writeFile("later/a", "1")
+	w.importFiles(ImportOptions{})
+	restore()
+	mustSucceed(os.RemoveAll(filepath.Join(w.path, "later")))
+	w.importFiles(ImportOptions{DeleteMissing: true}, "later/a:conflict")
+}
+
+// OverlayFS copies a directory with its attributes at the first write, as a move to another disk does.
+func TestCurrentCopyWithMarkersKeepsItsVersions(t *testing.T) {
+	t.Parallel()
+	w := newWorkingDirectory(t)
+	restore := w.takeSnapshot(".")
+	w.replaceDirectory(".", w.copyDirectory())
+	restore()
+	w = w.copyClone()
+	w.commitValue("cal.csv", "pulled")
+	mustReturn(w.exportFiles(ExportOptions{}))
+	w.writeFile("notes", "edited")
+	w.importFiles(ImportOptions{})
+	expectFiles(t, w.path, readAllValues(t, w.repository, Staged))
+}
+
+func TestCrashAfterAMarkerIsWrittenKeepsTheVersions(t *testing.T) {
+	t.Parallel()
+	errCrash := errors.New("crash")
+	for _, isRelease04 := range []bool{false, true} {
+		w, ctx := newWorkingDirectory(t), t.Context()
+		if isRelease04 {
+			w.convertToRelease04(Hash{})
+		}
+		mapping := mustReturn(baseline.NewMapping(w.repository.Directory(), w.path, ""))
+		versions := mustReturn(tree.Apply(ctx, getWorktree(w.repository).Store, tree.EmptyRoot,
+			pipeline.IterateSlice([]tree.Entry{{Key: []byte("notes"), Value: baseline.Unknown}})))
+		for range 3 {
+			before := readMarker(w.path)
+			err := getWorktree(w.repository).WriteBaseline(ctx, func(index *baseline.Index) error {
+				return errors.Join(index.AddClaims(ctx, mapping, versions), errCrash)
+			})
+			if !errors.Is(err, errCrash) || readMarker(w.path) == before {
+				t.Fatalf("WriteBaseline = %v and left the marker %x, expected a crash after a new marker", err, before)
+			}
+		}
+		w.writeFile("notes", "edited")
+		w.importFiles(ImportOptions{})
+		w.expectValue("notes", "edited")
+	}
+}
+
+func TestPrefixesOfOneCloneShareADirectory(t *testing.T) {
+	t.Parallel()
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	for _, content := range []string{"1", "2", "3"} {
+		w.writeFile("gain", content)
+		for _, prefix := range []string{"first/", "second/"} {
+			w.importFiles(ImportOptions{Prefix: prefix})
+			w.expectValue(prefix+"gain", content)
+		}
+	}
+}
+
+func TestOnlyAChangeReplacesAMarkerAndOnlyInTheNamedDirectory(t *testing.T) {
+	t.Parallel()
+	parent := createDirectory(t, map[string]string{"results/a": "1"})
+	w := &workingDirectory{t, mustInit(t), filepath.Join(parent, "results")}
+	w.importFiles(ImportOptions{Prefix: "results/"})
+	w.commitStaged()
+	marker := readMarker(w.path)
+	w.importFiles(ImportOptions{Prefix: "results/"})
+	mustReturn(w.exportFiles(ExportOptions{Prefix: "results/", StripPrefix: true}))
+	if marker == (filetree.Marker{}) || readMarker(w.path) != marker || readMarker(parent) != (filetree.Marker{}) {
+		t.Errorf("the markers are %x, then %x, and %x in the parent", marker, readMarker(w.path), readMarker(parent))
+	}
+}
+
+func TestAbsentSiblingDirectoryKeepsItsVersions(t *testing.T) {
+	t.Parallel()
+	parent := createDirectory(t, map[string]string{"a/gain": "1", "b/gain": "1"})
+	a := &workingDirectory{t, mustInit(t), filepath.Join(parent, "a")}
+	b := &workingDirectory{t, a.repository, filepath.Join(parent, "b")}
+	b.importFiles(ImportOptions{Prefix: "b/"})
+	mustSucceed(os.Rename(b.path, b.path+"-unmounted"))
+	a.importFiles(ImportOptions{Prefix: "a/"})
+	mustSucceed(os.Rename(b.path+"-unmounted", b.path))
+	b.writeFile("gain", "2")
+	b.importFiles(ImportOptions{Prefix: "b/"})
+	b.expectValue("b/gain", "2")
+}
