@@ -76,6 +76,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [staging.md](staging.md): Staging and import
 - [import-export.md](import-export.md): Import and export on a directory that is in use
 - [file-versions.md](file-versions.md): A base version for each file
+- [directory-markers.md](directory-markers.md): Binding recorded versions to a directory with markers
 
 ### The code and its interfaces
 
