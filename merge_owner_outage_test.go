@@ -408,3 +408,25 @@ func TestBackupRemoteRefusesNoRevertedRange(t *testing.T) {
 	MustSucceed(os.RemoveAll(MustReturn(analyst.GetRemote("backup")).URLs[0]))
 	MustReturn(analyst.Revert(ctx, before.String()+".."+end.String(), bkv.PickOptions{}))
 }
+
+// The lost push reaches lab/18 only after that lab's first push since the loss, through a branch that is not merged.
+func TestExclusionRefusesALostPushThatAThirdBranchHasPassedOn(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, lab18, site := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18"), cloneLab(t, servers, "site")
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	servers.Servers[0].IsDown.Store(false)
+	MustReturn(site.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	SaveNewCommit(t, site, "report")
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	SaveNewCommit(t, lab18, "first")
+	MustReturn(analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*"}))
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "site"}))
+	SaveNewCommit(t, lab18, "second")
+	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	expectRefusalThroughLab18(t, err)
+}

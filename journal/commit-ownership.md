@@ -27,8 +27,11 @@ so the branch whose first head descends from the other's has pulled. What remain
 `revert A..B` refuses while a server is down (also with `--allow-partial`), for the commits up to a lab's first push after a loss, and if another branch has an earlier unfetched push.
 `revert --author` needs no record, and covers those cases.
 
-**Not covered.** The lost push can pass through a third branch that is not being merged, and reach a merged branch after that branch's first push since the loss. Covering that needs the record
-of every branch. A clone that has the lost head pushes it back at its next fetch, which ends the case.
+**A first version was wrong.** It checked only each merged branch's own first head after the loss. A third branch that is not merged can pass the lost push on later
+(`TestExclusionRefusesALostPushThatAThirdBranchHasPassedOn`), so the heads of every branch up to that point count.
+
+**Not covered.** B is the surviving server's last head before the loss. If two clones of the excluded branch pushed to different servers in alternating outages, and the server of one is then lost,
+the lost head does not descend from B. Covering that needs each move to state whether it was saved on both servers.
 
 **A wrong guess.** I expected the new code to be half as long. Without authors and copy flags it is about as long as the old, because the bound is new. Its gain is that it reads
 the remote through one function, and trusts no author or clock.

@@ -3,11 +3,13 @@ package mergecommand
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cuvela/bkv/internal/refname"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tracking"
 )
 
@@ -20,8 +22,10 @@ import (
 type unseenPushes struct {
 	base  Hash
 	cause string
-	// limits has, by branch, the head after which that branch has not pulled these pushes for the first time.
-	limits map[string]Hash
+	// limits and earlyHeads are set for lost pushes. limits is the result of findHeadsAfterLosses. earlyHeads has those heads, and all
+	// earlier ones. A later head of a branch in limits can have a lost push only through one of earlyHeads.
+	limits     map[string]Hash
+	earlyHeads []Hash
 }
 
 // findUnseenPushes returns the first excluded branch whose unseen pushes a kept head may contain. isAdded has the commits that kept would add.
@@ -69,6 +73,7 @@ func (c *exclusionChecker) checkRemote(
 			return nil, err
 		}
 		for _, pushes := range allPushes {
+			pushes.earlyHeads = slices.DeleteFunc(pushes.earlyHeads, func(commit Hash) bool { return !isAdded[commit] })
 			indirect := indirectMerge{excluded: head, unknownCause: pushes.cause}
 			for _, other := range kept {
 				if mayContain, err := c.mayContainPushes(ctx, other, remote, pushes, isAdded); err != nil {
@@ -131,9 +136,11 @@ func (c *exclusionChecker) listUnseenPushes(ctx context.Context, records []Serve
 	}
 	const lossCause = "a server has lost data, possibly with the only record of a push"
 	if record, found := findRecordOfLosses(records); found {
-		start, _ := record.findLossRange()
+		start, end := record.findLossRange()
 		base, _, err := c.findLastFetched(ctx, record.listHeads(branch.name, start), fetched)
-		return append(allPushes, unseenPushes{base, lossCause, record.findHeadsAfterLosses()}), err
+		limits := record.findHeadsAfterLosses()
+		earlyHeads := slices.AppendSeq(sliceutil.Map(record.Moves[:end], func(move Move) Hash { return move.Commit }), maps.Values(limits))
+		return append(allPushes, unseenPushes{base, lossCause, limits, earlyHeads}), err
 	} else if slices.ContainsFunc(records, func(record ServerRecord) bool { return record.ReadErr != nil && record.HasSeenLoss }) {
 		allPushes = append(allPushes, unseenPushes{cause: lossCause})
 	}
@@ -155,16 +162,25 @@ func (c *exclusionChecker) findLastFetched(ctx context.Context, heads, fetched [
 
 // mayContainPushes reports whether merging head may add a commit of pushes, which are to a branch of remote.
 func (c *exclusionChecker) mayContainPushes(ctx context.Context, head repo.Ref, remote string, pushes unseenPushes, isAdded map[Hash]bool) (bool, error) {
-	commit, branch := head.Commit, parseBranch(head.Name)
+	candidates, branch := []Hash{head.Commit}, parseBranch(head.Name)
 	if limit := pushes.limits[branch.name]; branch.remote == remote && c.Graph.Contains(limit) {
-		if isAncestor, err := c.Graph.IsAncestor(ctx, limit, commit); err != nil {
+		if isAncestor, err := c.Graph.IsAncestor(ctx, limit, head.Commit); err != nil {
 			return false, err
 		} else if isAncestor {
-			commit = limit
+			candidates = pushes.earlyHeads
 		}
 	}
-	if !isAdded[commit] || commit == pushes.base || pushes.base.IsZero() {
-		return isAdded[commit] && pushes.base.IsZero(), nil
+	for _, commit := range candidates {
+		if !isAdded[commit] || commit == pushes.base {
+			continue
+		}
+		mayContain, err := c.Graph.IsAncestor(ctx, commit, head.Commit)
+		if mayContain && !pushes.base.IsZero() {
+			mayContain, err = c.Graph.IsAncestor(ctx, pushes.base, commit)
+		}
+		if mayContain || err != nil {
+			return mayContain, err
+		}
 	}
-	return c.Graph.IsAncestor(ctx, pushes.base, commit)
+	return false, nil
 }
