@@ -430,3 +430,24 @@ func TestExclusionRefusesALostPushThatAThirdBranchHasPassedOn(t *testing.T) {
 	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
 	expectRefusalThroughLab18(t, err)
 }
+
+// Two clones of lab/17 push to different servers. The lost head does not descend from the surviving one.
+func TestExclusionRefusesTheLostHeadOfASplitBranch(t *testing.T) {
+	ctx, servers := t.Context(), StartLocal(t, 2)
+	analyst := servers.CloneFrom()
+	SaveNewCommit(t, analyst, "base")
+	lab17, secondClone, lab18 := cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/17"), cloneLab(t, servers, "lab/18")
+	ExpectPush(t, lab17, bkv.PushSaved, nil)
+	servers.Servers[0].IsDown.Store(true)
+	PushPartially(t, lab17, "calibration")
+	MustReturn(lab18.Pull(ctx, bkv.PullOptions{Branch: "lab/17"}))
+	servers.Servers[0].IsDown.Store(false)
+	servers.Servers[1].IsDown.Store(true)
+	PushPartially(t, secondClone, "other")
+	PushPartially(t, lab18, "run")
+	servers.Servers[1].IsDown.Store(false)
+	servers.ReplaceDisk(1, "")
+	ExpectRepair(t, analyst, bkv.RepairOptions{}, nil)
+	_, err := analyst.Pull(ctx, bkv.PullOptions{Branch: "lab/*", Merge: bkv.MergeOptions{Exclude: []string{"lab/17"}}})
+	expectRefusalThroughLab18(t, err)
+}

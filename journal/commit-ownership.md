@@ -30,8 +30,11 @@ so the branch whose first head descends from the other's has pulled. What remain
 **A first version was wrong.** It checked only each merged branch's own first head after the loss. A third branch that is not merged can pass the lost push on later
 (`TestExclusionRefusesALostPushThatAThirdBranchHasPassedOn`), so the heads of every branch up to that point count.
 
-**Not covered.** B is the surviving server's last head before the loss. If two clones of the excluded branch pushed to different servers in alternating outages, and the server of one is then lost,
-the lost head does not descend from B. Covering that needs each move to state whether it was saved on both servers.
+It also took the surviving server's last head for B. If two clones had pushed to different servers, the lost head does not descend from that one
+(`TestExclusionRefusesTheLostHeadOfASplitBranch`), so B is now the last head whose push compared both servers.
+
+**Not covered,** by reasoning only: that last push is itself killed between the servers, a second clone of the branch then pushes to the other server alone, and that server is lost. Covering
+it needs each move to state that it was saved on both servers.
 
 **A wrong guess.** I expected the new code to be half as long. Without authors and copy flags it is about as long as the old, because the bound is new. Its gain is that it reads
 the remote through one function, and trusts no author or clock.

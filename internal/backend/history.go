@@ -48,7 +48,8 @@ type OrderedMove struct {
 	Head
 	// Order is less for a move that is known to be earlier. It is equal if the record does not show which of two refs moved first.
 	Order int
-	// LossCount is 0 if the move precedes every loss of data, and ServerMoves.LossCount if it follows every loss.
+	// LossCount is 0 only if every lost push to the ref follows the move, which a push to one server does not show. It is
+	// ServerMoves.LossCount if the move follows every loss of data, and otherwise less.
 	LossCount int
 }
 

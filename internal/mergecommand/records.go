@@ -43,7 +43,8 @@ type Move struct {
 	Commit Hash
 	// Order is less for an earlier move of any ref. It is equal if the record does not show which of two refs moved first.
 	Order int
-	// LossCount is 0 if the move precedes every loss of data, and ServerRecord.LossCount if it follows every loss.
+	// LossCount is 0 only if every lost push to the ref follows the move, which a push to one server does not show. It is
+	// ServerRecord.LossCount if the move follows every loss of data, and otherwise less.
 	LossCount int
 }
 
@@ -66,38 +67,38 @@ func describeUnreadServer(records []ServerRecord) string {
 	return ""
 }
 
-// listHeads returns the heads that the first moveCount moves give branch, oldest first.
-func (r ServerRecord) listHeads(branch string, moveCount int) (heads []Hash) {
-	for _, move := range r.Moves[:moveCount] {
-		if move.Branch == branch && !move.Commit.IsZero() {
+// listHeads returns the heads of branch whose moves have at most maxLossCount, oldest first.
+func (r ServerRecord) listHeads(branch string, maxLossCount int) (heads []Hash) {
+	for _, move := range r.Moves {
+		if move.Branch == branch && move.LossCount <= maxLossCount && !move.Commit.IsZero() {
 			heads = append(heads, move.Commit)
 		}
 	}
 	return heads
 }
 
-// findLossRange returns the indexes such that Moves[:start] precede every loss, and Moves[end:] follow every loss.
-func (r ServerRecord) findLossRange() (start, end int) {
+// findLossRange returns the number of moves that precede every loss, and the index such that Moves[end:] follow every loss.
+func (r ServerRecord) findLossRange() (earlyCount, end int) {
 	for _, move := range r.Moves {
 		if move.LossCount == 0 {
-			start++
+			earlyCount++
 		}
 		if move.LossCount < r.LossCount {
 			end++
 		}
 	}
-	return start, end
+	return earlyCount, end
 }
 
 // findRecordOfLosses returns the one of records that shows a loss, and has the most moves before it. That is the surviving server's.
 func findRecordOfLosses(records []ServerRecord) (best ServerRecord, found bool) {
-	bestStart := -1
+	bestCount := -1
 	for _, record := range records {
-		if start, _ := record.findLossRange(); record.LossCount > 0 && start > bestStart {
-			best, bestStart = record, start
+		if count, _ := record.findLossRange(); record.LossCount > 0 && count > bestCount {
+			best, bestCount = record, count
 		}
 	}
-	return best, bestStart >= 0
+	return best, bestCount >= 0
 }
 
 // findHeadsAfterLosses returns the first head of each branch after the last loss. A clone pulls a push only before that push is

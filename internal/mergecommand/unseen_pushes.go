@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -124,7 +125,7 @@ func (c *exclusionChecker) listUnseenPushes(ctx context.Context, records []Serve
 	for _, record := range records {
 		heads, cause := []Hash{record.LastSeenHeads[branch.name]}, describeUnreadServer([]ServerRecord{record})
 		if cause == "" {
-			heads, cause = record.listHeads(branch.name, len(record.Moves)), fmt.Sprintf("`bkv fetch %s %s` has not fetched the last push", branch.remote, branch.name)
+			heads, cause = record.listHeads(branch.name, math.MaxInt), fmt.Sprintf("`bkv fetch %s %s` has not fetched the last push", branch.remote, branch.name)
 		}
 		base, skippedCount, err := c.findLastFetched(ctx, heads, fetched)
 		if err != nil {
@@ -136,8 +137,8 @@ func (c *exclusionChecker) listUnseenPushes(ctx context.Context, records []Serve
 	}
 	const lossCause = "a server has lost data, possibly with the only record of a push"
 	if record, found := findRecordOfLosses(records); found {
-		start, end := record.findLossRange()
-		base, _, err := c.findLastFetched(ctx, record.listHeads(branch.name, start), fetched)
+		_, end := record.findLossRange()
+		base, _, err := c.findLastFetched(ctx, record.listHeads(branch.name, 0), fetched)
 		limits := record.findHeadsAfterLosses()
 		earlyHeads := slices.AppendSeq(sliceutil.Map(record.Moves[:end], func(move Move) Hash { return move.Commit }), maps.Values(limits))
 		return append(allPushes, unseenPushes{base, lossCause, limits, earlyHeads}), err
