@@ -1,0 +1,53 @@
+# Format 3: the decisions behind the specification
+
+[docs/format/remote-3.md](../docs/format/remote-3.md) has the result. [format-3-pack-model.md](format-3-pack-model.md) and
+[format-3-ref-model.md](format-3-ref-model.md) have the counterexamples. This note has the options, and what the drafts got wrong.
+
+## The problem
+
+With one length record, a push reads the entries of every concurrent push: 650 KB among 3,000 writers, for 7 KB of data. At 200 Mbit/s,
+2,000 small pushes took 97 s. An entry's outcome also depended on all earlier bytes, so one zeroed entry could promote its refused rival.
+And a slice had different offsets on the two servers, so healing translated every header, at 28 to 51% of the link.
+
+A prototype of the requests alone, on two OpenSSH servers, compared three protocols among 3,000 writers:
+
+| protocol | KB read by a push | p99 of a storm | why not |
+|---|---|---|---|
+| one record, as in format 2 | 646 | 4.49 s | |
+| one record with intent files | 356 | 2.36 s | readers still pay for the fleet |
+| 256 records | 9.7 | 1.00 s | keeps replay, checkpoints and tokens, 256 times |
+| **one record for each ref, window rule** | 1.8 | 0.84 s | a push of several refs is no longer atomic |
+
+## Decisions
+
+| question | options | choice and reason |
+|---|---|---|
+| How does a fetch find a long chain of pushes? | skip links and embedded commits, as in format 2; the ref's record | The record. One range read lists every address, so headers need only their dependencies. The price is one read for each push of a long lazy history, until a derived file serves that. |
+| How does a lagging server get 25 missed moves? | one entry for each; a list of moves in one entry | A list. A push is the case of one move, so the reflog, dates and links treat both alike. |
+| What does a link prove? | the commit is on the server; the slice is; an accepted move names its address | The move. A slice is uploaded before its links are checked, so its presence proves no closure. One commit can be in two slices, so equal heads prove no address. |
+| Where does a failed append go? | a new pack on both servers; a side file on the one that failed | A side file. Healing needs such files anyway, and the healthy server gets nothing twice. |
+| How is a whole pack healed? | replace `.data`; replace `.copy`; range files named by their content | Range files. A paused rollback truncates a replaced `.data`. `.copy` needed six rules, and a late replace still removed a slice after 33 million states. Range files cost one more round trip for the first read of a healed pack. |
+| What identifies a disk? | its URL; an `identity` file; the name of the store directory | The name. Every request then checks it for free, and a truncate from before a restore fails. That removed four rules, and a read from each push. |
+| How does a pusher notice a restore? | quotes in the feeds' notes; one unsynced witness file | The witness. It is sent only after a saved push has passed its own check. |
+| How is an offer cancelled? | fence both records; a synced claim by the leader | The claim. A fence does not stop a reader who has fetched the leader's entry before a power loss removed it. |
+| When did a move happen? | when it was sent; an interval | An interval. A paused push would otherwise appear early, which is a wrong answer. The second server's entry is sent after the first has arrived, so it carries the upper bound at no cost. |
+
+## Details that the codec needed
+
+- **Both frames of an entry must fit in one SFTP write.** OpenSSH carries on after a failed write. A second frame without its first would seem to
+  start one frame earlier, and could enter its window. So a frame has at most 15 KiB, or about 110 moves.
+- **The anchor cannot be stored in its own entry,** or the search for the end of an append finds the copy. The entry holds a nonce, and the anchor is its digest.
+- **A frame's digest has no escaped bytes.** The two frames differ in their kind and digest, and must have equal lengths.
+- **An anchor with one wrong byte matches.** Otherwise one flipped bit before an entry hides it, although the entry has two copies. Seven bytes leave over 50 bits.
+- **A reader needs 200 bytes before an entry** to decide it, since its base may precede the reader's own position.
+
+## Wrong guesses in the first draft
+
+The draft was written before the models had finished, and their authors then reviewed it three times.
+
+- *Any client may copy the newer snapshot.* That erased the only evidence of a restore. A member with an older snapshot is stale.
+- *Notes can carry the quotes for free.* During the outage that precedes a restore, notes without a quote bury the last useful one.
+- *A note with invalid bytes before it triggers a listing.* Two interleaved notes, both acknowledged, are followed by no valid one. Notes got a fixed size.
+- *Seals must be on both servers.* Local seals suffice once a pack belongs to one epoch, and a rollback then works during an outage.
+- *`remote gc` needs a marker for each pack.* A counter in the snapshot does the same without a check for each part.
+- *The upgrade can skip a record that has an entry.* A history takes several entries, so a repeated upgrade would have lost saved commits.
