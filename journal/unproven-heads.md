@@ -24,3 +24,6 @@ A window now extends until its last gap is confirmed as a torn append or shown t
 
 **What remains.** A saved push that follows a gap and has lost its receipt stays under `recovered/` until a clone that has it fetches. A ref that the
 refused push created stays, since no entry deletes a ref. Entries of releases before 0.4 announce no receipt, so only a later receipt displaces them.
+
+**A related fault.** Replication took the outcomes of entries from tables that it had loaded before, and read the entries later. If the source's disk
+was exchanged in between, it replayed a push that neither disk had accepted (seed 901479984 of release 0.4). It now checks the source's position after each window.

@@ -166,6 +166,10 @@ func (s *step) replicateFrom(ctx context.Context, target *replica, cursor, end *
 		if len(records) == 0 {
 			break
 		}
+		// The source's tables decide the outcomes of records, so both must be of one disk.
+		if isSame, err := target.peer.server.HasPosition(ctx, end.Source.Position); err != nil || !isSame {
+			return cmp.Or[error](err, remote.NewLossError("%s has changed during the replay", target.peer.server.URL))
+		}
 		if err := s.replicateRecords(ctx, target, cursor, records, isSelected); err != nil {
 			return err
 		}

@@ -1,6 +1,13 @@
 package repair_test
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cuvela/bkv"
@@ -212,4 +219,41 @@ func TestRepairKeepsAHeadThatAnEarlierRepairHasPublished(t *testing.T) {
 	zeroWinner()
 	ExpectRepair(t, createEmptyClone(servers), bkv.RepairOptions{}, nil)
 	servers.ExpectHeads(0, map[string]bkv.Hash{"main": tables.Refs["heads/rival"].Head})
+}
+
+// The first disk has sealed the winner's pack, so its tables would void its entry in the record of the second disk.
+func TestReplayDoesNotCombineTwoDisksOfItsSource(t *testing.T) {
+	for readNumber := range int64(20) {
+		t.Run(fmt.Sprint("read ", readNumber), func(t *testing.T) {
+			servers := StartWithSmallPacks(t, 2)
+			_, zeroWinner := createLostRace(t, servers, 1, "heads/main")
+			tables, _ := servers.ReplayRecord(0)
+			servers.AppendEmptyEntries(0, 100)
+			laterDisk := servers.BackUp(0)
+			zeroWinner()
+			seal := lengthlog.Entry{Kind: lengthlog.KindSeal, Nonce: lengthlog.ID{2}, Epoch: 1, Packs: slices.Collect(maps.Keys(tables.Packs))}
+			servers.EditFiles(0, "lengths", func(data []byte) []byte { return append(data[:bytes.IndexByte(data, 0)], MustReturn(seal.Encode())...) })
+			MustSucceed(os.RemoveAll(filepath.Join(servers.Roots[0], "buckets")))
+			servers.AppendEmptyEntries(0, 50)
+			servers.ReplaceDisk(1, "")
+			var readCount atomic.Int64
+			operator := createEmptyClone(servers.WithReadHook(0, func(path string) error {
+				if path == "lengths" && readCount.Add(1) == readNumber+1 {
+					servers.ReplaceDisk(0, laterDisk)
+				}
+				return nil
+			}))
+			_, _ = operator.Repair(t.Context(), bkv.RepairOptions{Quick: true}) // It may report the change.
+			var replay lengthlog.Replay
+			copied, _ := os.ReadFile(filepath.Join(servers.Roots[1], "lengths")) // the repair may not have created it
+			replay.Feed(copied)
+			for _, record := range replay.Records {
+				for _, update := range record.Updates {
+					if update.Name == "heads/main" && update.Head == tables.Refs["heads/rival"].Head {
+						t.Error("the second server has got a head that neither disk of the first has accepted")
+					}
+				}
+			}
+		})
+	}
 }
