@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
@@ -77,12 +78,17 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
 		OpenSession:  func() (backend.Session, error) { return r.openBackgroundSession(remoteName) },
-		ListTracked: func() ([]backend.Head, error) {
-			target, err := r.GetRemote(remoteName)
+		ListTracked: func(urls []string) ([]backend.Head, error) {
+			heads, err := tracking.ListHeads(r.store, remoteName)
 			if err != nil {
 				return nil, err
 			}
-			return tracking.ListHeads(r.store, target.Name)
+			// A step holds no transfer lock, and must not restore heads of the new URLs at the earlier ones.
+			target, err := r.GetRemote(remoteName)
+			if err == nil && !slices.Equal(target.URLs, urls) {
+				err = failure.Errorf(ErrUnreachable, "the URLs of %s have changed during its maintenance", remoteName)
+			}
+			return heads, err
 		},
 	}
 }

@@ -41,8 +41,8 @@ type Runner struct {
 	TransferLock string
 	// OpenSession returns a session that needs no lock.
 	OpenSession func() (backend.Session, error)
-	// ListTracked returns the heads that the repository has seen on the remote.
-	ListTracked func() ([]backend.Head, error)
+	// ListTracked returns the heads that the repository has seen on the remote. It fails unless that still has urls.
+	ListTracked func(urls []string) ([]backend.Head, error)
 }
 
 // getName returns the name of the Runner's lock and of its file.
@@ -117,7 +117,8 @@ func (r *Runner) RunComplete(ctx context.Context, session backend.Session) error
 
 // bindStep returns the function that runs step in session.
 func (r *Runner) bindStep(leaseContext context.Context, session backend.Session, step backend.Step) stepFunc {
-	step.LeaseContext, step.ListTracked = leaseContext, r.ListTracked
+	step.LeaseContext = leaseContext
+	step.ListTracked = func() ([]backend.Head, error) { return r.ListTracked(session.GetURLs()) }
 	return func(ctx context.Context) (bool, error) { return session.RunStep(ctx, step) }
 }
 

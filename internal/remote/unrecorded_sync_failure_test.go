@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/knownissue"
@@ -28,7 +27,6 @@ func runAfterUnrecordedSyncFailure(
 			synctest.Test(t, func(t *testing.T) {
 				servers := NewLocal(t, serverCount)
 				servers.Options.Remote.AllowPartial = false
-				servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 				var isDown atomic.Bool
 				lab, fault := cloneWithSyncFault(t, servers.WithRequestErrors(serverCount-1, func(transport.Request) error {
 					if isDown.Load() {

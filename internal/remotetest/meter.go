@@ -32,7 +32,7 @@ func StartMetered(t *testing.T) *Remote {
 			Store:        store,
 			TransferLock: tracking.GetLockName(remoteName),
 			OpenSession:  func() (backend.Session, error) { return OpenBackend(repository, remoteName) },
-			ListTracked:  func() ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
+			ListTracked:  func([]string) ([]remote.Head, error) { return tracking.ListHeads(store, remoteName) },
 		}
 		return runner.RunInline(t.Context())
 	}

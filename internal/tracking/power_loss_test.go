@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -19,7 +18,6 @@ func TestSavedTagIsRestoredAfterAPowerLossOfItsClone(t *testing.T) {
 		serverCount, laterPushCount := 1+seed%2, seed/2%4
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			servers, disk := StartLocal(t, serverCount), vfs.NewMemory()
-			servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 			operator := servers.CloneFrom()
 			SaveNewCommit(t, operator, "base")
 			servers.Options = WithFileSystem(servers.Options, disk)
@@ -43,7 +41,6 @@ func TestSavedTagIsRestoredAfterAPowerLossOfItsClone(t *testing.T) {
 
 func TestSavedTagIsRestoredAfterItsStateFilesAreTorn(t *testing.T) {
 	servers := StartLocal(t, 2)
-	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	lab := servers.OpenClone(false, "main")
 	SaveNewCommit(t, lab, "base")
 	operator, restoreBackups := servers.CloneFrom(), servers.TakeBackups()

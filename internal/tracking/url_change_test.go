@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cuvela/bkv"
 	. "github.com/cuvela/bkv/internal/remotetest"
@@ -208,7 +207,6 @@ func TestSavedTagIsRestoredAfterBothServersAreReplacedInTurn(t *testing.T) {
 
 func TestPushesAfterAURLChangeDoNotKeepReadingTheBranchesThatHaveMoved(t *testing.T) {
 	servers := StartLocal(t, 2)
-	servers.Options.Remote.StartUpkeep = func(string, string, time.Duration) error { return nil }
 	operator := servers.CloneFrom()
 	moveBranches := func(writer *bkv.Repository, key string) {
 		SaveNewCommit(t, writer, key)

@@ -81,8 +81,12 @@ func TestChangedValueIsReadableAlthoughAnOlderVersionIsCorrupt(t *testing.T) {
 				MustSucceed(lab.PutBytes(t.Context(), "table", []byte(sibling)))
 			}
 			CommitKey(t, lab, test.key, test.newValue)
-			if sent := ExpectPush(t, lab, bkv.PushSaved, nil).DataBytes; sent > 2*700_000 && GetDefaultFormat() > 1 { // format 1 has no reuse paths
-				t.Errorf("the push sent %d bytes, expected only the new and the corrupt chunks", sent)
+			maxSize := int64(700_000) // the new and the corrupt chunks
+			if name == "copy of a chunked value" && GetDefaultFormat() == 1 {
+				maxSize = int64(len(large)) + 2000 // format 1 has no reuse paths
+			}
+			if sent := ExpectPush(t, lab, bkv.PushSaved, nil).DataBytes; sent > 2*maxSize {
+				t.Errorf("the push sent %d bytes to two servers, expected at most %d for each", sent, maxSize)
 			}
 			expectValueOnEachServer(t, servers, test.key, test.newValue)
 		})
