@@ -190,7 +190,9 @@ func (w *watcher) syncOnce(ctx context.Context, branch string) time.Duration {
 	w.isRejected = hasRejection && !errors.Is(err, bkv.ErrPartial)
 	if err == nil {
 		level := slog.LevelInfo
-		if w.hasSynced && w.failureCount == 0 && result.Status == bkv.PushUpToDate && result.Merge.Status == bkv.MergeUpToDate {
+		// The status of a new commit is up-to-date if another process, or an unacknowledged attempt, has saved it.
+		isUnchanged := result.Status == bkv.PushUpToDate && result.Merge.Commit == w.savedCommits[branch]
+		if w.hasSynced && w.failureCount == 0 && isUnchanged {
 			level = slog.LevelDebug
 		}
 		logger.Log(ctx, level, "synced", "commit", result.Merge.Commit)

@@ -54,6 +54,19 @@ func TestWatcherRetriesOneLeftBranchForEachPartialSync(t *testing.T) {
 	}
 }
 
+func TestWatcherLogsEachNewCommitEvenIfItWasSavedAlready(t *testing.T) {
+	lab, log := remotetest.StartLocal(t, 1).CloneFrom(), &strings.Builder{}
+	w := &watcher{repository: lab, interval: time.Hour, logger: slog.New(slog.NewTextHandler(log, nil)), savedCommits: map[string]bkv.Hash{}}
+	for _, prefix := range []string{"first", "second"} {
+		commit := remotetest.SaveNewCommit(t, lab, prefix)
+		w.syncOnce(t.Context(), "main")
+		w.syncOnce(t.Context(), "main")
+		if strings.Count(log.String(), commit.String()) != 1 {
+			t.Errorf("the log is\n%s\nexpected one line with commit %s", log, commit)
+		}
+	}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
