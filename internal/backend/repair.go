@@ -45,6 +45,8 @@ type RepairRequest struct {
 	SavedHeads []Head
 	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
 	AcceptsLoss bool
+	// Admits puts a server in service even if another directory has replaced it, which retires that one.
+	Admits bool
 }
 
 // RepairResult is the result of Repairer.Repair, which is also meaningful with an error.

@@ -32,6 +32,7 @@ After an interruption, the same command continues. A split branch is reported, a
 	command.Flags().BoolVar(&options.Quick, "quick", false, "hash a server's objects only if it is known to have lost data")
 	command.Flags().BoolVar(&options.Start, "start", false, "admit an empty server and return; the clients then fill it")
 	command.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "put a server back in service even if some heads cannot be restored")
+	command.Flags().BoolVar(&options.Admit, "admit", false, "make this clone's URLs the pair, even if another server has replaced one; that one is retired")
 	command.PreRun = func(*cobra.Command, []string) { a.logsProgress = true }
 	command.RunE = a.withTransfer("Repairing", a.withRepository(func(ctx context.Context, repository *bkv.Repository, args []string) error {
 		options.Remote = getArgument(args, 0, "")
@@ -146,7 +147,10 @@ func (a *app) printServerStatus(server bkv.ServerStatus) {
 		a.printf("  %s\n", server.Reason)
 		return
 	case bkv.ServerLost:
-		a.printf("  %s; run `bkv repair`\n", server.Reason)
+		if !strings.Contains(server.Reason, "run `bkv ") {
+			server.Reason += "; run `bkv repair`"
+		}
+		a.printf("  %s\n", server.Reason)
 		if server.Epoch > 0 {
 			a.printRepairProgress(server)
 		}

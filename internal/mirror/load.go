@@ -87,9 +87,18 @@ func (s *Session) checkPeers(ctx context.Context, runOn stepRunner) error {
 	return nil
 }
 
-// checkAdmission sets the error of m if it is retired although both servers are usable. Each server has a step of its
-// own, so that a failed request makes only that server unusable.
+// checkAdmission sets the error of m if it is retired although both servers are usable, or adds that as the cause of its loss.
+// Each server has a step of its own, so that a failed request makes only that server unusable.
 func (s *Session) checkAdmission(ctx context.Context, m *Member, runOn stepRunner) {
+	var loss *remote.LossError
+	if peer := s.GetPeer(m); errors.As(m.GetError(), &loss) && peer.GetError() == nil && !errors.Is(loss, remote.ErrRetired) {
+		checkContext, cancel := context.WithTimeout(ctx, OptionalWriteTimeout)
+		defer cancel()
+		if isRetired, _ := m.IsRetired(checkContext, peer.Server); isRetired { // after an error, only the message is less specific
+			loss.Cause = failure.Errorf(loss.Cause, "%w", remote.ErrRetired)
+			m.SetError(loss)
+		}
+	}
 	if len(s.ListUsable()) < 2 || !m.NeedsAdmissionCheck() {
 		return
 	}

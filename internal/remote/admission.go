@@ -86,7 +86,12 @@ func (s *Server) findOwnAdmission(ctx context.Context, admissions Admissions) (e
 	return findAmong(names), err
 }
 
-var errRetired = errors.New("another directory has replaced it")
+// ErrRetired names no repair command, since most of its readers have only missed the change of a URL.
+var ErrRetired = errors.New("a repair has replaced this directory by one at another URL; ask the remote's administrator for " +
+	"the current URLs, and run `bkv remote set-url`")
+
+// PermitReadmission lets the repair command admit this directory although it is retired.
+func (s *Server) PermitReadmission() { s.permitsReadmission = true }
 
 // NeedsAdmissionCheck reports whether CheckAdmission has yet to pass in the loaded epoch. An earlier release may have
 // started that epoch to heal a retired directory.
@@ -100,7 +105,7 @@ func (s *Server) CheckAdmission(ctx context.Context, admissions Admissions) erro
 	if isRetired, err := s.isRetiredBy(ctx, admissions); err != nil {
 		return err
 	} else if isRetired {
-		return &LossError{Cause: errRetired}
+		return &LossError{Cause: ErrRetired}
 	}
 	s.State.AdmissionCheckEpoch = s.GetSummary().Position.Epoch
 	return nil
@@ -108,7 +113,7 @@ func (s *Server) CheckAdmission(ctx context.Context, admissions Admissions) erro
 
 // admitToEpoch admits this directory, whose Format.Index is index, and returns the epoch of the admission, which exceeds
 // highestEpoch. It first copies the markers of peer, since a restore or a new disk has lost the admissions of peer. Without
-// isCommand, it returns a *LossError if those retire the directory.
+// PermitReadmission, it returns a *LossError if those retire the directory.
 func (s *Server) admitToEpoch(ctx context.Context, index int, highestEpoch int64, peer *Server, isCommand bool) (int64, error) {
 	peerNames, err := listPeerMarkers(ctx, peer)
 	if err != nil {
@@ -118,8 +123,11 @@ func (s *Server) admitToEpoch(ctx context.Context, index int, highestEpoch int64
 	marker := epochMarker{index: index, urlDigest: s.getURLDigest(), generation: findLatestGeneration(previous)}
 	if isCommand {
 		marker.generation++
-	} else if isRetired, err := s.isRetiredBy(ctx, previous); err != nil || isRetired {
-		return 0, cmp.Or[error](err, &LossError{Cause: errRetired})
+	}
+	if !s.permitsReadmission {
+		if isRetired, err := s.isRetiredBy(ctx, previous); err != nil || isRetired {
+			return 0, cmp.Or[error](err, &LossError{Cause: ErrRetired})
+		}
 	}
 	names, err := s.listEpochMarkers(ctx)
 	if err != nil {
@@ -162,7 +170,7 @@ func (s *Server) ConfirmAdmission(ctx context.Context, peer *Server) error {
 	}
 	marker, err := s.findOwnAdmission(ctx, admissions)
 	if err != nil || !marker.isAdmission() {
-		return cmp.Or[error](err, &LossError{Cause: errRetired})
+		return cmp.Or[error](err, &LossError{Cause: ErrRetired})
 	}
 	marker.generation++
 	return s.reserveEpoch(ctx, marker, peer)

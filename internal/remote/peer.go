@@ -91,7 +91,7 @@ func (s *Server) checkSupersededPosition(ctx context.Context, peerServer *Server
 	if isRetired, err := s.IsRetired(ctx, peerServer); err != nil {
 		return err
 	} else if isRetired {
-		return &LossError{Cause: errRetired, IsVisibleToAll: true}
+		return &LossError{Cause: ErrRetired, IsVisibleToAll: true}
 	}
 	// If peerServer has been restored to before the repair of this server, that repair has copied all of its heads.
 	peerTables, ownTables := lengthlog.NewTables(), lengthlog.NewTables()

@@ -144,6 +144,9 @@ func (s *Server) readRecords(
 		if overlap > 0 && !start.MatchesAnchor(data) {
 			return failure.Errorf(failure.ErrCorrupt, "%w", ErrAnchorMismatch)
 		}
+		if replay.GetLength() == 0 && isRecordOfPeer(data, s.view.format) {
+			return errCopyOfPeer
+		}
 		replay.Feed(data[overlap:])
 		if overlap = 0; len(data) < ReadWindow {
 			return nil

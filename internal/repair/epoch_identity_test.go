@@ -86,7 +86,7 @@ func TestMaintenanceRestoresTheDirectoryThatStopsEarlierReleasesFromHealing(t *t
 	MustReturn(os.ReadDir(path))
 }
 
-// Each of two labs has its own directory as the second server. Only the repair command may move the pair to the other one.
+// Each of two labs has its own directory as the second server. Only `repair --admit` may move the pair to the other one.
 func TestOnlyTheLastAdmittedDirectorySavesPushes(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -99,7 +99,7 @@ func TestOnlyTheLastAdmittedDirectorySavesPushes(t *testing.T) {
 				index := random.IntN(2)
 				switch random.IntN(5) {
 				case 0:
-					ExpectRepair(t, labs[index], bkv.RepairOptions{Quick: true}, nil)
+					ExpectRepair(t, labs[index], bkv.RepairOptions{Quick: true, Admit: true}, nil)
 					admittedIndex = index
 				case 1:
 					for _, entry := range MustReturn(os.ReadDir(roots[index])) {

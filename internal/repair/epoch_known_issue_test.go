@@ -23,7 +23,7 @@ func repairAsEarlierRelease(servers *Remote, lab *bkv.Repository) {
 		return paths
 	}
 	previousMarkers := listMarkers()
-	ExpectRepair(servers.T, lab, bkv.RepairOptions{Quick: true}, nil)
+	ExpectRepair(servers.T, lab, bkv.RepairOptions{Quick: true, Admit: true}, nil) // they ignore admissions
 	for _, path := range listMarkers() {
 		if !slices.Contains(previousMarkers, path) {
 			MustSucceed(os.Remove(path))

@@ -59,6 +59,8 @@ type Options struct {
 	SavedHeads []remote.Head
 	// AcceptsLoss returns a server to service even if some of its commits cannot be restored.
 	AcceptsLoss bool
+	// Admits puts a server in service even if another directory has replaced it, which retires that one.
+	Admits bool
 }
 
 // ServerRepair says what a repair did on one server.
@@ -140,7 +142,7 @@ func Run(ctx context.Context, session *mirror.Session, options Options) (Result,
 	session.RequireReplayForTruncation()
 	defer beginRepair(session)()
 	s := newStep(session, options.Mode, options.Tracked, 0)
-	s.savedHeads, s.acceptsLoss = options.SavedHeads, options.AcceptsLoss
+	s.savedHeads, s.acceptsLoss, s.admits = options.SavedHeads, options.AcceptsLoss, options.Admits
 	err := s.runWithRestarts(ctx)
 	if err == nil && len(s.result.Problems) > 0 {
 		err = s.reportLostTargets(ctx)

@@ -9,14 +9,16 @@ import (
 	"github.com/cuvela/bkv/internal/remote"
 )
 
-// excludeRetiredServers keeps maintenance from healing a server that another directory has replaced, and from healing from it.
-// The repair command admits it again instead. That is also needed if it is still in service, as after an interrupted
+// excludeRetiredServers keeps the step from healing a server that another directory has replaced, and from healing from it.
+// With Options.Admits it admits that server again instead. That is also needed if it is still in service, as after an interrupted
 // admission of the other directory, since every client would find it retired in the command's new epoch.
 func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.LoadedServer) error {
 	for index, loaded := range servers {
 		peer := servers[len(servers)-1-index]
-		needsCheck := remote.IsLoss(loaded.Err) || !isIntact(peer)
-		if s.mode.isCommand() {
+		admits := s.admits || (s.mode == Start && remote.IsEmptyDirectory(loaded.Err))
+		needsCheck := remote.IsLoss(loaded.Err) || !isIntact(peer) || s.mode.isCommand()
+		if admits {
+			loaded.Server.PermitReadmission()
 			needsCheck = !remote.IsLoss(loaded.Err)
 		}
 		if !needsCheck || !s.mayUse(loaded) || peer.Server == loaded.Server || !s.mayUse(peer) {
@@ -26,11 +28,10 @@ func (s *step) excludeRetiredServers(ctx context.Context, servers []mirror.Loade
 		if err != nil {
 			return fmt.Errorf("%s: %w", loaded.Server.URL, err)
 		}
-		if isRetired && s.mode.isCommand() {
+		if isRetired && admits {
 			servers[index].Err = remote.NewLossError("a repair has begun to replace it by another directory")
 		} else if isRetired {
-			servers[index].Err = failure.Errorf(failure.ErrCorrupt, "a repair has replaced this server under another URL; "+
-				"run `bkv remote set-url`, or `bkv repair` if the URL is right")
+			servers[index].Err = failure.Errorf(failure.ErrCorrupt, "%w", remote.ErrRetired)
 			loaded.Server.Warnf("%v", servers[index].Err)
 		}
 	}

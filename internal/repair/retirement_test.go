@@ -46,7 +46,7 @@ func TestRepairOfTheOriginalServerSupersedesAnInterruptedAdmission(t *testing.T)
 		t.Fatalf("the first server has the markers %v, expected one admission", markers)
 	}
 
-	ExpectRepair(t, lab, bkv.RepairOptions{}, nil)
+	ExpectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
 	SaveNewCommit(t, lab, "second")
 	SaveNewCommit(t, servers.CloneFrom(), "third")
 }

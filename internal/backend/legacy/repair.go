@@ -54,6 +54,7 @@ var repairModes = map[backend.RepairMode]repair.Mode{
 func (s *Session) Repair(ctx context.Context, request backend.RepairRequest) (backend.RepairResult, error) {
 	repaired, err := repair.Run(ctx, s.Servers, repair.Options{
 		Mode: repairModes[request.Mode], Tracked: request.Tracked, SavedHeads: request.SavedHeads, AcceptsLoss: request.AcceptsLoss,
+		Admits: request.Admits,
 	})
 	for _, m := range s.Servers.Members {
 		if err == nil && request.Mode == backend.RepairFull {
