@@ -80,4 +80,6 @@ func TestKnownIssueRehearsalThatHealsASpareRetiresTheIntactServer(t *testing.T) 
 	_, _ = lab.Sync(t.Context(), bkv.SyncOptions{}) // it reports the loss
 	_, failure := lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{})
 	knownissue.ExpectFailure(t, "YQ6", "has lost data", failure)
+	ExpectRepair(t, lab, bkv.RepairOptions{Admit: true}, nil)
+	servers.ExpectIntact(lab)
 }
