@@ -149,8 +149,12 @@ func TestChangeOfURLKeepsAnUnrecordedSyncFailure(t *testing.T) {
 		urls, index := slices.Clone(servers.URLs), len(servers.URLs)-1
 		urls[index] = filepath.Join(t.TempDir(), "renamed")
 		MustSucceed(os.Rename(servers.Roots[index], urls[index]))
-		// The transports of servers accept only the original URLs.
-		GetOptions(lab).Remote = bkv.RemoteOptions{StartUpkeep: servers.Options.Remote.StartUpkeep}
+		// The transports of servers accept only the original URLs, and a background step may be using them.
+		MustSucceed(lab.Close())
+		options := *GetOptions(lab)
+		options.Remote = bkv.RemoteOptions{}
+		lab = MustReturn(bkv.Open(lab.Directory(), options))
+		defer lab.Close()
 		MustSucceed(lab.SetRemoteURLs(t.Context(), bkv.DefaultRemote, urls...))
 		_, _ = lab.PerformMaintenance(t.Context(), bkv.MaintenanceOptions{}) // it should not heal the server
 		if _, err := lab.Push(t.Context(), bkv.PushOptions{}); err == nil {
