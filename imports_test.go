@@ -97,7 +97,7 @@ func TestOnlyTheLegacyBackendImportsItsProtocol(t *testing.T) {
 	isExempt := regexp.MustCompile(`^` + modulePath + `/internal/(bench|remotetest|` + legacyPackages + `)(/|$)`)
 	for importerPath, importedPaths := range listImports() {
 		for _, importedPath := range importedPaths {
-			isSelection := importerPath == modulePath && importedPath == modulePath+"/internal/backend/legacy"
+			isSelection := (importerPath == modulePath || importerPath == modulePath+"/internal/backend/selector") && importedPath == modulePath+"/internal/backend/legacy"
 			if isLegacy.MatchString(importedPath) && !isExempt.MatchString(importerPath) && !isSelection {
 				t.Errorf("%s imports %s, expected only package backend", importerPath, importedPath)
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/maintenance"
@@ -77,7 +78,7 @@ func (r *Repository) newMaintenanceRunner(remoteName string) *maintenance.Runner
 	return &maintenance.Runner{
 		Store:        r.store,
 		TransferLock: tracking.GetLockName(remoteName),
-		OpenSession:  func() (backend.Session, error) { return r.openBackgroundSession(remoteName) },
+		OpenSession:  func() (backend.Session, error) { return r.openSession(remoteName, agent.Background) },
 		ListTracked: func(urls []string) ([]backend.Head, error) {
 			heads, err := tracking.ListHeads(r.store, remoteName)
 			if err != nil {
@@ -169,13 +170,11 @@ func (r *Repository) runFullMaintenance(ctx context.Context, remoteName string) 
 	}
 	r.objects.IndexRefs(ctx)
 	for _, target := range remotes {
-		session, err := r.openBackgroundSession(target.Name)
+		err := r.runSession(ctx, target.Name, agent.Background, func(ctx context.Context, session backend.Session) error {
+			defer func() { counters.Add(TransferCounters(session.GetCounters())) }()
+			return r.newMaintenanceRunner(target.Name).RunComplete(ctx, session)
+		})
 		if err != nil {
-			return counters, err
-		}
-		err = r.newMaintenanceRunner(target.Name).RunComplete(ctx, session)
-		counters.Add(TransferCounters(session.GetCounters()))
-		if session.Close(); err != nil {
 			return counters, err
 		}
 	}

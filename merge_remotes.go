@@ -6,6 +6,8 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/agent"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/mergecommand"
 	"github.com/cuvela/bkv/internal/sliceutil"
@@ -49,16 +51,18 @@ func (m mergeRemotes) ReadRecords(ctx context.Context, remoteName string, isOnli
 	if !isOnline {
 		return records, nil
 	}
-	session, err := r.openReadOnlySession(remoteName)
-	if err != nil {
-		return nil, err
-	}
-	defer session.Close()
-	reflogs, err := session.ListServerMoves(ctx)
+	var reflogs []backend.ServerMoves
+	var partialErr error
+	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+		if reflogs, err = session.ListServerMoves(ctx); err == nil {
+			partialErr = session.CheckReadComplete()
+		}
+		return err
+	})
 	for index := range target.URLs {
 		record := &records[index]
 		if record.ReadErr = err; err == nil && !reflogs[index].IsUsable {
-			record.ReadErr = cmp.Or(session.CheckReadComplete(), failure.Errorf(ErrUnreachable, "it is unreachable, or has lost data"))
+			record.ReadErr = cmp.Or(partialErr, failure.Errorf(ErrUnreachable, "it is unreachable, or has lost data"))
 		}
 		if record.ReadErr != nil {
 			continue

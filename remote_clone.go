@@ -137,7 +137,7 @@ func (r *Repository) clone(ctx context.Context, origin Remote, isLazy bool) (res
 	if err != nil {
 		return result, err
 	}
-	result.TransferCounters, err = r.runRead(ctx, origin.Name, func(t *transfer) error {
+	result.TransferCounters, err = r.runRead(ctx, origin.Name, func(ctx context.Context, t *transfer) error {
 		listing, updated, err := t.fetch(ctx, t.getPatterns(nil))
 		if err != nil {
 			return err

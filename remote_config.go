@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
 	"github.com/cuvela/bkv/internal/refname"
@@ -93,11 +95,11 @@ func (r *Repository) newLazyStore() *lazy.Store {
 		ListRemotes: func() (sources []lazy.Remote, err error) {
 			remotes, err := r.ListRemotes()
 			for _, source := range remotes {
-				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs})
+				sources = append(sources, lazy.Remote{Name: source.Name, URLs: source.URLs, Format: selector.ReadVersion(r.store, source.Name)})
 			}
 			return sources, err
 		},
-		OpenSession: r.openReadOnlySession,
+		OpenSession: func(name string) (backend.Session, error) { return r.openSession(name, agent.Foreground) },
 		ReadSeenState: func(source lazy.Remote) (backend.SeenState, error) {
 			return r.readSeenState(Remote{Name: source.Name, URLs: source.URLs})
 		},
@@ -135,7 +137,7 @@ func normalizeURLs(urls []string, options RemoteOptions) (normalized []string, e
 		}
 		normalized = append(normalized, url)
 	}
-	session, err := protocol.Open(backend.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
+	session, err := selector.Open(backend.Config{URLs: normalized, Environment: options.getEnvironment("", dial.Open)})
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +194,8 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 		if keptCount > 0 {
 			r.options.Remote.warn(fmt.Sprintf("%d heads of %s are on no local branch, and stay as revisions that begin with kept/%[2]s/", keptCount, name))
 		}
-		_, err = protocol.ChangeURLs(ctx, r.getBackendConfig(config.Remotes[index]), nil)
+		removed := r.getBackendConfig(config.Remotes[index])
+		_, err = selector.GetProtocol(removed).ChangeURLs(ctx, removed, nil)
 		config.Remotes = slices.Delete(config.Remotes, index, index+1)
 		return updates, err
 	})
@@ -200,7 +203,13 @@ func (r *Repository) RemoveRemote(ctx context.Context, name string) error {
 
 // changeURLs prepares the change of a remote's URLs from previous to next, and returns the ref updates that go with it.
 func (r *Repository) changeURLs(ctx context.Context, name string, previous, next []string) ([]store.RefUpdate, error) {
-	change, err := protocol.ChangeURLs(ctx, r.getBackendConfig(Remote{Name: name, URLs: previous}), next)
+	if len(previous) == 0 {
+		if err := selector.ForgetVersion(r.store, name); err != nil {
+			return nil, err
+		}
+	}
+	config := r.getBackendConfig(Remote{Name: name, URLs: previous})
+	change, err := selector.GetProtocol(config).ChangeURLs(ctx, config, next)
 	isRemoved := func(url string) bool { return !slices.Contains(next, url) }
 	if err != nil || !slices.ContainsFunc(previous, isRemoved) {
 		return nil, err
@@ -209,7 +218,8 @@ func (r *Repository) changeURLs(ctx context.Context, name string, previous, next
 }
 
 func (r *Repository) readSeenState(target Remote) (backend.SeenState, error) {
-	return protocol.ReadSeenState(r.getBackendConfig(target))
+	config := r.getBackendConfig(target)
+	return selector.GetProtocol(config).ReadSeenState(config)
 }
 
 // changeRemote is updateConfig for an existing remote, once its transfers have ended.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
@@ -42,31 +43,25 @@ func newRemoteListing(refs []backend.Ref) (listing RemoteListing) {
 
 // ListRemote lists one server, or the two of a pair, without a repository. If it reads only one server of
 // a pair, it returns the listing with ErrPartial.
-func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (RemoteListing, error) {
-	session, err := openURLs(urls, options)
-	if err != nil {
-		return RemoteListing{}, err
-	}
-	return listAndClose(ctx, session)
+func ListRemote(ctx context.Context, urls []string, options RemoteOptions) (listing RemoteListing, err error) {
+	err = runOnURLs(ctx, urls, options, listing.readRefs)
+	return listing, err
 }
 
 // ListRemote lists the named remote, and changes nothing locally. If it reads only one server of a pair,
 // it returns the listing with ErrPartial.
-func (r *Repository) ListRemote(ctx context.Context, remoteName string) (RemoteListing, error) {
-	session, err := r.openReadOnlySession(remoteName)
-	if err != nil {
-		return RemoteListing{}, err
-	}
-	return listAndClose(ctx, session)
+func (r *Repository) ListRemote(ctx context.Context, remoteName string) (listing RemoteListing, err error) {
+	err = r.runSession(ctx, remoteName, agent.Foreground, listing.readRefs)
+	return listing, err
 }
 
-func listAndClose(ctx context.Context, session backend.Session) (RemoteListing, error) {
-	defer session.Close()
+func (l *RemoteListing) readRefs(ctx context.Context, session backend.Session) error {
 	refs, err := session.ListRefs(ctx, backend.Patterns{"*"})
 	if err != nil {
-		return RemoteListing{}, err
+		return err
 	}
-	return newRemoteListing(refs), session.CheckReadComplete()
+	*l = newRemoteListing(refs)
+	return session.CheckReadComplete()
 }
 
 // FetchOptions configures Fetch. The zero value fetches from the default remote every branch and
@@ -111,7 +106,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 			return FetchResult{TransferCounters: listingCounters}, err
 		}
 	}
-	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(t *transfer) error {
+	result.TransferCounters, err = r.runRead(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
 		patterns := t.getPatterns(options.Branches)
 		if options.Tags {
 			patterns = append(patterns, tagNamespace+"*")
@@ -137,7 +132,7 @@ func (r *Repository) Fetch(ctx context.Context, options FetchOptions) (result Fe
 // convertToLazy makes the repository a lazy clone. That is irreversible, so it first checks that the remote
 // can be read and has the named branches.
 func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (TransferCounters, error) {
-	return r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+	return r.runTransfer(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
 		refs, err := t.ListRefs(ctx, t.getPatterns(options.Branches))
 		if err != nil {
 			return err
@@ -155,9 +150,9 @@ func (r *Repository) convertToLazy(ctx context.Context, options FetchOptions) (T
 
 // runRead is runTransfer for an operation that fetches once. It returns ErrPartial if run succeeded, or
 // did not find a branch, with only one server of a pair.
-func (r *Repository) runRead(ctx context.Context, name string, run func(*transfer) error) (TransferCounters, error) {
-	return r.runTransfer(ctx, name, func(t *transfer) error {
-		err := run(t)
+func (r *Repository) runRead(ctx context.Context, name string, run func(context.Context, *transfer) error) (TransferCounters, error) {
+	return r.runTransfer(ctx, name, func(ctx context.Context, t *transfer) error {
+		err := run(ctx, t)
 		if err != nil && !errors.Is(err, ErrRevisionNotFound) {
 			return err
 		}

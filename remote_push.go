@@ -48,11 +48,12 @@ type PushResult struct {
 // Push saves branches on every server of a remote, all or nothing on each. A branch moves only to a
 // descendant of its head. The result is filled in with an error too.
 func (r *Repository) Push(ctx context.Context, options PushOptions) (result PushResult, err error) {
-	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(t *transfer) error {
+	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
 		heads, err := r.selectPushedHeads(options)
 		if err != nil {
 			return err
 		}
+		result.Branches = nil
 		for _, head := range heads {
 			if name, isBranch := strings.CutPrefix(head.Name, branchNamespace); isBranch {
 				result.Branches = append(result.Branches, Ref{Name: name, Commit: head.Commit})

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
-	"github.com/cuvela/bkv/internal/backend/legacy"
+	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/tracking"
 	"github.com/cuvela/bkv/internal/transport"
@@ -104,16 +104,24 @@ func (o RemoteOptions) getEnvironment(author string, open dial.Opener) backend.E
 	return environment
 }
 
-// openURLs returns a session that belongs to no repository.
-func openURLs(urls []string, options RemoteOptions) (backend.Session, error) {
+// sessionFunc is an operation on a remote. It is called a second time if the remote turns out to have another format, and the first
+// call has then changed nothing.
+type sessionFunc = func(context.Context, backend.Session) error
+
+// getURLConfig returns the configuration of a session that belongs to no repository.
+func getURLConfig(urls []string, options RemoteOptions) (backend.Config, error) {
 	urls, err := normalizeURLs(urls, options)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.Open(backend.Config{URLs: urls, Environment: options.getEnvironment("", dial.Open), AllowPartial: options.AllowPartial})
+	return backend.Config{URLs: urls, Environment: options.getEnvironment("", dial.Open), AllowPartial: options.AllowPartial}, err
 }
 
-var protocol backend.Protocol = legacy.Protocol{}
+// runOnURLs calls run with a session that belongs to no repository.
+func runOnURLs(ctx context.Context, urls []string, options RemoteOptions, run sessionFunc) error {
+	config, err := getURLConfig(urls, options)
+	if err == nil {
+		_, err = selector.Run(ctx, config, run)
+	}
+	return err
+}
 
 // getBackendConfig returns the part of the configuration of a session that the offline methods of backend.Protocol need.
 func (r *Repository) getBackendConfig(target Remote) backend.Config {
@@ -123,32 +131,34 @@ func (r *Repository) getBackendConfig(target Remote) backend.Config {
 	}
 }
 
-// openSession returns a session with a remote. isExclusive is set if the caller holds the remote's lock.
-func (r *Repository) openSession(target Remote, isExclusive bool, class agent.Class) (backend.Session, error) {
+// getSessionConfig returns the configuration of a session with the named remote that waits for no other. The class
+// agent.Background keeps bulk work off the connections of a push.
+func (r *Repository) getSessionConfig(remoteName string, class agent.Class) (backend.Config, error) {
+	target, err := r.GetRemote(remoteName)
+	if err != nil {
+		return backend.Config{}, err
+	}
 	config := r.getBackendConfig(target)
 	config.Environment = r.options.Remote.getEnvironment(r.getAuthor(), r.connections.NewOpener(class))
-	if config.IsExclusive = isExclusive; isExclusive {
-		config.RunStep = r.newMaintenanceRunner(target.Name).RunForTransfer
-	}
-	return protocol.Open(config)
+	return config, nil
 }
 
-// openReadOnlySession returns a session that waits for no other, and stores only the evidence of a data loss.
-func (r *Repository) openReadOnlySession(remoteName string) (backend.Session, error) {
-	return r.openReadOnlySessionInClass(remoteName, agent.Foreground)
-}
-
-// openBackgroundSession is openReadOnlySession for bulk work, which must not occupy the connections of a push.
-func (r *Repository) openBackgroundSession(remoteName string) (backend.Session, error) {
-	return r.openReadOnlySessionInClass(remoteName, agent.Background)
-}
-
-func (r *Repository) openReadOnlySessionInClass(remoteName string, class agent.Class) (backend.Session, error) {
-	target, err := r.GetRemote(remoteName)
+// openSession returns a session that waits for no other, in the format that the named remote was last seen to have.
+func (r *Repository) openSession(remoteName string, class agent.Class) (backend.Session, error) {
+	config, err := r.getSessionConfig(remoteName, class)
 	if err != nil {
 		return nil, err
 	}
-	return r.openSession(target, false, class)
+	return selector.Open(config)
+}
+
+// runSession calls run with a session that waits for no other, and stores only the evidence of a data loss.
+func (r *Repository) runSession(ctx context.Context, remoteName string, class agent.Class, run sessionFunc) error {
+	config, err := r.getSessionConfig(remoteName, class)
+	if err == nil {
+		_, err = selector.Run(ctx, config, run)
+	}
+	return err
 }
 
 // listExpectedHeads is tracking.ListHeads and ListIncompleteHeads for the named remote, or the default one if remoteName is
@@ -186,8 +196,8 @@ func (r *Repository) lockRemote(ctx context.Context, remoteName string) (unlock 
 }
 
 // runTransfer calls run once the remote's other transfers have ended, and returns what it moved,
-// including what a lazy clone downloaded on demand meanwhile.
-func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(*transfer) error) (TransferCounters, error) {
+// including what a lazy clone downloaded on demand meanwhile. Like a sessionFunc, run may be called twice.
+func (r *Repository) runTransfer(ctx context.Context, remoteName string, run func(context.Context, *transfer) error) (TransferCounters, error) {
 	target, err := r.GetRemote(remoteName)
 	if err != nil {
 		return TransferCounters{}, err
@@ -203,32 +213,38 @@ func (r *Repository) runTransfer(ctx context.Context, remoteName string, run fun
 		return TransferCounters{}, err
 	}
 	r.graph.Refresh() // A push reads the history of an unindexed head from the servers.
-	session, err := r.openSession(target, true, agent.Foreground)
+	config, err := r.getSessionConfig(target.Name, agent.Foreground)
 	if err != nil {
 		return TransferCounters{}, err
 	}
-	defer session.Close()
+	config.IsExclusive, config.RunStep = true, r.newMaintenanceRunner(target.Name).RunForTransfer
 	before := r.objects.GetCounters()
-	tracker := r.newTracker(session, target.Name)
-	err = run(&transfer{Session: session, repository: r, remote: target, tracker: tracker})
-	need = session.FinishTransfer(ctx)
-	counters := r.objects.GetCounters().Subtract(before)
-	counters.Add(session.GetCounters())
+	counters, err := selector.Run(ctx, config, func(ctx context.Context, session backend.Session) error {
+		err := run(ctx, &transfer{Session: session, repository: r, remote: target, tracker: r.newTracker(session, target.Name)})
+		need = session.FinishTransfer(ctx)
+		return err
+	})
+	counters.Add(r.objects.GetCounters().Subtract(before))
 	return TransferCounters(counters), err
 }
 
 // InitRemote creates an empty remote in one directory, or a mirrored pair in two. Each must be absent
 // or empty, and on storage that is safe for appends.
 func InitRemote(ctx context.Context, urls []string, options RemoteOptions) error {
-	return InitRemoteWithFormat(ctx, urls, LatestFormat, options)
+	return InitRemoteWithFormat(ctx, urls, selector.DefaultVersion, options)
 }
 
 // InitRemoteWithFormat is InitRemote with a format version from 1 to LatestFormat. Every release can use format 1.
 func InitRemoteWithFormat(ctx context.Context, urls []string, version int, options RemoteOptions) error {
-	if version < 1 || version > LatestFormat {
-		return failure.Errorf(ErrInvalid, "the format version is %d, expected 1 to %d", version, LatestFormat)
+	protocol, err := selector.GetProtocolByVersion(version)
+	if err != nil {
+		return err
 	}
-	session, err := openURLs(urls, options)
+	config, err := getURLConfig(urls, options)
+	if err != nil {
+		return err
+	}
+	session, err := protocol.Open(config)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
@@ -79,28 +80,26 @@ const (
 
 // GetRemoteStatus describes one server, or the two of a pair, without a repository. A server that is
 // lost or unreachable is a status, not an error. With one URL of a pair, it returns that status with ErrPartial.
-func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) ([]ServerStatus, error) {
-	session, err := openURLs(urls, options)
-	if err != nil {
-		return nil, err
-	}
-	defer session.Close()
-	return readServerStatuses(ctx, session, nil)
+func GetRemoteStatus(ctx context.Context, urls []string, options RemoteOptions) (statuses []ServerStatus, err error) {
+	err = runOnURLs(ctx, urls, options, func(ctx context.Context, session backend.Session) (err error) {
+		statuses, err = readServerStatuses(ctx, session, nil)
+		return err
+	})
+	return statuses, err
 }
 
 // GetRemoteStatus describes the servers of the named remote. Each is ServerLost if none has a saved head that this clone
 // has seen. Locally it stores only the evidence of a data loss.
-func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) ([]ServerStatus, error) {
-	session, err := r.openReadOnlySession(remoteName)
-	if err != nil {
-		return nil, err
-	}
-	defer session.Close()
+func (r *Repository) GetRemoteStatus(ctx context.Context, remoteName string) (statuses []ServerStatus, err error) {
 	expected, err := r.listExpectedHeads(remoteName)
 	if err != nil {
 		return nil, err
 	}
-	return readServerStatuses(ctx, session, expected)
+	err = r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+		statuses, err = readServerStatuses(ctx, session, expected)
+		return err
+	})
+	return statuses, err
 }
 
 func readServerStatuses(ctx context.Context, session backend.Session, expected []backend.Head) (converted []ServerStatus, err error) {
@@ -138,12 +137,14 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 	if err := validateBranchPatterns(branches); err != nil {
 		return nil, err
 	}
-	session, err := r.openReadOnlySession(remoteName)
-	if err != nil {
-		return nil, err
-	}
-	defer session.Close()
-	moves, err := session.ListMoves(ctx, (&transfer{}).getPatterns(branches))
+	var moves []backend.Move
+	var partialErr error
+	err := r.runSession(ctx, remoteName, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+		if moves, err = session.ListMoves(ctx, (&transfer{}).getPatterns(branches)); err == nil {
+			partialErr = session.CheckReadComplete()
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -160,5 +161,5 @@ func (r *Repository) ReadReflog(ctx context.Context, remoteName string, branches
 			err = failure.Errorf(ErrRevisionNotFound, "no branch or tag matches %q; `bkv ls-remote` lists them", pattern)
 		}
 	}
-	return entries, errors.Join(err, session.CheckReadComplete())
+	return entries, errors.Join(err, partialErr)
 }

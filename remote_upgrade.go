@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/cuvela/bkv/internal/agent"
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/backend/legacy"
+	"github.com/cuvela/bkv/internal/failure"
 )
 
 // LatestFormat is the format version of a new remote, and of one after UpgradeRemote.
@@ -16,12 +19,13 @@ const LatestFormat = legacy.LatestVersion
 // Every server must be reachable and in service. After an interruption, another call or any client's maintenance
 // finishes the upgrade.
 func (r *Repository) UpgradeRemote(ctx context.Context, remoteName string) error {
-	session, err := r.openBackgroundSession(remoteName)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
-	upgradeErr := session.(*legacy.Session).Upgrade(ctx)
-	_, memoryErr := r.runTransfer(ctx, remoteName, func(t *transfer) error { return t.AdoptRepair(ctx, session) })
-	return cmp.Or(upgradeErr, memoryErr)
+	return r.runSession(ctx, remoteName, agent.Background, func(ctx context.Context, session backend.Session) error {
+		upgradable, isUpgradable := session.(*legacy.Session)
+		if !isUpgradable {
+			return failure.Errorf(ErrInvalid, "the remote has a newer format than %d", LatestFormat)
+		}
+		upgradeErr := upgradable.Upgrade(ctx)
+		_, stateErr := r.runTransfer(ctx, remoteName, func(ctx context.Context, t *transfer) error { return t.AdoptRepair(ctx, session) })
+		return cmp.Or(upgradeErr, stateErr)
+	})
 }

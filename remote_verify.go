@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 )
 
@@ -38,11 +39,10 @@ type RemoteVerifyResult struct {
 // object against its hash, and the closure of every head. It needs no write access. It returns the
 // problems along with ErrCorrupt, and ErrPartial if one of two servers is out of reach.
 func VerifyRemote(ctx context.Context, urls []string, options VerifyRemoteOptions, remoteOptions RemoteOptions) (RemoteVerifyResult, error) {
-	session, err := openURLs(urls, remoteOptions)
-	if err != nil {
-		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
-	}
-	return verifyAndClose(ctx, session, backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()})
+	result := RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}
+	request := backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: os.TempDir()}
+	err := runOnURLs(ctx, urls, remoteOptions, newVerification(request, &result))
+	return result, err
 }
 
 var errWalkStopped = errors.New("the walk was stopped")
@@ -51,12 +51,9 @@ var errWalkStopped = errors.New("the walk was stopped")
 // have what this clone has seen on them.
 func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, options VerifyRemoteOptions) (RemoteVerifyResult, error) {
 	expected, err := r.listExpectedHeads(remoteName)
-	var session backend.Session
-	if err == nil {
-		session, err = r.openBackgroundSession(remoteName)
-	}
+	result := RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}
 	if err != nil {
-		return RemoteVerifyResult{VerifyResult: VerifyResult{Problems: []Problem{}}}, err
+		return result, err
 	}
 	request := backend.VerifyRequest{IsQuick: options.Quick, TemporaryDirectory: r.getTemporaryDirectory(), ExpectedHeads: expected}
 	request.LocalHashes = func(yield func(Hash, error) bool) {
@@ -70,20 +67,24 @@ func (r *Repository) VerifyRemote(ctx context.Context, remoteName string, option
 			yield(Hash{}, err)
 		}
 	}
-	return verifyAndClose(ctx, session, request)
+	err = r.runSession(ctx, remoteName, agent.Background, newVerification(request, &result))
+	return result, err
 }
 
-func verifyAndClose(ctx context.Context, session backend.Session, request backend.VerifyRequest) (RemoteVerifyResult, error) {
-	defer session.Close()
-	verified, err := session.Verify(ctx, request)
-	counters := session.GetCounters()
-	return RemoteVerifyResult{
-		VerifyResult: VerifyResult{
-			ObjectCount: verified.ObjectCount, CommitCount: verified.CommitCount,
-			ProblemCount: int64(len(verified.Problems)), Problems: convertProblems(verified.Problems),
-		},
-		Comparison: (*Comparison)(verified.Comparison), IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
-	}, err
+// newVerification returns the operation that runs request, and sets result.
+func newVerification(request backend.VerifyRequest, result *RemoteVerifyResult) sessionFunc {
+	return func(ctx context.Context, session backend.Session) error {
+		verified, err := session.Verify(ctx, request)
+		counters := session.GetCounters()
+		*result = RemoteVerifyResult{
+			VerifyResult: VerifyResult{
+				ObjectCount: verified.ObjectCount, CommitCount: verified.CommitCount,
+				ProblemCount: int64(len(verified.Problems)), Problems: convertProblems(verified.Problems),
+			},
+			Comparison: (*Comparison)(verified.Comparison), IndexBytes: counters.IndexBytes, RequestCount: counters.RequestCount,
+		}
+		return err
+	}
 }
 
 // convertProblems returns the first MaxProblems of problems. The result is never nil.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cuvela/bkv/internal/agent"
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/refname"
@@ -89,22 +90,22 @@ func (r *Repository) resolveDate(ctx context.Context, name, dateText string) (Ha
 	if err != nil {
 		return Hash{}, err
 	}
-	session, err := r.openReadOnlySession(source.Name)
-	if err != nil {
-		return Hash{}, err
-	}
-	defer session.Close()
-	head, err := session.FindHeadAtDate(ctx, branchNamespace+branch, backend.Date{Text: dateText, Resolve: func(now time.Time) time.Time {
-		date, _ := ParseDate(dateText, now) // the text is valid
-		return date
-	}})
-	if err != nil {
-		return Hash{}, err
-	}
-	if err := session.CheckReadComplete(); err != nil {
-		if err := r.reportPartialRevision(ctx, err); err != nil {
-			return Hash{}, err
+	date := backend.Date{Text: dateText, Resolve: func(now time.Time) time.Time {
+		resolved, _ := ParseDate(dateText, now) // the text is valid
+		return resolved
+	}}
+	var head Hash
+	err = r.runSession(ctx, source.Name, agent.Foreground, func(ctx context.Context, session backend.Session) (err error) {
+		if head, err = session.FindHeadAtDate(ctx, branchNamespace+branch, date); err != nil {
+			return err
 		}
+		if err := session.CheckReadComplete(); err != nil {
+			return r.reportPartialRevision(ctx, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return Hash{}, err
 	}
 	if head.IsZero() {
 		return Hash{}, failure.Errorf(ErrRevisionNotFound, "remote %s has no record of branch %s at %q; "+

@@ -125,6 +125,8 @@ type Environment struct {
 	NeedsEarlyTotal bool
 	// OnWarning, if not nil, is called concurrently with problems that did not make an operation fail.
 	OnWarning func(message string)
+	// OnOtherFormat, if not nil, is called concurrently with the version of each *FormatError, before the operation fails.
+	OnOtherFormat func(version int)
 }
 
 // Probe checks that a server's storage has the semantics of package transport. Unsafe storage is transport.ErrRejected.

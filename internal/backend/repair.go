@@ -13,7 +13,7 @@ type Repairer interface {
 	// failure.ErrCorrupt if problems remain, and otherwise failure.ErrPartial if a server of a pair was unreachable.
 	Repair(ctx context.Context, request RepairRequest) (RepairResult, error)
 	// AdoptRepair stores, in an exclusive session, what the last Repair of the session repaired has learned, even if that failed.
-	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow.
+	// After a successful one without RepairStart, it is an operation that RestoreLostHeads can follow. It ignores a session of another protocol.
 	AdoptRepair(ctx context.Context, repaired Session) error
 	// IsEmpty reports whether every server answers that its directory holds no remote.
 	IsEmpty(ctx context.Context) bool

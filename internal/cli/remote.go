@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/transport/dial"
 )
 
@@ -164,7 +165,7 @@ func newRemoteInitCommand(a *app) *cobra.Command {
 			})
 		}),
 	}
-	command.Flags().IntVar(&version, "format", bkv.LatestFormat, "use format version `N`; releases 0.1 and 0.2 need 1")
+	command.Flags().IntVar(&version, "format", selector.DefaultVersion, "use format version `N`; releases 0.1 and 0.2 need 1")
 	return command
 }
 

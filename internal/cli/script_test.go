@@ -38,6 +38,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(environment *testscript.Env) error {
 			environment.Setenv("BKV_AUTHOR", "tester")
 			environment.Setenv("BKV_NO_DETACH", "1") // a detached process would race with the script
+			environment.Setenv("BKV_TEST_FORMAT", os.Getenv("BKV_TEST_FORMAT"))
 			environment.Setenv("EXAMPLES", filepath.Join(repositoryRoot, "examples"))
 			environment.Values[serversKey{}] = map[string]*fileserver.Server{}
 			return nil

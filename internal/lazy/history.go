@@ -23,6 +23,10 @@ func (s *Store) EnsureHistory(ctx context.Context, commits ...object.Hash) error
 	if len(commits) == 0 || s.Graph.Add(WithoutDownloads(ctx), commits...) == nil {
 		return nil
 	}
+	return s.retryAfterRemoteChange(func() error { return s.completeHistory(ctx, commits) })
+}
+
+func (s *Store) completeHistory(ctx context.Context, commits []object.Hash) error {
 	remotes, err := s.config.ListRemotes()
 	for _, target := range remotes {
 		session, openErr := s.config.OpenSession(target.Name)

@@ -47,6 +47,21 @@ func (set *downloaderSet) getDownloader(ctx context.Context, index int) backend.
 	return set.downloaders[index]
 }
 
+func isSameSource(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) && a.Format == b.Format }
+
+// retryAfterRemoteChange calls read, and once more if it fails while the URLs or the format of a remote change.
+func (s *Store) retryAfterRemoteChange(read func() error) error {
+	before, _ := s.config.ListRemotes() // read reports the error
+	err := read()
+	if err == nil {
+		return nil
+	}
+	if after, listErr := s.config.ListRemotes(); listErr == nil && !slices.EqualFunc(before, after, isSameSource) {
+		return read()
+	}
+	return err
+}
+
 // acquireDownloaders returns the set for the current remotes, which another process may have changed. The
 // caller passes it to releaseDownloaders.
 func (s *Store) acquireDownloaders() (*downloaderSet, error) {
@@ -56,8 +71,7 @@ func (s *Store) acquireDownloaders() (*downloaderSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasSameURLs := func(a, b Remote) bool { return slices.Equal(a.URLs, b.URLs) }
-	if len(s.downloaderSets) == 0 || !slices.EqualFunc(s.getCurrentSet().remotes, remotes, hasSameURLs) {
+	if len(s.downloaderSets) == 0 || !slices.EqualFunc(s.getCurrentSet().remotes, remotes, isSameSource) {
 		set := &downloaderSet{remotes: remotes}
 		if set.sessions, err = s.openSessions(remotes); err != nil {
 			return nil, err

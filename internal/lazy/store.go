@@ -22,6 +22,8 @@ const downloadFlushSize = 64 << 20
 type Remote struct {
 	Name string
 	URLs []string
+	// Format selects the protocol of the sessions. A session that meets another format fails, and changes this.
+	Format int
 }
 
 // Config is what a Store needs from its repository. Another process can change the result of each function.
@@ -108,6 +110,10 @@ func (s *Store) Prefetch(ctx context.Context, hashes []object.Hash) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
+	return s.retryAfterRemoteChange(func() error { return s.downloadFromAnyRemote(ctx, absent) })
+}
+
+func (s *Store) downloadFromAnyRemote(ctx context.Context, absent []object.Hash) error {
 	set, err := s.acquireDownloaders()
 	if err != nil {
 		return err

@@ -26,7 +26,11 @@ func (s *Store) DownloadUnsaved(ctx context.Context, commits ...object.Hash) err
 	if len(commits) == 0 || !s.IsLazy() {
 		return nil
 	}
-	unsaved, err := s.listUnsaved(ctx, commits)
+	var unsaved []object.Hash
+	err := s.retryAfterRemoteChange(func() (err error) {
+		unsaved, err = s.listUnsaved(ctx, commits)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("check whether the commits that this lazy clone would build on are saved: %w", err)
 	}

@@ -109,7 +109,7 @@ func (u *unsavedSearch) partitionCommits(
 	ctx context.Context, commits []object.Hash,
 ) (complete, incomplete []object.Hash, err error) {
 	requireLocal := func(hash object.Hash, _ object.Kind) error {
-		found, err := u.store.Store.Has(hash)
+		found, err := u.store.Has(hash)
 		if err == nil && !found {
 			return object.ErrMissing
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/lengthlog"
 )
 
@@ -75,6 +76,9 @@ func (s *Server) ReadFormat(ctx context.Context) (format Format, err error) {
 		if format, err = decodeFormat(data); err == nil {
 			break
 		}
+	}
+	if other, isOther := errors.AsType[*backend.FormatError](err); isOther && s.environment.OnOtherFormat != nil {
+		s.environment.OnOtherFormat(other.Version)
 	}
 	return format, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/transport"
@@ -55,8 +56,7 @@ func decodeFormat(data []byte) (Format, error) {
 		return Format{}, failure.Errorf(transport.ErrRejected,
 			"the remote requires the feature %.40q, which this program lacks; upgrade bkv", file.RequiredFeatures[0])
 	case file.Version > LatestVersion && !hasKnownLength(data): // bit rot can raise the version, but keeps the length
-		return Format{}, failure.Errorf(transport.ErrRejected,
-			"the remote has format version %d, and this program reads up to version %d; upgrade bkv", file.Version, LatestVersion)
+		return Format{}, &backend.FormatError{Version: file.Version, Advice: fmt.Sprintf("this program reads up to version %d; upgrade bkv", LatestVersion)}
 	case err != nil || !hasKnownVersion || !hasValidIndex || !bytes.Equal(file.encode(), encodeFormat(format)):
 		return Format{}, &LossError{Cause: errCorruptFormat, IsVisibleToAll: true}
 	}

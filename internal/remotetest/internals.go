@@ -71,3 +71,15 @@ func OpenBackend(repository *bkv.Repository, remoteName string) (backend.Session
 func GetStoreDirectory(repository *bkv.Repository) string {
 	return filepath.Join(repository.Directory(), filetree.RepositoryDirectory)
 }
+
+// GetBackendConfig returns the configuration of a session with the named local remote of repository.
+func GetBackendConfig(repository *bkv.Repository, remoteName string) backend.Config {
+	options, objects := GetOptions(repository), GetStore(repository)
+	config := backend.Config{
+		Name: remoteName, URLs: MustReturn(repository.GetRemote(remoteName)).URLs, Files: objects.Store, AllowPartial: options.Remote.AllowPartial,
+		Local:       backend.Local{Store: objects.Store, Graph: objects.Graph, Reader: objects, IsLazy: objects.IsLazy()},
+		Environment: backend.Environment{Author: options.Author, RetryTimeout: options.Remote.RetryTimeout, OnWarning: options.Remote.OnWarning},
+	}
+	(*getField[func(*backend.Environment)](&options.Remote, "adjustEnvironment"))(&config.Environment)
+	return config
+}

@@ -28,12 +28,17 @@ func StartLocal(t *testing.T, serverCount int) *Remote {
 
 // NewLocal returns a local remote whose clones accept a read of one server.
 func NewLocal(t *testing.T, serverCount int) *Remote {
-	r := newLocalRemote(t, serverCount, remote.Sizes{Part: localPartSize, Reserve: 1 << 10})
+	return NewLocalWithFormat(t, serverCount, GetDefaultFormat())
+}
+
+// NewLocalWithFormat is NewLocal with a format version.
+func NewLocalWithFormat(t *testing.T, serverCount, version int) *Remote {
+	r := newLocalRemote(t, serverCount, version, remote.Sizes{Part: localPartSize, Reserve: 1 << 10})
 	r.Options.Remote.AllowPartial = true
 	return r
 }
 
-func newLocalRemote(t *testing.T, serverCount int, sizes remote.Sizes) *Remote {
+func newLocalRemote(t *testing.T, serverCount, version int, sizes remote.Sizes) *Remote {
 	r, startTime := newRemote(t, serverCount), time.Now()
 	r.Options = WithFileSystem(bkv.Options{Author: "lab@machine"}, vfs.NewMemory())
 	AdjustEnvironment(&r.Options.Remote, func(environment *remote.Environment) {
@@ -45,7 +50,7 @@ func newLocalRemote(t *testing.T, serverCount int, sizes remote.Sizes) *Remote {
 			}, nil
 		}
 	})
-	r.SetReadBackSize(1).initServers(GetDefaultFormat())
+	r.SetReadBackSize(1).initServers(version)
 	return r
 }
 

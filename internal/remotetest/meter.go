@@ -22,7 +22,7 @@ type readMeter struct {
 // StartMetered returns a local pair on which a maintenance step ends before its push returns, so that it adds nothing
 // to a later CountReads.
 func StartMetered(t *testing.T) *Remote {
-	r := newLocalRemote(t, 2, remote.Sizes{Part: localPartSize})
+	r := newLocalRemote(t, 2, GetDefaultFormat(), remote.Sizes{Part: localPartSize})
 	r.Options.Remote.RetryTimeout = 10 * time.Second
 	r.Options.Remote.StartUpkeep = func(directory, remoteName string, _ time.Duration) error {
 		repository := MustReturn(bkv.Open(directory, r.Options))

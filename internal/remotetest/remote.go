@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/backend/selector"
 	"github.com/cuvela/bkv/internal/fileserver"
 	"github.com/cuvela/bkv/internal/remote"
 )
@@ -71,6 +72,9 @@ func GetDefaultFormat() int {
 	}
 	return bkv.LatestFormat
 }
+
+// With a format that is not the default yet, the remotes that a test creates through bkv.InitRemote or the command line have it too.
+func init() { selector.DefaultVersion = max(selector.DefaultVersion, GetDefaultFormat()) }
 
 func (r *Remote) initServers(version int) {
 	MustSucceed(bkv.InitRemoteWithFormat(r.T.Context(), r.URLs, version, r.Options.Remote))

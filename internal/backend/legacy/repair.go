@@ -75,7 +75,10 @@ func (s *Session) Repair(ctx context.Context, request backend.RepairRequest) (ba
 
 // AdoptRepair implements backend.Repairer. It also follows Upgrade.
 func (s *Session) AdoptRepair(ctx context.Context, repaired backend.Session) error {
-	other := repaired.(*Session)
+	other, isLegacy := repaired.(*Session)
+	if !isLegacy {
+		return nil
+	}
 	s.Servers.DeleteKnownHeads(other.lastRepair.superseded)
 	s.Servers.RecordPositions(other.Servers) // after a loss of every disk, this clone must not choose the same epochs again
 	if !other.lastRepair.isFinished {
