@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -42,10 +43,19 @@ type PushResult struct {
 	Status PushStatus `json:"status,omitempty"`
 	// Branches are the branches that were to be saved.
 	Branches []Ref `json:"branches,omitempty"`
+	// Refs is set if the push has failed, and its branches and tags have different outcomes, of which Status is the worst.
+	Refs []PushedRef `json:"refs,omitempty"`
 	TransferCounters
 }
 
-// Push saves branches on every server of a remote, all or nothing on each. A branch moves only to a
+// PushedRef is the outcome of a push for one branch or tag.
+type PushedRef struct {
+	// Name is a full name, such as heads/main or tags/v1.
+	Name   string     `json:"name"`
+	Status PushStatus `json:"status"`
+}
+
+// Push saves branches on every server of a remote. Formats 1 and 2 move all of them or none on each server. A branch moves only to a
 // descendant of its head. The result is filled in with an error too.
 func (r *Repository) Push(ctx context.Context, options PushOptions) (result PushResult, err error) {
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
@@ -60,8 +70,16 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 			}
 		}
 		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads})
-		result.Status = pushed.Status
-		return err
+		result.Status, result.Refs = pushed.Status, nil
+		if err == nil || !slices.ContainsFunc(pushed.Statuses, func(status PushStatus) bool { return status != pushed.Status }) {
+			return err
+		}
+		counts := map[PushStatus]int{}
+		for index, head := range heads {
+			result.Refs = append(result.Refs, PushedRef{head.Name, pushed.Statuses[index]})
+			counts[pushed.Statuses[index]]++
+		}
+		return fmt.Errorf("%w; %d of the %d refs are saved, and --json shows the outcome of each", err, counts[PushSaved]+counts[PushUpToDate], len(heads))
 	})
 	return result, err
 }
