@@ -3,10 +3,8 @@ package fetch
 import (
 	"context"
 
-	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/mirror"
-	"github.com/cuvela/bkv/internal/object"
 )
 
 // readLosses adds the accepted losses of sources to d.losses. It fails only if none of sources has supplied them.
@@ -33,8 +31,3 @@ func (d *Downloader) readLosses(ctx context.Context, sources []*source) (err err
 
 // newGraph returns an empty graph that reads from d.
 func (d *Downloader) newGraph() *graph.Graph { return graph.New(d).WithLosses(d.losses) }
-
-func newAcceptedLossError(hash object.Hash) error {
-	return failure.Errorf(failure.ErrCorrupt, "%w: its loss has been accepted; `bkv repair` in a clone that has it restores it",
-		object.NewMissingError(hash))
-}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/objectwalk"
 )
 
@@ -12,6 +13,7 @@ type (
 	CorruptRefsError = backend.CorruptRefsError
 	MissingHead      = backend.MissingHead
 	ObjectVisitor    = objectwalk.Visitor
+	Overlay          = objectcache.Overlay
 	Patterns         = backend.Patterns
 	Ref              = backend.Ref
 	RepairProgress   = backend.RepairProgress
@@ -35,6 +37,7 @@ var (
 	DownloadRemaining   = objectwalk.DownloadRemaining
 	DownloadWalked      = objectwalk.DownloadWalked
 	ErrNoIntactCopy     = failure.ErrNoIntactCopy
+	NewOverlay          = objectcache.NewOverlay
 	ListAbsent          = objectwalk.ListAbsent
 	ListReadableObjects = objectwalk.ListReadableObjects
 )

@@ -177,7 +177,7 @@ func containsHead(
 		// This reads the commits in bulk. After a failure, the search downloads them by hash.
 		local := remote.Local{Store: overlay, Graph: session.Local.Graph.Fork(overlay), Reader: overlay, IsLazy: true}
 		_ = download.FetchCommits(ctx, m.Server, local, GetLinks([]lengthlog.Ref{current}), download.CommitOptions{
-			Known: append(download.ListReadableHeads(m.Server, session.Local), head.Commit), MaxBytes: maxOverlaySize / 4,
+			Known: append(download.ListReadableHeads(m.Server, session.Local), head.Commit), MaxBytes: 48 << 20,
 		})
 	}
 	return NewDownloader(session, overlay).newGraph().IsAncestor(ctx, head.Commit, current.Head)

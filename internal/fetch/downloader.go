@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/loss"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -74,20 +75,8 @@ func (d *Downloader) GetFinder(m *mirror.Member) *download.Finder {
 	return d.sources[slices.Index(d.session.Members, m)].finder
 }
 
-// Read implements object.Reader.
-func (d *Downloader) Read(ctx context.Context, hash object.Hash) (object.Kind, []byte, error) {
-	kind, body, err := d.cache.Read(ctx, hash)
-	if !errors.Is(err, object.ErrMissing) {
-		return kind, body, err
-	}
-	if err := d.Prefetch(ctx, []object.Hash{hash}); err != nil {
-		return 0, nil, err
-	}
-	return d.cache.Read(ctx, hash)
-}
-
-// downloadRecords passes a record of each of missing to the cache. It may be a delta.
-func (d *Downloader) downloadRecords(ctx context.Context, missing []object.Hash) error {
+// DownloadRecords passes a record of each of missing to the cache. It may be a delta.
+func (d *Downloader) DownloadRecords(ctx context.Context, missing []object.Hash) error {
 	order := d.sortSources(d.preferred)
 	if len(missing) < minSplitCount || len(order) == 1 || order[1].hasFailed.Load() {
 		return d.download(ctx, order, missing, nil)
@@ -187,7 +176,7 @@ func (d *Downloader) download(
 	}
 	// A request can fail after another has supplied the last object.
 	if len(missing) > 0 && isAccepted() {
-		return newAcceptedLossError(missing[0])
+		return objectcache.NewAcceptedLossError(missing[0])
 	}
 	// The server that did not answer may have an intact copy.
 	if requestErr != nil {

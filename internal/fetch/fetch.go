@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/remote/download"
 )
@@ -154,7 +155,7 @@ func fetchFrom(
 // listNewRefs returns, in name order, the refs whose heads the graph lacks.
 func listNewRefs(session *mirror.Session, refs map[string]lengthlog.Ref) (newRefs []lengthlog.Ref) {
 	for _, name := range slices.Sorted(maps.Keys(refs)) {
-		if !hasClosure(session.Local, refs[name].Head) {
+		if !objectcache.HasClosure(session.Local.Graph, refs[name].Head) {
 			newRefs = append(newRefs, refs[name])
 		}
 	}

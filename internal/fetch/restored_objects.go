@@ -92,7 +92,7 @@ func selectRestoredGaps(ctx context.Context, session *mirror.Session, gaps []obj
 			continue
 		}
 		if session.Local.Graph.Contains(gap) {
-			_, err = downloadClosures(ctx, session, []object.Hash{gap}, downloader)
+			err = downloader.getReader().DownloadClosures(ctx, getLocal(session), []object.Hash{gap})
 		}
 		if err == nil {
 			restored = append(restored, gap)

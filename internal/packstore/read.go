@@ -5,78 +5,147 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
 
+	"github.com/cuvela/bkv/internal/codec"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/sliceutil"
+	"github.com/cuvela/bkv/internal/transport"
 )
 
 // ErrAbsent means that no file of the server has the requested range of a slice. It matches failure.ErrCorrupt.
 var ErrAbsent = failure.Errorf(failure.ErrCorrupt, "the slice is missing")
 
-// maxReadCount bounds the reads of one file whose replies differ and fail their check.
-const maxReadCount = 3
+const (
+	// maxReadCount bounds the reads of one file whose replies differ and fail their check.
+	maxReadCount = 3
+	// maxRangeListSize bounds the bytes that are read of a pack's list of range files.
+	maxRangeListSize = 1 << 20
+)
 
-// ReadRange returns length bytes from offset within the slice at address, from the first of its files for which verify
-// returns nil. If there is none, the error is that of verify, or ErrAbsent. verify may be called concurrently. Only the pack,
-// the offset and 4 bytes of the digest of address are needed.
-func (s Store) ReadRange(ctx context.Context, address slice.Address, offset, length int64, verify func(data []byte) error) ([]byte, error) {
-	data, err := s.readVerified(ctx, s.GetPackPath(address.Pack, DataSuffix), address.Offset+offset, length, verify)
-	if !errors.Is(err, failure.ErrCorrupt) {
-		return data, err
-	}
-	// Few slices are in another file, so those two share a second round trip.
-	var copyData []byte
-	copyResult := make(chan error, 1)
-	go func() {
-		var err error
-		copyData, err = s.readVerified(ctx, s.GetPackPath(address.Pack, CopySuffix), address.Offset+offset, length, verify)
-		copyResult <- err
-	}()
-	sideData, sideErr := s.readVerified(ctx, s.GetSidePath(address), offset, length, verify)
-	copyErr := <-copyResult
-	switch {
-	case sideErr == nil:
-		return sideData, nil
-	case copyErr == nil:
-		return copyData, nil
-	}
-	for _, other := range []error{copyErr, sideErr} {
-		if !errors.Is(other, failure.ErrCorrupt) {
-			return nil, other // That file may be intact.
-		} else if errors.Is(err, ErrAbsent) {
-			err = other
-		}
-	}
-	return nil, failure.Errorf(err, "%s: %v", address, err)
+// ReadOptions tune Store.ReadRangeWithOptions.
+type ReadOptions struct {
+	// Cache, if not nil, saves two round trips for each later read of a pack that is in range files.
+	Cache *RangeCache
+	// SkipsListing omits the listing of the pack's directory, for a caller that first tries the other server. ErrAbsent is then
+	// not certain.
+	SkipsListing bool
 }
 
-// readVerified repeats a read that fails its check until two replies are equal, as the fault may be one of the link or of memory.
-func (s Store) readVerified(ctx context.Context, filePath string, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	var previous []byte
-	for readCount := 1; ; readCount++ {
-		data, err := s.Client.ReadImmutable(ctx, filePath, offset, length)
-		if errors.Is(err, fs.ErrNotExist) || (err == nil && int64(len(data)) < length) {
-			return nil, ErrAbsent
-		} else if err != nil {
+// RangeCache holds the names of the range files that reads have found on one server. Its zero value is ready for concurrent use.
+type RangeCache struct{ filesByPack sync.Map }
+
+// ReadRange returns length bytes from offset within the slice at address, from the first of its files for which verify
+// returns nil. If there is none, the error is that of verify, or ErrAbsent. Only the pack, the offset and 4 bytes of the
+// digest of address are needed. The range may continue into the following slices, if one file has them all.
+func (s Store) ReadRange(ctx context.Context, address slice.Address, offset, length int64, verify func(data []byte) error) ([]byte, error) {
+	return s.ReadRangeWithOptions(ctx, address, offset, length, ReadOptions{}, verify)
+}
+
+// ReadRangeWithOptions is ReadRange with options.
+func (s Store) ReadRangeWithOptions(
+	ctx context.Context, address slice.Address, offset, length int64, options ReadOptions, verify func(data []byte) error,
+) ([]byte, error) {
+	if options.Cache == nil {
+		options.Cache = &RangeCache{}
+	}
+	read := rangeRead{Store: s, start: address.Offset + offset, length: length, verify: verify, err: ErrAbsent}
+	cached, _ := options.Cache.filesByPack.Load(address.Pack)
+	files, _ := cached.([]RangeFile)
+	if read.tryRangeFiles(ctx, files) || read.tryFile(ctx, s.GetPackPath(address.Pack, DataSuffix), 0) {
+		return read.data, read.err
+	}
+	// Few slices are in another file, so the side file and the list share a second round trip.
+	var list []byte
+	var listing sync.WaitGroup
+	listing.Go(func() { // Without the list, the directory is listed.
+		list, _ = s.Client.ReadReplaceable(ctx, s.GetPackPath(address.Pack, RangesSuffix), 0, maxRangeListSize)
+	})
+	isDone := read.tryFile(ctx, s.GetSidePath(address), address.Offset)
+	listing.Wait()
+	tryNames := func(names []string) bool {
+		if files = selectRangeFiles(address.Pack, names); len(files) > 0 {
+			options.Cache.filesByPack.Store(address.Pack, files)
+		}
+		return read.tryRangeFiles(ctx, files)
+	}
+	if isDone = isDone || tryNames(strings.Split(string(list), "\n")); !isDone && !options.SkipsListing {
+		entries, err := s.Client.List(ctx, path.Dir(s.GetPackPath(address.Pack, "")))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		if err = verify(data); err == nil {
-			return data, nil
+		isDone = tryNames(sliceutil.Map(entries, func(entry transport.FileInfo) string { return entry.Name }))
+	}
+	if isDone {
+		return read.data, read.err
+	}
+	return nil, failure.Errorf(read.err, "%s: %v", address, read.err)
+}
+
+func selectRangeFiles(packID codec.ID, names []string) (files []RangeFile) {
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if file, isValid := ParseRangeFile(name); isValid && file.Pack == packID {
+			files = append(files, file)
+		}
+	}
+	return slices.Compact(files)
+}
+
+// rangeRead is the search for an intact copy of length bytes at offset start of a pack.
+type rangeRead struct {
+	Store
+	start, length int64
+	verify        func([]byte) error
+	triedFiles    []RangeFile
+	data          []byte
+	err           error
+}
+
+func (r *rangeRead) tryRangeFiles(ctx context.Context, files []RangeFile) (isDone bool) {
+	return slices.ContainsFunc(files, func(file RangeFile) bool {
+		if file.From > r.start || file.To < r.start+r.length || slices.Contains(r.triedFiles, file) {
+			return false
+		}
+		r.triedFiles = append(r.triedFiles, file)
+		return r.tryFile(ctx, r.GetRangePath(file), file.From)
+	})
+}
+
+// tryFile reads a file that starts at offset fileStart of the pack. It reports whether that has succeeded, or the request has failed.
+// It repeats a read that fails its check until two replies are equal, as the fault may be one of the link or of memory.
+func (r *rangeRead) tryFile(ctx context.Context, filePath string, fileStart int64) (isDone bool) {
+	var previous []byte
+	for readCount := 1; ; readCount++ {
+		data, err := r.Client.ReadImmutable(ctx, filePath, r.start-fileStart, r.length)
+		if errors.Is(err, fs.ErrNotExist) || (err == nil && int64(len(data)) < r.length) {
+			return false
+		} else if err != nil {
+			r.err = err
+			return true
+		}
+		if err = r.verify(data); err == nil {
+			r.data, r.err = data, nil
+			return true
 		} else if readCount == maxReadCount || bytes.Equal(data, previous) {
-			return nil, failure.Errorf(failure.ErrCorrupt, "%w", err)
+			r.err = failure.Errorf(failure.ErrCorrupt, "%w", err)
+			return false
 		}
 		previous = data
 	}
 }
 
 // ReadHeader returns the verified header of the slice at address.
-func (s Store) ReadHeader(ctx context.Context, address slice.Address) (*slice.Header, error) {
-	data, err := s.ReadRange(ctx, address, 0, address.GetRecordsOffset(), func(data []byte) error {
-		_, err := slice.DecodeHeader(address, data)
+func (s Store) ReadHeader(ctx context.Context, address slice.Address) (header *slice.Header, err error) {
+	_, err = s.ReadRange(ctx, address, 0, address.GetRecordsOffset(), func(data []byte) (err error) {
+		header, err = slice.DecodeHeader(address, data)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return slice.DecodeHeader(address, data)
+	return header, nil
 }

@@ -1,7 +1,7 @@
 // Package packstore writes, reads and rolls back the packs of one server of remote format 3.
 //
 // A slice has one address on both servers. Its bytes are in the pack's data file, in a side file if that append has
-// failed, or in a copy of the pack that healing has written. Only the pack's owner appends to the data file, and only a
+// failed, or in a range file that healing has written. Only the pack's owner appends to the data file, and only a
 // rollback truncates it. Bytes that are readable there may not be durable: they count only for the writer whose append
 // was acknowledged, or if an accepted move reaches them. docs/format/remote-3.md gives the rules.
 package packstore
@@ -25,8 +25,9 @@ const (
 const (
 	DataSuffix  = ".data"
 	IndexSuffix = ".index"
-	CopySuffix  = ".copy"
-	SealSuffix  = ".sealed"
+	// RangesSuffix is that of the list of the names of range files. Each name is in a line that starts with its line feed.
+	RangesSuffix = ".ranges"
+	SealSuffix   = ".sealed"
 )
 
 // Store is the packs of one server. It is safe for concurrent use.

@@ -80,8 +80,16 @@ func TestDisplacedSliceIsServedByItsSideFile(t *testing.T) {
 		for _, expected := range []*slice.Slice{first, second, rival} {
 			expectReadable(t, store, expected)
 		}
-		MustSucceed(t, os.Rename(filepath.Join(root, store.GetPackPath(testPackID, DataSuffix)), filepath.Join(root, store.GetPackPath(testPackID, CopySuffix))))
-		expectReadable(t, store, second)
+		rangeFile := NewRangeFile([]slice.Address{first.Address, second.Address})
+		MustSucceed(t, os.Rename(filepath.Join(root, store.GetPackPath(testPackID, DataSuffix)), filepath.Join(root, store.GetRangePath(rangeFile))))
+		expectReadable(t, store, second) // through the listing
+		readWithoutListing := func() error {
+			_, err := store.ReadRangeWithOptions(t.Context(), second.Address, 0, 1, ReadOptions{SkipsListing: true}, func([]byte) error { return nil })
+			return err
+		}
+		ExpectError(t, readWithoutListing(), ErrAbsent)
+		MustSucceed(t, os.WriteFile(filepath.Join(root, store.GetPackPath(testPackID, RangesSuffix)), []byte("\ntorn\n"+rangeFile.GetName()), 0o666))
+		MustSucceed(t, readWithoutListing())
 		_, err = store.ReadHeader(t.Context(), newSlice(t, 4, 8<<20, []byte("absent")).Address)
 		ExpectError(t, err, ErrAbsent)
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lengthlog"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectcache"
 	"github.com/cuvela/bkv/internal/objectindex"
 	"github.com/cuvela/bkv/internal/pack"
 	"github.com/cuvela/bkv/internal/remote"
@@ -59,7 +60,7 @@ func NewFinder(server *remote.Server) *Finder {
 }
 
 // ErrRejectedCopy is the error with which the store function of Download asks for another copy of the object.
-var ErrRejectedCopy = errors.New("another copy of the object is needed")
+var ErrRejectedCopy = objectcache.ErrRejectedCopy
 
 // Download passes a record of each of hashes, which are distinct, to store, concurrently. It may be a delta. It returns
 // the hashes of which the server has no intact copy. If it has a corrupt one, corruption names the file

@@ -1,4 +1,4 @@
-package fetch
+package objectcache
 
 import (
 	"cmp"
@@ -10,10 +10,9 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/loss"
-	"github.com/cuvela/bkv/internal/mirror"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectwalk"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote/download"
 )
 
 const (
@@ -27,9 +26,9 @@ const (
 // copySearch is a breadth-first search through every copy of some blobs and of their bases, on every server. It is needed if
 // the first copy of a blob is a delta that is wrong, that is part of a cycle, or whose base is lost.
 type copySearch struct {
-	*Downloader
-	// responsive are the sources that have answered every request, and requestErr is the error of another.
-	responsive []*source
+	Reader
+	// responsive are the servers that have answered every request, and requestErr is the error of another.
+	responsive []CopyDownloader
 	requestErr error
 	// deltasByBase has the deltas that have not been applied.
 	deltasByBase map[object.Hash][]pack.Delta
@@ -41,8 +40,8 @@ func newUndecodableError(hash object.Hash) error {
 }
 
 // searchAllCopies stores those of targets that any combination of copies decodes to.
-func (d *Downloader) searchAllCopies(ctx context.Context, targets []object.Hash) error {
-	search := copySearch{Downloader: d, responsive: d.sortSources(nil)}
+func (r Reader) searchAllCopies(ctx context.Context, targets []object.Hash) error {
+	search := copySearch{Reader: r, responsive: r.Source.ListCopyDownloaders()}
 	for batch := range slices.Chunk(targets, searchTargetCount) {
 		search.deltasByBase, search.byteCount = map[object.Hash][]pack.Delta{}, 0
 		if err := search.findTargets(ctx, batch); err != nil {
@@ -66,7 +65,7 @@ func (s *copySearch) findTargets(ctx context.Context, targets []object.Hash) err
 		}
 		err := s.applyDeltas(ctx, candidates)
 		if err == nil {
-			targets, err = ListAbsent(s.cache, targets)
+			targets, err = objectwalk.ListAbsent(s.Cache, targets)
 		}
 		if err != nil {
 			return err
@@ -81,7 +80,7 @@ func (s *copySearch) findTargets(ctx context.Context, targets []object.Hash) err
 func (s *copySearch) addLostTargets() error {
 	var entries []loss.Entry
 	bases := slices.SortedFunc(maps.Keys(s.deltasByBase), object.Hash.Compare)
-	for bases = slices.DeleteFunc(bases, func(base object.Hash) bool { return !s.losses.IsLost(base) }); len(bases) > 0; bases = bases[1:] {
+	for bases = slices.DeleteFunc(bases, func(base object.Hash) bool { return !s.Losses.IsLost(base) }); len(bases) > 0; bases = bases[1:] {
 		for _, delta := range s.deltasByBase[bases[0]] {
 			if s.NeedsDownload(delta.Target) {
 				entries, bases = append(entries, loss.Entry{Object: delta.Target}), append(bases, delta.Target)
@@ -89,7 +88,7 @@ func (s *copySearch) addLostTargets() error {
 		}
 		delete(s.deltasByBase, bases[0])
 	}
-	return s.losses.Add(entries...)
+	return s.Losses.Add(entries...)
 }
 
 // downloadCopies stores a standalone record of each of hashes that has one, and returns the deltas that it finds on the way.
@@ -98,7 +97,7 @@ func (s *copySearch) downloadCopies(ctx context.Context, hashes []object.Hash) (
 	records := map[string]bool{}
 	store := func(hash object.Hash, record []byte) error {
 		if !pack.IsDelta(record) {
-			return s.cache.WriteRecord(hash, record)
+			return s.Cache.WriteRecord(hash, record)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -106,20 +105,17 @@ func (s *copySearch) downloadCopies(ctx context.Context, hashes []object.Hash) (
 			s.byteCount += len(record)
 			records[string(record)] = true
 		}
-		return download.ErrRejectedCopy
+		return ErrRejectedCopy
 	}
-	s.responsive = slices.DeleteFunc(s.responsive, func(next *source) bool {
-		err := s.session.RunMonitored(ctx, next.Member, func(ctx context.Context, _ *mirror.Member) (err error) {
-			hashes, _, err = next.finder.Download(ctx, hashes, nil, store)
-			return err
-		})
-		if err != nil {
-			s.requestErr = fmt.Errorf("cannot download data that this clone does not hold: %s: %w", next.URL, err)
+	s.responsive = slices.DeleteFunc(s.responsive, func(download CopyDownloader) bool {
+		var err error
+		if hashes, err = download(ctx, hashes, store); err != nil {
+			s.requestErr = fmt.Errorf("cannot download data that this clone does not hold: %w", err)
 		}
 		return err != nil
 	})
 	for _, record := range slices.Sorted(maps.Keys(records)) {
-		delta, _ := pack.DecodeDelta([]byte(record)) // The Finder has checked it.
+		delta, _ := pack.DecodeDelta([]byte(record)) // The CopyDownloader has checked it.
 		deltas = append(deltas, delta)
 	}
 	return deltas
@@ -132,7 +128,7 @@ func (s *copySearch) applyDeltas(ctx context.Context, bases []object.Hash) error
 		if len(deltas) == 0 {
 			continue
 		}
-		base, err := object.ReadBody(ctx, s.cache, bases[0], object.KindBlob)
+		base, err := object.ReadBody(ctx, s.Cache, bases[0], object.KindBlob)
 		if err != nil {
 			continue
 		}

@@ -1,4 +1,4 @@
-package fetch
+package objectcache
 
 import (
 	"cmp"
@@ -8,27 +8,28 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cuvela/bkv/internal/mirror"
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/graph"
 	"github.com/cuvela/bkv/internal/object"
-	"github.com/cuvela/bkv/internal/remote"
+	"github.com/cuvela/bkv/internal/objectwalk"
 )
 
 // graphBatchSize is the number of commits that are added to the graph at once.
 const graphBatchSize = 1 << 17
 
-// completeClosures checks that the store holds the closure of heads, downloads whatever it lacks,
+// CompleteClosures checks that local.Store, which is r.Cache, holds the closure of heads, downloads whatever it lacks,
 // and only then makes the commits durable and adds them to the graph (I6a).
-func completeClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) error {
-	commits, err := downloadClosures(ctx, session, heads, downloader)
+func (r Reader) CompleteClosures(ctx context.Context, local backend.Local, heads []object.Hash) error {
+	commits, err := r.downloadClosures(ctx, local, heads)
 	if err != nil {
 		return err
 	}
-	if !session.Local.IsLazy {
-		if err := storeHeadsLast(session.Local, heads); err != nil {
+	if !local.IsLazy {
+		if err := storeHeadsLast(local, heads); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(context.Cause(ctx), session.Local.Store.Flush()); err != nil {
+	if err := cmp.Or(context.Cause(ctx), local.Store.Flush()); err != nil {
 		return err
 	}
 	// Oldest first, so that each call adds about one batch, and needs memory for no more.
@@ -40,25 +41,31 @@ func completeClosures(ctx context.Context, session *mirror.Session, heads []obje
 				batch = append(batch, commit.hash)
 			}
 		}
-		if err := session.Local.Graph.Add(ctx, batch...); err != nil {
+		if err := local.Graph.Add(ctx, batch...); err != nil {
 			return err
 		}
 		commits = commits[graphBatchSize:]
 	}
-	return session.Local.Graph.Add(ctx, heads...)
+	return local.Graph.Add(ctx, heads...)
+}
+
+// DownloadClosures is the check and the downloads of CompleteClosures. It changes no graph.
+func (r Reader) DownloadClosures(ctx context.Context, local backend.Local, heads []object.Hash) error {
+	_, err := r.downloadClosures(ctx, local, heads)
+	return err
 }
 
 // downloadClosures returns the result of listUnindexed. A full clone also downloads the objects that those commits add.
-func downloadClosures(ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader) ([]datedCommit, error) {
-	commits, err := listUnindexed(ctx, session, heads, downloader)
-	if err != nil || session.Local.IsLazy {
+func (r Reader) downloadClosures(ctx context.Context, local backend.Local, heads []object.Hash) ([]datedCommit, error) {
+	commits, err := r.listUnindexed(ctx, local, heads)
+	if err != nil || local.IsLazy {
 		return commits, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, commit := range slices.Backward(commits) { // mostly oldest first, so that the base of a delta is stored
 		if ctx.Err() == nil {
-			group.Go(func() error { return DownloadRemaining(ctx, downloader, downloader.losses, commit.hash) })
+			group.Go(func() error { return objectwalk.DownloadRemaining(ctx, r, r.Losses, commit.hash) })
 		}
 	}
 	return commits, group.Wait()
@@ -66,7 +73,7 @@ func downloadClosures(ctx context.Context, session *mirror.Session, heads []obje
 
 // storeHeadsLast stores each new one of heads again, after its closure. By that order a push recognizes the values
 // that a child of the head has copied.
-func storeHeadsLast(local remote.Local, heads []object.Hash) error {
+func storeHeadsLast(local backend.Local, heads []object.Hash) error {
 	store, isOrdered := local.Store.(interface{ MoveRecordToEnd(object.Hash) error })
 	for _, head := range heads {
 		if isOrdered && !local.Graph.Contains(head) {
@@ -83,29 +90,27 @@ type datedCommit struct {
 	time int64
 }
 
-// hasClosure reports whether a fetch can skip commit. A ref that names a gap has been pushed since, with that commit.
-func hasClosure(local remote.Local, commit object.Hash) bool {
-	return local.Graph.Contains(commit) && !local.Graph.GetLosses().IsGap(commit)
+// HasClosure reports whether a fetch can skip commit. A ref that names a gap has been pushed since, with that commit.
+func HasClosure(history *graph.Graph, commit object.Hash) bool {
+	return history.Contains(commit) && !history.GetLosses().IsGap(commit)
 }
 
 // listUnindexed returns the ancestors of heads that the graph lacks, except for gaps, and downloads those that are absent.
-func listUnindexed(
-	ctx context.Context, session *mirror.Session, heads []object.Hash, downloader *Downloader,
-) (commits []datedCommit, err error) {
+func (r Reader) listUnindexed(ctx context.Context, local backend.Local, heads []object.Hash) (commits []datedCommit, err error) {
 	seen := map[object.Hash]struct{}{}
 	for stack := slices.Clone(heads); len(stack) > 0; {
 		hash := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if _, isSeen := seen[hash]; isSeen || hasClosure(session.Local, hash) {
+		if _, isSeen := seen[hash]; isSeen || HasClosure(local.Graph, hash) {
 			continue
 		}
 		var commit *object.Commit
-		isSkipped := func() bool { return downloader.losses.IsGap(hash) && !slices.Contains(heads, hash) }
+		isSkipped := func() bool { return r.Losses.IsGap(hash) && !slices.Contains(heads, hash) }
 		if !isSkipped() {
-			commit, err = object.ReadCommit(ctx, downloader, hash) // a failure adds to the losses
+			commit, err = object.ReadCommit(ctx, r, hash) // a failure adds to the losses
 		}
 		if isSkipped() {
-			gap, _ := downloader.losses.FindGap(hash)
+			gap, _ := r.Losses.FindGap(hash)
 			seen[hash], stack, err = struct{}{}, append(stack, gap.Ancestors...), nil
 			continue
 		} else if err != nil {

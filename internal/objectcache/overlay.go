@@ -1,4 +1,4 @@
-package fetch
+package objectcache
 
 import (
 	"bytes"
@@ -7,19 +7,19 @@ import (
 	"os"
 	"sync"
 
+	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pack"
-	"github.com/cuvela/bkv/internal/remote"
 	"github.com/cuvela/bkv/internal/staging"
 )
 
 // maxOverlaySize bounds the bytes that an overlay holds in memory.
 const maxOverlaySize = 192 << 20
 
-// Overlay is a remote.Store that adds objects to another, and never writes to that. In a session without a repository,
+// Overlay is a backend.Store that adds objects to another, and never writes to that. In a session without a repository,
 // the other is nil. What exceeds maxOverlaySize is stored in a temporary file.
 type Overlay struct {
-	base    remote.Store
+	base    backend.Store
 	objects sync.Map // object.Hash to overlayEntry
 	deltas  sync.Map // object.Hash to overlayEntry
 
@@ -37,7 +37,7 @@ type overlayEntry struct {
 }
 
 // NewOverlay returns an empty Overlay on base. The caller must close it.
-func NewOverlay(base remote.Store) *Overlay { return &Overlay{base: base} }
+func NewOverlay(base backend.Store) *Overlay { return &Overlay{base: base} }
 
 // Close deletes the temporary file.
 func (o *Overlay) Close() {
@@ -114,7 +114,7 @@ func (o *Overlay) Read(ctx context.Context, hash object.Hash) (object.Kind, []by
 	return o.base.Read(ctx, hash)
 }
 
-// Prefetch does nothing, since no remote.Store downloads.
+// Prefetch does nothing, since no backend.Store downloads.
 func (o *Overlay) Prefetch(context.Context, []object.Hash) error { return nil }
 
 func (o *Overlay) ReadDelta(hash object.Hash) []byte {
