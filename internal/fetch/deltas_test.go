@@ -173,7 +173,7 @@ func TestValueMergedByARuleIsSentAsADelta(t *testing.T) {
 	t.Parallel()
 	servers := StartWithFormat(t, 1, 2)
 	author, lines := servers.CloneFrom(), fmt.Sprintf("%x\n", getRevision(0))
-	CommitKey(t, author, bkv.RulesKey, `rule = [{pattern = "log", merge = "union"}]`)
+	CommitKey(t, author, bkv.RulesKey, `rule = [{pattern = "log", merge = "log"}]`)
 	CommitKey(t, author, "log", lines)
 	CommitKey(t, author, "log", lines+"a\n")
 	MustSucceed(SwitchTo(t.Context(), author, "sibling", "main~1"))

@@ -126,7 +126,7 @@ func (c *comparison) compareEntries(ctx context.Context, regions []bucket.Region
 		key := [keySize]byte(next)
 		leftSize, rightSize := measureKey(left, key), measureKey(right, key)
 		if leftSize == 0 || rightSize == 0 {
-			if err := c.visit(Difference{key, leftSize > 0, decodeLocations(next[:leftSize+rightSize])}); err != nil {
+			if err := c.visit(Difference{key, leftSize > 0, packFormat.decodeLocations(next[:leftSize+rightSize])}); err != nil {
 				return err
 			}
 		}

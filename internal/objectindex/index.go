@@ -56,6 +56,8 @@ type Location struct {
 	Pack   [8]byte
 	Offset int64
 	Length int
+	// Slice identifies a slice of the pack, from whose start Offset then counts. Only an index from OpenWithSlices stores it.
+	Slice [7]byte
 }
 
 // Entry is one stored copy of an object.
@@ -83,6 +85,7 @@ func (e *IncompleteError) Error() string {
 type Index struct {
 	transport    transport.Transport
 	directory    string
+	format       entryFormat
 	verifyCursor VerifyFunc
 	policy       mergePolicy
 	requestSlots chan struct{}
@@ -98,7 +101,18 @@ type Index struct {
 // Open reads the manifest, or lists the directory if the manifest is missing, corrupt or rejected by
 // verifyCursor. A server without an index gives an empty one.
 func Open(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
+	return open(ctx, server, directory, packFormat, verifyCursor)
+}
+
+// OpenWithSlices is Open for an index of remote format 3, whose entries include Location.Slice. Its cursors are positions in a
+// catalog of slices instead of a length record.
+func OpenWithSlices(ctx context.Context, server transport.Transport, directory string, verifyCursor VerifyFunc) (*Index, error) {
+	return open(ctx, server, directory, sliceFormat, verifyCursor)
+}
+
+func open(ctx context.Context, server transport.Transport, directory string, format entryFormat, verifyCursor VerifyFunc) (*Index, error) {
 	x := &Index{
+		format:       format,
 		transport:    server,
 		directory:    directory,
 		verifyCursor: verifyCursor,

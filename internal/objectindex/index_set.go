@@ -36,7 +36,7 @@ type runPart struct {
 	regions []bucket.Region
 }
 
-// NewSet returns the set of the objects indexed up to cursor, which is an earlier result of
+// NewSet, which requires an index from Open, returns the set of the objects indexed up to cursor, which is an earlier result of
 // GetCursor, and of extra, the entries committed after it. It may include later objects.
 func (x *Index) NewSet(cursor Cursor, extra []Entry) Set {
 	set := &indexSet{index: x, cursor: cursor, extra: extra}
@@ -81,7 +81,7 @@ func (s *indexSet) listBucketDepths() (depths []int) {
 func (p *runPart) getBucketDepth() int { return p.reader.GetBucketDepth(p.entryCount) }
 
 func (s *indexSet) prepare(ctx context.Context, _ int) (setDigest, multisetDigest uint64, err error) {
-	if s.encodedExtra, err = encodeEntries(s.extra); err != nil {
+	if s.encodedExtra, err = packFormat.encodeEntries(s.extra); err != nil {
 		return 0, 0, err
 	}
 	digests, err := s.readDigests(ctx, []bucket.Region{{}})
@@ -90,7 +90,7 @@ func (s *indexSet) prepare(ctx context.Context, _ int) (setDigest, multisetDiges
 	}
 	// A key that is in two runs counts twice until they are merged. Counting every location instead
 	// gives a digest that is equal on two servers with the same pushes, whatever their merges.
-	_, duplicateDigest := getEntryLayout().ComputeDigests(s.encodedExtra)
+	_, duplicateDigest := packFormat.getLayout().ComputeDigests(s.encodedExtra)
 	for _, r := range s.view.runs {
 		duplicateDigest += r.duplicateDigest
 	}
@@ -216,7 +216,7 @@ func (s *indexSet) readDigests(ctx context.Context, regions []bucket.Region) ([]
 			totals[region] += sum
 		}
 	}
-	layout, digests := getEntryLayout(), make([]uint64, len(regions))
+	layout, digests := packFormat.getLayout(), make([]uint64, len(regions))
 	for i, region := range regions {
 		digests[i], _ = layout.ComputeDigests(layout.SelectRegion(s.encodedExtra, region))
 		digests[i] += totals[region]
@@ -234,9 +234,9 @@ func (s *indexSet) readEntries(ctx context.Context, regions []bucket.Region) ([]
 	}
 	var extra []byte
 	for _, region := range regions {
-		extra = append(extra, getEntryLayout().SelectRegion(s.encodedExtra, region)...)
+		extra = append(extra, packFormat.getLayout().SelectRegion(s.encodedExtra, region)...)
 	}
-	return mergeEntries(append(lists, extra)...), nil
+	return packFormat.mergeEntries(append(lists, extra)...), nil
 }
 
 func (s *indexSet) close() {}

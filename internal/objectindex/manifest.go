@@ -53,7 +53,7 @@ func readUint64(decoder *codec.Decoder) uint64 {
 	return binary.BigEndian.Uint64(field[:])
 }
 
-func decodeManifest(data []byte) (*view, error) {
+func (f entryFormat) decodeManifest(data []byte) (*view, error) {
 	bodySize := max(len(data)-crc32.Size, 0)
 	decoder := codec.NewDecoder(data[:bodySize])
 	if decoder.ReadUint8() != manifestVersion || crc32.ChecksumIEEE(data[:bodySize]) != binary.BigEndian.Uint32(data[bodySize:]) {
@@ -65,7 +65,7 @@ func decodeManifest(data []byte) (*view, error) {
 	}
 	runs := make([]*run, decoder.ReadCount(minEncodedRunSize))
 	for i := range runs {
-		r := &run{fromOffset: decoder.ReadInt()}
+		r := &run{format: f, fromOffset: decoder.ReadInt()}
 		if index := decoder.ReadBounded(len(cursors)); index < len(cursors) {
 			r.to = cursors[index]
 		}
@@ -93,7 +93,7 @@ func (x *Index) loadManifest(ctx context.Context) (*view, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	loaded, err := decodeManifest(data)
+	loaded, err := x.format.decodeManifest(data)
 	if err != nil || len(loaded.runs) == 0 {
 		return nil, nil
 	}
@@ -137,7 +137,7 @@ func (x *Index) listRuns(ctx context.Context) (runs []*run, err error) {
 	}
 	for _, file := range files {
 		if r := parseRunName(file.Name); r != nil && !file.IsDir {
-			if file.Size < r.getLayout().GetRunSize(r.entryCount) {
+			if r.format = x.format; file.Size < r.getLayout().GetRunSize(r.entryCount) {
 				x.suspects.Store(file.Name, nil)
 			}
 			runs = append(runs, r)

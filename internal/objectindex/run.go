@@ -29,32 +29,45 @@ const (
 	maxEntryCount = 1 << 22
 )
 
-// getEntryLayout sorts by the whole entry, which makes the content of a run deterministic.
-func getEntryLayout() bucket.Layout { return bucket.Layout{KeySize: entrySize, BucketSize: 40} }
+// entryFormat is the number of bytes by which an entry exceeds entrySize.
+type entryFormat int
+
+const (
+	packFormat entryFormat = 0
+	// sliceFormat adds Location.Slice.
+	sliceFormat = entryFormat(len(Location{}.Slice))
+)
+
+func (f entryFormat) getEntrySize() int { return entrySize + int(f) }
+
+// getLayout sorts by the whole entry, which makes the content of a run deterministic.
+func (f entryFormat) getLayout() bucket.Layout {
+	return bucket.Layout{KeySize: f.getEntrySize(), BucketSize: 40}
+}
 
 // encodeEntries returns entries in sorted order, without repetitions.
-func encodeEntries(entries []Entry) ([]byte, error) {
-	encoded := make([]byte, 0, len(entries)*entrySize)
+func (f entryFormat) encodeEntries(entries []Entry) ([]byte, error) {
+	encoded := make([]byte, 0, len(entries)*f.getEntrySize())
 	for _, entry := range entries {
 		if !pack.IsValidRange(entry.Offset, entry.Length) {
 			return nil, failure.Errorf(failure.ErrInvalid, "cannot index object %s: offset %d or length %d is out of range",
 				entry.Hash, entry.Offset, entry.Length)
 		}
 		encoded = append(append(encoded, entry.Hash[:keySize]...), entry.Pack[:]...)
-		encoded = pack.AppendRange(encoded, entry.Offset, entry.Length)
+		encoded = append(pack.AppendRange(encoded, entry.Offset, entry.Length), entry.Slice[:f]...)
 	}
-	return mergeEntries(bucket.Sort(getEntryLayout(), encoded)), nil
+	return f.mergeEntries(bucket.Sort(f.getLayout(), encoded)), nil
 }
 
 // mergeEntries returns the union of sorted lists of entries.
-func mergeEntries(lists ...[]byte) []byte {
+func (f entryFormat) mergeEntries(lists ...[]byte) []byte {
 	sources, size := make([]bucket.Source, len(lists)), 0
 	for i, list := range lists {
 		sources[i], size = bucket.NewSource(list), size+len(list)
 	}
 	merged := make([]byte, 0, size)
 	// Neither the sources nor the visitor can fail.
-	_ = bucket.Merge(getEntryLayout(), sources, func(entry []byte) error {
+	_ = bucket.Merge(f.getLayout(), sources, func(entry []byte) error {
 		if !bytes.HasSuffix(merged, entry) {
 			merged = append(merged, entry...)
 		}
@@ -64,10 +77,12 @@ func mergeEntries(lists ...[]byte) []byte {
 }
 
 // decodeLocations omits a location that cannot hold a record, so that no caller requests it.
-func decodeLocations(entries []byte) (locations []Location) {
-	for entry := range slices.Chunk(entries, entrySize) {
+func (f entryFormat) decodeLocations(entries []byte) (locations []Location) {
+	for entry := range slices.Chunk(entries, f.getEntrySize()) {
 		if offset, length := pack.DecodeRange(entry[entrySize-pack.RangeSize:]); pack.IsValidRange(offset, length) {
-			locations = append(locations, Location{[8]byte(entry[keySize:]), offset, length})
+			location := Location{Pack: [8]byte(entry[keySize:]), Offset: offset, Length: length}
+			copy(location.Slice[:], entry[entrySize:])
+			locations = append(locations, location)
 		}
 	}
 	return locations
@@ -75,6 +90,7 @@ func decodeLocations(entries []byte) (locations []Location) {
 
 // run describes one file: the entries in region that were committed from fromOffset up to to.
 type run struct {
+	format          entryFormat
 	fromOffset      int64
 	to              Cursor
 	region          bucket.Region
@@ -121,7 +137,7 @@ func isValidInterval(fromOffset, toOffset int64) bool {
 func (r *run) getLayout() bucket.Layout {
 	seed := fnv.New32a()
 	seed.Write([]byte(r.getName()))
-	layout := getEntryLayout()
+	layout := r.format.getLayout()
 	layout.PrefixBits, layout.Seed = r.region.Depth, seed.Sum32()
 	return layout
 }
@@ -137,12 +153,12 @@ func (r *run) encodeFile(entries []byte) ([]byte, error) {
 
 // writeRun stores sorted entries, which must be all those of the interval that lie in region.
 func (x *Index) writeRun(ctx context.Context, fromOffset int64, to Cursor, region bucket.Region, entries []byte) (*run, error) {
-	r := &run{fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / entrySize}
+	r := &run{format: x.format, fromOffset: fromOffset, to: to, region: region, entryCount: len(entries) / x.format.getEntrySize()}
 	if r.entryCount > maxEntryCount {
 		return nil, failure.Errorf(failure.ErrInvalid, "%d index entries share a %d-bit hash prefix, above the limit of %d",
 			r.entryCount, region.Depth, maxEntryCount)
 	}
-	r.setDigest, r.duplicateDigest = getEntryLayout().ComputeDigests(entries)
+	r.setDigest, r.duplicateDigest = x.format.getLayout().ComputeDigests(entries)
 	data, err := r.encodeFile(entries)
 	if err != nil {
 		return nil, err
