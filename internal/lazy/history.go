@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/backend"
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/objectwalk"
 )
 
 // A lazy clone defers a long history, and fetches it in bulk when a command first needs it. The
@@ -82,7 +83,7 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 	added, _, err := s.Graph.ListNew(WithoutDownloads(ctx), commits, known)
 	if err == nil && len(added) > 0 {
 		var oldest *object.Commit
-		if oldest, err = object.ReadCommit(ctx, s.Store, added[0]); err == nil && len(oldest.Parents) == 0 {
+		if oldest, err = object.ReadCommit(ctx, s.Store, added[0]); err == nil && len(oldest.Parents) == 0 && !s.isCheapToResend(ctx, added) {
 			err = object.ErrMissing // a root commit can lie behind any known head
 		}
 	}
@@ -91,6 +92,16 @@ func (s *Store) LacksHistoryUntil(ctx context.Context, commits, known []object.H
 		return true, nil
 	}
 	return false, err
+}
+
+// isCheapToResend reports whether commits are few, and the clone has all their objects, as it has those of a new lab's first
+// commits. The deferred history could only show that a push need not send them, and costs far more.
+func (s *Store) isCheapToResend(ctx context.Context, commits []object.Hash) bool {
+	const maxCommitCount = 256
+	return len(commits) <= maxCommitCount && !slices.ContainsFunc(commits, func(commit object.Hash) bool {
+		isStored, err := objectwalk.HasAddedObjects(ctx, s.Store, commit)
+		return !isStored || err != nil
+	})
 }
 
 // EnsureHistoryUntil implements backend.DeferredHistory.

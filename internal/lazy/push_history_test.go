@@ -74,3 +74,15 @@ func TestRevertThatTakesAnUnsavedValueCanBePushedAfterItsServerIsLost(t *testing
 	servers.Options.Remote.AllowPartial = false
 	ExpectValue(t, servers.CloneFrom(servers.URLs[1]), "origin/main", "gain", unsaved)
 }
+
+func TestFirstPushOfANewLabDownloadsNoHistory(t *testing.T) {
+	servers := StartMetered(t)
+	writer := servers.CloneFrom()
+	oldest := PushLongHistory(t, writer)[0]
+	lab := servers.OpenClone(true, "lab", "main")
+	CommitKey(t, lab, "lab/first", "1")
+	ExpectPush(t, lab, bkv.PushSaved, nil)
+	if MustReturn(GetStore(lab).Has(oldest)) {
+		t.Error("the push of a root commit has downloaded the history of main")
+	}
+}
