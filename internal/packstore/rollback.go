@@ -23,6 +23,11 @@ func (s Store) Unlock(ctx context.Context, packID codec.ID) error {
 // RollBack seals a pack, truncates an incomplete last slice, and deletes the lock. It never removes a slice that was
 // whole at the seal, so it is safe at any time and for any client, however late its truncate arrives.
 func (s Store) RollBack(ctx context.Context, packID codec.ID) (removedBytes int64, err error) {
+	return s.RollBackFrom(ctx, packID, 0)
+}
+
+// RollBackFrom is RollBack for a caller that knows start to be the end of a whole slice, or 0.
+func (s Store) RollBackFrom(ctx context.Context, packID codec.ID, start int64) (removedBytes int64, err error) {
 	if err := s.Seal(ctx, packID); err != nil {
 		return 0, fmt.Errorf("seal pack %s: %w", packID, err)
 	}
@@ -31,7 +36,7 @@ func (s Store) RollBack(ctx context.Context, packID codec.ID) (removedBytes int6
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	length, err := s.findRollbackLength(ctx, packID, info.Size)
+	length, err := s.findRollbackLength(ctx, packID, start, info.Size)
 	if err == nil && length < info.Size {
 		err = s.Client.Truncate(ctx, dataPath, length)
 	}
@@ -41,13 +46,13 @@ func (s Store) RollBack(ctx context.Context, packID codec.ID) (removedBytes int6
 	return info.Size - length, s.Unlock(ctx, packID)
 }
 
-// findRollbackLength follows the markers of a data file with size bytes. It returns the rollback copy of an incomplete
+// findRollbackLength follows the markers of a data file with size bytes from start. It returns the rollback copy of an incomplete
 // slice, and otherwise size: a mismatch may be bit rot in front of saved slices.
-func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, size int64) (int64, error) {
+func (s Store) findRollbackLength(ctx context.Context, packID codec.ID, start, size int64) (int64, error) {
 	// One read covers the markers of many small slices.
 	const smallReadSize = 256 << 10
 	var data []byte
-	for offset, readSize := int64(0), int64(smallReadSize); offset < size; {
+	for offset, readSize := start, int64(slice.MarkerSize); offset < size; {
 		if size-offset < slice.MarkerSize {
 			return offset, nil
 		}

@@ -65,12 +65,21 @@ func (s Store) WriteSideFile(ctx context.Context, address slice.Address, data []
 	return s.replaceFile(ctx, s.GetSidePath(address), data)
 }
 
+// WriteSideFileWhile is WriteSideFile with the onInterruption of reliable.Client.ReplaceWhile.
+func (s Store) WriteSideFileWhile(ctx context.Context, address slice.Address, data []byte, onInterruption func() error) error {
+	return s.replaceFileWhile(ctx, s.GetSidePath(address), data, onInterruption)
+}
+
 // replaceFile replaces a file of a pack, and creates its directory if necessary.
 func (s Store) replaceFile(ctx context.Context, filePath string, data []byte) error {
-	err := s.Client.Replace(ctx, filePath, data)
+	return s.replaceFileWhile(ctx, filePath, data, func() error { return nil })
+}
+
+func (s Store) replaceFileWhile(ctx context.Context, filePath string, data []byte, onInterruption func() error) error {
+	err := s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = s.Client.Mkdir(ctx, path.Dir(filePath)); err == nil || errors.Is(err, fs.ErrExist) {
-			err = s.Client.Replace(ctx, filePath, data)
+			err = s.Client.ReplaceWhile(ctx, filePath, data, onInterruption)
 		}
 	}
 	return err

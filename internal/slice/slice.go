@@ -1,6 +1,7 @@
 package slice
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cuvela/bkv/internal/codec"
@@ -99,4 +100,21 @@ func Decode(address Address, data []byte) (header *Header, entries []pack.Entry,
 	sections := data[address.GetRecordsOffset() : address.Length-TrailerSize]
 	entries, err = header.DecodeTable(sections[header.GetRecordsLength():])
 	return header, entries, sections[:header.GetRecordsLength()], err
+}
+
+// Verify checks every byte of the slice data: a record against its hash, and a delta against its checksum and its entry.
+func Verify(address Address, data []byte) error {
+	header, entries, records, err := Decode(address, data)
+	if err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(data, EncodeMarker(address)) || !bytes.HasSuffix(data, EncodeTrailer(address)) || pack.SumLengths(entries) != header.GetRecordsLength() {
+		return failure.Errorf(failure.ErrCorrupt, "%s has a wrong marker, trailer or length", address)
+	}
+	for _, entry := range entries {
+		if hash, base := pack.IdentifyRecord(records[entry.Offset:][:entry.Length]); hash != entry.Hash || base != entry.Base {
+			return failure.Errorf(failure.ErrCorrupt, "the record of object %s in %s is corrupt", entry.Hash, address)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,297 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv/internal/backend"
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/pack"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/reuse"
+	"github.com/cuvela/bkv/internal/slice"
+)
+
+const (
+	// DefaultPartSize is the default of backend.Sizes.Part.
+	DefaultPartSize     = 4 << 20
+	defaultReadBackSize = 128 << 10
+	// maxCleanUpWait is how long Close waits for rollbacks and unlocks, which maintenance otherwise completes.
+	maxCleanUpWait = 2 * time.Second
+	// maxReadBackAge is how long the read-back of an interrupted push counts.
+	maxReadBackAge = 7 * 24 * time.Hour
+)
+
+// Server is a destination of uploads.
+type Server struct {
+	Packs packstore.Store
+	// ListUnreadable returns those of hashes that the server cannot return and decode without a local base.
+	ListUnreadable func(ctx context.Context, hashes []object.Hash) ([]object.Hash, error)
+}
+
+// Config holds the parameters of an Uploader.
+type Config struct {
+	// Servers are in commit order.
+	Servers []Server
+	Local   backend.Local
+	Sizes   backend.Sizes
+	Now     func() time.Time
+	// GenerateID returns a random ID.
+	GenerateID func() codec.ID
+	// OnProgress is backend.Environment.OnProgress. OnSent receives each slice that a server has acknowledged.
+	OnProgress func(transferredBytes, plannedBytes int64)
+	OnSent     func(objectCount int, byteCount int64)
+	// SaveState stores the state, which it must not retain, so that another command can resume the work.
+	SaveState func(*State)
+}
+
+// Verified has the digests of what one command has sent to each server, or has read back from it. A command can have several Uploaders.
+type Verified map[codec.ID]ServerSet
+
+// Uploader makes the uploads of one attempt at a push. Calls of Send must not overlap; all else is safe for concurrent use.
+type Uploader struct {
+	Config
+	targets     []*target
+	sizer       *partSizer
+	initialRate int64
+	cleanUps    sync.WaitGroup
+	stopCleanUp context.CancelFunc
+
+	// mutex guards the fields below, everything that state points to, and target.isStalled.
+	mutex    sync.Mutex
+	state    *State
+	pack     *OpenPack
+	verified Verified
+	lastSave time.Time
+	// plannedBytes and sentBytes are the totals that OnProgress has received. startedBytes counts the writes that have begun.
+	plannedBytes, sentBytes, startedBytes int64
+}
+
+// target is a server with its transfers.
+type target struct {
+	Server
+	index int
+	// ctx ends at the server's first failure. cleanUpContext does not, as a full disk still needs its rollback.
+	ctx, cleanUpContext context.Context
+	fail, abandon       context.CancelCauseFunc
+	writes              sync.WaitGroup
+	isStalled           bool
+}
+
+func (t *target) getError() error { return context.Cause(t.ctx) }
+
+// New returns an Uploader that owns state and verified until it is closed. Its transfers end with ctx.
+func New(ctx context.Context, config Config, state *State, verified Verified) *Uploader {
+	config.Sizes.Part = cmp.Or(config.Sizes.Part, DefaultPartSize)
+	config.Sizes.Pack = min(cmp.Or(config.Sizes.Pack, slice.MaxOffset), slice.MaxOffset)
+	config.Sizes.ReadBack = cmp.Or(config.Sizes.ReadBack, defaultReadBackSize)
+	if age := config.Now().Sub(time.Unix(state.ReadBackTime, 0)); age < 0 || age > maxReadBackAge {
+		state.ReadBack = nil
+	}
+	u := &Uploader{
+		Config: config, sizer: newPartSizer(config.Sizes.Part, state.BytesPerSecond), initialRate: state.BytesPerSecond,
+		state: state, pack: new(state.Pack), verified: verified, lastSave: time.Now(),
+	}
+	maps.Copy(verified, state.ReadBack)
+	ctx, u.stopCleanUp = context.WithCancel(ctx)
+	for index, server := range config.Servers {
+		t := &target{Server: server, index: index}
+		t.cleanUpContext, t.abandon = context.WithCancelCause(ctx)
+		t.ctx, t.fail = context.WithCancelCause(t.cleanUpContext)
+		u.targets = append(u.targets, t)
+	}
+	return u
+}
+
+// getPeer returns the other server of a pair, or else t.
+func (u *Uploader) getPeer(t *target) *target { return u.targets[len(u.targets)-1-t.index] }
+
+// checkUsable returns the error of the first server if every server has failed.
+func (u *Uploader) checkUsable() error {
+	if u.getPeer(u.targets[0]).getError() == nil {
+		return nil
+	}
+	return u.targets[0].getError()
+}
+
+// Abandon ends all requests to the server at index.
+func (u *Uploader) Abandon(index int, cause error) { u.targets[index].abandon(cause) }
+
+// Send uploads plan, of which expectedBytes is about the size. It returns once each slice is on one server, and is on the other
+// one unless that has failed or stalled. Wait and Complete must follow for each server that is to rely on the upload.
+func (u *Uploader) Send(ctx context.Context, plan *Plan, expectedBytes int64) error {
+	u.mutex.Lock()
+	for _, t := range u.targets {
+		if t.getError() == nil {
+			u.plannedBytes += expectedBytes
+			u.OnProgress(0, expectedBytes)
+		}
+	}
+	u.mutex.Unlock()
+	for _, next := range plan.steps {
+		err := u.sendStep(ctx, next, true)
+		if errors.Is(err, errUnreadablePath) {
+			err = u.sendStep(ctx, next, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendStep writes the upload of one head.
+func (u *Uploader) sendStep(ctx context.Context, next *step, usesReusePaths bool) error {
+	upload := &Upload{Name: next.Name, Head: next.Commit, Parents: next.parents, UnixTime: u.Now().Unix()}
+	builder := &sliceBuilder{Uploader: u, upload: upload}
+	selector := &objectSelector{Uploader: u, builder: builder, paths: map[codec.ID]reuse.Path{}, sent: objectSet{}, covered: objectSet{}}
+	if store, isSearchable := u.Local.Store.(reuse.Store); isSearchable && usesReusePaths {
+		selector.finder = reuse.NewFinder(store, u.Local.Reader)
+	}
+	interrupted, err := u.resumeParts(ctx, next, builder)
+	if err != nil {
+		return err
+	}
+	u.UpdateState(func(state *State) { state.Unsaved = append(state.Unsaved, upload) })
+	header := slice.Header{ReusePaths: selector.paths}
+	for index, base := range next.bases {
+		link := base.Link
+		link.Commit = slice.Abbreviate(next.parents[index])
+		header.Links = append(header.Links, link)
+	}
+	if err = selector.addCommits(ctx, next.commits); err == nil {
+		err = builder.finish(ctx, header)
+	}
+	u.UpdateState(func(state *State) {
+		if err == nil {
+			for _, base := range next.bases {
+				upload.Bases = append(upload.Bases, *base)
+			}
+			upload.IsComplete, upload.HasDependents = true, selector.hasDependents
+			next.result = upload.GetSource()
+			for _, t := range u.targets {
+				if digest := getObjectsDigest([]object.Hash{upload.Head}); t.getError() == nil {
+					u.verified[digest] = addServer(u.verified[digest], t.index)
+				}
+			}
+		}
+		state.Unsaved = slices.DeleteFunc(state.Unsaved, func(other *Upload) bool {
+			return other == upload && len(other.Slices) == 0 || err == nil && slices.Contains(interrupted, other)
+		})
+	})
+	return err
+}
+
+// resumeParts offers builder the parts of the interrupted uploads for next, and returns those uploads.
+func (u *Uploader) resumeParts(ctx context.Context, next *step, builder *sliceBuilder) (interrupted []*Upload, err error) {
+	var parts []*WrittenSlice
+	isOfAncestor := map[slice.Address]bool{}
+	u.UpdateState(func(state *State) {
+		for _, other := range state.Unsaved {
+			isAncestor := !other.IsComplete && slices.Contains(next.commits, other.Head)
+			if !isAncestor && (other.IsComplete || other.IsDiscarded || other.Name != next.Name) {
+				continue
+			}
+			interrupted = append(interrupted, other)
+			for _, part := range other.Slices {
+				// A server that has a commit must have its closure, so a part with commits is not resumed.
+				if _, isListed := isOfAncestor[part.Address]; !isListed && !other.IsExpired && part.Address.CommitLength == 0 {
+					isOfAncestor[part.Address], parts = isAncestor, append(parts, part)
+				}
+			}
+		}
+	})
+	err = u.readTables(ctx, parts, nil, func(part *WrittenSlice, entries []pack.Entry) {
+		// The base of a delta that belongs to an abandoned commit may be outside the closure.
+		if isOfAncestor[part.Address] || !slices.ContainsFunc(entries, func(entry pack.Entry) bool { return !entry.Base.IsZero() }) {
+			builder.resumed.addPart(part, entries)
+		}
+	})
+	return interrupted, err
+}
+
+// Wait follows Send. It returns once the writes to the server at index have ended, with the error of that server.
+func (u *Uploader) Wait(ctx context.Context, index int) error {
+	t := u.targets[index]
+	defer context.AfterFunc(ctx, func() { t.abandon(context.Cause(ctx)) })()
+	t.writes.Wait()
+	return t.getError()
+}
+
+// UpdateState calls update, which may read and change the state, and must not call u.
+func (u *Uploader) UpdateState(update func(*State)) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.state.Pack = *u.pack
+	update(u.state)
+}
+
+// Close ends all transfers, and returns the state to the caller.
+func (u *Uploader) Close() {
+	for _, t := range u.targets {
+		t.fail(context.Canceled)
+		t.writes.Wait()
+	}
+	timer := time.AfterFunc(maxCleanUpWait, u.stopCleanUp)
+	u.cleanUps.Wait()
+	timer.Stop()
+	u.stopCleanUp()
+	u.state.Pack = *u.pack
+	if u.plannedBytes != u.sentBytes {
+		u.OnProgress(0, u.sentBytes-u.plannedBytes)
+	}
+}
+
+// addSlice adds a slice that some server has to upload.
+func (u *Uploader) addSlice(upload *Upload, written *WrittenSlice) {
+	u.UpdateState(func(*State) {
+		upload.Slices = append(upload.Slices, written)
+		u.saveStateIfDue()
+	})
+}
+
+func (u *Uploader) isVerified(digest codec.ID, index int) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.verified[digest][index]
+}
+
+// recordReadBack records that the server at index has returned the data with digest.
+func (u *Uploader) recordReadBack(digest codec.ID, index int) {
+	u.UpdateState(func(state *State) {
+		if state.ReadBack == nil {
+			state.ReadBack, state.ReadBackTime = map[codec.ID]ServerSet{}, u.Now().Unix()
+		}
+		state.ReadBack[digest], u.verified[digest] = addServer(state.ReadBack[digest], index), addServer(u.verified[digest], index)
+		u.saveStateIfDue()
+	})
+}
+
+// saveStateIfDue stores the state if a kill would lose too much work. It is called within UpdateState.
+func (u *Uploader) saveStateIfDue() {
+	if time.Since(u.lastSave) >= max(minPartDuration/2, time.Since(u.sizer.startTime)/lossDivisor) {
+		u.SaveState(u.state)
+		u.lastSave = time.Now()
+	}
+}
+
+// announceBytes raises the planned total to include a write of byteCount bytes. The caller holds u.mutex.
+func (u *Uploader) announceBytes(byteCount int64) {
+	if u.startedBytes += byteCount; u.startedBytes > u.plannedBytes {
+		u.OnProgress(0, u.startedBytes-u.plannedBytes)
+		u.plannedBytes = u.startedBytes
+	}
+}
+
+// reportSent reports an acknowledged slice. The caller holds u.mutex.
+func (u *Uploader) reportSent(objectCount int, byteCount int64) {
+	u.sentBytes += byteCount
+	u.OnProgress(byteCount, 0)
+	u.OnSent(objectCount, byteCount)
+}

@@ -1,0 +1,238 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cuvela/bkv/internal/codec"
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/packstore"
+	"github.com/cuvela/bkv/internal/slice"
+	"github.com/cuvela/bkv/internal/transport"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// stormWindowSize is the transport.Request.WindowSize of a slice below maxWindowedSize that has no parts. A kept
+	// connection may still have large TCP windows, and hundreds of those at once overflow the queue in front of a server.
+	// journal/storm-tail.md has the measurements.
+	stormWindowSize, maxWindowedSize = 128 << 10, 1536 << 10
+)
+
+var (
+	// errTooLarge ends the retries of a slice that no connection seems to outlast.
+	errTooLarge = failure.Errorf(failure.ErrInvalid, "the slice is too large for the link")
+	errSkipped  = errors.New("the server has stalled")
+)
+
+// write is the transfer of one slice to all servers.
+type write struct {
+	content
+	slice   *slice.Slice
+	written *WrittenSlice
+	// pack is nil for a part, which has a pack of its own.
+	pack *OpenPack
+	// results receives one value for each target.
+	results chan writeResult
+	// isSplittable is set while the builder can still replace the slice by smaller ones, and isReplaced once it does.
+	isSplittable, isReplaced atomic.Bool
+	startTime                time.Time
+}
+
+type writeResult struct {
+	target  *target
+	err     error
+	elapsed time.Duration
+}
+
+// startWrite encodes a slice, plans one address for all servers, and starts its transfer to each.
+func (u *Uploader) startWrite(header slice.Header, c content, isPart bool) (_ *write, err error) {
+	header.Nonce, header.Links = u.GenerateID(), slices.Clone(header.Links)
+	for _, part := range c.parts {
+		header.Links = append(header.Links, slice.Link{Address: part})
+	}
+	w := &write{content: c, results: make(chan writeResult, len(u.targets)), startTime: time.Now()}
+	if w.slice, err = slice.Encode(header, c.records); err != nil {
+		return nil, err
+	}
+	w.isSplittable.Store(len(c.records) > 1)
+
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if isPart {
+		w.slice.SetLocation(u.GenerateID(), 0)
+	} else {
+		w.pack = u.selectPack()
+		w.slice.SetLocation(w.pack.ID, w.pack.Length)
+		w.pack.Length = w.slice.Address.GetEnd()
+	}
+	w.written = &WrittenSlice{Address: w.slice.Address}
+	for _, t := range u.targets {
+		// A stalled server must not make slices pile up in memory. Complete later copies what it has missed.
+		if err := t.getError(); err != nil || t.isStalled && u.getPeer(t).getError() == nil {
+			w.results <- writeResult{t, cmp.Or(err, errSkipped), 0}
+			continue
+		}
+		u.announceBytes(w.slice.Address.Length)
+		t.writes.Go(func() {
+			err := u.writeOn(t, w)
+			u.mutex.Lock()
+			defer u.mutex.Unlock()
+			if t.isStalled = false; err == nil {
+				w.written.Acknowledged[t.index] = true
+				u.verified[w.written.Address.Digest] = addServer(u.verified[w.written.Address.Digest], t.index)
+				u.reportSent(len(w.records), w.written.Address.Length)
+			} else if !errors.Is(err, errTooLarge) {
+				t.fail(err)
+			}
+			w.results <- writeResult{t, err, time.Since(w.startTime)}
+		})
+	}
+	return w, nil
+}
+
+func addServer(set ServerSet, index int) ServerSet {
+	set[index] = true
+	return set
+}
+
+// writeOn makes the slice of w durable on t: by one append, or else as a side file.
+func (u *Uploader) writeOn(t *target, w *write) error {
+	address, validLength := w.slice.Address, int64(0)
+	if w.pack != nil {
+		u.mutex.Lock()
+		validLength = w.pack.ValidLengths[t.index]
+		u.mutex.Unlock()
+	}
+	recordInterruption := func() error {
+		if u.sizer.recordInterruption(w.size) && w.isSplittable.Load() || w.isReplaced.Load() {
+			w.isReplaced.Store(true)
+			return errTooLarge
+		}
+		return nil
+	}
+	var err error
+	if validLength == address.Offset {
+		options := packstore.AppendOptions{BytesPerSecond: u.initialRate}
+		if w.pack != nil && len(w.parts) == 0 && address.Length < maxWindowedSize {
+			options.WindowSize = stormWindowSize
+		}
+		if err = t.Packs.Append(t.ctx, w.slice, options); err == nil {
+			u.finishAppend(t, w)
+			return nil
+		}
+	}
+	// Whatever the pack has behind validLength will never count.
+	u.cleanUps.Go(func() { _, _ = t.Packs.RollBackFrom(t.cleanUpContext, address.Pack, validLength) }) // maintenance repeats a failed one
+	switch {
+	case errors.Is(err, transport.ErrNoSpace), errors.Is(err, transport.ErrRejected), t.ctx.Err() != nil:
+		return cmp.Or(context.Cause(t.ctx), err)
+	case reliable.IsInterruption(err) && !errors.Is(err, packstore.ErrDisplaced):
+		err = recordInterruption()
+	default:
+		err = nil
+	}
+	if err == nil {
+		err = t.Packs.WriteSideFileWhile(t.ctx, address, w.slice.Data, recordInterruption)
+	}
+	// While a server is down, the other one keeps the pack. Otherwise each push of the outage would have its own.
+	if w.pack != nil && (err == nil || errors.Is(err, errTooLarge)) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.retirePack(w.pack, t)
+	}
+	return err
+}
+
+// finishAppend follows the acknowledged append of w on t.
+func (u *Uploader) finishAppend(t *target, w *write) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if w.pack != nil {
+		w.pack.ValidLengths[t.index] = w.slice.Address.GetEnd()
+	}
+	if w.pack != u.pack {
+		u.startUnlock(t, w.slice.Address.Pack)
+	}
+}
+
+// selectPack returns the pack for the next last slice. The caller holds u.mutex.
+func (u *Uploader) selectPack() *OpenPack {
+	canAppend := func(t *target) bool { return t.getError() == nil && u.pack.ValidLengths[t.index] == u.pack.Length }
+	if u.pack.Length >= u.Sizes.Pack || !slices.ContainsFunc(u.targets, canAppend) {
+		u.retirePack(u.pack, nil)
+	}
+	if u.pack.ID.IsZero() {
+		u.pack.ID = u.GenerateID()
+	}
+	return u.pack
+}
+
+// retirePack closes pack on each server but except, if it is still the open one. The caller holds u.mutex.
+func (u *Uploader) retirePack(pack *OpenPack, except *target) {
+	if pack != u.pack || pack.Length == 0 {
+		return
+	}
+	u.pack = &OpenPack{}
+	for _, t := range u.targets {
+		// An append in progress closes the pack when it ends. Maintenance rolls back what an earlier command has left.
+		if t != except && pack.ValidLengths[t.index] == pack.Length {
+			u.startUnlock(t, pack.ID)
+		}
+	}
+}
+
+func (u *Uploader) startUnlock(t *target, packID codec.ID) {
+	u.cleanUps.Go(func() { _ = t.Packs.Unlock(t.cleanUpContext, packID) }) // maintenance deletes a lock that stays
+}
+
+// waitForWrite returns nil once one server has the slice of w, and each other one has it, has failed or has stalled.
+func (u *Uploader) waitForWrite(ctx context.Context, w *write) (err error) {
+	defer w.isSplittable.Store(false)
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var slowest writeResult
+	stalled := make(chan *target, 1)
+	for remainingCount := len(u.targets); remainingCount > 0; remainingCount-- {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case t := <-stalled:
+			u.mutex.Lock()
+			defer u.mutex.Unlock()
+			t.isStalled = !w.written.Acknowledged[t.index]
+			return nil
+		case result := <-w.results:
+			if errors.Is(result.err, errTooLarge) {
+				return errTooLarge
+			} else if result.err != nil {
+				err = cmp.Or(result.target.getError(), err, result.err)
+			} else if slowest = result; remainingCount > 1 {
+				go func() {
+					if peer := u.getPeer(result.target); peer.Packs.Client.WaitUntilStalled(waitContext, result.target.Packs.Client) == nil {
+						stalled <- peer
+					}
+				}()
+			}
+		}
+	}
+	if slowest.target == nil {
+		return err
+	}
+	roundTripTime := slowest.target.Packs.Client.GetTiming().GetRoundTripTime()
+	sharedSize := int64(w.size)
+	if w.pack == nil {
+		u.sizer.recordSuccess(w.size, slowest.elapsed, roundTripTime)
+		sharedSize *= windowPartCount
+	}
+	if w.size >= initialPartSize/4 {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.state.BytesPerSecond = int64(transport.EstimateRate(sharedSize, slowest.elapsed, roundTripTime))
+	}
+	return nil
+}
