@@ -21,6 +21,8 @@ in one window. Replication and the scrub read the record in windows, and corrupt
 - Joining windows for replication alone left 3 failures in 1,000. The replay of a window cannot check a position before its base, so the scrub missed the corruption too.
 
 A window now extends until its last gap is confirmed as a torn append or shown to be corruption: no failure in 1,000 schedules.
+One of 3,000 further ones failed: the refused upload had been rolled back, and was restored from the other server's retained pack only after the
+branch was examined. The examination is now repeated before a server returns to service.
 
 **What remains.** A saved push that follows a gap and has lost its receipt stays under `recovered/` until a clone that has it fetches. A ref that the
 refused push created stays, since no entry deletes a ref. Entries of releases before 0.4 announce no receipt, so only a later receipt displaces them.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/cuvela/bkv"
 	"github.com/cuvela/bkv/internal/object"
@@ -143,4 +144,10 @@ func (h *raceHistory) checkSharedBranch(stage string, expected []recordedPush) {
 			h.require(h.history.containsCommit(head, push.commit), "promise 1: %s, %s lacks the saved commit %.8s on server%d", stage, sharedRef, push.commit, s.index)
 		}
 	}
+}
+
+// In this schedule the refused upload has been rolled back, and the repair restores it late.
+func TestRefusedHeadWithoutItsClosureLosesTheBranch(t *testing.T) {
+	const seed = firstCorruptRecordSeed + 3155
+	runSchedules(t, seed, seed+1)
 }
