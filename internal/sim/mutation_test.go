@@ -51,7 +51,7 @@ func listMutations() []mutation {
 			for hash, added := range s.candidates { isReused[hash] = added.isOld && added.isUnmatched }
 			return nil, isReused, err`},
 		{"I6: move a local ref without checking its trees", "^I6: ",
-			"internal/fetch/closures.go", "group.Go(func() error { return DownloadRemaining(", "continue"},
+			"internal/objectcache/closures.go", "group.Go(func() error { return objectwalk.DownloadRemaining(", "continue"},
 		{"I6: do not push a lost head back", "^I6: .* has not pushed it back",
 			"internal/tracking/recovery.go", "return fetched.IsCompared &&", "return false"},
 		{"I7: trust a damaged checkpoint bucket", "^(I7|promise [12]): ",
