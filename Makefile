@@ -10,6 +10,8 @@ PASSES ?= default
 
 SEEDS ?= 0:10000
 WORKERS ?= $(shell getconf _NPROCESSORS_ONLN)
+# A selection of Go packages or tests omits the tests of the Python package.
+PYTHON_TESTS = $(if $(TESTFLAGS)$(filter-out ./...,$(PACKAGES)),,yes)
 
 .PHONY: build install dist test simulate lint demo
 
@@ -29,7 +31,7 @@ dist:
 		name=bkv-$(VERSION)-$$platform; \
 		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/ \
 			-ldflags '-s -w $(LDFLAGS)' ./cmd/bkv ./cmd/bkv-fileserver; \
-		cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs deploy examples dist/$$name/; \
+		cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs deploy examples python dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
@@ -39,6 +41,7 @@ dist:
 test:
 	@command -v sshd >/dev/null || test -x /usr/sbin/sshd || test "$$BKV_TEST_REQUIRE_SSHD" = 1 || \
 		echo "sshd is not installed, so the SFTP tests will be skipped. Install openssh-server to run them."
+	$(if $(PYTHON_TESTS),python/test.sh)
 	@go run ./internal/testrunner -passes '$(PASSES)' $(TESTFLAGS) $(PACKAGES)
 
 # Runs the simulation's seeds from FIRST up to END, given as SEEDS=FIRST:END (docs/simulation.md).

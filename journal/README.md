@@ -85,6 +85,7 @@ time of its decision. [docs/](../docs/) describes the present product.
 - [packages.md](packages.md): The package layout
 - [backend-interface.md](backend-interface.md): One interface for a whole remote
 - [deletions.md](deletions.md): Deleting mechanisms
+- [python.md](python.md): The Python package and `bkv serve`
 - [go-api.md](go-api.md): The Go API: values, errors and result types
 - [process-start.md](process-start.md): Process start
 

@@ -43,6 +43,7 @@ func listCommandGroups() []commandGroup {
 			{"diff", newDiffCommand},
 			{"rev-parse", newRevParseCommand},
 			{"merge-base", newMergeBaseCommand},
+			{"serve", newServeCommand},
 		}},
 		{"Branch and merge:", []commandEntry{
 			{"branch", newBranchCommand},

@@ -1,0 +1,246 @@
+"""The repository, and the plain data types of its results."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import datetime
+from typing import IO, Any
+
+from .connection import Connection
+from .errors import ConflictError, InvalidError, NotFoundError
+
+STAGED = ""
+"""The revision that selects the current branch with its staged changes."""
+
+_COPY_SIZE = 1 << 20
+_MAX_TRANSACTION_MEMORY = 64 << 20
+
+FilePath = str | os.PathLike[str]
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """A key and its value. `hash` is equal for two values exactly if their bytes are, and empty for a directory."""
+
+    key: str
+    size: int
+    hash: str
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """A commit that has changed a key. `value` is None if it deleted the key. A merge has no author and no time."""
+
+    commit: str
+    parents: list[str]
+    author: str | None
+    time: datetime | None
+    message: str
+    value: bytes | None
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """A key that differs between two revisions. `change` is "added", "modified" or "deleted"."""
+
+    key: str
+    change: str
+    old_size: int
+    new_size: int
+
+
+@dataclass(frozen=True, slots=True)
+class MergeResult:
+    """`status` is "merged", "fast-forward" or "up-to-date". A dry run lists the first of its `change_count` changes."""
+
+    status: str
+    commit: str | None
+    changes: list[Change]
+    change_count: int
+
+
+def _decode_entry(item: dict[str, Any]) -> Entry:
+    return Entry(item["key"], item["size"], item["hash"] if item["hash"].strip("0") else "")
+
+
+def _decode_change(item: dict[str, Any]) -> Change:
+    return Change(item["key"], item["change"], item["old_size"], item["new_size"])
+
+
+def _list_strings(name: str, values: Iterable[str]) -> list[str]:
+    # A string is an iterable of its characters, each of which is a valid key.
+    strings = list(values)
+    if isinstance(values, str | bytes) or not all(isinstance(value, str) for value in strings):
+        raise TypeError(f"{name} must be a collection of strings")
+    return strings
+
+
+class Transaction:
+    """Collects changes that take effect together. `commit` is set once they are committed."""
+
+    def __init__(self, values: IO[bytes]) -> None:
+        self.commit: str | None = None
+        self._values = values
+        self._edits: list[dict[str, Any]] = []
+
+    def put(self, key: str, value: bytes | str | IO[bytes]) -> None:
+        """Set `key` to bytes, to text in UTF-8, or to the rest of a binary file."""
+        _list_strings("the keys", [key])
+        start = self._values.tell()
+        try:
+            if isinstance(value, str | bytes | bytearray | memoryview):
+                self._values.write(value.encode() if isinstance(value, str) else value)
+            else:
+                shutil.copyfileobj(value, self._values, _COPY_SIZE)
+        except BaseException:
+            self._values.truncate(self._values.seek(start))
+            raise
+        self._edits.append({"key": key, "size": self._values.tell() - start})
+
+    def delete(self, key: str) -> None:
+        """Delete `key`, if it exists."""
+        _list_strings("the keys", [key])
+        if self._values.closed:
+            raise ValueError("the transaction has ended")
+        self._edits.append({"key": key})
+
+    def _apply_edits(self, connection: Connection, message: str | None) -> None:
+        payload_size = self._values.tell()
+        self._values.seek(0)
+        payload = iter(lambda: self._values.read(_COPY_SIZE), b"")
+        reply = connection.send_request("update", payload, payload_size=payload_size, edits=self._edits, message=message)
+        self.commit = reply.items[0] if reply.items else None
+
+
+class Repository:
+    """The repository that contains the directory `path`. It is safe for threads, forks and pickling.
+
+    Each method costs a lazy clone a few round trips, whatever the number of keys. So pass many keys to one call.
+    """
+
+    def __init__(self, path: FilePath = ".") -> None:
+        self.path = os.path.abspath(path)
+        self._connection = Connection(self.path)
+        self._connection.send_request("read")  # A wrong path fails here.
+
+    def __reduce__(self) -> tuple[type["Repository"], tuple[str]]:
+        return Repository, (self.path,)
+
+    def __enter__(self) -> "Repository":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End the child process. A later call starts it again."""
+        self._connection.close()
+
+    def list_entries(self, prefix: str = "", *, at: str = STAGED, match: Iterable[str] = (), limit: int = 0) -> list[Entry]:
+        """Return the keys that start with `prefix`, and match one of the globs in `match` if there are any, in byte order."""
+        reply = self._connection.send_request("list", revision=at, prefix=prefix, patterns=_list_strings("match", match), limit=limit)
+        return [_decode_entry(item) for item in reply.items]
+
+    def list_level(self, prefix: str = "", *, at: str = STAGED) -> list[Entry]:
+        """Return the keys directly under `prefix`, and the directories there, whose keys end with "/"."""
+        return [_decode_entry(item) for item in self._connection.send_request("list_level", revision=at, prefix=prefix).items]
+
+    def find_entries(self, keys: Iterable[str], *, at: str = STAGED) -> dict[str, Entry]:
+        """Return the entries of those of `keys` that exist, without reading their values."""
+        reply = self._connection.send_request("stat", revision=at, keys=_list_strings("keys", keys))
+        return {entry.key: entry for entry in map(_decode_entry, reply.items) if entry.hash}
+
+    def _request_ranges(self, operation: str, ranges: Iterable[tuple[Entry, int, int]]) -> list[bytes]:
+        encoded = [
+            {"key": entry.key, "size": entry.size, "hash": entry.hash, "offset": offset, "length": length}
+            for entry, offset, length in ranges
+        ]
+        pieces = self._connection.send_request(operation, ranges=encoded).pieces
+        return [b"".join(pieces.pop(index, ())) for index in range(len(encoded))]
+
+    def read_ranges(self, ranges: Iterable[tuple[Entry, int, int]]) -> list[bytes]:
+        """Return the bytes of each (entry, offset, length). A lazy clone downloads only the chunks that they overlap."""
+        return self._request_ranges("read", ranges)
+
+    def prefetch_values(self, entries: Iterable[Entry]) -> None:
+        """Make a lazy clone download the values of `entries`, so that later reads need no server."""
+        self._request_ranges("prefetch", ((entry, 0, entry.size) for entry in entries))
+
+    def read_many(self, keys: Iterable[str], at: str = STAGED) -> dict[str, bytes]:
+        """Return the value of each of `keys` in one revision. Raises NotFoundError if a key does not exist."""
+        keys = _list_strings("keys", keys)
+        entries = self.find_entries(keys, at=at)
+        if missing_keys := [key for key in keys if key not in entries]:
+            raise NotFoundError(
+                f"{len(missing_keys)} of {len(keys)} keys not found at {at or 'the staged state'}, first {missing_keys[0]!r}"
+            )
+        return dict(zip(entries, self.read_ranges((entry, 0, entry.size) for entry in entries.values()), strict=True))
+
+    def read(self, key: str, at: str = STAGED) -> bytes:
+        """Return the value of `key`. Raises NotFoundError if it does not exist."""
+        return self.read_many([key], at)[key]
+
+    def read_history(self, key: str, at: str = "HEAD", *, limit: int = 0) -> list[Version]:
+        """Return the commits of `bkv log --key`, newest first, each with its value. Parallel branches interleave."""
+        items = self._connection.send_request("history", revisions=[at], key=key, limit=limit).items
+        entries = [_decode_entry(item["entry"]) for item in items]
+        values = iter(self.read_ranges((entry, 0, entry.size) for entry in entries if entry.hash))
+        return [
+            Version(
+                commit=item["commit"],
+                parents=item["parents"] or [],
+                author=item.get("author"),
+                time=datetime.fromisoformat(item["time"].replace("Z", "+00:00")) if "time" in item else None,
+                message=item["message"],
+                value=next(values) if entry.hash else None,
+            )
+            for item, entry in zip(items, entries, strict=True)
+        ]
+
+    def diff(self, old_revision: str, new_revision: str, *, prefix: str = "") -> list[Change]:
+        """Return the keys under `prefix` that differ, in byte order."""
+        reply = self._connection.send_request("diff", revisions=[old_revision, new_revision], prefix=prefix)
+        return [_decode_change(item) for item in reply.items]
+
+    def merge(
+        self,
+        *revisions: str,
+        exclude: Iterable[str] = (),
+        rules: FilePath | None = None,
+        resolve: FilePath | Sequence[FilePath] = (),
+        dry_run: bool = False,
+    ) -> MergeResult:
+        """Run `bkv merge`, whose flags the arguments are. A conflict raises ConflictError, and changes nothing."""
+        reply = self._connection.send_request(
+            "merge",
+            raises_error=False,
+            revisions=_list_strings("revisions", revisions),
+            exclude=_list_strings("exclude", exclude),
+            rules_path=os.path.abspath(rules) if rules else "",
+            resolve_paths=[os.path.abspath(path) for path in ([resolve] if isinstance(resolve, str | os.PathLike) else resolve)],
+            dry_run=dry_run,
+        )
+        if isinstance(reply.error, ConflictError):
+            reply.error.conflicts = reply.items[0].get("conflicts", [])
+        if reply.error:
+            raise reply.error
+        result = reply.items[0]
+        changes = [_decode_change(item) for item in result.get("changes", [])]
+        return MergeResult(result["status"], result.get("commit"), changes, result.get("change_count", 0))
+
+    @contextmanager
+    def transaction(self, message: str | None) -> Iterator[Transaction]:
+        """Apply the block's changes together when it ends without an exception, and otherwise none of them.
+
+        They are committed with `message`, together with anything that was staged before, as by `bkv commit`. With None
+        they are only staged.
+        """
+        if message is not None and not message.strip():
+            raise InvalidError("the commit message is empty")
+        with tempfile.SpooledTemporaryFile(_MAX_TRANSACTION_MEMORY) as values:
+            transaction = Transaction(values)
+            yield transaction
+            transaction._apply_edits(self._connection, message)

@@ -1,0 +1,41 @@
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import bkv
+import pytest
+
+
+def run_bkv(directory: Path | str, *arguments: str) -> str:
+    return subprocess.run(["bkv", "-C", str(directory), *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def commit_values(repository: bkv.Repository, values: dict[str, bytes], message: str = "Change values") -> str:
+    with repository.transaction(message) as transaction:
+        for key, value in values.items():
+            transaction.put(key, value)
+    assert transaction.commit
+    return transaction.commit
+
+
+def clone_lazily(repository: bkv.Repository, directory: Path) -> Path:
+    """Push `repository` to a new remote under `directory`, and return the path of a lazy clone."""
+    run_bkv(directory, "remote", "init", "server")
+    run_bkv(repository.path, "remote", "add", "origin", str(directory / "server"))
+    run_bkv(repository.path, "push")
+    run_bkv(repository.path, "maintain")
+    run_bkv(directory, "clone", "--lazy", "server", "lazy")
+    return directory / "lazy"
+
+
+@pytest.fixture(autouse=True)
+def set_environment(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("BKV_AUTHOR", "lab-17")
+    monkeypatch.setenv("BKV_NO_DETACH", "1")
+
+
+@pytest.fixture
+def repository(tmp_path: Path) -> Iterator[bkv.Repository]:
+    run_bkv(tmp_path, "init", "lab")
+    with bkv.Repository(tmp_path / "lab") as opened:
+        yield opened
