@@ -2,6 +2,7 @@ package bkv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +33,8 @@ const (
 // PushOptions configures Push. The zero value pushes the current branch to the default remote.
 type PushOptions struct {
 	Remote string
-	// Branches are names or globs of local branches, "HEAD", or names of tags.
+	// Branches are names or globs of local branches, "HEAD", or names of tags. REVISION:BRANCH moves the remote's
+	// BRANCH to that commit.
 	Branches []string
 	// Tags also pushes every tag.
 	Tags bool
@@ -58,8 +60,12 @@ type PushedRef struct {
 // Push saves branches on every server of a remote. Formats 1 and 2 move all of them or none on each server. A branch moves only to a
 // descendant of its head. The result is filled in with an error too.
 func (r *Repository) Push(ctx context.Context, options PushOptions) (result PushResult, err error) {
+	mapped, err := r.resolveMappedHeads(ctx, options.Branches)
+	if err != nil {
+		return result, err
+	}
 	result.TransferCounters, err = r.runTransfer(ctx, options.Remote, func(ctx context.Context, t *transfer) error {
-		heads, err := r.selectPushedHeads(options)
+		heads, err := r.selectPushedHeads(options, mapped)
 		if err != nil {
 			return err
 		}
@@ -71,6 +77,13 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 		}
 		pushed, err := t.tracker.Push(ctx, backend.PushRequest{Heads: heads})
 		result.Status, result.Refs = pushed.Status, nil
+		for index, head := range heads {
+			if err == nil && pushed.GetStatus(index) == PushUpToDate && slices.Contains(mapped, store.Ref{Name: head.Name, Hash: head.Commit}) {
+				if err = t.checkIsHead(ctx, head); errors.Is(err, ErrRefused) {
+					result.Status = PushRefused
+				}
+			}
+		}
 		if err == nil || !slices.ContainsFunc(pushed.Statuses, func(status PushStatus) bool { return status != pushed.Status }) {
 			return err
 		}
@@ -84,13 +97,42 @@ func (r *Repository) Push(ctx context.Context, options PushOptions) (result Push
 	return result, err
 }
 
-func (r *Repository) selectPushedHeads(options PushOptions) (heads []backend.Head, err error) {
+// checkIsHead refuses a commit that its branch contains but has moved past. Such a push is an attempt to go back, which must not seem to succeed.
+func (t *transfer) checkIsHead(ctx context.Context, head backend.Head) error {
+	refs, err := t.ListRefs(ctx, backend.Patterns{head.Name})
+	if err != nil || len(refs) == 0 || refs[0].Head == head.Commit {
+		return err
+	}
+	return failure.Errorf(ErrRefused, "%s is at %.12s, which is newer than %.12s, and a branch never moves back; `bkv revert` the later commits, and push that",
+		strings.TrimPrefix(head.Name, branchNamespace), refs[0].Head, head.Commit)
+}
+
+// resolveMappedHeads returns the head of each of arguments that has the form REVISION:BRANCH.
+func (r *Repository) resolveMappedHeads(ctx context.Context, arguments []string) (refs []store.Ref, _ error) {
+	for _, argument := range arguments {
+		separator := strings.LastIndex(argument, ":") // a revision may contain one, as in a date
+		if separator < 0 {
+			continue
+		} else if separator == 0 {
+			return nil, failure.Errorf(ErrInvalid, "%q names no revision, and a remote branch cannot be deleted", argument)
+		}
+		commit, err := r.Resolve(ctx, argument[:separator])
+		if err != nil {
+			return nil, err
+		}
+		refs = append(refs, store.Ref{Name: branchNamespace + argument[separator+1:], Hash: commit})
+	}
+	return refs, nil
+}
+
+// selectPushedHeads returns refs and the heads that the other arguments of options select.
+func (r *Repository) selectPushedHeads(options PushOptions, refs []store.Ref) (heads []backend.Head, err error) {
 	state, err := r.store.GetState()
 	if err != nil {
 		return nil, err
 	}
-	patterns := slices.DeleteFunc(slices.Clone(options.Branches), func(pattern string) bool { return pattern == "HEAD" })
-	if len(patterns) == 0 || len(patterns) < len(options.Branches) {
+	patterns := slices.DeleteFunc(slices.Clone(options.Branches), func(pattern string) bool { return pattern == "HEAD" || strings.Contains(pattern, ":") })
+	if len(options.Branches) == 0 || slices.Contains(options.Branches, "HEAD") {
 		current, err := r.GetCurrentBranch()
 		if err != nil {
 			return nil, err
@@ -101,7 +143,6 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []backend.Hea
 			return nil, failure.Errorf(ErrRevisionNotFound, "branch %s has no commits to push; run `bkv commit` first", current.Name)
 		}
 	}
-	var refs []store.Ref
 	for _, pattern := range patterns {
 		countBefore := len(refs)
 		for _, ref := range state.ListRefs(branchNamespace) {
@@ -127,5 +168,11 @@ func (r *Repository) selectPushedHeads(options PushOptions) (heads []backend.Hea
 		heads = append(heads, backend.Head{Name: ref.Name, Commit: ref.Hash})
 	}
 	slices.SortFunc(heads, func(a, b backend.Head) int { return strings.Compare(a.Name, b.Name) })
-	return slices.Compact(heads), nil
+	heads = slices.Compact(heads)
+	for index := 1; index < len(heads); index++ {
+		if heads[index].Name == heads[index-1].Name {
+			return nil, failure.Errorf(ErrInvalid, "two commits are to be pushed to %q", heads[index].Name)
+		}
+	}
+	return heads, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -67,34 +68,44 @@ func (r *Repository) Get(ctx context.Context, revision, key string) ([]byte, err
 	})
 }
 
+// findContent returns the Ref of the content of key, which may be segmented, and its reader.
+func (s *Snapshot) findContent(ctx context.Context, key string) (*segment.Reader, value.Ref, error) {
+	reader := s.core.NewValueReader()
+	ref, err := s.core.FindValue(ctx, key)
+	if err == nil {
+		ref, err = reader.Resolve(ctx, tree.Entry{Key: []byte(key), Value: ref})
+	}
+	return reader, ref, err
+}
+
 // Stat describes key without reading its value. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Entry, error) {
-	ref, err := s.core.FindValue(ctx, key)
+	_, ref, err := s.findContent(ctx, key)
 	return Entry{Key: key, Size: ref.Size, Hash: ref.Hash}, err
 }
 
 // Get returns the value of key, in memory that the caller owns. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) Get(ctx context.Context, key string) ([]byte, error) {
-	ref, err := s.core.FindValue(ctx, key)
+	reader, ref, err := s.findContent(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	return value.ReadAll(ctx, s.repository.objects, ref, MaxGetSize)
+	return reader.ReadAll(ctx, ref, MaxGetSize)
 }
 
 // CopyValue streams the value of key to output. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) CopyValue(ctx context.Context, output io.Writer, key string) error {
-	ref, err := s.core.FindValue(ctx, key)
+	reader, ref, err := s.findContent(ctx, key)
 	if err != nil {
 		return err
 	}
-	return value.Copy(ctx, output, s.repository.objects, ref)
+	return reader.Copy(ctx, output, ref)
 }
 
 // List yields the keys that start with prefix in byte order, without reading their values. An error
 // ends the sequence.
 func (s *Snapshot) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
-	return pipeline.Convert(s.core.ScanEntries(ctx, prefix), describeEntry)
+	return s.ListMatching(ctx, prefix)
 }
 
 // ListMatching is List for the keys that also match one of patterns, if there are any. A pattern
@@ -104,7 +115,7 @@ func (s *Snapshot) ListMatching(ctx context.Context, prefix string, patterns ...
 	if err != nil {
 		return pipeline.Fail[Entry](err)
 	}
-	return pipeline.Convert(s.core.ScanSelection(ctx, selection), describeEntry)
+	return pipeline.Convert(s.core.NewValueReader().ResolveEach(ctx, s.core.ScanSelection(ctx, selection)), describeEntry)
 }
 
 func describeEntry(entry tree.Entry) Entry {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -31,11 +32,15 @@ func (s *Snapshot) Scan(ctx context.Context, prefix string, patterns ...string) 
 	if err != nil {
 		return pipeline.Fail[Item](err)
 	}
-	items := pipeline.Flatten(staging.MapValues(ctx, s.repository.objects, s.core.ScanSelection(ctx, selection), s.readSmallValues))
+	reader := s.core.NewValueReader()
+	readGroup := func(ctx context.Context, entries []tree.Entry) ([]Item, error) {
+		return readSmallValues(ctx, reader, entries)
+	}
+	items := pipeline.Flatten(staging.MapValues(ctx, reader, reader.ResolveEach(ctx, s.core.ScanSelection(ctx, selection)), readGroup))
 	return func(yield func(Item, error) bool) {
 		items(func(item Item, err error) bool {
 			if err == nil && item.Value == nil {
-				stream := s.startStream(ctx, item.Entry)
+				stream := startStream(ctx, reader, item.Entry)
 				defer stream.Close()
 				item.Value = stream
 			}
@@ -47,29 +52,29 @@ func (s *Snapshot) Scan(ctx context.Context, prefix string, patterns ...string) 
 // OpenValue returns a reader of the value of key, which may have any size. ctx also applies to the reads.
 // The caller must close the reader before the Repository. If key does not exist, it returns ErrKeyNotFound.
 func (s *Snapshot) OpenValue(ctx context.Context, key string) (io.ReadCloser, error) {
-	ref, err := s.core.FindValue(ctx, key)
+	reader, ref, err := s.findContent(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	items, err := s.readSmallValues(ctx, []tree.Entry{{Key: []byte(key), Value: ref}})
+	items, err := readSmallValues(ctx, reader, []tree.Entry{{Key: []byte(key), Value: ref}})
 	if err != nil {
 		return nil, err
 	}
 	if items[0].Value == nil {
-		return s.startStream(ctx, items[0].Entry), nil
+		return startStream(ctx, reader, items[0].Entry), nil
 	}
 	return io.NopCloser(items[0].Value), nil
 }
 
 // readSmallValues returns an Item for each of entries. Its Value is nil if it must be streamed.
-func (s *Snapshot) readSmallValues(ctx context.Context, entries []tree.Entry) ([]Item, error) {
+func readSmallValues(ctx context.Context, reader *segment.Reader, entries []tree.Entry) ([]Item, error) {
 	items := make([]Item, len(entries))
 	for index, entry := range entries {
 		items[index].Entry = describeEntry(entry)
 		if entry.Value.Size > staging.GroupSize {
 			continue
 		}
-		content, err := value.ReadAll(ctx, s.repository.objects, entry.Value, staging.GroupSize)
+		content, err := reader.ReadAll(ctx, entry.Value, staging.GroupSize)
 		if err != nil {
 			return nil, fmt.Errorf("read key %q: %w", entry.Key, err)
 		}
@@ -86,13 +91,13 @@ type valueStream struct {
 	copier sync.WaitGroup
 }
 
-func (s *Snapshot) startStream(ctx context.Context, entry Entry) *valueStream {
+func startStream(ctx context.Context, reader *segment.Reader, entry Entry) *valueStream {
 	ctx, cancel := context.WithCancel(ctx)
 	pipe, output := io.Pipe()
 	// The buffer holds one chunk, so that short reads do not each switch goroutines.
 	stream := &valueStream{Reader: bufio.NewReaderSize(pipe, value.MaxBlobSize), pipe: pipe, cancel: cancel}
 	stream.copier.Go(func() {
-		err := value.Copy(ctx, output, s.repository.objects, value.Ref{Hash: entry.Hash, Size: entry.Size})
+		err := reader.Copy(ctx, output, value.Ref{Hash: entry.Hash, Size: entry.Size})
 		if err != nil {
 			err = fmt.Errorf("read key %q: %w", entry.Key, err)
 		}

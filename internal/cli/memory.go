@@ -13,6 +13,8 @@ const (
 	memoryLimit = 400 << 20
 	// stepMemoryLimit keeps a command that runs repair steps below 256 MiB.
 	stepMemoryLimit = 200 << 20
+	// serviceMemoryLimit keeps a watcher that imports or exports below 64 MiB.
+	serviceMemoryLimit = 32 << 20
 	// bulkGCPercent trades memory, up to memoryLimit, for fewer collections.
 	bulkGCPercent = 400
 	// tuningDelay spares a short command the tuning, which stops the world.
@@ -60,6 +62,13 @@ func tuneRuntime(commandName string) {
 	})
 }
 
+// limitServiceMemory lowers the memory limit for a process that shares a small machine with an instrument.
+func limitServiceMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(serviceMemoryLimit)
+	}
+}
+
 // applyMemoryLimit sets the memory limit of the named command, and never returns. It raises the limit for
 // a live heap that comes close to it, as the collector would then run without a pause.
 func applyMemoryLimit(commandName string) {
@@ -67,6 +76,7 @@ func applyMemoryLimit(commandName string) {
 	if commandName == "repair" || commandName == "maintain" || commandName == "sync" {
 		limit = stepMemoryLimit
 	}
+	limit = min(limit, debug.SetMemoryLimit(-1)) // see limitServiceMemory
 	debug.SetMemoryLimit(limit)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {

@@ -17,6 +17,7 @@ func TestMonitoringCheckFailsWithoutOutput(t *testing.T) {
 	for output, isHealthy := range map[string]bool{
 		``:                                     false,
 		`{"error": "failure"}`:                 false,
+		`{"watch_healthy": false}`:             false,
 		`{"oldest_unsaved_age_seconds": 900}`:  false,
 		`{"oldest_unsaved_age_seconds": 899}`:  true,
 		`{"oldest_unsaved_age_seconds": null}`: true,

@@ -14,7 +14,7 @@ func newStatusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status [REMOTE]",
 		Short: "Show the current branch, its staged changes and its unsaved commits",
-		Long:  "Show the current branch, its staged changes and its unsaved commits. No server is contacted.",
+		Long:  "Show the current branch, its staged changes, its unsaved commits, and the jobs of .bkv/watch.toml. No server is contacted.",
 		Example: `  bkv status
   bkv status --json | jq .unsaved_commit_count`,
 		Args:              acceptArguments(0, 1),
@@ -24,7 +24,11 @@ func newStatusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printResult(statusReport{status, getAge(status.OldestUnsavedAt), getAge(status.LastSavedAt)}, nil, func() { a.printStatus(status) })
+			report := statusReport{status, getAge(status.OldestUnsavedAt), getAge(status.LastSavedAt), readJobsReport(repository.Directory())}
+			return a.printResult(report, nil, func() {
+				a.printStatus(status)
+				a.printJobs(report.jobsReport)
+			})
 		}),
 	}
 }
@@ -34,6 +38,7 @@ type statusReport struct {
 	bkv.Status
 	OldestUnsavedAge *int64 `json:"oldest_unsaved_age_seconds"`
 	LastSaveAge      *int64 `json:"seconds_since_last_save"`
+	jobsReport
 }
 
 // getAge returns the seconds since moment, or nil if moment is zero.

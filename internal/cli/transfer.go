@@ -54,14 +54,15 @@ func classifyInterruption(status bkv.PushStatus, err error) error {
 func newPushCommand(a *app) *cobra.Command {
 	var options bkv.PushOptions
 	command := &cobra.Command{
-		Use:   "push [REMOTE] [BRANCH...]",
+		Use:   "push [REMOTE] [[REV:]BRANCH...]",
 		Short: "Save branches on a remote",
 		Long: `Save branches (default: the current one) on a remote, all or nothing on each server.
 
 Exit code 0 means that every server has them durably. 3: the remote has commits that the branch lacks,
 so run ` + "`bkv sync`" + `. 5: only one server of the pair has them. 6: the outcome is unknown. After 5 and 6, push again.`,
 		Example: `  bkv push
-  bkv push origin main 'release/*' --tags`,
+  bkv push origin main 'release/*' --tags
+  bkv push origin main:approved`,
 		Args:              acceptArguments(0, math.MaxInt),
 		ValidArgsFunction: a.completeArguments(completeRemotes, completeRevisions),
 	}

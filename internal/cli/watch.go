@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/labservice"
 	"github.com/cuvela/bkv/internal/transport"
 	"github.com/cuvela/bkv/internal/transport/dial"
 	"github.com/cuvela/bkv/internal/transport/reliable"
@@ -35,7 +36,7 @@ type watchFlags struct {
 
 func addWatchFlags(command *cobra.Command) *watchFlags {
 	flags := &watchFlags{}
-	command.Flags().BoolVar(&flags.isEnabled, "watch", false, "keep syncing until SIGTERM or Ctrl-C")
+	command.Flags().BoolVar(&flags.isEnabled, "watch", false, "keep syncing, and run the imports and exports of .bkv/watch.toml, until SIGTERM or Ctrl-C")
 	command.Flags().DurationVar(&flags.interval, "interval", 30*time.Second, "with --watch, look for remote commits about every `DURATION`")
 	command.Flags().BoolVar(&flags.isVerbose, "verbose", false, "with --watch, also log the syncs that changed nothing")
 	return flags
@@ -47,6 +48,7 @@ type watcher struct {
 	options      bkv.SyncOptions
 	interval     time.Duration
 	logger       *slog.Logger
+	service      labservice.Service
 	retryDelays  backoff.ExponentialBackOff
 	failureCount int  // consecutive
 	hasSynced    bool // at least once
@@ -112,6 +114,13 @@ func (a *app) runWatch(ctx context.Context, remoteName string, flags *watchFlags
 	w.options.Remote, w.logger = remote.Name, w.logger.With("remote", remote.Name)
 	if w.options.Merge, err = mergeFlags.readOptions(); err != nil {
 		return err
+	}
+	w.service = labservice.Service{Repository: w.repository, Remote: remote, Interval: w.interval, Logger: w.logger}
+	if w.service.Config, err = labservice.ReadConfig(w.repository.Directory()); err != nil {
+		return err
+	}
+	if len(w.service.Config.Imports)+len(w.service.Config.Exports) > 0 {
+		limitServiceMemory()
 	}
 	w.logger.Info("started", "directory", w.repository.Directory(), "interval_seconds", w.interval.Seconds())
 	if w.storeChanges, err = watchStoreChanges(ctx, w.repository.Directory()); err != nil {

@@ -7,13 +7,14 @@ import (
 	"github.com/cuvela/bkv"
 )
 
-// startBackgroundTasks runs the agent and the remote's maintenance concurrently with the syncs, until
+// startBackgroundTasks runs the agent, the remote's maintenance and the jobs of watch.toml concurrently with the syncs, until
 // stop is called.
 func (w *watcher) startBackgroundTasks(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { w.runAgent(ctx) })
 	tasks.Go(func() { w.runMaintenance(ctx) })
+	tasks.Go(func() { w.service.Run(ctx) })
 	return func() {
 		cancel()
 		tasks.Wait()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/value"
 )
 
@@ -74,8 +75,11 @@ func (d *Destination) isDisposable(parent *os.Root, displacedName string) bool {
 	}
 	defer file.Close()
 	// The second query finds a writer whose open call had resolved the path before the file was displaced.
-	if d.writers.hasWriter(file, name) || !slices.Contains(digests, formatDigest(hashContent(context.Background(), file))) ||
-		d.writers.hasWriter(file, name) {
+	hasListedContent := func() bool {
+		content := hashContent(context.Background(), file)
+		return slices.Contains(digests, formatDigest(content)) || slices.Contains(digests, formatDigest(segment.GetManifestRef(content)))
+	}
+	if d.writers.hasWriter(file, name) || !hasListedContent() || d.writers.hasWriter(file, name) {
 		return false
 	}
 	after, err := file.Stat()

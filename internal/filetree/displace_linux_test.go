@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -111,7 +112,7 @@ func (r exportRace) runExport(t *testing.T, directory string) (finishWrite func(
 			ReportResult:   func(_, reason string) { isReported = reason != "" },
 		})
 	} else {
-		_, err = d.Write(t.Context(), objects, pipeline.IterateSlice([]tree.Entry{{Key: []byte(racedName), Value: exported}}), WriteOptions{
+		_, err = d.Write(t.Context(), segment.NewReader(objects, tree.EmptyRoot), pipeline.IterateSlice([]tree.Entry{{Key: []byte(racedName), Value: exported}}), WriteOptions{
 			GetReplaceable: getRecorded, AddProgress: func(int64) {}, ReportSkipped: func(string, string, bool) { isReported = true },
 		})
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -36,7 +37,7 @@ func writeKeysWithForce(t *testing.T, directory string, keys []string, isForced 
 	objects := &object.Memory{}
 	destination, err := OpenDestination(directory)
 	mustSucceed(t, err)
-	result, err := destination.Write(t.Context(), objects, func(yield func(tree.Entry, error) bool) {
+	result, err := destination.Write(t.Context(), segment.NewReader(objects, tree.EmptyRoot), func(yield func(tree.Entry, error) bool) {
 		for _, key := range slices.Sorted(slices.Values(keys)) {
 			if ref, err := value.WriteBytes(objects, []byte(key)); !yield(tree.Entry{Key: []byte(key), Value: ref}, err) {
 				return

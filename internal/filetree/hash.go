@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -33,8 +34,12 @@ func hashContent(ctx context.Context, content io.Reader) value.Ref {
 
 // hasVersion reports whether the entry of parent that info describes is a regular file with the bytes of version.
 func hasVersion(ctx context.Context, parent *os.Root, info fs.FileInfo, version value.Ref) bool {
-	return !version.IsZero() && info.Mode().IsRegular() && info.Size() == version.Size &&
-		hashFile(ctx, parent.OpenFile, info.Name()) == version
+	return mayHaveVersion(info, version) && segment.AreEquivalent(hashFile(ctx, parent.OpenFile, info.Name()), version)
+}
+
+// mayHaveVersion reports whether the type and size of a file permit version, which may be a manifest.
+func mayHaveVersion(info fs.FileInfo, version value.Ref) bool {
+	return !version.IsZero() && info.Mode().IsRegular() && (info.Size() == version.Size || version.Size == segment.ManifestSize)
 }
 
 // checkVersion returns the reason to keep the entry of parent that info describes, unless it has the bytes of version.
@@ -55,8 +60,7 @@ func HasContent(ctx context.Context, directory, relativePath string, expected va
 	}
 	filePath := filepath.Join(directory, relativePath)
 	info, err := os.Lstat(filePath)
-	return err == nil && info.Mode().IsRegular() && info.Size() == expected.Size &&
-		hashFile(ctx, os.OpenFile, filePath) == expected
+	return err == nil && mayHaveVersion(info, expected) && segment.AreEquivalent(hashFile(ctx, os.OpenFile, filePath), expected)
 }
 
 // IsAbsent reports whether relativePath is known to name nothing under directory.

@@ -43,3 +43,5 @@ func IsUnlinked(info fs.FileInfo) bool {
 	status, isKnown := info.Sys().(*syscall.Stat_t)
 	return isKnown && status.Nlink == 0
 }
+
+func getInode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }

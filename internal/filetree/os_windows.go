@@ -19,5 +19,7 @@ func haveSameGroup(_, _ fs.FileInfo) bool { return true }
 
 func getGroupID(fs.FileInfo) uint32 { return 0 }
 
+func getInode(fs.FileInfo) uint64 { return 0 }
+
 // IsUnlinked returns false, because no Windows shell passes a deleted file as input.
 func IsUnlinked(fs.FileInfo) bool { return false }

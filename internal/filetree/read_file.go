@@ -40,7 +40,10 @@ func (r *fileReader) readIfStable(ctx context.Context) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	if !r.isTooRecent(info) && getRemainingStablePeriod(info) > 0 {
+	if r.source.options.SkipsRecent && r.isTooRecent(info) {
+		return File{}, r.newTooRecentError()
+	}
+	if !r.isAppendOnly() && !r.isTooRecent(info) && getRemainingStablePeriod(info) > 0 {
 		return File{}, errChanging
 	}
 	return r.readVersion(ctx, info)
@@ -61,6 +64,9 @@ func (r *fileReader) readWhenStable(ctx context.Context) (File, error) {
 			firstVersion = r.hashPrefix(ctx, info.Size())
 		}
 		minDelay = minStablePeriod // the modification time may not show the change
+	}
+	if r.isAppendOnly() {
+		return File{}, errChanging
 	}
 	return r.readGrowing(ctx, firstVersion, errChanging)
 }
@@ -108,15 +114,22 @@ func (r *fileReader) isTooRecent(info fs.FileInfo) bool {
 	return r.source.options.MinAge > 0 && getAge(info) < r.source.options.MinAge
 }
 
+func (r *fileReader) newTooRecentError() *skipError {
+	return &skipError{SkipTooRecent, fmt.Sprintf("it was modified less than %v ago", r.source.options.MinAge)}
+}
+
 // readVersion stores the version of the file that info describes, or returns errChanging.
 func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, error) {
+	if r.isAppendOnly() {
+		return r.readSegments(ctx, info)
+	}
 	if r.isTooRecent(info) {
-		reason := fmt.Sprintf("it was modified less than %v ago", r.source.options.MinAge)
-		return r.readGrowing(ctx, value.Ref{}, &skipError{SkipTooRecent, reason})
+		return r.readGrowing(ctx, value.Ref{}, r.newTooRecentError())
 	}
 	if r.isPausedInLine(info) {
 		return r.readGrowing(ctx, r.hashPrefix(ctx, 0), errIncompleteLine)
 	}
+	statDigest := r.getReliableStatDigest(info)
 	ref, err := r.source.target.StoreUnlessKnown(ctx, r.knownValue, r, info.Size())
 	if err != nil {
 		return File{}, err
@@ -124,11 +137,13 @@ func (r *fileReader) readVersion(ctx context.Context, info fs.FileInfo) (File, e
 	if ref.Size != info.Size() {
 		return File{}, errChanging
 	}
-	return r.describeFile(info, ref), r.checkUnchanged(info)
+	file := r.describeFile(info, ref)
+	file.StatDigest = statDigest
+	return file, r.checkUnchanged(info)
 }
 
 func (r *fileReader) describeFile(info fs.FileInfo, ref value.Ref) File {
-	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size()}
+	return File{Entry: tree.Entry{Key: []byte(r.key), Value: ref}, Size: info.Size(), ImportedSize: ref.Size}
 }
 
 // ReadAt implements io.ReaderAt. Its errors are skipErrors, unlike those of the object store.

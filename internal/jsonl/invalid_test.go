@@ -16,6 +16,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -56,7 +57,7 @@ func TestLineOfUnreadableValueIsValidJSONWithError(t *testing.T) {
 		t.Fatal(err)
 	}
 	var output bytes.Buffer
-	_, err = Write(t.Context(), &output, &object.Memory{}, pipeline.IterateSlice([]tree.Entry{{Key: []byte("a"), Value: ref}}), func(int64) {})
+	_, err = Write(t.Context(), &output, segment.NewReader(&object.Memory{}, tree.EmptyRoot), pipeline.IterateSlice([]tree.Entry{{Key: []byte("a"), Value: ref}}), func(int64) {})
 	var line struct{ Key, Error string }
 	if err == nil || json.Unmarshal(output.Bytes(), &line) != nil || line.Key != "a" || line.Error == "" {
 		t.Errorf("Write = %v and wrote %q, expected an error and a line that has one", err, output.Bytes())

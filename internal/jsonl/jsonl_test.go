@@ -19,6 +19,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
@@ -145,7 +146,7 @@ func TestWriteThenRead(t *testing.T) {
 		}
 	}
 	var output bytes.Buffer
-	keyCount, err := Write(t.Context(), &output, objects, func(yield func(tree.Entry, error) bool) {
+	keyCount, err := Write(t.Context(), &output, segment.NewReader(objects, tree.EmptyRoot), func(yield func(tree.Entry, error) bool) {
 		for index := 0; index < len(entries) && yield(entries[index], nil); index++ {
 		}
 	}, func(int64) {})

@@ -12,10 +12,9 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/cuvela/bkv/internal/object"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
-	"github.com/cuvela/bkv/internal/value"
 )
 
 // maxTextSize is the largest value that is written as text. Larger ones are streamed as base64,
@@ -32,7 +31,7 @@ type encodedGroup struct {
 
 // Write writes one line for each entry to output, and returns their number. It reports the size of
 // the values that it has written to addProgress. The line of an entry without a value has "error".
-func Write(ctx context.Context, output io.Writer, reader object.Reader, entries iter.Seq2[tree.Entry, error], addProgress func(byteCount int64)) (keyCount int64, err error) {
+func Write(ctx context.Context, output io.Writer, reader *segment.Reader, entries iter.Seq2[tree.Entry, error], addProgress func(byteCount int64)) (keyCount int64, err error) {
 	groups := staging.MapValues(ctx, reader, entries, func(ctx context.Context, group []tree.Entry) (encodedGroup, error) {
 		if group[0].Value.Size > staging.GroupSize {
 			return encodedGroup{entries: group, isDeferred: true}, nil
@@ -57,7 +56,7 @@ func Write(ctx context.Context, output io.Writer, reader object.Reader, entries 
 	return keyCount, nil
 }
 
-func writeGroup(ctx context.Context, output io.Writer, reader object.Reader, group encodedGroup) (err error) {
+func writeGroup(ctx context.Context, output io.Writer, reader *segment.Reader, group encodedGroup) (err error) {
 	if group.entries[0].Value.Size > maxTextSize {
 		return streamLine(ctx, output, reader, group.entries[0])
 	}
@@ -70,7 +69,7 @@ func writeGroup(ctx context.Context, output io.Writer, reader object.Reader, gro
 	return err
 }
 
-func encodeLines(ctx context.Context, reader object.Reader, entries []tree.Entry) ([]byte, error) {
+func encodeLines(ctx context.Context, reader *segment.Reader, entries []tree.Entry) ([]byte, error) {
 	var size int64
 	for _, entry := range entries {
 		size += int64(len(entry.Key)) + entry.Value.Size*9/8 + 32
@@ -85,7 +84,7 @@ func encodeLines(ctx context.Context, reader object.Reader, entries []tree.Entry
 			text = append(text, `,"error":"not found"}`+"\n"...)
 			continue
 		}
-		content, err := value.ReadAll(ctx, reader, entry.Value, maxTextSize)
+		content, err := reader.ReadAll(ctx, entry.Value, maxTextSize)
 		if err != nil {
 			return nil, fmt.Errorf("read key %q: %w", entry.Key, err)
 		}
@@ -103,7 +102,7 @@ func appendKey(text, key []byte) ([]byte, error) {
 	return jsontext.AppendQuote(append(text, `{"key":`...), key)
 }
 
-func streamLine(ctx context.Context, output io.Writer, reader object.Reader, entry tree.Entry) error {
+func streamLine(ctx context.Context, output io.Writer, reader *segment.Reader, entry tree.Entry) error {
 	start, err := appendKey(nil, entry.Key)
 	if err != nil {
 		return err
@@ -112,7 +111,7 @@ func streamLine(ctx context.Context, output io.Writer, reader object.Reader, ent
 	buffered := bufio.NewWriterSize(output, staging.GroupSize)
 	_, _ = buffered.Write(append(start, `,"value_base64":"`...))
 	encoder := base64.NewEncoder(base64.StdEncoding, buffered)
-	copyErr := value.Copy(ctx, encoder, reader, entry.Value)
+	copyErr := reader.Copy(ctx, encoder, entry.Value)
 	_ = encoder.Close()
 	if copyErr != nil { // The line stays valid JSON, and Read refuses its last member.
 		_, _ = buffered.WriteString(`","error":"the value is incomplete"}` + "\n")

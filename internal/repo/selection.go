@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/glob"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/sliceutil"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -49,13 +50,13 @@ func (k KeySelection) MatchesPatterns(key string) bool {
 	return len(k.matchers) == 0 || slices.ContainsFunc(k.matchers, func(matchKey func(string) bool) bool { return matchKey(key) })
 }
 
-// ScanSelection yields the selected entries in byte order.
+// ScanSelection yields the selected entries in byte order, without the segments of segmented keys.
 func (s *Snapshot) ScanSelection(ctx context.Context, selection KeySelection) iter.Seq2[tree.Entry, error] {
 	scans := make([]iter.Seq2[tree.Entry, error], len(selection.Prefixes))
 	for index, prefix := range selection.Prefixes {
 		scans[index] = s.ScanEntries(ctx, prefix)
 	}
-	entries := pipeline.Concat(scans...)
+	entries := segment.OmitSegments(pipeline.Concat(scans...))
 	if len(selection.matchers) == 0 {
 		return entries
 	}

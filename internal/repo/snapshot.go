@@ -6,6 +6,7 @@ import (
 
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/lazy"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -26,6 +27,9 @@ type Snapshot struct {
 func (r *Repository) NewStagedSnapshot(head Head) *Snapshot {
 	return &Snapshot{Objects: r.Objects, Root: head.StagedTree, CommittedRoot: head.Tree, Commit: head.Commit, Name: "on branch " + head.Branch}
 }
+
+// NewValueReader returns a reader that joins the segments of the segmented keys of s.
+func (s *Snapshot) NewValueReader() *segment.Reader { return segment.NewReader(s.Objects, s.Root) }
 
 // FindValue returns the value of key, or ErrKeyNotFound.
 func (s *Snapshot) FindValue(ctx context.Context, key string) (value.Ref, error) {

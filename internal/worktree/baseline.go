@@ -170,7 +170,7 @@ func (b *Batch) commitImports(ctx context.Context) {
 		addEdit(b.before)
 		b.baselineEdits = append(b.baselineEdits, laterEdits...)
 	}
-	if b.after.Commit != b.before.Commit || !b.after.HasStagedChanges() {
+	if (b.after.Commit != b.before.Commit && !b.isPartialCommit) || !b.after.HasStagedChanges() {
 		addEdit(b.after)
 	}
 }

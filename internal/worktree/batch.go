@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/store"
 	"github.com/cuvela/bkv/internal/tree"
@@ -26,6 +27,8 @@ type Batch struct {
 	baselineEdits []baselineEdit
 	// mayReplaceImports is set if baselineEdits account for each staged import that the batch replaces.
 	mayReplaceImports bool
+	// isPartialCommit is set if the new commit omits earlier staged changes, so that their imports stay staged.
+	isPartialCommit bool
 	// unlock, before and after are set once the batch holds the write lock.
 	unlock        func()
 	before, after repo.Head
@@ -170,7 +173,11 @@ func (w *Worktree) Delete(ctx context.Context, key string) error {
 		if err := batch.LockHead(ctx); err != nil {
 			return err
 		}
-		if _, err := w.NewStagedSnapshot(batch.after).FindValue(ctx, key); err != nil {
+		ref, err := w.NewStagedSnapshot(batch.after).FindValue(ctx, key)
+		if err == nil && ref.Size == segment.ManifestSize {
+			err = segment.Replace(ctx, w.Objects, batch.after.StagedTree, tree.EmptyRoot, key, batch.AddEdit)
+		}
+		if err != nil {
 			return err
 		}
 		batch.discardImports(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/cuvela/bkv/internal/failure"
 	"github.com/cuvela/bkv/internal/pipeline"
 	"github.com/cuvela/bkv/internal/repo"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 )
 
@@ -25,7 +26,9 @@ func (w *Worktree) updateSelection(ctx context.Context, keys, prefixes []string,
 		batch.discardImports(ctx)
 		guard := newPrefixGuard(keys, prefixes)
 		for change, err := range tree.Diff(ctx, w.Objects, batch.before.StagedTree, batch.after.StagedTree, nil) {
-			if err == nil {
+			if err == nil && segment.IsKey(change.Key) {
+				continue
+			} else if err == nil {
 				err = guard.checkKey(string(change.Key))
 			}
 			if err != nil {
@@ -167,6 +170,11 @@ func (w *Worktree) StageRestore(ctx context.Context, revision string, keys, pref
 			}
 			if sourceRef != stagedRef {
 				_ = batch.AddEdit(tree.Entry{Key: []byte(key), Value: sourceRef}) // Update returns the error
+			}
+			if sourceRef.Size == segment.ManifestSize || stagedRef.Size == segment.ManifestSize {
+				if err := segment.Replace(ctx, w.Objects, batch.after.StagedTree, source.Root, key, batch.AddEdit); err != nil {
+					return err
+				}
 			}
 		}
 		for _, prefix := range tree.ReducePrefixes(prefixes) {

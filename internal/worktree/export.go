@@ -25,14 +25,15 @@ const MaxSkippedKeys = 1000
 
 // ExportOptions has the fields of bkv.ExportOptions, which documents them.
 type ExportOptions struct {
-	Prefix        string
-	Prefixes      []string
-	Match         []string
-	StripPrefix   bool
-	DeleteMissing bool
-	Force         bool
-	Shared        bool
-	AddProgress   func(byteCount int64)
+	Prefix         string
+	Prefixes       []string
+	Match          []string
+	StripPrefix    bool
+	DeleteMissing  bool
+	KeepUnrecorded bool
+	Force          bool
+	Shared         bool
+	AddProgress    func(byteCount int64)
 }
 
 // ExportResult has the fields of bkv.ExportResult, which documents them.
@@ -201,7 +202,7 @@ func (e *exporter) writeDirectory(ctx context.Context, destination *filetree.Des
 		}
 	}
 	entries := e.snapshot.ScanSelection(ctx, e.selection)
-	counts, err := destination.Write(ctx, e.worktree.Objects, entries, filetree.WriteOptions{
+	counts, err := destination.Write(ctx, e.snapshot.NewValueReader(), entries, filetree.WriteOptions{
 		StrippedPrefix: e.strippedPrefix,
 		GetReplaceable: e.recorder.getReplaceable,
 		IsForced:       e.options.Force,
@@ -314,8 +315,12 @@ func (e *exporter) selectObsoletePaths(ctx context.Context, paths []string) ([]s
 		}
 	}
 	refs, err := tree.GetMany(ctx, e.worktree.Objects, e.snapshot.Root, keys)
-	if err := cmp.Or(err, e.recorder.names.Err()); err != nil {
+	recorded, recordedErr := tree.GetMany(ctx, e.worktree.Store, e.recorder.record.Files, keys)
+	if err := cmp.Or(err, explainCorruptBaseline(recordedErr), e.recorder.names.Err()); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(candidates, func(path string) bool { return !refs[e.getKey(path)].IsZero() }), nil
+	return slices.DeleteFunc(candidates, func(path string) bool {
+		key := e.getKey(path)
+		return !refs[key].IsZero() || (e.options.KeepUnrecorded && (recorded[key].IsZero() || recorded[key] == baseline.Absent))
+	}), nil
 }

@@ -52,10 +52,11 @@ func (w *Worktree) newJSONLinesExporter(ctx context.Context, s *repo.Snapshot, o
 }
 
 func (e *exporter) writeJSONLines(ctx context.Context, output io.Writer) (err error) {
-	entries := pipeline.Convert(e.snapshot.ScanSelection(ctx, e.selection), func(entry tree.Entry) tree.Entry {
+	reader := e.snapshot.NewValueReader()
+	entries := pipeline.Convert(reader.ResolveEach(ctx, e.snapshot.ScanSelection(ctx, e.selection)), func(entry tree.Entry) tree.Entry {
 		return tree.Entry{Key: entry.Key[len(e.strippedPrefix):], Value: entry.Value}
 	})
 	addProgress := ensureCallback(e.options.AddProgress)
-	e.result.KeyCount, err = jsonl.Write(ctx, output, e.worktree.Objects, entries, addProgress)
+	e.result.KeyCount, err = jsonl.Write(ctx, output, reader, entries, addProgress)
 	return err
 }

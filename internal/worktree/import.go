@@ -27,6 +27,10 @@ type ImportOptions struct {
 	Exclude        []string
 	MinAge         time.Duration
 	MaxSize        int64
+	AppendOnly     []string
+	SkipRecent     bool
+	UseStatCache   bool
+	CommitMessage  string
 	ReportSkipped  func(path string)
 	AddProgress    func(byteCount int64)
 }
@@ -62,14 +66,18 @@ func (w *Worktree) ImportDirectory(ctx context.Context, directory string,
 	if options.MaxDeleteCount != nil && !options.DeleteMissing {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "a maximum number of deletions has no effect without --delete")
 	}
+	if options.UseStatCache && (options.DeleteMissing || options.Force) {
+		return ImportResult{}, failure.Errorf(failure.ErrInvalid, "UseStatCache cannot be combined with DeleteMissing or Force")
+	}
 	return w.runImport(ctx, options, func(i *importer) error { return i.readDirectory(ctx, directory) })
 }
 
 // ImportJSONLines implements the method of package bkv that has the same name.
 func (w *Worktree) ImportJSONLines(ctx context.Context, input io.Reader, options ImportOptions) (ImportResult, error) {
-	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force || options.AddNew || options.Exclusive {
+	if len(options.Exclude) > 0 || options.MinAge != 0 || options.MaxSize != 0 || options.Force || options.AddNew || options.Exclusive ||
+		len(options.AppendOnly) > 0 || options.SkipRecent || options.UseStatCache || options.CommitMessage != "" {
 		return ImportResult{}, failure.Errorf(failure.ErrInvalid,
-			"exclude patterns, a minimum age, a maximum size, --force, --add-new and --exclusive apply to a directory, not to JSON Lines")
+			"options other than --prefix, --delete and --max-delete apply to a directory, not to JSON Lines")
 	}
 	if err := w.ProtectInput(input); err != nil {
 		return ImportResult{}, err
@@ -179,7 +187,7 @@ func (i *importer) checkDeletions() error {
 	deletedCount := i.result.DeletedCount
 	if deletedCount+i.keptCount > 0 && i.result.KeyCount == i.hiddenCount {
 		return failure.Errorf(failure.ErrInvalid, "the input is empty, as an unmounted disk is, or all of it is hidden or skipped; "+
-			"refusing to delete %d of the keys under the prefix %q, which `bkv rm --prefix` can do",
+			"refusing to delete %d of the keys under the prefix %q",
 			deletedCount+i.keptCount, i.options.Prefix)
 	}
 	if limit := i.options.MaxDeleteCount; limit != nil && deletedCount > *limit {

@@ -12,6 +12,7 @@ import (
 	"github.com/cuvela/bkv/internal/baseline"
 	"github.com/cuvela/bkv/internal/filetree"
 	"github.com/cuvela/bkv/internal/pipeline"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/staging"
 	"github.com/cuvela/bkv/internal/tree"
 )
@@ -28,10 +29,19 @@ type directoryImporter struct {
 	skippedKeys []string
 	// The sorters collect the trees of a baseline.Import, and the edits of Record.Files that precede it, and those of Record.Observed.
 	versionEdits, committedEdits, mergedEdits, mergeInputEdits, unknownEdits, observations *staging.Sorter
+	// statEdits collects the edits of Record.Stats.
+	statEdits *staging.Sorter
+	// segmentedFiles holds the append-only files that were read, and each deleted key that may have segments.
+	segmentedFiles map[string]filetree.File
+
+	// unreadMutex guards the results of selectUnchanged.
+	unreadMutex sync.Mutex
+	unreadFiles []tree.Entry
+	unreadCount int64
 }
 
 func (i *importer) readDirectory(ctx context.Context, directory string) (err error) {
-	d := &directoryImporter{importer: i, worktree: i.batch.worktree}
+	d := &directoryImporter{importer: i, worktree: i.batch.worktree, statEdits: i.batch.newSorter(), segmentedFiles: map[string]filetree.File{}}
 	d.versionEdits, d.committedEdits, d.mergeInputEdits = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
 	d.mergedEdits, d.unknownEdits, d.observations = i.batch.newSorter(), i.batch.newSorter(), i.batch.newSorter()
 	if i.options.DeleteMissing { // such an import reads the same nodes anyway
@@ -39,7 +49,9 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 			return err
 		}
 	}
-	d.source, err = filetree.NewSource(directory, i.target, filetree.ReadOptions{
+	options := filetree.ReadOptions{
+		AppendOnly:     i.options.AppendOnly,
+		SkipsRecent:    i.options.SkipRecent,
 		Prefix:         i.options.Prefix,
 		Exclude:        i.options.Exclude,
 		MinAge:         i.options.MinAge,
@@ -50,8 +62,11 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 		ReportSkipped:  d.skipFile,
 		ReportWarning:  i.addWarning,
 		AddProgress:    ensureCallback(i.options.AddProgress),
-	})
-	if err != nil {
+	}
+	if i.options.UseStatCache {
+		options.SelectUnchanged = d.selectUnchanged
+	}
+	if d.source, err = filetree.NewSource(directory, i.target, options); err != nil {
 		return err
 	}
 	// The record is read before the files. Otherwise a file that a concurrent export replaces would look edited.
@@ -68,6 +83,12 @@ func (i *importer) readDirectory(ctx context.Context, directory string) (err err
 			err = d.addFile(file)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	d.result.KeyCount += d.unreadCount
+	for _, file := range d.unreadFiles {
+		if err := d.batch.AddEdit(file); err != nil {
 			return err
 		}
 	}
@@ -105,6 +126,16 @@ func (d *directoryImporter) stageFiles(ctx context.Context, directory string) er
 	merger := d.worktree.newFileMerger(ctx, d.batch.after, d.directoryBaseline, earlierFiles, d.options)
 	if err := d.applyEdits(ctx, d.reconcileFiles(ctx, merger, files)); err != nil {
 		return err
+	}
+	if err := d.stageSegments(ctx); err != nil {
+		return err
+	}
+	if d.options.CommitMessage != "" {
+		if d.result.Commit, err = d.batch.commitChanges(ctx, d.options.CommitMessage); err != nil {
+			return err
+		} else if !d.result.Commit.IsZero() {
+			d.result.CommitCount = 1
+		}
 	}
 	return explainCorruptBaseline(d.recordVersions(ctx))
 }
@@ -162,7 +193,15 @@ func (d *directoryImporter) addFile(file filetree.File) error {
 		d.hiddenCount++
 	}
 	if file.IsGrowing {
-		d.addGrowingFile(GrowingFile{Path: path, ImportedBytes: file.Value.Size, Size: file.Size})
+		d.addGrowingFile(GrowingFile{Path: path, ImportedBytes: file.ImportedSize, Size: file.Size})
+	}
+	if file.IsAppendOnly {
+		d.segmentedFiles[string(file.Key)] = file
+	}
+	if file.StatDigest != (filetree.StatDigest{}) {
+		if err := d.statEdits.Add(tree.Entry{Key: file.Key, Value: getStatEntry(file.StatDigest, file.Value)}); err != nil {
+			return err
+		}
 	}
 	return d.batch.AddEdit(file.Entry)
 }
@@ -207,12 +246,16 @@ func (d *directoryImporter) addOutcome(outcome fileOutcome) error {
 			"`bkv restore` undoes that", outcome.file.Key))
 	}
 	version := tree.Entry{Key: outcome.file.Key, Value: cmp.Or(outcome.file.Value, baseline.Absent)}
+	if outcome.staged.IsZero() && outcome.current.Size == segment.ManifestSize {
+		d.segmentedFiles[string(version.Key)] = filetree.File{}
+	}
 	var err error
 	if outcome.staged != outcome.file.Value {
 		d.result.MergedCount++
 		d.addWarning(fmt.Sprintf("merged the file of key %q with a newer value; after a commit, `bkv export` updates the file",
 			outcome.file.Key))
-	} else if outcome.isCommitted {
+	}
+	if outcome.isCommitted || (d.options.CommitMessage != "" && outcome.staged != outcome.current) {
 		err = d.committedEdits.Add(version)
 	}
 	if err == nil && outcome.isMerged {
@@ -236,9 +279,12 @@ func (d *directoryImporter) recordVersions(ctx context.Context) (err error) {
 		}
 	}
 	earlier := tree.Scan(ctx, localStore, d.record.Observed, []byte(d.options.Prefix))
-	isObsolete := func(key string) bool { return !d.source.IsExcluded(key) }
+	isObsolete := func(key string) bool { return !d.options.SkipRecent && !d.source.IsExcluded(key) }
 	observations := staging.AddDeletions(d.observations.Drain(), earlier, isObsolete)
 	if d.record.Observed, err = tree.Apply(ctx, localStore, d.record.Observed, observations); err != nil {
+		return err
+	}
+	if d.record.Stats, err = tree.Apply(ctx, localStore, d.record.Stats, d.statEdits.Drain()); err != nil {
 		return err
 	}
 	d.batch.baselineEdits = append(d.batch.baselineEdits,

@@ -13,6 +13,7 @@ import (
 	"github.com/cuvela/bkv/internal/merge"
 	"github.com/cuvela/bkv/internal/repo"
 	"github.com/cuvela/bkv/internal/rules"
+	"github.com/cuvela/bkv/internal/segment"
 	"github.com/cuvela/bkv/internal/tree"
 	"github.com/cuvela/bkv/internal/value"
 )
@@ -20,13 +21,13 @@ import (
 // fileMerger decides what an import stages for each file. That is a three-way merge of the file and its key,
 // whose base is the version that was last exported or imported. It is safe for concurrent use.
 type fileMerger struct {
-	worktree          *Worktree
-	head              repo.Head
-	record            baseline.Record
-	unmarked          baseline.Unmarked
-	isForced, addsNew bool
-	getRules          func() (rules.Set, error)
-	index             *baseline.Index
+	worktree                        *Worktree
+	head                            repo.Head
+	record                          baseline.Record
+	unmarked                        baseline.Unmarked
+	isForced, addsNew, isCommitting bool
+	getRules                        func() (rules.Set, error)
+	index                           *baseline.Index
 	// earlierFiles is Record.Files before the files were read.
 	earlierFiles Hash
 	forks        *forkFinder
@@ -74,7 +75,7 @@ func (w *Worktree) newFileMerger(ctx context.Context, head repo.Head, directory 
 	earlierFiles Hash, options ImportOptions) *fileMerger {
 	m := &fileMerger{
 		worktree: w, head: head, record: directory.record, index: directory.index, earlierFiles: earlierFiles,
-		unmarked: directory.unmarked, isForced: options.Force, addsNew: options.AddNew,
+		unmarked: directory.unmarked, isForced: options.Force, addsNew: options.AddNew, isCommitting: options.CommitMessage != "",
 		forks: &forkFinder{worktree: w, head: head.Commit, record: directory.record, forks: map[Hash]*branchFork{}},
 	}
 	m.getRules = sync.OnceValues(func() (rules.Set, error) {
@@ -134,6 +135,9 @@ func (m *fileMerger) readVersions(ctx context.Context, files []tree.Entry) (diff
 	}
 	for index, key := range keys {
 		file := files[index].Value
+		if segment.AreEquivalent(file, current[key]) { // only an edit converts a key to or from segments
+			file = current[key]
+		}
 		if file != current[key] || (cmp.Or(file, baseline.Absent) != recorded[key] && earlier[key] == recorded[key]) {
 			differing = append(differing, &keyVersions{key: key, file: file, current: current[key], recorded: recorded[key], earlier: earlier[key]})
 		}
@@ -208,10 +212,14 @@ func (m *fileMerger) mergeFile(ctx context.Context, versions *keyVersions) (file
 	switch {
 	case versions.earlier != versions.recorded:
 		return fileOutcome{skipCause: filetree.SkipChanging, skipReason: "another command changed its recorded version during the import; import it again"}, nil
-	case m.isForced || current == file:
+	case current == file:
 		return fileOutcome{staged: file}, nil
-	case base == file:
+	case !m.isForced && segment.AreEquivalent(base, file):
 		return newStaleOutcome(tree.Change{Old: base, New: current}), nil
+	case m.isCommitting && current != versions.committed:
+		return fileOutcome{skipCause: SkipConflict, skipReason: "its key has a staged change; commit that, or discard it with `bkv restore KEY`"}, nil
+	case m.isForced:
+		return fileOutcome{staged: file}, nil
 	case base == baseline.Unknown:
 		return newUnknownBaseOutcome(file, current), nil
 	case !versions.recorded.IsZero() && m.unmarked.Contains([]byte(versions.key)):
@@ -253,6 +261,9 @@ func (m *fileMerger) mergeContents(ctx context.Context, key string, versions [3]
 		if contents[index], err = value.ReadAll(ctx, m.worktree.Objects, version, rules.MaxValueSize); err != nil {
 			return fileOutcome{}, err
 		}
+		if _, isManifest := segment.DecodeManifest(contents[index]); isManifest {
+			return newConflictOutcome("no rule merges an append-only file"), nil
+		}
 	}
 	merged, conflict := rule.Merge(contents[0], contents[1], contents[2])
 	if conflict != nil {
@@ -268,7 +279,7 @@ func newStaleOutcome(change tree.Change) fileOutcome {
 		command += " --delete"
 	}
 	return fileOutcome{skipCause: SkipStale, skipReason: fmt.Sprintf(
-		"its key was %s since the last export or import; `%s` updates the directory, and `bkv import --force` undoes that change",
+		"its key was %s since the last export or import; `%s` updates the directory",
 		repo.GetChangeKind(change), command)}
 }
 
@@ -292,5 +303,5 @@ func newUnknownBaseOutcome(file, current value.Ref) fileOutcome {
 		difference, advice = "its key was deleted", deletedKeyAdvice
 	}
 	return fileOutcome{skipCause: SkipConflict, skipReason: fmt.Sprintf("%s, and this clone does not know which is newer, as after the directory "+
-		"was copied, restored or used by another clone; %s; `bkv import --force` stages every file as it is", difference, advice)}
+		"was copied, restored or used by another clone; %s", difference, advice)}
 }

@@ -11,4 +11,7 @@ import (
 type Hash = object.Hash
 
 // Worktree is safe for concurrent use.
-type Worktree struct{ *rev.Resolver }
+type Worktree struct {
+	*rev.Resolver
+	unchangedGroups unchangedGroups
+}

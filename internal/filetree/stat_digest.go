@@ -1,0 +1,49 @@
+package filetree
+
+import (
+	"context"
+	"encoding/binary"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// maxTimestampResolution exceeds that of every file system; FAT has 2 s. A file that is older cannot be
+// written again without a change of its times.
+const maxTimestampResolution = 3 * time.Second
+
+// StatDigest holds the metadata of a file that changes with its content. The zero value matches no file.
+type StatDigest [32]byte
+
+func getStatDigest(info fs.FileInfo) (digest StatDigest) {
+	fields := [...]uint64{uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(getChangeTime(info).UnixNano()), getInode(info)}
+	for index, field := range fields {
+		binary.LittleEndian.PutUint64(digest[8*index:], field)
+	}
+	return digest
+}
+
+// getReliableStatDigest must precede the read of the file. It returns zero if a later write could leave the metadata unchanged.
+func (r *fileReader) getReliableStatDigest(info fs.FileInfo) StatDigest {
+	if r.source.options.SelectUnchanged == nil || getAge(info) < maxTimestampResolution {
+		return StatDigest{}
+	}
+	return getStatDigest(info)
+}
+
+// omitUnchangedFiles returns those of files that must be read.
+func (s *Source) omitUnchangedFiles(ctx context.Context, files []sourceFile) ([]sourceFile, error) {
+	digests := make(map[string]StatDigest, len(files))
+	for _, file := range files {
+		if info, err := os.Lstat(filepath.Join(s.directory, file.path)); err == nil { // the read reports an error
+			digests[file.key] = getStatDigest(info)
+		}
+	}
+	err := s.options.SelectUnchanged(ctx, digests)
+	return slices.DeleteFunc(files, func(file sourceFile) bool {
+		_, isUnchanged := digests[file.key]
+		return isUnchanged
+	}), err
+}

@@ -1,0 +1,145 @@
+// Package labservice runs the imports and exports of .bkv/watch.toml for `sync --watch`, and stores their state for `status`.
+//
+// Each job repeats independently of the others and of the syncs, so an outage delays no import. An import commits in the
+// same durable step, and the watcher saves that commit like any other.
+package labservice
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/cuvela/bkv/internal/failure"
+	"github.com/cuvela/bkv/internal/filetree"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+const defaultMinAge = 5 * time.Second
+
+// Config is the content of watch.toml.
+type Config struct {
+	// MaxSize is accepted, and has no effect yet.
+	MaxSize any            `toml:"max-size"`
+	Imports []ImportConfig `toml:"import"`
+	Exports []ExportConfig `toml:"export"`
+}
+
+// ImportConfig is one [[import]] table. Its fields are the flags of `bkv import`.
+type ImportConfig struct {
+	Directory   string   `toml:"directory"`
+	Prefix      string   `toml:"prefix"`
+	Exclude     []string `toml:"exclude"`
+	AppendOnly  []string `toml:"append-only"`
+	MinAge      *string  `toml:"min-age"`
+	IsExclusive bool     `toml:"exclusive"`
+
+	minAge time.Duration
+}
+
+// ExportConfig is one [[export]] table. Branch is a branch of the watcher's remote.
+type ExportConfig struct {
+	Directory string `toml:"directory"`
+	Branch    string `toml:"branch"`
+	Prefix    string `toml:"prefix"`
+	IsShared  bool   `toml:"shared"`
+	IsForced  bool   `toml:"force"`
+}
+
+func getStorePath(repositoryDirectory, name string) string {
+	return filepath.Join(repositoryDirectory, filetree.RepositoryDirectory, name)
+}
+
+// ReadConfig returns the configuration of a repository, with absolute directories. It is empty if the file is absent,
+// and a mistake is ErrInvalid.
+func ReadConfig(repositoryDirectory string) (config Config, _ error) {
+	path := getStorePath(repositoryDirectory, "watch.toml")
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return config, nil
+	}
+	if err == nil {
+		config, err = parseConfig(data, repositoryDirectory)
+	}
+	if err != nil {
+		return Config{}, failure.Errorf(failure.ErrInvalid, "%s: %w", path, err)
+	}
+	return config, nil
+}
+
+func parseConfig(data []byte, repositoryDirectory string) (config Config, _ error) {
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(data))
+	if err == nil {
+		err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	}
+	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
+		line, _ := unknown.Errors[0].Position()
+		return config, fmt.Errorf("line %d: unknown setting %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	} else if invalid, found := errors.AsType[*toml.DecodeError](err); found {
+		line, _ := invalid.Position()
+		return config, fmt.Errorf("line %d: %w", line, err)
+	} else if err != nil {
+		return config, err
+	}
+	isExported := map[string]bool{}
+	for index := range config.Imports {
+		if err := config.Imports[index].validate(repositoryDirectory); err != nil {
+			return config, fmt.Errorf("[[import]] %d: %w", index+1, err)
+		}
+	}
+	for index := range config.Exports {
+		export := &config.Exports[index]
+		err := validateMapping(repositoryDirectory, &export.Directory, export.Prefix)
+		switch target := export.Directory + "\x00" + export.Prefix; {
+		case err != nil:
+		case export.Branch == "":
+			err = errors.New("branch is required")
+		case isExported[target]:
+			err = errors.New("an earlier export has the same directory and prefix, so the two would replace each other's files")
+		default:
+			isExported[target], err = true, refname.Validate(export.Branch)
+		}
+		if err != nil {
+			return config, fmt.Errorf("[[export]] %d: %w", index+1, err)
+		}
+	}
+	return config, nil
+}
+
+func (c *ImportConfig) validate(repositoryDirectory string) (err error) {
+	if c.minAge = defaultMinAge; c.MinAge != nil {
+		if c.minAge, err = time.ParseDuration(*c.MinAge); err != nil || c.minAge < 0 {
+			return fmt.Errorf(`min-age is %q; expected a duration such as "10s"`, *c.MinAge)
+		}
+	}
+	if err := validateMapping(repositoryDirectory, &c.Directory, c.Prefix); err != nil {
+		return err
+	}
+	return filetree.ValidatePatterns(c.Directory, c.Exclude, c.AppendOnly)
+}
+
+// validateMapping also makes directory absolute. It need not exist, since its disk may be mounted later.
+func validateMapping(repositoryDirectory string, directory *string, prefix string) error {
+	switch {
+	case *directory == "":
+		return errors.New("directory is required")
+	case strings.ContainsFunc(*directory, func(character rune) bool { return character < ' ' }):
+		return fmt.Errorf(`directory %q contains a control character; put a Windows path in single quotes, as in 'C:\runs'`, *directory)
+	case !filepath.IsAbs(*directory):
+		*directory = filepath.Join(repositoryDirectory, *directory)
+	}
+	if prefix == "" {
+		return nil
+	} else if !strings.HasSuffix(prefix, "/") {
+		return fmt.Errorf(`prefix %q must end in "/"`, prefix)
+	}
+	return tree.ValidateKey([]byte(prefix))
+}

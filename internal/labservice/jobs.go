@@ -1,0 +1,181 @@
+package labservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/refname"
+	"github.com/cuvela/bkv/internal/transport/reliable"
+)
+
+const (
+	// minScanDelay is the pause between two scans of a small directory, unless the interval is shorter.
+	minScanDelay = 2 * time.Second
+	// pauseFactor makes a job pause for this multiple of its duration, up to the interval, so that it uses little of one core.
+	pauseFactor = 20
+	// recheckFactor is that multiple for the comparison of exported files whose branch has not moved. It has no upper limit.
+	recheckFactor = 100
+)
+
+// Service runs the jobs of one repository.
+type Service struct {
+	Repository *bkv.Repository
+	Config     Config
+	Remote     bkv.Remote
+	// Interval is the period of each export, and the shortest time between two imports of a file that keeps growing.
+	Interval time.Duration
+	Logger   *slog.Logger
+}
+
+// Run repeats each job until ctx is done. A failure is logged and stored, and the job is retried.
+func (s *Service) Run(ctx context.Context) {
+	if s.Config.MaxSize != nil {
+		s.Logger.Warn("warning", "detail", "max-size of watch.toml has no effect in this release")
+	}
+	states := &stateFile{path: getStatePath(s.Repository.Directory()), jobs: s.Config.ReadStates(s.Repository.Directory())}
+	var jobs sync.WaitGroup
+	for index, config := range s.Config.Imports {
+		job := &importJob{Service: s, config: config}
+		jobs.Go(func() { s.repeatJob(ctx, states, index, job.importFiles) })
+	}
+	for index, config := range s.Config.Exports {
+		job := &exportJob{Service: s, config: config}
+		jobs.Go(func() { s.repeatJob(ctx, states, len(s.Config.Imports)+index, job.exportFiles) })
+	}
+	jobs.Wait()
+}
+
+// runResult describes one run of a job.
+type runResult struct {
+	// commit is zero unless the run has imported into a new commit, or has exported that one.
+	commit bkv.Hash
+	delay  time.Duration
+	err    error
+}
+
+func (s *Service) repeatJob(ctx context.Context, states *stateFile, index int, run func(context.Context) runResult) {
+	job := states.getJob(index)
+	job.Error = "" // a new process logs a failure again
+	logger := s.Logger.With("directory", job.Directory)
+	for {
+		startTime := time.Now()
+		result := run(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		previousError := job.Error
+		job.recordRun(result, startTime, s.Interval)
+		if job.Error != previousError && result.err != nil { // a failure that persists is logged once
+			level := slog.LevelError
+			if errors.Is(result.err, bkv.ErrPartial) || errors.Is(result.err, bkv.ErrUnreachable) {
+				level = slog.LevelWarn
+			}
+			logger.Log(ctx, level, job.Kind+" failed", "error", job.Error)
+		} else if job.Error != previousError {
+			logger.Info(job.Kind + " recovered")
+		}
+		if err := states.storeJob(index, job); err != nil {
+			logger.Warn("warning", "detail", "cannot store the state for `bkv status`: "+err.Error())
+		}
+		if reliable.Sleep(ctx, result.delay) != nil {
+			return
+		}
+	}
+}
+
+type importJob struct {
+	*Service
+	config ImportConfig
+	// growthTime is the start of the last scan that has read the files that are still growing.
+	growthTime time.Time
+	// growthErr is the failure of such a file in that scan. The other scans do not read it.
+	growthErr error
+}
+
+func (j *importJob) importFiles(ctx context.Context) runResult {
+	startTime := time.Now()
+	options := bkv.ImportOptions{
+		Prefix: j.config.Prefix, Exclude: j.config.Exclude, AppendOnly: j.config.AppendOnly, MinAge: j.config.minAge, Exclusive: j.config.IsExclusive,
+		SkipRecent: startTime.Sub(j.growthTime) < j.Interval, UseStatCache: true, CommitMessage: "Import " + cmp.Or(j.config.Prefix, "files"),
+	}
+	result, err := j.Repository.ImportDirectory(ctx, j.config.Directory, options)
+	if index := slices.IndexFunc(result.Skipped, func(file bkv.SkippedFile) bool { return file.Cause.IsFailure() }); index >= 0 {
+		err = fmt.Errorf("skipped %q: %s", result.Skipped[index].Path, result.Skipped[index].Reason)
+	}
+	if !options.SkipRecent {
+		j.growthTime, j.growthErr = startTime, err
+	} else if err == nil && slices.ContainsFunc(result.Skipped, func(file bkv.SkippedFile) bool { return file.Cause == bkv.SkipTooRecent }) {
+		err = j.growthErr
+	}
+	if !result.Commit.IsZero() {
+		j.Logger.Info("imported", "directory", j.config.Directory, "commit", result.Commit, "added_count", result.AddedCount,
+			"modified_count", result.ModifiedCount, "duration_seconds", time.Since(startTime).Round(time.Millisecond).Seconds())
+		for _, warning := range result.Warnings {
+			j.Logger.Warn("warning", "detail", warning)
+		}
+	}
+	return runResult{commit: result.Commit, err: err, delay: min(max(minScanDelay, pauseFactor*time.Since(startTime)), j.Interval)}
+}
+
+type exportJob struct {
+	*Service
+	config ExportConfig
+	// exported is the commit of the last complete export, which is repeated from recheckTime on.
+	exported    bkv.Hash
+	recheckTime time.Time
+}
+
+// exportFiles exports the last fetched head even if the fetch fails, so that an outage does not prevent the return of a deleted file.
+func (j *exportJob) exportFiles(ctx context.Context) runResult {
+	// A clone that is limited to other branches belongs to one lab, and must not download the values of all.
+	includesBranch := func(pattern string) bool { return refname.Match(pattern, j.config.Branch) }
+	isLazy := len(j.Remote.Branches) > 0 && !slices.ContainsFunc(j.Remote.Branches, includesBranch)
+	_, fetchErr := j.Repository.Fetch(ctx, bkv.FetchOptions{Remote: j.Remote.Name, Branches: []string{j.config.Branch}, Lazy: isLazy})
+	commit, err := j.Repository.Resolve(ctx, j.Remote.Name+"/"+j.config.Branch)
+	if err != nil {
+		err = cmp.Or(fetchErr, err)
+	} else if commit != j.exported || time.Now().After(j.recheckTime) {
+		err = j.exportCommit(ctx, commit)
+	}
+	// Jitter keeps the labs from polling in step.
+	return runResult{commit: j.exported, err: cmp.Or(err, fetchErr), delay: j.Interval - j.Interval/4 + rand.N(j.Interval/2+1)}
+}
+
+func (j *exportJob) exportCommit(ctx context.Context, commit bkv.Hash) error {
+	startTime := time.Now()
+	j.recheckTime = time.Time{}
+	snapshot, err := j.Repository.OpenSnapshot(ctx, commit.String())
+	if err != nil {
+		return err
+	}
+	result, err := snapshot.ExportDirectory(ctx, j.config.Directory, bkv.ExportOptions{
+		Prefix: j.config.Prefix, StripPrefix: j.config.Prefix != "", DeleteMissing: true, KeepUnrecorded: true,
+		Shared: j.config.IsShared, Force: j.config.IsForced,
+	})
+	if writtenCount := result.KeyCount - result.UnchangedCount; writtenCount+result.DeletedCount > 0 {
+		j.Logger.Info("exported", "directory", j.config.Directory, "branch", j.config.Branch, "commit", commit,
+			"written_count", writtenCount, "deleted_count", result.DeletedCount)
+	}
+	switch {
+	case len(result.Skipped) > 0:
+		return fmt.Errorf("skipped key %q: %s", result.Skipped[0].Key, result.Skipped[0].Reason)
+	case err != nil:
+		return err
+	case result.KeyCount == 0:
+		return fmt.Errorf("no key of %s/%s starts with %q", j.Remote.Name, j.config.Branch, j.config.Prefix)
+	}
+	if j.exported != commit { // the duration includes downloads and writes, so the next run measures a comparison
+		j.exported = commit
+	} else {
+		j.recheckTime = time.Now().Add(recheckFactor * time.Since(startTime))
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package labservice
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/vfs"
+)
+
+const (
+	// stateRefreshPeriod bounds how often an unchanged job writes the state file.
+	stateRefreshPeriod = time.Minute
+	// missedRunCount is the number of periods without a run after which a job is stale.
+	missedRunCount = 3
+)
+
+// JobName identifies a job of a Config.
+type JobName struct {
+	// Kind is "import" or "export".
+	Kind      string `json:"kind"`
+	Directory string `json:"directory"`
+	Prefix    string `json:"prefix"`
+	Branch    string `json:"branch,omitempty"`
+}
+
+// JobState is the result of the latest runs of a job.
+type JobState struct {
+	JobName
+	// Commit is the last one that the job has created or fully exported.
+	Commit bkv.Hash `json:"commit,omitzero"`
+	// Error is empty if the last run has succeeded.
+	Error         string    `json:"error,omitempty"`
+	LastSuccessAt time.Time `json:"last_success_at,omitzero"`
+	// LastRunAt is the end of the last run. If no other has ended by StaleAt, the watcher has stopped or hangs.
+	LastRunAt time.Time `json:"last_run_at,omitzero"`
+	StaleAt   time.Time `json:"stale_at,omitzero"`
+}
+
+// IsStale reports whether the job has not run when it should have. A run in the future counts, since the clock was corrected.
+func (s JobState) IsStale(now time.Time) bool {
+	return now.After(s.StaleAt) || s.LastRunAt.After(now.Add(stateRefreshPeriod))
+}
+
+func (s *JobState) recordRun(result runResult, startTime time.Time, interval time.Duration) {
+	s.LastRunAt, s.Error = time.Now(), ""
+	s.StaleAt = s.LastRunAt.Add(missedRunCount * (interval + s.LastRunAt.Sub(startTime)))
+	if !result.commit.IsZero() {
+		s.Commit = result.commit
+	}
+	if result.err != nil {
+		s.Error = result.err.Error()
+	} else {
+		s.LastSuccessAt = s.LastRunAt
+	}
+}
+
+func getStatePath(repositoryDirectory string) string {
+	return getStorePath(repositoryDirectory, "watch-state.json")
+}
+
+// ReadStates returns the stored state of each job of c: first the imports, and then the exports. A job that has none is stale.
+func (c Config) ReadStates(repositoryDirectory string) (jobs []JobState) {
+	for _, job := range c.Imports {
+		jobs = append(jobs, JobState{JobName: JobName{"import", job.Directory, job.Prefix, ""}})
+	}
+	for _, job := range c.Exports {
+		jobs = append(jobs, JobState{JobName: JobName{"export", job.Directory, job.Prefix, job.Branch}})
+	}
+	var stored []JobState
+	if data, err := os.ReadFile(getStatePath(repositoryDirectory)); err != nil || json.Unmarshal(data, &stored) != nil {
+		return jobs // the file is not durable, and the next run of each job replaces it
+	}
+	for index, job := range jobs {
+		if storedIndex := slices.IndexFunc(stored, func(state JobState) bool { return state.JobName == job.JobName }); storedIndex >= 0 {
+			jobs[index] = stored[storedIndex]
+		}
+	}
+	return jobs
+}
+
+// stateFile holds the states as they were last written. It is safe for concurrent use.
+type stateFile struct {
+	path  string
+	mutex sync.Mutex
+	jobs  []JobState
+}
+
+func (f *stateFile) getJob(index int) JobState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.jobs[index]
+}
+
+// storeJob writes the file, unless only the times of job have changed, and the stored ones are recent enough.
+func (f *stateFile) storeJob(index int, job JobState) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	stored := f.jobs[index]
+	refreshTime := stored.LastRunAt.Add(min(stateRefreshPeriod, stored.StaleAt.Sub(stored.LastRunAt)/missedRunCount))
+	if job.Error == stored.Error && job.Commit == stored.Commit && job.LastRunAt.After(stored.LastRunAt) && job.LastRunAt.Before(refreshTime) {
+		return nil
+	}
+	f.jobs[index] = job
+	data, err := json.Marshal(f.jobs)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(vfs.OS, f.path, data, false)
+}

@@ -1,0 +1,48 @@
+package worktree
+
+import (
+	"context"
+
+	"github.com/cuvela/bkv/internal/baseline"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/tree"
+)
+
+// stageSegments gives each key of d.segmentedFiles that has received its manifest, or was deleted, the matching segments.
+func (d *directoryImporter) stageSegments(ctx context.Context) error {
+	staged, edits := d.batch.after.StagedTree, d.batch.newSorter()
+	for key, file := range d.segmentedFiles {
+		current, _, err := tree.Get(ctx, d.target.Objects, staged, []byte(key))
+		if err != nil {
+			return err
+		}
+		if current != file.Value {
+			continue
+		}
+		source := d.target.Root // file.SegmentEdits applies to it, and another command may have changed the staged tree since
+		if current.IsZero() {
+			source = tree.EmptyRoot
+		}
+		if err := segment.Replace(ctx, d.target.Objects, staged, source, key, edits.Add); err != nil {
+			return err
+		}
+		for _, edit := range file.SegmentEdits {
+			if err := edits.Add(edit); err != nil {
+				return err
+			}
+		}
+	}
+	return d.batch.applyEdits(ctx, edits.Drain())
+}
+
+// commitChanges commits what the batch has staged, unless that is nothing. Whatever was staged before it stays staged.
+func (b *Batch) commitChanges(ctx context.Context, message string) (commit Hash, _ error) {
+	root, err := baseline.Overlay(ctx, b.worktree.Objects, b.before.StagedTree, b.before.Tree, b.after.StagedTree)
+	if err != nil || root == b.before.Tree {
+		return commit, err
+	}
+	if commit, err = b.worktree.WriteCommit(ctx, root, b.after.Commit, message); err == nil {
+		b.after.Commit, b.after.Tree, b.isPartialCommit = commit, root, root != b.after.StagedTree
+	}
+	return commit, err
+}

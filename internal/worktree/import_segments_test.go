@@ -1,0 +1,189 @@
+package worktree_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	. "github.com/cuvela/bkv"
+	"github.com/cuvela/bkv/internal/segment"
+	"github.com/cuvela/bkv/internal/value"
+)
+
+var appendOnlyLogs = ImportOptions{AppendOnly: []string{"*.log"}}
+
+// newLogDirectory commits run.log as the segments "1\n" and "2\n".
+func newLogDirectory(t *testing.T) *workingDirectory {
+	w := &workingDirectory{t, mustInit(t), t.TempDir()}
+	for _, content := range []string{"1\n", "1\n2\n"} {
+		w.writeFile("run.log", content)
+		w.importFiles(appendOnlyLogs)
+		w.commitStaged()
+	}
+	return w
+}
+
+func (w *workingDirectory) listStagedKeys() (keys []string) {
+	for _, change := range mustReturn(w.repository.GetStatus(w.t.Context(), "")).Staged {
+		keys = append(keys, change.Key)
+	}
+	return keys
+}
+
+func TestRandomAppendsRotationsAndTruncationsAreReadWhole(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runInFuture(t, func(t *testing.T) {
+				w, random := &workingDirectory{t, mustInit(t), t.TempDir()}, rand.New(rand.NewPCG(seed, 7))
+				mirror, contents := &workingDirectory{t, w.repository, t.TempDir()}, map[Hash]string{}
+				var content string
+				for step := range 40 {
+					switch random.IntN(8) {
+					case 0:
+						content = content[:random.IntN(len(content)+1)]
+					case 1:
+						content = strings.Repeat(fmt.Sprintln("rotated", step), random.IntN(3))
+					case 2:
+						content += strings.Repeat(fmt.Sprintln(step), 100_000) // several chunks
+					default:
+						content += fmt.Sprint("line ", step, []string{"\n", "\r\n", "\x00", ""}[random.IntN(4)])
+					}
+					w.writeFile("run.log", content)
+					w.importFiles([]ImportOptions{appendOnlyLogs, appendOnlyLogs, appendOnlyLogs, {}}[random.IntN(4)])
+					if expectStaged(t, w.repository, map[string]string{"run.log": content}); random.IntN(5) == 0 {
+						mustSucceed(w.repository.Reset(t.Context()))
+						continue
+					}
+					w.commitStaged()
+					contents[mustReturn(w.repository.Resolve(t.Context(), "HEAD"))] = content
+					mustReturn(mirror.exportFiles(ExportOptions{}))
+					expectFiles(t, mirror.path, map[string]string{"run.log": content})
+					mirror.importFiles(ImportOptions{})
+				}
+				for commit, content := range contents {
+					expectValue(t, w.repository, commit.String(), "run.log", content)
+				}
+			})
+		})
+	}
+}
+
+func TestAppendStagesOnlyTheManifestAndOneSegment(t *testing.T) {
+	t.Parallel()
+	w := newLogDirectory(t)
+	w.writeFile("run.log", "1\n2\n3\n")
+	if result := w.importFiles(appendOnlyLogs); result.KeyCount != 1 || result.AddedCount != 0 || result.ModifiedCount != 1 {
+		t.Errorf("result = %+v, expected one modified key", result)
+	}
+	segmentKey := string(segment.GetKey("run.log", 4))
+	if keys := fmt.Sprint(w.listStagedKeys()); keys != "[run.log "+segmentKey+"]" {
+		t.Errorf("the staged keys are %s", keys)
+	}
+	w.expectValue(segmentKey, "3\n")
+}
+
+func TestEveryReaderJoinsSegments(t *testing.T) {
+	t.Parallel()
+	w, ctx := newLogDirectory(t), t.Context()
+	snapshot := mustReturn(w.repository.OpenSnapshot(ctx, "HEAD"))
+	var output bytes.Buffer
+	mustReturn(snapshot.ExportJSONLines(ctx, &output, ExportOptions{}))
+	mustReturn(snapshot.ExportKeys(ctx, &output, []string{"run.log"}))
+	mustSucceed(snapshot.CopyValue(ctx, &output, "run.log"))
+	stream := mustReturn(snapshot.OpenValue(ctx, "run.log"))
+	defer stream.Close()
+	mustReturn(io.Copy(&output, stream))
+	for item, err := range snapshot.Scan(ctx, "") {
+		mustReturn(io.Copy(&output, mustReturn(item, err).Value))
+	}
+	fmt.Fprint(&output, mustReturn(snapshot.Stat(ctx, "run.log")).Size, collectItems(snapshot.List(ctx, ""))[0].Size)
+	if expected := strings.Repeat(`{"key":"run.log","value":"1\n2\n"}`+"\n", 2) + strings.Repeat("1\n2\n", 3) + "4 4"; output.String() != expected {
+		t.Errorf("the readers gave %q, expected %q", &output, expected)
+	}
+}
+
+func TestRotatedAppendOnlyLogWithOpenWriterIsImportedAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newLogDirectory(t)
+	mustSucceed(os.Rename(filepath.Join(w.path, "run.log"), filepath.Join(w.path, "run.log.1")))
+	writer := mustReturn(os.Create(filepath.Join(w.path, "run.log")))
+	defer writer.Close()
+	options := ImportOptions{AppendOnly: []string{"*.log*"}, MinAge: time.Hour}
+	mustReturn(writer.WriteString("3"))
+	w.importFiles(options, "run.log:too-recent")
+	mustReturn(writer.WriteString("\n4,0."))
+	w.importFiles(options)
+	expectStaged(t, w.repository, map[string]string{"run.log": "3\n", "run.log.1": "1\n2\n"})
+}
+
+func TestRevertedSegmentDoesNotReturn(t *testing.T) {
+	t.Parallel()
+	w := newLogDirectory(t)
+	mustReturn(w.repository.Revert(t.Context(), "HEAD", PickOptions{}))
+	w.commitValue(RulesKey, "[[rule]]\npattern = \"*.log\"\nmerge = \"set\"\n")
+	w.importFiles(appendOnlyLogs, "run.log:stale")
+	w.importFiles(ImportOptions{}, "run.log:stale")
+	w.writeFile("run.log", "1\n2\n3\n")
+	w.importFiles(appendOnlyLogs, "run.log:conflict")
+	if w.expectValue("run.log", "1\n"); len(w.listStagedKeys()) > 0 {
+		t.Errorf("the staged keys are %q, expected none", w.listStagedKeys())
+	}
+}
+
+func TestDeletionAndRestoreIncludeTheSegments(t *testing.T) {
+	t.Parallel()
+	for name, deleteLog := range map[string]func(*workingDirectory){
+		"rm": func(w *workingDirectory) { mustSucceed(w.repository.Delete(t.Context(), "run.log")) },
+		"import": func(w *workingDirectory) {
+			mustSucceed(os.Remove(filepath.Join(w.path, "run.log")))
+			w.importFiles(ImportOptions{DeleteMissing: true})
+		},
+	} {
+		w := newLogDirectory(t)
+		w.writeFile("other", "1")
+		w.importFiles(appendOnlyLogs)
+		w.commitStaged()
+		if deleteLog(w); len(w.listStagedKeys()) != 3 {
+			t.Errorf("%s: the staged keys are %q, expected the manifest and two segments", name, w.listStagedKeys())
+		}
+		mustReturn(w.repository.Restore(t.Context(), "HEAD~2", []string{"run.log"}, nil))
+		w.expectValue("run.log", "1\n")
+	}
+}
+
+func TestWrongSegmentIsAnErrorUntilTheNextImport(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []func(*workingDirectory, string){
+		(*workingDirectory).commitDeletion,
+		func(w *workingDirectory, key string) { w.commitValue(key, "9\n") },
+	} {
+		w := newLogDirectory(t)
+		damage(w, string(segment.GetKey("run.log", 0)))
+		mirror := &workingDirectory{t, w.repository, t.TempDir()}
+		for _, err := range []error{getError(w.repository.Get(t.Context(), Staged, "run.log")), getError(mirror.exportFiles(ExportOptions{}))} {
+			if !errors.Is(err, ErrCorrupt) {
+				t.Errorf("the read returned %v, expected ErrCorrupt", err)
+			}
+		}
+		expectFiles(t, mirror.path, map[string]string{})
+		w.importFiles(appendOnlyLogs)
+		w.expectValue("run.log", "1\n2\n")
+	}
+}
+
+func TestValueThatResemblesAManifestStaysAsItIs(t *testing.T) {
+	t.Parallel()
+	w := newLogDirectory(t)
+	entry := mustReturn(mustReturn(w.repository.OpenSnapshot(t.Context(), Staged)).Stat(t.Context(), "run.log"))
+	manifest := string(segment.EncodeManifest(value.Ref{Hash: entry.Hash, Size: entry.Size}))
+	w.commitValue("copy", manifest)
+	w.expectValue("copy", manifest)
+}
